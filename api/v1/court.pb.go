@@ -1202,9 +1202,8 @@ type Case struct {
 	RedrawCount   uint32    `protobuf:"varint,18,opt,name=redraw_count,json=redrawCount,proto3" json:"redraw_count,omitempty"`
 	// True when unavailability could not eject because the case overlapped an outage of more than 15% of stake.
 	SharedOutage bool `protobuf:"varint,19,opt,name=shared_outage,json=sharedOutage,proto3" json:"shared_outage,omitempty"`
-	// Recent pay and the jury's fees, which a relay returns from its stake when a majority finds it guilty without
-	// seeing the loss.
-	Restitution   uint64 `protobuf:"varint,20,opt,name=restitution,proto3" json:"restitution,omitempty"`
+	// The accused's bond, which every ejection forfeits.
+	ForfeitedBond uint64 `protobuf:"varint,20,opt,name=forfeited_bond,json=forfeitedBond,proto3" json:"forfeited_bond,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1372,9 +1371,9 @@ func (x *Case) GetSharedOutage() bool {
 	return false
 }
 
-func (x *Case) GetRestitution() uint64 {
+func (x *Case) GetForfeitedBond() uint64 {
 	if x != nil {
-		return x.Restitution
+		return x.ForfeitedBond
 	}
 	return 0
 }
@@ -1822,7 +1821,7 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\n" +
 	"sponsor_id\x18\x01 \x01(\rR\tsponsorId\x12\x1e\n" +
 	"\vfiled_at_ms\x18\x02 \x01(\x03R\tfiledAtMs\x125\n" +
-	"\x06record\x18\x03 \x01(\v2\x1d.streamjury.v1.SentinelRecordR\x06record\"\x89\a\n" +
+	"\x06record\x18\x03 \x01(\v2\x1d.streamjury.v1.SentinelRecordR\x06record\"\x8e\a\n" +
 	"\x04Case\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1847,8 +1846,8 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\fqueued_at_ms\x18\x11 \x01(\x03R\n" +
 	"queuedAtMs\x12!\n" +
 	"\fredraw_count\x18\x12 \x01(\rR\vredrawCount\x12#\n" +
-	"\rshared_outage\x18\x13 \x01(\bR\fsharedOutage\x12 \n" +
-	"\vrestitution\x18\x14 \x01(\x04R\vrestitution\"\x86\x01\n" +
+	"\rshared_outage\x18\x13 \x01(\bR\fsharedOutage\x12%\n" +
+	"\x0eforfeited_bond\x18\x14 \x01(\x04R\rforfeitedBond\"\x86\x01\n" +
 	"\x0fAbsenceEvidence\x12+\n" +
 	"\x12first_absent_at_ms\x18\x01 \x01(\x03R\x0ffirstAbsentAtMs\x12)\n" +
 	"\x11last_absent_at_ms\x18\x02 \x01(\x03R\x0elastAbsentAtMs\x12\x1b\n" +

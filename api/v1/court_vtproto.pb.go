@@ -263,7 +263,7 @@ func (m *Case) CloneVT() *Case {
 	r.QueuedAtMs = m.QueuedAtMs
 	r.RedrawCount = m.RedrawCount
 	r.SharedOutage = m.SharedOutage
-	r.Restitution = m.Restitution
+	r.ForfeitedBond = m.ForfeitedBond
 	if rhs := m.Flags; rhs != nil {
 		tmpContainer := make([]*Flag, len(rhs))
 		for k, v := range rhs {
@@ -881,7 +881,7 @@ func (this *Case) EqualVT(that *Case) bool {
 	if this.SharedOutage != that.SharedOutage {
 		return false
 	}
-	if this.Restitution != that.Restitution {
+	if this.ForfeitedBond != that.ForfeitedBond {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1802,8 +1802,8 @@ func (m *Case) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Restitution != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Restitution))
+	if m.ForfeitedBond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForfeitedBond))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -2671,8 +2671,8 @@ func (m *Case) SizeVT() (n int) {
 	if m.SharedOutage {
 		n += 3
 	}
-	if m.Restitution != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Restitution))
+	if m.ForfeitedBond != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForfeitedBond))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5040,9 +5040,9 @@ func (m *Case) UnmarshalVT(dAtA []byte) error {
 			m.SharedOutage = bool(v != 0)
 		case 20:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Restitution", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ForfeitedBond", wireType)
 			}
-			m.Restitution = 0
+			m.ForfeitedBond = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5052,7 +5052,7 @@ func (m *Case) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Restitution |= uint64(b&0x7F) << shift
+				m.ForfeitedBond |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

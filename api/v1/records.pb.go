@@ -283,8 +283,8 @@ type Relay struct {
 	// Bonded stake, locked flag deposits included.
 	Stake          uint64 `protobuf:"varint,7,opt,name=stake,proto3" json:"stake,omitempty"`
 	LockedDeposits uint64 `protobuf:"varint,8,opt,name=locked_deposits,json=lockedDeposits,proto3" json:"locked_deposits,omitempty"`
-	// Settled pay that an ejection would forfeit: all pay while a case is open or the relay is leaving, and otherwise
-	// the part of its recent pay that a slash would not cover.
+	// Income that an ejection would forfeit: the pay, seat fees and rewards of the last four epochs and the current one,
+	// and older ones while a case is open or the relay is leaving.
 	HeldPay uint64 `protobuf:"varint,9,opt,name=held_pay,json=heldPay,proto3" json:"held_pay,omitempty"`
 	// Sum of all Payment amounts, held and forfeited pay included.
 	TotalPaid  uint64 `protobuf:"varint,10,opt,name=total_paid,json=totalPaid,proto3" json:"total_paid,omitempty"`
@@ -296,9 +296,11 @@ type Relay struct {
 	Absent bool `protobuf:"varint,14,opt,name=absent,proto3" json:"absent,omitempty"`
 	// An unbonding relay serves its streams until this time and while a case is open; 0 once it is off its streams.
 	NoticeEndsAtMs int64 `protobuf:"varint,15,opt,name=notice_ends_at_ms,json=noticeEndsAtMs,proto3" json:"notice_ends_at_ms,omitempty"`
-	// Settled pay that was burned by an ejection.
-	ForfeitedPay  uint64 `protobuf:"varint,16,opt,name=forfeited_pay,json=forfeitedPay,proto3" json:"forfeited_pay,omitempty"`
-	StreamCount   uint32 `protobuf:"varint,17,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
+	// Held pay that was burned by an ejection, and what the relay earned after it.
+	ForfeitedPay uint64 `protobuf:"varint,16,opt,name=forfeited_pay,json=forfeitedPay,proto3" json:"forfeited_pay,omitempty"`
+	StreamCount  uint32 `protobuf:"varint,17,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
+	// One jury's fees, paid at the join in addition to the stake. It returns at withdrawal; an ejection forfeits it.
+	Bond          uint64 `protobuf:"varint,18,opt,name=bond,proto3" json:"bond,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +450,13 @@ func (x *Relay) GetForfeitedPay() uint64 {
 func (x *Relay) GetStreamCount() uint32 {
 	if x != nil {
 		return x.StreamCount
+	}
+	return 0
+}
+
+func (x *Relay) GetBond() uint64 {
+	if x != nil {
+		return x.Bond
 	}
 	return 0
 }
@@ -1051,7 +1060,7 @@ type NetworkStatus struct {
 	SharedOutage bool `protobuf:"varint,13,opt,name=shared_outage,json=sharedOutage,proto3" json:"shared_outage,omitempty"`
 	// Held pay that ejected relays forfeited. Nobody receives it.
 	Burned uint64 `protobuf:"varint,14,opt,name=burned,proto3" json:"burned,omitempty"`
-	// Slashed stake and forfeited flag deposits that the court has not paid out as rewards or seat fees.
+	// Slashed stake, forfeited bonds and forfeited flag deposits that the court has not paid out as rewards or seat fees.
 	Treasury      uint64 `protobuf:"varint,15,opt,name=treasury,proto3" json:"treasury,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1468,7 +1477,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\vservice_key\x18\x01 \x01(\fR\n" +
 	"serviceKey\x12)\n" +
 	"\x10issuer_addresses\x18\x02 \x03(\tR\x0fissuerAddresses\x12-\n" +
-	"\x12sentinel_addresses\x18\x03 \x03(\tR\x11sentinelAddresses\"\xb9\x04\n" +
+	"\x12sentinel_addresses\x18\x03 \x03(\tR\x11sentinelAddresses\"\xcd\x04\n" +
 	"\x05Relay\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1b\n" +
 	"\towner_key\x18\x02 \x01(\fR\bownerKey\x12\x19\n" +
@@ -1490,7 +1499,8 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x06absent\x18\x0e \x01(\bR\x06absent\x12)\n" +
 	"\x11notice_ends_at_ms\x18\x0f \x01(\x03R\x0enoticeEndsAtMs\x12#\n" +
 	"\rforfeited_pay\x18\x10 \x01(\x04R\fforfeitedPay\x12!\n" +
-	"\fstream_count\x18\x11 \x01(\rR\vstreamCount\"\x84\x01\n" +
+	"\fstream_count\x18\x11 \x01(\rR\vstreamCount\x12\x12\n" +
+	"\x04bond\x18\x12 \x01(\x04R\x04bond\"\x84\x01\n" +
 	"\rRelayEndpoint\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x19\n" +
 	"\bnode_key\x18\x02 \x01(\fR\anodeKey\x12\x18\n" +

@@ -94,6 +94,7 @@ func (m *Relay) CloneVT() *Relay {
 	r.NoticeEndsAtMs = m.NoticeEndsAtMs
 	r.ForfeitedPay = m.ForfeitedPay
 	r.StreamCount = m.StreamCount
+	r.Bond = m.Bond
 	if rhs := m.OwnerKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -531,6 +532,9 @@ func (this *Relay) EqualVT(that *Relay) bool {
 		return false
 	}
 	if this.StreamCount != that.StreamCount {
+		return false
+	}
+	if this.Bond != that.Bond {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1160,6 +1164,13 @@ func (m *Relay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Bond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bond))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.StreamCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StreamCount))
@@ -2222,6 +2233,9 @@ func (m *Relay) SizeVT() (n int) {
 	}
 	if m.StreamCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StreamCount))
+	}
+	if m.Bond != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Bond))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3323,6 +3337,25 @@ func (m *Relay) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StreamCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bond", wireType)
+			}
+			m.Bond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Bond |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

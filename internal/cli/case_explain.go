@@ -19,8 +19,8 @@ var verdictExplanations = map[apiv1.Verdict]string{
 	apiv1.Verdict_VERDICT_DISMISSED:           "The screening panel saw no fault, so no jury was drawn. The relay lost nothing.",
 	apiv1.Verdict_VERDICT_EXPIRED:             "The case was never admitted, or no panel reached a majority in time. The relay lost nothing.",
 	apiv1.Verdict_VERDICT_SUSPENDED:           "A majority of seats found the relay unavailable. It is unpaid until it returns, and keeps its stake.",
-	apiv1.Verdict_VERDICT_EJECTED:             "The jury ejected the relay, which forfeits its held pay. No majority saw loss first-hand, so there is no slash; a guilty relay repays its recent pay as restitution.",
-	apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED: "The jury ejected the relay for dropping. It forfeits its held pay and the slashed amount.",
+	apiv1.Verdict_VERDICT_EJECTED:             "The jury ejected the relay, which forfeits its held pay and its bond. No majority saw loss first-hand, so it keeps its stake.",
+	apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED: "The jury ejected the relay for dropping. It forfeits its held pay, its bond and the slashed amount.",
 }
 
 type caseExplainCommand struct {
@@ -107,7 +107,7 @@ func (f *caseFile) explainCase() (output.Record, error) {
 		votes = append(votes, describeSeats(index, panel)...)
 	}
 	explained := describeCase(f.record).
-		Add("restitution", f.record.Restitution).
+		Add("forfeited_bond", f.record.ForfeitedBond).
 		Add("closed_at", output.ConvertTime(f.record.ClosedAtMs)).
 		Add("shared_outage", f.record.SharedOutage).
 		Add("recorded_absence_ms", omitZero(uint64(f.record.AbsenceEvidence.GetAbsentMs()))).

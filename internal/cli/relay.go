@@ -79,6 +79,7 @@ func describeRelay(relay *apiv1.Relay) output.Record {
 func describeRelayInFull(relay *apiv1.Relay) output.Record {
 	return describeRelay(relay).
 		Add("forfeited_pay", relay.ForfeitedPay).
+		Add("bond", relay.Bond).
 		Add("locked_deposits", relay.LockedDeposits).
 		Add("joined_at", output.ConvertTime(relay.JoinedAtMs)).
 		Add("notice_ends_at", output.ConvertTime(relay.NoticeEndsAtMs)).

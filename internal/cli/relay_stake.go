@@ -35,7 +35,7 @@ type relayJoinCommand struct {
 	Proof        string `required:"" help:"Output of 'relay proof' on the node."`
 	Address      string `required:"" placeholder:"HOST:PORT" help:"Public address of the relay."`
 	WebsocketURL string `placeholder:"URL" help:"Public wss:// URL for browser subscribers."`
-	Stake        uint64 `required:"" placeholder:"AMOUNT" help:"Amount to bond."`
+	Stake        uint64 `required:"" placeholder:"AMOUNT" help:"Amount to stake. The account also pays the bond, 42 by default."`
 }
 
 func (c *relayJoinCommand) Run(s *session) error {

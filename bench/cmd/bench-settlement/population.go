@@ -38,7 +38,7 @@ func (b *benchmark) createKeys() []*apiv1.Account {
 		stake := 1000 * genesis.DefaultMinStake * math.Pow(float64(b.Relays)/float64(rank+1), 0.6)
 		created := &relay{owner: client.GenerateKey(), node: client.GenerateKey(), stake: client.Amount(stake)}
 		b.relays = append(b.relays, created)
-		accounts = append(accounts, &apiv1.Account{Key: created.owner.Public().Bytes(), Balance: uint64(created.stake)})
+		accounts = append(accounts, &apiv1.Account{Key: created.owner.Public().Bytes(), Balance: 2 * uint64(created.stake)})
 	}
 	return accounts
 }

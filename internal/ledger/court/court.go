@@ -135,7 +135,7 @@ func (c *Court) ListCasesOfRelay(relayID protocol.RelayID) []*apiv1.Case {
 // GetOpenCaseCount returns the number of open cases.
 func (c *Court) GetOpenCaseCount() int { return len(c.cases) }
 
-// GetTreasury returns the forfeited deposits and slashed stake that were not paid out. It is part of the money supply.
+// GetTreasury returns the forfeited deposits, bonds and slashed stake that were not paid out. It is part of the money supply.
 func (c *Court) GetTreasury() protocol.Amount { return c.treasury }
 
 // indexCase files a case whose status, flags or evidence changed.

@@ -29,13 +29,13 @@ type Ledger interface {
 	UnlockDeposit(relayID protocol.RelayID, amount protocol.Amount)
 	// DebitStake subtracts amount, at most the unlocked stake, from the stake. The court's treasury gains it.
 	DebitStake(relayID protocol.RelayID, amount protocol.Amount)
-	// CreditOwner adds amount to the account of the relay's owner. The court's treasury loses it.
+	// CreditOwner pays amount to the relay's owner, and holds it like settled pay. The court's treasury loses it.
 	CreditOwner(relayID protocol.RelayID, amount protocol.Amount)
 
 	// OpenCase marks the relay as accused: its pay is held and its stake cannot be withdrawn.
 	OpenCase(accusedID protocol.RelayID, caseID protocol.CaseID)
-	// CloseCase applies the verdict after any slash has been debited. It ejects the relay and forfeits its unpaid
-	// earnings, or else releases its held pay and, for VERDICT_SUSPENDED, suspends it.
+	// CloseCase applies the verdict after any slash has been debited. It ejects the relay and removes its bond and
+	// held pay, or else releases the pay that the case held and, for VERDICT_SUSPENDED, suspends it.
 	CloseCase(accusedID protocol.RelayID, verdict apiv1.Verdict)
 }
 
@@ -45,8 +45,7 @@ type RelayStanding struct {
 	// Stake includes LockedDeposits.
 	Stake          protocol.Amount
 	LockedDeposits protocol.Amount
-	// ReleasedPay is the part of the last epochs' pay that the owner has received, and that an ejection cannot forfeit.
-	ReleasedPay protocol.Amount
+	Bond           protocol.Amount
 }
 
 // RejectionError is the only error type of the court's transactions. A rejected transaction changes nothing.

@@ -16,7 +16,7 @@ func isRefuted(closed *apiv1.Case) bool {
 	return !hasEvidence(closed) && (closed.Verdict == apiv1.Verdict_VERDICT_ACQUITTED || closed.Verdict == apiv1.Verdict_VERDICT_DISMISSED)
 }
 
-// settleCase moves the money of a closed case. Forfeited deposits and the slash enter the treasury; rewards and
+// settleCase moves the money of a closed case. Forfeited deposits, the bond and the slash enter the treasury; rewards and
 // seat fees leave it. The rest stays there, so neither the accused's peers nor its sponsors gain from a verdict.
 func (c *Court) settleCase(closed *apiv1.Case) {
 	var income protocol.Amount
@@ -30,9 +30,10 @@ func (c *Court) settleCase(closed *apiv1.Case) {
 		}
 	}
 	if closed.Verdict == apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED {
-		income += c.slashAccused(closed)
-	} else if closed.Verdict == apiv1.Verdict_VERDICT_EJECTED && CountVotes(GetCurrentPanel(closed)).Guilty >= c.getMajority() {
-		income += c.chargeRestitution(closed)
+		c.slashAccused(closed)
+	}
+	if IsEjection(closed.Verdict) {
+		c.collectBond(closed)
 	}
 	// Only a case that colluders cannot open at will may spend the income of other cases.
 	if hasEvidence(closed) || IsEjection(closed.Verdict) {
@@ -61,30 +62,28 @@ func GetFlagGain(parameters *apiv1.CourtParameters, closed *apiv1.Case, flag *ap
 	return int64(min(parameters.FlagDeposit, closed.SlashedAmount/2/uint64(len(closed.Flags))))
 }
 
-// slashAccused returns the part of the slash that remains after the flaggers' rewards.
-func (c *Court) slashAccused(closed *apiv1.Case) protocol.Amount {
+// slashAccused takes the slash and pays the flaggers' rewards from it.
+func (c *Court) slashAccused(closed *apiv1.Case) {
 	accusedID := protocol.RelayID(closed.AccusedId)
 	accused, _ := c.ledger.GetRelayStanding(accusedID)
-	slash := c.getSlash(accused)
-	closed.SlashedAmount = uint64(slash)
-	remainder := c.collectStake(accusedID, slash)
+	slash := min(accused.Stake.Scale(uint64(c.parameters.SlashBasisPoints), basisPointsPerUnit), accused.Stake-accused.LockedDeposits)
+	closed.SlashedAmount = uint64(c.collectStake(accusedID, slash))
 	for _, flag := range closed.Flags {
-		remainder -= c.payRelay(protocol.RelayID(flag.FlaggerId), protocol.Amount(GetFlagGain(c.parameters, closed, flag)))
+		c.payRelay(protocol.RelayID(flag.FlaggerId), protocol.Amount(GetFlagGain(c.parameters, closed, flag)))
 	}
-	return remainder
 }
 
-// chargeRestitution takes back the recent pay of a dropper that hid its loss from the jurors, and the jury's fees,
-// so that hiding never pays.
-func (c *Court) chargeRestitution(closed *apiv1.Case) protocol.Amount {
+// GetBond returns what a joining relay pays in addition to its stake: the fees of one jury. Every ejection forfeits
+// it, so a dropper that has earned nothing yet, and that no juror caught first-hand, also loses money.
+func GetBond(parameters *apiv1.CourtParameters) protocol.Amount {
+	return protocol.Amount(parameters.SeatFee * uint64(parameters.JurySize))
+}
+
+// collectBond credits the treasury. Ledger.CloseCase debits the relay.
+func (c *Court) collectBond(closed *apiv1.Case) {
 	accused, _ := c.ledger.GetRelayStanding(protocol.RelayID(closed.AccusedId))
-	juryFees := protocol.Amount(c.parameters.SeatFee * uint64(c.parameters.JurySize))
-	closed.Restitution = uint64(min(accused.ReleasedPay+juryFees, c.getSlash(accused)))
-	return c.collectStake(protocol.RelayID(closed.AccusedId), protocol.Amount(closed.Restitution))
-}
-
-func (c *Court) getSlash(accused RelayStanding) protocol.Amount {
-	return min(accused.Stake.Scale(uint64(c.parameters.SlashBasisPoints), basisPointsPerUnit), accused.Stake-accused.LockedDeposits)
+	closed.ForfeitedBond = uint64(accused.Bond)
+	c.treasury += accused.Bond
 }
 
 // payJurors pays an equal fee, at most funds in all, for each seat whose vote has a finding and commits to samples.
@@ -112,10 +111,9 @@ func (c *Court) collectStake(relayID protocol.RelayID, amount protocol.Amount) p
 	return amount
 }
 
-func (c *Court) payRelay(relayID protocol.RelayID, amount protocol.Amount) protocol.Amount {
+func (c *Court) payRelay(relayID protocol.RelayID, amount protocol.Amount) {
 	if amount > 0 {
 		c.treasury -= amount
 		c.ledger.CreditOwner(relayID, amount)
 	}
-	return amount
 }

@@ -93,7 +93,7 @@ func (c *Court) evaluateJury(openCase *apiv1.Case, panel *apiv1.Panel, tally Tal
 	isSlashUndecided := tally.ObservedLoss < majority && tally.ObservedLoss+tally.Pending >= majority
 	switch {
 	case ejectingSeats >= requiredSeats && !isSlashUndecided:
-		c.closeCase(openCase, c.selectEjection(openCase, tally, majority))
+		c.closeCase(openCase, selectEjection(tally, majority))
 	case ejectingSeats >= requiredSeats, ejectingSeats >= majority && ejectingSeats+tally.Pending >= requiredSeats:
 		c.shortenDeadline(panel)
 	case ejectingSeats >= majority:
@@ -109,12 +109,9 @@ func (c *Court) evaluateJury(openCase *apiv1.Case, panel *apiv1.Panel, tally Tal
 	}
 }
 
-// selectEjection slashes when a majority saw the loss first-hand, or found the accused guilty after it had
-// prevented their audit by leaving.
-func (c *Court) selectEjection(openCase *apiv1.Case, tally Tally, majority int) apiv1.Verdict {
-	accused, _ := c.ledger.GetRelayStanding(protocol.RelayID(openCase.AccusedId))
-	hasLeft := accused.Status == apiv1.RelayStatus_RELAY_STATUS_UNBONDING || accused.Status == apiv1.RelayStatus_RELAY_STATUS_MAINTENANCE
-	if tally.ObservedLoss >= majority || (hasLeft && tally.Guilty >= majority) {
+// selectEjection slashes only when a majority saw the loss first-hand, so that a sponsor's record alone takes no stake.
+func selectEjection(tally Tally, majority int) apiv1.Verdict {
+	if tally.ObservedLoss >= majority {
 		return apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED
 	}
 	return apiv1.Verdict_VERDICT_EJECTED

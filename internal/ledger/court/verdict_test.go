@@ -35,7 +35,7 @@ func TestJuryVerdicts(t *testing.T) {
 		{"13 then 10 guilty", [][]votes{{{13, guilty, true}, {8, innocent, false}}, {{10, guilty, true}, {11, innocent, false}}},
 			false, apiv1.Verdict_VERDICT_ACQUITTED, 1000, 950},
 		{"10 guilty", [][]votes{{{10, guilty, true}, {11, innocent, false}}}, false, apiv1.Verdict_VERDICT_ACQUITTED, 1000, 950},
-		{"10 saw the loss", [][]votes{{{10, guilty, true}, {11, guilty, false}}}, false, apiv1.Verdict_VERDICT_EJECTED, 958, 1000},
+		{"10 saw the loss", [][]votes{{{10, guilty, true}, {11, guilty, false}}}, false, apiv1.Verdict_VERDICT_EJECTED, 1000, 1000},
 		{"the slash waits for its majority", [][]votes{{{6, guilty, false}, {11, guilty, true}}},
 			false, apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED, 500, 1000},
 		{"unavailable", [][]votes{{{11, unavailable, false}}}, false, apiv1.Verdict_VERDICT_SUSPENDED, 1000, 1000},
@@ -103,14 +103,16 @@ func TestConvictionRewardsFlaggerAndPaysBothSides(t *testing.T) {
 	}
 }
 
-func TestLeavingDoesNotAvoidTheSlash(t *testing.T) {
-	f := newFixture(t)
-	f.relays[accusedID].Status = apiv1.RelayStatus_RELAY_STATUS_UNBONDING
-	caseID, err := f.SubmitSentinelRecord(1, newSentinelRecord(accusedID))
-	require.NoError(t, err)
-	f.advanceRounds(1)
-	f.castVotes(caseID, 21, guilty, false)
-	require.Equal(t, apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED, f.findCase(caseID).Verdict)
+func TestLeavingRelayIsSlashedOnlyForObservedLoss(t *testing.T) {
+	for observedLoss, expected := range map[bool]apiv1.Verdict{true: apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED, false: apiv1.Verdict_VERDICT_EJECTED} {
+		f := newFixture(t)
+		f.relays[accusedID].Status = apiv1.RelayStatus_RELAY_STATUS_UNBONDING
+		caseID, err := f.SubmitSentinelRecord(1, newSentinelRecord(accusedID))
+		require.NoError(t, err)
+		f.advanceRounds(1)
+		f.castVotes(caseID, 21, guilty, observedLoss)
+		require.Equal(t, expected, f.findCase(caseID).Verdict)
+	}
 }
 
 func TestSentinelEvidenceReplacesTheRunningPanel(t *testing.T) {

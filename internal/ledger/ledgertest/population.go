@@ -7,6 +7,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -70,7 +71,7 @@ func (c *Cluster) SetServices(sponsor Sponsor, issuerAddresses, sentinelAddresse
 func (c *Cluster) AddRelay(address string, stake protocol.Amount) Relay {
 	c.t.Helper()
 	relay := Relay{OwnerKey: identity.GenerateKey(), NodeKey: identity.GenerateKey()}
-	c.Fund(relay.OwnerKey.Public(), stake)
+	c.Fund(relay.OwnerKey.Public(), stake+court.GetBond(c.Genesis.Parameters.Court))
 	relay.ID = protocol.RelayID(c.Submit(relay.OwnerKey, c.Client.NewJoinRelay(relay.OwnerKey.Public(), relay.NodeKey, address, stake))[0])
 	return relay
 }

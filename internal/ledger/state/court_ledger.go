@@ -25,7 +25,7 @@ func (l courtLedger) GetRelayStanding(relayID protocol.RelayID) (court.RelayStan
 		Status:         r.Record.Status,
 		Stake:          protocol.Amount(r.Record.Stake),
 		LockedDeposits: protocol.Amount(r.Record.LockedDeposits),
-		ReleasedPay:    protocol.Amount(r.getRecentPay() - min(r.getRecentPay(), r.Record.HeldPay)),
+		Bond:           protocol.Amount(r.Record.Bond),
 	}, true
 }
 
@@ -68,7 +68,9 @@ func (l courtLedger) DebitStake(relayID protocol.RelayID, amount protocol.Amount
 }
 
 func (l courtLedger) CreditOwner(relayID protocol.RelayID, amount protocol.Amount) {
-	l.state.creditAccount(l.getRelay(relayID).Record.OwnerKey, uint64(amount))
+	r := l.getRelay(relayID)
+	r.CourtIncome += uint64(amount)
+	l.state.holdIncome(r, uint64(amount))
 }
 
 func (l courtLedger) OpenCase(accusedID protocol.RelayID, caseID protocol.CaseID) {
@@ -82,7 +84,7 @@ func (l courtLedger) CloseCase(accusedID protocol.RelayID, verdict apiv1.Verdict
 	r.Record.OpenCaseId = 0
 	s.markRelayChanged(r)
 	if court.IsEjection(verdict) {
-		s.ejectRelay(r)
+		s.ejectRelay(r, verdict == apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED)
 		return
 	}
 	s.releaseHeldPay(r)
@@ -93,10 +95,10 @@ func (l courtLedger) CloseCase(accusedID protocol.RelayID, verdict apiv1.Verdict
 	}
 }
 
-// ejectRelay burns the held pay. What the relay has earned in this epoch stays in the sponsors' deposits.
-func (s *State) ejectRelay(r *relay) {
-	s.header.Burned += r.Record.HeldPay
-	r.Record.ForfeitedPay, r.Record.HeldPay = r.Record.HeldPay, 0
+// ejectRelay burns the held pay. The court has collected the bond.
+func (s *State) ejectRelay(r *relay, isSlashed bool) {
+	s.forfeitHeldPay(r)
+	r.Record.Bond, r.Slashed = 0, isSlashed
 	s.endService(r, statusEjected)
 }
 

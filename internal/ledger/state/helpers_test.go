@@ -72,6 +72,10 @@ func newBallot(voted *apiv1.Case, finding apiv1.Finding) *apiv1.CastVote {
 
 // decideCase has every seat vote finding until the open case against accusedID closes.
 func decideCase(t *testing.T, network *statetest.Network, accusedID protocol.RelayID, finding apiv1.Finding) {
+	decideCaseWith(t, network, accusedID, func(voted *apiv1.Case) *apiv1.CastVote { return newBallot(voted, finding) })
+}
+
+func decideCaseWith(t *testing.T, network *statetest.Network, accusedID protocol.RelayID, getBallot func(*apiv1.Case) *apiv1.CastVote) {
 	caseID := protocol.CaseID(network.GetRelay(accusedID).OpenCaseId)
 	require.NotZero(t, caseID)
 	for roundCount := 0; network.GetCase(caseID) != nil; roundCount++ {
@@ -79,7 +83,7 @@ func decideCase(t *testing.T, network *statetest.Network, accusedID protocol.Rel
 		network.AdvanceRound()
 		voted := network.GetCase(caseID)
 		for _, seat := range court.GetCurrentPanel(voted).GetSeats() {
-			network.Submit(statetest.DeriveNodeKey(protocol.RelayID(seat)), newBallot(voted, finding))
+			network.Submit(statetest.DeriveNodeKey(protocol.RelayID(seat)), getBallot(voted))
 		}
 	}
 }

@@ -47,13 +47,13 @@ func (s *State) checkConservation() error {
 		total = addSaturating(total, balance)
 	}
 	for _, r := range s.relays {
-		total = addSaturating(addSaturating(total, r.Record.Stake), r.Record.HeldPay)
+		total = addSaturating(addSaturating(addSaturating(total, r.Record.Stake), r.Record.Bond), r.Record.HeldPay)
 	}
 	for _, funded := range s.streams {
 		total = addSaturating(total, funded.Record.Deposit)
 	}
 	if total != supply {
-		return fmt.Errorf("balances, stakes, held pay, deposits, treasury and burned pay add up to %d, genesis supply is %d", total, supply)
+		return fmt.Errorf("balances, stakes, bonds, held pay, deposits, treasury and burned pay add up to %d, genesis supply is %d", total, supply)
 	}
 	return nil
 }

@@ -21,8 +21,8 @@ import (
 
 const modelEpochMs = 20_000
 
-// payModel recomputes every settlement in exact arithmetic. It sees only what a watcher sees: it reads a route or
-// a relay again only when Outcome.Changes names it, and integrates the time of each assignment.
+// payModel recomputes every settlement in exact arithmetic. It sees only what a watcher sees: it reads a route
+// again only when Outcome.Changes names it, and integrates the time of each assignment.
 type payModel struct {
 	t       *rapid.T
 	network *statetest.Network
@@ -31,7 +31,7 @@ type payModel struct {
 	timeMs       int64
 	settledEpoch uint64
 	routes       map[protocol.StreamID][]uint32
-	isEjected    map[uint32]bool
+	isSlashed    map[uint32]bool
 	deposits     map[uint32]uint64
 	assignedMs   map[uint32]map[uint32]int64 // By stream, then by relay.
 }
@@ -67,8 +67,10 @@ func (m *payModel) observe(outcome state.Outcome) {
 			m.assignedMs[uint32(streamID)] = map[uint32]int64{}
 		}
 	}
-	for _, relayID := range outcome.Changes.Relays {
-		m.isEjected[uint32(relayID)] = m.network.GetRelay(relayID).Status == apiv1.RelayStatus_RELAY_STATUS_EJECTED
+	for _, event := range outcome.Events {
+		if closed := event.GetCaseClosed(); closed.GetVerdict() == apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED {
+			m.isSlashed[closed.AccusedId] = true
+		}
 	}
 }
 
@@ -113,7 +115,7 @@ func (m *payModel) checkCharge(streamID uint32, assignedMs map[uint32]int64, cha
 		sum += amount
 		expected, _ := new(big.Rat).Mul(payPerMs, big.NewRat(durationMs, 1)).Float64()
 		switch {
-		case m.isEjected[relayID]:
+		case m.isSlashed[relayID]:
 			require.Zero(m.t, amount)
 		case m.hasAbsences:
 			require.Less(m.t, float64(amount), expected+1)
@@ -131,7 +133,7 @@ func TestStateAgainstModel(t *testing.T) {
 		network := statetest.NewNetwork(t, modelEpochMs*time.Millisecond)
 		model := &payModel{
 			t: t, network: network, hasAbsences: rapid.Bool().Draw(t, "hasAbsences"), timeMs: int64(network.GetTime()),
-			routes: map[protocol.StreamID][]uint32{}, isEjected: map[uint32]bool{}, deposits: map[uint32]uint64{},
+			routes: map[protocol.StreamID][]uint32{}, isSlashed: map[uint32]bool{}, deposits: map[uint32]uint64{},
 			assignedMs: map[uint32]map[uint32]int64{},
 		}
 		network.Observe = model.observe

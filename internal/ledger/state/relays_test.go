@@ -167,7 +167,7 @@ func TestLeavingRelayServesNoticeAndUnbonds(t *testing.T) {
 	network.AdvanceEpochs(1)
 	balance := network.GetBalance(owner.Public())
 	network.MustSubmit(owner, withdraw)
-	require.EqualValues(t, largeStake+500, network.GetBalance(owner.Public())-balance)
+	require.EqualValues(t, largeStake+42+500, network.GetBalance(owner.Public())-balance)
 	require.Equal(t, transaction.WrongState, network.Submit(owner, withdraw).RejectionCode)
 }
 

@@ -7,15 +7,12 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// collateralEpochs is the number of settlements that can fall between a relay's first drop and its ejection.
-const collateralEpochs = 4
-
 // settlementBuilder holds one settlement's working arrays. The charges share three backing arrays, so that a
 // settlement makes a constant number of allocations.
 type settlementBuilder struct {
 	// Indexed by relay ID.
 	paidMs    []int64
-	isEjected []bool
+	isSlashed []bool
 	earnings  []uint64
 
 	charges        []apiv1.StreamCharge
@@ -34,7 +31,7 @@ type servicePeriod struct {
 func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 	builder := settlementBuilder{
 		paidMs:       make([]int64, len(s.relays)+1),
-		isEjected:    make([]bool, len(s.relays)+1),
+		isSlashed:    make([]bool, len(s.relays)+1),
 		earnings:     make([]uint64, len(s.relays)+1),
 		charges:      make([]apiv1.StreamCharge, 0, len(s.streams)),
 		relayIDs:     make([]uint32, 0, s.totals.positionCount*9/8),
@@ -42,7 +39,7 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 	}
 	for _, r := range s.relays {
 		r.advanceClock(s.header.TimeMs)
-		builder.paidMs[r.Record.Id], builder.isEjected[r.Record.Id] = r.PaidMs, r.Record.Status == statusEjected
+		builder.paidMs[r.Record.Id], builder.isSlashed[r.Record.Id] = r.PaidMs, r.Slashed
 	}
 	for _, charged := range s.streams {
 		builder.chargeStream(charged, s.header.Epoch, s.parameters.EpochMs)
@@ -63,7 +60,7 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 	for _, r := range s.relays {
 		amount := builder.earnings[r.Record.Id]
 		s.payRelay(r, amount)
-		if (amount > 0 || r.UnpaidMs > 0) && r.Record.Status != statusEjected {
+		if amount > 0 || r.UnpaidMs > 0 && r.Record.Status != statusEjected {
 			settlement.TotalPaid += amount
 			settlement.Payments = append(settlement.Payments,
 				&apiv1.Payment{RelayId: r.Record.Id, Amount: amount, Held: r.Record.OpenCaseId != 0, UnpaidMs: r.UnpaidMs})
@@ -94,8 +91,9 @@ func (b *settlementBuilder) collectServicePeriods(charged *stream) (totalMs int6
 	return totalMs
 }
 
-// chargeStream splits the stream's pay by service period. Vacant and absent time is not charged. An ejected relay's share
-// is computed like any other and then left in the deposit, so that its peers gain nothing from the ejection.
+// chargeStream splits the stream's pay by service period. Vacant and absent time is not charged. A slashed relay's share
+// is computed like any other and then left in the deposit, so that its peers gain nothing from the ejection. The share of
+// any other ejected relay is charged and burned, so that a sponsor gains nothing from a false record.
 func (b *settlementBuilder) chargeStream(charged *stream, epoch uint64, epochMs int64) {
 	totalMs := uint64(b.collectServicePeriods(charged))
 	if totalMs == 0 {
@@ -116,7 +114,7 @@ func (b *settlementBuilder) chargeStream(charged *stream, epoch uint64, epochMs 
 			cumulativeMs += uint64(served.paidMs)
 			share := payable.Scale(cumulativeMs, totalMs) - cumulativePay
 			cumulativePay += share
-			if b.isEjected[served.relayID] {
+			if b.isSlashed[served.relayID] {
 				forfeitedMs += uint64(served.paidMs)
 			} else if share > 0 {
 				amount += share
@@ -139,43 +137,4 @@ func (b *settlementBuilder) chargeStream(charged *stream, epoch uint64, epochMs 
 		RelayIds:     slices.Clip(b.relayIDs[first:]),
 		RelayAmounts: slices.Clip(b.relayAmounts[first:]),
 	})
-}
-
-func (s *State) payRelay(r *relay, amount uint64) {
-	r.RecentPay[s.header.Epoch%collateralEpochs] = amount
-	if amount > 0 {
-		r.Record.TotalPaid = addSaturating(r.Record.TotalPaid, amount)
-		r.Record.HeldPay += amount
-		s.markRelayChanged(r)
-	}
-	s.releaseHeldPay(r)
-}
-
-// releaseHeldPay moves held pay to the owner's account, except for what must stay at risk: everything while a case
-// is open or the relay is leaving, and otherwise enough that slash and forfeit together exceed its recent pay.
-// Dropping therefore loses money at any ratio of pay to stake.
-func (s *State) releaseHeldPay(r *relay) {
-	if r.Record.HeldPay == 0 || r.Record.OpenCaseId != 0 || !r.isBonded() {
-		return
-	}
-	atRisk := addSaturating(r.getRecentPay(), 1)
-	collateral := atRisk - min(atRisk, s.getNetSlash(r))
-	if r.Record.HeldPay > collateral {
-		s.creditAccount(r.Record.OwnerKey, r.Record.HeldPay-collateral)
-		r.Record.HeldPay = collateral
-		s.markRelayChanged(r)
-	}
-}
-
-func (r *relay) getRecentPay() (total uint64) {
-	for _, amount := range r.RecentPay {
-		total = addSaturating(total, amount)
-	}
-	return total
-}
-
-// getNetSlash returns half of the slash, because an accomplice who flags can win back the other half as a reward.
-func (s *State) getNetSlash(r *relay) uint64 {
-	unlockedStake := protocol.Amount(r.Record.Stake - r.Record.LockedDeposits)
-	return uint64(unlockedStake.Scale(uint64(s.parameters.Court.SlashBasisPoints), 10_000) / 2)
 }

@@ -24,7 +24,7 @@ func TestExhaustedDepositIsSharedFairlyAndBlocksNoOtherStream(t *testing.T) {
 	for _, payment := range settlement.Payments {
 		require.EqualValues(t, 40+100, payment.Amount)
 	}
-	require.EqualValues(t, statetest.InitialBalance-5*largeStake+700, network.GetBalance(owner.Public()))
+	require.EqualValues(t, 140, network.GetRelay(1).HeldPay)
 }
 
 func TestRoundingEvensOutOverEpochs(t *testing.T) {
@@ -84,28 +84,17 @@ func TestEjectedRelayForfeitsPayAndPeersGainNothing(t *testing.T) {
 	require.NotContains(t, []protocol.RelayID{0, dropperID}, getHolder(network, 1, 0))
 }
 
-func TestAcquittalReleasesHeldPay(t *testing.T) {
+func TestPayIsReleasedAfterFourEpochsOrAtAnAcquittal(t *testing.T) {
 	network := launchNetwork(t, 30, largeStake, newOrder("quotes", 5, 5000, 50_000))
-	accusedID := getHolder(network, 1, 0)
+	accusedID, initialBalance := getHolder(network, 1, 0), network.GetBalance(owner.Public())
+	network.AdvanceEpochs(4)
+	require.Equal(t, initialBalance, network.GetBalance(owner.Public()))
 	network.AdvanceTime(epochLength - 10*time.Second)
 	network.MustSubmit(service, newSentinelRecord(accusedID))
 	network.AdvanceEpochs(1)
-	require.EqualValues(t, 1000, network.GetRelay(accusedID).HeldPay)
+	require.EqualValues(t, 5000, network.GetRelay(accusedID).HeldPay)
+	require.Equal(t, initialBalance+4000, network.GetBalance(owner.Public()))
 	decideCase(t, network, accusedID, apiv1.Finding_FINDING_INNOCENT)
-	require.Zero(t, network.GetRelay(accusedID).HeldPay)
-	require.EqualValues(t, statetest.InitialBalance-30*largeStake+5000, network.GetBalance(owner.Public()))
-}
-
-func TestDroppingLosesMoneyAtAnyRatioOfPayToStake(t *testing.T) {
-	for _, payPerRelay := range []uint64{10, 200, 1_000_000} {
-		network := launchNetwork(t, 30, 1000, newOrder("quotes", 30, 30*payPerRelay, 3000*payPerRelay))
-		network.AdvanceEpochs(6)
-		honestPay := network.GetRelay(1).TotalPaid
-		network.AdvanceEpochs(4)
-		network.MustSubmit(service, newSentinelRecord(1))
-		decideCase(t, network, 1, apiv1.Finding_FINDING_GUILTY)
-		dropper := network.GetRelay(1)
-		require.Greater(t, 1000-dropper.Stake+dropper.ForfeitedPay, dropper.TotalPaid-honestPay)
-		require.LessOrEqual(t, network.GetRelay(2).HeldPay, 4*payPerRelay, "collateral must not accumulate")
-	}
+	require.EqualValues(t, 4000, network.GetRelay(accusedID).HeldPay)
+	require.Equal(t, initialBalance+5000, network.GetBalance(owner.Public()))
 }

@@ -6,6 +6,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -42,9 +43,12 @@ func (s *State) joinRelay(signer identity.PublicKey, join *apiv1.JoinRelay) ([]u
 	case !transaction.VerifyJoinProof(nodeKey, s.networkID, signer, join.NodeSignature):
 		return nil, transaction.Reject(transaction.BadSignature, "node_signature is not node key %s's proof for owner %s", nodeKey, signer)
 	}
-	if err := s.debitAccount(signer, join.Stake); err != nil {
-		return nil, err
+	bond := uint64(court.GetBond(s.parameters.Court))
+	if balance := s.balances[signer]; balance < addSaturating(join.Stake, bond) {
+		return nil, transaction.Reject(transaction.InsufficientFunds,
+			"account %s has balance %d, needs the stake of %d and a bond of %d", signer, balance, join.Stake, bond)
 	}
+	s.balances[signer] -= join.Stake + bond
 
 	// After the launch a relay gets no streams, seats or absence case until its process has been heard.
 	neverSeen := s.header.Epoch > 0
@@ -56,6 +60,7 @@ func (s *State) joinRelay(signer identity.PublicKey, join *apiv1.JoinRelay) ([]u
 			Address:      join.Address,
 			WebsocketUrl: join.WebsocketUrl,
 			Stake:        join.Stake,
+			Bond:         bond,
 			JoinedAtMs:   s.header.TimeMs,
 			Absent:       neverSeen,
 		},
@@ -222,8 +227,8 @@ func (s *State) withdrawStake(signer identity.PublicKey, request *apiv1.Withdraw
 	case record.LockedDeposits != 0:
 		return transaction.Reject(transaction.WrongState, "relay %d has %d locked in flag deposits", record.Id, record.LockedDeposits)
 	}
-	s.creditAccount(r.Record.OwnerKey, r.Record.Stake+r.Record.HeldPay)
+	s.creditAccount(r.Record.OwnerKey, r.Record.Stake+r.Record.Bond+r.Record.HeldPay)
 	r.FormerPositions = nil
-	s.mutateRelay(r, func() { r.Record.Status, r.Record.Stake, r.Record.HeldPay = statusWithdrawn, 0, 0 })
+	s.mutateRelay(r, func() { r.Record.Status, r.Record.Stake, r.Record.Bond, r.Record.HeldPay = statusWithdrawn, 0, 0, 0 })
 	return nil
 }

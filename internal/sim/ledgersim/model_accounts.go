@@ -118,7 +118,7 @@ func (m *model) checkBalances() {
 		if relay.TotalPaid != a.paidByRelay[relay.Id] {
 			w.fail("payment", "relay %d has total_paid %d, but settlements paid it %d", id, relay.TotalPaid, a.paidByRelay[relay.Id])
 		}
-		total += relay.Stake + relay.HeldPay
+		total += relay.Stake + relay.Bond + relay.HeldPay
 	}
 	for id := 1; id <= state.GetStreamCount(); id++ {
 		stream := state.GetStream(protocol.StreamID(id))

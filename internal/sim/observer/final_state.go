@@ -24,7 +24,7 @@ func (s *FinalState) GetImbalance() int64 {
 		total += uint64(balance)
 	}
 	for _, relay := range s.Relays {
-		total += relay.Stake + relay.HeldPay
+		total += relay.Stake + relay.Bond + relay.HeldPay
 	}
 	for _, stream := range s.Streams {
 		total += stream.Deposit
@@ -79,7 +79,7 @@ func (o *Observer) recordFinalRelay(relay *apiv1.Relay, state *FinalState) {
 		o.AddProblem("P1: relay %d is ejected without a recorded verdict", relay.Id)
 	}
 	outcome.Pay = max(0, outcome.Pay-int64(relay.ForfeitedPay))
-	finalFunds := int64(state.OwnerBalances[index]) + int64(relay.Stake+relay.HeldPay)
+	finalFunds := int64(state.OwnerBalances[index]) + int64(relay.Stake+relay.Bond+relay.HeldPay)
 	outcome.NetGain = finalFunds - int64(o.plan.GetOwnerFunds(index))
 	outcome.CaseGain = outcome.NetGain - int64(relay.TotalPaid-relay.ForfeitedPay)
 }

@@ -57,12 +57,12 @@ func newHistory(t *testing.T) *history {
 		state: &FinalState{
 			Status: &apiv1.NetworkStatus{Treasury: 400},
 			Relays: []*apiv1.Relay{
-				{Id: 1, Address: relays[0].Address, Stake: 1000, TotalPaid: 500},
-				{Id: 2, Address: relays[1].Address, Stake: 600, TotalPaid: 500, Status: apiv1.RelayStatus_RELAY_STATUS_EJECTED},
+				{Id: 1, Address: relays[0].Address, Stake: 1000, Bond: 42, TotalPaid: 500},
+				{Id: 2, Address: relays[1].Address, Stake: 642, TotalPaid: 500, Status: apiv1.RelayStatus_RELAY_STATUS_EJECTED},
 			},
 			Streams:       []*apiv1.Stream{{Id: 1, TotalFunded: 2000, TotalPaid: 1000, Deposit: 1000}},
 			OwnerBalances: []protocol.Amount{500, 500},
-			OtherBalances: 2*plan.GenesisBalance - 4000,
+			OtherBalances: 2*plan.GenesisBalance - 4084,
 		},
 	}
 }

@@ -47,10 +47,11 @@ func (p *Plan) GetOwnerKey(relayIndex int) identity.PrivateKey {
 // GetOwnerFunds returns the money that a relay's owner receives before it joins.
 func (p *Plan) GetOwnerFunds(relayIndex int) protocol.Amount {
 	relay := p.Pool.Relays[relayIndex]
+	funds := relay.Stake + court.GetBond(p.Genesis.Parameters.Court)
 	if relay.IsCartel {
-		return relay.Stake + cartelReserve
+		return funds + cartelReserve
 	}
-	return relay.Stake
+	return funds
 }
 
 // Counter names a ledger account whose balance tells the machines how far a run has come.

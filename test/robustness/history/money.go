@@ -82,12 +82,12 @@ func checkConservation(h *History, report reportFunc) {
 		total += balance
 	}
 	for _, relay := range h.Final.Relays {
-		total += relay.GetStake() + relay.GetHeldPay()
+		total += relay.GetStake() + relay.GetBond() + relay.GetHeldPay()
 	}
 	for _, stream := range h.Final.Streams {
 		total += stream.GetDeposit()
 	}
 	if total != h.Supply {
-		report("balances, stakes, held pay, deposits, treasury and burned pay add up to %d, expected %d", total, h.Supply)
+		report("balances, stakes, bonds, held pay, deposits, treasury and burned pay add up to %d, expected %d", total, h.Supply)
 	}
 }

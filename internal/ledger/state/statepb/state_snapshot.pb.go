@@ -7,14 +7,12 @@
 package statepb
 
 import (
+	v1 "github.com/streamjury/streamjury/api/v1"
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
-	v1 "github.com/streamjury/streamjury/api/v1"
 )
 
 const (
@@ -179,7 +177,7 @@ type RelayState struct {
 	PaidMs    int64 `protobuf:"varint,5,opt,name=paid_ms,json=paidMs,proto3" json:"paid_ms,omitempty"`
 	UnpaidMs  int64 `protobuf:"varint,6,opt,name=unpaid_ms,json=unpaidMs,proto3" json:"unpaid_ms,omitempty"`
 	ClockAtMs int64 `protobuf:"varint,7,opt,name=clock_at_ms,json=clockAtMs,proto3" json:"clock_at_ms,omitempty"`
-	// Pay of the most recent settlements, indexed by epoch modulo the list's length.
+	// Income of the most recent settled epochs, indexed by epoch modulo the list's length.
 	RecentPay []uint64 `protobuf:"varint,8,rep,packed,name=recent_pay,json=recentPay,proto3" json:"recent_pay,omitempty"`
 	// Positions that the relay held when it was suspended, began maintenance or left. Their sponsors may still accuse it.
 	FormerPositions []*StreamPosition `protobuf:"bytes,9,rep,name=former_positions,json=formerPositions,proto3" json:"former_positions,omitempty"`
@@ -188,7 +186,11 @@ type RelayState struct {
 	// Round at which the ledger opens an availability case if the relay is still absent; 0 for none.
 	AbsenceLimitRound uint64 `protobuf:"varint,11,opt,name=absence_limit_round,json=absenceLimitRound,proto3" json:"absence_limit_round,omitempty"`
 	// Recent absences, oldest first. The last one has end_round 0 while it lasts.
-	Outages       []*Outage `protobuf:"bytes,12,rep,name=outages,proto3" json:"outages,omitempty"`
+	Outages []*Outage `protobuf:"bytes,12,rep,name=outages,proto3" json:"outages,omitempty"`
+	// Seat fees and rewards of the current epoch.
+	CourtIncome uint64 `protobuf:"varint,13,opt,name=court_income,json=courtIncome,proto3" json:"court_income,omitempty"`
+	// True when the relay was ejected and slashed.
+	Slashed       bool `protobuf:"varint,14,opt,name=slashed,proto3" json:"slashed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +307,20 @@ func (x *RelayState) GetOutages() []*Outage {
 		return x.Outages
 	}
 	return nil
+}
+
+func (x *RelayState) GetCourtIncome() uint64 {
+	if x != nil {
+		return x.CourtIncome
+	}
+	return 0
+}
+
+func (x *RelayState) GetSlashed() bool {
+	if x != nil {
+		return x.Slashed
+	}
+	return false
 }
 
 type Outage struct {
@@ -945,7 +961,7 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x11last_outage_at_ms\x18\v \x01(\x03R\x0elastOutageAtMs\x12\x1b\n" +
 	"\tpool_grew\x18\f \x01(\bR\bpoolGrew\x12\x1d\n" +
 	"\n" +
-	"move_count\x18\r \x01(\rR\tmoveCount\"\xdd\x03\n" +
+	"move_count\x18\r \x01(\rR\tmoveCount\"\x9a\x04\n" +
 	"\n" +
 	"RelayState\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.streamjury.v1.RelayR\x06record\x12\x1d\n" +
@@ -963,7 +979,9 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\fresume_round\x18\n" +
 	" \x01(\x04R\vresumeRound\x12.\n" +
 	"\x13absence_limit_round\x18\v \x01(\x04R\x11absenceLimitRound\x12/\n" +
-	"\aoutages\x18\f \x03(\v2\x15.streamjury.v1.OutageR\aoutages\"j\n" +
+	"\aoutages\x18\f \x03(\v2\x15.streamjury.v1.OutageR\aoutages\x12!\n" +
+	"\fcourt_income\x18\r \x01(\x04R\vcourtIncome\x12\x18\n" +
+	"\aslashed\x18\x0e \x01(\bR\aslashed\"j\n" +
 	"\x06Outage\x12\x1f\n" +
 	"\vstart_round\x18\x01 \x01(\x04R\n" +
 	"startRound\x12\x1b\n" +

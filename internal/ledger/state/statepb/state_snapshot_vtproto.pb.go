@@ -7,13 +7,11 @@ package statepb
 import (
 	binary "encoding/binary"
 	fmt "fmt"
-	io "io"
-
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
+	v1 "github.com/streamjury/streamjury/api/v1"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
-	v1 "github.com/streamjury/streamjury/api/v1"
+	io "io"
 )
 
 const (
@@ -72,6 +70,8 @@ func (m *RelayState) CloneVT() *RelayState {
 	r.ClockAtMs = m.ClockAtMs
 	r.ResumeRound = m.ResumeRound
 	r.AbsenceLimitRound = m.AbsenceLimitRound
+	r.CourtIncome = m.CourtIncome
+	r.Slashed = m.Slashed
 	if rhs := m.RecentPay; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -495,6 +495,12 @@ func (this *RelayState) EqualVT(that *RelayState) bool {
 				return false
 			}
 		}
+	}
+	if this.CourtIncome != that.CourtIncome {
+		return false
+	}
+	if this.Slashed != that.Slashed {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1090,6 +1096,21 @@ func (m *RelayState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Slashed {
+		i--
+		if m.Slashed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.CourtIncome != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CourtIncome))
+		i--
+		dAtA[i] = 0x68
 	}
 	if len(m.Outages) > 0 {
 		for iNdEx := len(m.Outages) - 1; iNdEx >= 0; iNdEx-- {
@@ -1888,6 +1909,12 @@ func (m *RelayState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CourtIncome != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CourtIncome))
+	}
+	if m.Slashed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2845,6 +2872,45 @@ func (m *RelayState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CourtIncome", wireType)
+			}
+			m.CourtIncome = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CourtIncome |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slashed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Slashed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -114,11 +114,14 @@ func (n *Network) MustSubmit(signer identity.PrivateKey, action transaction.Acti
 }
 
 // NewJoin returns the action that joins the next relay.
-func (n *Network) NewJoin(stake uint64) *apiv1.JoinRelay {
+func (n *Network) NewJoin(stake uint64) *apiv1.JoinRelay { return n.NewJoinFor(Owner.Public(), stake) }
+
+// NewJoinFor is NewJoin for another owner than Owner.
+func (n *Network) NewJoinFor(owner identity.PublicKey, stake uint64) *apiv1.JoinRelay {
 	nodeKey := DeriveNodeKey(protocol.RelayID(n.GetRelayCount() + 1))
 	return &apiv1.JoinRelay{
 		NodeKey:       nodeKey.Public().Bytes(),
-		NodeSignature: transaction.SignJoinProof(nodeKey, n.GetNetworkID(), Owner.Public()),
+		NodeSignature: transaction.SignJoinProof(nodeKey, n.GetNetworkID(), owner),
 		Address:       "127.0.0.1:7004",
 		Stake:         stake,
 	}

@@ -54,7 +54,7 @@ func (w *world) recordFirstDrop(member *relay) {
 // getTotalFunds returns all of the owner's money.
 func (w *world) getTotalFunds(member *relay) int64 {
 	record := w.ledger.GetRelay(member.id)
-	return int64(uint64(w.ledger.GetBalance(member.ownerKey)) + record.Stake + record.HeldPay)
+	return int64(uint64(w.ledger.GetBalance(member.ownerKey)) + record.Stake + record.Bond + record.HeldPay)
 }
 
 // getDropperResult returns nil unless the relay has dropped.
