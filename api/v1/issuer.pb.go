@@ -448,7 +448,8 @@ func (x *AuditTicketOrder) GetOmitRoute() bool {
 
 type IssueAuditTicketsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One batch for each order whose stream this shard serves and the relay carries; other orders are omitted.
+	// One batch for each order whose stream is the sponsor's and the relay carries, whichever shard serves its
+	// subscribers; other orders are omitted.
 	Batches       []*AuditTicketBatch `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -493,7 +494,7 @@ func (x *IssueAuditTicketsResponse) GetBatches() []*AuditTicketBatch {
 
 type AuditTicketBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The route gives the publisher key and the relays that can act as witnesses.
+	// The route holds only stream_id, publisher_key and up to four other relays, which can act as witnesses.
 	Route *StreamRoute `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
 	// In the order of subscriber_keys.
 	Tickets       []*Ticket `protobuf:"bytes,2,rep,name=tickets,proto3" json:"tickets,omitempty"`

@@ -3,6 +3,7 @@ package issuer
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -14,7 +15,12 @@ import (
 	"github.com/streamjury/streamjury/internal/transport"
 )
 
-// IssueAuditTickets implements the RPC of that name. Audit tickets take no lease and are not part of an audience.
+// witnessCount is the number of relays in a batch's route. A whole route is as large as a dozen tickets. When 40% of
+// the relays collude, 2.6% of the batches hold no honest witness.
+const witnessCount = 4
+
+// IssueAuditTickets implements the RPC of that name. Audit tickets take no lease and are not part of an audience, so
+// every shard issues them for all of the sponsor's streams.
 func (i *Issuer) IssueAuditTickets(ctx context.Context, request *apiv1.IssueAuditTicketsRequest) (*apiv1.IssueAuditTicketsResponse, error) {
 	caller, err := transport.GetCallerKey(ctx)
 	if err != nil {
@@ -35,29 +41,57 @@ func (i *Issuer) IssueAuditTickets(ctx context.Context, request *apiv1.IssueAudi
 			return nil, err
 		}
 	}
-	routes := i.getSnapshot().Routes
 	response := new(apiv1.IssueAuditTicketsResponse)
+	accused := protocol.RelayID(request.GetRelayId())
 	for _, order := range request.GetOrders() {
-		stream := protocol.StreamID(order.GetStreamId())
-		relays := routes[stream].GetRelays()
-		position := slices.IndexFunc(relays, func(relay *apiv1.RelayEndpoint) bool { return relay.GetRelayId() == request.GetRelayId() })
-		if position < 0 || !i.isServing(stream) {
+		route, position := i.findPosition(protocol.StreamID(order.GetStreamId()), accused)
+		if position < 0 {
 			continue
 		}
-		batch := &apiv1.AuditTicketBatch{Route: routes[stream]}
-		if order.GetOmitRoute() {
-			batch.Route = &apiv1.StreamRoute{StreamId: order.GetStreamId()}
+		batch := &apiv1.AuditTicketBatch{Route: &apiv1.StreamRoute{StreamId: order.GetStreamId()}}
+		if !order.GetOmitRoute() {
+			batch.Route.PublisherKey, batch.Route.Relays = route.GetPublisherKey(), drawWitnesses(route, accused)
 		}
 		for _, key := range order.GetSubscriberKeys() {
 			subscriber, err := identity.NewPublicKey(key)
 			if err != nil {
-				return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("subscriber_keys of stream %d: %w", stream, err))
+				return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("subscriber_keys of stream %d: %w", order.GetStreamId(), err))
 			}
-			signed, _ := i.signTicket(stream, drawSlot(position, len(relays)), subscriber)
-			batch.Tickets = append(batch.Tickets, signed)
+			batch.Tickets = append(batch.Tickets, i.signAuditTicket(route, position, subscriber))
 		}
-		i.tickets.WithLabelValues("audit").Add(float64(len(batch.Tickets)))
 		response.Batches = append(response.Batches, batch)
 	}
 	return response, nil
+}
+
+// IssueAuditTicket serves a sentinel in the issuer's own process. It returns nil when accused does not carry stream.
+func (i *Issuer) IssueAuditTicket(stream protocol.StreamID, accused protocol.RelayID, subscriber identity.PublicKey) (*apiv1.Ticket, *apiv1.StreamRoute) {
+	route, position := i.findPosition(stream, accused)
+	if position < 0 {
+		return nil, nil
+	}
+	return i.signAuditTicket(route, position, subscriber), route
+}
+
+// findPosition returns position -1 when relay does not carry stream.
+func (i *Issuer) findPosition(stream protocol.StreamID, relay protocol.RelayID) (route *apiv1.StreamRoute, position int) {
+	route = i.getSnapshot().Routes[stream]
+	return route, slices.IndexFunc(route.GetRelays(), func(endpoint *apiv1.RelayEndpoint) bool { return endpoint.GetRelayId() == uint32(relay) })
+}
+
+func (i *Issuer) signAuditTicket(route *apiv1.StreamRoute, position int, subscriber identity.PublicKey) *apiv1.Ticket {
+	signed, _ := i.signTicket(protocol.StreamID(route.GetStreamId()), drawSlot(position, len(route.GetRelays())), subscriber)
+	i.tickets.WithLabelValues("audit").Inc()
+	return signed
+}
+
+// drawWitnesses returns up to witnessCount random relays of route other than accused.
+func drawWitnesses(route *apiv1.StreamRoute, accused protocol.RelayID) []*apiv1.RelayEndpoint {
+	var witnesses []*apiv1.RelayEndpoint
+	for _, position := range rand.Perm(len(route.GetRelays())) {
+		if relay := route.GetRelays()[position]; len(witnesses) < witnessCount && relay.GetRelayId() != 0 && relay.GetRelayId() != uint32(accused) {
+			witnesses = append(witnesses, relay)
+		}
+	}
+	return witnesses
 }

@@ -129,6 +129,9 @@ func (c *Connection) WriteControl(frameType wire.FrameType, body wire.Control) e
 	return c.WriteFrames(wire.EncodeControl(frameType, body))
 }
 
+// CloseWrite ends the client's side with a TLS close_notify. The relay handles the frames before it and then closes.
+func (c *Connection) CloseWrite() error { return c.tls.CloseWrite() }
+
 // Close closes the socket without a TLS close_notify, which could block on a frozen relay; frames delimit themselves.
 func (c *Connection) Close() { _ = c.tls.NetConn().Close() }
 

@@ -19,6 +19,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/audit"
+	"github.com/streamjury/streamjury/internal/audit/covert"
 	"github.com/streamjury/streamjury/internal/audit/sentinel"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/issuer"
@@ -95,15 +96,25 @@ func Run(ctx context.Context, config Config) error {
 	})
 
 	group, ctx := errgroup.WithContext(ctx)
+	var localIssuer covert.LocalIssuer
+	if config.IssuerListener != nil {
+		service, err := issuer.New(issuer.Config{
+			Ledger: ledger, View: sponsorView, ServiceKey: config.ServiceKey, ShardIndex: config.IssuerIndex, Access: config.Access,
+			TicketLifetime: config.TicketLifetime, MaxTicketsPerSubject: config.MaxTicketsPerSubject,
+			Now: config.Now, Logger: config.Logger, Metrics: config.Metrics,
+		})
+		if err != nil {
+			return err
+		}
+		localIssuer = service
+		group.Go(func() error { return runIssuer(ctx, config, service) })
+	}
 	group.Go(func() error { return sponsorView.Run(ctx) })
 	group.Go(func() error { signalReadiness(ctx, config, sponsorView); return nil })
-	if config.IssuerListener != nil {
-		group.Go(func() error { return runIssuer(ctx, config, ledger, sponsorView) })
-	}
 	if config.SentinelListener != nil {
 		group.Go(func() error {
 			return sentinel.Run(ctx, sentinel.Config{
-				ServiceKey: config.ServiceKey, Client: ledger, View: sponsorView, Listener: config.SentinelListener,
+				ServiceKey: config.ServiceKey, Client: ledger, View: sponsorView, Listener: config.SentinelListener, LocalIssuer: localIssuer,
 				AuditDial: config.AuditDial, Meter: config.Meter, Dial: config.Dial, Now: config.Now, Logger: config.Logger, Metrics: config.Metrics,
 			})
 		})
@@ -122,15 +133,7 @@ func signalReadiness(ctx context.Context, config Config, sponsorView *view.View)
 	}
 }
 
-func runIssuer(ctx context.Context, config Config, ledger *client.Client, sponsorView *view.View) error {
-	service, err := issuer.New(issuer.Config{
-		Ledger: ledger, View: sponsorView, ServiceKey: config.ServiceKey, ShardIndex: config.IssuerIndex, Access: config.Access,
-		TicketLifetime: config.TicketLifetime, MaxTicketsPerSubject: config.MaxTicketsPerSubject,
-		Now: config.Now, Logger: config.Logger, Metrics: config.Metrics,
-	})
-	if err != nil {
-		return err
-	}
+func runIssuer(ctx context.Context, config Config, service *issuer.Issuer) error {
 	certificate, err := transport.NewCertificate(config.ServiceKey)
 	if err != nil {
 		return err

@@ -46,10 +46,11 @@ type fixture struct {
 	relays                   []*relay.Server
 	sampler                  *Sampler
 
-	decide                                           func(*relay.SubscriptionInfo, relay.Delivery) relay.Decision
-	isRefusing, isStalled, isPublisherStopped        atomic.Bool
-	isLedgerDown, isSharedOutage, isStreamReassigned atomic.Bool
-	issuerFailureCount, meteredCount, meteredBytes   atomic.Int64
+	decide                                                    func(*relay.SubscriptionInfo, relay.Delivery) relay.Decision
+	isRefusing, isStalled, isPublisherStopped                 atomic.Bool
+	isLedgerDown, isSharedOutage, isStreamReassigned          atomic.Bool
+	issuerFailureCount, meteredCount, meteredBytes            atomic.Int64
+	ticketRequestCount, targetReadCount, meteredDeliveryCount atomic.Int64
 }
 
 func newFixture(t *testing.T, decide func(*relay.SubscriptionInfo, relay.Delivery) relay.Decision) *fixture {
@@ -90,7 +91,10 @@ func newFixture(t *testing.T, decide func(*relay.SubscriptionInfo, relay.Deliver
 	}}}
 	f.sampler = NewSampler(Config{
 		Network: testNetwork, EpochLength: testEpoch, Certificate: certificate, Ledger: f, Logger: logger,
-		Meter: func(_ audit.MessageKind, messageCount, byteCount int) {
+		Meter: func(kind audit.MessageKind, messageCount, byteCount int) {
+			if kind == audit.KindDelivery {
+				f.meteredDeliveryCount.Add(int64(messageCount))
+			}
 			f.meteredCount.Add(int64(messageCount))
 			f.meteredBytes.Add(int64(byteCount))
 		},
@@ -136,15 +140,27 @@ func (f *fixture) IssueAuditTickets(_ context.Context, request *apiv1.IssueAudit
 	if f.issuerFailureCount.Add(-1) >= 0 {
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New("injected failure"))
 	}
-	batch := &apiv1.AuditTicketBatch{Route: f.route}
-	for _, key := range request.Orders[0].SubscriberKeys {
-		expiry := protocol.NewTimestamp(time.Now().Add(time.Hour))
-		batch.Tickets = append(batch.Tickets, ticket.Issue(f.serviceKey, testNetwork, testStream, protocol.Slot(rand.Uint64()), identity.PublicKey(key), expiry))
+	f.ticketRequestCount.Add(1)
+	response := new(apiv1.IssueAuditTicketsResponse)
+	for _, order := range request.Orders {
+		batch := &apiv1.AuditTicketBatch{Route: f.route.CloneVT()}
+		batch.Route.StreamId = order.StreamId
+		for _, key := range order.SubscriberKeys {
+			signed, _ := f.IssueAuditTicket(protocol.StreamID(order.StreamId), accusedID, identity.PublicKey(key))
+			batch.Tickets = append(batch.Tickets, signed)
+		}
+		response.Batches = append(response.Batches, batch)
 	}
-	return &apiv1.IssueAuditTicketsResponse{Batches: []*apiv1.AuditTicketBatch{batch}}, nil
+	return response, nil
+}
+
+func (f *fixture) IssueAuditTicket(stream protocol.StreamID, _ protocol.RelayID, subscriber identity.PublicKey) (*apiv1.Ticket, *apiv1.StreamRoute) {
+	expiry := protocol.NewTimestamp(time.Now().Add(time.Hour))
+	return ticket.Issue(f.serviceKey, testNetwork, stream, protocol.Slot(rand.Uint64()), subscriber, expiry), f.route
 }
 
 func (f *fixture) GetAuditTarget(context.Context, protocol.RelayID) (*apiv1.AuditTarget, error) {
+	f.targetReadCount.Add(1)
 	if f.isStreamReassigned.Load() {
 		return &apiv1.AuditTarget{Relay: f.target.Relay}, nil
 	}
@@ -164,12 +180,21 @@ func (f *fixture) InterceptDelivery(subscription *relay.SubscriptionInfo, delive
 	return f.decide(subscription, delivery)
 }
 
+// newSession returns a session with a ticket and a spare in stock.
+func (f *fixture) newSession(t *testing.T, target *apiv1.AuditTarget) *session {
+	stock := newTicketStock(f.sampler, target)
+	require.True(t, stock.refillStock(t.Context(), []int{0}))
+	return newSession(f.sampler, target, stock, func(*apiv1.AuditTarget) {})
+}
+
 // takeSample takes one sample of 30 messages in a new session.
 func (f *fixture) takeSample(t *testing.T, request audit.SampleRequest) audit.SampleResult {
-	current := newSession(f.sampler, f.target)
-	require.True(t, current.tickets.refillStock(t.Context(), []int{0}))
+	return f.takeSampleIn(t, f.newSession(t, f.target), request)
+}
+
+func (f *fixture) takeSampleIn(t *testing.T, current *session, request audit.SampleRequest) audit.SampleResult {
 	request.Stream, request.OpenedAt, request.Duration = testStream, f.sampler.GetTime(), 30*publishInterval
-	return current.takeSample(t.Context(), request, current.tickets.takeTicket(request))
+	return current.takeSample(t.Context(), request)
 }
 
 // runJuror runs a juror's audit to its end.

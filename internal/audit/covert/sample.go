@@ -27,12 +27,25 @@ type sample struct {
 	deadline        time.Duration
 	responseTimeout time.Duration
 	// stopWitness ends the witness's subscription and returns its trace. It is nil without a witness.
-	stopWitness    func() *audit.Trace
-	crossCheckCost int
+	stopWitness func() *audit.Trace
+	// crossCheck is nil until a second key has asked the accused for its head.
+	crossCheck *subscription
 }
 
-func (s *session) takeSample(ctx context.Context, request audit.SampleRequest, grant *credentials) (result audit.SampleResult) {
-	defer func() { result.Cost += s.tickets.takeRequestCount() }()
+func (s *session) takeSample(ctx context.Context, request audit.SampleRequest) audit.SampleResult {
+	result := s.runSubscriptions(ctx, request)
+	result.Cost += s.tickets.takeRequestCount()
+	ledger := s.sampler.config.Ledger
+	isIsolated := !ledger.IsConnected() || ledger.IsSharedOutage()
+	s.refreshTarget(ctx, result.Outcome)
+	if result.Outcome == audit.OutcomeUnavailable && (ctx.Err() != nil || isIsolated || s.isRemoved(request.Stream)) {
+		result.Outcome = audit.OutcomeInconclusive
+	}
+	return result
+}
+
+func (s *session) runSubscriptions(ctx context.Context, request audit.SampleRequest) (result audit.SampleResult) {
+	grant := s.tickets.takeTicket(request)
 	if grant == nil || s.isRemoved(request.Stream) {
 		return result
 	}
@@ -53,28 +66,26 @@ func (s *session) takeSample(ctx context.Context, request audit.SampleRequest, g
 		}
 	}
 	result = current.observeAccused(ctx)
-	result.Cost = current.accused.finish() + current.crossCheckCost
+	result.Cost = current.accused.finish()
 	s.tickets.addSpare(request.StreamIndex, grant)
-	if result.Outcome == audit.OutcomeUnavailable {
-		notify(s.sawFailure)
-		ledger := s.sampler.config.Ledger
-		if ctx.Err() != nil || !ledger.IsConnected() || ledger.IsSharedOutage() || s.isRemoved(request.Stream) {
-			result.Outcome = audit.OutcomeInconclusive
-		}
+	if current.crossCheck != nil {
+		result.Cost += current.crossCheck.finish()
+		s.tickets.addSpare(request.StreamIndex, current.crossCheck.grant)
 	}
 	return result
 }
 
 func (s *sample) followWitness(witness *subscription) {
 	finished := make(chan struct{})
+	witness.connection.SetReadDeadline(time.Now().Add(s.request.Duration + witnessOverlap))
 	go func() {
 		defer close(finished)
 		// A witness that fails has still proved the messages that it delivered.
-		_ = witness.readUntil(time.Now().Add(s.request.Duration+witnessOverlap), nil)
-		witness.connection.Close()
+		_ = witness.readFrames(nil)
+		witness.unsubscribe()
 	}()
 	s.stopWitness = func() *audit.Trace {
-		witness.connection.Close()
+		witness.connection.SetReadDeadline(time.Now())
 		<-finished
 		return witness.trace
 	}
@@ -93,7 +104,7 @@ func (s *sample) observeAccused(ctx context.Context) audit.SampleResult {
 	if s.request.CrossChecked {
 		leadTime *= 1 + subscribeRoundTripCount
 	}
-	err := s.accused.readUntil(windowStart.Add(s.request.Duration-leadTime), nil)
+	err := s.accused.readUntil(windowStart.Add(s.request.Duration-leadTime), s.isWindowFull)
 	var admittedHead protocol.Sequence
 	if err == nil && s.request.CrossChecked {
 		admittedHead = s.crossCheckHead(ctx)
@@ -104,7 +115,9 @@ func (s *sample) observeAccused(ctx context.Context) audit.SampleResult {
 		owed = trace.ListOwedArrivals(s.stopWitness(), openedAt, s.sampler.config.Now())
 	}
 	if err == nil {
-		err = s.accused.synchronize(s.responseTimeout)
+		// The accused may still deliver, after its Pong, what only the witness has delivered so far.
+		isLast := len(owed) == 0 || trace.GetHead() >= owed[len(owed)-1].Sequence
+		err = s.accused.synchronize(s.responseTimeout, isLast)
 	}
 	if err == nil {
 		s.recordPong(s.request.Stream, trace.GetHead(), time.Since(pingedAt))
@@ -130,6 +143,13 @@ func (s *sample) observeAccused(ctx context.Context) audit.SampleResult {
 	return audit.SampleResult{Outcome: audit.OutcomeServed, DeliveredCount: deliveredCount}
 }
 
+// isWindowFull reports whether the publish times of the arrivals already span the window, as they do when the
+// auditor reads late.
+func (s *sample) isWindowFull() bool {
+	arrivals := s.accused.trace.GetArrivals()
+	return len(arrivals) > 1 && arrivals[len(arrivals)-1].PublishedAt.Sub(arrivals[0].PublishedAt) >= s.request.Duration
+}
+
 // crossCheckHead returns the head that the accused states to another key, or 0. A later Pong must reach that head,
 // so a relay that cuts a subscriber off cannot hide behind a stale one.
 func (s *sample) crossCheckHead(ctx context.Context) protocol.Sequence {
@@ -137,14 +157,12 @@ func (s *sample) crossCheckHead(ctx context.Context) protocol.Sequence {
 	if grant == nil {
 		return 0
 	}
-	second := &subscription{sampler: s.sampler, grant: grant}
-	err := second.open(ctx, s.getAccusedEndpoint(), 0, s.responseTimeout)
-	s.crossCheckCost = second.finish()
-	s.tickets.addSpare(s.request.StreamIndex, grant)
-	if err != nil {
+	s.crossCheck = &subscription{sampler: s.sampler, grant: grant}
+	if s.crossCheck.open(ctx, s.getAccusedEndpoint(), 0, s.responseTimeout) != nil {
 		return 0
 	}
-	return second.trace.GetHead()
+	s.crossCheck.unsubscribe()
+	return s.crossCheck.trace.GetHead()
 }
 
 // ageSubscription waits for the request's age, and pings after a silent heartbeat interval as a subscriber does.
@@ -160,7 +178,7 @@ func (s *sample) ageSubscription() error {
 		}
 		// The last Pong separates the window from any loss before it.
 		if remaining <= interval || s.accused.trace.GetHead() == previousHead {
-			if err := s.accused.synchronize(s.responseTimeout); err != nil {
+			if err := s.accused.synchronize(s.responseTimeout, false); err != nil {
 				return err
 			}
 		}

@@ -114,21 +114,19 @@ func TestRefusalIsInconclusiveForAnIsolatedAuditor(t *testing.T) {
 func TestRefusalOfAReassignedStreamDoesNotCount(t *testing.T) {
 	f := newFixture(t, nil)
 	f.isStreamReassigned.Store(true)
-	current := newSession(f.sampler, f.target)
-	go current.followAssignments(t.Context(), func(*apiv1.AuditTarget) {})
-	notify(current.sawFailure)
-	require.Eventually(t, func() bool { return current.isRemoved(testStream) }, 30*time.Second, publishInterval)
+	f.isRefusing.Store(true)
+	current := f.newSession(t, f.target)
+	current.targetReadAt = time.Now().Add(-audit.GetTargetInterval(testEpoch))
+	require.Equal(t, audit.OutcomeInconclusive, f.takeSampleIn(t, current, witnessed).Outcome)
 }
 
 func TestAuditFollowsAChangeOfAddress(t *testing.T) {
 	f := newFixture(t, applyAlways(relay.ActionDrop))
 	earlier := f.target.CloneVT()
 	earlier.Relay.Address = f.route.Relays[1].Address
-	current := newSession(f.sampler, earlier)
+	current := f.newSession(t, earlier)
 	current.adoptTarget(f.target)
-	require.True(t, current.tickets.refillStock(t.Context(), []int{0}))
-	request := audit.SampleRequest{Stream: testStream, Duration: 200 * time.Millisecond}
-	require.Equal(t, audit.OutcomeMissed, current.takeSample(t.Context(), request, current.tickets.takeTicket(request)).Outcome)
+	require.Equal(t, audit.OutcomeMissed, f.takeSampleIn(t, current, plain).Outcome)
 }
 
 func TestAuditContinuesAfterTheIssuerFails(t *testing.T) {

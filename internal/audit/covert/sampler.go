@@ -1,4 +1,4 @@
-// Package covert runs audits over the network: it fetches audit tickets in batches, opens covert subscriptions
+// Package covert runs audits over the network: it obtains audit tickets, opens covert subscriptions
 // through the subscribers' own connection code, confirms failures with a witness, and meters every message.
 package covert
 
@@ -16,7 +16,6 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/audit"
-	"github.com/streamjury/streamjury/internal/issuerclient"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/transport"
 )
@@ -37,6 +36,8 @@ type Config struct {
 	// Certificate holds the node key or service key with which the auditor asks issuers for tickets.
 	Certificate tls.Certificate
 	Ledger      Ledger
+	// LocalIssuer, unless nil, issues every ticket in place of the remote issuers.
+	LocalIssuer LocalIssuer
 	// Dial reaches issuers. AuditDial reaches the audited relays, and defaults to Dial.
 	Dial      transport.DialFunc
 	AuditDial transport.DialFunc
@@ -50,7 +51,7 @@ type Config struct {
 // Sampler runs any number of audits at once. It is safe for concurrent use.
 type Sampler struct {
 	config  Config
-	issuers *issuerclient.Pool
+	issuers *remoteIssuers
 	metrics metrics
 }
 
@@ -63,11 +64,11 @@ func NewSampler(config Config) *Sampler {
 		config.Now = time.Now
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	return &Sampler{config: config, issuers: issuerclient.NewPool(config.Dial, config.Certificate), metrics: newMetrics(config.Metrics)}
+	return &Sampler{config: config, issuers: newRemoteIssuers(config.Dial, config.Certificate), metrics: newMetrics(config.Metrics)}
 }
 
 // Close closes the connections to issuers.
-func (s *Sampler) Close() { s.issuers.Close() }
+func (s *Sampler) Close() { s.issuers.pool.Close() }
 
 // NewSecretRandom returns a generator that nobody else can predict, as the times and streams of samples require.
 func NewSecretRandom() *rand.Rand {
@@ -97,29 +98,32 @@ func (s *Sampler) Run(ctx context.Context, target *apiv1.AuditTarget, examinatio
 	s.metrics.runningAudits.Inc()
 	defer s.metrics.runningAudits.Dec()
 	ctx, cancel := context.WithCancel(ctx)
-	session := newSession(s, target)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()
 
-	listUpcoming := func(count int) []int {
+	var tickets ticketSource = localTickets{issuer: s.config.LocalIssuer, target: target}
+	if s.config.LocalIssuer == nil {
+		stock := newTicketStock(s, target)
+		tasks.Go(func() {
+			stock.maintainStock(ctx, func(count int) []int {
+				lock.Lock()
+				defer lock.Unlock()
+				return examination.ListUpcomingStreams(count)
+			})
+		})
+		stock.waitForFirstBatch(ctx)
+		tickets = stock
+	}
+	session := newSession(s, target, tickets, func(current *apiv1.AuditTarget) {
 		lock.Lock()
 		defer lock.Unlock()
-		return examination.ListUpcomingStreams(count)
-	}
-	tasks.Go(func() { session.tickets.maintainStock(ctx, listUpcoming) })
-	tasks.Go(func() {
-		session.followAssignments(ctx, func(current *apiv1.AuditTarget) {
-			lock.Lock()
-			defer lock.Unlock()
-			examination.UpdateTarget(current)
-		})
+		examination.UpdateTarget(current)
 	})
-	session.tickets.waitForFirstBatch(ctx)
 
 	recorded := make(chan struct{}, 1)
-	runSample := func(request audit.SampleRequest, grant *credentials) {
-		result := session.takeSample(ctx, request, grant)
+	runSample := func(request audit.SampleRequest) {
+		result := session.takeSample(ctx, request)
 		s.metrics.countSample(result.Outcome)
 		lock.Lock()
 		if s.config.Ledger.IsSharedOutage() {
@@ -135,8 +139,7 @@ func (s *Sampler) Run(ctx context.Context, target *apiv1.AuditTarget, examinatio
 		lock.Lock()
 		now := s.GetTime()
 		for request, isDue := examination.Poll(now); isDue; request, isDue = examination.Poll(now) {
-			grant := session.tickets.takeTicket(request)
-			tasks.Go(func() { runSample(request, grant) })
+			tasks.Go(func() { runSample(request) })
 		}
 		nextTime := examination.GetNextTime()
 		lock.Unlock()

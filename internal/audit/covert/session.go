@@ -10,19 +10,28 @@ import (
 	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/retry"
 )
 
-// resumeFraction of the samples that can do so cheaply name an earlier head, as a subscriber that reconnects does.
-const resumeFraction = 0.25
+const (
+	// resumeFraction of the samples that can do so cheaply name an earlier head, as a subscriber that reconnects does.
+	resumeFraction = 0.25
+	// cleanIntervalFactor lengthens the interval between reads of the target while every sample is served.
+	cleanIntervalFactor = 5
+	// targetTimeout bounds the time that a sample's result waits for the ledger.
+	targetTimeout = 2 * time.Second
+)
 
 // session is what one audit has learned about its accused.
 type session struct {
 	sampler *Sampler
 	target  *apiv1.AuditTarget
-	tickets *ticketStock
-	// sawFailure asks followAssignments for a fresh AuditTarget.
-	sawFailure chan struct{}
+	tickets ticketSource
+	// onTarget receives each target that refreshTarget reads.
+	onTarget func(*apiv1.AuditTarget)
+
+	// targetMutex serializes refreshTarget, and guards targetReadAt.
+	targetMutex  sync.Mutex
+	targetReadAt time.Time
 
 	mutex  sync.Mutex
 	random *rand.Rand
@@ -42,29 +51,36 @@ type observedHead struct {
 	observedAt time.Time
 }
 
-func newSession(sampler *Sampler, target *apiv1.AuditTarget) *session {
+func newSession(sampler *Sampler, target *apiv1.AuditTarget, tickets ticketSource, onTarget func(*apiv1.AuditTarget)) *session {
 	return &session{
-		sampler: sampler, target: target, tickets: newTicketStock(sampler, target), sawFailure: make(chan struct{}, 1),
+		sampler: sampler, target: target, tickets: tickets, onTarget: onTarget, targetReadAt: time.Now(),
 		random: NewSecretRandom(), accusedEndpoint: target.GetRelay(), removedStreams: map[protocol.StreamID]bool{},
 		lastHeads: map[protocol.StreamID]observedHead{}, minLatencies: map[identity.PublicKey]time.Duration{},
 	}
 }
 
-// followAssignments rereads the target after failures, because a relay rightly refuses a stream that has left it,
-// and periodically, because a relay that gains traffic may lose more. It passes each target to onTarget.
-func (s *session) followAssignments(ctx context.Context, onTarget func(*apiv1.AuditTarget)) {
-	for {
-		select {
-		case <-s.sawFailure:
-		case <-time.After(audit.GetTargetInterval(s.sampler.config.EpochLength) / 2):
-		case <-ctx.Done():
-			return
-		}
-		if current, err := s.sampler.config.Ledger.GetAuditTarget(ctx, protocol.RelayID(s.target.GetRelay().GetRelayId())); err == nil {
-			s.adoptTarget(current)
-			onTarget(current)
-		}
-		_ = retry.Sleep(ctx, audit.GetTargetInterval(s.sampler.config.EpochLength)/2)
+// refreshTarget rereads a target that is too old to judge a sample with outcome: a relay rightly refuses a stream
+// that has left it, and one that has gained traffic may lose more. An audit reads nothing between its samples.
+func (s *session) refreshTarget(ctx context.Context, outcome audit.Outcome) {
+	maxAge, ledger := audit.GetTargetInterval(s.sampler.config.EpochLength), s.sampler.config.Ledger
+	switch outcome {
+	case audit.OutcomeServed:
+		maxAge *= cleanIntervalFactor
+	case audit.OutcomeUnavailable:
+		maxAge /= 2
+	default:
+	}
+	s.targetMutex.Lock()
+	defer s.targetMutex.Unlock()
+	if time.Since(s.targetReadAt) < maxAge || !ledger.IsConnected() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, targetTimeout)
+	defer cancel()
+	current, err := ledger.GetAuditTarget(ctx, protocol.RelayID(s.target.GetRelay().GetRelayId()))
+	if s.targetReadAt = time.Now(); err == nil {
+		s.adoptTarget(current)
+		s.onTarget(current)
 	}
 }
 

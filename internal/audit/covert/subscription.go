@@ -29,6 +29,9 @@ var errHistoryFlood = errors.New("relay sent messages that span far more time th
 // minFloodCount is the number of deliveries that a subscription accepts whatever their publish times.
 const minFloodCount = 32
 
+// drainTimeout bounds the wait for the messages that a relay sent before it saw the end of a subscription.
+const drainTimeout = 250 * time.Millisecond
+
 // subscription is one covert connection. Only one goroutine uses it at a time.
 type subscription struct {
 	sampler    *Sampler
@@ -45,6 +48,7 @@ type subscription struct {
 	pingCount      int
 	idleFrameCount int
 	isPingPending  bool
+	isUnsubscribed bool
 }
 
 // countingConn adds the bytes of both directions to byteCount.
@@ -88,9 +92,41 @@ func (s *subscription) open(ctx context.Context, relay *apiv1.RelayEndpoint, aft
 	return nil
 }
 
+// unsubscribe ends the auditor's side of the connection, so that the relay stops sending.
+func (s *subscription) unsubscribe() {
+	if !s.isUnsubscribed {
+		s.isUnsubscribed = true
+		_ = s.connection.CloseWrite() // The next read reports a broken connection.
+	}
+}
+
+// drainDeliveries counts the messages that are still in flight. They are no evidence, but the relay sent them.
+func (s *subscription) drainDeliveries() {
+	s.unsubscribe()
+	s.connection.SetReadDeadline(time.Now().Add(drainTimeout))
+	for range maxIdleFrames {
+		frame, err := s.connection.ReadFrame()
+		if err != nil {
+			return
+		}
+		s.countDelivery(frame)
+	}
+}
+
+func (s *subscription) countDelivery(frame wire.Frame) {
+	if frame.Type() == wire.TypeMessage {
+		s.deliveryCount++
+		s.deliveryBytes += len(frame)
+	}
+}
+
 // finish closes the connection, meters its traffic and returns its cost in messages.
 func (s *subscription) finish() int {
 	if s.connection != nil {
+		// A relay that floods would otherwise spend the audit's budget a second time.
+		if !s.isFlooded() && s.idleFrameCount <= maxIdleFrames {
+			s.drainDeliveries()
+		}
 		s.stopWatch()
 		s.connection.Close()
 	}
@@ -103,6 +139,11 @@ func (s *subscription) finish() int {
 // readUntil feeds frames to the trace until isDone holds, or until deadline, which is not an error.
 func (s *subscription) readUntil(deadline time.Time, isDone func() bool) error {
 	s.connection.SetReadDeadline(deadline)
+	return s.readFrames(isDone)
+}
+
+// readFrames is readUntil with the connection's current read deadline.
+func (s *subscription) readFrames(isDone func() bool) error {
 	for isDone == nil || !isDone() {
 		frame, err := s.connection.ReadFrame()
 		if errors.Is(err, os.ErrDeadlineExceeded) {
@@ -118,11 +159,15 @@ func (s *subscription) readUntil(deadline time.Time, isDone func() bool) error {
 }
 
 // synchronize pings the relay and reads up to the Pong, which follows every message that the relay owes so far.
-func (s *subscription) synchronize(timeout time.Duration) error {
+// With isLast it unsubscribes behind the Ping, so that the relay sends no message after the Pong.
+func (s *subscription) synchronize(timeout time.Duration, isLast bool) error {
 	s.pingCount++
 	s.isPingPending = true
 	if err := s.connection.WriteControl(wire.TypePing, &apiv1.Ping{}); err != nil {
 		return err
+	}
+	if isLast {
+		s.unsubscribe()
 	}
 	if err := s.readUntil(time.Now().Add(timeout), func() bool { return !s.isPingPending }); err != nil {
 		return err
@@ -157,11 +202,11 @@ func (s *subscription) handleFrame(frame wire.Frame) error {
 		s.trace.StateHead(protocol.Sequence(pong.GetHead()))
 		s.isPingPending = false
 	case wire.TypePing:
-		if err := s.connection.AnswerPing(frame); err != nil {
+		if err := s.connection.AnswerPing(frame); err != nil && !s.isUnsubscribed {
 			return err
 		}
 	case wire.TypeProbe:
-		if err := s.answerProbe(frame); err != nil {
+		if err := s.answerProbe(frame); err != nil && !s.isUnsubscribed {
 			return err
 		}
 	default:
@@ -201,17 +246,13 @@ func (s *subscription) isFlooded() bool {
 
 // handleMessage treats an invalid message as not delivered, so that the next stated head reveals a miss.
 func (s *subscription) handleMessage(frame wire.Frame) {
-	isMessage := frame.Type() == wire.TypeMessage
-	if isMessage {
-		s.deliveryCount++
-		s.deliveryBytes += len(frame)
-	}
+	s.countDelivery(frame)
 	message, err := frame.DecodeMessage()
 	if err != nil || uint32(message.Stream) != s.grant.ticket.GetStreamId() || message.Sequence <= s.trace.GetHead() ||
 		!frame.VerifySignature(s.grant.publisherKey, s.sampler.config.Network) {
 		return
 	}
-	if isMessage {
+	if frame.Type() == wire.TypeMessage {
 		s.trace.AddMessage(message, s.sampler.config.Now())
 	} else {
 		s.trace.StateHead(message.Sequence)

@@ -36,7 +36,9 @@ type Config struct {
 	// AuditDial opens covert subscriptions, and defaults to Dial. Its source address should be one that relays
 	// cannot associate with the sponsor.
 	AuditDial transport.DialFunc
-	Meter     audit.Meter
+	// LocalIssuer is the issuer in the same process. Without one the sentinel requests its tickets in batches.
+	LocalIssuer covert.LocalIssuer
+	Meter       audit.Meter
 	// OnReady is called once the sponsor is known and reports are accepted.
 	OnReady func()
 
@@ -64,7 +66,7 @@ func Run(ctx context.Context, config Config) error {
 	epochLength := protocol.GetEpochLength(snapshot.Parameters)
 	sampler := covert.NewSampler(covert.Config{
 		Network: config.Client.NetworkID(), EpochLength: epochLength, Certificate: certificate, Ledger: covert.NewLedger(config.Client, config.View),
-		Dial: config.Dial, AuditDial: config.AuditDial, Meter: config.Meter, Now: config.Now, Logger: config.Logger, Metrics: config.Metrics,
+		LocalIssuer: config.LocalIssuer, Dial: config.Dial, AuditDial: config.AuditDial, Meter: config.Meter, Now: config.Now, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	defer sampler.Close()
 	role := &role{sponsor: protocol.SponsorID(snapshot.GetOwnSponsor().GetId())}

@@ -15,20 +15,13 @@ import (
 )
 
 const (
-	// The look-ahead doubles with each batch: a short audit wastes few tickets and a long one makes few requests.
-	initialLookahead   = 24
-	maxLookahead       = 256
-	maxSparesPerStream = 8
-	issuerTimeout      = 5 * time.Second
+	// The look-ahead doubles after a batch that lasted under fastBatchEpochFraction, and halves after any other: a
+	// short or slow audit wastes few tickets and a fast one makes few requests.
+	initialLookahead       = 24
+	maxLookahead           = 256
+	fastBatchEpochFraction = 0.2
+	maxSparesPerStream     = 8
 )
-
-// credentials admit one covert subscription.
-type credentials struct {
-	key          identity.PrivateKey
-	ticket       *apiv1.Ticket
-	route        *apiv1.StreamRoute
-	publisherKey identity.PublicKey
-}
 
 // ticketStock holds tickets for an audit's next samples. A sample never waits for the issuer: samples that were
 // released together would exceed the rate that the threshold assumes.
@@ -114,11 +107,10 @@ func (s *ticketStock) takeRequestCount() int {
 // maintainStock refills the stock until ctx ends. After a refill that left a shortage it pauses, for longer each time.
 func (s *ticketStock) maintainStock(ctx context.Context, listUpcoming func(count int) []int) {
 	failureCount := 0
-	for lookahead := initialLookahead; ; lookahead = min(2*lookahead, maxLookahead) {
-		isComplete := s.refillStock(ctx, listUpcoming(lookahead))
-		if lookahead == initialLookahead {
-			close(s.firstBatch)
-		}
+	signalFirstBatch := sync.OnceFunc(func() { close(s.firstBatch) })
+	for lookahead := initialLookahead; ; {
+		isComplete, refilledAt := s.refillStock(ctx, listUpcoming(lookahead)), time.Now()
+		signalFirstBatch()
 		if isComplete {
 			failureCount = 0
 		} else {
@@ -130,36 +122,38 @@ func (s *ticketStock) maintainStock(ctx context.Context, listUpcoming func(count
 		case <-ctx.Done():
 			return
 		}
+		if time.Since(refilledAt).Seconds() < fastBatchEpochFraction*s.sampler.config.EpochLength.Seconds() {
+			lookahead = min(2*lookahead, maxLookahead)
+		} else {
+			lookahead = max(lookahead/2, initialLookahead)
+		}
 	}
 }
 
-type issuerEndpoint struct{ address, serviceKey string }
-
-// refillStock makes one request to each issuer that serves an upcoming stream which lacks tickets.
+// refillStock makes one request for each sponsor with an upcoming stream that lacks tickets.
 func (s *ticketStock) refillStock(ctx context.Context, upcoming []int) (isComplete bool) {
 	neededCounts := map[int]int{}
 	for _, index := range upcoming {
 		neededCounts[index]++
 	}
-	shortages := map[issuerEndpoint]map[int]int{}
+	shortages := map[string]map[int]int{} // By service key, then by the stream's index.
 	s.mutex.Lock()
 	s.takenCount, s.lookahead = 0, len(upcoming)
 	for index, neededCount := range neededCounts {
 		if shortage := neededCount - len(s.tickets[index]); shortage > 0 {
-			stream := s.target.GetStreams()[index]
-			issuer := issuerEndpoint{stream.GetIssuerAddress(), string(stream.GetServiceKey())}
-			if shortages[issuer] == nil {
-				shortages[issuer] = map[int]int{}
+			serviceKey := string(s.target.GetStreams()[index].GetServiceKey())
+			if shortages[serviceKey] == nil {
+				shortages[serviceKey] = map[int]int{}
 			}
-			shortages[issuer][index] = shortage
+			shortages[serviceKey][index] = shortage
 		}
 	}
 	s.requestCount += len(shortages)
 	s.mutex.Unlock()
 
 	results := make(chan error, len(shortages))
-	for issuer, counts := range shortages {
-		go func() { results <- s.fetchTickets(ctx, issuer, counts) }()
+	for serviceKey, counts := range shortages {
+		go func() { results <- s.fetchTickets(ctx, []byte(serviceKey), counts) }()
 	}
 	isComplete = true
 	for range shortages {
@@ -173,10 +167,10 @@ func (s *ticketStock) refillStock(ctx context.Context, upcoming []int) (isComple
 	return isComplete
 }
 
-func (s *ticketStock) fetchTickets(ctx context.Context, issuer issuerEndpoint, counts map[int]int) error {
-	serviceKey, err := identity.NewPublicKey([]byte(issuer.serviceKey))
+func (s *ticketStock) fetchTickets(ctx context.Context, encodedKey []byte, counts map[int]int) error {
+	serviceKey, err := identity.NewPublicKey(encodedKey)
 	if err != nil {
-		return fmt.Errorf("service key of issuer %q: %w", issuer.address, err)
+		return fmt.Errorf("service_key of the audit target: %w", err)
 	}
 	request := &apiv1.IssueAuditTicketsRequest{RelayId: s.target.GetRelay().GetRelayId()}
 	indexes, keys := map[uint32]int{}, map[uint32][]identity.PrivateKey{}
@@ -191,12 +185,11 @@ func (s *ticketStock) fetchTickets(ctx context.Context, issuer issuerEndpoint, c
 		}
 		indexes[order.StreamId], request.Orders = index, append(request.Orders, order)
 	}
-	ctx, cancel := context.WithTimeout(ctx, issuerTimeout)
-	defer cancel()
-	response, err := s.sampler.issuers.GetClient(issuer.address, serviceKey).IssueAuditTickets(ctx, request)
+	address := s.sampler.issuers.chooseAddress(serviceKey, s.target)
+	response, err := s.sampler.issuers.requestTickets(ctx, address, serviceKey, request)
 	s.sampler.RecordTraffic(audit.KindTicketRequest, 1, request.SizeVT()+response.SizeVT())
 	if err != nil {
-		return fmt.Errorf("issuer %q: %w", issuer.address, err)
+		return fmt.Errorf("issuer %q: %w", address, err)
 	}
 	for _, batch := range response.GetBatches() {
 		stream := batch.GetRoute().GetStreamId()
@@ -205,7 +198,8 @@ func (s *ticketStock) fetchTickets(ctx context.Context, issuer issuerEndpoint, c
 		}
 	}
 	if len(indexes) > 0 {
-		return fmt.Errorf("issuer %q served %d of %d streams", issuer.address, len(counts)-len(indexes), len(counts))
+		s.sampler.issuers.forgetAddress(serviceKey) // Its view of the ledger may be behind.
+		return fmt.Errorf("issuer %q served %d of %d streams", address, len(counts)-len(indexes), len(counts))
 	}
 	return nil
 }
