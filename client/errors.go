@@ -17,8 +17,8 @@ var (
 	ErrInvalidRequest = errors.New("invalid request")
 	// ErrUnavailable reports that the context ended before any node answered. A transaction may still be applied.
 	ErrUnavailable = errors.New("ledger unavailable")
-	// ErrOutcomeUnknown reports a transaction that expired while it was being resent. An earlier attempt may have
-	// been applied; query the state to find out.
+	// ErrOutcomeUnknown reports a transaction that expired, or could not pay its fee, while it was being resent.
+	// An earlier attempt may have been applied; query the state to find out.
 	ErrOutcomeUnknown = errors.New("transaction outcome unknown")
 	// ErrClosed reports a call on a closed Client.
 	ErrClosed = errors.New("ledger client closed")

@@ -56,7 +56,7 @@ func (c *Client) SubmitSigned(ctx context.Context, signed *apiv1.Transaction) (*
 	switch result := acknowledgement.GetResult(); {
 	case result.GetRejectionCode() == apiv1.RejectionCode_REJECTION_CODE_UNSPECIFIED:
 		return acknowledgement, nil
-	case result.RejectionCode == apiv1.RejectionCode_REJECTION_CODE_EXPIRED && wasResent:
+	case wasResent && (result.RejectionCode == transaction.Expired || result.RejectionCode == transaction.FeeUnpaid):
 		return nil, fmt.Errorf("%w: %s", ErrOutcomeUnknown, result.RejectionReason)
 	default:
 		return nil, transaction.GetResultError(result)

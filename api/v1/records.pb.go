@@ -1058,7 +1058,7 @@ type NetworkStatus struct {
 	DeliveriesPerEpoch uint64 `protobuf:"varint,12,opt,name=deliveries_per_epoch,json=deliveriesPerEpoch,proto3" json:"deliveries_per_epoch,omitempty"`
 	// True while more than 15% of stake is absent.
 	SharedOutage bool `protobuf:"varint,13,opt,name=shared_outage,json=sharedOutage,proto3" json:"shared_outage,omitempty"`
-	// Held pay that ejected relays forfeited. Nobody receives it.
+	// Transaction fees, and the pay that ejected relays forfeited. Nobody receives it.
 	Burned uint64 `protobuf:"varint,14,opt,name=burned,proto3" json:"burned,omitempty"`
 	// Slashed stake, forfeited bonds and forfeited flag deposits that the court has not paid out as rewards or seat fees.
 	Treasury      uint64 `protobuf:"varint,15,opt,name=treasury,proto3" json:"treasury,omitempty"`

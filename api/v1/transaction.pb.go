@@ -35,21 +35,25 @@ const (
 	RejectionCode_REJECTION_CODE_INSUFFICIENT_FUNDS RejectionCode = 7
 	RejectionCode_REJECTION_CODE_WRONG_STATE        RejectionCode = 8
 	RejectionCode_REJECTION_CODE_LIMIT_EXCEEDED     RejectionCode = 9
+	// The signer has neither allowance nor balance for the fee. The ledger does not remember this answer, so another
+	// copy of the transaction can be applied once the signer can pay.
+	RejectionCode_REJECTION_CODE_FEE_UNPAID RejectionCode = 10
 )
 
 // Enum value maps for RejectionCode.
 var (
 	RejectionCode_name = map[int32]string{
-		0: "REJECTION_CODE_UNSPECIFIED",
-		1: "REJECTION_CODE_MALFORMED",
-		2: "REJECTION_CODE_BAD_SIGNATURE",
-		3: "REJECTION_CODE_EXPIRED",
-		4: "REJECTION_CODE_UNAUTHORIZED",
-		5: "REJECTION_CODE_NOT_FOUND",
-		6: "REJECTION_CODE_CONFLICT",
-		7: "REJECTION_CODE_INSUFFICIENT_FUNDS",
-		8: "REJECTION_CODE_WRONG_STATE",
-		9: "REJECTION_CODE_LIMIT_EXCEEDED",
+		0:  "REJECTION_CODE_UNSPECIFIED",
+		1:  "REJECTION_CODE_MALFORMED",
+		2:  "REJECTION_CODE_BAD_SIGNATURE",
+		3:  "REJECTION_CODE_EXPIRED",
+		4:  "REJECTION_CODE_UNAUTHORIZED",
+		5:  "REJECTION_CODE_NOT_FOUND",
+		6:  "REJECTION_CODE_CONFLICT",
+		7:  "REJECTION_CODE_INSUFFICIENT_FUNDS",
+		8:  "REJECTION_CODE_WRONG_STATE",
+		9:  "REJECTION_CODE_LIMIT_EXCEEDED",
+		10: "REJECTION_CODE_FEE_UNPAID",
 	}
 	RejectionCode_value = map[string]int32{
 		"REJECTION_CODE_UNSPECIFIED":        0,
@@ -62,6 +66,7 @@ var (
 		"REJECTION_CODE_INSUFFICIENT_FUNDS": 7,
 		"REJECTION_CODE_WRONG_STATE":        8,
 		"REJECTION_CODE_LIMIT_EXCEEDED":     9,
+		"REJECTION_CODE_FEE_UNPAID":         10,
 	}
 )
 
@@ -1558,7 +1563,7 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\x11TransactionResult\x12C\n" +
 	"\x0erejection_code\x18\x01 \x01(\x0e2\x1c.streamjury.v1.RejectionCodeR\rrejectionCode\x12)\n" +
 	"\x10rejection_reason\x18\x02 \x01(\tR\x0frejectionReason\x12\x10\n" +
-	"\x03ids\x18\x03 \x03(\x04R\x03ids*\xd1\x02\n" +
+	"\x03ids\x18\x03 \x03(\x04R\x03ids*\xf0\x02\n" +
 	"\rRejectionCode\x12\x1e\n" +
 	"\x1aREJECTION_CODE_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18REJECTION_CODE_MALFORMED\x10\x01\x12 \n" +
@@ -1569,7 +1574,9 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\x17REJECTION_CODE_CONFLICT\x10\x06\x12%\n" +
 	"!REJECTION_CODE_INSUFFICIENT_FUNDS\x10\a\x12\x1e\n" +
 	"\x1aREJECTION_CODE_WRONG_STATE\x10\b\x12!\n" +
-	"\x1dREJECTION_CODE_LIMIT_EXCEEDED\x10\tB/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
+	"\x1dREJECTION_CODE_LIMIT_EXCEEDED\x10\t\x12\x1d\n" +
+	"\x19REJECTION_CODE_FEE_UNPAID\x10\n" +
+	"B/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
 
 var (
 	file_streamjury_v1_transaction_proto_rawDescOnce sync.Once

@@ -21,7 +21,6 @@ import (
 const (
 	adminBalance   = 1_000_000_000
 	sponsorBalance = 1_000_000_000
-	// Transfers are even, so an odd balance never reaches 0, which would leave the signer without an account.
 	accountBalance = 1_000_001
 
 	// The counters of sponsorGroup are the sponsor's balance and then the funding of streams 1, 2 and so on.

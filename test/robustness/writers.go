@@ -79,6 +79,8 @@ func (r *run) executeTransfer(ctx context.Context, node *ledgerNode, random *ran
 		if attempt.Answered {
 			answer := response.GetAcknowledgements()[0]
 			attempt.Code, attempt.RecordIndex = answer.GetResult().GetRejectionCode(), answer.GetRecordIndex()
+			// This answer is documented as not final.
+			attempt.Answered = attempt.Code != apiv1.RejectionCode_REJECTION_CODE_FEE_UNPAID
 		}
 		appendRecord(r, &record.Attempts, attempt)
 		return attempt.Answered

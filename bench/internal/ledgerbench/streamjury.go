@@ -17,7 +17,10 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/node"
 )
 
-const initialBalance = 1 << 40
+const (
+	initialBalance = 1 << 40
+	transferFee    = 1
+)
 
 // streamjurySystem signs each transfer inside the timed call.
 type streamjurySystem struct {
@@ -68,7 +71,7 @@ func (s *streamjurySystem) write(ctx context.Context, writer, key int) error {
 	if err != nil {
 		return err
 	}
-	s.balanceChanges[key].Add(-amount)
+	s.balanceChanges[key].Add(-amount - transferFee)
 	s.balanceChanges[recipient].Add(amount)
 	if acknowledgement.RecordIndex != 0 { // The answer to a resent transaction has no index.
 		s.recordIndexes[writer] = append(s.recordIndexes[writer], acknowledgement.RecordIndex)

@@ -44,7 +44,7 @@ type Applied struct {
 	Ignored error
 }
 
-var errRepeatedTransaction = errors.New("transaction was already applied")
+var errNoEffect = errors.New("transaction was already applied, has expired or is unpaid")
 
 // New returns the machine at genesis. A nil curve selects BLS12-381; only simulations pass another.
 func New(genesis *apiv1.Genesis, curve beacon.Curve) (*Machine, error) {
@@ -114,9 +114,9 @@ func (m *Machine) executeEntry(entry Entry) (state.Outcome, error) {
 }
 
 func (m *Machine) applyTransaction(checked transaction.Checked) (state.Outcome, error) {
-	outcome := m.state.ApplyTransaction(checked.Signer, checked.Body)
-	if outcome.Repeated {
-		return outcome, errRepeatedTransaction
+	outcome := m.state.ApplyChecked(checked)
+	if outcome.Unchanged {
+		return outcome, errNoEffect
 	}
 	if outcome.Changes.LedgerMembers {
 		m.beaconState = beacon.SetMembers(m.beaconState, m.state.GetLedgerMembers())

@@ -28,7 +28,6 @@ type submitter struct {
 	verifiers    *semaphore.Weighted
 	pendingBytes *semaphore.Weighted
 	signers      *signerLimiter
-	rejections   *rejectionLimiter
 }
 
 func newSubmitter(limits Limits) *submitter {
@@ -36,7 +35,6 @@ func newSubmitter(limits Limits) *submitter {
 		verifiers:    semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)-1, 1))),
 		pendingBytes: semaphore.NewWeighted(maxPendingBytes),
 		signers:      newSignerLimiter(limits.TransactionsPerSecond),
-		rejections:   newRejectionLimiter(),
 	}
 }
 
@@ -90,7 +88,7 @@ func (s *service) checkSignatures(ctx context.Context, batch *submission) error 
 }
 
 // screenSigners answers, without writing to the log, each transaction that is a repeat, expires too early or too
-// late, or has an unknown signer. A recorded result is final wherever it is read, but a refusal is right
+// late, or has a signer that is unknown or cannot pay. A recorded result is final wherever it is read, but a refusal is right
 // only on a current state.
 func (s *service) screenSigners(ctx context.Context, batch *submission) error {
 	if !s.screenOnState(batch, false) {
@@ -119,6 +117,8 @@ func (s *service) screenOnState(batch *submission, isCurrent bool) (needsCurrent
 				refusal = transaction.Reject(transaction.Unauthorized, "signer %s has no account and no role on this ledger", checked.Signer)
 			} else if expiresAt := protocol.Timestamp(checked.Body.ExpiresAtMs); expiresAt < ledger.GetTime() {
 				refusal = transaction.Reject(transaction.Expired, "expires_at_ms is %d, ledger time is %d", expiresAt, ledger.GetTime())
+			} else if refusal == nil {
+				refusal = ledger.CheckFee(checked)
 			}
 			if needsCurrentState = needsCurrentState || refusal != nil; refusal != nil && isCurrent {
 				batch.reject(index, refusal)
@@ -131,16 +131,6 @@ func (s *service) screenOnState(batch *submission, isCurrent bool) (needsCurrent
 // limitSigners fails the whole call, not one transaction: a rejection would be a final answer, and an earlier copy of
 // that transaction may yet be applied.
 func (s *service) limitSigners(_ context.Context, batch *submission) error {
-	for index, signed := range batch.transactions {
-		if batch.acknowledgements[index] != nil {
-			continue
-		}
-		if signer := batch.checked[index].Signer; !s.submitter.rejections.isAllowed(s.config.Now(), signer, len(signed.Body)) {
-			s.metrics.refusals.WithLabelValues("rejected_bytes").Inc()
-			return newError(connect.CodeResourceExhausted, "signer %s exceeds its allowance of %d bytes of rejected transactions; a body over %d bytes must wait",
-				signer, rejectedBurstBytes, maxSmallBodyBytes)
-		}
-	}
 	if signer, isAllowed := s.submitter.signers.charge(s.config.Now(), batch); !isAllowed {
 		s.metrics.refusals.WithLabelValues("transaction_rate").Inc()
 		return newError(connect.CodeResourceExhausted, "signer %s exceeds %d transactions per second", signer, s.config.Limits.TransactionsPerSecond)
@@ -178,9 +168,6 @@ func (s *service) replicate(ctx context.Context, batch *submission) error {
 			} else {
 				applied := result.(machine.Applied)
 				batch.acknowledgements[index] = &apiv1.Acknowledgement{Result: applied.Result, RecordIndex: applied.RecordIndex}
-				if applied.Result.GetRejectionCode() != apiv1.RejectionCode_REJECTION_CODE_UNSPECIFIED {
-					s.submitter.rejections.charge(s.config.Now(), batch.checked[index].Signer, len(batch.transactions[index].Body))
-				}
 			}
 			if remaining.Add(-1) == 0 {
 				s.submitter.pendingBytes.Release(commandBytes)

@@ -10,14 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/api/v1/apiv1connect"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/ledger/node"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/transport"
 )
 
 func TestRefusedTransactionsStayOutOfTheHistory(t *testing.T) {
@@ -64,7 +62,7 @@ func TestRepeatReturnsTheFirstResultOnEveryNode(t *testing.T) {
 	t.Parallel()
 	cluster := ledgertest.Start(t, ledgertest.Config{NodeCount: 3})
 	payer, recipient := identity.GenerateKey(), identity.GenerateKey().Public()
-	cluster.Fund(payer.Public(), 10)
+	cluster.Fund(payer.Public(), 13)
 	body := ledgertest.NewTransfer(recipient, 10)
 	body.RequestId = client.DeriveRequestID("invoice 17")
 	signed, err := cluster.Client.Sign(payer, body)
@@ -87,7 +85,7 @@ func TestRepeatReturnsTheFirstResultOnEveryNode(t *testing.T) {
 	conflicting.RequestId = body.RequestId
 	_, err = cluster.Client.Submit(cluster.NewContext(), payer, conflicting)
 	require.Equal(t, transaction.Conflict, client.GetRejectionCode(err))
-	_, err = cluster.Client.Submit(cluster.NewContext(), payer, ledgertest.NewTransfer(recipient, 1))
+	_, err = cluster.Client.Submit(cluster.NewContext(), payer, ledgertest.NewTransfer(recipient, 2))
 	require.Equal(t, transaction.InsufficientFunds, client.GetRejectionCode(err))
 }
 
@@ -98,7 +96,7 @@ func TestSignerFundedThroughOneNodeIsKnownToTheOthersAtOnce(t *testing.T) {
 	payer := cluster.AdminKey
 	for index := range 60 {
 		next := identity.GenerateKey()
-		_, err := clients[index%len(clients)].Submit(cluster.NewContext(), payer, ledgertest.NewTransfer(next.Public(), 5))
+		_, err := clients[index%len(clients)].Submit(cluster.NewContext(), payer, ledgertest.NewTransfer(next.Public(), protocol.Amount(100-index)))
 		require.NoError(t, err)
 		payer = next
 	}
@@ -134,36 +132,30 @@ func TestSmallAccountsShareOneRateLimitAndRepeatsAreFree(t *testing.T) {
 	cluster.Submit(cluster.AdminKey, body)
 }
 
-func TestLargeRejectedTransactionsExhaustTheirSignersAllowance(t *testing.T) {
+// All 50 transfers of the batch pass the node's own check of the fee, so the state machine must refuse the unpaid ones.
+func TestHistoryHoldsOnlyWhatASignerPaidFor(t *testing.T) {
 	t.Parallel()
-	other := identity.GenerateKey()
-	frozenAt := time.Now()
-	cluster := ledgertest.Start(t, ledgertest.Config{
-		Accounts: map[identity.PublicKey]protocol.Amount{other.Public(): 10},
-		AdjustNode: func(_ protocol.ReplicaID, config *node.Config) {
-			config.Limits.TransactionsPerSecond = 1 << 20
-			config.Now = func() time.Time { return frozenAt }
-		},
-	})
-	member := cluster.GetMember(1)
-	nodeKey, err := identity.NewPublicKey(member.NodeKey)
-	require.NoError(t, err)
-	httpClient := transport.NewHTTPClient(nil, transport.NewClientConfig(nodeKey))
-	defer httpClient.CloseIdleConnections()
-	service := apiv1connect.NewLedgerServiceClient(httpClient, "https://"+member.ApiAddress)
-	submitTransfer := func(signer identity.PrivateKey, recipientKeyBytes int) error {
-		signed, err := cluster.Client.Sign(signer, client.NewBody(&apiv1.Transfer{RecipientKey: make([]byte, recipientKeyBytes)}))
+	payer := identity.GenerateKey()
+	cluster := ledgertest.Start(t, ledgertest.Config{Accounts: map[identity.PublicKey]protocol.Amount{payer.Public(): 10}})
+	countRecords := func() (recordCount int) {
+		request := new(apiv1.SubmitRequest)
+		for range 50 {
+			signed, err := cluster.Client.Sign(payer, ledgertest.NewTransfer(identity.GenerateKey().Public(), 1000))
+			require.NoError(t, err)
+			request.Transactions = append(request.Transactions, signed)
+		}
+		response, err := newRawClient(cluster, 1).Submit(cluster.NewContext(), request)
 		require.NoError(t, err)
-		_, err = service.Submit(cluster.NewContext(), &apiv1.SubmitRequest{Transactions: []*apiv1.Transaction{signed}})
-		return err
+		for _, acknowledgement := range response.Acknowledgements {
+			if acknowledgement.RecordIndex != 0 {
+				recordCount++
+			} else {
+				require.Equal(t, transaction.FeeUnpaid, acknowledgement.Result.RejectionCode)
+			}
+		}
+		return recordCount
 	}
-	cluster.WaitUntil("node 1 serves", func() bool { return submitTransfer(other, 1) == nil })
-
-	const largeBytes = transaction.MaxBodySize - 1024
-	for range (64 << 20) / transaction.MaxBodySize {
-		require.NoError(t, submitTransfer(cluster.AdminKey, largeBytes))
-	}
-	require.ErrorContains(t, submitTransfer(cluster.AdminKey, largeBytes), "bytes of rejected transactions")
-	require.NoError(t, submitTransfer(cluster.AdminKey, 1))
-	require.NoError(t, submitTransfer(other, largeBytes))
+	require.Equal(t, 10, countRecords())
+	require.Zero(t, countRecords())
+	require.EqualValues(t, 10, cluster.GetStatus().Burned)
 }

@@ -56,7 +56,7 @@ func TestCaseStoresNoUnknownFields(t *testing.T) {
 	voted := network.GetCase(caseID)
 	jurorID := protocol.RelayID(court.GetCurrentPanel(voted).Seats[0])
 
-	padding := protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, 100_000))
+	padding := protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, 10_000))
 	for _, padded := range []struct {
 		signer identity.PrivateKey
 		action transaction.Action

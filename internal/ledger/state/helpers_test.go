@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
@@ -100,13 +101,17 @@ func forkNetwork(t require.TestingT, network *statetest.Network) *statetest.Netw
 	return network.Fork(t, restored)
 }
 
-// encodeRecords returns every record that a client can read, to show that an entry changed none.
-func encodeRecords(network *statetest.Network) (encoded []byte) {
+// encodeRecords returns every record that a client can read, to show that an entry changed none. It adds the
+// burned money to the balance of payer, so that a fee of payer makes no difference.
+func encodeRecords(network *statetest.Network, payer identity.PrivateKey) (encoded []byte) {
 	add := func(record interface{ MarshalVT() ([]byte, error) }) {
 		part, _ := record.MarshalVT()
 		encoded = append(encoded, part...)
 	}
-	add(network.GetStatus())
+	status := network.GetStatus()
+	add(&apiv1.Account{Balance: uint64(network.GetBalance(payer.Public())) + status.Burned})
+	status.Burned = 0
+	add(status)
 	add(network.GetSponsor(1))
 	add(&apiv1.Genesis{Members: network.GetLedgerMembers()})
 	for id := range network.GetRelayCount() {
@@ -119,7 +124,9 @@ func encodeRecords(network *statetest.Network) (encoded []byte) {
 		add(network.GetCase(id))
 	}
 	for _, account := range network.GetGenesis().Accounts {
-		add(&apiv1.Account{Balance: uint64(network.GetBalance([32]byte(account.Key)))})
+		if key := identity.PublicKey(account.Key); key != payer.Public() {
+			add(&apiv1.Account{Balance: uint64(network.GetBalance(key))})
+		}
 	}
 	return encoded
 }

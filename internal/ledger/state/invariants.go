@@ -53,7 +53,7 @@ func (s *State) checkConservation() error {
 		total = addSaturating(total, funded.Record.Deposit)
 	}
 	if total != supply {
-		return fmt.Errorf("balances, stakes, bonds, held pay, deposits, treasury and burned pay add up to %d, genesis supply is %d", total, supply)
+		return fmt.Errorf("balances, stakes, bonds, held pay, deposits, treasury and burned money add up to %d, genesis supply is %d", total, supply)
 	}
 	return nil
 }

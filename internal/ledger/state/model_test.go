@@ -141,11 +141,11 @@ func TestStateAgainstModel(t *testing.T) {
 		replica := forkNetwork(t, network)
 		runOnBoth := func(step func(*statetest.Network)) { step(network); step(replica) }
 		submit := func(signer identity.PrivateKey, action transaction.Action) bool {
-			before := encodeRecords(network)
+			before := encodeRecords(network, signer)
 			result := network.Submit(signer, action)
 			require.True(t, result.EqualVT(replica.Submit(signer, action)))
 			if result.RejectionCode != 0 {
-				require.Equal(t, before, encodeRecords(network))
+				require.Equal(t, before, encodeRecords(network, signer))
 			}
 			return result.RejectionCode == 0
 		}
@@ -220,7 +220,7 @@ func TestStateAgainstModel(t *testing.T) {
 			"": func(t *rapid.T) {
 				require.NoError(t, network.CheckInvariants())
 				require.Equal(t, network.GetHash(), replica.GetHash())
-				require.Equal(t, encodeRecords(network), encodeRecords(replica))
+				require.Equal(t, encodeRecords(network, admin), encodeRecords(replica, admin))
 			},
 		})
 	})

@@ -11,13 +11,13 @@ import (
 
 // Outcome is the effect of one ledger entry.
 type Outcome struct {
-	// Result is set by ApplyTransaction only.
+	// Result is set for a transaction only.
 	Result *apiv1.TransactionResult
-	// Repeated is true when Result is the remembered result of an earlier transaction and nothing changed.
-	// A repeat with a later expiry does change the state, because the ledger must remember the request for longer.
-	Repeated bool
-	Events   []*apiv1.Event
-	Changes  Changes
+	// Unchanged is true when a transaction did not change the state, and so stays out of the history: it is a repeat,
+	// has expired, or is unpaid. A rejection is remembered, and so is a repeat's later expiry; both are changes.
+	Unchanged bool
+	Events    []*apiv1.Event
+	Changes   Changes
 }
 
 // Changes names what a watcher must read again. Each list is ascending and has no duplicates.

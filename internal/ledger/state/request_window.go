@@ -85,15 +85,10 @@ func (e requestEntry) getRepeatResult(repeat *apiv1.TransactionBody, actionHash 
 
 func getExpirySecond(expiresAtMs int64) int64 { return expiresAtMs / 1000 }
 
-// remember stores entry until expiresAtMs, unless entry already expires that late.
-func (w *requestWindow) remember(key requestKey, entry requestEntry, expiresAtMs int64) (isChanged bool) {
-	second := getExpirySecond(expiresAtMs)
-	if second <= entry.expirySecond {
-		return false
-	}
-	entry.expirySecond = second
+// remember stores entry until expiresAtMs.
+func (w *requestWindow) remember(key requestKey, entry requestEntry, expiresAtMs int64) {
+	entry.expirySecond = getExpirySecond(expiresAtMs)
 	w.insert(key, entry)
-	return true
 }
 
 func (w *requestWindow) findBucket(expirySecond int64) (index int, exists bool) {

@@ -69,6 +69,10 @@ func (s *State) restoreRecord(index int, record *statepb.SnapshotRecord) (err er
 		key, err := identity.NewPublicKey(kind.Account.GetKey())
 		s.balances[key] = kind.Account.GetBalance()
 		return err
+	case *statepb.SnapshotRecord_UsedAllowance:
+		key, err := identity.NewPublicKey(kind.UsedAllowance.GetKey())
+		s.usedAllowances[key] = kind.UsedAllowance.GetUnitCount()
+		return err
 	case *statepb.SnapshotRecord_Sponsor:
 		return s.restoreSponsor(kind.Sponsor)
 	case *statepb.SnapshotRecord_Relay:

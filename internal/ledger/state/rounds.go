@@ -16,6 +16,7 @@ const maxEpochsPerSeal = 8
 func (s *State) SealRound(now protocol.Timestamp) Outcome {
 	s.header.SealedRound++
 	s.resetSilenceAfterOutage(now)
+	previousTimeMs := s.header.TimeMs
 	for endedCount := 0; ; endedCount++ {
 		epochEnd := s.GetNextEpochEnd()
 		if epochEnd == 0 || now < epochEnd {
@@ -28,6 +29,7 @@ func (s *State) SealRound(now protocol.Timestamp) Outcome {
 		s.header.TimeMs = int64(epochEnd)
 		s.endEpoch(now)
 	}
+	s.renewAllowances(previousTimeMs)
 	s.requests.removeExpired(s.header.TimeMs)
 	s.markAbsentRelays()
 	s.watchAbsences()

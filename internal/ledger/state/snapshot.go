@@ -106,6 +106,10 @@ func (s *State) iterateRecords() iter.Seq[*statepb.SnapshotRecord] {
 			record.Kind = &statepb.SnapshotRecord_Account{Account: &apiv1.Account{Key: key[:], Balance: s.balances[key]}}
 			emit()
 		}
+		for _, key := range slices.SortedFunc(maps.Keys(s.usedAllowances), compareKeys) {
+			record.Kind = &statepb.SnapshotRecord_UsedAllowance{UsedAllowance: &statepb.UsedAllowance{Key: key[:], UnitCount: s.usedAllowances[key]}}
+			emit()
+		}
 		for _, stored := range s.sponsors {
 			record.Kind = &statepb.SnapshotRecord_Sponsor{Sponsor: stored.Sponsor}
 			emit()

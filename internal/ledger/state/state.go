@@ -29,11 +29,13 @@ type State struct {
 	// A snapshot stores these fields. Element i of a slice has ID i+1.
 	header   *statepb.StateHeader
 	balances map[identity.PublicKey]uint64
-	sponsors []*sponsor
-	relays   []*relay
-	streams  []*stream
-	requests requestWindow
-	court    *court.Court
+	// usedAllowances holds the fee units that each key has taken from its allowance in the current period.
+	usedAllowances map[identity.PublicKey]uint64
+	sponsors       []*sponsor
+	relays         []*relay
+	streams        []*stream
+	requests       requestWindow
+	court          *court.Court
 
 	// These fields derive from the stored ones; ReadSnapshot rebuilds them.
 	sponsorsByKey      map[identity.PublicKey]*sponsor // By sponsor key and by service key.
@@ -96,6 +98,7 @@ func newEmptyState(initial *apiv1.Genesis) (*State, error) {
 		parameters:         initial.Parameters,
 		networkID:          genesis.GetNetworkID(initial),
 		balances:           make(map[identity.PublicKey]uint64),
+		usedAllowances:     make(map[identity.PublicKey]uint64),
 		requests:           newRequestWindow(),
 		sponsorsByKey:      make(map[identity.PublicKey]*sponsor),
 		relaysByNodeKey:    make(map[identity.PublicKey]*relay),

@@ -11,36 +11,61 @@ import (
 // MaxBatchSize bounds the streams that one transaction creates or reports on, and with it the time to apply one.
 const MaxBatchSize = 1000
 
-// ApplyTransaction applies body, whose signature by signer the caller has verified. A repeat of a request ID with
-// the same action returns the first result, rejection included, until the latest expiry that any copy carried.
-// The State keeps no reference to body.
+// ApplyTransaction is ApplyChecked for a simulation, which has no signed form of body.
 func (s *State) ApplyTransaction(signer identity.PublicKey, body *apiv1.TransactionBody) Outcome {
+	return s.ApplyChecked(transaction.Checked{Signer: signer, Body: body, Size: transaction.EnvelopeSize + body.SizeVT()})
+}
+
+// ApplyChecked charges for a transaction whose signature the caller has verified, and applies it. A repeat of a request
+// ID with the same action returns the first result, rejection included, until the latest expiry that any paid copy
+// carried. The State keeps no reference to the body.
+func (s *State) ApplyChecked(checked transaction.Checked) Outcome {
+	body := checked.Body
 	if size := len(body.GetRequestId()); size != transaction.RequestIDSize {
-		return newRejectedOutcome(transaction.Reject(transaction.Malformed,
-			"request_id has %d bytes, expected %d", size, transaction.RequestIDSize))
+		return newRefusal(transaction.Reject(transaction.Malformed, "request_id has %d bytes, expected %d", size, transaction.RequestIDSize))
 	}
-	key, actionHash := getRequestKey(signer, body.RequestId), hashAction(body)
+	key, actionHash := getRequestKey(checked.Signer, body.RequestId), hashAction(body)
 	if first, exists := s.requests.find(key); exists {
-		isExtended := s.requests.remember(key, first, body.ExpiresAtMs)
-		return Outcome{Result: first.getRepeatResult(body, actionHash), Repeated: !isExtended && first.actionHash == actionHash}
+		isExtended := getExpirySecond(body.ExpiresAtMs) > first.expirySecond && s.chargeFee(checked) == nil
+		if isExtended {
+			s.requests.remember(key, first, body.ExpiresAtMs)
+		}
+		return Outcome{Result: first.getRepeatResult(body, actionHash), Unchanged: !isExtended}
 	}
 	if body.ExpiresAtMs < s.header.TimeMs {
-		return newRejectedOutcome(transaction.Reject(transaction.Expired,
-			"expires_at_ms is %d, ledger time is %d", body.ExpiresAtMs, s.header.TimeMs))
+		return newRefusal(transaction.Reject(transaction.Expired, "expires_at_ms is %d, ledger time is %d", body.ExpiresAtMs, s.header.TimeMs))
 	}
-
-	entry := requestEntry{actionHash: actionHash, expirySecond: -1}
-	if ids, err := s.applyAction(signer, body); err != nil {
-		entry.result = transaction.NewRejectedResult(err)
-	} else if len(ids) > 0 {
-		entry.result = &apiv1.TransactionResult{Ids: ids}
+	result, feeError := s.chargeAndApply(checked)
+	if feeError != nil {
+		return newRefusal(feeError)
 	}
+	entry := requestEntry{actionHash: actionHash, result: result}
 	s.requests.remember(key, entry, body.ExpiresAtMs)
 	s.pending.Result = entry.getResult()
 	return s.takeOutcome()
 }
 
-// GetRecordedResult returns what ApplyTransaction would for a request ID that the ledger remembers. It returns nil
+// chargeAndApply returns a nil result for an accepted action without IDs. After a feeError nothing has changed.
+func (s *State) chargeAndApply(checked transaction.Checked) (result *apiv1.TransactionResult, feeError error) {
+	isExempt := s.isExemptIfAccepted(checked)
+	if !isExempt {
+		if err := s.chargeFee(checked); err != nil {
+			return nil, err
+		}
+	}
+	ids, err := s.applyAction(checked.Signer, checked.Body)
+	switch {
+	case err != nil && isExempt:
+		return transaction.NewRejectedResult(err), s.chargeFee(checked)
+	case err != nil:
+		return transaction.NewRejectedResult(err), nil
+	case len(ids) > 0:
+		return &apiv1.TransactionResult{Ids: ids}, nil
+	}
+	return nil, nil
+}
+
+// GetRecordedResult returns what ApplyChecked would for a request ID that the ledger remembers. It returns nil
 // when body must go through the log: it is new, or it expires later than every earlier copy.
 func (s *State) GetRecordedResult(signer identity.PublicKey, body *apiv1.TransactionBody) *apiv1.TransactionResult {
 	first, exists := s.requests.find(getRequestKey(signer, body.GetRequestId()))
@@ -50,8 +75,8 @@ func (s *State) GetRecordedResult(signer identity.PublicKey, body *apiv1.Transac
 	return first.getRepeatResult(body, hashAction(body))
 }
 
-func newRejectedOutcome(err error) Outcome {
-	return Outcome{Result: transaction.NewRejectedResult(err)}
+func newRefusal(err error) Outcome {
+	return Outcome{Result: transaction.NewRejectedResult(err), Unchanged: true}
 }
 
 func (s *State) applyAction(signer identity.PublicKey, body *apiv1.TransactionBody) (ids []uint64, err error) {

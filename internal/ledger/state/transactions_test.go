@@ -16,7 +16,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 )
 
-func TestRejectedTransactionChangesNothing(t *testing.T) {
+func TestRejectedTransactionChangesNothingButItsFee(t *testing.T) {
 	network := launchNetwork(t, 6, largeStake, newOrder("quotes", 5, 500, 5000))
 	create := func(orders ...*apiv1.StreamOrder) *apiv1.CreateStreams { return &apiv1.CreateStreams{Streams: orders} }
 	unknownSignerKey, valid := unknownSigner.Public().Bytes(), newOrder("new", 5, 1, 1)
@@ -32,7 +32,7 @@ func TestRejectedTransactionChangesNothing(t *testing.T) {
 		code   apiv1.RejectionCode
 		reason string
 	}{
-		{unknownSigner, &apiv1.Transfer{RecipientKey: unknownSignerKey, Amount: 1}, transaction.InsufficientFunds, "has balance 0, needs 1"},
+		{unknownSigner, &apiv1.Transfer{RecipientKey: unknownSignerKey, Amount: 1}, transaction.FeeUnpaid, "has balance 0, needs a fee of 1"},
 		{admin, &apiv1.Transfer{RecipientKey: unknownSignerKey}, transaction.Malformed, "amount is 0"},
 		{admin, &apiv1.Transfer{RecipientKey: []byte{1}, Amount: 1}, transaction.Malformed, "recipient_key"},
 		{admin, &apiv1.LaunchNetwork{LaunchTimeMs: math.MaxInt64}, transaction.WrongState, "already set"},
@@ -66,12 +66,12 @@ func TestRejectedTransactionChangesNothing(t *testing.T) {
 		{statetest.DeriveNodeKey(1), &apiv1.CastVote{CaseId: 7, Finding: apiv1.Finding_FINDING_GUILTY}, transaction.NotFound, "7"},
 		{sponsor, newSentinelRecord(1), transaction.Unauthorized, "not a sponsor's service key"},
 	} {
-		before := encodeRecords(network)
+		before := encodeRecords(network, test.signer)
 		outcome := network.ApplyTransaction(test.signer.Public(), network.NewBody(test.action))
 		assert.Equal(t, test.code, outcome.Result.RejectionCode, test.reason)
 		assert.Contains(t, outcome.Result.RejectionReason, test.reason)
-		assert.Equal(t, state.Outcome{Result: outcome.Result}, outcome, test.reason)
-		require.Equal(t, before, encodeRecords(network), test.reason)
+		assert.Equal(t, state.Outcome{Result: outcome.Result, Unchanged: test.code == transaction.FeeUnpaid}, outcome, test.reason)
+		require.Equal(t, before, encodeRecords(network, test.signer), test.reason)
 	}
 }
 
@@ -83,7 +83,7 @@ func TestRequestIsAppliedAtMostOnce(t *testing.T) {
 
 	hash := network.GetHash()
 	repeat := apply(body)
-	require.True(t, repeat.Repeated)
+	require.True(t, repeat.Unchanged)
 	require.Zero(t, repeat.Result.RejectionCode, "the retry must succeed although the balance is spent")
 	require.Equal(t, hash, network.GetHash())
 
@@ -92,13 +92,14 @@ func TestRequestIsAppliedAtMostOnce(t *testing.T) {
 	conflicting.GetTransfer().Amount = 1
 	require.Equal(t, transaction.Conflict, apply(conflicting).Result.RejectionCode)
 
-	network.MustSubmit(sponsor, &apiv1.Transfer{RecipientKey: admin.Public().Bytes(), Amount: statetest.InitialBalance})
+	network.MustSubmit(sponsor, &apiv1.Transfer{RecipientKey: admin.Public().Bytes(), Amount: statetest.InitialBalance - 1})
+	network.MustSubmit(owner, &apiv1.Transfer{RecipientKey: admin.Public().Bytes(), Amount: 1})
 	resigned := body.CloneVT()
 	resigned.ExpiresAtMs += 60_000
 	require.Nil(t, network.GetRecordedResult(admin.Public(), resigned))
 	require.Zero(t, apply(resigned).Result.RejectionCode)
 	network.AdvanceTime(transaction.DefaultLifetime + 30*time.Second)
-	require.True(t, apply(resigned).Repeated, "the later expiry must keep the request in the window")
+	require.True(t, apply(resigned).Unchanged, "the later expiry must keep the request in the window")
 
 	network.AdvanceTime(time.Minute)
 	require.Nil(t, network.GetRecordedResult(admin.Public(), body))
@@ -109,8 +110,9 @@ func TestRequestIsAppliedAtMostOnce(t *testing.T) {
 func TestRejectionIsFinal(t *testing.T) {
 	network := statetest.NewNetwork(t, epochLength)
 	body := network.NewBody(&apiv1.Transfer{RecipientKey: admin.Public().Bytes(), Amount: 5})
+	network.MustSubmit(admin, &apiv1.Transfer{RecipientKey: unknownSigner.Public().Bytes(), Amount: 1})
 	require.Equal(t, transaction.InsufficientFunds, network.ApplyTransaction(unknownSigner.Public(), body).Result.RejectionCode)
-	network.MustSubmit(admin, &apiv1.Transfer{RecipientKey: unknownSigner.Public().Bytes(), Amount: 5})
+	network.MustSubmit(admin, &apiv1.Transfer{RecipientKey: unknownSigner.Public().Bytes(), Amount: 6})
 	require.Equal(t, transaction.InsufficientFunds, network.ApplyTransaction(unknownSigner.Public(), body).Result.RejectionCode)
 }
 

@@ -19,6 +19,7 @@ const (
 	InsufficientFunds = apiv1.RejectionCode_REJECTION_CODE_INSUFFICIENT_FUNDS
 	WrongState        = apiv1.RejectionCode_REJECTION_CODE_WRONG_STATE
 	LimitExceeded     = apiv1.RejectionCode_REJECTION_CODE_LIMIT_EXCEEDED
+	FeeUnpaid         = apiv1.RejectionCode_REJECTION_CODE_FEE_UNPAID
 )
 
 // Rejection is the error form of a TransactionResult with a rejection code.

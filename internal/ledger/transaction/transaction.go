@@ -32,6 +32,8 @@ var signerKeys = identity.NewKeyCache(16_384)
 type Checked struct {
 	Signer identity.PublicKey
 	Body   *apiv1.TransactionBody
+	// Size is the length in bytes of the encoded Transaction, unknown fields included.
+	Size int
 }
 
 // NewRequestID returns a random request ID.
@@ -77,7 +79,7 @@ func Decode(transaction *apiv1.Transaction) (Checked, error) {
 	if body.Action == nil {
 		return Checked{}, Reject(Malformed, "body has no action that this ledger version supports")
 	}
-	return Checked{Signer: signer, Body: body}, nil
+	return Checked{Signer: signer, Body: body, Size: transaction.SizeVT()}, nil
 }
 
 // CheckBatch parses transactions and verifies their signatures. Both results are parallel to transactions, and each

@@ -41,6 +41,19 @@ func (m *model) checkTransaction(signer identity.PublicKey, body *apiv1.Transact
 		m.world.counts["repeated transaction"]++
 		return false
 	}
+	// An unpaid transaction is not remembered. Only the wallets' fees are modelled; other signers have allowances.
+	isUnpaid := result.GetRejectionCode() == apiv1.RejectionCode_REJECTION_CODE_FEE_UNPAID
+	balance, isWallet := a.wallets[signer]
+	if isWallet && isUnpaid != (balance < transferFee) {
+		m.world.fail("balance", "transfer from a balance of %d has result %v", balance, result)
+	}
+	if isUnpaid {
+		m.world.counts["unpaid transaction"]++
+		return false
+	}
+	if isWallet {
+		a.wallets[signer] -= transferFee
+	}
 	a.firstResults[string(body.RequestId)] = result
 	isAccepted := result.GetRejectionCode() == 0
 	if transfer := body.GetTransfer(); transfer != nil && isAccepted != (transfer.Amount <= a.wallets[signer]) {

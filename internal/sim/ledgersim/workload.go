@@ -16,6 +16,7 @@ import (
 const (
 	walletCount      = 4
 	walletBalance    = 1000
+	transferFee      = 1
 	operatorBalance  = 1_000_000
 	initialRelays    = 7
 	maxRelays        = 10

@@ -16,6 +16,9 @@ const (
 	// MaxGroupSize is the most counters in one group.
 	MaxGroupSize = 8
 
+	// transferFee is burned for each transfer or top-up, also for a rejected one.
+	transferFee = 1
+
 	porcupineTimeout = 2 * time.Minute
 )
 
@@ -28,6 +31,10 @@ func stepModel(state, input, output any) (bool, any) {
 		return values[read.Index] == read.Value, values
 	}
 	transfer := input.(Transfer)
+	if values[transfer.From.Index] < transferFee {
+		return output == nil, values
+	}
+	values[transfer.From.Index] -= transferFee
 	expectedCode := apiv1.RejectionCode_REJECTION_CODE_INSUFFICIENT_FUNDS
 	if values[transfer.From.Index] >= transfer.Amount {
 		expectedCode = apiv1.RejectionCode_REJECTION_CODE_UNSPECIFIED

@@ -707,7 +707,60 @@ func (x *RequestRecord) GetResult() *v1.TransactionResult {
 	return nil
 }
 
-// SnapshotRecord is one length-prefixed record of a snapshot. Kinds appear in the order of their field numbers.
+// UsedAllowance is the part of a key's allowance of free transactions that it has used in the current period.
+type UsedAllowance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	UnitCount     uint64                 `protobuf:"varint,2,opt,name=unit_count,json=unitCount,proto3" json:"unit_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsedAllowance) Reset() {
+	*x = UsedAllowance{}
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsedAllowance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsedAllowance) ProtoMessage() {}
+
+func (x *UsedAllowance) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsedAllowance.ProtoReflect.Descriptor instead.
+func (*UsedAllowance) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *UsedAllowance) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *UsedAllowance) GetUnitCount() uint64 {
+	if x != nil {
+		return x.UnitCount
+	}
+	return 0
+}
+
+// SnapshotRecord is one length-prefixed record of a snapshot. Kinds appear in the order in which they are listed.
 type SnapshotRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -715,6 +768,7 @@ type SnapshotRecord struct {
 	//	*SnapshotRecord_Preamble
 	//	*SnapshotRecord_Header
 	//	*SnapshotRecord_Account
+	//	*SnapshotRecord_UsedAllowance
 	//	*SnapshotRecord_Sponsor
 	//	*SnapshotRecord_Relay
 	//	*SnapshotRecord_Stream
@@ -727,7 +781,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +793,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +806,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotRecord) GetKind() isSnapshotRecord_Kind {
@@ -784,6 +838,15 @@ func (x *SnapshotRecord) GetAccount() *v1.Account {
 	if x != nil {
 		if x, ok := x.Kind.(*SnapshotRecord_Account); ok {
 			return x.Account
+		}
+	}
+	return nil
+}
+
+func (x *SnapshotRecord) GetUsedAllowance() *UsedAllowance {
+	if x != nil {
+		if x, ok := x.Kind.(*SnapshotRecord_UsedAllowance); ok {
+			return x.UsedAllowance
 		}
 	}
 	return nil
@@ -850,6 +913,10 @@ type SnapshotRecord_Account struct {
 	Account *v1.Account `protobuf:"bytes,3,opt,name=account,proto3,oneof"`
 }
 
+type SnapshotRecord_UsedAllowance struct {
+	UsedAllowance *UsedAllowance `protobuf:"bytes,9,opt,name=used_allowance,json=usedAllowance,proto3,oneof"`
+}
+
 type SnapshotRecord_Sponsor struct {
 	Sponsor *v1.Sponsor `protobuf:"bytes,4,opt,name=sponsor,proto3,oneof"`
 }
@@ -877,6 +944,8 @@ func (*SnapshotRecord_Header) isSnapshotRecord_Kind() {}
 
 func (*SnapshotRecord_Account) isSnapshotRecord_Kind() {}
 
+func (*SnapshotRecord_UsedAllowance) isSnapshotRecord_Kind() {}
+
 func (*SnapshotRecord_Sponsor) isSnapshotRecord_Kind() {}
 
 func (*SnapshotRecord_Relay) isSnapshotRecord_Kind() {}
@@ -897,7 +966,7 @@ type SnapshotPreamble struct {
 
 func (x *SnapshotPreamble) Reset() {
 	*x = SnapshotPreamble{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +978,7 @@ func (x *SnapshotPreamble) String() string {
 func (*SnapshotPreamble) ProtoMessage() {}
 
 func (x *SnapshotPreamble) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +991,7 @@ func (x *SnapshotPreamble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPreamble.ProtoReflect.Descriptor instead.
 func (*SnapshotPreamble) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotPreamble) GetFormatVersion() uint32 {
@@ -1009,11 +1078,16 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\vaction_hash\x18\x02 \x01(\x06R\n" +
 	"actionHash\x12#\n" +
 	"\rexpiry_second\x18\x03 \x01(\x03R\fexpirySecond\x128\n" +
-	"\x06result\x18\x04 \x01(\v2 .streamjury.v1.TransactionResultR\x06result\"\xce\x03\n" +
+	"\x06result\x18\x04 \x01(\v2 .streamjury.v1.TransactionResultR\x06result\"@\n" +
+	"\rUsedAllowance\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
+	"\n" +
+	"unit_count\x18\x02 \x01(\x04R\tunitCount\"\x95\x04\n" +
 	"\x0eSnapshotRecord\x12=\n" +
 	"\bpreamble\x18\x01 \x01(\v2\x1f.streamjury.v1.SnapshotPreambleH\x00R\bpreamble\x124\n" +
 	"\x06header\x18\x02 \x01(\v2\x1a.streamjury.v1.StateHeaderH\x00R\x06header\x122\n" +
-	"\aaccount\x18\x03 \x01(\v2\x16.streamjury.v1.AccountH\x00R\aaccount\x122\n" +
+	"\aaccount\x18\x03 \x01(\v2\x16.streamjury.v1.AccountH\x00R\aaccount\x12E\n" +
+	"\x0eused_allowance\x18\t \x01(\v2\x1c.streamjury.v1.UsedAllowanceH\x00R\rusedAllowance\x122\n" +
 	"\asponsor\x18\x04 \x01(\v2\x16.streamjury.v1.SponsorH\x00R\asponsor\x121\n" +
 	"\x05relay\x18\x05 \x01(\v2\x19.streamjury.v1.RelayStateH\x00R\x05relay\x124\n" +
 	"\x06stream\x18\x06 \x01(\v2\x1a.streamjury.v1.StreamStateH\x00R\x06stream\x128\n" +
@@ -1037,7 +1111,7 @@ func file_streamjury_v1_state_snapshot_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_state_snapshot_proto_rawDescData
 }
 
-var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_streamjury_v1_state_snapshot_proto_goTypes = []any{
 	(*StateHeader)(nil),          // 0: streamjury.v1.StateHeader
 	(*RelayState)(nil),           // 1: streamjury.v1.RelayState
@@ -1047,40 +1121,42 @@ var file_streamjury_v1_state_snapshot_proto_goTypes = []any{
 	(*Reservation)(nil),          // 5: streamjury.v1.Reservation
 	(*EndedPeriod)(nil),          // 6: streamjury.v1.EndedPeriod
 	(*RequestRecord)(nil),        // 7: streamjury.v1.RequestRecord
-	(*SnapshotRecord)(nil),       // 8: streamjury.v1.SnapshotRecord
-	(*SnapshotPreamble)(nil),     // 9: streamjury.v1.SnapshotPreamble
-	(*v1.LedgerMember)(nil),      // 10: streamjury.v1.LedgerMember
-	(*v1.Membership)(nil),        // 11: streamjury.v1.Membership
-	(*v1.Relay)(nil),             // 12: streamjury.v1.Relay
-	(*v1.Stream)(nil),            // 13: streamjury.v1.Stream
-	(*v1.TransactionResult)(nil), // 14: streamjury.v1.TransactionResult
-	(*v1.Account)(nil),           // 15: streamjury.v1.Account
-	(*v1.Sponsor)(nil),           // 16: streamjury.v1.Sponsor
-	(*v1.CourtSnapshot)(nil),     // 17: streamjury.v1.CourtSnapshot
+	(*UsedAllowance)(nil),        // 8: streamjury.v1.UsedAllowance
+	(*SnapshotRecord)(nil),       // 9: streamjury.v1.SnapshotRecord
+	(*SnapshotPreamble)(nil),     // 10: streamjury.v1.SnapshotPreamble
+	(*v1.LedgerMember)(nil),      // 11: streamjury.v1.LedgerMember
+	(*v1.Membership)(nil),        // 12: streamjury.v1.Membership
+	(*v1.Relay)(nil),             // 13: streamjury.v1.Relay
+	(*v1.Stream)(nil),            // 14: streamjury.v1.Stream
+	(*v1.TransactionResult)(nil), // 15: streamjury.v1.TransactionResult
+	(*v1.Account)(nil),           // 16: streamjury.v1.Account
+	(*v1.Sponsor)(nil),           // 17: streamjury.v1.Sponsor
+	(*v1.CourtSnapshot)(nil),     // 18: streamjury.v1.CourtSnapshot
 }
 var file_streamjury_v1_state_snapshot_proto_depIdxs = []int32{
-	10, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
-	11, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
-	12, // 2: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
+	11, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
+	12, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
+	13, // 2: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
 	3,  // 3: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
 	2,  // 4: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
-	13, // 5: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
+	14, // 5: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
 	6,  // 6: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
 	5,  // 7: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
-	14, // 8: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
-	9,  // 9: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
+	15, // 8: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
+	10, // 9: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
 	0,  // 10: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
-	15, // 11: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
-	16, // 12: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
-	1,  // 13: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
-	4,  // 14: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
-	7,  // 15: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
-	17, // 16: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	16, // 11: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
+	8,  // 12: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
+	17, // 13: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
+	1,  // 14: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
+	4,  // 15: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
+	7,  // 16: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
+	18, // 17: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_state_snapshot_proto_init() }
@@ -1088,10 +1164,11 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 	if File_streamjury_v1_state_snapshot_proto != nil {
 		return
 	}
-	file_streamjury_v1_state_snapshot_proto_msgTypes[8].OneofWrappers = []any{
+	file_streamjury_v1_state_snapshot_proto_msgTypes[9].OneofWrappers = []any{
 		(*SnapshotRecord_Preamble)(nil),
 		(*SnapshotRecord_Header)(nil),
 		(*SnapshotRecord_Account)(nil),
+		(*SnapshotRecord_UsedAllowance)(nil),
 		(*SnapshotRecord_Sponsor)(nil),
 		(*SnapshotRecord_Relay)(nil),
 		(*SnapshotRecord_Stream)(nil),
@@ -1104,7 +1181,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_state_snapshot_proto_rawDesc), len(file_streamjury_v1_state_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
