@@ -131,6 +131,13 @@ func (e *experiment) listDropperFigures(results []*world.Result, window time.Dur
 		}
 		figures = append(figures, Figure{Measure: "p99 of the time to exceed the honest allowance", Unit: UnitSeconds, Estimate: estimateQuantile(floors, 0.99)})
 	}
+	if ejected := slices.DeleteFunc(slices.Clone(all), func(dropper *world.DropperResult) bool { return !dropper.IsEjected() }); len(ejected) > 0 {
+		figures = append(figures, Figure{
+			Measure: fmt.Sprintf("ejected droppers with less money than at their first drop, %d trials", len(ejected)),
+			Unit:    UnitPercent, Target: newMinTarget(1),
+			Estimate: estimateRate(ejected, func(dropper *world.DropperResult) bool { return dropper.NetGain < 0 }),
+		})
+	}
 	// Unavailability, which includes lateness, costs only unpaid earnings and never stake.
 	guilty := slices.DeleteFunc(all, func(dropper *world.DropperResult) bool {
 		return dropper.Table.Strategy == scenario.StrategyFakeOutage || dropper.Table.Strategy == scenario.StrategyLate
