@@ -90,7 +90,7 @@ func TestRunOnThreeMachinesMergesIntoOneReport(t *testing.T) {
 	require.NoError(t, json.Unmarshal(encoded, &result))
 	require.Equal(t, len(result.Violations) > 0, mergeError != nil)
 	// At 600 deliveries a second, one jury alone exceeds the audit budget.
-	require.Empty(t, slices.DeleteFunc(result.Violations, func(violation string) bool { return strings.HasPrefix(violation, "P4:") }), "%s", output)
+	require.Empty(t, slices.DeleteFunc(result.Violations, func(violation string) bool { return strings.HasPrefix(violation, "P4: audit messages") }), "%s", output)
 	require.Equal(t, 3, result.MachineCount)
 	require.Equal(t, 6, result.RelayCount)
 	require.EqualValues(t, 60, result.ConnectedSubscriptionCount)

@@ -32,7 +32,7 @@ type peerAuditor struct {
 func newPeerAuditor(config Config, node *Node, sampler *covert.Sampler, certificate tls.Certificate) *peerAuditor {
 	peers := &peerAuditor{
 		config: config, node: node, sampler: sampler, filter: audit.NewForwardingFilter(config.getEpochLength()),
-		forwarder: sentinel.NewForwarder(config.Dial, certificate, sampler.RecordTraffic, config.Logger),
+		forwarder: sentinel.NewForwarder(sampler.NewMeteredDial(config.Dial, audit.KindForwardedReport), certificate, sampler.RecordTraffic, config.Logger),
 	}
 	peers.watcher = watcher.New(watcher.Config{
 		Monitor: audit.NewPeerMonitor(config.getEpochLength(), covert.NewSecretRandom()), Role: peers,

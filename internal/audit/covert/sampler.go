@@ -64,7 +64,9 @@ func NewSampler(config Config) *Sampler {
 		config.Now = time.Now
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	return &Sampler{config: config, issuers: newRemoteIssuers(config.Dial, config.Certificate), metrics: newMetrics(config.Metrics)}
+	sampler := &Sampler{config: config, metrics: newMetrics(config.Metrics)}
+	sampler.issuers = newRemoteIssuers(sampler.NewMeteredDial(config.Dial, audit.KindTicketRequest), config.Certificate)
+	return sampler
 }
 
 // Close closes the connections to issuers.
@@ -90,6 +92,11 @@ func (s *Sampler) RecordTraffic(kind audit.MessageKind, messageCount, byteCount 
 	if s.config.Meter != nil {
 		s.config.Meter(kind, messageCount, byteCount)
 	}
+}
+
+// NewMeteredDial returns a dialer that records every byte of its connections as traffic of kind.
+func (s *Sampler) NewMeteredDial(dial transport.DialFunc, kind audit.MessageKind) transport.DialFunc {
+	return transport.NewCountingDial(dial, func(byteCount int) { s.RecordTraffic(kind, 0, byteCount) })
 }
 
 // Run samples target until examination is done or ctx ends, and returns once every sample is recorded. It holds

@@ -3,7 +3,6 @@ package covert
 import (
 	"context"
 	"errors"
-	"net"
 	"os"
 	"sync/atomic"
 	"time"
@@ -42,39 +41,13 @@ type subscription struct {
 	relayID    uint32
 	openedAt   protocol.Timestamp
 
-	byteCount      atomic.Int64
+	// unmeteredBytes is the traffic of the socket less what has been metered.
+	unmeteredBytes atomic.Int64
 	deliveryCount  int
-	deliveryBytes  int
 	pingCount      int
 	idleFrameCount int
 	isPingPending  bool
 	isUnsubscribed bool
-}
-
-// countingConn adds the bytes of both directions to byteCount.
-type countingConn struct {
-	net.Conn
-	byteCount *atomic.Int64
-}
-
-func (c countingConn) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
-	c.byteCount.Add(int64(count))
-	return count, err
-}
-
-func (c countingConn) Write(buffer []byte) (int, error) {
-	count, err := c.Conn.Write(buffer)
-	c.byteCount.Add(int64(count))
-	return count, err
-}
-
-func (s *subscription) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	socket, err := transport.ResolveDial(s.sampler.config.AuditDial)(ctx, network, address)
-	if err != nil {
-		return nil, err
-	}
-	return countingConn{Conn: socket, byteCount: &s.byteCount}, nil
 }
 
 // open subscribes at relay. The connection closes when ctx ends. The caller calls finish, also after an error.
@@ -82,7 +55,10 @@ func (s *subscription) open(ctx context.Context, relay *apiv1.RelayEndpoint, aft
 	subscribeContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request := &apiv1.Subscribe{Ticket: s.grant.ticket, AfterSequence: uint64(afterSequence)}
-	connection, ack, err := relayclient.Subscribe(subscribeContext, s.dial, relay, s.sampler.config.Network, s.grant.key, request)
+	dial := transport.NewCountingDial(s.sampler.config.AuditDial, func(byteCount int) { s.unmeteredBytes.Add(int64(byteCount)) })
+	s.sampler.RecordTraffic(audit.KindSubscription, 1, 0)
+	defer s.meterOverhead()
+	connection, ack, err := relayclient.Subscribe(subscribeContext, dial, relay, s.sampler.config.Network, s.grant.key, request)
 	if err != nil {
 		return err
 	}
@@ -116,11 +92,17 @@ func (s *subscription) drainDeliveries() {
 func (s *subscription) countDelivery(frame wire.Frame) {
 	if frame.Type() == wire.TypeMessage {
 		s.deliveryCount++
-		s.deliveryBytes += len(frame)
+		s.unmeteredBytes.Add(-int64(len(frame)))
+		s.sampler.RecordTraffic(audit.KindDelivery, 1, len(frame))
 	}
 }
 
-// finish closes the connection, meters its traffic and returns its cost in messages.
+// meterOverhead records the bytes that no delivery accounts for.
+func (s *subscription) meterOverhead() {
+	s.sampler.RecordTraffic(audit.KindSubscription, 0, max(0, int(s.unmeteredBytes.Swap(0))))
+}
+
+// finish closes the connection and returns its cost in messages.
 func (s *subscription) finish() int {
 	if s.connection != nil {
 		// A relay that floods would otherwise spend the audit's budget a second time.
@@ -130,9 +112,7 @@ func (s *subscription) finish() int {
 		s.stopWatch()
 		s.connection.Close()
 	}
-	s.sampler.RecordTraffic(audit.KindSubscription, 1, max(0, int(s.byteCount.Load())-s.deliveryBytes))
-	s.sampler.RecordTraffic(audit.KindDelivery, s.deliveryCount, s.deliveryBytes)
-	s.sampler.RecordTraffic(audit.KindPing, s.pingCount, 0)
+	s.meterOverhead()
 	return 1 + s.deliveryCount + s.pingCount
 }
 
@@ -162,6 +142,7 @@ func (s *subscription) readFrames(isDone func() bool) error {
 // With isLast it unsubscribes behind the Ping, so that the relay sends no message after the Pong.
 func (s *subscription) synchronize(timeout time.Duration, isLast bool) error {
 	s.pingCount++
+	s.sampler.RecordTraffic(audit.KindPing, 1, 0)
 	s.isPingPending = true
 	if err := s.connection.WriteControl(wire.TypePing, &apiv1.Ping{}); err != nil {
 		return err

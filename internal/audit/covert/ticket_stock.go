@@ -187,7 +187,7 @@ func (s *ticketStock) fetchTickets(ctx context.Context, encodedKey []byte, count
 	}
 	address := s.sampler.issuers.chooseAddress(serviceKey, s.target)
 	response, err := s.sampler.issuers.requestTickets(ctx, address, serviceKey, request)
-	s.sampler.RecordTraffic(audit.KindTicketRequest, 1, request.SizeVT()+response.SizeVT())
+	s.sampler.RecordTraffic(audit.KindTicketRequest, 1, 0)
 	if err != nil {
 		return fmt.Errorf("issuer %q: %w", address, err)
 	}

@@ -47,7 +47,7 @@ type shard struct {
 	isSending bool
 }
 
-// NewForwarder returns a Forwarder that presents the relay's certificate.
+// NewForwarder returns a Forwarder that presents the relay's certificate. It meters messages; dial meters bytes.
 func NewForwarder(dial transport.DialFunc, certificate tls.Certificate, meter audit.Meter, logger *slog.Logger) *Forwarder {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Forwarder{dial: dial, certificate: certificate, meter: meter, logger: logger, context: ctx, cancel: cancel, shards: map[shardEndpoint]*shard{}}
@@ -89,7 +89,7 @@ func (f *Forwarder) sendPending(destination *shard) {
 		if len(request.Receipts) == 0 {
 			return
 		}
-		f.meter(audit.KindLossReport, len(request.Receipts), request.SizeVT())
+		f.meter(audit.KindForwardedReport, len(request.Receipts), 0)
 		ctx, cancel := context.WithTimeout(f.context, forwardTimeout)
 		response, err := destination.service.ForwardReports(ctx, request)
 		cancel()

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/sim/plan"
 )
 
@@ -28,7 +29,11 @@ const (
 	SeriesSkipped       SeriesName = "skipped"
 	SeriesAuditMessages SeriesName = "audit_messages"
 	SeriesAuditBytes    SeriesName = "audit_bytes"
-	SeriesHeartbeats    SeriesName = "heartbeats"
+	// SeriesObservedAuditBytes is the traffic of covert subscriptions, and of auditors with issuers and sentinels,
+	// as the simulator's dialers count it. SeriesMeteredSocketBytes is the same traffic in the daemons' meter.
+	SeriesObservedAuditBytes SeriesName = "observed_audit_bytes"
+	SeriesMeteredSocketBytes SeriesName = "metered_socket_bytes"
+	SeriesHeartbeats         SeriesName = "heartbeats"
 	// SeriesLedgerBytes is the traffic between the ledger's API and its clients, TLS included.
 	SeriesLedgerBytes SeriesName = "ledger_bytes"
 	// SeriesReplicationBytes is the traffic among the ledger nodes.
@@ -37,6 +42,17 @@ const (
 
 // GetCPUSeries names the CPU time of role's processes, in microseconds.
 func GetCPUSeries(role plan.Role) SeriesName { return SeriesName("cpu_us/" + role) }
+
+// GetMeteredSeries names the audit messages of one kind, as the daemons' meter counts them.
+func GetMeteredSeries(kind audit.MessageKind) SeriesName { return SeriesName("metered/" + kind) }
+
+// GetObservedSeries names the audit messages of one kind, as the simulator's own hooks count them.
+func GetObservedSeries(kind audit.MessageKind) SeriesName { return SeriesName("observed/" + kind) }
+
+// ListObservedKinds returns the kinds that have both series.
+func ListObservedKinds() []audit.MessageKind {
+	return []audit.MessageKind{audit.KindSubscription, audit.KindPing, audit.KindDelivery, audit.KindProbe, audit.KindLossReport}
+}
 
 // CounterName names a sum over the whole run.
 type CounterName string

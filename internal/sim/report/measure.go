@@ -104,25 +104,6 @@ func (r *run) measureDataPath(report *Report) {
 	}
 }
 
-// measureAudit slides a window of three epochs over the run. A shorter run is judged against the deliveries
-// that its rate gives in three epochs, because the budget permits a burst.
-func (r *run) measureAudit(report *Report) {
-	promised := r.selectBuckets(r.isPromised)
-	report.AuditMessageShare = divide(promised.sumSeries(record.SeriesAuditMessages), promised.sumSeries(record.SeriesDeliveries), 0)
-	report.AuditByteShare = divide(promised.sumSeries(record.SeriesAuditBytes), promised.sumSeries(record.SeriesDeliveredBytes), 0)
-	windowLength := promiseEpochs * r.plan.GetEpochLength()
-	for index, first := range r.plan.Buckets.List {
-		if index > 0 && first.Start+windowLength > r.plan.GetDuration() {
-			break
-		}
-		window := r.selectBuckets(func(bucket plan.Bucket) bool {
-			return bucket.Start >= first.Start && bucket.Start < first.Start+windowLength && r.isPromised(bucket)
-		})
-		deliveries := window.getRate(record.SeriesDeliveries) * max(windowLength, window.sumDuration()).Seconds()
-		report.AuditWindowShareMax = max(report.AuditWindowShareMax, divide(window.sumSeries(record.SeriesAuditMessages), deliveries, 0))
-	}
-}
-
 // listHonestRelays returns the indexes of the relays on the ledger that neither drop nor collude.
 func (r *run) listHonestRelays() []int {
 	isDropper := map[int]bool{}

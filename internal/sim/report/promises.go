@@ -72,6 +72,7 @@ func (r *run) checkPromises(report *Report) {
 	if report.AuditWindowShareMax >= maxAuditShare {
 		faultDependent.addFinding("P4: audit messages reached %.3f%% of the deliveries of three epochs", 100*report.AuditWindowShareMax)
 	}
+	checkMeter(report, faultDependent, warnings)
 	if r.Ledger.RefutedCartelFlagCount > 0 && report.CartelNetGain > 0 && r.plan.Scenario.Cartel.FlagsPerMin > 0 {
 		violations.addFinding("P5: the cartel gained %d despite %d refuted flags", report.CartelNetGain, r.Ledger.RefutedCartelFlagCount)
 	}

@@ -39,19 +39,20 @@ type Report struct {
 	UnfinishedMachines         []int `json:"unfinished_machines"`
 
 	Traffic
-	DeliveryRatioMin     float64          `json:"delivery_ratio_min"`
-	DeliveryRatioByEpoch []float64        `json:"delivery_ratio_by_epoch"`
-	BadMessages          int64            `json:"bad_messages"`
-	KillStall            Stall            `json:"kill_stall"`
-	PauseStall           Stall            `json:"pause_stall"`
-	Phases               []Phase          `json:"phases"`
-	AuditMessageShare    float64          `json:"audit_message_share"`
-	AuditByteShare       float64          `json:"audit_byte_share"`
-	AuditWindowShareMax  float64          `json:"audit_window_share_max"`
-	HeartbeatsPerS       float64          `json:"heartbeats_per_s"`
-	LedgerSyncBytesPerS  float64          `json:"ledger_sync_bytes_per_s"`
-	ReplicationBytesPerS float64          `json:"ledger_replication_bytes_per_s"`
-	AuditMessagesByKind  map[string]int64 `json:"audit_messages_by_kind"`
+	DeliveryRatioMin     float64                    `json:"delivery_ratio_min"`
+	DeliveryRatioByEpoch []float64                  `json:"delivery_ratio_by_epoch"`
+	BadMessages          int64                      `json:"bad_messages"`
+	KillStall            Stall                      `json:"kill_stall"`
+	PauseStall           Stall                      `json:"pause_stall"`
+	Phases               []Phase                    `json:"phases"`
+	AuditMessageShare    float64                    `json:"audit_message_share"`
+	AuditByteShare       float64                    `json:"audit_byte_share"`
+	AuditWindowShareMax  float64                    `json:"audit_window_share_max"`
+	HeartbeatsPerS       float64                    `json:"heartbeats_per_s"`
+	LedgerSyncBytesPerS  float64                    `json:"ledger_sync_bytes_per_s"`
+	ReplicationBytesPerS float64                    `json:"ledger_replication_bytes_per_s"`
+	AuditMessagesByKind  map[string]int64           `json:"audit_messages_by_kind"`
+	AuditMeter           map[string]MeterComparison `json:"audit_meter"`
 
 	Droppers           []Dropper                          `json:"droppers"`
 	EjectionDelay      Distribution                       `json:"ejection_delay_s"`

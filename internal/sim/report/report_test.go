@@ -2,12 +2,15 @@ package report
 
 import (
 	"encoding/json"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/sim/plan"
 	"github.com/streamjury/streamjury/internal/sim/record"
@@ -115,6 +118,7 @@ func TestEachViolationIsFound(t *testing.T) {
 		"was ejected only after 61 s":       func(r *result) { r.dropper.EjectedAt = new(71 * time.Second) },
 		"less than its pay":                 func(r *result) { r.coordinator.Coordinator.Droppers[0].TableIndex = 1 },
 		"P4: audit messages reached 1.000":  func(r *result) { r.worker.Measurements.AddToSeries(record.SeriesAuditMessages, 19, 120) },
+		"metered 0 of socket_bytes":         func(r *result) { r.worker.Measurements.AddToSeries(record.SeriesObservedAuditBytes, 3, 200_000) },
 		"P5: the cartel gained 1":           func(r *result) { r.cartel.CaseGain = 1 },
 		"P6: 1 of 5 epochs": func(r *result) {
 			ledger := &r.coordinator.Coordinator.Ledger
@@ -133,6 +137,18 @@ func TestEachViolationIsFound(t *testing.T) {
 		violations := planted.judge(t).Violations
 		require.Len(t, violations, 1, expected)
 		require.Contains(t, violations[0], expected)
+	}
+}
+
+func TestUndercountIsAViolationAndStillCounts(t *testing.T) {
+	for _, kind := range record.ListObservedKinds() {
+		planted := newResult(t)
+		planted.worker.Measurements.AddToSeries(record.GetMeteredSeries(kind), 3, 5)
+		planted.coordinator.Measurements.AddToSeries(record.GetObservedSeries(kind), 3, 205)
+		report := planted.judge(t)
+		require.Equal(t, 0.01, report.AuditMessageShare, kind)
+		expected := fmt.Sprintf("P4: the daemons metered 5 of %s, but the simulator observed 205", kind)
+		require.Equal(t, kind != audit.KindLossReport, slices.Contains(report.Violations, expected), kind)
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/retry"
 	"github.com/streamjury/streamjury/internal/sim/netfault"
 	"github.com/streamjury/streamjury/internal/sim/plan"
@@ -100,43 +99,23 @@ func (e *environment) writeStatus() {
 	_ = e.statusEncoder.Encode(Status{IsReady: e.isReady.Load(), Measurements: e.recorder.TakeMeasurements(), PeakResidentBytes: e.peakResidentBytes})
 }
 
-// meterAudit implements audit.Meter.
-func (e *environment) meterAudit(kind audit.MessageKind, messageCount, byteCount int) {
-	if e.recorder.AddToSeries(record.SeriesAuditMessages, int64(messageCount)) {
-		e.recorder.AddToSeries(record.SeriesAuditBytes, int64(byteCount))
-		e.recorder.AddToCounter(record.GetAuditCounter(string(kind)), messageCount)
-	}
-}
-
 // newDialer returns a dialer in the process's site that also counts the bytes exchanged with ledger nodes.
 func (e *environment) newDialer(origin netfault.Origin) transport.DialFunc {
 	dial := e.network.NewDialer(e.process.Site, netfault.NewOriginDialer(origin))
-	isLedger := map[string]bool{}
-	for _, node := range e.plan.Processes[plan.RoleLedger] {
-		isLedger[node.Address], isLedger[node.SecondAddress] = true, true
+	return e.countBytesWith(plan.RoleLedger, dial, func(byteCount int) { e.ledgerBytes.Add(int64(byteCount)) })
+}
+
+// countBytesWith returns a dialer that passes the traffic with processRole's listeners to addBytes.
+func (e *environment) countBytesWith(processRole plan.Role, dial transport.DialFunc, addBytes func(byteCount int)) transport.DialFunc {
+	countingDial := transport.NewCountingDial(dial, addBytes)
+	isCounted := map[string]bool{}
+	for _, process := range e.plan.Processes[processRole] {
+		isCounted[process.Address], isCounted[process.SecondAddress] = true, true
 	}
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection, err := dial(ctx, network, address)
-		if err != nil || !isLedger[address] {
-			return connection, err
+		if isCounted[address] {
+			return countingDial(ctx, network, address)
 		}
-		return countingConnection{Conn: connection, byteCount: &e.ledgerBytes}, nil
+		return dial(ctx, network, address)
 	}
-}
-
-type countingConnection struct {
-	net.Conn
-	byteCount *atomic.Int64
-}
-
-func (c countingConnection) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
-	c.byteCount.Add(int64(count))
-	return count, err
-}
-
-func (c countingConnection) Write(data []byte) (int, error) {
-	count, err := c.Conn.Write(data)
-	c.byteCount.Add(int64(count))
-	return count, err
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -122,6 +123,7 @@ func (i *interceptor) IsStalled(protocol.StreamID) bool {
 func (i *interceptor) InterceptProbe(probe *apiv1.Probe) *apiv1.Receipt {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
+	i.env.observeAudit(audit.KindProbe, 1)
 	if i.padding == nil || !i.dropper.ShouldPadReceipts(i.env.timeline.GetElapsed()) {
 		return nil
 	}
@@ -154,6 +156,11 @@ func (i *interceptor) InterceptDelivery(subscription *relay.SubscriptionInfo, de
 	}
 	if subscription.Kind == relay.KindLive && origin == netfault.OriginOther {
 		i.recordDeliveryLocked(now, delivery.Kind, isDropped)
+	}
+	if isSent := !isDropped || decision.Action == relay.ActionReplace; isSent && delivery.Kind == relay.DeliveryProbe {
+		i.env.observeAudit(audit.KindProbe, 1)
+	} else if isSent && !due.IsSynthetic && origin != netfault.OriginOther {
+		i.env.observeAudit(audit.KindDelivery, 1)
 	}
 	return decision
 }

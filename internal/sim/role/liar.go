@@ -9,6 +9,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/relayclient"
 	"github.com/streamjury/streamjury/internal/retry"
 	"github.com/streamjury/streamjury/internal/sim/adversary"
@@ -109,5 +110,6 @@ func (l *liar) sendFalseReport(ctx context.Context) {
 	report := l.signReceipt(&apiv1.Receipt{RelayId: unprotected[0].RelayId, MissedCount: claimedMessageCount})
 	if l.sendLossReport(ctx, unprotected[1], report) == nil {
 		l.env.recorder.AddToCounter(record.CounterFalseReports, 1)
+		l.env.observeAudit(audit.KindLossReport, 1)
 	}
 }

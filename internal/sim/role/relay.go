@@ -30,7 +30,7 @@ func runRelay(ctx context.Context, env *environment) error {
 	config := relaynode.Config{
 		Genesis: env.plan.Genesis, Key: interceptor.nodeKey, DataDirectory: env.dataDirectory,
 		ListenAddress: env.plan.GetListenAddress(env.process, env.process.Address),
-		Dial:          env.newDialer(netfault.OriginOther), AuditDial: env.newDialer(netfault.OriginRelayAudit),
+		Dial:          env.newAuditorDialer(), AuditDial: env.newCovertDialer(netfault.OriginRelayAudit),
 		Meter: env.meterAudit, Interceptor: interceptor, Now: env.now, Logger: env.logger,
 		OnReady: func(node *relaynode.Node) {
 			tasks.Go(func() { followAssignment(ctx, env, node.View, interceptor) })

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/retry"
 	"github.com/streamjury/streamjury/internal/sim/record"
@@ -40,6 +41,8 @@ type session struct {
 	// lastRelay is 0 until the first message.
 	lastRelay     protocol.RelayID
 	lastArrivalAt time.Duration
+	// reportCount is the number of the subscription's loss reports that have been recorded.
+	reportCount uint64
 }
 
 // runSession ends at the planned time, or later, within the drain timeout, once it has all that it is owed.
@@ -79,6 +82,10 @@ func (s *session) runSession(ctx context.Context) {
 			break
 		}
 		s.recordMessage(message)
+		if reportCount := subscription.GetStats().LossReports; reportCount > s.reportCount {
+			host.observeAudit(audit.KindLossReport, int(reportCount-s.reportCount))
+			s.reportCount = reportCount
+		}
 	}
 	if missingCount := s.missingCount.Load(); missingCount > 0 && host.timeline.GetElapsed() >= s.period.End {
 		host.logger.Warn("a subscription ended without messages that it was owed", "stream", s.stream.GetName(), "missing_count", missingCount,

@@ -14,7 +14,7 @@ func runSponsor(ctx context.Context, env *environment) (err error) {
 	config := sponsornode.Config{
 		Genesis: env.plan.Genesis, ServiceKey: env.plan.GetServiceKey(), DataDirectory: env.dataDirectory,
 		IssuerIndex: env.process.Index, Access: issuer.Access{IsPublic: true},
-		Dial: env.newDialer(netfault.OriginOther), AuditDial: env.newDialer(netfault.OriginSentinelAudit), Meter: env.meterAudit,
+		Dial: env.newAuditorDialer(), AuditDial: env.newCovertDialer(netfault.OriginSentinelAudit), Meter: env.meterAudit,
 		Now: env.now, Logger: env.logger, OnReady: env.signalReady,
 	}
 	if config.IssuerListener, err = net.Listen("tcp", env.plan.GetListenAddress(env.process, env.process.Address)); err != nil {
