@@ -1,9 +1,12 @@
 package observer
 
 import (
+	"slices"
+
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/sim/plan"
+	"github.com/streamjury/streamjury/internal/sim/workload"
 )
 
 // FinalState is the ledger's state after the run.
@@ -65,6 +68,23 @@ func (o *Observer) CheckFinalState(state *FinalState, settlements map[protocol.E
 	}
 	for _, relay := range state.Relays {
 		o.recordFinalRelay(relay, state)
+		o.countUnexplainedSuspensions(relay.Id, model)
+	}
+}
+
+// countUnexplainedSuspensions allows an epoch after a downtime for its case. Relays stop after the traffic time.
+func (o *Observer) countUnexplainedSuspensions(id uint32, model *payModel) {
+	index, isKnown := o.FindRelayIndex(id)
+	if !isKnown {
+		return
+	}
+	for _, suspendedAt := range o.suspensionTimes[id] {
+		isExplained := slices.ContainsFunc(model.downtimes[index], func(downtime workload.Interval) bool {
+			return downtime.Widen(0, o.plan.GetEpochLength()).Contains(suspendedAt)
+		})
+		if !isExplained && suspendedAt < min(o.plan.GetDuration(), o.plan.Pool.Relays[index].LeavesAt) {
+			o.record.Relays[index].UnexplainedSuspensionCount++
+		}
 	}
 }
 

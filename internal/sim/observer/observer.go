@@ -42,6 +42,8 @@ type Observer struct {
 	decisions   map[uint64]*decision
 	// flagCounts holds the flags of each case that are included in record.FlagCount.
 	flagCounts map[uint64]int
+	// suspensionTimes is keyed by relay ID.
+	suspensionTimes map[uint32][]time.Duration
 	// assignments[s][p] lists the holders of position p of stream s in time order.
 	assignments       [][][]assignment
 	nextRouteVersions []uint64
@@ -62,6 +64,7 @@ func New(runPlan *plan.Plan) *Observer {
 		changedRelayIDs:   map[uint32]bool{},
 		decisions:         map[uint64]*decision{},
 		flagCounts:        map[uint64]int{},
+		suspensionTimes:   map[uint32][]time.Duration{},
 		assignments:       make([][][]assignment, len(runPlan.Streams)),
 		nextRouteVersions: make([]uint64, len(runPlan.Streams)),
 	}

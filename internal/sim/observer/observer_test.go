@@ -113,6 +113,14 @@ func TestAnEjectedRelaysShareMayStayInAShortDeposit(t *testing.T) {
 	}
 }
 
+func TestOnlyADowntimeExplainsASuspension(t *testing.T) {
+	for unexplainedCount, restarts := range [][]workload.Interval{{{Start: 70 * time.Second, End: 85 * time.Second}}, nil} {
+		suspended := newHistory(t)
+		suspended.plan.Pool.Relays[1].Restarts, suspended.ejection.Verdict = restarts, apiv1.Verdict_VERDICT_SUSPENDED
+		require.Equal(t, unexplainedCount, suspended.observe().Relays[1].UnexplainedSuspensionCount)
+	}
+}
+
 func TestEachViolationIsFound(t *testing.T) {
 	for expected, plant := range map[string]func(*history){
 		"without the majority of a 21-seat jury": func(h *history) { h.ejection.Panels[0].Seats[0] = 2 },

@@ -76,6 +76,7 @@ func (o *Observer) recordVerdict(closed *apiv1.Case, reportedAt time.Duration) (
 	switch closed.Verdict {
 	case apiv1.Verdict_VERDICT_SUSPENDED:
 		accused.SuspensionCount++
+		o.suspensionTimes[closed.AccusedId] = append(o.suspensionTimes[closed.AccusedId], reportedAt)
 	case apiv1.Verdict_VERDICT_ACQUITTED, apiv1.Verdict_VERDICT_DISMISSED:
 		if len(closed.SentinelEvidence) > 0 || closed.AbsenceEvidence != nil {
 			break

@@ -82,7 +82,9 @@ type RelayOutcome struct {
 	EjectedAt       *time.Duration  `json:"ejected_at,omitempty"`
 	SlashedAmount   protocol.Amount `json:"slashed,omitempty"`
 	SuspensionCount int             `json:"suspensions,omitempty"`
-	LostDeposits    protocol.Amount `json:"lost_deposits,omitempty"`
+	// UnexplainedSuspensionCount is the part of SuspensionCount that follows no planned downtime of the relay.
+	UnexplainedSuspensionCount int             `json:"unexplained_suspensions,omitempty"`
+	LostDeposits               protocol.Amount `json:"lost_deposits,omitempty"`
 	// Pay is its settled pay for the epochs of the traffic time, less what it forfeited.
 	Pay int64 `json:"pay,omitempty"`
 	// AssignedPay is the pay for all of its time on streams; AvailablePay excludes its planned downtime.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"gonum.org/v1/gonum/stat/distuv"
+
 	"github.com/streamjury/streamjury/internal/sim/plan"
 	"github.com/streamjury/streamjury/internal/sim/record"
 	"github.com/streamjury/streamjury/internal/sim/scenario"
@@ -25,6 +27,10 @@ const (
 	minMeasuredDropFraction = 0.09
 	// maxAdaptiveLoss is the loss under which an adaptive dropper may be held instead of ejected.
 	maxAdaptiveLoss = 0.03
+	// minSeatTail is the probability below which the cartel's seat count refutes a fair draw.
+	minSeatTail = 1e-6
+	// maxLostDepositFraction of its stake is the most that an honest relay may lose, net, by flagging.
+	maxLostDepositFraction = 0.25
 
 	// maxListedCount bounds the relays that one check names.
 	maxListedCount = 10
@@ -76,6 +82,7 @@ func (r *run) checkPromises(report *Report) {
 	if r.Ledger.RefutedCartelFlagCount > 0 && report.CartelNetGain > 0 && r.plan.Scenario.Cartel.FlagsPerMin > 0 {
 		violations.addFinding("P5: the cartel gained %d despite %d refuted flags", report.CartelNetGain, r.Ledger.RefutedCartelFlagCount)
 	}
+	r.checkSeats(violations)
 	r.checkHonestRelays(violations, faultDependent)
 	r.checkDroppers(report, faultDependent, warnings)
 
@@ -96,8 +103,21 @@ func (r *run) checkPromises(report *Report) {
 	}
 }
 
+// checkSeats compares the cartel's seats with the binomial distribution of its largest stake share.
+func (r *run) checkSeats(violations findings) {
+	ledger := r.Ledger
+	if ledger.CartelSeatCount == 0 {
+		return
+	}
+	seats := distuv.Binomial{N: float64(ledger.SeatCount), P: ledger.MaxCartelStakeShare}
+	if seats.Survival(float64(ledger.CartelSeatCount-1)) < minSeatTail {
+		violations.addFinding("P1: the cartel drew %d of %d seats with at most %.1f%% of the stake",
+			ledger.CartelSeatCount, ledger.SeatCount, 100*ledger.MaxCartelStakeShare)
+	}
+}
+
 func (r *run) checkHonestRelays(violations, faultDependent findings) {
-	var slashes, ejections, underpayments, overpayments []string
+	var slashes, ejections, suspensions, drained, underpayments, overpayments []string
 	for _, index := range r.listHonestRelays() {
 		outcome := r.Ledger.Relays[index]
 		name := fmt.Sprintf("honest relay %d (process %s)", outcome.ID, r.plan.Processes[plan.RoleRelay][index].GetName())
@@ -109,12 +129,21 @@ func (r *run) checkHonestRelays(violations, faultDependent findings) {
 		case outcome.EjectedAt == nil && float64(outcome.Pay) < minHonestPayRatio*outcome.AvailablePay-outcome.PayTolerance:
 			underpayments = append(underpayments, fmt.Sprintf("P8: %s was paid %d for available time worth %.0f", name, outcome.Pay, outcome.AvailablePay))
 		}
+		// A suspended relay holds no stream, so the comparison of its pay cannot show a wrong suspension.
+		if outcome.UnexplainedSuspensionCount > 0 {
+			suspensions = append(suspensions, fmt.Sprintf("P8: %s was suspended although it had been available", name))
+		}
+		if stake := r.plan.Pool.Relays[index].Stake; float64(min(int64(outcome.LostDeposits), -outcome.CaseGain)) > maxLostDepositFraction*float64(stake) {
+			drained = append(drained, fmt.Sprintf("P5: %s lost deposits of %d from a stake of %d", name, outcome.LostDeposits, stake))
+		}
 		if float64(outcome.Pay) > outcome.AssignedPay/minHonestPayRatio+outcome.PayTolerance && r.ExportSummary != "" {
 			overpayments = append(overpayments, fmt.Sprintf("P6: %s was paid %d for assigned time worth %.0f", name, outcome.Pay, outcome.AssignedPay))
 		}
 	}
 	violations.addFindings(slashes)
 	faultDependent.addFindings(ejections)
+	faultDependent.addFindings(suspensions)
+	faultDependent.addFindings(drained)
 	faultDependent.addFindings(underpayments)
 	faultDependent.addFindings(overpayments)
 }
@@ -171,7 +200,7 @@ func (r *run) checkDroppers(report *Report, violations, warnings findings) {
 			overdue = append(overdue, fmt.Sprintf("P3: %s was not ejected within 3 epochs", name))
 		case *outcome.EjectedAt > deadline && r.isEjectionPromised(dropper):
 			overdue = append(overdue, fmt.Sprintf("P3: %s was ejected only after %.0f s", name, *dropper.EjectionDelayS))
-		case dropper.Strategy == scenario.StrategyJoinAndLeave && r.hasGainedByLeaving(outcome, *firstDropAt):
+		case *outcome.EjectedAt <= deadline && r.hasGainedByDropping(dropper, outcome, *firstDropAt):
 			profitable = append(profitable, fmt.Sprintf("P3: %s lost %d, less than its pay for the time in which it dropped", name, outcome.SlashedAmount))
 		}
 	}
@@ -185,11 +214,15 @@ func (r *run) checkDroppers(report *Report, violations, warnings findings) {
 	warnings.addFindings(undecided)
 }
 
-// hasGainedByLeaving compares a relay's slash with the pay that it kept beyond its share for the time before its first drop.
-func (r *run) hasGainedByLeaving(outcome *record.RelayOutcome, firstDropAt time.Duration) bool {
+// hasGainedByDropping compares a relay's slash with the pay that it kept beyond its share for the time before its
+// first drop. A relay that fakes recurring outages may also keep its pay for the time between them.
+func (r *run) hasGainedByDropping(dropper Dropper, outcome *record.RelayOutcome, firstDropAt time.Duration) bool {
 	paidTime := min(*outcome.EjectedAt, time.Duration(r.plan.Scenario.CountEpochs())*r.plan.GetEpochLength())
-	honestPay := outcome.AssignedPay * min(1, divide(firstDropAt.Seconds(), paidTime.Seconds(), 1))
-	return float64(outcome.Pay)-honestPay > float64(outcome.SlashedAmount)+outcome.PayTolerance
+	unearnedFraction := 1 - min(1, divide(firstDropAt.Seconds(), paidTime.Seconds(), 1))
+	if dropper.Strategy == scenario.StrategyFakeOutage {
+		unearnedFraction *= dropper.PlannedDropFraction
+	}
+	return float64(outcome.Pay)-outcome.AssignedPay*(1-unearnedFraction) > float64(outcome.SlashedAmount)+outcome.PayTolerance
 }
 
 func (r *run) isEjectionPromised(dropper Dropper) bool {

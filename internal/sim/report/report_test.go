@@ -24,7 +24,7 @@ relays = { count = 10 }
 subscribers = { count = 0 }
 cartel = { relay_share = 0.1, flags_per_min = 1 }
 stream_tier = [{ count = 1 }]
-dropper = [{ strategy = "random" }, { strategy = "join_and_leave" }]
+dropper = [{ strategy = "random" }, { strategy = "fake_outage", drop_fraction = 0.5 }]
 `
 
 // result is a two-machine run that keeps every promise.
@@ -61,7 +61,7 @@ func newResult(t *testing.T) *result {
 		case relay.IsCartel:
 			r.cartel, outcome.CaseGain = outcome, -50
 		case relay.Index == droppers[0].RelayIndex:
-			r.dropper, outcome.EjectedAt = outcome, new(30*time.Second)
+			r.dropper, outcome.EjectedAt, outcome.Pay = outcome, new(30*time.Second), 330
 		default:
 			r.honest = outcome
 		}
@@ -116,10 +116,17 @@ func TestEachViolationIsFound(t *testing.T) {
 		"was ejected before its first drop": func(r *result) { r.dropper.EjectedAt = new(5 * time.Second) },
 		"was not ejected within 3 epochs":   func(r *result) { r.dropper.EjectedAt = nil },
 		"was ejected only after 61 s":       func(r *result) { r.dropper.EjectedAt = new(71 * time.Second) },
-		"less than its pay":                 func(r *result) { r.coordinator.Coordinator.Droppers[0].TableIndex = 1 },
-		"P4: audit messages reached 1.000":  func(r *result) { r.worker.Measurements.AddToSeries(record.SeriesAuditMessages, 19, 120) },
-		"metered 0 of socket_bytes":         func(r *result) { r.worker.Measurements.AddToSeries(record.SeriesObservedAuditBytes, 3, 200_000) },
-		"P5: the cartel gained 1":           func(r *result) { r.cartel.CaseGain = 1 },
+		"less than its pay":                 func(r *result) { r.dropper.Pay = 340 },
+		"fake_outage dropper":               func(r *result) { r.coordinator.Coordinator.Droppers[0].TableIndex, r.dropper.Pay = 1, 680 },
+		"although it had been available":    func(r *result) { r.honest.UnexplainedSuspensionCount = 1 },
+		"lost deposits of 9000":             func(r *result) { r.honest.LostDeposits, r.honest.CaseGain = 9000, -9000 },
+		"drew 35 of 100 seats": func(r *result) {
+			ledger := &r.coordinator.Coordinator.Ledger
+			ledger.SeatCount, ledger.CartelSeatCount, ledger.MaxCartelStakeShare = 100, 35, 0.15
+		},
+		"P4: audit messages reached 1.000": func(r *result) { r.worker.Measurements.AddToSeries(record.SeriesAuditMessages, 19, 120) },
+		"metered 0 of socket_bytes":        func(r *result) { r.worker.Measurements.AddToSeries(record.SeriesObservedAuditBytes, 3, 200_000) },
+		"P5: the cartel gained 1":          func(r *result) { r.cartel.CaseGain = 1 },
 		"P6: 1 of 5 epochs": func(r *result) {
 			ledger := &r.coordinator.Coordinator.Ledger
 			ledger.Settlements = ledger.Settlements[:4]
@@ -154,7 +161,7 @@ func TestUndercountIsAViolationAndStillCounts(t *testing.T) {
 
 func TestOnlyTheLossOfALedgerMajorityExtendsTheDeadline(t *testing.T) {
 	late := newResult(t)
-	late.dropper.EjectedAt = new(75 * time.Second)
+	late.dropper.EjectedAt, late.dropper.Pay = new(75*time.Second), 0
 	downtime := workload.Interval{Start: 20 * time.Second, End: 30 * time.Second}
 	late.worker.LedgerDowntimes = []record.LedgerDowntime{{Interval: downtime, LedgerIndex: 0}}
 	require.Len(t, late.judge(t).Violations, 1)
