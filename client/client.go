@@ -26,7 +26,8 @@ type Config struct {
 	Genesis *apiv1.Genesis
 	// Members replaces the genesis members as the first nodes to contact.
 	Members []*apiv1.LedgerMember
-	// Key is presented as the TLS client certificate. Only KeepAlive and Backup need it.
+	// Key is presented as the TLS client certificate. KeepAlive and Backup need it. A funded key, or a sponsor's, also
+	// has watch slots, export slots and room for large requests that anonymous callers cannot take.
 	Key PrivateKey
 	// PreferredNode is tried first. By default a random node is, which spreads clients evenly.
 	PreferredNode ReplicaID
@@ -80,6 +81,13 @@ func New(config Config) (*Client, error) {
 	}
 	client.nodes.prefer(config.PreferredNode)
 	return client, nil
+}
+
+// CloneWithKey returns an independent client for the same ledger nodes, with key as its Config.Key.
+func (c *Client) CloneWithKey(key PrivateKey) (*Client, error) {
+	config := c.config
+	config.Key, config.Members = key, c.Members()
+	return New(config)
 }
 
 // Close ends every call and connection.

@@ -13,8 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
 	"github.com/streamjury/streamjury/internal/identity"
@@ -68,7 +66,7 @@ func (p *nodePool) newConnection(member *apiv1.LedgerMember) (*nodeConnection, e
 		httpClient: httpClient,
 		getService: sync.OnceValue(func() apiv1connect.LedgerServiceClient {
 			return apiv1connect.NewLedgerServiceClient(httpClient,
-				"https://"+member.ApiAddress, rpc.WithCodec(), connect.WithReadMaxBytes(rpc.MaxResponseBytes))
+				"https://"+member.ApiAddress, rpc.WithCodec(), rpc.WithResponseLimit(rpc.MaxResponseBytes))
 		}),
 	}, nil
 }

@@ -93,8 +93,13 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Under its own key the publisher has watch slots that anonymous callers cannot take.
+	if config.Ledger, err = config.Ledger.CloneWithKey(config.Key); err != nil {
+		return nil, err
+	}
 	sequences, err := openSequenceStore(config.StateDirectory, config.Now())
 	if err != nil {
+		config.Ledger.Close()
 		return nil, err
 	}
 	p := &Publisher{
@@ -174,6 +179,7 @@ func (p *Publisher) Close() error { return p.close() }
 func (p *Publisher) stopAndSave() error {
 	p.cancel()
 	p.tasks.Wait()
+	p.config.Ledger.Close()
 	heads := map[StreamID]Sequence{}
 	for _, stream := range p.listStreams() {
 		heads[stream.id] = stream.stopPublishing(ErrClosed)

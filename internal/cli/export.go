@@ -15,9 +15,21 @@ const publicFileMode = 0o644
 
 type exportCommand struct {
 	Out string `required:"" placeholder:"FILE" help:"File to create."`
+	As  string `type:"path" placeholder:"FILE" help:"Key file of a relay, sponsor or funded account, which needs none of the slots that anonymous exports share."`
 }
 
-func (c *exportCommand) Run(s *session) error { return s.downloadFile(c.Out, (*client.Client).Export) }
+func (c *exportCommand) Run(s *session) error {
+	if c.As != "" {
+		key, err := loadKey("as", c.As)
+		if err != nil {
+			return err
+		}
+		if _, err := s.connectAs(key); err != nil {
+			return err
+		}
+	}
+	return s.downloadFile(c.Out, (*client.Client).Export)
+}
 
 // progressWriter passes the running byte count to report.
 type progressWriter struct {

@@ -33,6 +33,7 @@ type session struct {
 	*globalFlags
 	streams Streams
 	ledger  *client.Client
+	hasKey  bool
 }
 
 func (s *session) close() {
@@ -53,11 +54,13 @@ func (s *session) newLogger() *slog.Logger {
 
 func (s *session) connect() (*client.Client, error) { return s.connectAs(identity.PrivateKey{}) }
 
-// connectAs presents key as the TLS client certificate, if it is the session's first connection.
+// connectAs presents key as the TLS client certificate. A key replaces an earlier anonymous connection.
 func (s *session) connectAs(key identity.PrivateKey) (*client.Client, error) {
-	if s.ledger != nil {
+	if s.ledger != nil && (s.hasKey || key.IsZero()) {
 		return s.ledger, nil
 	}
+	s.close()
+	s.hasKey = !key.IsZero()
 	initial, members, err := s.loadNetwork()
 	if err != nil {
 		return nil, err

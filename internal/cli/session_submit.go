@@ -22,6 +22,9 @@ func (s *session) submit(signer identity.PrivateKey, action transaction.Action) 
 }
 
 func (s *session) submitBody(signer identity.PrivateKey, body *apiv1.TransactionBody) ([]uint64, error) {
+	if _, err := s.connectAs(signer); err != nil {
+		return nil, err
+	}
 	return query(s, func(ledger *client.Client, ctx context.Context, body *apiv1.TransactionBody) ([]uint64, error) {
 		acknowledgement, err := ledger.Submit(ctx, signer, body)
 		return acknowledgement.GetResult().GetIds(), err

@@ -7,11 +7,11 @@ import (
 	"net/http"
 	"time"
 
-	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/transport"
 )
 
@@ -82,7 +82,7 @@ func (p *Pool) getConnection(address string, serviceKey identity.PublicKey) issu
 	}
 	httpClient := transport.NewHTTPClient(p.dial, transport.NewClientConfig(serviceKey, p.certificates...))
 	connection := issuerConnection{http: httpClient, slots: make(chan struct{}, maxPacedRequests), IssuerServiceClient: apiv1connect.NewIssuerServiceClient(
-		httpClient, "https://"+address, connect.WithReadMaxBytes(maxResponseSize), connect.WithAcceptCompression("gzip", nil, nil))}
+		httpClient, "https://"+address, rpc.WithCodec(), rpc.WithResponseLimit(maxResponseSize))}
 	if existing, exists, _ := p.connections.PeekOrAdd(endpoint, connection); exists {
 		return existing
 	}

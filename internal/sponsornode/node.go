@@ -85,7 +85,9 @@ func Run(ctx context.Context, config Config) error {
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		return err
 	}
-	ledger, err := client.New(client.Config{Genesis: config.Genesis, Members: config.LedgerMembers, Dial: config.Dial, Now: config.Now})
+	ledger, err := client.New(client.Config{
+		Genesis: config.Genesis, Members: config.LedgerMembers, Key: config.ServiceKey, Dial: config.Dial, Now: config.Now,
+	})
 	if err != nil {
 		return err
 	}

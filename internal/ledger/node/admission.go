@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"sync"
 	"time"
 
@@ -23,18 +22,21 @@ const (
 	// smallAccount holds less than the minimum stake. Such accounts cost almost nothing to create, so all of them
 	// share one rate limit.
 	smallAccount
-	// fundedSigner holds the minimum stake or has a role, and has a rate limit of its own.
+	// fundedSigner holds the minimum stake, or runs or owns a relay. It has a rate limit of its own.
 	fundedSigner
+	// trustedSigner is the admin, or a sponsor's own, service or publisher key. No amount of money makes a key one.
+	trustedSigner
 )
 
 func classifySigner(ledger *state.State, key identity.PublicKey) signerClass {
 	switch {
+	case ledger.IsTrustedKey(key):
+		return trustedSigner
 	case ledger.GetBalance(key) >= protocol.Amount(ledger.GetParameters().MinStake):
 		return fundedSigner
 	case !ledger.IsKnownSigner(key):
 		return unknownSigner
-	case ledger.GetRelayIDByNodeKey(key) != 0, ledger.GetSponsorIDByKey(key) != 0, len(ledger.GetRelayIDsByOwner(key)) > 0,
-		len(ledger.GetStreamIDsOfPublisher(key)) > 0, bytes.Equal(key[:], ledger.GetGenesis().AdminKey):
+	case ledger.GetRelayIDByNodeKey(key) != 0, len(ledger.GetRelayIDsByOwner(key)) > 0:
 		return fundedSigner
 	}
 	return smallAccount
@@ -92,7 +94,7 @@ func (l *signerLimiter) charge(now time.Time, batch *submission) (exhausted iden
 }
 
 func (l *signerLimiter) getBucketLocked(signer identity.PublicKey, class signerClass) *rate.Limiter {
-	if class != fundedSigner {
+	if class < fundedSigner {
 		return l.smallAccounts
 	}
 	bucket, exists := l.fundedSigners.Get(signer)

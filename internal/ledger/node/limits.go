@@ -9,7 +9,7 @@ type Limits struct {
 	// MaxConnectionsPerAddress defaults to 256. Loopback addresses are exempt.
 	MaxConnectionsPerAddress int
 	// MaxWatchers counts Watch and WatchEvents calls, and defaults to 16,384. A caller whose TLS certificate is a
-	// funded key has four more of its own.
+	// funded key or a sponsor's has more of its own.
 	MaxWatchers int
 	// RequestsPerSecond applies to each connection, with a burst of one second, and defaults to 10,000.
 	RequestsPerSecond int

@@ -72,10 +72,10 @@ func Run(ctx context.Context, config Config) (err error) {
 		presence:       newPresenceCollector(),
 		submitter:      newSubmitter(config.Limits),
 		metrics:        metrics,
-		watchers:       newWatcherSlots(config.Limits.MaxWatchers),
+		watchers:       newQuota(getWatcherLimits(config.Limits)),
 		scans:          semaphore.NewWeighted(maxConcurrentScans),
 		archiveQueries: semaphore.NewWeighted(maxConcurrentArchiveQueries),
-		downloads:      semaphore.NewWeighted(maxConcurrentDownloads),
+		downloads:      newQuota(getDownloadLimits()),
 	}
 	return serve(ctx, api, rounds)
 }

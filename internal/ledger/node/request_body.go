@@ -1,33 +1,33 @@
 package node
 
 import (
+	"context"
 	"io"
 	"net/http"
+	"sync"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
 )
 
-const (
-	// smallRequestBytes holds any query, and any flag or vote.
-	smallRequestBytes = 16 << 10
-	// maxLargeRequestBytes bounds what all calls in progress hold beyond smallRequestBytes each. A request is read
-	// and decoded before its signers are known, so anyone can send one.
-	maxLargeRequestBytes = 16 * rpc.MaxRequestBytes
-)
+// smallRequestBytes holds any query, and any flag or vote.
+const smallRequestBytes = 16 << 10
 
 // limitRequestBodies ends an upload at its limit. Connect alone would read an oversized body to its end, and would
-// buffer any number of requests at once.
-func limitRequestBodies(next http.Handler, onRefuse func()) http.Handler {
-	budget := semaphore.NewWeighted(maxLargeRequestBytes)
+// buffer any number of requests at once. A request is read before its signers are known, so it is charged to the key of
+// its connection.
+func limitRequestBodies(next http.Handler, identifyCaller func(context.Context) quotaHolder, onRefuse func()) http.Handler {
+	budget := newQuota(getLargeRequestLimits())
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path != apiv1connect.LedgerServiceSubmitProcedure {
 			request.Body = http.MaxBytesReader(writer, request.Body, smallRequestBytes)
 		} else {
-			body := &budgetedBody{ReadCloser: http.MaxBytesReader(writer, request.Body, rpc.MaxRequestBytes), budget: budget, onRefuse: onRefuse}
+			body := &budgetedBody{
+				ReadCloser: http.MaxBytesReader(writer, request.Body, rpc.MaxRequestBytes), budget: budget, onRefuse: onRefuse,
+				getHolder: sync.OnceValue(func() quotaHolder { return identifyCaller(request.Context()) }),
+			}
 			defer body.releaseBudget()
 			request.Body = body
 		}
@@ -38,27 +38,30 @@ func limitRequestBodies(next http.Handler, onRefuse func()) http.Handler {
 // budgetedBody charges bytes as they arrive, so a caller cannot take budget by only announcing a size.
 type budgetedBody struct {
 	io.ReadCloser
-	budget   *semaphore.Weighted
-	onRefuse func()
+	budget    *quota
+	getHolder func() quotaHolder
+	onRefuse  func()
 
-	readBytes, chargedBytes int64
+	readBytes int
+	// releases has one element for each smallRequestBytes that the body holds beyond the first.
+	releases []func()
 }
 
 func (b *budgetedBody) Read(buffer []byte) (int, error) {
 	byteCount, err := b.ReadCloser.Read(buffer)
-	b.readBytes += int64(byteCount)
-	if dueBytes := b.readBytes - smallRequestBytes - b.chargedBytes; dueBytes > 0 {
-		if !b.budget.TryAcquire(dueBytes) {
+	for b.readBytes += byteCount; b.readBytes > (1+len(b.releases))*smallRequestBytes; {
+		release := b.budget.acquire(b.getHolder(), smallRequestBytes)
+		if release == nil {
 			b.onRefuse()
-			return 0, newError(connect.CodeResourceExhausted, "node holds its limit of %d bytes of large requests", maxLargeRequestBytes)
+			return 0, newError(connect.CodeResourceExhausted, "node holds its limit of %d bytes of large requests", b.budget.limits.shared)
 		}
-		b.chargedBytes += dueBytes
+		b.releases = append(b.releases, release)
 	}
 	return byteCount, err
 }
 
 func (b *budgetedBody) releaseBudget() {
-	if b.chargedBytes > 0 {
-		b.budget.Release(b.chargedBytes)
+	for _, release := range b.releases {
+		release()
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 )
@@ -21,11 +22,12 @@ import (
 func TestLargeRequestsInProgressShareOneBudget(t *testing.T) {
 	// The handler reports the result of its read, and then holds the request until its context ends.
 	readErrors := make(chan error)
+	var holder quotaHolder
 	handler := limitRequestBodies(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		_, err := io.Copy(io.Discard, request.Body)
 		readErrors <- err
 		<-request.Context().Done()
-	}), func() {})
+	}), func(context.Context) quotaHolder { return holder }, func() {})
 	content := make([]byte, rpc.MaxRequestBytes+1)
 	startRequest := func(path string, size int) (finish func(), readErr error) {
 		ctx, cancel := context.WithCancel(t.Context())
@@ -46,13 +48,19 @@ func TestLargeRequestsInProgressShareOneBudget(t *testing.T) {
 	require.ErrorAs(t, runRequest(submitPath, rpc.MaxRequestBytes+1), new(*http.MaxBytesError))
 
 	var finishLast func()
-	for range maxLargeRequestBytes / rpc.MaxRequestBytes {
+	for range getLargeRequestLimits().shared / rpc.MaxRequestBytes {
 		var err error
 		finishLast, err = startRequest(submitPath, rpc.MaxRequestBytes)
 		require.NoError(t, err)
 	}
 	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(runRequest(submitPath, rpc.MaxRequestBytes)))
 	require.NoError(t, runRequest(submitPath, smallRequestBytes))
+	holder = quotaHolder{key: identity.PublicKey{1}, class: trustedSigner}
+	require.NoError(t, runRequest(submitPath, rpc.MaxRequestBytes))
+	holder.class = fundedSigner
+	require.NoError(t, runRequest(submitPath, 256<<10))
+	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(runRequest(submitPath, rpc.MaxRequestBytes)))
+	holder = quotaHolder{}
 	finishLast()
 	require.NoError(t, runRequest(submitPath, rpc.MaxRequestBytes))
 }

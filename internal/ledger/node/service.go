@@ -37,8 +37,8 @@ type service struct {
 
 	scans          *semaphore.Weighted
 	archiveQueries *semaphore.Weighted
-	downloads      *semaphore.Weighted
-	watchers       *watcherSlots
+	downloads      *quota
+	watchers       *quota
 }
 
 var _ apiv1connect.LedgerServiceHandler = (*service)(nil)
@@ -56,7 +56,7 @@ func (s *service) getNodeStatus() *apiv1.NodeStatus {
 		Serving:       s.quorum.isInContact(),
 		AppliedIndex:  s.ledger.appliedIndex.Load(),
 		BeaconReady:   current.view.BeaconState.GetActive() != nil,
-		WatcherCount:  uint32(s.watchers.getCount()),
+		WatcherCount:  uint32(s.watchers.getUsed()),
 		NetworkId:     s.networkID[:],
 		NetworkStatus: current.status,
 	}

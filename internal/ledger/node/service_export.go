@@ -12,11 +12,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 )
 
-const (
-	// maxConcurrentDownloads bounds the disk bandwidth that exports and backups take from the log.
-	maxConcurrentDownloads = 4
-	chunkBytes             = 256 << 10
-)
+const chunkBytes = 256 << 10
 
 // waitForCheckpoint returns a signed checkpoint that covers at least recordCount records, within about one round.
 func (s *service) waitForCheckpoint(ctx context.Context, recordCount uint64) (*apiv1.LedgerCheckpoint, error) {
@@ -62,7 +58,7 @@ func (s *service) Export(ctx context.Context, _ *apiv1.ExportRequest, stream *co
 	if err != nil {
 		return err
 	}
-	return s.sendFile(ctx, stream, func(writer io.Writer) error {
+	return s.sendFile(ctx, s.identifyCaller(ctx), stream, func(writer io.Writer) error {
 		return s.ledger.GetHistory().WriteExport(writer, s.config.Genesis, checkpoint)
 	})
 }
@@ -71,7 +67,8 @@ func (s *service) Backup(ctx context.Context, _ *apiv1.BackupRequest, stream *co
 	if err := s.requireBackupKey(ctx); err != nil {
 		return err
 	}
-	return s.sendFile(ctx, stream, func(writer io.Writer) error { return s.replica.Backup(ctx, writer) })
+	holder := quotaHolder{key: s.identifyCaller(ctx).key, class: trustedSigner}
+	return s.sendFile(ctx, holder, stream, func(writer io.Writer) error { return s.replica.Backup(ctx, writer) })
 }
 
 // requireBackupKey admits the admin and the ledger members. A backup holds nothing secret, but taking one pauses the
@@ -91,12 +88,14 @@ func (s *service) requireBackupKey(ctx context.Context) error {
 	return newError(connect.CodePermissionDenied, "key %s is neither the admin key nor a ledger member's node key", key)
 }
 
-func (s *service) sendFile(ctx context.Context, stream *connect.ServerStream[apiv1.FileChunk], write func(io.Writer) error) error {
-	if !s.downloads.TryAcquire(1) {
+func (s *service) sendFile(ctx context.Context, holder quotaHolder, stream *connect.ServerStream[apiv1.FileChunk], write func(io.Writer) error) error {
+	release := s.downloads.acquire(holder, 1)
+	if release == nil {
 		s.metrics.refusals.WithLabelValues("downloads").Inc()
-		return newError(connect.CodeResourceExhausted, "node %d is already sending %d exports or backups", s.id, maxConcurrentDownloads)
+		return newError(connect.CodeResourceExhausted, "node %d is already sending %d exports; a funded key as the TLS client certificate has a slot of its own",
+			s.id, s.downloads.limits.shared)
 	}
-	defer s.downloads.Release(1)
+	defer release()
 	buffered := bufio.NewWriterSize(chunkWriter(func(chunk *apiv1.FileChunk) error { return sendMessage(ctx, stream, chunk) }), chunkBytes)
 	if err := write(buffered); err != nil {
 		return newError(connect.CodeUnavailable, "node %d: %w", s.id, err)

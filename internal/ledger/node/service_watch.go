@@ -20,12 +20,7 @@ func (s *service) runWatch(ctx context.Context, send func() (changed <-chan stru
 	if err := s.passBarrier(ctx); err != nil {
 		return err
 	}
-	class := unknownSigner
-	key, err := getCaller(ctx).getKey()
-	if err == nil {
-		s.ledger.read(func(ledger *state.State) { class = classifySigner(ledger, key) })
-	}
-	release := s.watchers.acquire(key, class)
+	release := s.watchers.acquire(s.identifyCaller(ctx), 1)
 	if release == nil {
 		s.metrics.refusals.WithLabelValues("watchers").Inc()
 		return newError(connect.CodeResourceExhausted, "node %d has its limit of %d watchers", s.id, s.config.Limits.MaxWatchers)

@@ -20,6 +20,11 @@ func WithRequestLimit(maxBytes int) connect.HandlerOption {
 	return connect.WithHandlerOptions(connect.WithReadMaxBytes(maxBytes), connect.WithCompression("gzip", nil, nil))
 }
 
+// WithResponseLimit is WithRequestLimit for a client, which then asks for no compressed response.
+func WithResponseLimit(maxBytes int) connect.ClientOption {
+	return connect.WithClientOptions(connect.WithReadMaxBytes(maxBytes), connect.WithAcceptCompression("gzip", nil, nil))
+}
+
 type generatedMessage interface {
 	MarshalVT() ([]byte, error)
 	UnmarshalVT([]byte) error

@@ -74,8 +74,12 @@ func (s *State) GetBalance(key identity.PublicKey) protocol.Amount {
 // API may refuse it without writing to the log.
 func (s *State) IsKnownSigner(key identity.PublicKey) bool {
 	_, hasAccount := s.balances[key]
-	return hasAccount || s.relaysByNodeKey[key] != nil || s.sponsorsByKey[key] != nil ||
-		s.streamsByPublisher[key] != nil || bytes.Equal(key[:], s.genesis.AdminKey)
+	return hasAccount || s.relaysByNodeKey[key] != nil || s.IsTrustedKey(key)
+}
+
+// IsTrustedKey reports whether key is the admin's, or the own, service or publisher key of an admitted sponsor.
+func (s *State) IsTrustedKey(key identity.PublicKey) bool {
+	return s.sponsorsByKey[key] != nil || s.streamsByPublisher[key] != nil || bytes.Equal(key[:], s.genesis.AdminKey)
 }
 
 // GetSponsorCount returns the highest sponsor ID.

@@ -1,0 +1,84 @@
+package node_test
+
+import (
+	"context"
+	"net"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+	"github.com/streamjury/streamjury/internal/ledger/node"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/sponsornode"
+	"github.com/streamjury/streamjury/internal/transport"
+	"github.com/streamjury/streamjury/publisher"
+)
+
+func TestSponsorDaemonsAndPublishersStartWhileSharedWatchSlotsAreFull(t *testing.T) {
+	t.Parallel()
+	const processCount = 6
+	cluster := startWithLimits(t, node.Limits{MaxWatchers: 1})
+	sponsor, publisherKey := cluster.AddSponsor("sponsor", "127.0.0.1:1"), identity.GenerateKey()
+	cluster.AddStream(sponsor, &apiv1.StreamSettings{
+		Name: "quotes", PublisherKey: publisherKey.Public().Bytes(), RelayCount: 1, PayPerEpoch: 1, DeadlineMs: 1000,
+	})
+	anonymous, err := newRawClient(cluster, 1).Watch(cluster.NewContext(), &apiv1.WatchRequest{})
+	require.NoError(t, err)
+	require.True(t, anonymous.Receive())
+
+	for range processCount {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		config := sponsornode.Config{Genesis: cluster.Genesis, ServiceKey: sponsor.ServiceKey, DataDirectory: t.TempDir(), IssuerListener: listener}
+		config.Access.IsPublic = true
+		stopped := make(chan error)
+		go func() { stopped <- sponsornode.Run(t.Context(), config) }()
+		t.Cleanup(func() { require.NoError(t, <-stopped) })
+
+		opened, err := publisher.Open(cluster.NewContext(), publisher.Config{
+			Ledger: cluster.NewClientWith(client.Config{}), Key: publisherKey, StateDirectory: t.TempDir(),
+		})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, opened.Close()) })
+	}
+	cluster.WaitUntil("every process has a watch", func() bool { return cluster.GetNodeStatus(1).GetWatcherCount() == 1+2*processCount })
+}
+
+func TestFundedKeysDownloadWhileSharedExportSlotsAreFull(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, ledgertest.Config{})
+	relay := cluster.AddRelay("127.0.0.1:1", 1000)
+	// The history must exceed the flow control window, so that an export without a reader stays open.
+	for range 24 {
+		_, err := cluster.Client.Submit(cluster.NewContext(), cluster.AdminKey,
+			client.NewBody(&apiv1.Transfer{RecipientKey: make([]byte, transaction.MaxBodySize-1024)}))
+		require.Equal(t, transaction.Malformed, client.GetRejectionCode(err))
+	}
+	ctx, cancel := context.WithCancel(cluster.NewContext())
+	defer cancel()
+	cluster.WaitUntil("anonymous exports hold every shared slot", func() bool {
+		stream, err := newRawClient(cluster, 1).Export(ctx, &apiv1.ExportRequest{})
+		require.NoError(t, err)
+		return !stream.Receive() && connect.CodeOf(stream.Err()) == connect.CodeResourceExhausted
+	})
+	// A generated client does not retry until a stalled export has timed out.
+	newKeyedClient := func(key identity.PrivateKey) apiv1connect.LedgerServiceClient {
+		certificate, err := transport.NewCertificate(key)
+		require.NoError(t, err)
+		member := cluster.GetMember(1)
+		httpClient := transport.NewHTTPClient(nil, transport.NewClientConfig(identity.PublicKey(member.NodeKey), certificate))
+		return apiv1connect.NewLedgerServiceClient(httpClient, "https://"+member.ApiAddress)
+	}
+	export, err := newKeyedClient(relay.NodeKey).Export(ctx, &apiv1.ExportRequest{})
+	require.NoError(t, err)
+	require.True(t, export.Receive(), export.Err())
+	backup, err := newKeyedClient(cluster.AdminKey).Backup(ctx, &apiv1.BackupRequest{})
+	require.NoError(t, err)
+	require.True(t, backup.Receive(), backup.Err())
+}
