@@ -1,6 +1,7 @@
 package verifier
 
 import (
+	"bytes"
 	"encoding/hex"
 	"fmt"
 
@@ -10,8 +11,8 @@ import (
 )
 
 // VerifyInclusion checks, without an export, that a majority of ledger members signed a history that contains
-// proof's record, and returns the record's content. genesisHash and beaconPublicKey are the values in any Report of
-// the network; neither ever changes.
+// proof's record, and returns the record's content. genesisHash and beaconPublicKey come from a Report of the
+// network. The key changes with the ledger's members, and any current proof then needs a newer Report.
 func VerifyInclusion(genesisHash Hash, beaconPublicKey string, proof *apiv1.InclusionProof) (*apiv1.Entry, *apiv1.Outcome, error) {
 	publicKey, err := hex.DecodeString(beaconPublicKey)
 	if err != nil {
@@ -19,6 +20,10 @@ func VerifyInclusion(genesisHash Hash, beaconPublicKey string, proof *apiv1.Incl
 	}
 	if err := history.CheckInclusion(proof); err != nil {
 		return nil, nil, err
+	}
+	if !bytes.Equal(publicKey, proof.Checkpoint.PublicKey) {
+		return nil, nil, fmt.Errorf("checkpoint of round %d names the beacon key %x, not beaconPublicKey; verify an export of that time to learn its key",
+			proof.Checkpoint.Round, proof.Checkpoint.PublicKey)
 	}
 	scheme := beacon.NewScheme(genesisHash, nil)
 	signed := beacon.SignedMessage{Message: scheme.EncodeCheckpointMessage(proof.Checkpoint), Signature: proof.Checkpoint.Signature}

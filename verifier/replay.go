@@ -7,7 +7,6 @@ import (
 	"fmt"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/beacon"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
@@ -100,7 +99,7 @@ func (r *replay) applyRecord(index uint64, entry machine.Entry, record []byte) e
 func (r *replay) queueCheckpoint(checkpoint *apiv1.LedgerCheckpoint, lastIndex uint64) {
 	firstIndex := r.coveredRecordCount
 	r.coveredRecordCount = checkpoint.RecordCount
-	r.signatures.add(r.getPublicKey(), checkpoint, firstIndex, lastIndex)
+	r.signatures.add(checkpoint, firstIndex, lastIndex)
 }
 
 // checkEnd checks that the last record sealed the round of the header's checkpoint, and that money is conserved.
@@ -143,7 +142,7 @@ func (r *replay) buildReport() *Report {
 	report := r.report
 	report.GenesisHash = r.ledger.GetState().GetNetworkID()
 	report.NetworkName = r.ledger.GetState().GetGenesis().Name
-	report.BeaconPublicKey = hex.EncodeToString(r.getPublicKey())
+	report.BeaconPublicKey = hex.EncodeToString(r.lastCheckpoint.PublicKey)
 	report.LastCheckpoint = Checkpoint{
 		Round:       r.lastCheckpoint.Round,
 		Time:        protocol.Timestamp(r.lastCheckpoint.TimeMs).Time(),
@@ -152,5 +151,3 @@ func (r *replay) buildReport() *Report {
 	}
 	return &report
 }
-
-func (r *replay) getPublicKey() []byte { return beacon.GetPublicKey(r.ledger.GetBeaconState()) }

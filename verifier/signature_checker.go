@@ -1,6 +1,7 @@
 package verifier
 
 import (
+	"bytes"
 	"fmt"
 	"sync"
 
@@ -18,9 +19,8 @@ type signatureChecker struct {
 	scheme  beacon.Scheme
 	workers errgroup.Group
 
-	// publicKey never changes once it is set, because resharing preserves it.
-	publicKey []byte
-	batch     []queuedCheckpoint
+	// All checkpoints of batch have the same public key.
+	batch []queuedCheckpoint
 
 	mutex      sync.Mutex
 	firstError *RecordError
@@ -37,9 +37,12 @@ func newSignatureChecker(scheme beacon.Scheme, concurrency int) *signatureChecke
 	return checker
 }
 
-// add queues the signature of checkpoint, which authenticates the records from firstIndex to lastIndex.
-func (c *signatureChecker) add(publicKey []byte, checkpoint *apiv1.LedgerCheckpoint, firstIndex, lastIndex uint64) {
-	c.publicKey = publicKey
+// add queues the signature of checkpoint, which authenticates the records from firstIndex to lastIndex. The
+// replay must have computed checkpoint, because its public key is trusted.
+func (c *signatureChecker) add(checkpoint *apiv1.LedgerCheckpoint, firstIndex, lastIndex uint64) {
+	if len(c.batch) > 0 && !bytes.Equal(c.batch[0].checkpoint.PublicKey, checkpoint.PublicKey) {
+		c.startBatch()
+	}
 	c.batch = append(c.batch, queuedCheckpoint{checkpoint: checkpoint, firstIndex: firstIndex, lastIndex: lastIndex})
 	if len(c.batch) == signatureBatchSize {
 		c.startBatch()
@@ -47,7 +50,10 @@ func (c *signatureChecker) add(publicKey []byte, checkpoint *apiv1.LedgerCheckpo
 }
 
 func (c *signatureChecker) startBatch() {
-	publicKey, batch := c.publicKey, c.batch
+	if len(c.batch) == 0 {
+		return
+	}
+	publicKey, batch := c.batch[0].checkpoint.PublicKey, c.batch
 	c.batch = nil
 	c.workers.Go(func() error {
 		signed := make([]beacon.SignedMessage, len(batch))

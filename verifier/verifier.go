@@ -55,7 +55,7 @@ type Progress struct {
 type Report struct {
 	GenesisHash Hash   `json:"genesis_hash"`
 	NetworkName string `json:"network_name"`
-	// BeaconPublicKey is hexadecimal.
+	// BeaconPublicKey signed LastCheckpoint, and is hexadecimal. A change of ledger members replaces it.
 	BeaconPublicKey string     `json:"beacon_public_key"`
 	LastCheckpoint  Checkpoint `json:"last_checkpoint"`
 

@@ -26,7 +26,7 @@ type BeaconState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sharing that signs; absent until the first key generation completes.
 	Active *KeySharing `protobuf:"bytes,1,opt,name=active,proto3" json:"active,omitempty"`
-	// The key generation or resharing in progress, if any.
+	// The key generation in progress, if any.
 	Pending       *KeySharing `protobuf:"bytes,2,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -76,16 +76,14 @@ func (x *BeaconState) GetPending() *KeySharing {
 	return nil
 }
 
-// KeySharing is one session of key generation or resharing.
+// KeySharing is one session of key generation. Each session makes a new key.
 type KeySharing struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	SessionId uint64                 `protobuf:"varint,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	// The share holders in ascending ID order. The holder at index i has the polynomial's value at i + 1.
-	Holders []*LedgerMember `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
-	// True when the deals share an earlier sharing's shares, false when they share fresh secrets.
-	IsResharing bool             `protobuf:"varint,3,opt,name=is_resharing,json=isResharing,proto3" json:"is_resharing,omitempty"`
-	Deals       []*QualifiedDeal `protobuf:"bytes,4,rep,name=deals,proto3" json:"deals,omitempty"`
-	// Public polynomial; empty until enough deals are recorded. The first coefficient is the beacon's public key.
+	Holders []*LedgerMember  `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
+	Deals   []*QualifiedDeal `protobuf:"bytes,4,rep,name=deals,proto3" json:"deals,omitempty"`
+	// Public polynomial; empty until enough deals are recorded. The first coefficient is the session's public key.
 	Commitments [][]byte `protobuf:"bytes,5,rep,name=commitments,proto3" json:"commitments,omitempty"`
 	// Holders that decrypted and checked their share.
 	ApproverIds   []uint64 `protobuf:"varint,6,rep,packed,name=approver_ids,json=approverIds,proto3" json:"approver_ids,omitempty"`
@@ -137,13 +135,6 @@ func (x *KeySharing) GetHolders() []*LedgerMember {
 	return nil
 }
 
-func (x *KeySharing) GetIsResharing() bool {
-	if x != nil {
-		return x.IsResharing
-	}
-	return false
-}
-
 func (x *KeySharing) GetDeals() []*QualifiedDeal {
 	if x != nil {
 		return x.Deals
@@ -167,11 +158,9 @@ func (x *KeySharing) GetApproverIds() []uint64 {
 
 // QualifiedDeal is a recorded Deal.
 type QualifiedDeal struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	DealerId uint64                 `protobuf:"varint,1,opt,name=dealer_id,json=dealerId,proto3" json:"dealer_id,omitempty"`
-	// The dealer's index among the previous sharing's holders, or among this sharing's in a first key generation.
-	DealerIndex   uint32 `protobuf:"varint,2,opt,name=dealer_index,json=dealerIndex,proto3" json:"dealer_index,omitempty"`
-	Deal          *Deal  `protobuf:"bytes,3,opt,name=deal,proto3" json:"deal,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DealerId      uint64                 `protobuf:"varint,1,opt,name=dealer_id,json=dealerId,proto3" json:"dealer_id,omitempty"`
+	Deal          *Deal                  `protobuf:"bytes,3,opt,name=deal,proto3" json:"deal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,13 +198,6 @@ func (*QualifiedDeal) Descriptor() ([]byte, []int) {
 func (x *QualifiedDeal) GetDealerId() uint64 {
 	if x != nil {
 		return x.DealerId
-	}
-	return 0
-}
-
-func (x *QualifiedDeal) GetDealerIndex() uint32 {
-	if x != nil {
-		return x.DealerIndex
 	}
 	return 0
 }
@@ -486,19 +468,17 @@ const file_streamjury_v1_beacon_proto_rawDesc = "" +
 	"\x1astreamjury/v1/beacon.proto\x12\rstreamjury.v1\x1a\x1bstreamjury/v1/genesis.proto\"u\n" +
 	"\vBeaconState\x121\n" +
 	"\x06active\x18\x01 \x01(\v2\x19.streamjury.v1.KeySharingR\x06active\x123\n" +
-	"\apending\x18\x02 \x01(\v2\x19.streamjury.v1.KeySharingR\apending\"\xfe\x01\n" +
+	"\apending\x18\x02 \x01(\v2\x19.streamjury.v1.KeySharingR\apending\"\xdb\x01\n" +
 	"\n" +
 	"KeySharing\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x125\n" +
-	"\aholders\x18\x02 \x03(\v2\x1b.streamjury.v1.LedgerMemberR\aholders\x12!\n" +
-	"\fis_resharing\x18\x03 \x01(\bR\visResharing\x122\n" +
+	"\aholders\x18\x02 \x03(\v2\x1b.streamjury.v1.LedgerMemberR\aholders\x122\n" +
 	"\x05deals\x18\x04 \x03(\v2\x1c.streamjury.v1.QualifiedDealR\x05deals\x12 \n" +
 	"\vcommitments\x18\x05 \x03(\fR\vcommitments\x12!\n" +
-	"\fapprover_ids\x18\x06 \x03(\x04R\vapproverIds\"x\n" +
+	"\fapprover_ids\x18\x06 \x03(\x04R\vapproverIds\"U\n" +
 	"\rQualifiedDeal\x12\x1b\n" +
-	"\tdealer_id\x18\x01 \x01(\x04R\bdealerId\x12!\n" +
-	"\fdealer_index\x18\x02 \x01(\rR\vdealerIndex\x12'\n" +
+	"\tdealer_id\x18\x01 \x01(\x04R\bdealerId\x12'\n" +
 	"\x04deal\x18\x03 \x01(\v2\x13.streamjury.v1.DealR\x04deal\"S\n" +
 	"\x04Deal\x12 \n" +
 	"\vcommitments\x18\x01 \x03(\fR\vcommitments\x12)\n" +

@@ -43,7 +43,6 @@ func (m *KeySharing) CloneVT() *KeySharing {
 	}
 	r := new(KeySharing)
 	r.SessionId = m.SessionId
-	r.IsResharing = m.IsResharing
 	if rhs := m.Holders; rhs != nil {
 		tmpContainer := make([]*LedgerMember, len(rhs))
 		for k, v := range rhs {
@@ -89,7 +88,6 @@ func (m *QualifiedDeal) CloneVT() *QualifiedDeal {
 	}
 	r := new(QualifiedDeal)
 	r.DealerId = m.DealerId
-	r.DealerIndex = m.DealerIndex
 	r.Deal = m.Deal.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -266,9 +264,6 @@ func (this *KeySharing) EqualVT(that *KeySharing) bool {
 			}
 		}
 	}
-	if this.IsResharing != that.IsResharing {
-		return false
-	}
 	if len(this.Deals) != len(that.Deals) {
 		return false
 	}
@@ -321,9 +316,6 @@ func (this *QualifiedDeal) EqualVT(that *QualifiedDeal) bool {
 		return false
 	}
 	if this.DealerId != that.DealerId {
-		return false
-	}
-	if this.DealerIndex != that.DealerIndex {
 		return false
 	}
 	if !this.Deal.EqualVT(that.Deal) {
@@ -620,16 +612,6 @@ func (m *KeySharing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x22
 		}
 	}
-	if m.IsResharing {
-		i--
-		if m.IsResharing {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
 	if len(m.Holders) > 0 {
 		for iNdEx := len(m.Holders) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Holders[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -689,11 +671,6 @@ func (m *QualifiedDeal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
-	}
-	if m.DealerIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DealerIndex))
-		i--
-		dAtA[i] = 0x10
 	}
 	if m.DealerId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DealerId))
@@ -962,9 +939,6 @@ func (m *KeySharing) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.IsResharing {
-		n += 2
-	}
 	if len(m.Deals) > 0 {
 		for _, e := range m.Deals {
 			l = e.SizeVT()
@@ -996,9 +970,6 @@ func (m *QualifiedDeal) SizeVT() (n int) {
 	_ = l
 	if m.DealerId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DealerId))
-	}
-	if m.DealerIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DealerIndex))
 	}
 	if m.Deal != nil {
 		l = m.Deal.SizeVT()
@@ -1309,26 +1280,6 @@ func (m *KeySharing) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsResharing", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsResharing = bool(v != 0)
 		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Deals", wireType)
@@ -1537,25 +1488,6 @@ func (m *QualifiedDeal) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DealerId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DealerIndex", wireType)
-			}
-			m.DealerIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DealerIndex |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

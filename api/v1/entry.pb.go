@@ -323,7 +323,9 @@ type LedgerCheckpoint struct {
 	// RFC 6962 Merkle root of the first record_count records.
 	RootHash []byte `protobuf:"bytes,4,opt,name=root_hash,json=rootHash,proto3" json:"root_hash,omitempty"`
 	// Threshold signature; empty until the round is revealed.
-	Signature     []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	Signature []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The beacon key that was active at the seal, and that signs. It is not part of the signed message.
+	PublicKey     []byte `protobuf:"bytes,6,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,6 +391,13 @@ func (x *LedgerCheckpoint) GetRootHash() []byte {
 func (x *LedgerCheckpoint) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *LedgerCheckpoint) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
 	}
 	return nil
 }
@@ -857,13 +866,15 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"J\n" +
 	"\bPresence\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12!\n" +
-	"\frelay_bitmap\x18\x02 \x01(\fR\vrelayBitmap\"\x9f\x01\n" +
+	"\frelay_bitmap\x18\x02 \x01(\fR\vrelayBitmap\"\xbe\x01\n" +
 	"\x10LedgerCheckpoint\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12!\n" +
 	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount\x12\x1b\n" +
 	"\troot_hash\x18\x04 \x01(\fR\brootHash\x12\x1c\n" +
-	"\tsignature\x18\x05 \x01(\fR\tsignature\"?\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x06 \x01(\fR\tpublicKey\"?\n" +
 	"\rHistoryRecord\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\fR\aoutcome\"q\n" +

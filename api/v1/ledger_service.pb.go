@@ -392,7 +392,7 @@ type Network struct {
 	Parameters *Parameters            `protobuf:"bytes,2,opt,name=parameters,proto3" json:"parameters,omitempty"`
 	Members    []*LedgerMember        `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
 	Name       string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
-	// Verifies every round and checkpoint; empty until key generation has finished.
+	// The active key, which a change of members replaces; empty until key generation has finished.
 	BeaconPublicKey []byte `protobuf:"bytes,5,opt,name=beacon_public_key,json=beaconPublicKey,proto3" json:"beacon_public_key,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

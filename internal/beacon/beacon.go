@@ -4,7 +4,8 @@
 //
 // Key generation is Pedersen's protocol with the ledger's log as the broadcast channel. Its whole state is the
 // public apiv1.BeaconState, which includes every encrypted share. A member therefore stores no secret besides its
-// node key, and resumes after a crash or a lost disk in any phase. docs/beacon.md describes the protocol.
+// node key, and resumes after a crash or a lost disk in any phase. Each change of members makes a new key.
+// docs/beacon.md describes the protocol.
 //
 // The package imports no network, disk or clock.
 package beacon
@@ -34,7 +35,7 @@ func NewScheme(network protocol.NetworkID, curve Curve) Scheme {
 // GetThreshold returns the number of shares that a sharing among holderCount members needs to sign: a majority.
 func GetThreshold(holderCount int) int { return holderCount/2 + 1 }
 
-// GetPublicKey returns the beacon's public key, or nil before the first key generation completes.
+// GetPublicKey returns the beacon's active public key, or nil before the first key generation completes.
 func GetPublicKey(state *apiv1.BeaconState) []byte {
 	if state.GetActive() == nil {
 		return nil

@@ -63,7 +63,7 @@ func (g *group) applyMessage(message *apiv1.KeygenMessage) {
 	next, err := g.scheme.ApplyKeygen(g.state, message)
 	require.NoError(g.t, err)
 	require.True(g.t, previous.EqualVT(g.state), "ApplyKeygen modified its input")
-	g.state = next
+	g.state = beacon.ActivateKey(next)
 }
 
 // runMembers applies the steps of the given members until none has one.
@@ -177,26 +177,23 @@ func TestCombineSharesSkipsInvalidShares(t *testing.T) {
 	require.ErrorIs(t, err, beacon.ErrTooFewShares)
 }
 
-func TestResharingKeepsPublicKeyAndSignatures(t *testing.T) {
+func TestRetiredMajorityCannotPredictARound(t *testing.T) {
 	g := newGroup(t, nil, 1, 2, 3)
 	g.runMembers(1, 2, 3)
-	publicKey, expected := beacon.GetPublicKey(g.state), g.signRound(5, 1, 2)
-	staleShare := g.signShares(expected.Message, 3)[3]
+	retiredSharing, earlier := g.state.Active, g.signRound(5, 1, 2)
 
-	g.setMembers(2, 3, 4, 5, 6)
-	require.Len(t, beacon.ListParticipants(g.state), 6, "the leaving member must stay connected")
-	require.Equal(t, expected, g.signRound(5, 1, 3), "the old holders sign until the resharing completes")
-	g.runMembers(1, 2, 4, 5) // Member 3 is down, so the leaving member's deal is needed.
-	require.Len(t, beacon.ListParticipants(g.state), 5)
-	require.Equal(t, publicKey, beacon.GetPublicKey(g.state))
-	require.Equal(t, expected, g.signRound(5, 3, 4, 6))
-
-	_, err := g.startMember(1).SignShare(g.state.Active, expected.Message)
+	g.setMembers(3, 4, 5)
+	require.Len(t, beacon.ListParticipants(g.state), 5, "the leaving members must stay connected")
+	require.Equal(t, earlier, g.signRound(5, 1, 2), "the old holders sign until the new key is active")
+	g.runMembers(1, 2, 4, 5) // Member 3 is down.
+	require.Len(t, beacon.ListParticipants(g.state), 3)
+	current := g.signRound(6, 3, 4)
+	_, err := g.startMember(1).SignShare(g.state.Active, current.Message)
 	require.ErrorIs(t, err, beacon.ErrNoShare)
-	shares := g.signShares(expected.Message, 4, 6)
-	shares[3] = staleShare
-	_, err = g.scheme.CombineShares(g.state.Active, expected.Message, shares)
-	require.ErrorIs(t, err, beacon.ErrTooFewShares)
+
+	// Every export holds the deals of retiredSharing.
+	g.state = &apiv1.BeaconState{Active: retiredSharing}
+	require.NotEqual(t, current, g.signRound(6, 1, 2))
 }
 
 func TestComplaintReplacesInvalidDeal(t *testing.T) {
@@ -208,14 +205,10 @@ func TestComplaintReplacesInvalidDeal(t *testing.T) {
 			if victimIsOffline {
 				g.runMembers(1, 2)
 			}
-			publicKey := beacon.GetPublicKey(g.state)
 			g.applyMessage(g.createMessage(3))
 			require.EqualValues(t, 2, g.state.Pending.SessionId)
 			g.runMembers(1, 2, 3)
 			require.Equal(t, g.signRound(1, 1, 2), g.signRound(1, 2, 3))
-			if victimIsOffline {
-				require.Equal(t, publicKey, beacon.GetPublicKey(g.state))
-			}
 		})
 	}
 }
@@ -225,14 +218,15 @@ func TestInvalidStepsAreRejected(t *testing.T) {
 	firstSessionDeal := g.createMessage(1)
 	g.runMembers(1, 2, 3)
 	g.setMembers(1, 2, 3, 4)
+	repeated := g.createMessage(4)
+	g.applyMessage(repeated)
 	forged := g.createMessage(1)
 	forged.MemberId = 2
 	for expectedError, message := range map[string]*apiv1.KeygenMessage{
 		"session_id is 1, expected 2": firstSessionDeal,
 		"invalid signature":           forged,
 		"member 9 is not in session":  signStep(9, forged.Step),
-		"no deal is expected":         signStep(4, forged.Step),
-		"not the dealer's share":      signStep(2, forged.Step),
+		"no deal is expected":         repeated,
 		"has 2 commitments":           g.alterDeal(1, func(deal *apiv1.Deal) { deal.Commitments = deal.Commitments[:2] }),
 		"commitment 1":                g.alterDeal(1, func(deal *apiv1.Deal) { deal.Commitments[1][50] ^= 1 }),
 		"encrypted share 0 has 0":     g.alterDeal(1, func(deal *apiv1.Deal) { deal.EncryptedShares[0] = nil }),
@@ -264,7 +258,6 @@ func TestAnyScheduleEndsWithOneKeyAndAShareForEveryMember(t *testing.T) {
 		memberIDs := allIDs[:rapid.IntRange(1, 7).Draw(t, "memberCount")]
 		g := newGroup(t, beacontest.InsecureCurve{}, memberIDs...)
 		var inFlight []*apiv1.KeygenMessage
-		var publicKey []byte
 		for range rapid.IntRange(0, 80).Draw(t, "stepCount") {
 			switch choice := rapid.IntRange(0, 20).Draw(t, "choice"); {
 			case choice == 20:
@@ -276,18 +269,12 @@ func TestAnyScheduleEndsWithOneKeyAndAShareForEveryMember(t *testing.T) {
 				}
 			default:
 				if next, err := g.scheme.ApplyKeygen(g.state, rapid.SampledFrom(inFlight).Draw(t, "message")); err == nil {
-					g.state = next
+					g.state = beacon.ActivateKey(next)
 				}
-			}
-			if publicKey == nil {
-				publicKey = beacon.GetPublicKey(g.state)
 			}
 		}
 		g.runMembers(allIDs...)
 		require.Nil(t, g.state.Pending)
-		if publicKey != nil {
-			require.Equal(t, publicKey, beacon.GetPublicKey(g.state))
-		}
 		threshold := beacon.GetThreshold(len(memberIDs))
 		require.Equal(t, g.signRound(1, memberIDs[:threshold]...), g.signRound(1, memberIDs[len(memberIDs)-threshold:]...))
 	})

@@ -37,7 +37,7 @@ func SetMembers(state *apiv1.BeaconState, members []*apiv1.LedgerMember) *apiv1.
 }
 
 // ListParticipants returns the holders of the newest sharing, then the holders of the active one that are leaving.
-// A leaving holder must stay connected until the resharing completes, because its deal may be needed.
+// A leaving holder must stay connected until the new key is active, because its share of a round may be needed.
 func ListParticipants(state *apiv1.BeaconState) []*apiv1.LedgerMember {
 	participants := slices.Clip(getNewestSharing(state).GetHolders())
 	for _, holder := range state.GetActive().GetHolders() {
@@ -48,10 +48,19 @@ func ListParticipants(state *apiv1.BeaconState) []*apiv1.LedgerMember {
 	return participants
 }
 
-// listDealers returns the members that deal in the pending session: the active sharing's holders, or the first
-// holders when no sharing is active yet.
-func listDealers(state *apiv1.BeaconState) []*apiv1.LedgerMember {
-	return cmp.Or(state.GetActive(), state.GetPending()).GetHolders()
+// IsApproved reports whether a majority of the pending session's holders has approved their shares.
+func IsApproved(state *apiv1.BeaconState) bool {
+	pending := state.GetPending()
+	return len(pending.GetApproverIds()) >= GetThreshold(len(pending.GetHolders()))
+}
+
+// ActivateKey returns the state in which an approved session signs, or state when there is none. Call it only while
+// no round awaits its signature: such a round could otherwise have two, one under each key.
+func ActivateKey(state *apiv1.BeaconState) *apiv1.BeaconState {
+	if !IsApproved(state) {
+		return state
+	}
+	return &apiv1.BeaconState{Active: state.Pending}
 }
 
 // ApplyKeygen returns the state after message, or an error when message changes nothing.
@@ -64,12 +73,11 @@ func (s Scheme) ApplyKeygen(state *apiv1.BeaconState, message *apiv1.KeygenMessa
 	if step.SessionId != sharing.SessionId {
 		return nil, fmt.Errorf("%w: session_id is %d, expected %d", ErrObsoleteStep, step.SessionId, sharing.SessionId)
 	}
-	participants := ListParticipants(state)
-	senderIndex := findHolder(participants, message.GetMemberId())
+	senderIndex := findHolder(sharing.Holders, message.GetMemberId())
 	if senderIndex < 0 {
 		return nil, fmt.Errorf("member %d is not in session %d", message.GetMemberId(), sharing.SessionId)
 	}
-	nodeKey, err := identity.NewPublicKey(participants[senderIndex].NodeKey)
+	nodeKey, err := identity.NewPublicKey(sharing.Holders[senderIndex].NodeKey)
 	if err != nil || !nodeKey.Verify(keygenDomain, s.network, message.Step, message.Signature) {
 		return nil, fmt.Errorf("key generation step of member %d has an invalid signature", message.MemberId)
 	}
@@ -78,8 +86,6 @@ func (s Scheme) ApplyKeygen(state *apiv1.BeaconState, message *apiv1.KeygenMessa
 		return s.applyDeal(state, message.MemberId, step.GetDeal())
 	case step.GetResponse() == nil:
 		return nil, fmt.Errorf("key generation step of member %d has no known kind", message.MemberId)
-	case findHolder(sharing.Holders, message.MemberId) < 0:
-		return nil, fmt.Errorf("member %d responded, but holds no share in session %d", message.MemberId, sharing.SessionId)
 	case step.GetResponse().InvalidDealerId != 0:
 		return applyComplaint(state, step.GetResponse().InvalidDealerId)
 	default:
@@ -91,15 +97,14 @@ func (s Scheme) applyDeal(state *apiv1.BeaconState, dealerID uint64, deal *apiv1
 	if !isDealExpected(state, dealerID) {
 		return nil, fmt.Errorf("%w: no deal is expected from member %d", ErrObsoleteStep, dealerID)
 	}
-	dealerIndex := findHolder(listDealers(state), dealerID)
-	if err := s.validateDeal(state, dealerIndex, deal); err != nil {
+	if err := s.validateDeal(deal, len(state.Pending.Holders)); err != nil {
 		return nil, fmt.Errorf("deal of member %d: %w", dealerID, err)
 	}
 	pending := state.Pending.CloneVT()
-	pending.Deals = append(pending.Deals, &apiv1.QualifiedDeal{DealerId: dealerID, DealerIndex: uint32(dealerIndex), Deal: deal})
+	pending.Deals = append(pending.Deals, &apiv1.QualifiedDeal{DealerId: dealerID, Deal: deal})
 	// The first majority of deals in log order qualifies. It includes a dealer outside any given minority, and it
 	// needs no timeout.
-	if len(pending.Deals) == GetThreshold(len(listDealers(state))) {
+	if len(pending.Deals) == GetThreshold(len(pending.Holders)) {
 		var err error
 		if pending.Commitments, err = s.combineCommitments(pending); err != nil {
 			return nil, err
@@ -108,8 +113,7 @@ func (s Scheme) applyDeal(state *apiv1.BeaconState, dealerID uint64, deal *apiv1
 	return &apiv1.BeaconState{Active: state.Active, Pending: pending}, nil
 }
 
-func (s Scheme) validateDeal(state *apiv1.BeaconState, dealerIndex int, deal *apiv1.Deal) error {
-	holderCount := len(state.Pending.Holders)
+func (s Scheme) validateDeal(deal *apiv1.Deal, holderCount int) error {
 	if len(deal.Commitments) != GetThreshold(holderCount) || len(deal.EncryptedShares) != holderCount {
 		return fmt.Errorf("has %d commitments and %d shares, expected %d and %d",
 			len(deal.Commitments), len(deal.EncryptedShares), GetThreshold(holderCount), holderCount)
@@ -120,18 +124,8 @@ func (s Scheme) validateDeal(state *apiv1.BeaconState, dealerIndex int, deal *ap
 			return fmt.Errorf("encrypted share %d has %d bytes, expected %d", index, len(encryptedShare), expectedSize)
 		}
 	}
-	polynomial, err := s.decodePolynomial(deal.Commitments)
-	if err != nil || state.Active == nil {
-		return err
-	}
-	activePolynomial, err := s.decodePolynomial(state.Active.Commitments)
-	if err != nil {
-		return err
-	}
-	if !polynomial.Commit().Equal(activePolynomial.Eval(dealerIndex).V) {
-		return errors.New("the shared secret is not the dealer's share of the active key")
-	}
-	return nil
+	_, err := s.decodePolynomial(deal.Commitments)
+	return err
 }
 
 // combineCommitments returns the public polynomial of a sharing whose deals are complete.
@@ -141,35 +135,17 @@ func (s Scheme) combineCommitments(sharing *apiv1.KeySharing) ([][]byte, error) 
 	for index := range sums {
 		sums[index] = group.Point().Null()
 	}
-	for dealIndex, weight := range s.computeDealWeights(sharing) {
-		polynomial, err := s.decodePolynomial(sharing.Deals[dealIndex].Deal.Commitments)
+	for _, qualified := range sharing.Deals {
+		polynomial, err := s.decodePolynomial(qualified.Deal.Commitments)
 		if err != nil {
 			return nil, err
 		}
 		_, points := polynomial.Info()
 		for index, point := range points {
-			sums[index].Add(sums[index], group.Point().Mul(weight, point))
+			sums[index].Add(sums[index], point)
 		}
 	}
 	return encodePolynomial(share.NewPubPoly(group, nil, sums)), nil
-}
-
-// computeDealWeights returns the factor of each deal in the combined polynomial: 1 in a first key generation, and
-// the dealer's Lagrange coefficient at 0 in a resharing, which preserves the secret.
-func (s Scheme) computeDealWeights(sharing *apiv1.KeySharing) []kyber.Scalar {
-	group := s.curve.KeyGroup()
-	weights := make([]kyber.Scalar, len(sharing.Deals))
-	for index, deal := range sharing.Deals {
-		weights[index] = group.Scalar().One()
-		for _, other := range sharing.Deals {
-			if sharing.IsResharing && other != deal {
-				numerator := group.Scalar().SetInt64(int64(other.DealerIndex) + 1)
-				denominator := group.Scalar().SetInt64(int64(other.DealerIndex) - int64(deal.DealerIndex))
-				weights[index].Mul(weights[index], group.Scalar().Div(numerator, denominator))
-			}
-		}
-	}
-	return weights
 }
 
 func applyApproval(state *apiv1.BeaconState, memberID uint64) (*apiv1.BeaconState, error) {
@@ -178,15 +154,12 @@ func applyApproval(state *apiv1.BeaconState, memberID uint64) (*apiv1.BeaconStat
 	}
 	pending := state.Pending.CloneVT()
 	pending.ApproverIds = append(pending.ApproverIds, memberID)
-	if len(pending.ApproverIds) < GetThreshold(len(pending.Holders)) {
-		return &apiv1.BeaconState{Active: state.Active, Pending: pending}, nil
-	}
-	return &apiv1.BeaconState{Active: pending}, nil
+	return &apiv1.BeaconState{Active: state.Active, Pending: pending}, nil
 }
 
 // applyComplaint starts a new session. The dealer may deal again: members do not lie, so the fault was transient,
 // and its deal may be needed. A holder that was offline may complain about a sharing that is already active; the
-// resharing that follows gives it a valid share.
+// session that follows gives it a valid share.
 func applyComplaint(state *apiv1.BeaconState, dealerID uint64) (*apiv1.BeaconState, error) {
 	sharing := getNewestSharing(state)
 	if !hasDealt(sharing, dealerID) {
@@ -197,9 +170,8 @@ func applyComplaint(state *apiv1.BeaconState, dealerID uint64) (*apiv1.BeaconSta
 
 func startSession(state *apiv1.BeaconState, holders []*apiv1.LedgerMember) *apiv1.BeaconState {
 	return &apiv1.BeaconState{Active: state.GetActive(), Pending: &apiv1.KeySharing{
-		SessionId:   getNewestSharing(state).GetSessionId() + 1,
-		Holders:     holders,
-		IsResharing: state.GetActive() != nil,
+		SessionId: getNewestSharing(state).GetSessionId() + 1,
+		Holders:   holders,
 	}}
 }
 
@@ -208,7 +180,7 @@ func isDealExpected(state *apiv1.BeaconState, memberID uint64) bool {
 	if pending == nil || len(pending.Commitments) > 0 || hasDealt(pending, memberID) {
 		return false
 	}
-	return findHolder(listDealers(state), memberID) >= 0
+	return findHolder(pending.Holders, memberID) >= 0
 }
 
 func isApprovalExpected(state *apiv1.BeaconState, memberID uint64) bool {

@@ -66,10 +66,8 @@ func (m *Member) CreateKeygenMessage(state *apiv1.BeaconState) (*apiv1.KeygenMes
 	}
 	sharing := getNewestSharing(state)
 	if isDealExpected(state, m.id) {
-		deal, err := m.createDeal(state)
-		if errors.Is(err, ErrNoShare) { // This resharing repairs the member's share.
-			return nil, nil
-		} else if err != nil {
+		deal, err := m.createDeal(sharing.Holders)
+		if err != nil {
 			return nil, fmt.Errorf("deal in session %d: %w", sharing.SessionId, err)
 		}
 		return m.signStep(&apiv1.KeygenStep{SessionId: sharing.SessionId, Kind: &apiv1.KeygenStep_Deal{Deal: deal}})
@@ -103,22 +101,15 @@ func (m *Member) signStep(step *apiv1.KeygenStep) (*apiv1.KeygenMessage, error) 
 	return &apiv1.KeygenMessage{MemberId: m.id, Step: encoded, Signature: m.nodeKey.Sign(keygenDomain, m.scheme.network, encoded)}, nil
 }
 
-// createDeal shares a fresh secret in a first key generation, and this member's active share in a resharing.
-func (m *Member) createDeal(state *apiv1.BeaconState) (*apiv1.Deal, error) {
-	var secret kyber.Scalar
-	if state.Active != nil {
-		var err error
-		if secret, err = m.getSecret(state.Active); err != nil {
-			return nil, err
-		}
-	}
+// createDeal shares a fresh secret. Resharing the active key would leave it with the earlier holders too, whose node
+// keys decrypt their shares from any export.
+func (m *Member) createDeal(holders []*apiv1.LedgerMember) (*apiv1.Deal, error) {
 	var seed [32]byte
 	if _, err := io.ReadFull(m.random, seed[:]); err != nil {
 		return nil, fmt.Errorf("read random seed: %w", err)
 	}
 	randomStream := blake2xb.New(seed[:])
-	holders := state.Pending.Holders
-	polynomial := share.NewPriPoly(m.scheme.curve.KeyGroup(), GetThreshold(len(holders)), secret, randomStream)
+	polynomial := share.NewPriPoly(m.scheme.curve.KeyGroup(), GetThreshold(len(holders)), nil, randomStream)
 	deal := &apiv1.Deal{Commitments: encodePolynomial(polynomial.Commit(nil))}
 	for index, holder := range holders {
 		if err := ValidateKeygenKey(holder.KeygenKey); err != nil {
@@ -160,13 +151,13 @@ func (m *Member) decryptShare(sharing *apiv1.KeySharing) (decryptedShare, error)
 			m.id, registeredKey, m.keygenKey)
 	}
 	decrypted := decryptedShare{value: m.scheme.curve.KeyGroup().Scalar().Zero()}
-	for dealIndex, weight := range m.scheme.computeDealWeights(sharing) {
-		part, isValid := m.decryptDeal(sharing.Deals[dealIndex].Deal, holderIndex)
+	for _, qualified := range sharing.Deals {
+		part, isValid := m.decryptDeal(qualified.Deal, holderIndex)
 		if !isValid {
-			decrypted = decryptedShare{invalidDealerID: sharing.Deals[dealIndex].DealerId}
+			decrypted = decryptedShare{invalidDealerID: qualified.DealerId}
 			break
 		}
-		decrypted.value.Add(decrypted.value, part.Mul(part, weight))
+		decrypted.value.Add(decrypted.value, part)
 	}
 	m.shares[sharing.SessionId] = decrypted
 	return decrypted, nil

@@ -182,7 +182,7 @@ const (
 )
 
 // replaceMember follows docs/ledger-administrator.md. The old member is lost beforehand in half of the draws, and
-// otherwise another member is killed during the resharing.
+// otherwise another member is killed during the key rotation.
 func (l *ledgerInjector) replaceMember(ctx context.Context, nodes []*ledgerNode) error {
 	if l.lastNodeID >= ledgerNodeCount+maxReplacementCount {
 		return l.killMinority(ctx, nodes)

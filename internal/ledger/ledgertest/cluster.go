@@ -211,7 +211,7 @@ func (c *Cluster) WipeNode(id protocol.ReplicaID) {
 }
 
 // ReplaceMember starts a new node and makes it a member in place of removedID, which may be 0. The removed node keeps
-// running. It does not wait for resharing.
+// running. It does not wait for the new beacon key.
 func (c *Cluster) ReplaceMember(removedID protocol.ReplicaID) protocol.ReplicaID {
 	added := c.createNode()
 	c.Submit(c.AdminKey, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_ChangeLedgerMembers{

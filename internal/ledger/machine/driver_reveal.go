@@ -34,7 +34,7 @@ func (d *Driver) broadcastReport(now protocol.Timestamp, view View, actions *Act
 	}
 	d.reportedAt = now
 	actions.Broadcast = encodeMessage(report)
-	if errors.Is(err, beacon.ErrNoShare) { // Normal until key generation or resharing includes this member.
+	if errors.Is(err, beacon.ErrNoShare) { // Normal until the active key includes this member.
 		return nil
 	}
 	return err

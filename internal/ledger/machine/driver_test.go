@@ -203,19 +203,41 @@ func TestOneWrongClockNeitherAdvancesNorStopsLedgerTime(t *testing.T) {
 	}
 }
 
-func TestReplacingEveryMemberKeepsPublicKeyAndRounds(t *testing.T) {
+func TestEachMemberChangeReplacesTheKeyAndKeepsTheRounds(t *testing.T) {
 	c := newCluster(t, 3, beacontest.InsecureCurve{})
 	c.advanceTime(time.Second)
-	publicKey := beacon.GetPublicKey(c.machine.GetBeaconState())
 	for id := 1; id <= 3; id++ {
+		publicKey := c.machine.GetCheckpoint().PublicKey
 		c.drivers[id], c.leaderID = nil, id+1
 		c.submitAsAdmin(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_ChangeLedgerMembers{
 			ChangeLedgerMembers: &apiv1.ChangeLedgerMembers{Add: machinetest.NewMember(id + 3), RemoveId: uint64(id)}}})
 		c.startDriver(id + 3)
 		require.Equal(t, 4, c.countRevealsDuring(time.Second))
 		require.Nil(t, c.machine.GetBeaconState().Pending)
+		require.NotEqual(t, publicKey, c.machine.GetCheckpoint().PublicKey)
 	}
+}
+
+func TestSealedRoundIsSignedByTheKeyOfItsSeal(t *testing.T) {
+	c := newCluster(t, 3, beacontest.InsecureCurve{})
+	c.advanceTime(time.Second)
+	publicKey := beacon.GetPublicKey(c.machine.GetBeaconState())
+	c.drivers[2], c.drivers[3] = nil, nil
+	c.advanceTime(time.Second)
+	lastRound := c.machine.GetView().SealedRound
+	require.NotEmpty(t, c.machine.GetView().UnsignedCheckpoints)
+
+	c.submitAsAdmin(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_ChangeLedgerMembers{
+		ChangeLedgerMembers: &apiv1.ChangeLedgerMembers{Add: machinetest.NewMember(4), RemoveId: 3}}})
+	c.startDriver(4)
+	require.Zero(t, c.countRevealsDuring(time.Second))
+	require.True(t, beacon.IsApproved(c.machine.GetBeaconState()))
 	require.Equal(t, publicKey, beacon.GetPublicKey(c.machine.GetBeaconState()))
+
+	c.startDriver(2)
+	c.advanceTime(time.Second)
+	require.Greater(t, c.machine.GetState().GetRevealedRound(), lastRound)
+	require.NotEqual(t, publicKey, c.machine.GetCheckpoint().PublicKey)
 }
 
 func FuzzReceiveReport(f *testing.F) {

@@ -86,7 +86,11 @@ func (m *Machine) ApplyDecoded(entry Entry) Applied {
 			TimeMs:      int64(m.state.GetTime()),
 			RecordCount: m.tree.GetRecordCount(),
 			RootHash:    rootHash[:],
+			PublicKey:   beacon.GetPublicKey(m.beaconState),
 		})
+	}
+	if len(m.unsignedCheckpoints) == 0 {
+		m.beaconState = beacon.ActivateKey(m.beaconState)
 	}
 	return applied
 }

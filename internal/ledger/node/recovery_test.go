@@ -130,7 +130,7 @@ func TestIsolatedNodeAnswersNothingAndItsWatchersMove(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestReplacingEveryMemberKeepsTheBeaconKeyAndTheClients(t *testing.T) {
+func TestReplacingEveryMemberReplacesTheBeaconKeyAndKeepsTheClients(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, ledgertest.Config{NodeCount: 3, AdjustNode: shortenSnapshotInterval})
 	before, err := n.Client.GetNetwork(n.NewContext())
@@ -141,7 +141,7 @@ func TestReplacingEveryMemberKeepsTheBeaconKeyAndTheClients(t *testing.T) {
 	for _, removed := range n.GetRunningIDs() {
 		added = n.ReplaceMember(removed)
 		n.WaitUntilServing(added)
-		n.WaitUntil("resharing ends and the removed node leaves consensus", func() bool { return !n.GetNodeStatus(removed).GetServing() })
+		n.WaitUntil("key generation ends and the removed node leaves consensus", func() bool { return !n.GetNodeStatus(removed).GetServing() })
 		n.WipeNode(removed)
 	}
 
@@ -152,7 +152,7 @@ func TestReplacingEveryMemberKeepsTheBeaconKeyAndTheClients(t *testing.T) {
 	}
 	after, err := n.Client.GetNetwork(n.NewContext())
 	require.NoError(t, err)
-	require.Equal(t, before.BeaconPublicKey, after.BeaconPublicKey)
+	require.NotEqual(t, before.BeaconPublicKey, after.BeaconPublicKey)
 	n.requireSettledOnce(added, epoch)
 	requireValidExport(t, n.Cluster, added)
 }

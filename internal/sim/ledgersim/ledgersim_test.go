@@ -28,7 +28,7 @@ func TestSeeds(t *testing.T) {
 	for _, name := range []string{
 		"acknowledgement", "read", "settlement", "exhausted deposit", "repeated transaction", "round", "ejection", "election",
 		"kill", "power loss on all nodes", "disk wiped", "disk rolled back", "disk corrupted", "torn write",
-		"stop after disk failure", "partition", "pause", "clock jump", "snapshot installed", "resharing completed",
+		"stop after disk failure", "partition", "pause", "clock jump", "snapshot installed", "key rotation completed",
 	} {
 		assert.Positive(t, result.Counts[name], "count of %q", name)
 	}

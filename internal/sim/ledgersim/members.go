@@ -11,7 +11,7 @@ import (
 const minMemberCount = 3
 
 // changeMembers adds, removes or replaces a member with the admin's transaction. It does not wait for the
-// resharing or the Raft changes of an earlier one.
+// key rotation or the Raft changes of an earlier one.
 func (f *faultInjector) changeMembers() {
 	w := f.world
 	if f.isChangingMembers || w.model.reference.GetBeaconState().Active == nil {

@@ -16,6 +16,8 @@ type beaconModel struct {
 	publicKey   []byte
 	sessionID   uint64
 	sealedRound uint64
+	// keysAtSeal holds the key that was active at each seal, indexed by round - 1.
+	keysAtSeal [][]byte
 	// randomness is indexed by round - 1.
 	randomness [][sha256.Size]byte
 }
@@ -30,6 +32,7 @@ func (m *model) checkBeaconEntry(entry *apiv1.Entry) {
 		if b.sealedRound++; kind.SealRound.Round != b.sealedRound {
 			w.fail("beacon", "round %d is sealed, expected %d", kind.SealRound.Round, b.sealedRound)
 		}
+		b.keysAtSeal = append(b.keysAtSeal, b.publicKey)
 		if lead := m.reference.GetState().GetTime().Sub(w.getTrueTime()); lead > maxLedgerTimeLead {
 			w.fail("ledger time", "ledger time leads the true time by %v, limit %v", lead, maxLedgerTimeLead)
 		}
@@ -39,10 +42,13 @@ func (m *model) checkBeaconEntry(entry *apiv1.Entry) {
 			w.fail("beacon", "round %d is revealed, expected %d", reveal.Round, len(b.randomness))
 		}
 		signed := beacon.SignedMessage{Message: scheme.EncodeCheckpointMessage(m.reference.GetCheckpoint()), Signature: reveal.Signature}
-		if err := scheme.Verify(b.publicKey, signed); err != nil {
-			w.fail("beacon", "signature of round %d under the first public key: %v", reveal.Round, err)
+		if err := scheme.Verify(b.keysAtSeal[reveal.Round-1], signed); err != nil {
+			w.fail("beacon", "signature of round %d under the key of its seal: %v", reveal.Round, err)
 		}
 		w.counts["round"]++
+		if m.reference.GetBeaconState().Active.SessionId != b.sessionID {
+			m.checkKeygenStep()
+		}
 	}
 }
 
@@ -50,12 +56,12 @@ func (m *model) checkKeygenStep() {
 	w, b, state := m.world, &m.beacon, m.reference.GetBeaconState()
 	session := "key generation"
 	if b.publicKey != nil {
-		session = "resharing"
+		session = "key rotation"
 	}
 	switch {
 	case state.Active.GetSessionId() != b.sessionID:
-		if b.publicKey != nil && !bytes.Equal(b.publicKey, beacon.GetPublicKey(state)) {
-			w.fail("beacon", "session %d changed the public key", state.Active.SessionId)
+		if bytes.Equal(b.publicKey, beacon.GetPublicKey(state)) {
+			w.fail("beacon", "session %d kept the public key", state.Active.SessionId)
 		}
 		b.publicKey, b.sessionID = beacon.GetPublicKey(state), state.Active.SessionId
 		w.record(session + " completed")

@@ -82,7 +82,7 @@ func (m *Machine) Apply(_ uint64, commands [][]byte) ([]any, error) {
 	return results, nil
 }
 
-// Members implements replica.StateMachine. A removed member stays listed until the key is reshared.
+// Members implements replica.StateMachine. A removed member stays listed until the new key is active.
 func (m *Machine) Members() []replica.Member {
 	if beaconState := m.machine.GetBeaconState(); beaconState != m.membersSource {
 		m.members, m.membersSource = ConvertMembers(beacon.ListParticipants(beaconState)), beaconState
