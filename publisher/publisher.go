@@ -102,6 +102,12 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 		config.Ledger.Close()
 		return nil, err
 	}
+	// Checkpoints announce the first sequence number, so no later run may start below it.
+	if _, err := sequences.reserveSequence(sequences.first); err != nil {
+		return nil, errors.Join(err, sequences.lock.Unlock())
+	}
+	// A run that numbered ahead of the clock could be overlapped by the next, if that one lost the sequence file.
+	time.Sleep(time.Duration(min(int64(sequences.first)-config.Now().UnixMicro(), reservationSize)) * time.Microsecond)
 	p := &Publisher{
 		config: config, network: config.Ledger.NetworkID(), certificate: certificate, sequences: sequences,
 		epochLength: protocol.GetEpochLength(config.Ledger.Genesis().GetParameters()),

@@ -131,7 +131,7 @@ func (s *stream) getRetainedAfterLocked(sequence Sequence) []retainedMessage {
 func (s *stream) getCheckpointLocked() wire.Frame {
 	if s.checkpoint == nil {
 		config := &s.publisher.config
-		s.checkpoint = wire.SignCheckpoint(config.Key, s.publisher.network, s.id, s.head, config.Now())
+		s.checkpoint = wire.SignCheckpoint(config.Key, s.publisher.network, s.id, s.head, s.next, config.Now())
 	}
 	return s.checkpoint
 }

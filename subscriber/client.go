@@ -38,6 +38,7 @@ type Client struct {
 	issuers       *issuerclient.Pool
 	signatures    *signatureCache
 	dials         *dialGate
+	runEnds       *runEndCache
 	outageReports *rate.Limiter
 }
 
@@ -51,7 +52,7 @@ func NewClient(config Config) *Client {
 	}
 	return &Client{
 		config: config, issuers: issuerclient.NewPool(config.Dial), signatures: newSignatureCache(),
-		dials: newDialGate(), outageReports: rate.NewLimiter(outageReportsPerSecond, outageReportBurst),
+		dials: newDialGate(), runEnds: newRunEndCache(), outageReports: rate.NewLimiter(outageReportsPerSecond, outageReportBurst),
 	}
 }
 
@@ -70,7 +71,7 @@ type Request struct {
 
 // Subscribe obtains a ticket for a fresh key and connects to a relay. It retries until ctx ends, except after a
 // refusal that matches ErrDenied or ErrUnknownStream. Every message published after it returns reaches Next,
-// unless the first relay misstates the start; docs/threat-model.md bounds that. AfterSequence needs no such trust.
+// or is covered by a *GapError.
 func (c *Client) Subscribe(ctx context.Context, request Request) (*Subscription, error) {
 	key := identity.GenerateKey()
 	keeper, err := startGrantKeeper(ctx, c.issuers, key, request)
@@ -78,7 +79,7 @@ func (c *Client) Subscribe(ctx context.Context, request Request) (*Subscription,
 		return nil, err
 	}
 	subscription := newSubscription(c, key, keeper, request)
-	if err := subscription.connect(ctx); err != nil {
+	if err := subscription.connect(ctx, request.AfterSequence == 0); err != nil {
 		subscription.Close()
 		return nil, err
 	}

@@ -34,6 +34,11 @@ func (g *dialGate) getHedgeDelay() time.Duration {
 	return min(max(g.mean+4*g.deviation, minHedgeDelay), maxConnectTimeout/2)
 }
 
+// getPassTimeout bounds one request of a pass over the relays. It doubles with each pass.
+func (g *dialGate) getPassTimeout(pass int) time.Duration {
+	return min(3*g.getHedgeDelay()<<min(pass, 8), maxConnectTimeout)
+}
+
 func (g *dialGate) recordDelay(delay time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

@@ -14,7 +14,8 @@ var (
 	ErrClosed = errors.New("subscription closed")
 )
 
-// GapError reports messages that no reachable relay retains. The subscription continues after them.
+// GapError reports messages that no reachable relay retains. The subscription continues after them. After a
+// publisher's restart it also reports that no second relay could be asked for the messages just before it.
 type GapError struct {
 	// The lost messages have sequence numbers above After and up to Through.
 	After, Through Sequence

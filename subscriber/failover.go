@@ -11,39 +11,33 @@ import (
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
-const (
-	// firstHedgeAfter keeps a new subscription, for which no message is waiting, at its primary relay.
-	firstHedgeAfter = 5 * time.Second
-	// clockSkewAllowance is the difference tolerated between the subscriber's and the publisher's clocks.
-	clockSkewAllowance = 4 * time.Second
-)
+// firstHedgeAfter keeps a new subscription, for which no message is waiting, at its primary relay.
+const firstHedgeAfter = 5 * time.Second
 
-// newDialPlan resumes at head. When the first relay had no head to give, it resumes by time instead.
+// newDialPlan resumes at head. A request with after_sequence 0 would skip the relay's retained messages.
 func (s *Subscription) newDialPlan(relays ...*apiv1.RelayEndpoint) dialPlan {
-	request := &apiv1.Subscribe{Ticket: s.grant.ticket, AfterSequence: uint64(s.head)}
-	if s.head == 0 && !s.startedAt.IsZero() {
-		request.SinceUs = s.startedAt.Add(-clockSkewAllowance).UnixMicro()
-	}
+	request := &apiv1.Subscribe{Ticket: s.grant.ticket, AfterSequence: uint64(max(s.head, 1))}
 	return dialPlan{grant: s.grant, request: request, relays: relays, timeout: maxConnectTimeout}
 }
 
-// recordOutcome notes the failed relays, and returns the link if it is usable. Until a message confirms it, head is
-// only the first relay's claim; a lower head at a current relay discards the claim, and the link that relied on it.
+// recordOutcome notes the failed relays, and returns the link unless its relay overstated its head.
 func (s *Subscription) recordOutcome(outcome dialOutcome) *link {
 	for _, relay := range outcome.failed {
 		s.getRecord(relay).failedAt = time.Now()
 	}
 	opened := outcome.link
-	if opened != nil && !s.startedAt.IsZero() && !opened.isStalled && opened.backlogEnd < s.head {
+	if opened != nil && opened.proofErr != nil {
+		s.client.config.Logger.Debug("refusing relay", "stream", s.grant.stream, "relay", opened.getRelayID(), "cause", opened.proofErr)
 		opened.closeConnection()
-		s.head = 0
+		s.reportInvalidProof(opened.relay)
 		return nil
 	}
 	return opened
 }
 
 // connect tries the relays in order of preference until one accepts, ctx ends or the issuer's refusal takes effect.
-func (s *Subscription) connect(ctx context.Context) error {
+// With isNew, the subscription starts at the head that the relay proves.
+func (s *Subscription) connect(ctx context.Context, isNew bool) error {
 	ctx, cancel := s.bindContext(ctx)
 	defer cancel()
 	// Relays that accept and then close without a signed frame get the same backoff as relays that refuse.
@@ -52,23 +46,22 @@ func (s *Subscription) connect(ctx context.Context) error {
 			return err
 		}
 	}
-	isFirst := s.head == 0 && s.startedAt.IsZero()
 	for pass := 0; ; pass++ {
 		var refusal error
 		s.grant, refusal = s.keeper.getGrant()
 		plan := s.newDialPlan(s.getRelayOrder()...)
-		if isFirst {
-			plan.hedgeAfter = firstHedgeAfter
+		if isNew {
+			plan.hedgeAfter, plan.request.AfterSequence = firstHedgeAfter, 0
 		}
 		outcome := s.openLink(ctx, plan)
 		if opened := s.recordOutcome(outcome); opened != nil {
-			if isFirst {
-				s.head, s.startedAt = opened.backlogEnd, s.client.config.Now()
-			}
 			if s.report == nil && len(outcome.failed) > 0 && outcome.failed[0] == s.grant.relays[0] {
 				s.reportUnavailable(s.grant.relays[0])
 			}
 			s.setLink(opened)
+			if isNew {
+				s.head = s.findStart(ctx)
+			}
 			return nil
 		}
 		if refusal != nil {
@@ -93,8 +86,12 @@ func (s *Subscription) getRelayOrder() []*apiv1.RelayEndpoint {
 
 // listOtherRelays returns getRelayOrder without the current relay.
 func (s *Subscription) listOtherRelays() []*apiv1.RelayEndpoint {
+	return s.listRelaysExcept(s.link.relay)
+}
+
+func (s *Subscription) listRelaysExcept(excluded *apiv1.RelayEndpoint) []*apiv1.RelayEndpoint {
 	return slices.DeleteFunc(s.getRelayOrder(), func(relay *apiv1.RelayEndpoint) bool {
-		return relay.GetRelayId() == s.link.relay.GetRelayId()
+		return relay.GetRelayId() == excluded.GetRelayId()
 	})
 }
 
@@ -147,9 +144,7 @@ func (s *Subscription) recordRelayFailure(cause error) {
 		apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, apiv1.CloseCode_CLOSE_CODE_SLOW_READER, apiv1.CloseCode_CLOSE_CODE_TICKET_EXPIRED):
 		// None of these is a fault to report. The relay still moves back, because it could claim them without end.
 	case errors.Is(cause, errForgedMessage), errors.Is(cause, wire.ErrMalformedFrame):
-		// No poor link forges a message, so the report does not dilute it with the earlier deliveries.
-		record.receivedCount = 0
-		record.recordGap(1)
+		record.recordForgery()
 		fallthrough
 	case errors.Is(cause, errSustainedLoss):
 		record.isBanned = true

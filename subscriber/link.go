@@ -23,6 +23,12 @@ type link struct {
 	openedAt   time.Time
 	backlogEnd Sequence
 	isStalled  bool
+	headProof  wire.HeadProof
+	// provenHead and proofErr are the result of verifying headProof. A repair's link leaves them unset.
+	provenHead wire.ProvenHead
+	proofErr   error
+	// hasSentMessage is false while the relay may still be skipping messages that it no longer retains.
+	hasSentMessage bool
 }
 
 func (l *link) getRelayID() RelayID { return RelayID(l.relay.GetRelayId()) }
@@ -106,11 +112,14 @@ func (s *Subscription) dialRelay(ctx context.Context, plan dialPlan, relay *apiv
 		if err == nil {
 			opened = &link{
 				connection: connection, relay: relay, grant: plan.grant, openedAt: time.Now(),
-				backlogEnd: Sequence(ack.GetHead()), isStalled: ack.GetStalled(),
+				backlogEnd: Sequence(ack.GetHead()), isStalled: ack.GetStalled(), headProof: ack.GetHeadProof(),
 			}
 		}
 		return err
 	}, onOverdue)
+	if g := plan.grant; err == nil && plan.request.GetUntilSequence() == 0 {
+		opened.provenHead, opened.proofErr = opened.headProof.VerifyHead(g.publisher, g.network, g.stream, opened.backlogEnd)
+	}
 	s.refreshRouteAfter(err)
 	return opened, err
 }

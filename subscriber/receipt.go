@@ -37,14 +37,18 @@ func (s *Subscription) answerProbe(frame wire.Frame) error {
 	return s.link.connection.WriteControl(wire.TypeReceipt, s.signReceipt(s.link.relay, nonce, false))
 }
 
-// recordGap charges the current relay with the messages in (head, until], unless they precede the link, when the
-// relay may no longer retain them. The report goes to the relay that serves the repair.
+// recordGap charges the current relay with the messages in (head, until], except those before the first message of
+// its backlog, which it may no longer retain. The report goes to the relay that serves the repair.
 func (s *Subscription) recordGap(until Sequence) {
-	if until <= s.link.backlogEnd {
+	after := s.head
+	if !s.link.hasSentMessage {
+		after = max(after, s.link.backlogEnd)
+	}
+	if until <= after {
 		return
 	}
 	// The cap covers the jump in sequence numbers at a publisher's restart.
-	s.link.record.recordGap(uint32(min(until-max(s.head, s.link.backlogEnd), maxRepairMessages)))
+	s.link.record.recordGap(uint32(min(until-after, maxRepairMessages)))
 	if s.link.record.isReportDue(s.grant.epochLength) {
 		s.prepareReport(s.link.relay, false)
 	}
@@ -60,12 +64,16 @@ func (s *Subscription) reportUnavailable(relay *apiv1.RelayEndpoint) {
 
 // prepareReport signs a loss report about relay, for the next other relay that the subscription contacts.
 func (s *Subscription) prepareReport(relay *apiv1.RelayEndpoint, isUnavailable bool) {
-	if s.disableReceipts {
-		return
+	if !s.disableReceipts {
+		s.report = s.signReport(relay, isUnavailable)
 	}
-	s.report = s.signReceipt(relay, nil, isUnavailable)
-	record := s.getRecord(relay)
+}
+
+// signReport starts new counts for relay.
+func (s *Subscription) signReport(relay *apiv1.RelayEndpoint, isUnavailable bool) *apiv1.Receipt {
+	report, record := s.signReceipt(relay, nil, isUnavailable), s.getRecord(relay)
 	record.receivedCount, record.missedCount, record.reportedAt = 0, 0, time.Now()
+	return report
 }
 
 // takeReport returns the pending report, if there is one and it is not about recipient.
@@ -85,19 +93,32 @@ func (s *Subscription) sendPendingReport() {
 	}
 }
 
-// spreadReport sends copies of the pending report to the relays after the next one, with an empty repair each.
+// spreadReport sends copies of the pending report to the relays after the next one.
 func (s *Subscription) spreadReport() {
-	others := s.listOtherRelays()
-	if s.report == nil || s.head == 0 || len(others) < 2 {
-		return
+	if others := s.listOtherRelays(); s.report != nil && len(others) > 1 {
+		s.sendReportCopies(s.report, others[1:])
 	}
-	plan := dialPlan{grant: s.grant, timeout: maxConnectTimeout, request: &apiv1.Subscribe{
-		Ticket: s.grant.ticket, AfterSequence: uint64(s.head), UntilSequence: uint64(s.head), LossReport: s.report.CloneVT(),
-	}}
+}
+
+// reportInvalidProof bans a relay that overstated its head. The pending report may be about another relay, so this
+// one is sent only as copies.
+func (s *Subscription) reportInvalidProof(relay *apiv1.RelayEndpoint) {
+	record := s.getRecord(relay)
+	record.isBanned, record.failedAt = true, time.Now()
+	if record.recordForgery(); !s.disableReceipts && record.isReportDue(s.grant.epochLength) {
+		s.updateStats(func(stats *Stats) { stats.LossReports++ })
+		s.sendReportCopies(s.signReport(relay, false), s.listRelaysExcept(relay))
+	}
+}
+
+// sendReportCopies sends report to the first failover.ReportCopyCount recipients, with an empty repair each.
+func (s *Subscription) sendReportCopies(report *apiv1.Receipt, recipients []*apiv1.RelayEndpoint) {
+	plan := s.newDialPlan()
+	plan.request.UntilSequence, plan.request.LossReport = plan.request.GetAfterSequence(), report.CloneVT()
 	go func() {
-		for _, relay := range others[1:min(1+failover.ReportCopyCount, len(others))] {
+		for _, relay := range recipients[:min(failover.ReportCopyCount, len(recipients))] {
 			if opened, err := s.dialRelay(s.lifetime, plan, relay, func() {}); err == nil {
-				opened.connection.Close()
+				opened.closeConnection()
 			}
 		}
 	}()

@@ -34,6 +34,12 @@ func (r *relayRecord) recordGap(missedCount uint32) {
 	r.lossScore += failover.GapScore
 }
 
+// recordForgery discards the earlier deliveries: no poor link forges, so they must not dilute the report.
+func (r *relayRecord) recordForgery() {
+	r.receivedCount = 0
+	r.recordGap(1)
+}
+
 // checkService returns the reason to leave the relay, if any.
 func (r *relayRecord) checkService() error {
 	switch {

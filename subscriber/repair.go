@@ -1,7 +1,6 @@
 package subscriber
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,26 +26,26 @@ var errLongGap = errors.New("gap is too long to repair in place")
 type fetchResult struct {
 	// retainedAfter, when not 0, is the position above head from which the relay can continue.
 	retainedAfter Sequence
-	isStalled     bool
+	// restart, when not nil, is the next message that the relay offered, whose sequence number jumps.
+	restart *wire.Message
 	// isBehind is true when the relay has yet to receive some of the requested messages.
 	isBehind bool
 }
 
-// fetchMessages accepts the messages in (head, until] that relay holds in unbroken order. Its timeout doubles with
-// each pass.
+// fetchMessages accepts the messages in (head, until] that relay holds in unbroken order.
 func (s *Subscription) fetchMessages(ctx context.Context, relay *apiv1.RelayEndpoint, until Sequence, pass int) (fetchResult, error) {
 	plan := s.newDialPlan(relay)
-	plan.timeout = min(3*s.client.dials.getHedgeDelay()<<min(pass, 8), maxConnectTimeout)
+	plan.timeout = s.client.dials.getPassTimeout(pass)
 	plan.request.UntilSequence, plan.request.LossReport = uint64(until), s.takeReport(relay)
 	outcome := s.openLink(ctx, plan)
 	opened := s.recordOutcome(outcome)
 	if opened == nil {
-		return fetchResult{}, cmp.Or(outcome.err, errBehind)
+		return fetchResult{}, outcome.err
 	}
 	defer opened.connection.Close()
 	defer context.AfterFunc(ctx, opened.connection.Close)()
 	opened.connection.SetReadDeadline(time.Now().Add(plan.timeout))
-	result := fetchResult{isStalled: opened.isStalled, isBehind: opened.backlogEnd < until}
+	result := fetchResult{isBehind: opened.backlogEnd < until}
 	for s.head < until && len(s.ready) < maxRepairMessages {
 		frame, err := opened.connection.ReadFrame()
 		if hasCloseCode(err, apiv1.CloseCode_CLOSE_CODE_COMPLETE) {
@@ -65,7 +64,10 @@ func (s *Subscription) fetchMessages(ctx context.Context, relay *apiv1.RelayEndp
 			s.getRecord(relay).isBanned = true
 			return result, err
 		case message.Sequence <= s.head || message.Sequence > until:
-		case s.head != 0 && message.HasGapAfter(s.head):
+		case message.Sequence > s.head+1 && message.Sequence > message.Previous+1:
+			result.restart = &wire.Message{Sequence: message.Sequence, Previous: message.Previous}
+			return result, nil
+		case message.HasGapAfter(s.head):
 			result.retainedAfter = message.Previous
 			return result, nil
 		default:
@@ -90,6 +92,12 @@ func (s *Subscription) runRepairPass(ctx context.Context, until Sequence, pass i
 			break
 		}
 		result, err := s.fetchMessages(ctx, relay, until, pass)
+		for result.restart != nil {
+			if s.repairBefore(ctx, result.restart.Previous, result.restart.Sequence-1) != nil {
+				return until, false // The caller sees the same cause: the end of ctx or a full queue.
+			}
+			result, err = s.fetchMessages(ctx, relay, until, pass)
+		}
 		isComplete = isComplete && !result.isBehind && (err == nil || hasCloseCode(err, apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED))
 		if result.retainedAfter != 0 {
 			resumeAfter = min(resumeAfter, result.retainedAfter)
@@ -102,7 +110,6 @@ func (s *Subscription) runRepairPass(ctx context.Context, until Sequence, pass i
 func (s *Subscription) repairGap(ctx context.Context, until Sequence) error {
 	ctx, cancel := s.bindContext(ctx)
 	defer cancel()
-	s.recordGap(until)
 	startedAt := time.Now()
 	for pass := 0; s.head < until; pass++ {
 		s.grant, _ = s.keeper.getGrant()
@@ -114,8 +121,7 @@ func (s *Subscription) repairGap(ctx context.Context, until Sequence) error {
 			return errLongGap
 		case s.head >= resumeAfter:
 		case (isComplete && pass+1 >= minRepairPasses) || time.Since(startedAt) > max(minGapTimeout, s.grant.epochLength/4):
-			s.ready = append(s.ready, delivery{gap: &GapError{After: s.head, Through: resumeAfter}})
-			s.head = resumeAfter
+			s.skipMessages(resumeAfter)
 		default:
 			if !isComplete {
 				s.keeper.refreshRoute()
@@ -128,50 +134,32 @@ func (s *Subscription) repairGap(ctx context.Context, until Sequence) error {
 	return nil
 }
 
-// repairFirstMessages runs when the subscription began with no head and its first frame has a predecessor, until.
-// That message is either one that the relay dropped or older than the subscription; two other relays decide which.
-func (s *Subscription) repairFirstMessages(ctx context.Context, until Sequence) error {
-	ctx, cancel := s.bindContext(ctx)
-	defer cancel()
-	answerCount := 0
-	for _, relay := range s.getRepairOrder() {
-		if result, err := s.fetchMessages(ctx, relay, until, 0); err == nil && !result.isStalled {
-			answerCount++
-		}
-		if s.head != 0 || answerCount == 2 {
-			break
-		}
-	}
-	if s.head == 0 && ctx.Err() == nil {
-		s.head, s.startedAt = until, time.Time{}
-	}
-	return ctx.Err()
+func (s *Subscription) skipMessages(through Sequence) {
+	s.ready = append(s.ready, delivery{gap: &GapError{After: s.head, Through: through}})
+	s.head = through
 }
 
-// repairCrashTail runs when a message names a predecessor below head, which shows that its publisher restarted
-// without knowing its last message. No signature then reveals a message dropped just before, so two other relays are
-// asked for anything up to until.
-func (s *Subscription) repairCrashTail(ctx context.Context, until Sequence) error {
-	ctx, cancel := s.bindContext(ctx)
-	defer cancel()
-	answerCount := 0
-	for _, relay := range s.listOtherRelays() {
-		result, err := s.fetchMessages(ctx, relay, until, 0)
-		for ; result.retainedAfter != 0; result, err = s.fetchMessages(ctx, relay, until, 0) {
-			if err := s.repairGap(ctx, result.retainedAfter); err != nil {
-				return err
-			}
-		}
-		if len(s.ready) >= maxRepairMessages {
-			return errLongGap
-		}
-		if err == nil {
-			if answerCount++; answerCount == 2 {
-				break
-			}
+// repairBefore advances head to position, which directly precedes a signed frame that names previous as the last
+// message. When they differ the publisher has restarted, perhaps without knowing its last messages.
+func (s *Subscription) repairBefore(ctx context.Context, previous, position Sequence) error {
+	if previous == position {
+		return s.repairGap(ctx, position)
+	}
+	end, err := s.findRunEnd(ctx, position)
+	if err != nil {
+		return err
+	}
+	// When no relay could prove a start and none ever had a message of the earlier runs, those precede the subscription.
+	if s.head != 0 || end.sequence != 0 {
+		if err := s.repairGap(ctx, max(previous, end.sequence)); err != nil {
+			return err
 		}
 	}
-	return ctx.Err()
+	if !end.isConfirmed {
+		s.skipMessages(position)
+	}
+	s.head = position
+	return nil
 }
 
 // repairClaimedGap handles a head that the relay stated without proof.

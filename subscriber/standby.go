@@ -95,13 +95,10 @@ func (s *Subscription) finishStandby(outcome dialOutcome) {
 	if outcome.link == nil {
 		s.keeper.refreshRoute()
 	}
-	head := s.head
 	opened := s.recordOutcome(outcome)
 	switch purpose := s.standby.purpose; {
 	case purpose == purposeReplace:
 		s.recordRelayFailure(errUnresponsive)
-	case s.head != head:
-		s.recordRelayFailure(errBehind)
 	case opened == nil:
 		if purpose == purposeReturn && len(outcome.failed) > 0 {
 			s.reportUnavailable(outcome.failed[0])

@@ -50,10 +50,8 @@ type Subscription struct {
 
 	// The goroutine in Next owns the following fields.
 	grant *grant
-	// head is the last message accepted, and before the first one, the position at which the subscription began.
+	// head is the sequence number up to which nothing more is due. It is 0 only while no relay has proved a start.
 	head Sequence
-	// startedAt is set while head is only the first relay's claim; see recordOutcome.
-	startedAt time.Time
 	// ready holds accepted messages and gaps that Next has not returned; repairs bound it by maxRepairMessages.
 	ready    []delivery
 	link     *link
@@ -118,7 +116,7 @@ func (s *Subscription) Next(ctx context.Context) (Message, error) {
 // advance handles one frame, timeout or reconnection.
 func (s *Subscription) advance(ctx context.Context) error {
 	if s.link == nil {
-		return s.connect(ctx)
+		return s.connect(ctx, false)
 	}
 	connection := s.link.connection
 	isLive := !connection.HasFrame()
@@ -190,23 +188,19 @@ func (s *Subscription) handleSignedFrame(ctx context.Context, frame wire.Frame, 
 		return err
 	}
 	isMessage := frame.Type() == wire.TypeMessage
+	precedingPosition := message.Sequence
+	if isMessage {
+		precedingPosition--
+	}
+	if precedingPosition > s.head {
+		s.recordGap(message.Previous)
+		if err := s.repairBefore(ctx, message.Previous, precedingPosition); err != nil {
+			return err
+		}
+	}
+	s.link.hasSentMessage = s.link.hasSentMessage || isMessage
 	if isMessage && message.Sequence <= s.head {
 		return nil
-	}
-	if isMessage && message.Previous < s.head {
-		if err := s.repairCrashTail(ctx, message.Sequence-1); err != nil {
-			return err
-		}
-	}
-	if s.head == 0 && message.HasGapAfter(0) {
-		if err := s.repairFirstMessages(ctx, message.Previous); err != nil {
-			return err
-		}
-	}
-	if message.HasGapAfter(s.head) {
-		if err := s.repairGap(ctx, message.Previous); err != nil {
-			return err
-		}
 	}
 	now := time.Now()
 	s.liveness.recordProgress(message, isMessage, now)
@@ -237,7 +231,7 @@ func (s *Subscription) verifyFrame(frame wire.Frame) (wire.Message, error) {
 }
 
 func (s *Subscription) acceptMessage(message wire.Message, relay RelayID) {
-	s.head, s.startedAt = message.Sequence, time.Time{}
+	s.head = message.Sequence
 	s.ready = append(s.ready, delivery{message: Message{
 		Sequence: message.Sequence, PublishedAt: message.GetPublishTime(), Payload: bytes.Clone(message.Payload), Relay: relay,
 	}})

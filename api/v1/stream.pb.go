@@ -231,13 +231,11 @@ type Subscribe struct {
 	Proof []byte `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
 	// When not 0, the backlog holds the retained messages above this sequence number.
 	AfterSequence uint64 `protobuf:"varint,3,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
-	// When not 0, the backlog also holds the retained messages published at or after this time.
-	SinceUs int64 `protobuf:"varint,4,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`
 	// When not 0, this is a repair: the relay sends the backlog up to this sequence number, then Close(COMPLETE).
 	// A repair does not count as a second use of the ticket.
-	UntilSequence uint64 `protobuf:"varint,5,opt,name=until_sequence,json=untilSequence,proto3" json:"until_sequence,omitempty"`
+	UntilSequence uint64 `protobuf:"varint,4,opt,name=until_sequence,json=untilSequence,proto3" json:"until_sequence,omitempty"`
 	// Optional: loss that the subscriber saw at another relay.
-	LossReport    *Receipt `protobuf:"bytes,6,opt,name=loss_report,json=lossReport,proto3" json:"loss_report,omitempty"`
+	LossReport    *Receipt `protobuf:"bytes,5,opt,name=loss_report,json=lossReport,proto3" json:"loss_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,13 +291,6 @@ func (x *Subscribe) GetAfterSequence() uint64 {
 	return 0
 }
 
-func (x *Subscribe) GetSinceUs() int64 {
-	if x != nil {
-		return x.SinceUs
-	}
-	return 0
-}
-
 func (x *Subscribe) GetUntilSequence() uint64 {
 	if x != nil {
 		return x.UntilSequence
@@ -320,7 +311,11 @@ type SubscribeAck struct {
 	// The relay's head at this moment; 0 when the stream has none. The backlog ends here.
 	Head uint64 `protobuf:"varint,1,opt,name=head,proto3" json:"head,omitempty"`
 	// True when the relay cannot claim to be current.
-	Stalled       bool `protobuf:"varint,2,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Stalled bool `protobuf:"varint,2,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// A Message or Checkpoint frame with the SHA-256 of its payload in place of the payload; empty when the relay has
+	// neither. On a subscription its sequence number is at least head. On a repair it is the last message up to
+	// until_sequence, provided that no later one exists or that a jump follows it.
+	HeadProof     []byte `protobuf:"bytes,3,opt,name=head_proof,json=headProof,proto3" json:"head_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,6 +362,13 @@ func (x *SubscribeAck) GetStalled() bool {
 		return x.Stalled
 	}
 	return false
+}
+
+func (x *SubscribeAck) GetHeadProof() []byte {
+	if x != nil {
+		return x.HeadProof
+	}
+	return nil
 }
 
 // Status reports a change of SubscribeAck.stalled.
@@ -943,18 +945,19 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\rexpires_at_ms\x18\x04 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
 	"\tsignature\x18\x05 \x01(\fR\tsignature\"%\n" +
 	"\tChallenge\x12\x18\n" +
-	"\abinding\x18\x01 \x01(\fR\abinding\"\xf2\x01\n" +
+	"\abinding\x18\x01 \x01(\fR\abinding\"\xd7\x01\n" +
 	"\tSubscribe\x12-\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x15.streamjury.v1.TicketR\x06ticket\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12%\n" +
-	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\x12\x19\n" +
-	"\bsince_us\x18\x04 \x01(\x03R\asinceUs\x12%\n" +
-	"\x0euntil_sequence\x18\x05 \x01(\x04R\runtilSequence\x127\n" +
-	"\vloss_report\x18\x06 \x01(\v2\x16.streamjury.v1.ReceiptR\n" +
-	"lossReport\"<\n" +
+	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\x12%\n" +
+	"\x0euntil_sequence\x18\x04 \x01(\x04R\runtilSequence\x127\n" +
+	"\vloss_report\x18\x05 \x01(\v2\x16.streamjury.v1.ReceiptR\n" +
+	"lossReport\"[\n" +
 	"\fSubscribeAck\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x18\n" +
-	"\astalled\x18\x02 \x01(\bR\astalled\"\"\n" +
+	"\astalled\x18\x02 \x01(\bR\astalled\x12\x1d\n" +
+	"\n" +
+	"head_proof\x18\x03 \x01(\fR\theadProof\"\"\n" +
 	"\x06Status\x12\x18\n" +
 	"\astalled\x18\x01 \x01(\bR\astalled\"\x1c\n" +
 	"\x04Ping\x12\x14\n" +

@@ -77,7 +77,6 @@ func (m *Subscribe) CloneVT() *Subscribe {
 	r := new(Subscribe)
 	r.Ticket = m.Ticket.CloneVT()
 	r.AfterSequence = m.AfterSequence
-	r.SinceUs = m.SinceUs
 	r.UntilSequence = m.UntilSequence
 	r.LossReport = m.LossReport.CloneVT()
 	if rhs := m.Proof; rhs != nil {
@@ -103,6 +102,11 @@ func (m *SubscribeAck) CloneVT() *SubscribeAck {
 	r := new(SubscribeAck)
 	r.Head = m.Head
 	r.Stalled = m.Stalled
+	if rhs := m.HeadProof; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.HeadProof = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -374,9 +378,6 @@ func (this *Subscribe) EqualVT(that *Subscribe) bool {
 	if this.AfterSequence != that.AfterSequence {
 		return false
 	}
-	if this.SinceUs != that.SinceUs {
-		return false
-	}
 	if this.UntilSequence != that.UntilSequence {
 		return false
 	}
@@ -403,6 +404,9 @@ func (this *SubscribeAck) EqualVT(that *SubscribeAck) bool {
 		return false
 	}
 	if this.Stalled != that.Stalled {
+		return false
+	}
+	if string(this.HeadProof) != string(that.HeadProof) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -799,15 +803,10 @@ func (m *Subscribe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x32
+		dAtA[i] = 0x2a
 	}
 	if m.UntilSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilSequence))
-		i--
-		dAtA[i] = 0x28
-	}
-	if m.SinceUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceUs))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -865,6 +864,13 @@ func (m *SubscribeAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.HeadProof) > 0 {
+		i -= len(m.HeadProof)
+		copy(dAtA[i:], m.HeadProof)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HeadProof)))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.Stalled {
 		i--
@@ -1453,9 +1459,6 @@ func (m *Subscribe) SizeVT() (n int) {
 	if m.AfterSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterSequence))
 	}
-	if m.SinceUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceUs))
-	}
 	if m.UntilSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilSequence))
 	}
@@ -1478,6 +1481,10 @@ func (m *SubscribeAck) SizeVT() (n int) {
 	}
 	if m.Stalled {
 		n += 2
+	}
+	l = len(m.HeadProof)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2043,25 +2050,6 @@ func (m *Subscribe) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SinceUs", wireType)
-			}
-			m.SinceUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SinceUs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UntilSequence", wireType)
 			}
 			m.UntilSequence = 0
@@ -2079,7 +2067,7 @@ func (m *Subscribe) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 6:
+		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LossReport", wireType)
 			}
@@ -2205,6 +2193,40 @@ func (m *SubscribeAck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stalled = bool(v != 0)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeadProof", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeadProof = append(m.HeadProof[:0], dAtA[iNdEx:postIndex]...)
+			if m.HeadProof == nil {
+				m.HeadProof = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

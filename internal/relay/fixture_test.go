@@ -120,7 +120,7 @@ func (f *fixture) attach(relayIndex int, expectedHead protocol.Sequence) client 
 }
 
 func (f *fixture) signCheckpoint(head protocol.Sequence) wire.Frame {
-	return wire.SignCheckpoint(f.publisherKey, testNetwork, testStream, head, time.Now())
+	return wire.SignCheckpoint(f.publisherKey, testNetwork, testStream, head, head+1, time.Now())
 }
 
 func (f *fixture) signMessage(sequence protocol.Sequence, payloadSize int) wire.Frame {

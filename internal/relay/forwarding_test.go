@@ -78,23 +78,18 @@ func TestBacklogAndRepair(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
 	publisher := f.attach(0, 0)
-	publisher.publish(1, 10)
-	since := time.Now().UnixMicro() + 1
-	require.Eventually(t, func() bool { return time.Now().UnixMicro() > since }, testTimeout, time.Microsecond)
-	publisher.publish(11, 20)
+	publisher.publish(1, 20)
 
 	holder := f.newCredentials()
 	resumed, ack, err := f.trySubscribe(0, holder, &apiv1.Subscribe{AfterSequence: 5})
 	require.NoError(t, err)
 	require.EqualValues(t, 20, ack.GetHead())
 	require.False(t, ack.GetStalled())
-	recent := f.subscribeAs(0, f.newCredentials(), &apiv1.Subscribe{SinceUs: since})
 	ahead := f.subscribeAs(0, f.newCredentials(), &apiv1.Subscribe{AfterSequence: 22})
 	repair := f.subscribeAs(0, holder, &apiv1.Subscribe{AfterSequence: 2, UntilSequence: 4})
 	publisher.publish(21, 25)
 
 	resumed.expectMessages(6, 25)
-	recent.expectMessages(11, 25)
 	ahead.expectMessages(23, 25)
 	repair.expectMessages(3, 4)
 	repair.expectClose(apiv1.CloseCode_CLOSE_CODE_COMPLETE)
@@ -215,12 +210,12 @@ func TestCloseDeliversPendingMessagesThenSaysWhy(t *testing.T) {
 func TestCatchUpReachesOnlySubscribersThatAskedForOldMessages(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
-	fresh, resuming := f.subscribe(0), f.subscribeAs(0, f.newCredentials(), &apiv1.Subscribe{SinceUs: 1})
+	fresh, resuming := f.subscribe(0), f.subscribeAs(0, f.newCredentials(), &apiv1.Subscribe{AfterSequence: 1})
 	publisher := f.dial(0, f.publisherKey)
 	publisher.send(wire.TypeAttach, &apiv1.Attach{StreamIds: []uint32{uint32(testStream)}})
 	publisher.expectControl(wire.TypeResume, new(apiv1.Resume))
 	publisher.publish(1, 200)
-	resuming.expectMessages(1, 200)
+	resuming.expectMessages(2, 200)
 	for messageCount := 0; ; messageCount++ {
 		if _, err := fresh.readFrame(); err != nil {
 			requireCloseCode(t, apiv1.CloseCode_CLOSE_CODE_OVERLOADED, err)

@@ -20,6 +20,14 @@ type history struct {
 	segments []segment
 	// byteCount is the sum of the segments' capacities.
 	byteCount int
+
+	// evictedHeadProof proves head while segments is empty, unless the relay never had that message.
+	evictedHeadProof wire.HeadProof
+	// checkpoint is the one with the highest sequence number, checkpointSequence.
+	checkpoint         wire.Frame
+	checkpointSequence protocol.Sequence
+	// runEnds are the last messages before the publisher's restarts, oldest first.
+	runEnds []runEnd
 }
 
 type segment struct {
@@ -35,8 +43,7 @@ type batch struct {
 }
 
 type historyEntry struct {
-	sequence          protocol.Sequence
-	publishedAtMicros int64
+	sequence protocol.Sequence
 	// start and end delimit the message's frame within its segment.
 	start, end int32
 }
@@ -59,6 +66,9 @@ func (b batch) countThrough(sequence protocol.Sequence) int {
 }
 
 func (h *history) appendMessage(message wire.Message, frame wire.Frame, now protocol.Timestamp) {
+	if message.Sequence != h.head+1 {
+		h.recordRunEnd()
+	}
 	if count := len(h.segments); count == 0 || len(h.segments[count-1].frames)+len(frame) > cap(h.segments[count-1].frames) {
 		size := max(min(h.byteCount, maxBatchBytes), minSegmentBytes, len(frame))
 		h.segments = append(h.segments, segment{batch: batch{make([]historyEntry, 0, size/len(frame)), make([]byte, 0, size)}})
@@ -66,7 +76,7 @@ func (h *history) appendMessage(message wire.Message, frame wire.Frame, now prot
 	}
 	last := &h.segments[len(h.segments)-1]
 	start := len(last.frames)
-	last.entries = append(last.entries, historyEntry{message.Sequence, message.PublishedAtMicros, int32(start), int32(start + len(frame))})
+	last.entries = append(last.entries, historyEntry{message.Sequence, int32(start), int32(start + len(frame))})
 	last.frames, last.lastReceivedAt = append(last.frames, frame...), now
 	h.head = message.Sequence
 }
@@ -74,6 +84,9 @@ func (h *history) appendMessage(message wire.Message, frame wire.Frame, now prot
 // trim evicts the oldest segments while the history exceeds maxBytes or they were received before oldestRetained.
 func (h *history) trim(maxBytes int, oldestRetained protocol.Timestamp) {
 	for len(h.segments) > 0 && (h.byteCount > maxBytes || h.segments[0].lastReceivedAt < oldestRetained) {
+		if len(h.segments) == 1 {
+			h.evictedHeadProof = h.proveHeadMessage()
+		}
 		h.floor = h.segments[0].getLastSequence()
 		h.byteCount -= cap(h.segments[0].frames)
 		h.segments[0] = segment{}
@@ -83,7 +96,8 @@ func (h *history) trim(maxBytes int, oldestRetained protocol.Timestamp) {
 
 // skipTo discards every message and continues from head.
 func (h *history) skipTo(head protocol.Sequence) {
-	*h = history{floor: head, head: head}
+	h.recordRunEnd()
+	*h = history{floor: head, head: head, runEnds: h.runEnds}
 }
 
 // findBatch returns the first retained messages in (after, until], as far as they are in one segment.
@@ -99,16 +113,4 @@ func (h *history) findBatch(after, until protocol.Sequence) batch {
 	found.entries = found.entries[found.countThrough(after):]
 	found.entries = found.entries[:found.countThrough(until)]
 	return found
-}
-
-// findCursorBefore returns the cursor from which every retained message published at or after sinceMicros follows.
-func (h *history) findCursorBefore(sinceMicros int64) protocol.Sequence {
-	for _, candidate := range slices.Backward(h.segments) {
-		entries := candidate.entries
-		if entries[0].publishedAtMicros < sinceMicros {
-			count := sort.Search(len(entries), func(index int) bool { return entries[index].publishedAtMicros >= sinceMicros })
-			return entries[count-1].sequence
-		}
-	}
-	return h.floor
 }

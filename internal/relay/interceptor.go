@@ -24,6 +24,12 @@ type Interceptor interface {
 	IsStalled(stream protocol.StreamID) bool
 }
 
+// AckInterceptor is an optional extension of Interceptor.
+type AckInterceptor interface {
+	// InterceptAck may modify ack before it is sent.
+	InterceptAck(kind SubscriptionKind, ack *apiv1.SubscribeAck)
+}
+
 // SubscriptionKind tells who receives a subscription's messages, and for how long.
 type SubscriptionKind uint8
 

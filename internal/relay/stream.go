@@ -82,6 +82,7 @@ func (st *stream) iterateSubscriptions(yield func(*subscription) bool) {
 func (s *Server) acceptFrameLocked(st *stream, message wire.Message, frame wire.Frame) {
 	if frame.Type() == wire.TypeCheckpoint {
 		checkpoint := queuedFrame{frame: slices.Clone(frame)}
+		st.history.recordCheckpoint(message.Sequence, checkpoint.frame)
 		for sub := range st.iterateSubscriptions {
 			if sub.until == noEnd {
 				s.queueFrameLocked(sub, checkpoint)

@@ -49,7 +49,7 @@ func (s *Server) startSubscriberLocked(c *connection, request *apiv1.Subscribe, 
 	sub := &subscription{
 		connection: c,
 		stream:     st,
-		cursor:     getStartCursor(&st.history, request),
+		cursor:     protocol.Sequence(request.GetAfterSequence()),
 		until:      noEnd,
 		info:       SubscriptionInfo{Kind: KindLive, Slot: protocol.Slot(request.GetTicket().GetSlot()), Key: key},
 	}
@@ -62,11 +62,17 @@ func (s *Server) startSubscriberLocked(c *connection, request *apiv1.Subscribe, 
 		}
 		return newRefusal(apiv1.CloseCode_CLOSE_CODE_TICKET_IN_USE, "slot %d of stream %d has another connection", sub.info.Slot, st.id)
 	}
-	if st.isStalled && sub.info.Kind == KindLive && request.GetAfterSequence() == 0 && request.GetSinceUs() == 0 {
-		sub.catchUpAllowance = maxCatchUpMessages + 1
+	if sub.info.Kind == KindLive && sub.cursor == 0 {
+		sub.cursor = st.history.head
+		if st.isStalled {
+			sub.catchUpAllowance = maxCatchUpMessages + 1
+		}
 	}
 	c.deadline = getTicketDeadline(request.GetTicket())
-	ack := &apiv1.SubscribeAck{Head: uint64(st.history.head), Stalled: st.isStalled}
+	ack := &apiv1.SubscribeAck{Head: uint64(st.history.head), Stalled: st.isStalled, HeadProof: st.history.findProof(sub.until)}
+	if interceptor, isSupported := s.config.Interceptor.(AckInterceptor); isSupported {
+		interceptor.InterceptAck(sub.info.Kind, ack)
+	}
 	if err := s.addSubscriptionLocked(sub, wire.EncodeControl(wire.TypeSubscribeAck, ack)); err != nil {
 		return err
 	}
@@ -75,17 +81,6 @@ func (s *Server) startSubscriberLocked(c *connection, request *apiv1.Subscribe, 
 		s.queueLossReportLocked(sub, report)
 	}
 	return nil
-}
-
-func getStartCursor(h *history, request *apiv1.Subscribe) protocol.Sequence {
-	cursor := h.head
-	if request.GetAfterSequence() != 0 || (request.GetUntilSequence() != 0 && request.GetSinceUs() == 0) {
-		cursor = protocol.Sequence(request.GetAfterSequence())
-	}
-	if request.GetSinceUs() != 0 {
-		cursor = min(cursor, h.findCursorBefore(request.GetSinceUs()))
-	}
-	return cursor
 }
 
 func (s *Server) handleSubscriberFrameLocked(c *connection, frame wire.Frame) error {

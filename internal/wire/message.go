@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -13,8 +14,9 @@ import (
 //
 //	signature (64) | stream ID (4) | sequence (8) | previous (8) | publish time in Unix microseconds (8) | payload
 //
-// The publisher's signature covers the rest of the body. A Checkpoint has no payload, and both its sequence and its
-// previous are the stream's head, so a receiver detects a gap before either frame by the same comparison.
+// The publisher signs the four fields and the SHA-256 of the payload, so that a HeadProof can omit the payload.
+// A Checkpoint has no payload. Its previous is the stream's head, so a receiver detects a gap before either frame by
+// the same comparison. Its sequence is 1 less than the next message's, which exceeds the head only after a restart.
 const (
 	streamOffset    = identity.SignatureSize
 	sequenceOffset  = streamOffset + 4
@@ -50,11 +52,12 @@ func SignMessage(key identity.PrivateKey, network protocol.NetworkID, message Me
 	return signFrame(TypeMessage, key, network, message)
 }
 
-// SignCheckpoint returns a Checkpoint frame, which states that head is the stream's last message at publishTime.
+// SignCheckpoint returns a Checkpoint frame. It states that at publishTime, head is the last message that the publisher
+// knows of, and that the next message will have sequence number next.
 func SignCheckpoint(key identity.PrivateKey, network protocol.NetworkID, stream protocol.StreamID,
-	head protocol.Sequence, publishTime time.Time,
+	head, next protocol.Sequence, publishTime time.Time,
 ) Frame {
-	checkpoint := Message{Stream: stream, Sequence: head, Previous: head, PublishedAtMicros: publishTime.UnixMicro()}
+	checkpoint := Message{Stream: stream, Sequence: next - 1, Previous: head, PublishedAtMicros: publishTime.UnixMicro()}
 	return signFrame(TypeCheckpoint, key, network, checkpoint)
 }
 
@@ -66,8 +69,25 @@ func signFrame(frameType FrameType, key identity.PrivateKey, network protocol.Ne
 	binary.BigEndian.PutUint64(body[previousOffset:], uint64(message.Previous))
 	binary.BigEndian.PutUint64(body[timeOffset:], uint64(message.PublishedAtMicros))
 	copy(body[messageOverhead:], message.Payload)
-	copy(body, key.Sign(frame.getDomain(), network, body[streamOffset:]))
+	signed := frame.getSignedBytes()
+	copy(body, key.Sign(frame.getDomain(), network, signed[:]))
 	return frame
+}
+
+func (f Frame) getSignedBytes() (signed [messageOverhead - streamOffset + sha256.Size]byte) {
+	digest := sha256.Sum256(f.Body()[messageOverhead:])
+	copy(signed[copy(signed[:], f.Body()[streamOffset:messageOverhead]):], digest[:])
+	return signed
+}
+
+func decodeFields(body []byte) Message {
+	return Message{
+		Stream:            protocol.StreamID(binary.BigEndian.Uint32(body[streamOffset:])),
+		Sequence:          protocol.Sequence(binary.BigEndian.Uint64(body[sequenceOffset:])),
+		Previous:          protocol.Sequence(binary.BigEndian.Uint64(body[previousOffset:])),
+		PublishedAtMicros: int64(binary.BigEndian.Uint64(body[timeOffset:])),
+		Payload:           body[messageOverhead:],
+	}
 }
 
 func (f Frame) getDomain() identity.Domain {
@@ -83,16 +103,10 @@ func (f Frame) DecodeMessage() (Message, error) {
 	if (f.Type() != TypeMessage && f.Type() != TypeCheckpoint) || len(body) < messageOverhead {
 		return Message{}, fmt.Errorf("%w: type %d with %d bytes is not a message or checkpoint", ErrMalformedFrame, f.Type(), len(body))
 	}
-	message := Message{
-		Stream:            protocol.StreamID(binary.BigEndian.Uint32(body[streamOffset:])),
-		Sequence:          protocol.Sequence(binary.BigEndian.Uint64(body[sequenceOffset:])),
-		Previous:          protocol.Sequence(binary.BigEndian.Uint64(body[previousOffset:])),
-		PublishedAtMicros: int64(binary.BigEndian.Uint64(body[timeOffset:])),
-		Payload:           body[messageOverhead:],
-	}
+	message := decodeFields(body)
 	isValid := message.Previous < message.Sequence
 	if f.Type() == TypeCheckpoint {
-		isValid = message.Previous == message.Sequence && len(message.Payload) == 0
+		isValid = message.Previous <= message.Sequence && len(message.Payload) == 0
 	}
 	if !isValid {
 		return Message{}, fmt.Errorf("%w: type %d has sequence %d, previous %d and %d payload bytes",
@@ -104,7 +118,11 @@ func (f Frame) DecodeMessage() (Message, error) {
 // VerifySignature reports whether publisher signed this Message or Checkpoint frame.
 func (f Frame) VerifySignature(publisher identity.PublicKey, network protocol.NetworkID) bool {
 	body := f.Body()
-	return len(body) >= messageOverhead && publisher.Verify(f.getDomain(), network, body[streamOffset:], body[:streamOffset])
+	if len(body) < messageOverhead {
+		return false
+	}
+	signed := f.getSignedBytes()
+	return publisher.Verify(f.getDomain(), network, signed[:], body[:streamOffset])
 }
 
 // GetHeartbeatInterval returns how long a stream stays silent before its publisher sends a Checkpoint.

@@ -24,7 +24,7 @@ var (
 )
 
 func TestMessageEncodingIsFixed(t *testing.T) {
-	const expected = "01000061160aefacc8669a41e0412f5b88f6242d391bc8d9547ffb4581c6d4915143d786f54942c2c7036739eff62b7789aa94a9745cf8d56212620aa54d638867e7cf000000000700000000000003e900000000000003e8000665172898800071756f7465"
+	const expected = "0100006106cd8e3b61e5fcf270e9d1eb4589d2dd26154522de9381015d8919cf92d2005efe9c126af090ec8ae1b158ac00d50bc359b1105149d44425efb036ccb1358e070000000700000000000003e900000000000003e8000665172898800071756f7465"
 	frame := wire.SignMessage(publisherKey, network, sample)
 	require.Equal(t, expected, hex.EncodeToString(frame))
 	decoded, err := frame.DecodeMessage()
@@ -44,7 +44,7 @@ func TestSignatureCoversEveryBodyByteAndTheNetwork(t *testing.T) {
 }
 
 func TestCheckpointCannotPassAsMessage(t *testing.T) {
-	frame := wire.SignCheckpoint(publisherKey, network, 7, 1000, time.Unix(1, 0))
+	frame := wire.SignCheckpoint(publisherKey, network, 7, 1000, 1001, time.Unix(1, 0))
 	checkpoint, err := frame.DecodeMessage()
 	require.NoError(t, err)
 	require.True(t, checkpoint.HasGapAfter(999))
@@ -99,6 +99,7 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add([]byte(wire.SignMessage(publisherKey, network, sample)))
 	f.Add([]byte(wire.EncodeControl(wire.TypeSubscribe, &apiv1.Subscribe{AfterSequence: 4})))
 	f.Fuzz(func(t *testing.T, input []byte) {
+		_, _ = wire.HeadProof(input).Verify(publisherKey.Public(), network, sample.Stream)
 		reader, offset := wire.NewReader(bytes.NewReader(input)), 0
 		for {
 			frame, err := reader.ReadFrame()
@@ -115,4 +116,25 @@ func FuzzReadFrame(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestHeadProofCoversOnlyWhatThePublisherSigned(t *testing.T) {
+	proof := wire.NewHeadProof(wire.SignMessage(publisherKey, network, sample))
+	proven, err := proof.VerifyHead(publisherKey.Public(), network, sample.Stream, sample.Sequence)
+	require.NoError(t, err)
+	require.Equal(t, wire.ProvenHead{Sequence: sample.Sequence, IsMessage: true}, proven)
+	require.False(t, wire.Frame(proof).VerifySignature(publisherKey.Public(), network), "a proof passed as a message")
+
+	_, err = proof.VerifyHead(publisherKey.Public(), network, sample.Stream, sample.Sequence+1)
+	require.ErrorIs(t, err, wire.ErrInvalidProof)
+	_, err = wire.HeadProof(nil).VerifyHead(publisherKey.Public(), network, sample.Stream, 1)
+	require.ErrorIs(t, err, wire.ErrInvalidProof)
+	_, err = proof.Verify(publisherKey.Public(), network, sample.Stream+1)
+	require.ErrorIs(t, err, wire.ErrInvalidProof)
+	for index := wire.HeaderSize; index < len(proof); index++ {
+		altered := wire.HeadProof(bytes.Clone(proof))
+		altered[index] ^= 1
+		_, err = altered.Verify(publisherKey.Public(), network, sample.Stream)
+		require.ErrorIs(t, err, wire.ErrInvalidProof, "byte %d", index)
+	}
 }

@@ -230,7 +230,15 @@ func TestBrowserOutlastsItsFirstTicket(t *testing.T) {
 	p.repeatPastTicketExpiry(func() { p.requirePayloads(p.publishMessages(1, 8)) })
 }
 
-func TestBrowserRepairsMessageDroppedBeforePublisherCrash(t *testing.T) {
-	p := openBrowserPage(t)
-	p.requirePayloads(p.publishAroundStateLoss(p.startReading()))
+func TestBrowserLosesNoMessageSilently(t *testing.T) {
+	for name, runScenario := range listWithholdingScenarios() {
+		t.Run(name, func(t *testing.T) {
+			p := openBrowserPage(t)
+			runScenario(p.testNetwork, func(after protocol.Sequence) requireFunc {
+				require.Empty(t, p.tryOpen(map[string]any{"afterSequence": fmt.Sprint(after)}))
+				p.runScript("readSubscription()")
+				return func(expected [][]byte) protocol.RelayID { return p.requirePayloads(expected).RelayID }
+			})
+		})
+	}
 }

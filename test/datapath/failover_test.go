@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"net"
-	"os"
 	"sync"
 	"testing"
 	"time"
@@ -12,12 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/relay"
-	"github.com/streamjury/streamjury/internal/relayclient"
 	"github.com/streamjury/streamjury/internal/retry"
-	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
@@ -196,47 +192,4 @@ func TestSubscriptionOutlastsItsFirstTicket(t *testing.T) {
 	n := startTimedNetwork(t, shortTicketTiming)
 	subscription, _ := n.subscribe()
 	n.repeatPastTicketExpiry(func() { n.exchangeMessages(subscription, 1) })
-}
-
-func TestRepairByTimeOmitsEarlierMessages(t *testing.T) {
-	n := startNetwork(t)
-	n.publishMessages(3, 8)
-	time.Sleep(time.Millisecond) // The publish time has a resolution of one microsecond.
-	since := time.Now()
-	sequence, err := n.publisher.Publish(n.ctx, n.stream, nil)
-	require.NoError(t, err)
-	require.NoError(t, n.publisher.Flush(n.ctx))
-
-	route, err := n.ledger.Client.GetStreamRoute(n.ctx, n.stream)
-	require.NoError(t, err)
-	key, network := identity.GenerateKey(), n.ledger.Client.NetworkID()
-	connection, _, err := relayclient.Subscribe(n.ctx, nil, route.GetRelays()[0], network, key, &apiv1.Subscribe{
-		Ticket:  ticket.Issue(n.sponsor.ServiceKey, network, n.stream, 1, key.Public(), protocol.NewTimestamp(since.Add(time.Hour))),
-		SinceUs: since.UnixMicro(), UntilSequence: uint64(sequence),
-	})
-	require.NoError(t, err)
-	defer connection.Close()
-	frame, err := connection.ReadFrame()
-	require.NoError(t, err)
-	message, err := frame.DecodeMessage()
-	require.NoError(t, err)
-	require.Equal(t, sequence, message.Sequence)
-}
-
-// publishAroundStateLoss publishes a message that primary conceals, and one from a publisher that has lost its state.
-func (n *testNetwork) publishAroundStateLoss(primary protocol.RelayID) [][]byte {
-	concealMessage := func(relay.Delivery) relay.Decision { return relay.Decision{Action: relay.ActionConceal} }
-	n.relays[primary].decide.Store(&concealMessage)
-	payloads := n.publishMessages(1, 8)
-	n.relays[primary].decide.Store(nil)
-	require.NoError(n.t, n.publisher.Close())
-	require.NoError(n.t, os.RemoveAll(n.publisherConfig.StateDirectory))
-	n.openPublisher()
-	return append(payloads, n.publishMessages(1, 8)...)
-}
-
-func TestMessageDroppedBeforePublisherCrashIsRepaired(t *testing.T) {
-	n := startNetwork(t)
-	subscription, primary := n.subscribe()
-	n.requireMessages(subscription, n.publishAroundStateLoss(primary))
 }

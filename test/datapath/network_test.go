@@ -39,6 +39,7 @@ type faultInjector struct {
 	isStalled atomic.Bool
 	// includesBacklog extends decide to backlogs and repairs.
 	includesBacklog atomic.Bool
+	alterAck        atomic.Pointer[func(relay.SubscriptionKind, *apiv1.SubscribeAck)]
 }
 
 func (*faultInjector) AdmitSubscription(*relay.SubscriptionInfo) bool { return true }
@@ -51,6 +52,12 @@ func (f *faultInjector) InterceptDelivery(_ *relay.SubscriptionInfo, delivery re
 		return (*decide)(delivery)
 	}
 	return relay.Decision{}
+}
+
+func (f *faultInjector) InterceptAck(kind relay.SubscriptionKind, ack *apiv1.SubscribeAck) {
+	if alterAck := f.alterAck.Load(); alterAck != nil {
+		(*alterAck)(kind, ack)
+	}
 }
 
 type testRelay struct {
@@ -78,6 +85,7 @@ type testNetwork struct {
 	publisherConfig publisher.Config
 	publisher       *publisher.Publisher
 	publishedCount  int
+	lastSequence    protocol.Sequence
 	lossReports     chan relay.LossReport
 }
 
@@ -189,7 +197,8 @@ func (n *testNetwork) publishMessages(count, size int) [][]byte {
 	for index := range payloads {
 		n.publishedCount++
 		payloads[index] = fmt.Appendf(nil, "%0*d", size, n.publishedCount)
-		_, err := n.publisher.Publish(n.ctx, n.stream, payloads[index])
+		var err error
+		n.lastSequence, err = n.publisher.Publish(n.ctx, n.stream, payloads[index])
 		require.NoError(n.t, err)
 	}
 	require.NoError(n.t, n.publisher.Flush(n.ctx))

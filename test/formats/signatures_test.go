@@ -34,7 +34,7 @@ func TestSignedValuesMatchVersion1(t *testing.T) {
 	require.NoError(t, err)
 
 	actual, err := json.MarshalIndent(map[string][]byte{
-		"checkpoint_frame": wire.SignCheckpoint(signerKey, network, 18, 19, time.UnixMicro(20)),
+		"checkpoint_frame": wire.SignCheckpoint(signerKey, network, 18, 19, 21, time.UnixMicro(20)),
 		"join_proof":       transaction.SignJoinProof(signerKey, network, subscriberKey.Public()),
 		"receipt_frame":    wire.EncodeControl(wire.TypeReceipt, receipt),
 		"subscribe_frame":  wire.EncodeControl(wire.TypeSubscribe, &apiv1.Subscribe{Ticket: issued, AfterSequence: 21}),

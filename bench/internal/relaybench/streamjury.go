@@ -93,7 +93,7 @@ func (b *streamjuryBroker) connectPublisher(ctx context.Context) (*tls.Conn, err
 	var checkpoints []byte
 	for index := range b.streamCount {
 		attach.StreamIds = append(attach.StreamIds, uint32(index+1))
-		checkpoints = append(checkpoints, wire.SignCheckpoint(b.network.PublisherKey, b.networkID, protocol.StreamID(index+1), 0, time.Now())...)
+		checkpoints = append(checkpoints, wire.SignCheckpoint(b.network.PublisherKey, b.networkID, protocol.StreamID(index+1), 0, 1, time.Now())...)
 	}
 	return exchangeFrames(connection, slices.Concat(wire.EncodeControl(wire.TypeAttach, &attach), checkpoints), wire.TypeResume)
 }

@@ -47,7 +47,7 @@ type fixture struct {
 	sampler                  *Sampler
 
 	decide                                                    func(*relay.SubscriptionInfo, relay.Delivery) relay.Decision
-	isRefusing, isStalled, isPublisherStopped                 atomic.Bool
+	isRefusing, isStalled, isPublisherStopped, isOverstating  atomic.Bool
 	isLedgerDown, isSharedOutage, isStreamReassigned          atomic.Bool
 	issuerFailureCount, meteredCount, meteredBytes            atomic.Int64
 	ticketRequestCount, targetReadCount, meteredDeliveryCount atomic.Int64
@@ -121,7 +121,7 @@ func (f *fixture) attachPublisher(t *testing.T) []*relayclient.Connection {
 		require.NoError(t, connection.WriteControl(wire.TypeAttach, &apiv1.Attach{StreamIds: []uint32{uint32(testStream)}}))
 		_, err = connection.ReadFrame()
 		require.NoError(t, err)
-		require.NoError(t, connection.WriteFrames(wire.SignCheckpoint(f.publisherKey, testNetwork, testStream, 0, time.Now())))
+		require.NoError(t, connection.WriteFrames(wire.SignCheckpoint(f.publisherKey, testNetwork, testStream, 0, 1, time.Now())))
 		connections = append(connections, connection)
 	}
 	return connections
@@ -172,6 +172,12 @@ func (f *fixture) IsSharedOutage() bool                           { return f.isS
 func (f *fixture) AdmitSubscription(*relay.SubscriptionInfo) bool { return !f.isRefusing.Load() }
 func (f *fixture) InterceptProbe(*apiv1.Probe) *apiv1.Receipt     { return nil }
 func (f *fixture) IsStalled(protocol.StreamID) bool               { return f.isStalled.Load() }
+
+func (f *fixture) InterceptAck(_ relay.SubscriptionKind, ack *apiv1.SubscribeAck) {
+	if f.isOverstating.Load() {
+		ack.Head += 1000
+	}
+}
 
 func (f *fixture) InterceptDelivery(subscription *relay.SubscriptionInfo, delivery relay.Delivery) relay.Decision {
 	if f.decide == nil || delivery.Kind != relay.DeliveryLive {

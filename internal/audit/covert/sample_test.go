@@ -39,6 +39,12 @@ func TestDroppedMessageIsAMiss(t *testing.T) {
 	require.False(t, result.IsConcealed)
 }
 
+func TestOverstatedHeadIsNotServed(t *testing.T) {
+	f := newFixture(t, applyAlways(relay.ActionDrop))
+	f.isOverstating.Store(true)
+	require.Equal(t, audit.OutcomeUnavailable, f.takeSample(t, plain).Outcome)
+}
+
 func TestAlteredOrReplayedMessageIsAMiss(t *testing.T) {
 	var first wire.Frame
 	for name, replace := range map[string]func(wire.Frame) []byte{

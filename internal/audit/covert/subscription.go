@@ -63,9 +63,12 @@ func (s *subscription) open(ctx context.Context, relay *apiv1.RelayEndpoint, aft
 		return err
 	}
 	s.connection, s.stopWatch = connection, context.AfterFunc(ctx, connection.Close)
+	stream, head := protocol.StreamID(s.grant.ticket.GetStreamId()), protocol.Sequence(ack.GetHead())
 	s.relayID, s.openedAt = relay.GetRelayId(), s.sampler.GetTime()
-	s.trace = audit.NewTrace(protocol.Sequence(ack.GetHead()), ack.GetStalled())
-	return nil
+	s.trace = audit.NewTrace(head, ack.GetStalled())
+	// A relay that overstated the head could withhold the window's messages without a miss.
+	_, err = wire.HeadProof(ack.GetHeadProof()).VerifyHead(s.grant.publisherKey, s.sampler.config.Network, stream, head)
+	return err
 }
 
 // unsubscribe ends the auditor's side of the connection, so that the relay stops sending.
@@ -236,6 +239,6 @@ func (s *subscription) handleMessage(frame wire.Frame) {
 	if frame.Type() == wire.TypeMessage {
 		s.trace.AddMessage(message, s.sampler.config.Now())
 	} else {
-		s.trace.StateHead(message.Sequence)
+		s.trace.StateHead(message.Previous)
 	}
 }

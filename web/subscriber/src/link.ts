@@ -2,7 +2,7 @@ import { fromBinary, type MessageInitShape } from "@bufbuild/protobuf";
 import type { RelayEndpoint } from "./generated/streamjury/v1/records_pb.js";
 import { ChallengeSchema, CloseCode, CloseSchema, SubscribeAckSchema, SubscribeSchema } from "./generated/streamjury/v1/stream_pb.js";
 import type { Grant } from "./issuer.js";
-import type { SubscriberKey } from "./signatures.js";
+import type { ProvenHead, SubscriberKey } from "./signatures.js";
 import { type Bytes, concatenateBytes, encodeControl, type Frame, FrameType, ProtocolError, protocolName, splitFrame } from "./wire.js";
 
 /** A WebSocket has no backpressure. Past this backlog the link closes, and the subscription resumes where it stopped. */
@@ -24,6 +24,10 @@ export class Link {
   /** The relay's head at SubscribeAck, where the backlog ends. */
   backlogEnd = 0n;
   isStalled = false;
+  /** Undefined when the relay sent no proof. */
+  provenHead: ProvenHead | undefined;
+  /** False while the relay may still be skipping messages that it no longer retains. */
+  hasSentMessage = false;
 
   private readonly socket: WebSocket;
   private readonly chunks: Bytes[] = [];
@@ -45,7 +49,7 @@ export class Link {
     signal.addEventListener("abort", this.abortLink);
   }
 
-  /** Answers the relay's challenge and waits for SubscribeAck. */
+  /** Answers the relay's challenge and waits for SubscribeAck. Throws a ProtocolError for an overstated head. */
   async subscribe(grant: Grant, key: SubscriberKey, request: MessageInitShape<typeof SubscribeSchema>, timeoutMs: number): Promise<void> {
     const { binding } = fromBinary(ChallengeSchema, await this.readBody(FrameType.Challenge, timeoutMs));
     request.ticket = grant.ticket;
@@ -53,6 +57,11 @@ export class Link {
     this.sendFrame(encodeControl(FrameType.Subscribe, SubscribeSchema, request));
     const acknowledgement = fromBinary(SubscribeAckSchema, await this.readBody(FrameType.SubscribeAck, timeoutMs));
     [this.backlogEnd, this.isStalled] = [acknowledgement.head, acknowledgement.stalled];
+    const proven = await grant.verifier.verifyHeadProof(acknowledgement.headProof);
+    if (!request.untilSequence && this.backlogEnd > proven.sequence) {
+      throw new ProtocolError(`relay ${this.relay.relayId} stated head ${this.backlogEnd}, above proven sequence ${proven.sequence}`);
+    }
+    this.provenHead = acknowledgement.headProof.length > 0 ? proven : undefined;
   }
 
   /** Returns the next frame, or undefined when none is complete within timeoutMs. Throws once the link has ended. */

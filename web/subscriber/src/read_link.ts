@@ -3,8 +3,8 @@ import type { Gap, Message } from "./delivery.js";
 import { PingSchema, PongSchema, ProbeSchema, StatusSchema } from "./generated/streamjury/v1/stream_pb.js";
 import type { Link } from "./link.js";
 import type { PrimaryReturn } from "./primary_return.js";
-import { compareWithOtherRelay, repairCrashTail, repairFirstMessages, repairGap, runRepairPass } from "./repair.js";
-import { relayTimeoutMs, type Session, SustainedLossError } from "./session.js";
+import { compareWithOtherRelay, repairBefore, runRepairPass } from "./repair.js";
+import { relayTimeoutMs, type Session, SustainedLossError, WithholdingError } from "./session.js";
 import { encodeControl, FrameType, ProtocolError } from "./wire.js";
 
 /** Silence after a message that prompts a ping. */
@@ -43,16 +43,12 @@ export async function* readLink(session: Session, link: Link, primaryReturn: Pri
         // The relay states backlogEnd, so a backlog excuses lateness for one heartbeat interval only.
         const isRecentBacklog = signed.sequence <= link.backlogEnd && performance.now() - link.openedAtMs < heartbeatMs;
         const isLate = session.checkLateness(signed) && hasWaited && !isRecentBacklog;
-        if (signed.previous < session.head && signed.sequence > session.head) {
-          yield* repairCrashTail(session, link, signed.sequence - 1n);
-        }
-        if (session.head === 0n && signed.previous > 0n) {
-          yield* repairFirstMessages(session, link, signed.previous);
-        }
-        if (signed.previous > session.head) {
+        const precedingPosition = frame.type === FrameType.Message ? signed.sequence - 1n : signed.sequence;
+        if (precedingPosition > session.head) {
           await session.recordGap(link, signed.previous);
-          yield* repairGap(session, link, signed.previous);
+          yield* repairBefore(session, link, signed.previous, precedingPosition);
         }
+        link.hasSentMessage ||= frame.type === FrameType.Message;
         const isNewMessage = frame.type === FrameType.Message && signed.sequence > session.head;
         if (isNewMessage) {
           record.recordDelivery();
@@ -67,7 +63,7 @@ export async function* readLink(session: Session, link: Link, primaryReturn: Pri
           throw new SustainedLossError(`relay ${link.relay.relayId} keeps dropping messages`);
         }
         if (isNewMessage && isLate && ++lateCount >= maxLateCount) {
-          throw new Error(`relay ${link.relay.relayId} keeps delivering after the stream's deadline`);
+          throw new (link.isStalled ? Error : WithholdingError)(`relay ${link.relay.relayId} keeps delivering after the stream's deadline`);
         }
         if (isFresh) {
           continue;

@@ -24,6 +24,12 @@ export class RelayRecord {
     this.lossScore += gapScore;
   }
 
+  /** Discards the earlier deliveries: no poor link forges, so they must not dilute the report. */
+  recordForgery(): void {
+    this.receivedCount = 0;
+    this.recordGap(1);
+  }
+
   /** Reports whether the relay keeps dropping, and then starts a new score. */
   takeSustainedLoss(): boolean {
     const isSustained = this.lossScore >= banScore;

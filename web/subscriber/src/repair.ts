@@ -3,55 +3,39 @@
 import type { Gap, Message } from "./delivery.js";
 import type { RelayEndpoint } from "./generated/streamjury/v1/records_pb.js";
 import { CloseCode } from "./generated/streamjury/v1/stream_pb.js";
+import { findRunEnd, maxSequence } from "./head_query.js";
 import { type Link, LinkClosedError } from "./link.js";
 import { getRetryDelayMs, sleep } from "./retry.js";
-import { relayTimeoutMs, type Session } from "./session.js";
-import { FrameType } from "./wire.js";
+import { relayTimeoutMs, type Session, WithholdingError } from "./session.js";
+import { FrameType, type SignedFrame } from "./wire.js";
 
 /** Covers a relay that loses a message of one repair, as it may any other delivery. */
 const minRepairPasses = 3;
 /** How long a gap waits for relays that are unreachable or behind. */
 const gapTimeoutMs = 30_000;
-const maxSequence = 2n ** 64n - 1n;
 
 /**
- * Runs when the subscription began with no head and its first frame has a predecessor, until. That message is either
- * one that the relay dropped or older than the subscription; two other relays decide which.
+ * Advances head to position, which directly precedes a signed frame that names previous as the last message. When they
+ * differ the publisher has restarted, perhaps without knowing its last messages.
  */
-export async function* repairFirstMessages(session: Session, link: Link, until: bigint): AsyncGenerator<Message, void> {
-  let answerCount = 0;
-  for (const relay of [...session.listOtherRelays(link), link.relay]) {
-    const result = yield* fetchMessages(session, relay, until, relayTimeoutMs);
-    if (session.head !== 0n || (result?.isStalled === false && ++answerCount === 2)) {
-      break;
-    }
+export async function* repairBefore(session: Session, link: Link, previous: bigint, position: bigint): AsyncGenerator<Message | Gap, void> {
+  if (previous === position) {
+    return yield* repairGap(session, link, position);
   }
-  if (session.head === 0n) {
-    [session.head, session.startedAtMs] = [until, undefined];
+  const end = await findRunEnd(session, position);
+  // When no relay could prove a start and none ever had a message of the earlier runs, those precede the subscription.
+  if (session.head !== 0n || end.sequence !== 0n) {
+    yield* repairGap(session, link, previous > end.sequence ? previous : end.sequence);
   }
-}
-
-/**
- * Runs when a message names a predecessor below head, which shows that its publisher restarted without knowing its
- * last message. No signature then reveals a message dropped just before, so two other relays are asked for anything
- * up to until.
- */
-export async function* repairCrashTail(session: Session, link: Link, until: bigint): AsyncGenerator<Message | Gap, void> {
-  let answerCount = 0;
-  for (const relay of session.listOtherRelays(link)) {
-    let result = yield* fetchMessages(session, relay, until, relayTimeoutMs);
-    while (result?.retainedAfter) {
-      yield* repairGap(session, link, result.retainedAfter);
-      result = yield* fetchMessages(session, relay, until, relayTimeoutMs);
-    }
-    if (result && ++answerCount === 2) {
-      break;
-    }
+  const after = session.head;
+  session.head = position;
+  if (!end.isConfirmed) {
+    yield { kind: "gap", after, through: position };
   }
 }
 
 /** Advances head to until, whose existence a signed frame proves, and yields a Gap for what is lost. */
-export async function* repairGap(session: Session, link: Link, until: bigint): AsyncGenerator<Message | Gap, void> {
+async function* repairGap(session: Session, link: Link, until: bigint): AsyncGenerator<Message | Gap, void> {
   let progressAtMs = performance.now();
   for (let pass = 0; session.head < until; pass++) {
     const head = session.head;
@@ -70,13 +54,17 @@ export async function* repairGap(session: Session, link: Link, until: bigint): A
 }
 
 /** Asks each relay once, the link's own last. resumeAfter is the lowest position from which one can continue. */
-export async function* runRepairPass(session: Session, link: Link, until: bigint, timeoutMs: number): AsyncGenerator<Message, { resumeAfter: bigint; isComplete: boolean }> {
+export async function* runRepairPass(session: Session, link: Link, until: bigint, timeoutMs: number): AsyncGenerator<Message | Gap, { resumeAfter: bigint; isComplete: boolean }> {
   let [resumeAfter, isComplete] = [until, true];
   for (const relay of [...session.listOtherRelays(link), link.relay]) {
     if (session.head >= until) {
       break;
     }
-    const result = yield* fetchMessages(session, relay, until, timeoutMs);
+    let result = yield* fetchMessages(session, relay, until, timeoutMs);
+    while (result?.restart) {
+      yield* repairBefore(session, link, result.restart.previous, result.restart.sequence - 1n);
+      result = yield* fetchMessages(session, relay, until, timeoutMs);
+    }
     isComplete &&= result?.isBehind === false;
     if (result?.retainedAfter && result.retainedAfter < resumeAfter) {
       resumeAfter = result.retainedAfter;
@@ -85,13 +73,23 @@ export async function* runRepairPass(session: Session, link: Link, until: bigint
   return { resumeAfter, isComplete };
 }
 
+interface FetchResult {
+  /** The position above head from which the relay can continue. */
+  retainedAfter?: bigint;
+  /** The next message that the relay offered, when its sequence number jumps. */
+  restart?: SignedFrame;
+  isStalled: boolean;
+  /** The relay has yet to receive some of the requested messages. */
+  isBehind: boolean;
+}
+
 /** Yields the messages in (head, until] that relay holds in unbroken order. Returns undefined when relay fails. */
 async function* fetchMessages(
   session: Session,
   relay: RelayEndpoint,
   until: bigint,
   timeoutMs: number,
-): AsyncGenerator<Message, { retainedAfter?: bigint; isStalled: boolean; isBehind: boolean } | undefined> {
+): AsyncGenerator<Message, FetchResult | undefined> {
   let link: Link | undefined;
   try {
     link = await session.openLink(relay, until, timeoutMs);
@@ -104,7 +102,10 @@ async function* fetchMessages(
       if (!signed || signed.sequence <= session.head || signed.sequence > until) {
         continue;
       }
-      if (session.head !== 0n && signed.previous > session.head) {
+      if (signed.sequence > session.head + 1n && signed.sequence > signed.previous + 1n) {
+        return { restart: signed, isStalled: link.isStalled, isBehind: false };
+      }
+      if (signed.previous > session.head) {
         return { retainedAfter: signed.previous, isStalled: link.isStalled, isBehind: false };
       }
       session.statistics.repairedMessageCount++;
@@ -127,7 +128,7 @@ export async function* compareWithOtherRelay(session: Session, link: Link, compa
   const [others, head] = [session.listOtherRelays(link), session.head];
   const other = others[comparisonCount % others.length];
   const result = other && (yield* fetchMessages(session, other, maxSequence, relayTimeoutMs));
-  if (session.head !== head || result?.retainedAfter || (link.isStalled && result?.isStalled === false)) {
-    throw new Error(`relay ${link.relay.relayId} is behind relay ${other?.relayId}`);
+  if (session.head !== head || result?.retainedAfter || result?.restart || (link.isStalled && result?.isStalled === false)) {
+    throw new (link.isStalled ? Error : WithholdingError)(`relay ${link.relay.relayId} is behind relay ${other?.relayId}`);
   }
 }

@@ -1,7 +1,7 @@
 import { create } from "@bufbuild/protobuf";
 import type { Message } from "./delivery.js";
 import type { RelayEndpoint } from "./generated/streamjury/v1/records_pb.js";
-import { CloseCode, type Receipt, ReceiptSchema } from "./generated/streamjury/v1/stream_pb.js";
+import { CloseCode, type Receipt, ReceiptSchema, type Subscribe } from "./generated/streamjury/v1/stream_pb.js";
 import { GrantKeeper, type IssuerOptions } from "./issuer.js";
 import { Link, LinkClosedError } from "./link.js";
 import { RelayRecord } from "./relay_record.js";
@@ -11,7 +11,8 @@ import { encodeControl, FrameType, ProtocolError, type SignedFrame } from "./wir
 
 /** Bounds each step of the first attempt at a relay; it doubles with each pass over the relays. */
 export const relayTimeoutMs = 2000;
-const clockSkewAllowanceMs = 4000;
+/** Further relays that get the report about a dropping relay, because its first recipient may collude. */
+const reportCopyCount = 3;
 const maxNonceSize = 32;
 /** Covers the jump in sequence numbers at a publisher's restart. */
 const maxMissedPerGap = 1024;
@@ -34,14 +35,17 @@ export interface Statistics {
 
 export class SustainedLossError extends Error {}
 
+/** A relay withheld or delayed messages while it claimed to be current, which a restart or an outage does not cause. */
+export class WithholdingError extends Error {}
+
+type SubscribeRequest = Pick<Subscribe, "afterSequence" | "untilSequence" | "lossReport">;
+
 /** A subscription's position in the stream and its dealings with relays: choice, failover and receipts. */
 export class Session {
   readonly statistics: Statistics = { repairedMessageCount: 0, failoverCount: 0, receiptCount: 0, lossReportCount: 0 };
   readonly keeper: GrantKeeper;
-  /** The last message accepted, and before the first one, the position at which the subscription began. */
+  /** The sequence number up to which nothing more is due. It is 0 only while no relay has proved a start. */
   head: bigint;
-  /** The wall-clock start time, for as long as head is only the first relay's claim. */
-  startedAtMs: number | undefined;
   /** The smallest arrival time minus publish time seen; it absorbs the clock offset. */
   private minTransitMs = Infinity;
 
@@ -59,7 +63,7 @@ export class Session {
   }
 
   acceptMessage({ sequence, publishedAtMicros, payload }: SignedFrame, link: Link): Message {
-    [this.head, this.startedAtMs] = [sequence, undefined];
+    this.head = sequence;
     return { kind: "message", sequence, publishedAt: new Date(Number(publishedAtMicros / 1000n)), payload, relayId: link.relay.relayId };
   }
 
@@ -70,13 +74,13 @@ export class Session {
     return transitMs - this.minTransitMs > this.keeper.grant.deadlineMs;
   }
 
-  /** Tries the relays in order of preference, for at most maxPassCount passes. */
-  async connectRelay(maxPassCount: number): Promise<Link> {
+  /** Tries the relays in order of preference, for at most maxPassCount passes. With isNew it asks for no backlog. */
+  async connectRelay(maxPassCount: number, isNew = false): Promise<Link> {
     for (let pass = 0; ; pass++) {
       let failure: unknown = new Error(`no relay of stream ${JSON.stringify(this.options.streamName)} has a WebSocket URL`);
       for (const relay of this.listRelays()) {
         try {
-          return await this.openLink(relay, 0n, relayTimeoutMs * 2 ** Math.min(pass, 3));
+          return await this.openLink(relay, 0n, relayTimeoutMs * 2 ** Math.min(pass, 3), isNew);
         } catch (error) {
           failure = error;
         }
@@ -90,36 +94,49 @@ export class Session {
   }
 
   /** Opens a subscription at head, or a repair when untilSequence is not 0, and hands over any loss report. */
-  async openLink(relay: RelayEndpoint, untilSequence: bigint, timeoutMs: number): Promise<Link> {
+  async openLink(relay: RelayEndpoint, untilSequence: bigint, timeoutMs: number, isNew = false): Promise<Link> {
     const lossReport = this.report?.relayId === relay.relayId ? undefined : this.report;
-    const sinceUs = this.head === 0n && this.startedAtMs ? BigInt(this.startedAtMs - clockSkewAllowanceMs) * 1000n : 0n;
-    let link: Link | undefined;
+    // A request with afterSequence 0 skips the relay's retained messages.
+    const afterSequence = isNew ? 0n : this.head || 1n;
     try {
-      link = new Link(relay, this.signal);
-      await link.subscribe(this.keeper.grant, this.key, { afterSequence: this.head, sinceUs, untilSequence, lossReport }, timeoutMs);
+      const link = await this.dialRelay(relay, { afterSequence, untilSequence, lossReport }, timeoutMs);
+      if (lossReport) {
+        this.report = undefined;
+        this.statistics.lossReportCount++;
+      }
+      return link;
     } catch (error) {
-      link?.close();
       this.recordFailure(relay, error);
+      if (error instanceof ProtocolError) {
+        await this.reportInvalidAcknowledgement(relay);
+      }
       throw error;
     }
-    if (lossReport) {
-      this.report = undefined;
-      this.statistics.lossReportCount++;
-    }
-    // The first relay chose head. A lower head at a current relay shows that its claim was false.
-    if (this.startedAtMs && !link.isStalled && link.backlogEnd < this.head) {
-      link.close();
-      this.head = 0n;
-      return this.openLink(relay, untilSequence, timeoutMs);
-    }
+  }
+
+  /** Asks for the relay's last message up to until, and hands over lossReport. Returns a closed link, if it answers. */
+  async requestEmptyRepair(relay: RelayEndpoint, until: bigint, timeoutMs: number, lossReport?: Receipt): Promise<Link | undefined> {
+    const link = await this.dialRelay(relay, { afterSequence: until, untilSequence: until, lossReport }, timeoutMs).catch(() => undefined);
+    link?.close();
     return link;
+  }
+
+  private async dialRelay(relay: RelayEndpoint, request: SubscribeRequest, timeoutMs: number): Promise<Link> {
+    const link = new Link(relay, this.signal);
+    try {
+      await link.subscribe(this.keeper.grant, this.key, request, timeoutMs);
+      return link;
+    } catch (error) {
+      link.close();
+      throw error;
+    }
   }
 
   /** Returns the ticket's primary relay when link is to another and the primary has not failed recently. */
   findReturnRelay(link: Link): RelayEndpoint | undefined {
     const [preferred] = this.listRelays();
     const isPrimary = preferred?.relayId === this.keeper.grant.primaryRelayId;
-    return isPrimary && preferred.relayId !== link.relay.relayId && this.startedAtMs === undefined ? preferred : undefined;
+    return isPrimary && preferred.relayId !== link.relay.relayId ? preferred : undefined;
   }
 
   async leaveRelay(link: Link, cause: unknown): Promise<void> {
@@ -130,12 +147,18 @@ export class Session {
     this.recordFailure(link.relay, cause);
     const record = this.getRecord(link.relay);
     if (cause instanceof ProtocolError) {
-      record.recordGap(1);
+      record.recordForgery();
+    }
+    if (cause instanceof WithholdingError) {
+      record.missedCount ||= 1;
     }
     const isDropping = cause instanceof ProtocolError || cause instanceof SustainedLossError;
     record.isBanned ||= isDropping;
     if (isDropping || (this.isReportDue(record) && !(cause instanceof LinkClosedError && cause.code !== CloseCode.UNSPECIFIED))) {
       await this.prepareReport(link, !isDropping);
+      if (this.report && (isDropping || cause instanceof WithholdingError)) {
+        this.sendReportCopies(this.report, this.listOtherRelays(link).slice(1));
+      }
     }
     if (performance.now() - link.openedAtMs < relayTimeoutMs) { // Relays that accept and close must not cause a busy loop.
       await sleep(getRetryDelayMs(0, 200, 200), this.signal);
@@ -151,11 +174,12 @@ export class Session {
     }
   }
 
-  /** Charges the link's relay with the messages in (head, until], unless they precede the link. */
+  /** Charges the link's relay with the messages in (head, until], except those before the first message of its backlog. */
   async recordGap(link: Link, until: bigint): Promise<void> {
-    if (until > link.backlogEnd) {
+    const after = link.hasSentMessage || link.backlogEnd < this.head ? this.head : link.backlogEnd;
+    if (until > after) {
       const record = this.getRecord(link.relay);
-      record.recordGap(Math.min(Number(until - this.head), Number(until - link.backlogEnd), maxMissedPerGap));
+      record.recordGap(Math.min(Number(until - after), maxMissedPerGap));
       if (this.isReportDue(record)) {
         await this.prepareReport(link, false);
       }
@@ -168,9 +192,31 @@ export class Session {
 
   private async prepareReport(link: Link, isUnavailable: boolean): Promise<void> {
     if (!this.options.disableReceipts) {
-      this.report = await this.createReceipt(link, new Uint8Array(), isUnavailable);
-      const record = this.getRecord(link.relay);
-      [record.receivedCount, record.missedCount, record.reportedAtMs] = [0, 0, performance.now()];
+      this.report = await this.createReport(link, isUnavailable);
+    }
+  }
+
+  /** Starts new counts for the link's relay. */
+  private async createReport(link: Pick<Link, "relay" | "openedAtMs">, isUnavailable: boolean): Promise<Receipt> {
+    const report = await this.createReceipt(link, new Uint8Array(), isUnavailable);
+    const record = this.getRecord(link.relay);
+    [record.receivedCount, record.missedCount, record.reportedAtMs] = [0, 0, performance.now()];
+    return report;
+  }
+
+  /** The pending report may be about another relay, so this one is sent only as copies. */
+  private async reportInvalidAcknowledgement(relay: RelayEndpoint): Promise<void> {
+    const record = this.getRecord(relay);
+    record.recordForgery();
+    if (!this.options.disableReceipts && this.isReportDue(record)) {
+      this.statistics.lossReportCount++;
+      this.sendReportCopies(await this.createReport({ relay, openedAtMs: performance.now() }, false), this.listOtherRelays({ relay }));
+    }
+  }
+
+  private sendReportCopies(report: Receipt, recipients: RelayEndpoint[]): void {
+    for (const relay of recipients.slice(0, reportCopyCount)) {
+      void this.requestEmptyRepair(relay, this.head || 1n, relayTimeoutMs, report);
     }
   }
 
@@ -185,7 +231,7 @@ export class Session {
     }
   }
 
-  private async createReceipt(link: Link, nonce: Uint8Array, unavailable: boolean): Promise<Receipt> {
+  private async createReceipt(link: Pick<Link, "relay" | "openedAtMs">, nonce: Uint8Array, unavailable: boolean): Promise<Receipt> {
     const { networkId, ticket } = this.keeper.grant;
     const { receivedCount, missedCount } = this.getRecord(link.relay);
     const receipt = create(ReceiptSchema, {
@@ -209,7 +255,7 @@ export class Session {
     return relays.toSorted((first, second) => this.getRecord(first).comparePreference(this.getRecord(second), recentMs));
   }
 
-  listOtherRelays(link: Link): RelayEndpoint[] {
+  listOtherRelays(link: Pick<Link, "relay">): RelayEndpoint[] {
     return this.listRelays().filter((relay) => relay.relayId !== link.relay.relayId);
   }
 

@@ -1,7 +1,7 @@
 // Ed25519 through WebCrypto, over the byte layouts of internal/identity, internal/ticket and internal/wire.
 
 import type { Receipt, Ticket } from "./generated/streamjury/v1/stream_pb.js";
-import { type Bytes, concatenateBytes, decodeSignedFrame, encodeInteger, type Frame, FrameType, ProtocolError, type SignedFrame } from "./wire.js";
+import { type Bytes, concatenateBytes, decodeSignedFrame, encodeInteger, type Frame, FrameType, ProtocolError, type SignedFrame, splitFrame } from "./wire.js";
 
 const algorithm = "Ed25519";
 
@@ -55,6 +55,12 @@ export class SubscriberKey {
   }
 }
 
+/** The content of SubscribeAck.headProof. Every message published later has a higher sequence number. */
+export interface ProvenHead {
+  sequence: bigint;
+  isMessage: boolean;
+}
+
 /** Authenticates the Message and Checkpoint frames of one stream. */
 export class FrameVerifier {
   private constructor(
@@ -69,11 +75,29 @@ export class FrameVerifier {
 
   async verifyFrame(frame: Frame): Promise<SignedFrame> {
     const decoded = decodeSignedFrame(frame);
-    const domain = frame.type === FrameType.Checkpoint ? "stream-checkpoint" : "message";
-    const signedBytes = encodeSignedBytes(domain, this.networkId, decoded.signedBytes);
+    await this.verifySignature(frame.type, decoded, new Uint8Array(await crypto.subtle.digest("SHA-256", decoded.payload)));
+    return decoded;
+  }
+
+  /** A proof is a frame with its payload's digest in place of the payload. An empty one proves sequence 0. */
+  async verifyHeadProof(proof: Uint8Array): Promise<ProvenHead> {
+    if (proof.length === 0) {
+      return { sequence: 0n, isMessage: false };
+    }
+    const frame = splitFrame(proof.slice())?.frame;
+    if (frame?.type !== FrameType.Message && frame?.type !== FrameType.Checkpoint) {
+      throw new ProtocolError(`head proof of ${proof.length} bytes is not a message or checkpoint`);
+    }
+    const decoded = decodeSignedFrame(frame);
+    await this.verifySignature(frame.type, decoded, decoded.payload);
+    return { sequence: decoded.sequence, isMessage: frame.type === FrameType.Message };
+  }
+
+  private async verifySignature(type: FrameType, decoded: SignedFrame, payloadDigest: Bytes): Promise<void> {
+    const domain = type === FrameType.Checkpoint ? "stream-checkpoint" : "message";
+    const signedBytes = encodeSignedBytes(domain, this.networkId, decoded.encodedFields, payloadDigest);
     if (decoded.streamId !== this.streamId || !(await crypto.subtle.verify(algorithm, this.publisherKey, decoded.signature, signedBytes))) {
       throw new ProtocolError(`sequence ${decoded.sequence} is not signed by the publisher of stream ${this.streamId}`);
     }
-    return decoded;
   }
 }

@@ -1,4 +1,5 @@
 import type { Gap, Message } from "./delivery.js";
+import { findStart } from "./head_query.js";
 import type { Link } from "./link.js";
 import { PrimaryReturn } from "./primary_return.js";
 import { readLink } from "./read_link.js";
@@ -20,8 +21,8 @@ export class Subscription implements AsyncIterable<Message | Gap> {
   ) {}
 
   /**
-   * Obtains a ticket for a fresh key and connects to a relay. Every message published afterwards is delivered, unless
-   * the first relay misstates the start; docs/threat-model.md bounds that. afterSequence needs no such trust.
+   * Obtains a ticket for a fresh key and connects to a relay. Every message published afterwards is delivered, or
+   * covered by a Gap.
    */
   static async open(options: SubscribeOptions): Promise<Subscription> {
     const closer = new AbortController();
@@ -29,9 +30,10 @@ export class Subscription implements AsyncIterable<Message | Gap> {
     const session = new Session(options, await SubscriberKey.generate(), signal);
     try {
       await session.keeper.start();
-      const link = await session.connectRelay(openPassCount);
-      if (session.head === 0n) {
-        [session.head, session.startedAtMs] = [link.backlogEnd, Date.now()];
+      const isNew = session.head === 0n;
+      const link = await session.connectRelay(openPassCount, isNew);
+      if (isNew) {
+        session.head = await findStart(session, link);
       }
       return new Subscription(session, link, closer);
     } catch (error) {

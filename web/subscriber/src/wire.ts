@@ -28,7 +28,8 @@ export interface Frame {
 /** The content of a Message or Checkpoint frame. */
 export interface SignedFrame {
   signature: Bytes;
-  signedBytes: Bytes;
+  /** The encoding of the four following fields. */
+  encodedFields: Bytes;
   streamId: number;
   sequence: bigint;
   previous: bigint;
@@ -91,7 +92,7 @@ export function decodeSignedFrame({ type, body }: Frame): SignedFrame {
   const fields = new DataView(body.buffer, body.byteOffset + signatureSize);
   return {
     signature: body.subarray(0, signatureSize),
-    signedBytes: body.subarray(signatureSize),
+    encodedFields: body.subarray(signatureSize, messageOverhead),
     streamId: fields.getUint32(0),
     sequence: fields.getBigUint64(4),
     previous: fields.getBigUint64(12),

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file streamjury/v1/stream.proto.
  */
 export const file_streamjury_v1_stream: GenFile = /*@__PURE__*/
-  fileDesc("ChpzdHJlYW1qdXJ5L3YxL3N0cmVhbS5wcm90bxINc3RyZWFtanVyeS52MSJrCgZUaWNrZXQSEQoJc3RyZWFtX2lkGAEgASgNEgwKBHNsb3QYAiABKAYSFgoOc3Vic2NyaWJlcl9rZXkYAyABKAwSFQoNZXhwaXJlc19hdF9tcxgEIAEoAxIRCglzaWduYXR1cmUYBSABKAwiHAoJQ2hhbGxlbmdlEg8KB2JpbmRpbmcYASABKAwisAEKCVN1YnNjcmliZRIlCgZ0aWNrZXQYASABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldBINCgVwcm9vZhgCIAEoDBIWCg5hZnRlcl9zZXF1ZW5jZRgDIAEoBBIQCghzaW5jZV91cxgEIAEoAxIWCg51bnRpbF9zZXF1ZW5jZRgFIAEoBBIrCgtsb3NzX3JlcG9ydBgGIAEoCzIWLnN0cmVhbWp1cnkudjEuUmVjZWlwdCItCgxTdWJzY3JpYmVBY2sSDAoEaGVhZBgBIAEoBBIPCgdzdGFsbGVkGAIgASgIIhkKBlN0YXR1cxIPCgdzdGFsbGVkGAEgASgIIhUKBFBpbmcSDQoFbm9uY2UYASABKAQiNAoEUG9uZxINCgVub25jZRgBIAEoBBIMCgRoZWFkGAIgASgEEg8KB3N0YWxsZWQYAyABKAgiPwoFQ2xvc2USJgoEY29kZRgBIAEoDjIYLnN0cmVhbWp1cnkudjEuQ2xvc2VDb2RlEg4KBnJlYXNvbhgCIAEoCSI3CgVQcm9iZRIRCglzdHJlYW1faWQYASABKA0SDAoEc2xvdBgCIAEoBhINCgVub25jZRgDIAEoDCLoAQoHUmVjZWlwdBIlCgZ0aWNrZXQYASABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldBIQCghyZWxheV9pZBgCIAEoDRINCgVub25jZRgDIAEoDBIWCg5yZWNlaXZlZF9jb3VudBgEIAEoDRIUCgxtaXNzZWRfY291bnQYBSABKA0SDAoEaGVhZBgGIAEoBBIUCgxzaWduZWRfYXRfbXMYByABKAMSEwoLdW5hdmFpbGFibGUYCCABKAgSEQoJc2lnbmF0dXJlGAkgASgMEhsKE3N1YnNjcmlwdGlvbl9hZ2VfbXMYCiABKAMqwwIKCUNsb3NlQ29kZRIaChZDTE9TRV9DT0RFX1VOU1BFQ0lGSUVEEAASFwoTQ0xPU0VfQ09ERV9DT01QTEVURRABEhgKFENMT1NFX0NPREVfTUFMRk9STUVEEAISGwoXQ0xPU0VfQ09ERV9VTkFVVEhPUklaRUQQAxIdChlDTE9TRV9DT0RFX1RJQ0tFVF9FWFBJUkVEEAQSHAoYQ0xPU0VfQ09ERV9USUNLRVRfSU5fVVNFEAUSGwoXQ0xPU0VfQ09ERV9OT1RfQVNTSUdORUQQBhIaChZDTE9TRV9DT0RFX1NMT1dfUkVBREVSEAcSGQoVQ0xPU0VfQ09ERV9PVkVSTE9BREVEEAgSHAoYQ0xPU0VfQ09ERV9TSFVUVElOR19ET1dOEAkSGwoXQ0xPU0VfQ09ERV9ISVNUT1JZX0xPU1QQCkIvWi1naXRodWIuY29tL3N0cmVhbWp1cnkvc3RyZWFtanVyeS9hcGkvdjE7YXBpdjFiBnByb3RvMw");
+  fileDesc("ChpzdHJlYW1qdXJ5L3YxL3N0cmVhbS5wcm90bxINc3RyZWFtanVyeS52MSJrCgZUaWNrZXQSEQoJc3RyZWFtX2lkGAEgASgNEgwKBHNsb3QYAiABKAYSFgoOc3Vic2NyaWJlcl9rZXkYAyABKAwSFQoNZXhwaXJlc19hdF9tcxgEIAEoAxIRCglzaWduYXR1cmUYBSABKAwiHAoJQ2hhbGxlbmdlEg8KB2JpbmRpbmcYASABKAwingEKCVN1YnNjcmliZRIlCgZ0aWNrZXQYASABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldBINCgVwcm9vZhgCIAEoDBIWCg5hZnRlcl9zZXF1ZW5jZRgDIAEoBBIWCg51bnRpbF9zZXF1ZW5jZRgEIAEoBBIrCgtsb3NzX3JlcG9ydBgFIAEoCzIWLnN0cmVhbWp1cnkudjEuUmVjZWlwdCJBCgxTdWJzY3JpYmVBY2sSDAoEaGVhZBgBIAEoBBIPCgdzdGFsbGVkGAIgASgIEhIKCmhlYWRfcHJvb2YYAyABKAwiGQoGU3RhdHVzEg8KB3N0YWxsZWQYASABKAgiFQoEUGluZxINCgVub25jZRgBIAEoBCI0CgRQb25nEg0KBW5vbmNlGAEgASgEEgwKBGhlYWQYAiABKAQSDwoHc3RhbGxlZBgDIAEoCCI/CgVDbG9zZRImCgRjb2RlGAEgASgOMhguc3RyZWFtanVyeS52MS5DbG9zZUNvZGUSDgoGcmVhc29uGAIgASgJIjcKBVByb2JlEhEKCXN0cmVhbV9pZBgBIAEoDRIMCgRzbG90GAIgASgGEg0KBW5vbmNlGAMgASgMIugBCgdSZWNlaXB0EiUKBnRpY2tldBgBIAEoCzIVLnN0cmVhbWp1cnkudjEuVGlja2V0EhAKCHJlbGF5X2lkGAIgASgNEg0KBW5vbmNlGAMgASgMEhYKDnJlY2VpdmVkX2NvdW50GAQgASgNEhQKDG1pc3NlZF9jb3VudBgFIAEoDRIMCgRoZWFkGAYgASgEEhQKDHNpZ25lZF9hdF9tcxgHIAEoAxITCgt1bmF2YWlsYWJsZRgIIAEoCBIRCglzaWduYXR1cmUYCSABKAwSGwoTc3Vic2NyaXB0aW9uX2FnZV9tcxgKIAEoAyrDAgoJQ2xvc2VDb2RlEhoKFkNMT1NFX0NPREVfVU5TUEVDSUZJRUQQABIXChNDTE9TRV9DT0RFX0NPTVBMRVRFEAESGAoUQ0xPU0VfQ09ERV9NQUxGT1JNRUQQAhIbChdDTE9TRV9DT0RFX1VOQVVUSE9SSVpFRBADEh0KGUNMT1NFX0NPREVfVElDS0VUX0VYUElSRUQQBBIcChhDTE9TRV9DT0RFX1RJQ0tFVF9JTl9VU0UQBRIbChdDTE9TRV9DT0RFX05PVF9BU1NJR05FRBAGEhoKFkNMT1NFX0NPREVfU0xPV19SRUFERVIQBxIZChVDTE9TRV9DT0RFX09WRVJMT0FERUQQCBIcChhDTE9TRV9DT0RFX1NIVVRUSU5HX0RPV04QCRIbChdDTE9TRV9DT0RFX0hJU1RPUllfTE9TVBAKQi9aLWdpdGh1Yi5jb20vc3RyZWFtanVyeS9zdHJlYW1qdXJ5L2FwaS92MTthcGl2MWIGcHJvdG8z");
 
 /**
  * Ticket admits one subscriber key to one stream.
@@ -101,24 +101,17 @@ export type Subscribe = Message<"streamjury.v1.Subscribe"> & {
   afterSequence: bigint;
 
   /**
-   * When not 0, the backlog also holds the retained messages published at or after this time.
-   *
-   * @generated from field: int64 since_us = 4;
-   */
-  sinceUs: bigint;
-
-  /**
    * When not 0, this is a repair: the relay sends the backlog up to this sequence number, then Close(COMPLETE).
    * A repair does not count as a second use of the ticket.
    *
-   * @generated from field: uint64 until_sequence = 5;
+   * @generated from field: uint64 until_sequence = 4;
    */
   untilSequence: bigint;
 
   /**
    * Optional: loss that the subscriber saw at another relay.
    *
-   * @generated from field: streamjury.v1.Receipt loss_report = 6;
+   * @generated from field: streamjury.v1.Receipt loss_report = 5;
    */
   lossReport?: Receipt | undefined;
 };
@@ -149,6 +142,15 @@ export type SubscribeAck = Message<"streamjury.v1.SubscribeAck"> & {
    * @generated from field: bool stalled = 2;
    */
   stalled: boolean;
+
+  /**
+   * A Message or Checkpoint frame with the SHA-256 of its payload in place of the payload; empty when the relay has
+   * neither. On a subscription its sequence number is at least head. On a repair it is the last message up to
+   * until_sequence, provided that no later one exists or that a jump follows it.
+   *
+   * @generated from field: bytes head_proof = 3;
+   */
+  headProof: Uint8Array;
 };
 
 /**
@@ -301,6 +303,7 @@ export type Receipt = Message<"streamjury.v1.Receipt"> & {
 
   /**
    * Messages received from and missed at relay_id since the subscriber's previous loss report.
+   * received_count is 0 in the report of a forged message.
    *
    * @generated from field: uint32 received_count = 4;
    */
