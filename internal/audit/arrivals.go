@@ -21,8 +21,9 @@ type arrivals struct {
 	nextAtMs  float64
 }
 
+// setRate keeps an arrival that is due, and the rate that caused it, unless the new rate is 0.
 func (a *arrivals) setRate(now protocol.Timestamp, epochLength time.Duration, samplesPerEpoch float64, random *rand.Rand) {
-	if ratePerMs := samplesPerEpoch / float64(epochLength.Milliseconds()); ratePerMs != a.ratePerMs {
+	if ratePerMs := samplesPerEpoch / float64(epochLength.Milliseconds()); ratePerMs != a.ratePerMs && (ratePerMs == 0 || a.getNextTime() > now) {
 		a.ratePerMs, a.nextAtMs = ratePerMs, float64(now)
 		a.advance(now, random)
 	}
@@ -32,6 +33,10 @@ func (a *arrivals) advance(now protocol.Timestamp, random *rand.Rand) {
 	if a.ratePerMs > 0 {
 		a.nextAtMs = max(a.nextAtMs, float64(now.Add(-maxArrivalLag))) + random.ExpFloat64()/a.ratePerMs
 	}
+}
+
+func (a *arrivals) getSamplesPerEpoch(epochLength time.Duration) float64 {
+	return a.ratePerMs * float64(epochLength.Milliseconds())
 }
 
 func (a *arrivals) getNextTime() protocol.Timestamp {

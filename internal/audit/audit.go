@@ -1,11 +1,13 @@
 package audit
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -36,12 +38,12 @@ type plan struct {
 	epochLength  time.Duration
 	loss         lossRule
 	availability availabilityRule
-	// age delays each window after its subscription.
-	age time.Duration
 	// expectsConcealment cross-checks every sample from the start.
 	expectsConcealment bool
 	// deadline ends the audit whatever its tests' state.
 	deadline protocol.Timestamp
+	// policy, when set, replaces the loss and availability tests.
+	policy samplingPolicy
 }
 
 // Audit is one examination of one relay. The driver calls Poll at GetNextTime and after each Record, opens the
@@ -50,17 +52,22 @@ type Audit struct {
 	accused      protocol.RelayID
 	plan         plan
 	design       samplingDesign
-	budget       *budget
+	budget       messageBudget
 	random       *rand.Rand
 	startedAt    protocol.Timestamp
 	now          protocol.Timestamp
 	loss         lossTest
 	availability availabilityTest
 	commitment   hash.Hash
+	// lossTests holds loss, and then the tests of aged subscriptions.
+	lossTests []*lossTest
+	wakeUp    func()
 	// getReserve, when set, returns the part of a shared budget that this audit must leave to others.
 	getReserve func() float64
 	// upcoming holds the streams that ListUpcomingStreams drew ahead of their samples.
 	upcoming []designStream
+	// policyArrivals times the samples of plan.policy.
+	policyArrivals arrivals
 
 	pendingCount  int
 	finishedCount int
@@ -75,13 +82,14 @@ type Audit struct {
 	isDone                  bool
 }
 
-func newAudit(accused protocol.RelayID, plan plan, design samplingDesign, budget *budget, now protocol.Timestamp, random *rand.Rand) *Audit {
+func newAudit(accused protocol.RelayID, plan plan, design samplingDesign, budget messageBudget, now protocol.Timestamp, random *rand.Rand) *Audit {
 	audit := &Audit{
 		accused: accused, plan: plan, design: design, budget: budget, random: random, startedAt: now, now: now,
-		loss:         newLossTest(plan.loss, plan.epochLength, &design, now),
 		availability: availabilityTest{rule: plan.availability, epochLength: plan.epochLength},
 		commitment:   sha256.New(), isDone: design.isEmpty(),
 	}
+	audit.loss = newLossTest(plan.loss, plan.epochLength, &audit.design, now)
+	audit.lossTests = []*lossTest{&audit.loss}
 	if plan.availability.startsAtOnce {
 		audit.availability.start(now)
 	}
@@ -103,17 +111,32 @@ func (a *Audit) GetNextTime() protocol.Timestamp {
 	if a.isDone {
 		return Never
 	}
-	next := min(a.plan.deadline, a.loss.arrivals.getNextTime(), a.availability.arrivals.getNextTime())
+	if a.plan.policy != nil {
+		return a.getNextPolicyTime()
+	}
+	next := min(a.plan.deadline, a.availability.arrivals.getNextTime())
 	if a.pausedUntil > a.now {
 		next = min(next, a.pausedUntil)
 	}
-	if a.loss.isRunning(a.now) {
-		next = min(next, a.loss.getEndTime())
+	for _, test := range a.lossTests {
+		if test.isRunning(a.now) {
+			next = min(next, test.arrivals.getNextTime(), test.getEndTime())
+		}
 	}
 	if a.availability.isRunning(a.now) {
 		next = min(next, a.availability.getEndTime())
 	}
 	return next
+}
+
+// SetWakeup registers a function that is called, with the driver's lock held, when something other than Poll or
+// Record changes the schedule. The driver then calls Poll.
+func (a *Audit) SetWakeup(wakeUp func()) { a.wakeUp = wakeUp }
+
+func (a *Audit) reschedule(now protocol.Timestamp) {
+	if a.update(now); a.wakeUp != nil {
+		a.wakeUp()
+	}
 }
 
 // Poll advances the audit to now and returns a sample that is due. The caller repeats it until it returns false.
@@ -123,28 +146,32 @@ func (a *Audit) Poll(now protocol.Timestamp) (SampleRequest, bool) {
 		return SampleRequest{}, false
 	}
 	request := SampleRequest{OpenedAt: a.now}
-	switch {
-	case a.loss.arrivals.getNextTime() <= a.now:
-		a.loss.arrivals.advance(a.now, a.random)
-		a.loss.pendingCount++
-		request.samplesPerEpoch = a.loss.arrivals.ratePerMs * float64(a.plan.epochLength.Milliseconds())
-		request.Age = a.plan.age
-		fraction := witnessedFraction
-		if a.loss.emptyRun >= emptyRunLimit {
+	var due *arrivals
+	if a.policyArrivals.getNextTime() <= a.now {
+		a.preparePolicySample(&request)
+	} else if index := slices.IndexFunc(a.lossTests, func(test *lossTest) bool { return test.arrivals.getNextTime() <= a.now }); index >= 0 {
+		test, fraction := a.lossTests[index], witnessedFraction
+		if test.emptyRun >= emptyRunLimit {
 			fraction = 0.25
 		}
-		request.Witnessed = a.plan.age == 0 && a.random.Float64() < fraction
-		request.CrossChecked = !request.Witnessed && a.needsCrossCheck()
-	case a.availability.arrivals.getNextTime() <= a.now:
-		a.availability.arrivals.advance(a.now, a.random)
-		request.Witnessed, request.isAvailabilitySample = true, true
-	default:
+		test.pendingCount++
+		due, request.lossTest, request.Age = &test.arrivals, test, test.rule.age
+		request.Witnessed = request.Age == 0 && a.random.Float64() < fraction
+		request.CrossChecked = !request.Witnessed && (request.Age > 0 || a.needsCrossCheck())
+	} else if a.availability.arrivals.getNextTime() <= a.now {
+		due, request.Witnessed = &a.availability.arrivals, true
+	} else {
 		return SampleRequest{}, false
 	}
-	stream := a.takeStream()
+	if due != nil {
+		request.samplesPerEpoch = due.getSamplesPerEpoch(a.plan.epochLength)
+		due.advance(a.now, a.random)
+	}
+	stream := a.takeStream(request)
 	request.Stream, request.StreamIndex, request.Duration = stream.id, stream.targetIndex, stream.window
+	request.estimatedCost = a.estimateCost(request, stream)
 	a.pendingCount++
-	a.budget.spend(a.estimateCost(request))
+	a.budget.spend(request.estimatedCost)
 	return request, true
 }
 
@@ -169,7 +196,10 @@ func (a *Audit) ListUpcomingStreams(count int) []int {
 	return indexes
 }
 
-func (a *Audit) takeStream() designStream {
+func (a *Audit) takeStream(request SampleRequest) designStream {
+	if request.Age > 0 {
+		return request.lossTest.design.drawStream(a.random)
+	}
 	if len(a.upcoming) == 0 {
 		return a.design.drawStream(a.random)
 	}
@@ -183,12 +213,34 @@ func GetTargetInterval(epochLength time.Duration) time.Duration {
 	return max(epochLength/20, time.Second)
 }
 
+// NeedsTarget reports whether the driver must call UpdateTarget. An audit without evidence has no use for it.
+func (a *Audit) NeedsTarget() bool {
+	return a.missCount > 0 || a.unconfirmedFailureCount > 0 || a.availability.failureCount > 0
+}
+
 // UpdateTarget raises the loss allowance of an accused that has gained streams or subscribers since the audit began.
 // It may spend the larger allowance on the streams that the audit samples.
 func (a *Audit) UpdateTarget(target *apiv1.AuditTarget) {
-	if !a.design.isEmpty() {
-		a.loss.trafficGrowth = max(a.loss.trafficGrowth, GetOwedDeliveries(target)/a.design.owedDeliveries/toleratedGrowth)
+	if a.design.isEmpty() {
+		return
 	}
+	growth := GetOwedDeliveries(target) / a.design.owedDeliveries / toleratedGrowth
+	for _, test := range a.lossTests {
+		test.trafficGrowth = max(test.trafficGrowth, growth)
+	}
+}
+
+// addLossTest starts a further loss test, whose design covers the same AuditTarget.
+func (a *Audit) addLossTest(now protocol.Timestamp, rule lossRule, design *samplingDesign) {
+	test := newLossTest(rule, a.plan.epochLength, design, now)
+	test.trafficGrowth = a.loss.trafficGrowth
+	a.lossTests = append(a.lossTests, &test)
+	a.reschedule(now)
+}
+
+// getStrongestLossTest returns the loss test with the most evidence.
+func (a *Audit) getStrongestLossTest() *lossTest {
+	return slices.MaxFunc(a.lossTests, func(first, second *lossTest) int { return cmp.Compare(first.logEvidence, second.logEvidence) })
 }
 
 // ShortenDeadline ends the audit no later than deadline.
@@ -197,8 +249,8 @@ func (a *Audit) ShortenDeadline(deadline protocol.Timestamp) {
 }
 
 // estimateCost is what a sample reserves until its result gives the real cost.
-func (a *Audit) estimateCost(request SampleRequest) float64 {
-	cost := SampleOverhead + a.design.messagesPerSample + request.Age.Seconds()*a.design.meanMessageRate
+func (a *Audit) estimateCost(request SampleRequest, stream designStream) float64 {
+	cost := SampleOverhead + (request.Age+request.Duration).Seconds()*stream.messageRate
 	if request.Witnessed {
 		return 2 * cost
 	} else if request.CrossChecked {
@@ -211,7 +263,7 @@ func (a *Audit) estimateCost(request SampleRequest) float64 {
 func (a *Audit) Record(now protocol.Timestamp, request SampleRequest, result SampleResult) {
 	a.pendingCount--
 	a.spentCount += result.Cost
-	a.budget.spend(float64(result.Cost) - a.estimateCost(request))
+	a.budget.spend(float64(result.Cost) - request.estimatedCost)
 	if a.isDone {
 		return
 	}
@@ -227,10 +279,12 @@ func (a *Audit) Record(now protocol.Timestamp, request SampleRequest, result Sam
 	if result.IsConcealed {
 		a.concealedCount++
 	}
-	if request.isAvailabilitySample {
+	if a.plan.policy != nil {
+		a.plan.policy.recordSample(a, now, request, result)
+	} else if request.lossTest == nil {
 		a.availability.record(now, request, result)
 	} else {
-		a.loss.record(now, request, result)
+		request.lossTest.record(now, request, result)
 		if isUnavailable {
 			if a.unconfirmedFailureCount++; request.Witnessed || a.unconfirmedFailureCount >= unconfirmedFailureLimit {
 				a.availability.start(now)
@@ -241,7 +295,12 @@ func (a *Audit) Record(now protocol.Timestamp, request SampleRequest, result Sam
 }
 
 // DiscardUnavailability discards the evidence of unavailability. The driver calls it during a shared outage.
-func (a *Audit) DiscardUnavailability() { a.availability.discardFailures() }
+func (a *Audit) DiscardUnavailability() {
+	if a.plan.policy != nil {
+		a.plan.policy.discardFailures()
+	}
+	a.availability.discardFailures()
+}
 
 // update decides whether the audit has ended, and sets the sampling rates.
 func (a *Audit) update(now protocol.Timestamp) {
@@ -250,20 +309,29 @@ func (a *Audit) update(now protocol.Timestamp) {
 	}
 	a.now = max(a.now, now)
 	now = a.now
+	if a.plan.policy != nil {
+		a.updatePolicy()
+		return
+	}
 	balance := a.budget.getBalance(now)
 	isBudgetEmpty := balance <= 0 || (a.getReserve != nil && balance <= a.getReserve())
-	canSample := (a.loss.isRunning(now) || a.availability.isRunning(now)) && (!isBudgetEmpty || a.budget.refillPerMs > 0)
-	if a.loss.isPositive || a.availability.isPositive || now >= a.plan.deadline || (!canSample && a.pendingCount == 0) {
+	isRunning, isPositive := a.availability.isRunning(now), a.availability.isPositive
+	for _, test := range a.lossTests {
+		isRunning, isPositive = isRunning || test.isRunning(now), isPositive || test.isPositive
+	}
+	canSample := isRunning && (!isBudgetEmpty || a.budget.isRenewed())
+	if isPositive || now >= a.plan.deadline || (!canSample && a.pendingCount == 0) {
 		a.isDone = true
 		return
 	}
-	lossRate, availabilityRate := a.loss.getRate(now), a.availability.getRate(now)
+	factor := 1.0
 	if isBudgetEmpty || a.pendingCount >= maxPendingSamples {
-		lossRate, availabilityRate = 0, 0
-		a.pausedUntil = now.Add(scaleDuration(a.plan.epochLength, budgetRetryEpochFraction))
+		factor, a.pausedUntil = 0, now.Add(scaleDuration(a.plan.epochLength, budgetRetryEpochFraction))
 	}
-	a.loss.arrivals.setRate(now, a.plan.epochLength, lossRate, a.random)
-	a.availability.arrivals.setRate(now, a.plan.epochLength, availabilityRate, a.random)
+	for _, test := range a.lossTests {
+		test.arrivals.setRate(now, a.plan.epochLength, factor*test.getRate(now), a.random)
+	}
+	a.availability.arrivals.setRate(now, a.plan.epochLength, factor*a.availability.getRate(now), a.random)
 }
 
 // commitSample hashes stream ID (4) | opening time (8) | outcome (1), with big-endian integers.
@@ -278,16 +346,22 @@ func (a *Audit) commitSample(request SampleRequest, result SampleResult) {
 // GetSummary describes the samples so far. When a statistical availability test is positive, unavailable_count
 // holds only the failures that no permitted outage explains, and honest_mean_millis is their bound.
 func (a *Audit) GetSummary() *apiv1.SampleSummary {
-	honestMean, unavailableCount := a.loss.honestMean, a.availability.failureCount
+	loss := a.getStrongestLossTest()
+	honestMean, unavailableCount, logEvidence := loss.honestMean, a.availability.failureCount, loss.logEvidence
 	if a.availability.isPositive && a.availability.rule.tail > 0 {
 		honestMean, unavailableCount = a.availability.getHonestMean(), a.availability.getUnexcusedCount()
+		logEvidence = max(logEvidence, a.availability.logEvidence)
 	}
-	return &apiv1.SampleSummary{
+	summary := &apiv1.SampleSummary{
 		StartedAtMs: int64(a.startedAt), EndedAtMs: int64(a.now), SampleCount: uint32(a.finishedCount),
-		MissCount: uint32(a.loss.missCount), UnavailableCount: uint32(unavailableCount),
-		ConcealedCount: uint32(a.concealedCount), LogEvidenceMillis: uint32(math.Ceil(1000 * min(max(0, a.loss.logEvidence), 1000))),
+		MissCount: uint32(loss.missCount), UnavailableCount: uint32(unavailableCount),
+		ConcealedCount: uint32(a.concealedCount), LogEvidenceMillis: uint32(math.Ceil(1000 * min(max(0, logEvidence), 1000))),
 		HonestMeanMillis: uint64(honestMean * 1000), Commitment: a.commitment.Sum(nil), MessageCount: uint32(a.spentCount) + uint32(a.pendingCount*(SampleOverhead+1)),
 	}
+	if a.plan.policy != nil {
+		a.plan.policy.completeSummary(summary)
+	}
+	return summary
 }
 
 func scaleDuration(duration time.Duration, factor float64) time.Duration {

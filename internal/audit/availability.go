@@ -22,6 +22,8 @@ type availabilityRule struct {
 	// quietPeriod is how long the test continues after its last failure.
 	quietPeriod time.Duration
 	maxDuration time.Duration
+	// tailShare, when set, makes the test adaptive; see getAdaptiveRate. It is then the test's part of tail.
+	tailShare float64
 	// startsAtOnce starts the test with the audit; otherwise unavailable samples of the loss test start it.
 	startsAtOnce bool
 }
@@ -56,12 +58,16 @@ type availabilityTest struct {
 	firstFailureAt protocol.Timestamp
 	lastFailureAt  protocol.Timestamp
 	// excusedCounts holds, for each outage, the failures within GetOutageAllowance of its start.
-	excusedCounts  []int
-	outageStartAt  protocol.Timestamp
-	failedStreams  map[protocol.StreamID]bool
-	recoveryCount  int
-	isPositive     bool
-	isStoppedClean bool
+	excusedCounts []int
+	outageStartAt protocol.Timestamp
+	failedStreams map[protocol.StreamID]bool
+	recoveryCount int
+	// excusedEvidence parallels excusedCounts in an adaptive test, and totalEvidence holds all failures.
+	excusedEvidence []evidence
+	totalEvidence   evidence
+	logEvidence     float64
+	isPositive      bool
+	isStoppedClean  bool
 }
 
 func (t *availabilityTest) start(now protocol.Timestamp) {
@@ -86,6 +92,8 @@ func (t *availabilityTest) getRate(now protocol.Timestamp) float64 {
 	switch {
 	case !t.isRunning(now):
 		return 0
+	case t.rule.tailShare > 0:
+		return t.getAdaptiveRate(now)
 	case t.rule.tail > 0 && t.failureRun >= excusedRunLimit && now.Sub(t.outageStartAt) < GetOutageAllowance(t.epochLength):
 		return t.rule.idleSamplesPerEpoch
 	case t.credit > 0 || (t.rule.tail > 0 && len(t.excusedCounts) >= excusedOutageCount):
@@ -99,7 +107,7 @@ func (t *availabilityTest) record(now protocol.Timestamp, request SampleRequest,
 	switch result.Outcome {
 	case OutcomeUnavailable:
 		t.sampleCount++
-		t.recordFailure(request)
+		t.recordFailure(now, request)
 		return
 	case OutcomeServed, OutcomeMissed:
 		t.sampleCount++
@@ -110,7 +118,8 @@ func (t *availabilityTest) record(now protocol.Timestamp, request SampleRequest,
 	}
 	t.credit = max(0, t.credit-1)
 	isExpected := t.failureCount > 0 || t.rule.startsAtOnce
-	if t.credit == 0 && (!isExpected || now.Sub(max(t.startedAt, t.lastFailureAt)) >= t.rule.quietPeriod) {
+	isRecovered := t.rule.tailShare > 0 && len(t.excusedCounts) == 1 && t.failedStreams == nil
+	if t.credit == 0 && (!isExpected || isRecovered || now.Sub(max(t.startedAt, t.lastFailureAt)) >= t.rule.quietPeriod) {
 		t.isStoppedClean = true
 	}
 }
@@ -124,7 +133,7 @@ func (t *availabilityTest) recordSuccess(request SampleRequest) {
 	}
 }
 
-func (t *availabilityTest) recordFailure(request SampleRequest) {
+func (t *availabilityTest) recordFailure(now protocol.Timestamp, request SampleRequest) {
 	if t.failureCount == 0 {
 		t.firstFailureAt = request.OpenedAt
 	}
@@ -137,16 +146,20 @@ func (t *availabilityTest) recordFailure(request SampleRequest) {
 	if t.failedStreams != nil {
 		t.failedStreams[request.Stream] = true
 	}
-	if request.OpenedAt.Sub(t.outageStartAt) <= GetOutageAllowance(t.epochLength) {
+	isExcusable := request.OpenedAt.Sub(t.outageStartAt) <= GetOutageAllowance(t.epochLength)
+	if isExcusable {
 		t.excusedCounts[len(t.excusedCounts)-1]++
 	}
 	t.failureCount++
 	t.failureRun++
 	t.lastFailureAt = max(t.lastFailureAt, request.OpenedAt)
 	t.credit, t.recoveryCount, t.isStoppedClean = creditPerFailure, 0, false
-	if t.rule.tail == 0 {
+	switch {
+	case t.rule.tail == 0:
 		t.isPositive = t.failureCount >= t.rule.fixedThreshold && t.lastFailureAt.Sub(t.firstFailureAt) >= t.rule.minFailureSpan
-	} else {
+	case t.rule.tailShare > 0:
+		t.weighFailure(now, request, isExcusable)
+	default:
 		t.isPositive = GetPoissonTail(t.getHonestMean(), t.getUnexcusedCount()) <= t.rule.tail
 	}
 }
@@ -166,4 +179,5 @@ func (t *availabilityTest) getUnexcusedCount() int {
 // discardFailures discards the evidence and keeps the schedule.
 func (t *availabilityTest) discardFailures() {
 	t.failureCount, t.failureRun, t.excusedCounts, t.failedStreams, t.isPositive = 0, 0, nil, nil, false
+	t.excusedEvidence, t.totalEvidence, t.logEvidence = nil, evidence{}, 0
 }

@@ -19,8 +19,17 @@ const (
 	budgetEpochCount = 3
 )
 
-// budget is a token bucket of audit messages. Its balance may be negative, because a sample's cost is known only
+// messageBudget pays for an audit's samples. Its balance may be negative, because a sample's cost is known only
 // afterwards.
+type messageBudget interface {
+	getBalance(now protocol.Timestamp) float64
+	// spend removes messageCount messages, or returns them when messageCount is negative.
+	spend(messageCount float64)
+	// isRenewed reports whether waiting can raise the balance.
+	isRenewed() bool
+}
+
+// budget is a token bucket of audit messages.
 type budget struct {
 	balance       float64
 	capacity      float64
@@ -56,5 +65,6 @@ func (b *budget) getBalance(now protocol.Timestamp) float64 {
 	return b.balance
 }
 
-// spend removes messageCount messages, or returns them when messageCount is negative.
 func (b *budget) spend(messageCount float64) { b.balance = min(b.capacity, b.balance-messageCount) }
+
+func (b *budget) isRenewed() bool { return b.refillPerMs > 0 }

@@ -39,6 +39,8 @@ type designStream struct {
 	targetIndex      int
 	window           time.Duration
 	cumulativeWeight float64
+	// messageRate is in messages per second.
+	messageRate float64
 }
 
 // newSamplingDesign sizes each window for windowMessages messages. When sponsor is not 0, it samples only that
@@ -59,7 +61,7 @@ func newSamplingDesign(epochLength time.Duration, target *apiv1.AuditTarget, spo
 		windowSum += weight * windowSeconds
 		rateSum += weight * rate
 		design.streams = append(design.streams, designStream{
-			id: protocol.StreamID(stream.GetStreamId()), targetIndex: index,
+			id: protocol.StreamID(stream.GetStreamId()), targetIndex: index, messageRate: rate,
 			window: time.Duration(windowSeconds * float64(time.Second)), cumulativeWeight: totalWeight,
 		})
 	}

@@ -1,6 +1,10 @@
 package audit
 
-import "math"
+import (
+	"math"
+
+	"gonum.org/v1/gonum/floats"
+)
 
 // evidenceScales are the values of k that an evidence mixes. The best k is about 6 times the square root of the
 // honest mean, so these cover rates from 10 to 100,000 samples per epoch.
@@ -11,8 +15,9 @@ var evidenceScales = [...]float64{2, 6, 18, 54, 162}
 // Let mean be the most messages that an honest relay's samples lack in one epoch, at the rate at which a sample
 // opened. A sample that lacks x messages multiplies a product by 1 + x * k/mean. The factor is linear in x, and a lost
 // delivery is sampled in proportion to that rate, so one allowance of loss has an expected product of at most exp(k),
-// however the losses cluster and however the rate follows earlier results. By Ville's inequality, the product divided
-// by exp(k * allowances) ever reaches 1/p with probability at most p. The union over the scales adds a factor of 5.
+// however the losses cluster and however the rate follows earlier results. The product divided by exp(k * allowances)
+// is thus bounded by a supermartingale, and so is any weighted mean of such quotients. By Ville's inequality, that
+// mean ever reaches 1/p with probability at most p.
 type evidence struct {
 	logProducts [len(evidenceScales)]float64
 }
@@ -25,11 +30,9 @@ func (e *evidence) addMisses(missedCount int, honestMean float64) {
 
 // getLogValue returns ln(1/p) for a relay that may have used allowanceCount allowances.
 func (e *evidence) getLogValue(allowanceCount float64) float64 {
-	best := math.Inf(-1)
-	for index, scale := range evidenceScales {
-		best = max(best, e.logProducts[index]-scale*allowanceCount)
-	}
-	return best - math.Log(float64(len(evidenceScales)))
+	var logValues [len(evidenceScales)]float64
+	floats.AddScaledTo(logValues[:], e.logProducts[:], -allowanceCount, evidenceScales[:])
+	return floats.LogSumExp(logValues[:]) - math.Log(float64(len(evidenceScales)))
 }
 
 // evidenceWindows holds one evidence for each half epoch of an audit, which counts the samples from then on. The
@@ -53,13 +56,13 @@ func (w *evidenceWindows) addSample(openedEpochs float64, missedCount int, exces
 	}
 }
 
-// getLogValue returns ln(1/p) at elapsedEpochs after the start of the audit, for the union over all windows.
+// getLogValue returns ln(1/p) at elapsedEpochs after the start of the audit, for the mean of all windows.
 // trafficGrowth and excessAllowance are two estimates of one increase in traffic, so the larger applies.
 func (w *evidenceWindows) getLogValue(elapsedEpochs, trafficGrowth float64) float64 {
-	best := math.Inf(-1)
-	for index, window := range w {
+	var logValues [len(w)]float64
+	for index := range w {
 		epochCount := max(1, math.Ceil(elapsedEpochs-float64(index)/2))
-		best = max(best, window.getLogValue(max(epochCount*trafficGrowth, epochCount+window.excessAllowance)))
+		logValues[index] = w[index].getLogValue(max(epochCount*trafficGrowth, epochCount+w[index].excessAllowance))
 	}
-	return best - math.Log(float64(len(w)))
+	return floats.LogSumExp(logValues[:]) - math.Log(float64(len(w)))
 }

@@ -43,8 +43,8 @@ func TestRelayThatGainsTrafficMaySpendTheLargerAllowanceOnItsOldStreams(t *testi
 	grownTarget.Streams[20].SubscriberCount = uint32(10 * GetOwedDeliveries(newTarget()) / float64(grownTarget.Streams[20].MessagesPerEpoch))
 	accused := dropAtRandom(0.1)
 	for _, hasGrown := range []bool{false, true} {
-		monitor := newSentinel(1)
-		addReports(monitor, testStart, 0, 20, Report{})
+		monitor := newSentinelModel(1, fullScaleDeliveries, nil).sentinel
+		addReports(monitor, testStart, 0, 20, departure)
 		relay, _ := monitor.SelectSuspect(testStart)
 		examination := monitor.StartAudit(testStart, relay, newTarget())
 		if hasGrown {

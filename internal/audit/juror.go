@@ -49,12 +49,12 @@ type JurorAudit struct {
 func getSentinelFinding(courtCase *apiv1.Case) apiv1.Finding {
 	finding := apiv1.Finding_FINDING_UNSPECIFIED
 	for _, evidence := range courtCase.GetSentinelEvidence() {
-		samples := evidence.GetRecord().GetSamples()
-		unavailableMean, unavailableCount := float64(samples.GetHonestMeanMillis())/1000, int(samples.GetUnavailableCount())
-		switch charge := evidence.GetRecord().GetCharge(); {
-		case charge == apiv1.Charge_CHARGE_DROPPING && float64(samples.GetLogEvidenceMillis())/1000 >= -math.Log(SentinelTail):
+		if float64(evidence.GetRecord().GetSamples().GetLogEvidenceMillis())/1000 < -math.Log(SentinelTail) {
+			continue
+		}
+		if evidence.GetRecord().GetCharge() == apiv1.Charge_CHARGE_DROPPING {
 			return apiv1.Finding_FINDING_GUILTY
-		case charge == apiv1.Charge_CHARGE_UNAVAILABLE && unavailableMean > 0 && GetPoissonTail(unavailableMean, unavailableCount) <= SentinelTail:
+		} else if evidence.GetRecord().GetCharge() == apiv1.Charge_CHARGE_UNAVAILABLE {
 			finding = apiv1.Finding_FINDING_CHRONICALLY_UNAVAILABLE
 		}
 	}

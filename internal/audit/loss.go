@@ -18,8 +18,12 @@ import (
 type lossRule struct {
 	samplesPerEpoch     float64
 	idleSamplesPerEpoch float64
-	// getRateLimit, when set, makes the test adaptive: it takes samplesPerEpoch for each unit of credit, up to the limit.
-	getRateLimit func(now protocol.Timestamp) float64
+	// getRates, when set, makes the test adaptive: it takes samplesPerEpoch for each unit of credit, between the two.
+	getRates func(now protocol.Timestamp) (minRate, maxRate float64)
+	// tailShare is an adaptive test's part of tail, which it shares with the audit's other tests.
+	tailShare float64
+	// age delays each window after its subscription.
+	age time.Duration
 	// tail bounds the probability of a positive result for an honest relay. When it is 0, fixedThreshold applies.
 	tail           float64
 	fixedThreshold int
@@ -47,6 +51,7 @@ const (
 type lossTest struct {
 	rule        lossRule
 	epochLength time.Duration
+	design      *samplingDesign
 	startedAt   protocol.Timestamp
 	arrivals    arrivals
 	// meanPerSample times the samples per epoch is the honest mean for one epoch that the reported traffic implies.
@@ -68,9 +73,6 @@ type lossTest struct {
 	lastMissAt     protocol.Timestamp
 	honestMean     float64
 	evidence       evidenceWindows
-	// extendedAt is the time of the last extendTest, and extensionCount the number of them since the last miss.
-	extendedAt     protocol.Timestamp
-	extensionCount int
 	// logEvidence is ln(1/p), where p bounds the probability that an honest relay causes the misses.
 	logEvidence    float64
 	isAlert        bool
@@ -81,14 +83,14 @@ type lossTest struct {
 func newLossTest(rule lossRule, epochLength time.Duration, design *samplingDesign, now protocol.Timestamp) lossTest {
 	// The credit must cover the samples in flight at the full rate.
 	fullRate := rule.samplesPerEpoch
-	if rule.getRateLimit != nil {
-		fullRate = rule.getRateLimit(now)
+	if rule.getRates != nil {
+		_, fullRate = rule.getRates(now)
 	}
 	inFlight := fullRate * design.meanWindow.Seconds() / epochLength.Seconds() * design.messagesPerSample
 	rule.maxCredit = max(rule.maxCredit, 2*inFlight)
 	return lossTest{
-		rule: rule, epochLength: epochLength, startedAt: now, meanPerSample: HonestLossFraction * weightMargin * design.exposedPerSample,
-		messagesPerSample: design.messagesPerSample, credit: rule.initialCredit, lastCreditAt: now, trafficGrowth: 1,
+		rule: rule, epochLength: epochLength, design: design, startedAt: now, meanPerSample: HonestLossFraction * weightMargin * design.exposedPerSample,
+		messagesPerSample: design.messagesPerSample, credit: rule.initialCredit, lastCreditAt: now, trafficGrowth: 1, logEvidence: math.Inf(-1),
 	}
 }
 
@@ -103,11 +105,11 @@ func (t *lossTest) getRate(now protocol.Timestamp) float64 {
 		return 0
 	}
 	freeCredit := t.credit - float64(t.pendingCount)*t.messagesPerSample
+	if t.rule.getRates != nil {
+		return t.getAdaptiveRate(now, freeCredit)
+	}
 	fullRate, creditRate := t.rule.samplesPerEpoch, 0.0
-	if t.rule.getRateLimit != nil {
-		fullRate = t.rule.getRateLimit(now)
-		creditRate = min(fullRate, t.rule.samplesPerEpoch*freeCredit)
-	} else if freeCredit > 0 {
+	if freeCredit > 0 {
 		creditRate = fullRate
 	}
 	switch {
@@ -118,12 +120,6 @@ func (t *lossTest) getRate(now protocol.Timestamp) float64 {
 	default:
 		return max(creditRate, t.rule.idleSamplesPerEpoch)
 	}
-}
-
-// extendTest gives the test its initial credit again, and at least quietPeriod after that.
-func (t *lossTest) extendTest(now protocol.Timestamp, quietPeriod time.Duration) {
-	t.extendedAt, t.extensionCount, t.isStoppedClean = now, t.extensionCount+1, false
-	t.credit, t.rule.quietPeriod = t.credit+t.rule.initialCredit, max(t.rule.quietPeriod, quietPeriod)
 }
 
 func (t *lossTest) record(now protocol.Timestamp, request SampleRequest, result SampleResult) {
@@ -141,7 +137,7 @@ func (t *lossTest) record(now protocol.Timestamp, request SampleRequest, result 
 	}
 	t.sampleCount++
 	t.deliveredCount += result.DeliveredCount
-	if t.rule.getRateLimit != nil {
+	if t.rule.getRates != nil {
 		t.weighSample(request, result)
 	}
 	if result.Outcome == OutcomeMissed {
@@ -161,25 +157,14 @@ func (t *lossTest) getElapsedEpochs(instant protocol.Timestamp) float64 {
 	return float64(instant.Sub(t.startedAt)) / float64(t.epochLength)
 }
 
-// weighSample adds a sample to an adaptive test, whose evidence and credit count every missing message.
-func (t *lossTest) weighSample(request SampleRequest, result SampleResult) {
-	deliveredCount, maxCount := float64(result.DeliveredCount), math.Ceil(2*t.messagesPerSample)
-	t.evidence.addSample(t.getElapsedEpochs(request.OpenedAt), result.MissedCount,
-		deliveredCount-weightMargin*t.messagesPerSample, t.meanPerSample*request.samplesPerEpoch)
-	if result.MissedCount > 0 {
-		// recordMiss adds the credit of the first missing message.
-		t.credit += t.rule.creditPerMiss*(min(float64(result.MissedCount), maxCount)-1) - min(deliveredCount, maxCount)
-	}
-}
-
 func (t *lossTest) recordMiss(now, openedAt protocol.Timestamp) {
 	if t.missCount == 0 {
 		t.firstMissAt = openedAt
 	}
-	t.missCount, t.extensionCount = t.missCount+1, 0
+	t.missCount++
 	t.firstMissAt, t.lastMissAt = min(t.firstMissAt, openedAt), max(t.lastMissAt, openedAt)
 	t.credit = min(t.rule.maxCredit, t.credit+t.rule.creditPerMiss)
-	if t.rule.tail > 0 && t.credit >= max(alertCredit, 2*t.rule.initialCredit) {
+	if t.rule.tail > 0 && t.rule.getRates == nil && t.credit >= max(alertCredit, 2*t.rule.initialCredit) {
 		t.isAlert, t.rule.quietPeriod = true, t.rule.maxDuration
 	}
 	if t.isPositive || t.lastMissAt.Sub(t.firstMissAt) < t.rule.minMissSpan {
@@ -191,8 +176,9 @@ func (t *lossTest) recordMiss(now, openedAt protocol.Timestamp) {
 	}
 	// Each epoch that the test has entered brings a new loss allowance, and so does traffic above the reported rates.
 	elapsedEpochs := t.getElapsedEpochs(min(now, t.getEndTime()))
-	if t.rule.getRateLimit != nil {
-		t.logEvidence = t.evidence.getLogValue(elapsedEpochs, t.trafficGrowth)
+	if t.rule.getRates != nil {
+		// No window of an aged test starts before its age has passed.
+		t.logEvidence = t.evidence.getLogValue(t.getElapsedEpochs(now.Add(-t.rule.age)), t.trafficGrowth) + math.Log(t.rule.tailShare)
 	} else {
 		// Each epoch takes an equal part of the tail.
 		epochCount, maxEpochCount := max(1, math.Ceil(elapsedEpochs)), math.Ceil(float64(t.rule.maxDuration)/float64(t.epochLength))

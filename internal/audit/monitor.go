@@ -28,6 +28,8 @@ type Traffic struct {
 // monitorRole is what differs between a peer and a sentinel.
 type monitorRole interface {
 	setTraffic(now protocol.Timestamp, traffic Traffic)
+	// addReport runs for each credible report, before its suspect may be queued.
+	addReport(now protocol.Timestamp, suspect *suspect, report Report, credibility float64)
 	// getRequiredScore returns the score at which suspect is queued.
 	getRequiredScore(now protocol.Timestamp, suspect *suspect) float64
 	// getQueueDelay returns the time between queuing a suspect and auditing it.
@@ -195,6 +197,8 @@ func (m *Monitor) FinishAudit(now protocol.Timestamp, audit *Audit) (Accusation,
 	record := m.suspects[audit.accused]
 	accusation := Accusation{Accused: audit.accused, Samples: audit.GetSummary()}
 	switch {
+	case audit.plan.policy != nil:
+		accusation.Charge = audit.plan.policy.getCharge()
 	case audit.loss.isPositive:
 		accusation.Charge = apiv1.Charge_CHARGE_DROPPING
 	case audit.availability.isPositive:
@@ -203,14 +207,13 @@ func (m *Monitor) FinishAudit(now protocol.Timestamp, audit *Audit) (Accusation,
 	isPositive := accusation.Charge != apiv1.Charge_CHARGE_UNSPECIFIED
 	m.role.finishAudit(record, isPositive)
 	m.releaseSuspect(record, now.Add(m.epochLength/20))
-	record.needsAgedAudit = !isPositive && record.isUnexplained && record.canBeAged(audit) && record.peakRank >= m.role.getMinRank(now)
 	record.isUnexplained, record.departures, record.outageDepartures = false, decayingCount{}, decayingCount{}
 	// Sources are wrong only when the audit ran to a clean end and saw no outage that explains their reports.
 	if record.needsAgedAudit {
 		record.score.add(now, m.getScoreTimeConstant(), m.role.getRequiredScore(now, record)+1)
 	} else if !isPositive && audit.loss.credit <= 0 && audit.answeredCount >= minAnsweredCount {
 		record.cleanAudits.add(now, penaltyEpochCount*m.epochLength, 1)
-		if audit.availability.failureCount == 0 && audit.missCount < observedLossMissCount && (!record.isTriaged || audit.missCount == 0) {
+		if accusation.Samples.UnavailableCount == 0 && audit.missCount < observedLossMissCount && (!record.isTriaged || audit.missCount == 0) {
 			for id := range record.sources {
 				m.sources.addPenalty(now, id)
 			}

@@ -73,6 +73,7 @@ func (m *Monitor) AddReport(now protocol.Timestamp, report Report) bool {
 	if report.isDeparture() && credibility > 0.5 {
 		m.role.followDeparture(now, record)
 	}
+	m.role.addReport(now, record, report, credibility)
 	m.queueSuspect(now, report.Accused, record)
 	if record.isSelected || record.dueAt != 0 {
 		record.peakRank = max(record.peakRank, m.getReportRank(now, record))

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -14,19 +13,13 @@ import (
 // fullScaleDeliveries is 300,000 deliveries per second, over 6,000 relays.
 const fullScaleDeliveries = 300_000 * 600
 
-func newSentinel(seed int) *Monitor {
-	monitor := NewSentinelMonitor(testEpoch, 1, newRandom(seed))
-	monitor.SetTraffic(testStart, Traffic{DeliveriesPerEpoch: fullScaleDeliveries})
-	return monitor
-}
-
 func newPeer(seed int) *Monitor {
 	monitor := NewPeerMonitor(testEpoch, newRandom(seed))
 	monitor.SetTraffic(testStart, Traffic{DeliveriesPerEpoch: 2 * fullScaleDeliveries / 6000})
 	return monitor
 }
 
-func addReports(monitor *Monitor, now protocol.Timestamp, firstSource, count int, template Report) {
+func addReports(monitor Selector, now protocol.Timestamp, firstSource, count int, template Report) {
 	for source := range count {
 		template.Accused, template.Source = accusedID, uint64(firstSource+source)
 		monitor.AddReport(now, template)
@@ -59,68 +52,11 @@ func countCharges(t *testing.T, newMonitor func(seed int) *Monitor, report Repor
 	return counts
 }
 
-func TestSentinelConvictsATenPercentDropperWithinAQuarterEpoch(t *testing.T) {
-	for seed := range 20 {
-		monitor := newSentinel(seed)
-		addReports(monitor, testStart, 0, 20, Report{})
-		charge, endedAt := examineSuspect(t, monitor, testStart, dropAtRandom(0.1))
-		require.Equal(t, dropping, charge)
-		require.Less(t, endedAt.Sub(testStart), testEpoch/4)
-	}
-}
-
-func TestSentinelNeverAccusesAnHonestRelay(t *testing.T) {
-	patterns := listHonestPatterns()
-	patterns["outage of one epoch"] = failDuring(func(elapsed time.Duration) bool { return elapsed < testEpoch })
-	patterns["isolated sentinel"] = behavior{isIsolated: true}
-	for name, accused := range patterns {
-		t.Run(name, func(t *testing.T) {
-			require.Equal(t, 100, countCharges(t, newSentinel, Report{}, accused, 100)[apiv1.Charge_CHARGE_UNSPECIFIED])
-		})
-	}
-}
-
-func TestSentinelConvictsDroppersThatStateAStaleHead(t *testing.T) {
-	concealing := dropAtRandom(0.1)
-	concealing.conceals = true
-	require.GreaterOrEqual(t, countCharges(t, newSentinel, Report{}, concealing, 50)[dropping], 48)
-	selective := behavior{cutOffFraction: 0.1, conceals: true}
-	require.GreaterOrEqual(t, countCharges(t, newSentinel, Report{Unavailable: true}, selective, 50)[dropping], 48)
-}
-
-func TestSentinelFindsRecurringOutages(t *testing.T) {
-	accused := failDuring(func(elapsed time.Duration) bool { return elapsed%(200*time.Second) < 22*time.Second })
-	require.GreaterOrEqual(t, countCharges(t, newSentinel, Report{Unavailable: true}, accused, 100)[unavailable], 97)
-}
-
-func TestSentinelAgesSubscriptionsWhenFreshOnesAreCleanAndReportsContinue(t *testing.T) {
-	accused := behavior{drops: func(_, age time.Duration, _ protocol.StreamID, random *rand.Rand) bool {
-		return age > time.Minute && random.Float64() < 0.2
-	}}
-	monitor := newSentinel(1)
-	addReports(monitor, testStart, 0, 20, Report{SubscriptionAge: 65 * time.Second, MissedCount: 3, ReceivedCount: 12})
-	charge, now := examineSuspect(t, monitor, testStart, accused)
-	require.Zero(t, charge)
-	addReports(monitor, now, 100, 20, Report{SubscriptionAge: 65 * time.Second, MissedCount: 3, ReceivedCount: 12})
-	charge, _ = examineSuspect(t, monitor, now, accused)
-	require.Equal(t, dropping, charge)
-}
-
 func TestPeerFlagsDroppersAndSparesItsDeposit(t *testing.T) {
 	require.Greater(t, countCharges(t, newPeer, Report{}, dropAtRandom(0.1), 300)[dropping], 210)
 	require.LessOrEqual(t, countCharges(t, newPeer, Report{}, dropAtRandom(0.006), 1000)[dropping], 3)
 	require.Zero(t, countCharges(t, newPeer, Report{}, listHonestPatterns()["one burst"], 300)[dropping])
 	require.Equal(t, 50, countCharges(t, newPeer, Report{Unavailable: true}, behavior{isIsolated: true}, 50)[apiv1.Charge_CHARGE_UNSPECIFIED])
-}
-
-func TestSourcesThatProvedWrongStartNoSecondAudit(t *testing.T) {
-	monitor := newSentinel(1)
-	addReports(monitor, testStart, 0, 20, Report{})
-	_, now := examineSuspect(t, monitor, testStart, behavior{})
-	addReports(monitor, now, 0, 20, Report{})
-	require.False(t, monitor.HasQueuedSuspects())
-	addReports(monitor, now, 100, 20, Report{})
-	require.True(t, monitor.HasQueuedSuspects())
 }
 
 func TestOneSourceCountsOnceInEachInterval(t *testing.T) {
@@ -137,8 +73,7 @@ func TestUnlimitedLiarsCannotExceedTheBudget(t *testing.T) {
 		monitor *Monitor
 		share   float64
 	}{
-		"peer":     {NewPeerMonitor(testEpoch, newRandom(1)), peerShareWithoutSentinel},
-		"sentinel": {NewSentinelMonitor(testEpoch, 1, newRandom(1)), sentinelShare},
+		"peer": {NewPeerMonitor(testEpoch, newRandom(1)), peerShareWithoutSentinel},
 	} {
 		t.Run(name, func(t *testing.T) {
 			monitor, spentCount, source := test.monitor, 0, uint64(0)
@@ -178,38 +113,10 @@ func TestForwardingFilterKeepsBudgetForNewSources(t *testing.T) {
 }
 
 func TestRepeatedDeparturesAndSecondaryRelaysWeighLess(t *testing.T) {
-	sources, departure := newSourceTable(testEpoch, 8), Report{Source: 1, MissedCount: 100}
-	require.Equal(t, 1.0, sources.admitReport(testStart, departure))
-	require.Less(t, sources.admitReport(testStart.Add(testEpoch/10), departure), 0.3)
+	sources, report := newSourceTable(testEpoch, 8), Report{Source: 1, MissedCount: 100}
+	require.Equal(t, 1.0, sources.admitReport(testStart, report))
+	require.Less(t, sources.admitReport(testStart.Add(testEpoch/10), report), 0.3)
 	require.Equal(t, 0.25, sources.admitReport(testStart, Report{Source: 2, MissedCount: 100, IsSecondary: true}))
-}
-
-func TestLiarsThatEmptyTheClearingBudgetDoNotBlockADropper(t *testing.T) {
-	monitor, now, source := NewSentinelMonitor(testEpoch, 1, newRandom(1)), testStart, uint64(0)
-	monitor.SetTraffic(now, Traffic{DeliveriesPerEpoch: 1_000_000})
-	auditedCount := 0
-	for relay := protocol.RelayID(100); relay < 140; relay++ {
-		for range 3 {
-			source++
-			monitor.AddReport(now, Report{Accused: relay, Source: source, MissedCount: 100})
-		}
-		if selected, isSelected := monitor.SelectSuspect(now); isSelected && monitor.StartAudit(now, selected, newTarget()) != nil {
-			auditedCount++
-		}
-	}
-	require.Less(t, auditedCount, 10)
-	addReports(monitor, now, 1000, 20, Report{MissedCount: 4, ReceivedCount: 36})
-	selected, _ := monitor.SelectSuspect(now)
-	require.Equal(t, accusedID, selected)
-}
-
-func TestSustainedLossKeepsAnAuditRunningWithShortEpochs(t *testing.T) {
-	const epochLength = 30 * time.Second
-	monitor := NewSentinelMonitor(epochLength, 1, newRandom(1))
-	monitor.SetTraffic(testStart, Traffic{DeliveriesPerEpoch: 2_000_000})
-	addReports(monitor, testStart, 0, 20, Report{MissedCount: 4})
-	relay, _ := monitor.SelectSuspect(testStart)
-	require.GreaterOrEqual(t, monitor.StartAudit(testStart, relay, newTarget()).loss.rule.maxCredit, float64(alertCredit))
 }
 
 func TestOneReportOfAStaleHeadStartsAPeerCheck(t *testing.T) {

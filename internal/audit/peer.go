@@ -129,7 +129,7 @@ func (p *peerRole) startAudit(now protocol.Timestamp, suspect *suspect, target *
 
 func (p *peerRole) finishAudit(suspect *suspect, _ bool) {
 	audit := suspect.audit
-	cost := peerCheckLimit - audit.budget.balance
+	cost := peerCheckLimit - audit.budget.getBalance(audit.now)
 	retention := p.getRetention(cost)
 	// Liars cannot cause a check that sees this much loss, and many simultaneous droppers must not use up every peer.
 	if audit.missCount >= observedLossMissCount && float64(audit.missCount) > 4*HonestLossFraction*float64(audit.finishedCount) {

@@ -22,9 +22,12 @@ type SampleRequest struct {
 	// closing Ping. A Pong below that head is then a miss. It is never set together with Witnessed.
 	CrossChecked bool
 
-	isAvailabilitySample bool
-	// samplesPerEpoch is the loss test's rate at OpenedAt.
+	// lossTest is nil for a sample of the availability test.
+	lossTest *lossTest
+	// samplesPerEpoch is the test's rate at OpenedAt.
 	samplesPerEpoch float64
+	// estimatedCost is what the sample has taken from the budget.
+	estimatedCost float64
 }
 
 // Outcome classifies a finished sample.

@@ -127,6 +127,9 @@ func (t sourceTable) addPenalty(now protocol.Timestamp, id uint64) {
 
 // suspect is what a Monitor knows about one reported relay.
 type suspect struct {
+	// peer is the state that only a peer's Monitor keeps.
+	peer peerSuspicion
+
 	score            decayingCount
 	unavailableScore decayingCount
 	// departures counts the reports with which subscribers leave: sustained loss or unavailability. It decays over an
@@ -168,11 +171,4 @@ type suspect struct {
 // isEligibleForTriage reports whether a subscriber left the relay and no recent audit has cleared it.
 func (s *suspect) isEligibleForTriage() bool {
 	return s.peakRank >= departureRank && s.cleanAudits.value == 0 && !s.needsAgedAudit
-}
-
-// canBeAged reports whether only old subscriptions reported loss, and audit, with fresh ones, explains none of it.
-func (s *suspect) canBeAged(audit *Audit) bool {
-	epochLength, availability := audit.plan.epochLength, &audit.availability
-	return s.minSubscriptionAge >= epochLength/100 && s.minSubscriptionAge != math.MaxInt64 && audit.plan.age == 0 && !audit.loss.isAlert &&
-		len(availability.excusedCounts) < excusedOutageCount && audit.now.Sub(availability.lastFailureAt) > epochLength/10
 }

@@ -87,6 +87,7 @@ type sponsorRunCommand struct {
 	IssuerListenAddress   string        `env:"STREAMJURY_ISSUER_LISTEN_ADDRESS" placeholder:"HOST:PORT" help:"Address to bind for the ticket issuer."`
 	IssuerIndex           uint32        `env:"STREAMJURY_ISSUER_INDEX" placeholder:"INDEX" help:"Index of this issuer in the registered list, from 0."`
 	SentinelListenAddress string        `env:"STREAMJURY_SENTINEL_LISTEN_ADDRESS" placeholder:"HOST:PORT" help:"Address to bind for the sentinel."`
+	SentinelIndex         uint32        `env:"STREAMJURY_SENTINEL_INDEX" placeholder:"INDEX" help:"Index of this sentinel in the registered list, from 0."`
 	BrowserListenAddress  string        `env:"STREAMJURY_BROWSER_LISTEN_ADDRESS" placeholder:"HOST:PORT" help:"Address to bind for browsers: the issuer's API, or a relay's WebSocket endpoint."`
 	TicketLifetime        time.Duration `env:"STREAMJURY_TICKET_LIFETIME" placeholder:"DURATION" help:"Validity of a ticket, and so the longest access after a token expires. The default is 2h; the minimum is three epochs."`
 	MaxTicketsPerSubject  uint32        `env:"STREAMJURY_MAX_TICKETS_PER_SUBJECT" placeholder:"COUNT" help:"Limit of live tickets for one token subject on one stream. The default is 64."`
@@ -96,7 +97,7 @@ type sponsorRunCommand struct {
 
 func (c *sponsorRunCommand) Run(s *session) (err error) {
 	config := sponsornode.Config{
-		DataDirectory: c.DataDirectory, IssuerIndex: int(c.IssuerIndex),
+		DataDirectory: c.DataDirectory, IssuerIndex: int(c.IssuerIndex), SentinelIndex: int(c.SentinelIndex),
 		TicketLifetime: c.TicketLifetime, MaxTicketsPerSubject: int(c.MaxTicketsPerSubject),
 	}
 	if c.IssuerListenAddress == "" && c.SentinelListenAddress == "" {

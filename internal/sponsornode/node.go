@@ -43,6 +43,8 @@ type Config struct {
 	// IssuerListener accepts the connections to the sponsor's issuer_addresses[IssuerIndex].
 	IssuerListener net.Listener
 	IssuerIndex    int
+	// SentinelIndex is the index of SentinelListener in the sponsor's sentinel_addresses.
+	SentinelIndex int
 	// BrowserListener serves the issuer's API to browsers, which cannot pin a key: with BrowserTLS, or as plain
 	// HTTP for an HTTPS proxy when that is nil.
 	BrowserListener net.Listener
@@ -116,7 +118,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.SentinelListener != nil {
 		group.Go(func() error {
 			return sentinel.Run(ctx, sentinel.Config{
-				ServiceKey: config.ServiceKey, Client: ledger, View: sponsorView, Listener: config.SentinelListener, LocalIssuer: localIssuer,
+				ServiceKey: config.ServiceKey, Client: ledger, View: sponsorView, Listener: config.SentinelListener, ShardIndex: config.SentinelIndex, LocalIssuer: localIssuer,
 				AuditDial: config.AuditDial, Meter: config.Meter, Dial: config.Dial, Now: config.Now, Logger: config.Logger, Metrics: config.Metrics,
 			})
 		})

@@ -129,6 +129,9 @@ func (s *Sampler) Run(ctx context.Context, target *apiv1.AuditTarget, examinatio
 	})
 
 	recorded := make(chan struct{}, 1)
+	lock.Lock()
+	examination.SetWakeup(func() { notify(recorded) })
+	lock.Unlock()
 	runSample := func(request audit.SampleRequest) {
 		result := session.takeSample(ctx, request)
 		s.metrics.countSample(result.Outcome)

@@ -2,6 +2,7 @@ package sentinel
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -30,8 +31,24 @@ func (r *role) GetTraffic(snapshot *view.Snapshot) audit.Traffic {
 	if !isOnlySponsor(snapshot) {
 		deliveryCount = r.deliveriesPerEpoch.Load()
 	}
-	shardCount := max(1, len(snapshot.GetOwnSponsor().GetServices().GetSentinelAddresses()))
-	return audit.Traffic{DeliveriesPerEpoch: float64(deliveryCount) / float64(shardCount)}
+	return audit.Traffic{DeliveriesPerEpoch: float64(deliveryCount) / float64(countShards(snapshot))}
+}
+
+func countShards(snapshot *view.Snapshot) int {
+	return max(1, len(snapshot.GetOwnSponsor().GetServices().GetSentinelAddresses()))
+}
+
+// listShardRelays returns the relays of the sponsor's streams that a shard watches.
+func listShardRelays(snapshot *view.Snapshot, shardIndex int) []protocol.RelayID {
+	relays, shardCount := map[protocol.RelayID]struct{}{}, countShards(snapshot)
+	for _, route := range snapshot.Routes {
+		for _, relay := range route.GetRelays() {
+			if id := relay.GetRelayId(); id != 0 && int(id)%shardCount == shardIndex {
+				relays[protocol.RelayID(id)] = struct{}{}
+			}
+		}
+	}
+	return slices.Collect(maps.Keys(relays))
 }
 
 func (r *role) CanAddEvidence(openCase *apiv1.Case) bool {

@@ -1,5 +1,5 @@
-// Package sentinel is the sponsor's auditor. Relays forward subscribers' loss reports to it; it audits the most
-// suspect relays covertly, and files a record once its own samples reach the threshold that carries a jury.
+// Package sentinel is the sponsor's auditor. Relays forward subscribers' loss reports to it; it samples relays
+// covertly by their suspicion, and files a record once its own samples reach the threshold that carries a jury.
 //
 // Shard i of n watches the relays with ID % n == i, over all of the sponsor's streams.
 package sentinel
@@ -21,6 +21,7 @@ import (
 	"github.com/streamjury/streamjury/internal/audit/watcher"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/retry"
 	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/view"
 )
@@ -33,6 +34,8 @@ type Config struct {
 	View *view.View
 	// Listener accepts the TCP connections to the shard's entry in SponsorServices.sentinel_addresses. Run closes it.
 	Listener net.Listener
+	// ShardIndex is the index of that entry.
+	ShardIndex int
 	// AuditDial opens covert subscriptions, and defaults to Dial. Its source address should be one that relays
 	// cannot associate with the sponsor.
 	AuditDial transport.DialFunc
@@ -70,8 +73,9 @@ func Run(ctx context.Context, config Config) error {
 	})
 	defer sampler.Close()
 	role := &role{sponsor: protocol.SponsorID(snapshot.GetOwnSponsor().GetId())}
+	selector := audit.NewSentinel(epochLength, role.sponsor, covert.NewSecretRandom())
 	relayWatcher := watcher.New(watcher.Config{
-		Monitor: audit.NewSentinelMonitor(epochLength, role.sponsor, covert.NewSecretRandom()), Role: role,
+		Monitor: selector, Role: role,
 		Key: config.ServiceKey, Client: config.Client, View: config.View, Sampler: sampler, Logger: config.Logger,
 	})
 	server := newReportServer(certificate, config.Logger, &reportService{
@@ -85,6 +89,15 @@ func Run(ctx context.Context, config Config) error {
 	defer cancel()
 	tasks.Go(func() { relayWatcher.Run(ctx) })
 	tasks.Go(func() { role.followDeliveries(ctx, config.Client, config.View, epochLength) })
+	tasks.Go(func() {
+		// The view may not hold the sponsor's streams yet, so it is read more often than the sentinel looks relays up.
+		for retry.Sleep(ctx, epochLength/4) == nil {
+			if snapshot := config.View.GetSnapshot(); snapshot.Status.GetEpoch() > 0 {
+				relays := listShardRelays(snapshot, config.ShardIndex)
+				relayWatcher.UpdateMonitor(func(now protocol.Timestamp) { selector.WatchRelays(now, relays) })
+			}
+		}
+	})
 	if config.OnReady != nil {
 		config.OnReady()
 	}

@@ -30,7 +30,7 @@ type Role interface {
 
 // Config configures a Watcher. Every field is required.
 type Config struct {
-	Monitor *audit.Monitor
+	Monitor audit.Selector
 	Role    Role
 	// Key signs the accusations.
 	Key     identity.PrivateKey
@@ -84,6 +84,14 @@ func (w *Watcher) AddReport(report audit.Report) bool {
 	isCounted := w.config.Monitor.AddReport(w.config.Sampler.GetTime(), report)
 	w.rescheduleLocked()
 	return isCounted
+}
+
+// UpdateMonitor calls update, which may call the Monitor, with the lock that guards it.
+func (w *Watcher) UpdateMonitor(update func(now protocol.Timestamp)) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	update(w.config.Sampler.GetTime())
+	w.rescheduleLocked()
 }
 
 // rescheduleLocked wakes Run when the Monitor has work earlier than Run expects.

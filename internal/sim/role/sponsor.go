@@ -13,7 +13,7 @@ import (
 func runSponsor(ctx context.Context, env *environment) (err error) {
 	config := sponsornode.Config{
 		Genesis: env.plan.Genesis, ServiceKey: env.plan.GetServiceKey(), DataDirectory: env.dataDirectory,
-		IssuerIndex: env.process.Index, Access: issuer.Access{IsPublic: true},
+		IssuerIndex: env.process.Index, SentinelIndex: env.process.Index, Access: issuer.Access{IsPublic: true},
 		Dial: env.newAuditorDialer(), AuditDial: env.newCovertDialer(netfault.OriginSentinelAudit), Meter: env.meterAudit,
 		Now: env.now, Logger: env.logger, OnReady: env.signalReady,
 	}

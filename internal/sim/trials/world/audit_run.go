@@ -39,21 +39,27 @@ type auditRun struct {
 // startAudit begins to sample once the first tickets have arrived.
 func (w *world) startAudit(examination *audit.Audit, accused *relay, spender Spender, onEnd func()) *auditRun {
 	run := &auditRun{audit: examination, accused: accused, spender: spender, onEnd: onEnd, wakeAt: workload.Never}
-	w.scheduleAfter(2*w.roundTrip, func() { w.pollAudit(run) })
+	w.scheduleAfter(2*w.roundTrip, func() {
+		examination.SetWakeup(func() { w.schedulePoll(run) })
+		w.pollAudit(run)
+	})
 	w.followTarget(run)
 	return run
 }
 
 func (w *world) followTarget(run *auditRun) {
 	w.scheduleAfter(audit.GetTargetInterval(w.epochLength), func() {
-		if accused := run.accused; !run.isStopped {
+		if run.isStopped {
+			return
+		}
+		if accused := run.accused; run.audit.NeedsTarget() {
 			// Auditors of one relay share a read, which is the most expensive step of a run.
 			if accused.target == nil || w.now-accused.targetAt > audit.GetTargetInterval(w.epochLength)/2 {
 				accused.target, accused.targetAt = w.ledger.GetAuditTarget(accused.id), w.now
 			}
 			run.audit.UpdateTarget(accused.target)
-			w.followTarget(run)
 		}
+		w.followTarget(run)
 	})
 }
 
@@ -64,10 +70,19 @@ func (w *world) pollAudit(run *auditRun) {
 	for request, isDue := run.audit.Poll(w.getTimestamp()); isDue; request, isDue = run.audit.Poll(w.getTimestamp()) {
 		w.openSample(run, request)
 	}
-	nextTime := run.audit.GetNextTime()
-	if nextTime == audit.Never {
+	if run.audit.IsDone() {
 		w.stopAudit(run)
-	} else if wakeAt := max(nextTime.Sub(launchTime), w.now+time.Millisecond); wakeAt < run.wakeAt {
+	} else {
+		w.schedulePoll(run)
+	}
+}
+
+func (w *world) schedulePoll(run *auditRun) {
+	wakeAt := w.now + time.Millisecond
+	if !run.audit.IsDone() {
+		wakeAt = max(wakeAt, run.audit.GetNextTime().Sub(launchTime))
+	}
+	if wakeAt < run.wakeAt {
 		run.wakeAt = wakeAt
 		w.scheduleAt(wakeAt, func() {
 			if run.wakeAt == wakeAt {

@@ -170,7 +170,8 @@ func (w *world) closeSample(open *sample, result audit.SampleResult) {
 	if result.Outcome == audit.OutcomeUnavailable && !open.stream.isServedBy(run.accused) {
 		result.Outcome = audit.OutcomeInconclusive
 	}
-	if run.takeTicket() {
+	// The sentinel's issuer runs in its process.
+	if run.spender != SpenderSentinel && run.takeTicket() {
 		open.addCost(1, 0)
 	}
 	result.Cost = open.messageCount

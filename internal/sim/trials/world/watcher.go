@@ -17,9 +17,9 @@ const (
 	maxProbesPerEpoch = 10
 )
 
-// watcher drives one audit.Monitor, as package watcher does.
+// watcher drives one audit.Selector, as package watcher does.
 type watcher struct {
-	monitor *audit.Monitor
+	monitor audit.Selector
 	// owner is nil for a sentinel.
 	owner *relay
 	// wakeAt is the time of the pending selection, or 0.
@@ -30,13 +30,29 @@ type watcher struct {
 func (w *world) startAuditors() {
 	if w.scenario.Sponsors.Sentinel {
 		for range max(1, w.config.SentinelShardCount) {
-			w.sentinels = append(w.sentinels, &watcher{monitor: audit.NewSentinelMonitor(w.epochLength, sponsorID, w.newRandom())})
+			w.startSentinel()
 		}
 	}
 	w.scheduleAt(0, w.sendProbe)
 	if w.config.MeasuresJurorError {
 		w.startErrorJuries()
 	}
+}
+
+func (w *world) startSentinel() {
+	shard, sentinel := len(w.sentinels), audit.NewSentinel(w.epochLength, sponsorID, w.newRandom())
+	driven := &watcher{monitor: sentinel}
+	w.sentinels = append(w.sentinels, driven)
+	w.scheduleEvery(0, w.epochLength/4, func() {
+		var relays []protocol.RelayID
+		for _, member := range w.relaysByID[1:] {
+			if len(member.positions) > 0 && int(member.id)%len(w.sentinels) == shard {
+				relays = append(relays, member.id)
+			}
+		}
+		sentinel.WatchRelays(w.getTimestamp(), relays)
+		w.scheduleSelection(driven)
+	})
 }
 
 func (w *world) getTraffic(driven *watcher) audit.Traffic {

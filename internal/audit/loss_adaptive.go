@@ -1,0 +1,33 @@
+package audit
+
+import (
+	"math"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// getAdaptiveRate follows the credit that the samples in flight will leave.
+func (t *lossTest) getAdaptiveRate(now protocol.Timestamp, freeCredit float64) float64 {
+	minRate, maxRate := t.rule.getRates(now)
+	if t.failureRun >= failureRunLimit {
+		return min(minRate, 60)
+	}
+	// Samples answer late, so the rate must anticipate the credit of a loss that continues.
+	if t.missCount >= observedLossMissCount {
+		freeCredit += t.credit * min(anticipation*float64(t.missCount-1), maxAnticipation)
+	}
+	return max(minRate, min(maxRate, t.rule.samplesPerEpoch*freeCredit))
+}
+
+const anticipation, maxAnticipation = 2, 6
+
+// weighSample adds a sample to an adaptive test, whose evidence and credit count every missing message.
+func (t *lossTest) weighSample(request SampleRequest, result SampleResult) {
+	deliveredCount, maxCount := float64(result.DeliveredCount), math.Ceil(2*t.messagesPerSample)
+	t.evidence.addSample(t.getElapsedEpochs(request.OpenedAt), result.MissedCount,
+		deliveredCount-weightMargin*t.messagesPerSample, t.meanPerSample*request.samplesPerEpoch)
+	if result.MissedCount > 0 {
+		// recordMiss adds the credit of the first missing message.
+		t.credit += t.rule.creditPerMiss*(min(float64(result.MissedCount), maxCount)-1) - min(deliveredCount, maxCount)
+	}
+}

@@ -1,0 +1,89 @@
+package audit
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+const (
+	// minPrice is the suspicion below which no relay is sampled, however much budget is left.
+	minPrice = 4
+	// maxLevel bounds the effort that one relay's suspicion buys.
+	maxLevel = 8
+	// searchShare of the allowance pays for audits that have seen no sustained loss.
+	searchShare = 0.5
+	// costPerLevel is the typical cost of one level for one epoch.
+	costPerLevel = 150
+	// slowShare of the allowance never pays for rates above the lowest, so that a later wave of droppers is convicted.
+	slowShare = 0.35
+	// reservedCost for each conviction in progress does not pay for them either.
+	reservedCost = 2500
+	// reservedAuditCount is the number of further droppers for which a conviction leaves as much budget as it takes.
+	reservedAuditCount = 6
+)
+
+const (
+	// finalShare of the allowance is left to the audits that have seen sustained loss.
+	finalShare = 0.1
+	// A jury that confirms a record costs about juryCostPerMiss times what one miss cost the sentinel, up to
+	// maxJuryCost. The court's budget, a third of the allowance, is taken to cover four.
+	maxJuryCost        = 2400
+	juryCostPerMiss    = 45
+	juriesPerAllowance = 12
+)
+
+// allocator divides a sentinel's budget between the search for droppers and the convictions in progress.
+type allocator struct {
+	epochLength time.Duration
+	// budget pays for everything. searchBudget pays for the search as well, and its balance sets the price.
+	budget       windowBudget
+	searchBudget budget
+	price        float64
+	// spareShare is what each conviction in progress may still spend on speed.
+	spareShare float64
+}
+
+func newAllocator(epochLength time.Duration) allocator {
+	return allocator{epochLength: epochLength, budget: newWindowBudget(epochLength), price: minPrice}
+}
+
+func (a *allocator) setAllowance(now protocol.Timestamp, allowance float64) {
+	a.budget.allowance = allowance
+	a.searchBudget.setAllowance(now, a.epochLength, searchShare*allowance, 1)
+}
+
+func (a *allocator) getLevel(suspicion float64) float64 {
+	return min(math.Log(max(1, suspicion/a.price)), maxLevel)
+}
+
+// divideBudget takes the suspicions of the relays that the search covers, and the number of convictions in progress.
+func (a *allocator) divideBudget(now protocol.Timestamp, suspicions []float64, convictionCount int) {
+	balance, allowance := a.budget.getBalance(now), a.budget.allowance
+	a.spareShare = max(0, (balance-slowShare*allowance)/(float64(convictionCount)+reservedAuditCount)-reservedCost)
+	// The search spends its balance over an epoch, and leaves the convictions their part.
+	searchCount := min(a.searchBudget.getBalance(now), (balance-finalShare*allowance)/2)
+	a.price = getPrice(suspicions, max(searchCount/costPerLevel, 1))
+}
+
+// getPrice returns the lowest price, from minPrice on, at which the levels add up to at most totalLevel.
+func getPrice(suspicions []float64, totalLevel float64) float64 {
+	slices.Sort(suspicions)
+	logSum, count := 0.0, 0.0
+	for _, suspicion := range slices.Backward(suspicions) {
+		logSuspicion := math.Log(suspicion)
+		if logSum-count*logSuspicion >= totalLevel {
+			break
+		}
+		logSum, count = logSum+logSuspicion, count+1
+	}
+	return max(minPrice, math.Exp((logSum-totalLevel)/max(1, count)))
+}
+
+// payForJury pays for the part of a record's jury that the court's budget cannot, because the court hears every
+// record. That part is 0 from about 55,000 deliveries per second with 30 s epochs, or 2,800 with 600 s epochs.
+func (a *allocator) payForJury(costPerMiss float64) {
+	a.budget.spend(max(0, min(maxJuryCost, juryCostPerMiss*costPerMiss)-a.budget.allowance/juriesPerAllowance))
+}

@@ -1,0 +1,119 @@
+package audit
+
+import (
+	"math"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// A report's weight stands for how much likelier a dropper is to cause it than an honest relay. An ordinary loss
+// report about a relay with referenceDeliveries or fewer per epoch weighs 1.
+const (
+	referenceDeliveries = 30_000.0
+	departureWeight     = 20
+	cutOffWeight        = 200
+	// Every restart makes all subscribers report an outage, so outageWeight is multiplied only by the square root of
+	// their number, up to maxOutageReports.
+	outageWeight     = 20
+	maxOutageReports = 25.0
+	// A relay with fewer effective subscribers than referenceReporters causes fewer reports, so each weighs more.
+	referenceReporters = 20
+	// unreportedSuspicion is the suspicion of a relay with one effective subscriber, which may never report. Each
+	// further one multiplies it by silenceProbability.
+	unreportedSuspicion = 40
+	silenceProbability  = 0.6
+	// suspicionEpochFraction is the time constant with which suspicion decays.
+	suspicionEpochFraction = 0.5
+)
+
+// watchedRelay is what a Sentinel knows about one relay.
+type watchedRelay struct {
+	id protocol.RelayID
+	// lossWeight and outageCount come from reports, and sampledWeight from the sentinel's own samples.
+	lossWeight, outageCount, sampledWeight decayingCount
+	// sources made the reports since the last audit ended.
+	sources map[uint64]struct{}
+	// minLossAge is the youngest subscription among those of them that claim loss.
+	minLossAge time.Duration
+	// hasCutOff is true when one of them claims a stale head.
+	hasCutOff bool
+
+	// These come from the last AuditTarget, and are 0 before the first.
+	owedDeliveries, reporterCount float64
+	lookedUpAt                    protocol.Timestamp
+	// surveyAt is the time of the next look-up without a report, or 0.
+	surveyAt protocol.Timestamp
+
+	// isSelected is true from the time that the relay is queued until its selection ends.
+	isSelected bool
+	eligibleAt protocol.Timestamp
+	// credit is what reports have bought while no audit ran.
+	credit float64
+	audit  *Audit
+	// target is the AuditTarget of audit, and agedDesign its design for aged samples.
+	target     *apiv1.AuditTarget
+	agedDesign *samplingDesign
+	// chargedCount is the part of audit's spending that review has accounted for.
+	chargedCount int
+	// agedCost is the estimated cost of recent aged tests, and lastAge the age of the latest.
+	agedCost decayingCount
+	lastAge  time.Duration
+}
+
+func getSuspicionTimeConstant(epochLength time.Duration) time.Duration {
+	return scaleDuration(epochLength, suspicionEpochFraction)
+}
+
+func (r *watchedRelay) addReport(now protocol.Timestamp, epochLength time.Duration, report Report, credibility float64) {
+	timeConstant := getSuspicionTimeConstant(epochLength)
+	switch {
+	case report.isCutOff():
+		r.lossWeight.add(now, timeConstant, credibility*cutOffWeight)
+	case report.Unavailable:
+		r.outageCount.add(now, timeConstant, credibility)
+	case report.isSustained():
+		r.lossWeight.add(now, timeConstant, credibility*departureWeight)
+	default:
+		r.lossWeight.add(now, timeConstant, credibility*report.getWeight()/max(1, r.owedDeliveries/referenceDeliveries))
+	}
+	if r.sources == nil {
+		r.sources, r.minLossAge, r.hasCutOff = map[uint64]struct{}{}, math.MaxInt64, false
+	}
+	if len(r.sources) < maxSourcesPerSuspect {
+		r.sources[report.Source] = struct{}{}
+	}
+	if report.MissedCount > 0 {
+		r.minLossAge, r.hasCutOff = min(r.minLossAge, report.SubscriptionAge), r.hasCutOff || report.Unavailable
+	}
+}
+
+func (r *watchedRelay) getReportFactor() float64 {
+	if r.reporterCount == 0 {
+		return 1
+	}
+	return max(1, referenceReporters/r.reporterCount)
+}
+
+// getLossSuspicion is the part of the suspicion that reports of loss cause.
+func (r *watchedRelay) getLossSuspicion(now protocol.Timestamp, epochLength time.Duration) float64 {
+	return r.getReportFactor() * r.lossWeight.getValue(now, getSuspicionTimeConstant(epochLength))
+}
+
+// getSuspicion is proportional to the odds that the relay drops.
+func (r *watchedRelay) getSuspicion(now protocol.Timestamp, epochLength time.Duration) float64 {
+	timeConstant := getSuspicionTimeConstant(epochLength)
+	outageCount := r.outageCount.getValue(now, timeConstant)
+	suspicion := r.getLossSuspicion(now, epochLength) + r.sampledWeight.getValue(now, timeConstant) +
+		outageWeight*min(outageCount, math.Sqrt(min(outageCount, maxOutageReports)))
+	if r.reporterCount > 0 {
+		suspicion += unreportedSuspicion * math.Pow(silenceProbability, r.reporterCount-1)
+	}
+	return suspicion
+}
+
+// isConcealmentLikely reports whether subscribers claim a stale head or an outage, which a stale head can cause.
+func (r *watchedRelay) isConcealmentLikely(now protocol.Timestamp, epochLength time.Duration) bool {
+	return r.hasCutOff || r.outageCount.getValue(now, getSuspicionTimeConstant(epochLength)) > 0.5
+}
