@@ -89,7 +89,7 @@ func newAudit(accused protocol.RelayID, plan plan, design samplingDesign, budget
 		commitment:   sha256.New(), isDone: design.isEmpty(),
 	}
 	audit.loss = newLossTest(plan.loss, plan.epochLength, &audit.design, now)
-	audit.lossTests = []*lossTest{&audit.loss}
+	audit.lossTests, audit.availability.design = []*lossTest{&audit.loss}, &audit.design
 	if plan.availability.startsAtOnce {
 		audit.availability.start(now)
 	}

@@ -47,6 +47,7 @@ const (
 type availabilityTest struct {
 	rule        availabilityRule
 	epochLength time.Duration
+	design      *samplingDesign
 	isStarted   bool
 	startedAt   protocol.Timestamp
 	arrivals    arrivals
@@ -107,7 +108,7 @@ func (t *availabilityTest) record(now protocol.Timestamp, request SampleRequest,
 	switch result.Outcome {
 	case OutcomeUnavailable:
 		t.sampleCount++
-		t.recordFailure(now, request)
+		t.recordFailure(now, request, result)
 		return
 	case OutcomeServed, OutcomeMissed:
 		t.sampleCount++
@@ -133,7 +134,7 @@ func (t *availabilityTest) recordSuccess(request SampleRequest) {
 	}
 }
 
-func (t *availabilityTest) recordFailure(now protocol.Timestamp, request SampleRequest) {
+func (t *availabilityTest) recordFailure(now protocol.Timestamp, request SampleRequest, result SampleResult) {
 	if t.failureCount == 0 {
 		t.firstFailureAt = request.OpenedAt
 	}
@@ -158,7 +159,7 @@ func (t *availabilityTest) recordFailure(now protocol.Timestamp, request SampleR
 	case t.rule.tail == 0:
 		t.isPositive = t.failureCount >= t.rule.fixedThreshold && t.lastFailureAt.Sub(t.firstFailureAt) >= t.rule.minFailureSpan
 	case t.rule.tailShare > 0:
-		t.weighFailure(now, request, isExcusable)
+		t.weighFailure(now, request, result, isExcusable)
 	default:
 		t.isPositive = GetPoissonTail(t.getHonestMean(), t.getUnexcusedCount()) <= t.rule.tail
 	}

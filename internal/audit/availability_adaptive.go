@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -21,13 +22,15 @@ func (t *availabilityTest) getAdaptiveRate(now protocol.Timestamp) float64 {
 
 // weighFailure adds a failure to an adaptive test. At each scale, it excuses the outages with the most evidence, so
 // what remains is at most the evidence of an honest relay's failures outside its permitted outage.
-func (t *availabilityTest) weighFailure(now protocol.Timestamp, request SampleRequest, isExcusable bool) {
+func (t *availabilityTest) weighFailure(now protocol.Timestamp, request SampleRequest, result SampleResult, isExcusable bool) {
 	if len(t.excusedEvidence) < len(t.excusedCounts) {
 		t.excusedEvidence = append(t.excusedEvidence, evidence{})
 	}
-	honestMean := honestFailureFraction * request.samplesPerEpoch
-	if t.totalEvidence.addMisses(1, honestMean); isExcusable {
-		t.excusedEvidence[len(t.excusedEvidence)-1].addMisses(1, honestMean)
+	// A refusal withholds a whole window.
+	failedCount := cmp.Or(result.BehindCount, t.design.messagesPerSample)
+	honestMean := honestFailureFraction * t.design.exposedPerSample * request.samplesPerEpoch
+	if t.totalEvidence.addMisses(failedCount, honestMean); isExcusable {
+		t.excusedEvidence[len(t.excusedEvidence)-1].addMisses(failedCount, honestMean)
 	}
 	unexcused, logProducts := t.totalEvidence, make([]float64, len(t.excusedEvidence))
 	for scale := range unexcused.logProducts {

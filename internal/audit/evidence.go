@@ -22,9 +22,9 @@ type evidence struct {
 	logProducts [len(evidenceScales)]float64
 }
 
-func (e *evidence) addMisses(missedCount int, honestMean float64) {
+func (e *evidence) addMisses(missedCount, honestMean float64) {
 	for index, scale := range evidenceScales {
-		e.logProducts[index] += math.Log1p(float64(missedCount) * scale / honestMean)
+		e.logProducts[index] += math.Log1p(missedCount * scale / honestMean)
 	}
 }
 
@@ -51,7 +51,7 @@ const maxEvidenceEpochs = 3
 func (w *evidenceWindows) addSample(openedEpochs float64, missedCount int, excessCount, honestMean float64) {
 	for index := range w[:min(len(w), 1+int(2*openedEpochs))] {
 		if w[index].excessAllowance += HonestLossFraction * excessCount / honestMean; missedCount > 0 {
-			w[index].addMisses(missedCount, honestMean)
+			w[index].addMisses(float64(missedCount), honestMean)
 		}
 	}
 }

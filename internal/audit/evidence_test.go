@@ -18,7 +18,7 @@ func getExceedanceRate(allowanceCount float64, clusterSize int, tail float64) fl
 		for step, honestMean := 0, 3.0; step < stepCount; step++ {
 			missedSampleCount := int(distuv.Poisson{Lambda: allowanceCount * honestMean / stepCount / float64(clusterSize), Src: random}.Rand())
 			for range missedSampleCount {
-				accumulated.addMisses(clusterSize, honestMean)
+				accumulated.addMisses(float64(clusterSize), honestMean)
 			}
 			if accumulated.getLogValue(1) >= -math.Log(tail) {
 				exceedanceCount++

@@ -53,6 +53,9 @@ type SampleResult struct {
 	DeliveredCount int
 	// MissedCount is the number of the window's messages that are missing; positive exactly for OutcomeMissed.
 	MissedCount int
+	// BehindCount is, for OutcomeUnavailable, the number of the witness's messages that the accused did not deliver in
+	// time, scaled to the requested window. It is 0 for a refusal or silence.
+	BehindCount float64
 	// IsConcealed is true for a miss that only the cross-check revealed.
 	IsConcealed bool
 	// Cost is the number of audit messages that the sample used, its witness included.

@@ -178,7 +178,7 @@ func (s *Sentinel) releaseRelay(relay *watchedRelay, eligibleAt protocol.Timesta
 	if relay.audit != nil {
 		relay.credit = relay.audit.loss.credit
 	}
-	relay.isSelected, relay.eligibleAt, relay.audit, relay.target, relay.agedDesign = false, eligibleAt, nil, nil, nil
+	relay.isSelected, relay.eligibleAt, relay.audit, relay.target = false, eligibleAt, nil, nil
 	s.selectedCount--
 }
 

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"math"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -42,24 +43,21 @@ func (r *watchedRelay) chooseAge(epochLength time.Duration) time.Duration {
 func (s *Sentinel) startAgedTest(now protocol.Timestamp, relay *watchedRelay) {
 	running, age := relay.audit, relay.chooseAge(s.epochLength)
 	allowedCost := agedCostPerPrice*relay.getLossSuspicion(now, s.epochLength)/s.allocator.price - relay.agedCost.getValue(now, s.epochLength)
-	if allowedCost < agedCredit || age < s.epochLength/100 || len(running.lossTests) > maxAgedTests ||
+	if allowedCost < agedCredit+age.Seconds()*running.design.meanMessageRate/2 || age < s.epochLength/100 || len(running.lossTests) > maxAgedTests ||
 		float64(running.loss.deliveredCount) < minFreshDeliveries || now.Sub(running.startedAt) < scaleDuration(s.epochLength, minFreshEpochFraction) {
 		return
 	}
-	if relay.agedDesign == nil {
-		design := newSamplingDesign(s.epochLength, relay.target, s.sponsor, agedWindowMessages)
-		relay.agedDesign = &design
-	}
-	design := relay.agedDesign
-	cost := agedCredit / design.messagesPerSample * (SampleOverhead + design.messagesPerSample + age.Seconds()*design.meanMessageRate)
+	agingCount := age.Seconds() * running.design.meanMessageRate
+	design := newSamplingDesign(s.epochLength, relay.target, s.sponsor, max(agedWindowMessages, agingCount/10))
+	cost := math.Ceil(agedCredit/design.messagesPerSample) * (SampleOverhead + design.messagesPerSample + age.Seconds()*design.meanMessageRate)
 	if cost > min(allowedCost, s.allocator.searchBudget.getBalance(now)) {
 		return
 	}
 	relay.agedCost.add(now, s.epochLength, cost)
 	relay.lastAge = age
-	maxRate := agedMessagesPerEpoch / design.messagesPerSample
+	maxRate := agedMessagesPerEpoch / min(design.messagesPerSample, agedWindowMessages)
 	running.addLossTest(now, lossRule{
 		samplesPerEpoch: maxRate, getRates: func(protocol.Timestamp) (float64, float64) { return 0, maxRate }, age: age,
-		tail: SentinelTail, tailShare: agedTailShare, initialCredit: agedCredit, creditPerMiss: 40, maxCredit: 1000, maxDuration: 2 * s.epochLength,
-	}, design)
+		tail: SentinelTail, tailShare: agedTailShare, initialCredit: agedCredit, creditPerMiss: 40, maxCredit: 50 * design.messagesPerSample, maxDuration: 2 * s.epochLength,
+	}, &design)
 }

@@ -52,9 +52,8 @@ type watchedRelay struct {
 	// credit is what reports have bought while no audit ran.
 	credit float64
 	audit  *Audit
-	// target is the AuditTarget of audit, and agedDesign its design for aged samples.
-	target     *apiv1.AuditTarget
-	agedDesign *samplingDesign
+	// target is the AuditTarget of audit.
+	target *apiv1.AuditTarget
 	// chargedCount is the part of audit's spending that review has accounted for.
 	chargedCount int
 	// agedCost is the estimated cost of recent aged tests, and lastAge the age of the latest.
@@ -73,7 +72,7 @@ func (r *watchedRelay) addReport(now protocol.Timestamp, epochLength time.Durati
 		r.lossWeight.add(now, timeConstant, credibility*cutOffWeight)
 	case report.Unavailable:
 		r.outageCount.add(now, timeConstant, credibility)
-	case report.isSustained():
+	case report.isSustained() && report.MissedCount > 2:
 		r.lossWeight.add(now, timeConstant, credibility*departureWeight)
 	default:
 		r.lossWeight.add(now, timeConstant, credibility*report.getWeight()/max(1, r.owedDeliveries/referenceDeliveries))

@@ -130,9 +130,9 @@ func (t *Trace) ListOwedArrivals(witness *Trace, openedAt, windowEnd time.Time) 
 	return owed
 }
 
-// IsBehind reports whether one of the owed arrivals came more than deadline after the witness's, or not at all.
-// Both times are on the auditor's clock. A gap is a miss instead, and is not reported here.
-func (t *Trace) IsBehind(owed []Arrival, deadline time.Duration) bool {
+// CountBehind returns the number of owed arrivals that came more than deadline after the witness's, or not at all.
+// Both times are on the auditor's clock. A gap is a miss instead, and is not counted here.
+func (t *Trace) CountBehind(owed []Arrival, deadline time.Duration) (behindCount int) {
 	own := t.arrivals
 	for _, expected := range owed {
 		for len(own) > 0 && own[0].Sequence < expected.Sequence {
@@ -140,11 +140,11 @@ func (t *Trace) IsBehind(owed []Arrival, deadline time.Duration) bool {
 		}
 		if len(own) == 0 || own[0].Sequence != expected.Sequence {
 			if !t.hasGap {
-				return true
+				behindCount++
 			}
 		} else if own[0].ArrivedAt.Sub(expected.ArrivedAt) > deadline {
-			return true
+			behindCount++
 		}
 	}
-	return false
+	return behindCount
 }

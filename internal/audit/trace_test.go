@@ -53,7 +53,7 @@ func TestWitnessProvesAStaleHeadOrALateMessage(t *testing.T) {
 	const deadline = 2 * time.Second
 	witness, start := addMessages(NewTrace(9, false), 0, 10, 11), testStart.Time()
 	isBehind := func(accused *Trace, openedAt time.Time) bool {
-		return accused.IsBehind(accused.ListOwedArrivals(witness, openedAt, openedAt.Add(time.Second)), deadline)
+		return accused.CountBehind(accused.ListOwedArrivals(witness, openedAt, openedAt.Add(time.Second)), deadline) > 0
 	}
 	require.False(t, isBehind(addMessages(NewTrace(10, false), deadline, 11), start), "in time")
 	require.False(t, isBehind(NewTrace(11, false), start), "already at the head")

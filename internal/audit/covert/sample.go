@@ -111,6 +111,7 @@ func (s *sample) observeAccused(ctx context.Context) audit.SampleResult {
 	}
 	pingedAt := time.Now()
 	var owed []audit.Arrival
+	owedPeriod := pingedAt.Sub(windowStart) + s.getRoundTrip()
 	if s.stopWitness != nil {
 		owed = trace.ListOwedArrivals(s.stopWitness(), openedAt, s.sampler.config.Now())
 	}
@@ -133,7 +134,8 @@ func (s *sample) observeAccused(ctx context.Context) audit.SampleResult {
 		return audit.SampleResult{Outcome: audit.OutcomeMissed, DeliveredCount: deliveredCount, MissedCount: missedCount, IsConcealed: !hadGap}
 	case err != nil:
 		return unavailable
-	case len(owed) > 0 && s.isBehindWitness(owed):
+	case len(owed) > 0 && s.waitForOwedArrivals(owed) > 0:
+		unavailable.BehindCount = float64(trace.CountBehind(owed, s.deadline)) * min(1, float64(s.request.Duration)/float64(owedPeriod))
 		return unavailable
 	case s.request.Witnessed && trace.WasStalled() && deliveredCount == 0:
 		return audit.SampleResult{Outcome: audit.OutcomeInconclusive}
@@ -187,11 +189,12 @@ func (s *sample) ageSubscription() error {
 	return nil
 }
 
-// isBehindWitness gives the accused until the stream's deadline to deliver what the witness delivered.
-func (s *sample) isBehindWitness(owed []audit.Arrival) bool {
+// waitForOwedArrivals gives the accused until the stream's deadline to deliver what the witness delivered, and returns
+// the number of messages that it did not.
+func (s *sample) waitForOwedArrivals(owed []audit.Arrival) int {
 	trace, last := s.accused.trace, owed[len(owed)-1]
 	remaining := last.ArrivedAt.Add(s.deadline).Sub(s.sampler.config.Now())
 	// After a read error the messages that are still missing count as not delivered.
 	_ = s.accused.readUntil(time.Now().Add(remaining), func() bool { return trace.GetHead() >= last.Sequence })
-	return trace.IsBehind(owed, s.deadline)
+	return trace.CountBehind(owed, s.deadline)
 }

@@ -100,7 +100,7 @@ func TestFiguresDetectEachViolation(t *testing.T) {
 	}
 	broken.JuriesByWrongCount[0], broken.JuriesByWrongCount[8] = 1000, 1
 	results := []*world.Result{broken}
-	require.Len(t, listMissedMeasures((&experiment{maxP99: time.Minute}).listDropperFigures(results, window)), 3)
+	require.Len(t, listMissedMeasures((&experiment{maxP99: time.Minute}).listDropperFigures(results, window)), 4)
 	require.Len(t, listMissedMeasures(listNetworkFigures(results, window)), 4)
 	require.Len(t, listMissedMeasures(listJurorErrorFigures(results)), 2)
 }

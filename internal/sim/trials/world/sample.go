@@ -140,10 +140,11 @@ func (w *world) closeWindow(open *sample) {
 	case accused.isDown || accused.availability == adversary.Refusing:
 		w.closeSample(open, unavailable)
 	case open.isLate:
+		unavailable.BehindCount = 1
 		w.scheduleAfter(deadline, func() { w.closeSample(open, unavailable) })
-	case open.trace.IsBehind(owed, deadline):
+	case open.trace.CountBehind(owed, deadline) > 0:
 		w.scheduleAt(owed[len(owed)-1].ArrivedAt.Sub(convertToTime(0))+deadline, func() {
-			if open.trace.IsBehind(owed, deadline) {
+			if unavailable.BehindCount = float64(open.trace.CountBehind(owed, deadline)); unavailable.BehindCount > 0 {
 				w.closeSample(open, unavailable)
 			} else {
 				w.closeSample(open, served)
