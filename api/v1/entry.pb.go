@@ -156,8 +156,10 @@ func (*Entry_Keygen) isEntry_Kind() {}
 type SealRound struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The entry is ignored unless round follows the last sealed round.
-	Round         uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	TimeMs        int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Round  uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	TimeMs int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// True in a leader's first seal. Keepalives may have been refused or lost before it.
+	NewLeader     bool `protobuf:"varint,3,opt,name=new_leader,json=newLeader,proto3" json:"new_leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +206,13 @@ func (x *SealRound) GetTimeMs() int64 {
 		return x.TimeMs
 	}
 	return 0
+}
+
+func (x *SealRound) GetNewLeader() bool {
+	if x != nil {
+		return x.NewLeader
+	}
+	return false
 }
 
 // RevealRound publishes the threshold signature of the oldest unrevealed round.
@@ -857,10 +866,12 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\freveal_round\x18\x03 \x01(\v2\x1a.streamjury.v1.RevealRoundH\x00R\vrevealRound\x125\n" +
 	"\bpresence\x18\x04 \x01(\v2\x17.streamjury.v1.PresenceH\x00R\bpresence\x126\n" +
 	"\x06keygen\x18\x05 \x01(\v2\x1c.streamjury.v1.KeygenMessageH\x00R\x06keygenB\x06\n" +
-	"\x04kind\":\n" +
+	"\x04kind\"Y\n" +
 	"\tSealRound\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"A\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1d\n" +
+	"\n" +
+	"new_leader\x18\x03 \x01(\bR\tnewLeader\"A\n" +
 	"\vRevealRound\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"J\n" +

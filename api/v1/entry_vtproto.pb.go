@@ -90,6 +90,7 @@ func (m *SealRound) CloneVT() *SealRound {
 	r := new(SealRound)
 	r.Round = m.Round
 	r.TimeMs = m.TimeMs
+	r.NewLeader = m.NewLeader
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -528,6 +529,9 @@ func (this *SealRound) EqualVT(that *SealRound) bool {
 		return false
 	}
 	if this.TimeMs != that.TimeMs {
+		return false
+	}
+	if this.NewLeader != that.NewLeader {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1016,6 +1020,16 @@ func (m *SealRound) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NewLeader {
+		i--
+		if m.NewLeader {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.TimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
@@ -1684,6 +1698,9 @@ func (m *SealRound) SizeVT() (n int) {
 	if m.TimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeMs))
 	}
+	if m.NewLeader {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2238,6 +2255,26 @@ func (m *SealRound) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NewLeader = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

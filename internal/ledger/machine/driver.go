@@ -66,6 +66,9 @@ type Driver struct {
 	reports    map[protocol.ReplicaID]*apiv1.MemberReport
 	reportedAt protocol.Timestamp
 
+	// firstLedRound is the first round that this member seals as the leader; 0 while it is not the leader.
+	firstLedRound protocol.Round
+
 	lastSeal, lastReveal, lastKeygen proposal
 }
 
@@ -115,6 +118,11 @@ func (d *Driver) ReceiveReport(from protocol.ReplicaID, payload []byte) error {
 // Actions.Timeout has passed; extra calls are cheap. The actions are valid even with an error, which is for logging.
 func (d *Driver) Step(now protocol.Timestamp, view View, isLeader bool) (Actions, error) {
 	d.pruneRemovedMembers(view)
+	if !isLeader {
+		d.firstLedRound = 0
+	} else if d.firstLedRound == 0 {
+		d.firstLedRound = view.SealedRound + 1
+	}
 	actions := Actions{Timeout: min(d.roundLength, proposalTimeout)}
 	err := errors.Join(d.proposeKeygenStep(now, view, &actions), d.broadcastReport(now, view, &actions))
 	if isLeader && view.BeaconState.GetActive() != nil {

@@ -38,7 +38,7 @@ func (d *Driver) proposeSeal(now protocol.Timestamp, view View, actions *Actions
 		actions.Timeout = min(actions.Timeout, dueAt.Sub(sealTime))
 		return
 	}
-	seal := &apiv1.SealRound{Round: uint64(view.SealedRound) + 1, TimeMs: int64(sealTime)}
+	seal := &apiv1.SealRound{Round: uint64(view.SealedRound) + 1, TimeMs: int64(sealTime), NewLeader: view.SealedRound+1 == d.firstLedRound}
 	if subject := [2]uint64{seal.Round}; !d.lastSeal.isInFlight(subject, now) {
 		d.lastSeal = proposal{subject: subject, proposedAt: now}
 		actions.addProposal(&apiv1.Entry{Kind: &apiv1.Entry_SealRound{SealRound: seal}})

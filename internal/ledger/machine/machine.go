@@ -136,6 +136,9 @@ func (m *Machine) sealRound(seal *apiv1.SealRound) (state.Outcome, error) {
 	if expectedRound := uint64(m.state.GetSealedRound()) + 1; seal.GetRound() != expectedRound {
 		return state.Outcome{}, fmt.Errorf("seal is for round %d, expected %d", seal.GetRound(), expectedRound)
 	}
+	if seal.NewLeader {
+		m.state.RecordInterruption()
+	}
 	return m.state.SealRound(protocol.Timestamp(seal.TimeMs)), nil
 }
 

@@ -99,8 +99,8 @@ func serve(ctx context.Context, api *service, rounds *roundRunner) error {
 	tasks.Go(func() { rounds.run(ctx, api.replica) })
 	tasks.Go(func() { api.quorum.run(ctx, api.replica.ReadBarrier, newContactReporter(config)) })
 	tasks.Go(func() {
-		api.presence.run(ctx, genesis.GetPresenceInterval(config.Genesis.Parameters), func(relayIDs []protocol.RelayID) {
-			api.replica.Submit(machine.EncodePresence(api.id, relayIDs), nil)
+		api.presence.run(ctx, genesis.GetPresenceInterval(config.Genesis.Parameters), func(relayIDs []protocol.RelayID, onDone func(error)) {
+			api.replica.Submit(machine.EncodePresence(api.id, relayIDs), func(_ any, err error) { onDone(err) })
 		})
 	})
 

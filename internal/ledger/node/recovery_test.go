@@ -216,3 +216,14 @@ func TestDamagedArchiveIsRebuiltFromTheHistory(t *testing.T) {
 	require.Len(t, actual.Lines, 2*streamCount)
 	require.True(t, expected.EqualVT(actual))
 }
+
+func TestKeepAliveOfAnOverdueRelayIsAcknowledgedOnlyOnceRecorded(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, ledgertest.Config{EpochLength: time.Minute})
+	cluster.Launch()
+	relay := cluster.AddRelay("127.0.0.1:1", 1000)
+	require.NoError(t, cluster.NewClient(relay.NodeKey).KeepAlive(cluster.NewContext()))
+	record, err := cluster.Client.GetRelay(cluster.NewContext(), relay.ID)
+	require.NoError(t, err)
+	require.False(t, record.Absent)
+}

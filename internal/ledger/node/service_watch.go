@@ -109,6 +109,8 @@ func (s *service) KeepAlive(ctx context.Context, _ *apiv1.KeepAliveRequest) (*ap
 			return nil, err
 		}
 	}
-	s.presence.record(protocol.RelayID(relay.Id), isOverdue || relay.Absent)
+	if err := s.presence.record(ctx, protocol.RelayID(relay.Id), isOverdue || relay.Absent); err != nil {
+		return nil, newError(connect.CodeUnavailable, "node %d could not report relay %d: %w", s.id, relay.Id, err)
+	}
 	return &apiv1.KeepAliveResponse{}, nil
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
@@ -12,7 +13,7 @@ const (
 	// lets it move to another ledger node when its own fails.
 	missedIntervalLimit = 3
 	failoverMs          = 3000
-	// A seal that is over ledgerOutageMs late follows a ledger outage. An election alone is shorter.
+	// A seal that is over ledgerOutageMs late follows an interruption, also under the same leader.
 	ledgerOutageMs = 2000
 )
 
@@ -43,7 +44,7 @@ func (s *State) IsPresenceOverdue(relayID protocol.RelayID) bool {
 }
 
 func (s *State) recordContact(r *relay) {
-	r.HeardRound, r.HeardAtMs = s.header.SealedRound, s.header.TimeMs
+	r.HeardRound, r.ContactRound, r.HeardAtMs = s.header.SealedRound, s.header.SealedRound, s.header.TimeMs
 	if r.presence == nil {
 		r.presence = s.presentRelays.PushBack(r)
 	} else {
@@ -66,14 +67,23 @@ func (s *State) markPresent(r *relay) {
 	s.reclaimPositions(r)
 }
 
-// resetSilenceAfterOutage gives present relays their whole grace period again, because each must reconnect after a
-// ledger outage. It skips a relay that was already silent for an epoch, so that repeated stalls hide no absence.
-func (s *State) resetSilenceAfterOutage(now protocol.Timestamp) {
-	if int64(now)-s.header.TimeMs <= s.parameters.RoundMs+ledgerOutageMs {
+// RecordInterruption gives present relays their whole grace period again, because the ledger may have refused or lost
+// their keepalives. It skips a relay whose last contact precedes the median relay's by over an epoch and over a grace
+// period of rounds: the ledger could evidently record keepalives, so its interruptions must not hide that absence.
+func (s *State) RecordInterruption() {
+	present := make([]*relay, 0, s.presentRelays.Len())
+	for element := s.presentRelays.Front(); element != nil; element = element.Next() {
+		present = append(present, element.Value.(*relay))
+	}
+	if len(present) == 0 {
 		return
 	}
-	for _, r := range s.relays {
-		if r.presence != nil && s.header.TimeMs-r.HeardAtMs <= s.parameters.EpochMs {
+	slices.SortFunc(present, func(left, right *relay) int {
+		return cmp.Or(cmp.Compare(left.ContactRound, right.ContactRound), cmp.Compare(left.HeardAtMs, right.HeardAtMs))
+	})
+	median, graceRounds := present[len(present)/2], s.countRounds(s.getGraceMs())
+	for _, r := range present {
+		if median.HeardAtMs-r.HeardAtMs <= s.parameters.EpochMs || median.ContactRound <= r.ContactRound+graceRounds {
 			r.HeardRound = s.header.SealedRound
 			s.presentRelays.MoveToBack(r.presence)
 		}
@@ -82,7 +92,7 @@ func (s *State) resetSilenceAfterOutage(now protocol.Timestamp) {
 
 // markAbsentRelays counts silence in rounds, so that a ledger outage makes no relay absent.
 func (s *State) markAbsentRelays() {
-	graceMs := missedIntervalLimit*s.getPresenceIntervalMs() + failoverMs
+	graceMs := s.getGraceMs()
 	graceRounds := s.countRounds(graceMs)
 	var silentIDs []protocol.RelayID
 	for oldest := s.presentRelays.Front(); oldest != nil; oldest = s.presentRelays.Front() {
@@ -103,6 +113,8 @@ func (s *State) markAbsentRelays() {
 		s.startOutage(r)
 	}
 }
+
+func (s *State) getGraceMs() int64 { return missedIntervalLimit*s.getPresenceIntervalMs() + failoverMs }
 
 func (s *State) getPresenceIntervalMs() int64 {
 	return genesis.GetPresenceInterval(s.parameters).Milliseconds()

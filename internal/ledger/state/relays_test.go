@@ -67,8 +67,14 @@ func TestSilenceIsCountedAgainAfterALedgerOutage(t *testing.T) {
 	network.SealRound(network.GetTime().Add(10 * time.Second))
 	require.Equal(t, graceRounds, countRoundsUntilAbsent(t, network, roundLength))
 
-	// A ledger that stalls before every round still finds a silent relay.
-	require.LessOrEqual(t, countRoundsUntilAbsent(t, launch(), epochLength/10), 12+graceRounds)
+	// A ledger that stalls before every round still finds a silent relay, if it hears the others.
+	network = launch()
+	network.Silent[1] = true
+	for roundCount := 0; !network.GetRelay(1).Absent; roundCount++ {
+		require.LessOrEqual(t, roundCount, 2*graceRounds+2)
+		network.SealRound(network.GetTime().Add(epochLength / 10))
+		network.ReportPresence()
+	}
 }
 
 func TestPresenceIsOverdueBeforeTheRelayIsAbsent(t *testing.T) {

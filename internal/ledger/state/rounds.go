@@ -15,7 +15,9 @@ const maxEpochsPerSeal = 8
 // the last one settled and the following seals continue from there.
 func (s *State) SealRound(now protocol.Timestamp) Outcome {
 	s.header.SealedRound++
-	s.resetSilenceAfterOutage(now)
+	if int64(now)-s.header.TimeMs > s.parameters.RoundMs+ledgerOutageMs {
+		s.RecordInterruption()
+	}
 	previousTimeMs := s.header.TimeMs
 	for endedCount := 0; ; endedCount++ {
 		epochEnd := s.GetNextEpochEnd()

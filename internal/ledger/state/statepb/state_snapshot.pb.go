@@ -170,9 +170,11 @@ type RelayState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record *v1.Relay              `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	// True from a join after the launch until the first presence report that names the relay.
-	NeverSeen  bool   `protobuf:"varint,2,opt,name=never_seen,json=neverSeen,proto3" json:"never_seen,omitempty"`
-	HeardRound uint64 `protobuf:"varint,3,opt,name=heard_round,json=heardRound,proto3" json:"heard_round,omitempty"`
-	HeardAtMs  int64  `protobuf:"varint,4,opt,name=heard_at_ms,json=heardAtMs,proto3" json:"heard_at_ms,omitempty"`
+	NeverSeen bool `protobuf:"varint,2,opt,name=never_seen,json=neverSeen,proto3" json:"never_seen,omitempty"`
+	// The round from which silence counts: that of the last contact, or of a later interruption of the ledger.
+	HeardRound   uint64 `protobuf:"varint,3,opt,name=heard_round,json=heardRound,proto3" json:"heard_round,omitempty"`
+	ContactRound uint64 `protobuf:"varint,15,opt,name=contact_round,json=contactRound,proto3" json:"contact_round,omitempty"`
+	HeardAtMs    int64  `protobuf:"varint,4,opt,name=heard_at_ms,json=heardAtMs,proto3" json:"heard_at_ms,omitempty"`
 	// Time of this epoch up to clock_at_ms, split into the part that earns pay and the part that does not.
 	PaidMs    int64 `protobuf:"varint,5,opt,name=paid_ms,json=paidMs,proto3" json:"paid_ms,omitempty"`
 	UnpaidMs  int64 `protobuf:"varint,6,opt,name=unpaid_ms,json=unpaidMs,proto3" json:"unpaid_ms,omitempty"`
@@ -242,6 +244,13 @@ func (x *RelayState) GetNeverSeen() bool {
 func (x *RelayState) GetHeardRound() uint64 {
 	if x != nil {
 		return x.HeardRound
+	}
+	return 0
+}
+
+func (x *RelayState) GetContactRound() uint64 {
+	if x != nil {
+		return x.ContactRound
 	}
 	return 0
 }
@@ -1030,14 +1039,15 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x11last_outage_at_ms\x18\v \x01(\x03R\x0elastOutageAtMs\x12\x1b\n" +
 	"\tpool_grew\x18\f \x01(\bR\bpoolGrew\x12\x1d\n" +
 	"\n" +
-	"move_count\x18\r \x01(\rR\tmoveCount\"\x9a\x04\n" +
+	"move_count\x18\r \x01(\rR\tmoveCount\"\xbf\x04\n" +
 	"\n" +
 	"RelayState\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.streamjury.v1.RelayR\x06record\x12\x1d\n" +
 	"\n" +
 	"never_seen\x18\x02 \x01(\bR\tneverSeen\x12\x1f\n" +
 	"\vheard_round\x18\x03 \x01(\x04R\n" +
-	"heardRound\x12\x1e\n" +
+	"heardRound\x12#\n" +
+	"\rcontact_round\x18\x0f \x01(\x04R\fcontactRound\x12\x1e\n" +
 	"\vheard_at_ms\x18\x04 \x01(\x03R\theardAtMs\x12\x17\n" +
 	"\apaid_ms\x18\x05 \x01(\x03R\x06paidMs\x12\x1b\n" +
 	"\tunpaid_ms\x18\x06 \x01(\x03R\bunpaidMs\x12\x1e\n" +

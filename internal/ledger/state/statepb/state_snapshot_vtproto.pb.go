@@ -64,6 +64,7 @@ func (m *RelayState) CloneVT() *RelayState {
 	r.Record = m.Record.CloneVT()
 	r.NeverSeen = m.NeverSeen
 	r.HeardRound = m.HeardRound
+	r.ContactRound = m.ContactRound
 	r.HeardAtMs = m.HeardAtMs
 	r.PaidMs = m.PaidMs
 	r.UnpaidMs = m.UnpaidMs
@@ -531,6 +532,9 @@ func (this *RelayState) EqualVT(that *RelayState) bool {
 		return false
 	}
 	if this.Slashed != that.Slashed {
+		return false
+	}
+	if this.ContactRound != that.ContactRound {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1174,6 +1178,11 @@ func (m *RelayState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ContactRound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContactRound))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Slashed {
 		i--
@@ -2057,6 +2066,9 @@ func (m *RelayState) SizeVT() (n int) {
 	}
 	if m.Slashed {
 		n += 2
+	}
+	if m.ContactRound != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContactRound))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3082,6 +3094,25 @@ func (m *RelayState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Slashed = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContactRound", wireType)
+			}
+			m.ContactRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContactRound |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

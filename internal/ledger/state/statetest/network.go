@@ -159,6 +159,11 @@ func (n *Network) AdvanceRound() {
 		now = min(now, epochEnd)
 	}
 	n.SealAndReveal(now)
+	n.ReportPresence()
+}
+
+// ReportPresence reports every relay that is not in Silent.
+func (n *Network) ReportPresence() {
 	var heardIDs []protocol.RelayID
 	for id := protocol.RelayID(1); int(id) <= n.GetRelayCount(); id++ {
 		if !n.Silent[id] {
