@@ -30,7 +30,7 @@ type accountTransferCommand struct {
 	requestKeyFlag
 	From   string             `required:"" placeholder:"FILE" help:"Key file of the paying account."`
 	To     identity.PublicKey `required:"" placeholder:"PUBLIC_KEY" help:"Public key of the receiving account."`
-	Amount uint64             `required:"" placeholder:"AMOUNT" help:"Amount to move."`
+	Amount uint64             `required:"" placeholder:"AMOUNT" help:"Amount to move. The paying account also pays the fee, 1 by default."`
 }
 
 func (c *accountTransferCommand) Run(s *session) error {

@@ -22,7 +22,7 @@ type relayCommands struct {
 	Update      relayUpdateCommand      `cmd:"" help:"Change the relay's public addresses."`
 	Maintenance relayMaintenanceCommand `cmd:"" help:"Take the relay off its streams, or bring it back, with the owner key or the node key."`
 	Leave       relayLeaveCommand       `cmd:"" help:"Start unbonding. Keep the relay running until notice_ends_at."`
-	Withdraw    relayWithdrawCommand    `cmd:"" help:"Move the unbonded stake and held pay to the owner's account."`
+	Withdraw    relayWithdrawCommand    `cmd:"" help:"Move the unbonded stake, the bond and held pay to the owner's account."`
 	Show        relayShowCommand        `cmd:"" help:"Show a relay's standing, and its open and recent cases with the loss that auditors measured."`
 	Statistics  relayStatisticsCommand  `cmd:"" help:"Show the running relay's own counts of deliveries, gaps and stalls."`
 	Earnings    relayEarningsCommand    `cmd:"" help:"List a relay's pay by epoch, or by epoch and stream."`

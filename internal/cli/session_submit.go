@@ -44,7 +44,7 @@ func (f requestKeyFlag) submitOnce(s *session, signer identity.PrivateKey, actio
 	body := transaction.NewBody(action)
 	body.RequestId, body.ExpiresAtMs = transaction.DeriveRequestID(f.RequestKey), time.Now().Add(requestLifetime).UnixMilli()
 	_, err := s.submitBody(signer, body)
-	if errors.Is(err, client.ErrUnavailable) || err != nil && s.ctx.Err() != nil {
+	if errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOutcomeUnknown) || err != nil && s.ctx.Err() != nil {
 		return fmt.Errorf("%w\nThe transaction may still be applied. To retry without paying twice, add --request-key %q within %v",
 			err, f.RequestKey, requestLifetime)
 	}

@@ -69,6 +69,7 @@ func startFixture(t testing.TB, size scale) *fixture {
 	f.AddSponsor(markupSponsorName, "issuer.invalid:7501")
 	f.joinRelays(size.relayCount)
 	f.createStreams(size.streamCount)
+	f.waitForAssignment()
 	f.Launch()
 	f.convictRelay()
 	for epoch := range size.settledEpochCount {
@@ -144,6 +145,18 @@ func (f *fixture) createStreams(count int) {
 		f.Submit(publisherKey, transaction.NewBody(rates))
 		f.Submit(f.sponsor.ServiceKey, transaction.NewBody(audiences))
 	}
+}
+
+func (f *fixture) waitForAssignment() {
+	f.WaitUntil("every stream has its relays", func() bool {
+		for page, err := range client.IteratePages(f.t.Context(), f.Client.ListStreams, &apiv1.ListStreamsRequest{}) {
+			require.NoError(f.t, err)
+			if slices.ContainsFunc(page.Streams, func(stream *apiv1.Stream) bool { return slices.Contains(stream.RelayIds, 0) }) {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 // convictRelay closes case 1 with an ejection.

@@ -26,7 +26,7 @@ func (s *State) debitAccount(key identity.PublicKey, amount uint64) error {
 	}
 	balance := s.balances[key]
 	if balance < amount {
-		return transaction.Reject(transaction.InsufficientFunds, "account %s has balance %d, needs %d", key, balance, amount)
+		return transaction.Reject(transaction.InsufficientFunds, "account %s has balance %d after any fee, needs %d", key, balance, amount)
 	}
 	s.balances[key] = balance - amount
 	return nil

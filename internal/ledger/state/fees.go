@@ -17,10 +17,11 @@ import (
 const (
 	nodeAllowanceUnits  = 128
 	ownerAllowanceUnits = 32
-	// A sponsor's key, its service key and a publisher key each have sponsorAllowanceUnits, and streamAllowanceUnits
-	// for each of their streams. The latter covers a separate report about the stream on every tick.
-	sponsorAllowanceUnits = 256
-	streamAllowanceUnits  = 32
+	// sponsorAllowanceUnits, for a sponsor's own key and for its service key, covers the largest CreateStreams.
+	sponsorAllowanceUnits   = 4096
+	publisherAllowanceUnits = 256
+	// Those three keys have streamAllowanceUnits more for each stream: enough for a separate report on every tick.
+	streamAllowanceUnits = 32
 	// maxExemptUnits fits any vote, flag or join without padding.
 	maxExemptUnits = 4
 )
@@ -81,7 +82,7 @@ func (s *State) getAllowanceUnits(key identity.PublicKey) (unitCount uint64) {
 		unitCount += sponsorAllowanceUnits + streamAllowanceUnits*uint64(len(owner.streamIDs))
 	}
 	if streamIDs := s.streamsByPublisher[key]; len(streamIDs) > 0 {
-		unitCount += sponsorAllowanceUnits + streamAllowanceUnits*uint64(len(streamIDs))
+		unitCount += publisherAllowanceUnits + streamAllowanceUnits*uint64(len(streamIDs))
 	}
 	return unitCount
 }

@@ -8,6 +8,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -106,4 +107,14 @@ func TestOwnerWithoutBalanceCanJoinLeaveAndWithdraw(t *testing.T) {
 	network.AdvanceEpochs(4)
 	network.MustSubmit(unknownSigner, &apiv1.WithdrawStake{RelayId: 6})
 	require.EqualValues(t, 1042, network.GetBalance(unknownSigner.Public()))
+}
+
+func TestSponsorCanPutItsWholeBalanceIntoTheLargestOrder(t *testing.T) {
+	network := statetest.NewNetwork(t, epochLength)
+	orders := make([]*apiv1.StreamOrder, state.MaxBatchSize)
+	for index := range orders {
+		orders[index] = newOrder(fmt.Sprintf("%0200d", index), 5, 500, 0)
+	}
+	orders[0].TotalFunding = statetest.InitialBalance
+	network.CreateStreams(orders...)
 }
