@@ -15,7 +15,6 @@ import (
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/transport"
-	"github.com/streamjury/streamjury/internal/wire"
 )
 
 var errShuttingDown = newRefusal(apiv1.CloseCode_CLOSE_CODE_SHUTTING_DOWN, "relay is shutting down")
@@ -67,7 +66,7 @@ func Start(config Config) (*Server, error) {
 		config:            config,
 		nodeKey:           config.Key.Public(),
 		certificate:       certificate,
-		tlsConfig:         transport.NewServerConfig(certificate),
+		tlsConfig:         newTLSConfig(certificate),
 		handshakes:        newHandshakeLimiter(config.Limits.MaxHandshakes),
 		lossReports:       make(chan unverifiedReport, maxQueuedLossReports),
 		streams:           make(map[protocol.StreamID]*stream),
@@ -78,8 +77,6 @@ func Start(config Config) (*Server, error) {
 		lossReportLimiter: rate.NewLimiter(lossReportRate, lossReportRate),
 		statistics:        Statistics{CloseCounts: make(map[apiv1.CloseCode]uint64)},
 	}
-	s.tlsConfig.NextProtos = []string{wire.ProtocolName}
-	s.tlsConfig.DynamicRecordSizingDisabled = true // A batch is written at once, so small records gain nothing.
 	if s.poller, err = startPoller(s); err != nil {
 		return nil, err
 	}

@@ -43,7 +43,7 @@ func Dial(ctx context.Context, dial transport.DialFunc, relay *apiv1.RelayEndpoi
 		return nil, fmt.Errorf("node_key of relay %d: %w", relay.GetRelayId(), err)
 	}
 	config := transport.NewClientConfig(relayKey, certificate...)
-	config.NextProtos = []string{wire.ProtocolName}
+	config.NextProtos = wire.ListOfferedProtocols(len(certificate) > 0)
 	connection, err := transport.DialTLS(ctx, dial, relay.GetAddress(), config)
 	if err != nil {
 		return nil, fmt.Errorf("connect to relay %d: %w", relay.GetRelayId(), err)

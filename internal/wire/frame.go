@@ -13,6 +13,17 @@ import (
 // ProtocolName is the ALPN protocol name and WebSocket subprotocol of version 1 of the data path.
 const ProtocolName = "streamjury.1"
 
+// ClientKeyProtocolName is offered in ALPN, beside ProtocolName, by a client that has a certificate to present.
+const ClientKeyProtocolName = "streamjury.key"
+
+// ListOfferedProtocols returns a client's ALPN list.
+func ListOfferedProtocols(hasCertificate bool) []string {
+	if hasCertificate {
+		return []string{ProtocolName, ClientKeyProtocolName}
+	}
+	return []string{ProtocolName}
+}
+
 const (
 	// HeaderSize is the length of a frame's type and body length.
 	HeaderSize = 4

@@ -76,7 +76,7 @@ func (b *streamjuryBroker) runAudit(ctx context.Context) error {
 
 func (b *streamjuryBroker) dial(ctx context.Context, certificate ...tls.Certificate) (*tls.Conn, error) {
 	config := transport.NewClientConfig(b.relay.Key, certificate...)
-	config.NextProtos = []string{wire.ProtocolName}
+	config.NextProtos = wire.ListOfferedProtocols(len(certificate) > 0)
 	return transport.DialTLS(ctx, dialPolled, b.relay.Address, config)
 }
 

@@ -57,6 +57,12 @@ func TestTargetIsReadBeforeAMissCountsAndRarelyOtherwise(t *testing.T) {
 	require.EqualValues(t, 1, f.targetReadCount.Load())
 }
 
+func TestSampleOverheadInBytes(t *testing.T) {
+	f := newFixture(t, applyAlways(relay.ActionDrop))
+	f.takeSampleIn(t, newSession(f.sampler, f.target, localTickets{issuer: f, target: f.target}, func(*apiv1.AuditTarget) {}), plain)
+	require.Less(t, f.meteredBytes.Load(), int64(1250+131), "the head proof and its field header take 131 bytes")
+}
+
 // slowReader is the socket of an auditor on an overloaded host.
 type slowReader struct {
 	net.Conn
