@@ -49,6 +49,9 @@ func (l *liveness) resetForLink(isStalled bool, now time.Time) {
 	l.recordFrame(now)
 	l.progressAt, l.isStalled, l.mayPing = now, isStalled, true
 	l.statusChangeCount, l.linkCount = 0, l.linkCount+1
+	if !isStalled {
+		l.comparisonCount = 0
+	}
 }
 
 func (l *liveness) recordFrame(now time.Time) { l.lastFrameAt, l.pingSentAt = now, time.Time{} }
@@ -89,14 +92,18 @@ func (l *liveness) getLateness(message wire.Message, now time.Time) time.Duratio
 	return now.Sub(message.GetPublishTime()) - l.minTransit
 }
 
-// getComparisonTime doubles the wait after each comparison that finds the other relay no better.
+// getComparisonTime doubles a stalled relay's wait after each comparison that finds the other relay no better.
 func (l *liveness) getComparisonTime(epochLength, hedgeDelay time.Duration) time.Time {
 	wait := failover.GetComparisonDelay(epochLength)
-	limit := max(wait, epochLength/2)
 	if l.isStalled {
-		wait = firstStallDelay
+		wait = min(firstStallDelay<<min(l.comparisonCount, 16), max(wait, epochLength/2))
 	}
-	return l.progressAt.Add(min(wait<<min(l.comparisonCount, 16), limit) + hedgeDelay)
+	return l.progressAt.Add(wait + hedgeDelay)
+}
+
+// lacksPublisher reports a relay that says it is stalled, or has been silent for so long that it should say so.
+func (l *liveness) lacksPublisher() bool {
+	return l.isStalled || l.comparisonCount >= failover.MaxSilentComparisons
 }
 
 // getPingTime returns false when the stream is not active or this silence has had its ping.

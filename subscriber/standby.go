@@ -106,7 +106,7 @@ func (s *Subscription) finishStandby(outcome dialOutcome) {
 		}
 		return
 	case purpose == purposeReturn && !opened.isStalled:
-	case purpose == purposeCompare && (opened.backlogEnd > s.head || (s.liveness.isStalled && !opened.isStalled)):
+	case purpose == purposeCompare && (opened.backlogEnd > s.head || (s.liveness.lacksPublisher() && !opened.isStalled)):
 		s.recordRelayFailure(errBehind)
 	default:
 		opened.closeConnection()

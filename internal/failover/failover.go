@@ -22,6 +22,10 @@ const (
 	// It may be the only report about that relay, and its first recipient may collude.
 	ReportCopyCount = 3
 
+	// MaxSilentComparisons is the comparison at which a subscriber leaves a silent relay that claims to be current for
+	// another current one, even with the same head. An honest relay has sent a heartbeat or declared a stall by then.
+	MaxSilentComparisons = 2
+
 	// MaxActiveInterval is the mean message interval below which a stream is active.
 	MaxActiveInterval = time.Second
 	// PingIntervalFactor mean intervals of silence on an active stream cause a ping.

@@ -38,8 +38,9 @@ type faultInjector struct {
 	decide    atomic.Pointer[func(relay.Delivery) relay.Decision]
 	isStalled atomic.Bool
 	// includesBacklog extends decide to backlogs and repairs.
-	includesBacklog atomic.Bool
-	alterAck        atomic.Pointer[func(relay.SubscriptionKind, *apiv1.SubscribeAck)]
+	includesBacklog  atomic.Bool
+	dropsCheckpoints atomic.Bool
+	alterAck         atomic.Pointer[func(relay.SubscriptionKind, *apiv1.SubscribeAck)]
 }
 
 func (*faultInjector) AdmitSubscription(*relay.SubscriptionInfo) bool { return true }
@@ -47,6 +48,9 @@ func (*faultInjector) InterceptProbe(*apiv1.Probe) *apiv1.Receipt     { return n
 func (f *faultInjector) IsStalled(protocol.StreamID) bool             { return f.isStalled.Load() }
 
 func (f *faultInjector) InterceptDelivery(_ *relay.SubscriptionInfo, delivery relay.Delivery) relay.Decision {
+	if delivery.Kind == relay.DeliveryCheckpoint && f.dropsCheckpoints.Load() {
+		return relay.Decision{Action: relay.ActionDrop}
+	}
 	isSelected := delivery.Kind == relay.DeliveryLive || (delivery.Kind == relay.DeliveryBacklog && f.includesBacklog.Load())
 	if decide := f.decide.Load(); decide != nil && isSelected {
 		return (*decide)(delivery)

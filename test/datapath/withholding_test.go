@@ -88,7 +88,8 @@ func (n *testNetwork) waitForReports(accusedID uint32, count int) {
 				count--
 			}
 		case <-n.ctx.Done():
-			require.Fail(n.t, "reports are missing", "%d more expected about relay %d", count, accusedID)
+			n.t.Errorf("%d more reports expected about relay %d", count, accusedID)
+			return
 		}
 	}
 }
@@ -166,6 +167,17 @@ func listWithholdingScenarios() map[string]func(*testNetwork, subscribeFunc) {
 			dropperID := n.misstateNextHead(func(*apiv1.SubscribeAck) {})
 			subscribe(after)(payloads)
 			n.waitForReports(dropperID.Load(), 1)
+		},
+		"relay withholds the heartbeats of an idle stream": func(n *testNetwork, subscribe subscribeFunc) {
+			requirePayloads := subscribe(0)
+			primary := requirePayloads(n.publishMessages(1, 8))
+			n.relays[primary].dropsCheckpoints.Store(true)
+			// The Go subscriber works only inside Next, so the next message is awaited before it is published.
+			go func() {
+				n.waitForReports(uint32(primary), 1)
+				_, _ = n.publisher.Publish(n.ctx, n.stream, []byte("after the silence"))
+			}()
+			require.NotEqual(n.t, primary, requirePayloads([][]byte{[]byte("after the silence")}))
 		},
 		"departure reaches further relays": func(n *testNetwork, subscribe subscribeFunc) {
 			requirePayloads := subscribe(0)

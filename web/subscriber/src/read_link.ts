@@ -13,6 +13,8 @@ const pingDelayMs = 1000;
 const minWaitMs = 10;
 /** Late deliveries after which the subscription moves. */
 const maxLateCount = 3;
+/** By this comparison of one silence, an honest relay has sent a heartbeat or declared a stall. */
+const maxSilentComparisons = 2;
 
 /** Delivers one link's frames until it can return the primary's link. It throws when the subscription must leave the relay. */
 export async function* readLink(session: Session, link: Link, primaryReturn: PrimaryReturn): AsyncGenerator<Message | Gap, Link> {
@@ -20,14 +22,15 @@ export async function* readLink(session: Session, link: Link, primaryReturn: Pri
   // Only a fresh publisher-signed frame postpones the comparison; a relay can fake every other sign of life.
   let [progressAtMs, lastPublishMicros, comparisonCount] = [performance.now(), 0n, 0];
   let [pingAtMs, pongDueAtMs] = [Infinity, Infinity];
-  let lateCount = 0;
+  // silentCount is the part of comparisonCount in which the relay claimed to be current.
+  let [lateCount, silentCount] = [0, 0];
   for (;;) {
     const primaryLink = primaryReturn.takeLink();
     if (primaryLink) {
       return primaryLink;
     }
     const heartbeatMs = Math.max(session.keeper.grant.epochMs / 20, 2000);
-    const comparisonAtMs = progressAtMs + (link.isStalled ? pingDelayMs : 1.5 * heartbeatMs) * 2 ** Math.min(comparisonCount, 3);
+    const comparisonAtMs = progressAtMs + (link.isStalled ? pingDelayMs * 2 ** Math.min(comparisonCount, 3) : 1.5 * heartbeatMs);
     const readStartMs = performance.now();
     const frame = await link.readFrame(Math.min(comparisonAtMs, pingAtMs, pongDueAtMs) - readStartMs);
     const hasWaited = performance.now() - readStartMs > minWaitMs;
@@ -56,7 +59,7 @@ export async function* readLink(session: Session, link: Link, primaryReturn: Pri
         }
         const isFresh = isNewMessage || signed.publishedAtMicros > lastPublishMicros;
         if (isFresh) {
-          [progressAtMs, lastPublishMicros, comparisonCount] = [performance.now(), signed.publishedAtMicros, 0];
+          [progressAtMs, lastPublishMicros, comparisonCount, silentCount] = [performance.now(), signed.publishedAtMicros, 0, 0];
           [pingAtMs, pongDueAtMs] = [isNewMessage ? progressAtMs + pingDelayMs : Infinity, Infinity];
         }
         if (record.takeSustainedLoss()) {
@@ -96,7 +99,8 @@ export async function* readLink(session: Session, link: Link, primaryReturn: Pri
     }
     const isComparisonDue = performance.now() >= comparisonAtMs;
     if (isComparisonDue) {
-      yield* compareWithOtherRelay(session, link, comparisonCount++);
+      silentCount += Number(!link.isStalled);
+      yield* compareWithOtherRelay(session, link, comparisonCount++, link.isStalled || silentCount >= maxSilentComparisons);
       progressAtMs = performance.now();
     }
     if (isComparisonDue || performance.now() >= pingAtMs) {

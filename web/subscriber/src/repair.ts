@@ -124,11 +124,11 @@ async function* fetchMessages(
 }
 
 /** Throws when the next relay in rotation serves the stream better. Otherwise the silence is the publisher's. */
-export async function* compareWithOtherRelay(session: Session, link: Link, comparisonCount: number): AsyncGenerator<Message, void> {
+export async function* compareWithOtherRelay(session: Session, link: Link, comparisonCount: number, lacksPublisher: boolean): AsyncGenerator<Message, void> {
   const [others, head] = [session.listOtherRelays(link), session.head];
   const other = others[comparisonCount % others.length];
   const result = other && (yield* fetchMessages(session, other, maxSequence, relayTimeoutMs));
-  if (session.head !== head || result?.retainedAfter || result?.restart || (link.isStalled && result?.isStalled === false)) {
+  if (session.head !== head || result?.retainedAfter || result?.restart || (lacksPublisher && result?.isStalled === false)) {
     throw new (link.isStalled ? Error : WithholdingError)(`relay ${link.relay.relayId} is behind relay ${other?.relayId}`);
   }
 }
