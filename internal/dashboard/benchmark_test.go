@@ -17,6 +17,7 @@ import (
 
 // fileFlags has the first holder of every stream flag the second, until the flaggers reach their limits.
 func (f *fixture) fileFlags() {
+	f.waitForAssignment()
 	var flags errgroup.Group
 	flags.SetLimit(200)
 	for page, err := range client.IteratePages(f.t.Context(), f.Client.ListStreams, &apiv1.ListStreamsRequest{}) {
