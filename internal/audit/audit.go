@@ -245,7 +245,9 @@ func (a *Audit) getStrongestLossTest() *lossTest {
 
 // ShortenDeadline ends the audit no later than deadline.
 func (a *Audit) ShortenDeadline(deadline protocol.Timestamp) {
-	a.plan.deadline = min(a.plan.deadline, deadline)
+	if a.plan.deadline = min(a.plan.deadline, deadline); a.wakeUp != nil {
+		a.wakeUp()
+	}
 }
 
 // estimateCost is what a sample reserves until its result gives the real cost.

@@ -37,6 +37,12 @@ func TestOneRequestCoversTheStreamsOfEveryShard(t *testing.T) {
 	require.Equal(t, 1, stock.takeRequestCount())
 }
 
+func TestAgedSampleGetsATicketThatWasNotAnnounced(t *testing.T) {
+	f := newFixture(t, nil)
+	current := newSession(f.sampler, f.target, newTicketStock(f.sampler, f.target), f)
+	require.Equal(t, audit.OutcomeServed, f.takeSampleIn(t, current, audit.SampleRequest{Age: publishInterval}).Outcome)
+}
+
 func TestAuditorLeavesAShardThatFails(t *testing.T) {
 	f := newFixture(t, nil)
 	f.sampler.issuers.addresses.Add(f.serviceKey.Public(), f.route.Relays[0].Address)
@@ -45,11 +51,11 @@ func TestAuditorLeavesAShardThatFails(t *testing.T) {
 	require.True(t, stock.refillStock(t.Context(), []int{0}))
 }
 
-func TestTargetIsReadBeforeAMissCountsAndRarelyOtherwise(t *testing.T) {
+func TestTargetIsReadBeforeAMissCountsAndNeverInACleanAudit(t *testing.T) {
 	f := newFixture(t, nil)
 	f.sampler.config.EpochLength = time.Hour
 	current := f.newSession(t, f.target)
-	current.targetReadAt = time.Now().Add(-audit.GetTargetInterval(time.Hour))
+	current.targetReadAt = time.Now().Add(-time.Hour)
 	current.refreshTarget(t.Context(), audit.OutcomeServed)
 	require.Zero(t, f.targetReadCount.Load())
 	current.refreshTarget(t.Context(), audit.OutcomeMissed)
@@ -59,7 +65,7 @@ func TestTargetIsReadBeforeAMissCountsAndRarelyOtherwise(t *testing.T) {
 
 func TestSampleOverheadInBytes(t *testing.T) {
 	f := newFixture(t, applyAlways(relay.ActionDrop))
-	f.takeSampleIn(t, newSession(f.sampler, f.target, localTickets{issuer: f, target: f.target}, func(*apiv1.AuditTarget) {}), plain)
+	f.takeSampleIn(t, newSession(f.sampler, f.target, localTickets{issuer: f, target: f.target}, f), plain)
 	require.Less(t, f.meteredBytes.Load(), int64(1250+131), "the head proof and its field header take 131 bytes")
 }
 

@@ -167,6 +167,8 @@ func (f *fixture) GetAuditTarget(context.Context, protocol.RelayID) (*apiv1.Audi
 	return f.target, nil
 }
 
+func (f *fixture) needsTarget() bool                              { return false }
+func (f *fixture) updateTarget(*apiv1.AuditTarget)                {}
 func (f *fixture) IsConnected() bool                              { return !f.isLedgerDown.Load() }
 func (f *fixture) IsSharedOutage() bool                           { return f.isSharedOutage.Load() }
 func (f *fixture) AdmitSubscription(*relay.SubscriptionInfo) bool { return !f.isRefusing.Load() }
@@ -190,7 +192,7 @@ func (f *fixture) InterceptDelivery(subscription *relay.SubscriptionInfo, delive
 func (f *fixture) newSession(t *testing.T, target *apiv1.AuditTarget) *session {
 	stock := newTicketStock(f.sampler, target)
 	require.True(t, stock.refillStock(t.Context(), []int{0}))
-	return newSession(f.sampler, target, stock, func(*apiv1.AuditTarget) {})
+	return newSession(f.sampler, target, stock, f)
 }
 
 // takeSample takes one sample of 30 messages in a new session.

@@ -45,7 +45,7 @@ func (s *session) takeSample(ctx context.Context, request audit.SampleRequest) a
 }
 
 func (s *session) runSubscriptions(ctx context.Context, request audit.SampleRequest) (result audit.SampleResult) {
-	grant := s.tickets.takeTicket(request)
+	grant := s.tickets.takeTicket(ctx, request)
 	if grant == nil || s.isRemoved(request.Stream) {
 		return result
 	}

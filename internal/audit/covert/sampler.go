@@ -109,24 +109,15 @@ func (s *Sampler) Run(ctx context.Context, target *apiv1.AuditTarget, examinatio
 	defer tasks.Wait()
 	defer cancel()
 
+	shared := lockedAudit{audit: examination, lock: lock}
 	var tickets ticketSource = localTickets{issuer: s.config.LocalIssuer, target: target}
 	if s.config.LocalIssuer == nil {
 		stock := newTicketStock(s, target)
-		tasks.Go(func() {
-			stock.maintainStock(ctx, func(count int) []int {
-				lock.Lock()
-				defer lock.Unlock()
-				return examination.ListUpcomingStreams(count)
-			})
-		})
+		tasks.Go(func() { stock.maintainStock(ctx, shared.listUpcomingStreams) })
 		stock.waitForFirstBatch(ctx)
 		tickets = stock
 	}
-	session := newSession(s, target, tickets, func(current *apiv1.AuditTarget) {
-		lock.Lock()
-		defer lock.Unlock()
-		examination.UpdateTarget(current)
-	})
+	session := newSession(s, target, tickets, shared)
 
 	recorded := make(chan struct{}, 1)
 	lock.Lock()
@@ -156,14 +147,37 @@ func (s *Sampler) Run(ctx context.Context, target *apiv1.AuditTarget, examinatio
 		if nextTime == audit.Never {
 			return
 		}
-		// The caller may shorten the deadline at any time.
-		timer.Reset(min(nextTime.Sub(now), 2*audit.GetTickInterval(s.config.EpochLength)))
+		timer.Reset(nextTime.Sub(now))
 		select {
 		case <-timer.C:
 		case <-recorded:
 		case <-ctx.Done():
 		}
 	}
+}
+
+// lockedAudit calls an Audit from outside the loop of Run.
+type lockedAudit struct {
+	audit *audit.Audit
+	lock  sync.Locker
+}
+
+func (a lockedAudit) listUpcomingStreams(count int) []int {
+	a.lock.Lock()
+	defer a.lock.Unlock()
+	return a.audit.ListUpcomingStreams(count)
+}
+
+func (a lockedAudit) needsTarget() bool {
+	a.lock.Lock()
+	defer a.lock.Unlock()
+	return a.audit.NeedsTarget()
+}
+
+func (a lockedAudit) updateTarget(target *apiv1.AuditTarget) {
+	a.lock.Lock()
+	defer a.lock.Unlock()
+	a.audit.UpdateTarget(target)
 }
 
 func notify(signal chan<- struct{}) {

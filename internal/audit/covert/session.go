@@ -15,19 +15,22 @@ import (
 const (
 	// resumeFraction of the samples that can do so cheaply name an earlier head, as a subscriber that reconnects does.
 	resumeFraction = 0.25
-	// cleanIntervalFactor lengthens the interval between reads of the target while every sample is served.
-	cleanIntervalFactor = 5
 	// targetTimeout bounds the time that a sample's result waits for the ledger.
 	targetTimeout = 2 * time.Second
 )
+
+// targetReader is the part of an audit that follows the accused's AuditTarget.
+type targetReader interface {
+	needsTarget() bool
+	updateTarget(target *apiv1.AuditTarget)
+}
 
 // session is what one audit has learned about its accused.
 type session struct {
 	sampler *Sampler
 	target  *apiv1.AuditTarget
 	tickets ticketSource
-	// onTarget receives each target that refreshTarget reads.
-	onTarget func(*apiv1.AuditTarget)
+	reader  targetReader
 
 	// targetMutex serializes refreshTarget, and guards targetReadAt.
 	targetMutex  sync.Mutex
@@ -51,24 +54,22 @@ type observedHead struct {
 	observedAt time.Time
 }
 
-func newSession(sampler *Sampler, target *apiv1.AuditTarget, tickets ticketSource, onTarget func(*apiv1.AuditTarget)) *session {
+func newSession(sampler *Sampler, target *apiv1.AuditTarget, tickets ticketSource, reader targetReader) *session {
 	return &session{
-		sampler: sampler, target: target, tickets: tickets, onTarget: onTarget, targetReadAt: time.Now(),
+		sampler: sampler, target: target, tickets: tickets, reader: reader, targetReadAt: time.Now(),
 		random: NewSecretRandom(), accusedEndpoint: target.GetRelay(), removedStreams: map[protocol.StreamID]bool{},
 		lastHeads: map[protocol.StreamID]observedHead{}, minLatencies: map[identity.PublicKey]time.Duration{},
 	}
 }
 
 // refreshTarget rereads a target that is too old to judge a sample with outcome: a relay rightly refuses a stream
-// that has left it, and one that has gained traffic may lose more. An audit reads nothing between its samples.
+// that has left it, and one that has gained traffic may lose more. An audit that has seen no fault reads nothing.
 func (s *session) refreshTarget(ctx context.Context, outcome audit.Outcome) {
 	maxAge, ledger := audit.GetTargetInterval(s.sampler.config.EpochLength), s.sampler.config.Ledger
-	switch outcome {
-	case audit.OutcomeServed:
-		maxAge *= cleanIntervalFactor
-	case audit.OutcomeUnavailable:
+	if outcome == audit.OutcomeUnavailable {
 		maxAge /= 2
-	default:
+	} else if outcome != audit.OutcomeMissed && !s.reader.needsTarget() {
+		return
 	}
 	s.targetMutex.Lock()
 	defer s.targetMutex.Unlock()
@@ -80,7 +81,7 @@ func (s *session) refreshTarget(ctx context.Context, outcome audit.Outcome) {
 	current, err := ledger.GetAuditTarget(ctx, protocol.RelayID(s.target.GetRelay().GetRelayId()))
 	if s.targetReadAt = time.Now(); err == nil {
 		s.adoptTarget(current)
-		s.onTarget(current)
+		s.reader.updateTarget(current)
 	}
 }
 

@@ -1,6 +1,8 @@
 package covert
 
 import (
+	"context"
+
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/identity"
@@ -16,10 +18,10 @@ type credentials struct {
 	publisherKey identity.PublicKey
 }
 
-// ticketSource supplies one audit's tickets. No method waits for the network.
+// ticketSource supplies one audit's tickets.
 type ticketSource interface {
-	// takeTicket returns nil when there is no ticket that outlasts the sample.
-	takeTicket(request audit.SampleRequest) *credentials
+	// takeTicket returns nil when there is no ticket that outlasts the sample. Only an aged sample may wait for one.
+	takeTicket(ctx context.Context, request audit.SampleRequest) *credentials
 	// takeSpare returns a ticket for a cross-check, or nil. addSpare offers a used ticket for that purpose.
 	takeSpare(streamIndex int) *credentials
 	addSpare(streamIndex int, grant *credentials)
@@ -39,7 +41,7 @@ type localTickets struct {
 	target *apiv1.AuditTarget
 }
 
-func (t localTickets) takeTicket(request audit.SampleRequest) *credentials {
+func (t localTickets) takeTicket(_ context.Context, request audit.SampleRequest) *credentials {
 	return t.takeSpare(request.StreamIndex)
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -23,13 +24,15 @@ const (
 	maxSparesPerStream     = 8
 )
 
-// ticketStock holds tickets for an audit's next samples. A sample never waits for the issuer: samples that were
+// ticketStock holds tickets for an audit's next samples. A fresh sample never waits for the issuer: samples that were
 // released together would exceed the rate that the threshold assumes.
 type ticketStock struct {
 	sampler    *Sampler
 	target     *apiv1.AuditTarget
 	isLow      chan struct{}
 	firstBatch chan struct{}
+	// requestCount is the number of ticket requests that no sample has been charged for.
+	requestCount atomic.Int64
 
 	mutex sync.Mutex
 	// tickets and routes are keyed by the stream's index in target.
@@ -39,8 +42,6 @@ type ticketStock struct {
 	spares     map[int][]*credentials
 	takenCount int
 	lookahead  int
-	// requestCount is the number of ticket requests that no sample has been charged for.
-	requestCount int
 }
 
 func newTicketStock(sampler *Sampler, target *apiv1.AuditTarget) *ticketStock {
@@ -57,11 +58,17 @@ func (s *ticketStock) waitForFirstBatch(ctx context.Context) {
 	}
 }
 
-// takeTicket returns nil when the stock has no ticket that outlasts the sample.
-func (s *ticketStock) takeTicket(request audit.SampleRequest) *credentials {
+// takeTicket fetches the ticket of an aged sample, whose stream the audit does not announce.
+func (s *ticketStock) takeTicket(ctx context.Context, request audit.SampleRequest) *credentials {
+	if index := request.StreamIndex; request.Age > 0 && s.fetchTickets(ctx, s.target.GetStreams()[index].GetServiceKey(), map[int]int{index: 1}) != nil {
+		return nil
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.takenCount++; 3*s.takenCount >= 2*s.lookahead {
+	if request.Age == 0 {
+		s.takenCount++
+	}
+	if 3*s.takenCount >= 2*s.lookahead {
 		notify(s.isLow)
 	}
 	requiredExpiry := request.OpenedAt.Add(request.Age + request.Duration + audit.MaxClockOffset)
@@ -96,13 +103,7 @@ func (s *ticketStock) addSpare(streamIndex int, grant *credentials) {
 	s.spares[streamIndex] = spares[max(0, len(spares)-maxSparesPerStream):]
 }
 
-func (s *ticketStock) takeRequestCount() int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	count := s.requestCount
-	s.requestCount = 0
-	return count
-}
+func (s *ticketStock) takeRequestCount() int { return int(s.requestCount.Swap(0)) }
 
 // maintainStock refills the stock until ctx ends. After a refill that left a shortage it pauses, for longer each time.
 func (s *ticketStock) maintainStock(ctx context.Context, listUpcoming func(count int) []int) {
@@ -148,7 +149,6 @@ func (s *ticketStock) refillStock(ctx context.Context, upcoming []int) (isComple
 			shortages[serviceKey][index] = shortage
 		}
 	}
-	s.requestCount += len(shortages)
 	s.mutex.Unlock()
 
 	results := make(chan error, len(shortages))
@@ -185,6 +185,7 @@ func (s *ticketStock) fetchTickets(ctx context.Context, encodedKey []byte, count
 		}
 		indexes[order.StreamId], request.Orders = index, append(request.Orders, order)
 	}
+	s.requestCount.Add(1)
 	address := s.sampler.issuers.chooseAddress(serviceKey, s.target)
 	response, err := s.sampler.issuers.requestTickets(ctx, address, serviceKey, request)
 	s.sampler.RecordTraffic(audit.KindTicketRequest, 1, 0)

@@ -2,13 +2,12 @@ package watcher
 
 import (
 	"context"
-	"sync"
+	"log/slog"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/retry"
 )
 
 // examineSuspect audits one selected relay and files the result. Whatever fails, it ends the selection.
@@ -29,19 +28,17 @@ func (w *Watcher) examineSuspect(ctx context.Context, relay protocol.RelayID) {
 
 	logger.Debug("audit started")
 	auditContext, cancel := context.WithCancel(ctx)
-	var follower sync.WaitGroup
-	follower.Go(func() {
-		defer cancel()
-		w.waitUntilNotAccusable(auditContext, examination)
-	})
+	w.scheduleStandingCheck(auditContext, examination, cancel)
 	sampler.Run(auditContext, target, examination, &w.mutex)
 	cancel()
-	follower.Wait()
 
 	var accusation audit.Accusation
 	isPositive := false
 	w.mutex.Lock()
-	samples := examination.GetSummary()
+	samples, level := examination.GetSummary(), slog.LevelDebug
+	if examination.NeedsTarget() {
+		level = slog.LevelInfo // A sentinel ends thousands of clean audits in an epoch.
+	}
 	if examination.IsDone() {
 		accusation, isPositive = monitor.FinishAudit(sampler.GetTime(), examination)
 	} else {
@@ -49,7 +46,7 @@ func (w *Watcher) examineSuspect(ctx context.Context, relay protocol.RelayID) {
 	}
 	w.rescheduleLocked()
 	w.mutex.Unlock()
-	logger.Info("audit ended", "charge", accusation.Charge, "sample_count", samples.GetSampleCount(), "miss_count", samples.GetMissCount(),
+	logger.Log(ctx, level, "audit ended", "charge", accusation.Charge, "sample_count", samples.GetSampleCount(), "miss_count", samples.GetMissCount(),
 		"unavailable_count", samples.GetUnavailableCount(), "message_count", samples.GetMessageCount(),
 		"log_evidence", float64(samples.GetLogEvidenceMillis())/1000, "duration_ms", samples.GetEndedAtMs()-samples.GetStartedAtMs())
 	if isPositive {
@@ -92,18 +89,26 @@ func (w *Watcher) isAccusable(ctx context.Context, relay protocol.RelayID, excus
 	return err == nil && w.config.Role.CanAddEvidence(openCase), err
 }
 
-// waitUntilNotAccusable returns when ctx ends or the relay is no longer accusable. Absence ends only an audit that
-// has gathered nothing else, or a relay could erase the evidence against it by withholding a few keepalives.
-func (w *Watcher) waitUntilNotAccusable(ctx context.Context, examination *audit.Audit) {
-	for retry.Sleep(ctx, max(w.epochLength/30, time.Second)) == nil {
-		w.mutex.Lock()
-		samples := examination.GetSummary()
-		w.mutex.Unlock()
-		isNew := protocol.Timestamp(samples.GetEndedAtMs()).Sub(protocol.Timestamp(samples.GetStartedAtMs())) < w.epochLength/3
-		if isAccusable, err := w.isAccusable(ctx, examination.GetAccused(), isNew && samples.GetMissCount() < 2); err == nil && !isAccusable {
+// scheduleStandingCheck calls endAudit once the relay is no longer accusable. It reads the ledger only for an audit
+// that has seen a fault. Absence ends only an audit that has gathered nothing else, or a relay could erase the
+// evidence against it by withholding a few keepalives.
+func (w *Watcher) scheduleStandingCheck(ctx context.Context, examination *audit.Audit, endAudit func()) {
+	time.AfterFunc(max(w.epochLength/30, time.Second), func() {
+		if ctx.Err() != nil {
 			return
 		}
-	}
+		w.mutex.Lock()
+		samples, hasSeenFault := examination.GetSummary(), examination.NeedsTarget()
+		w.mutex.Unlock()
+		if hasSeenFault {
+			isNew := protocol.Timestamp(samples.GetEndedAtMs()).Sub(protocol.Timestamp(samples.GetStartedAtMs())) < w.epochLength/3
+			if isAccusable, err := w.isAccusable(ctx, examination.GetAccused(), isNew && samples.GetMissCount() < 2); err == nil && !isAccusable {
+				endAudit()
+				return
+			}
+		}
+		w.scheduleStandingCheck(ctx, examination, endAudit)
+	})
 }
 
 // fileAccusation retries through a ledger outage for as long as the evidence is recent.
