@@ -68,7 +68,7 @@ func runPublisher(ctx context.Context, env *environment) error {
 
 // publishSchedule publishes at the normal rates during set-up too, so that the ledger knows the rates at traffic start.
 func (g *loadGenerator) publishSchedule(ctx context.Context) error {
-	openedAt := time.Now()
+	openedAt, isRestarted := time.Now(), g.launch.Load() != nil
 	getSetupTime := func() time.Duration { return firstSetupSecond*time.Second + time.Since(openedAt) }
 	for second := firstSetupSecond; g.launch.Load() == nil; second++ {
 		if err := g.publishSecond(ctx, second, getSetupTime); err != nil {
@@ -79,12 +79,21 @@ func (g *loadGenerator) publishSchedule(ctx context.Context) error {
 		}
 	}
 	<-g.timeline.Announced()
-	for second := int(math.Ceil(g.timeline.GetElapsed().Seconds())); second < g.plan.Buckets.CountSeconds(); second++ {
+	for second := getFirstSecond(g.timeline.GetElapsed(), isRestarted); second < g.plan.Buckets.CountSeconds(); second++ {
 		if err := g.publishSecond(ctx, second, g.timeline.GetElapsed); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// getFirstSecond returns the first scheduled second of a publisher that learns of the launch at elapsed. Subscribers
+// are owed every second from 0, so only a restarted publisher skips any.
+func getFirstSecond(elapsed time.Duration, isRestarted bool) int {
+	if !isRestarted {
+		elapsed = min(elapsed, 0)
+	}
+	return int(math.Ceil(elapsed.Seconds()))
 }
 
 func (g *loadGenerator) publishSecond(ctx context.Context, second int, getTime func() time.Duration) error {

@@ -116,16 +116,3 @@ func (c *coordinator) readFinalState(ctx context.Context) (*observer.FinalState,
 	}
 	return state, err
 }
-
-func (c *coordinator) readBalances(ctx context.Context, keys []identity.PublicKey) ([]protocol.Amount, error) {
-	balances := make([]protocol.Amount, len(keys))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentRequests)
-	for index, key := range keys {
-		group.Go(func() (err error) {
-			balances[index], err = c.ledger.GetBalance(ctx, key)
-			return err
-		})
-	}
-	return balances, group.Wait()
-}

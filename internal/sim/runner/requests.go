@@ -7,10 +7,13 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/retry"
 	"github.com/streamjury/streamjury/internal/sim/plan"
 	"github.com/streamjury/streamjury/internal/sim/record"
@@ -74,6 +77,19 @@ func (r *runner) addToCounter(ctx context.Context, counter plan.Counter, amount 
 func (r *runner) readCounter(ctx context.Context, counter plan.Counter) (int, error) {
 	balance, err := r.ledger.GetBalance(ctx, r.plan.GetCounterKey(counter))
 	return int(balance), err
+}
+
+func (r *runner) readBalances(ctx context.Context, keys []identity.PublicKey) ([]protocol.Amount, error) {
+	balances := make([]protocol.Amount, len(keys))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentRequests)
+	for index, key := range keys {
+		group.Go(func() (err error) {
+			balances[index], err = r.ledger.GetBalance(ctx, key)
+			return err
+		})
+	}
+	return balances, group.Wait()
 }
 
 // getPollInterval holds all machines together to about 500 queries a second.

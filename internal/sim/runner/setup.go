@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/streamjury/streamjury/internal/durable"
+	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/retry"
 	"github.com/streamjury/streamjury/internal/sim/plan"
@@ -200,16 +201,17 @@ func (r *runner) readDroppers(ctx context.Context) ([]workload.Dropper, error) {
 	if !slices.ContainsFunc(r.plan.Scenario.Droppers, workload.DependsOnLoad) {
 		return droppers, nil
 	}
+	var keys []identity.PublicKey
 	for _, child := range r.children[plan.RoleRelay] {
-		value, err := r.readCounter(ctx, plan.GetDropperCounter(child.process.Index))
-		if err != nil {
-			return nil, err
-		}
-		if value > 0 && value <= len(r.plan.Scenario.Droppers) {
-			droppers = append(droppers, workload.Dropper{RelayIndex: child.process.Index, TableIndex: value - 1})
+		keys = append(keys, r.plan.GetCounterKey(plan.GetDropperCounter(child.process.Index)))
+	}
+	values, err := r.readBalances(ctx, keys)
+	for position, value := range values {
+		if value > 0 && int(value) <= len(r.plan.Scenario.Droppers) {
+			droppers = append(droppers, workload.Dropper{RelayIndex: r.children[plan.RoleRelay][position].process.Index, TableIndex: int(value) - 1})
 		}
 	}
-	return droppers, nil
+	return droppers, err
 }
 
 func (r *runner) getLaunch() *role.Launch {
