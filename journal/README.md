@@ -25,6 +25,8 @@ is the design on paper that preceded the code.
 | | [beacon-round-message](beacon-round-message.md) | One signature for each round, over the history's checkpoint |
 | | [assignment](assignment.md) | The least loaded of eight random relays |
 | | [settlement](settlement.md) | One clock of paid time for each relay, cumulative rounding, held pay |
+| | [ejection-money](ejection-money.md) | An ejection takes held pay and a bond; only loss that jurors saw takes stake |
+| | [transaction-fees](transaction-fees.md) | A burned fee, with an allowance for each role |
 | | [history-storage](history-storage.md) | Three append-only files instead of Pebble |
 | | [ledger-archive](ledger-archive.md) | History queries from an index that derives from the history |
 | | [ledger-throughput](ledger-throughput.md) | Small client batches, so that verification, replication and apply overlap |

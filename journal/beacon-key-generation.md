@@ -35,3 +35,22 @@ A round costs 5 signatures and one combination: about 5 ms on the real curve and
 - **Excluding the accused dealer after a complaint.** With three members and a complaint after activation, the victim has no share to deal and the accused may not deal, so the resharing never completes. `TestComplaintReplacesInvalidDeal` found it; the exclusion was removed in 493f71d. Members do not lie, so a retry with every dealer is enough.
 - **Rejecting a removal that leaves too few holders** (6daa3b6, removed in ff7a157). It still stalled the beacon when a live member was removed while another was down. Keeping the leaving member in the Raft group until the resharing ends needs no rejection.
 - **Sealing rounds before the key exists.** An export could then end before the deals that define its key. Seals now wait for the key.
+
+## Resharing replaced by a new key
+
+**Problem.** Resharing kept the secret, the deals stay in every export, and a member's decryption key derives from its node
+key. The node keys of a majority of any earlier member set, two of three, therefore gave the secret and every future round,
+which breaks P1. `TestRetiredMajorityCannotPredictARound` signed a later round with two retired keys before the change.
+
+| Option | Result |
+|---|---|
+| Tell operators to destroy retired keys | The earlier state. A leaked key, the usual reason for a replacement, cannot be destroyed |
+| Keep the deals out of the history, and erase old shares (reasoned) | A member with an empty disk could not recover its share, and a copy of an old disk would still hold one |
+| **A new key for each session** | Chosen. It also removes the Lagrange weights and the second kind of deal |
+
+Activating the key at the last approval would be wrong (reasoned, not built): a sealed round could have two signatures,
+and an export that ends at its seal would not contain the key that signed it. The key becomes active only when no round is
+unsigned (`TestSealedRoundIsSignedByTheKeyOfItsSeal`).
+
+The cost is that an inclusion proof needs the current key. Signing each new key with the old one would not help, since
+retired members can sign with the old one too. For the same reason they can still forge a branch of the history.

@@ -49,3 +49,13 @@ an otherwise idle machine. Times are from the epoch's end.
 The frozen node's own watchers wait for their heartbeat timeout, which is 3 s here and 11 s with 600 s epochs. Shorter
 heartbeats would cost packets all the time to shorten a rare delay. A keepalive and a heartbeat every second from every
 relay took half a core on each node.
+
+## Reserved capacity
+
+Funded keys had four watches of their own, but only relays presented a key: sponsor daemons, publishers and the command
+were anonymous, and exports and large requests had no reserve. With the shared slots full, a publisher did not start and
+a relay's export was refused (`internal/ledger/node/quota_test.go`).
+
+One quota type now gives each key a reserve for all three. An equal reserve for every funded key was rejected by
+arithmetic: 2,400 colluding relays with 4 MiB of requests each would hold 9.4 GiB. Keys that money can buy share a capped
+pool, and only those that the admin admits have large reserves.

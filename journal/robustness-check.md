@@ -59,6 +59,13 @@ add 60 MiB of rejected transactions, overlapping faults, shared relay outages, a
 
    A lower threshold for a late seal would only move the edge. `unpaid_time` is unchanged. The fault showed on 1 of 12
    networks, so a few clean ones are weak evidence.
+
+   A deterministic test then showed that the fault remained. `TestRepeatedRestartsMakeNoRelayAbsent` restarts all members
+   100 times, down for 0 s to two epochs and up for 0.3 or 2 s, and failed in all 8 combinations: a restart of under 2 s
+   went unnoticed, and the count no longer started again after an epoch. A leader now marks its first seal, which needs no
+   threshold. The limit of an epoch is measured against the median relay's last contact instead of the clock, so it applies
+   only while the ledger does record keepalives. An overdue keepalive is acknowledged only after its report is applied.
+   The cost: each election can delay the absence of a dead relay by one grace period, which is paid.
 4. **A relay logged the wrong verdict. Fixed.** A watch that resumes after a case closed only removes the case, so the
    log fell back to an older closed one. It now queries the verdict, and never returns to an earlier case
    (`TestCaseThatClosedWhileDisconnectedLogsItsOwnVerdict`).
@@ -66,7 +73,7 @@ add 60 MiB of rejected transactions, overlapping faults, shared relay outages, a
    and stay in every node's history, at about 1.3 MB a second for each key and node. A signer now has 64 MiB of rejected
    bodies over 4 KiB at each node, refilled at 1 KiB a second. A size limit for each action was rejected: a key could
    pad whichever action may be large. Small transactions, accepted or not, still grow the history at the rate limit,
-   which only a fee would stop.
+   which only a fee would stop. A [fee](transaction-fees.md) has since replaced this limit.
 
 ## Planted bugs
 `make robustness-mutations` caught 6 of 6 in both of its runs, each by the expected check and with about 6 faults.

@@ -36,7 +36,7 @@ In the reference workload a relay earns about 3,500 an epoch and may stake 1,000
 | Add pay to the stake | Pay follows relay count, so a group with 15% of stake and 40% of relays would outgrow 15% |
 | Delay all pay by four epochs | Safe, but a well-staked relay would wait 40 minutes for nothing |
 
-Chosen: hold only the part of the last four payments that the slash does not cover, and burn it on ejection. It reuses
+Chosen at first, and since [replaced](ejection-money.md): hold only the part of the last four payments that the slash does not cover, and burn it on ejection. It reuses
 the field that holds pay during a case. Only half of the slash counts as cover, because an accomplice can flag and win
 back the other half. `TestDroppingLosesMoneyAtAnyRatioOfPayToStake` covers pay from 0.01 to 1,000 times the stake.
 
