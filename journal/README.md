@@ -13,6 +13,7 @@ is the design on paper that preceded the code.
 | | [relay-fan-out](relay-fan-out.md) | One epoll loop with `crypto/tls` over memory |
 | | [relay-history-and-gaps](relay-history-and-gaps.md) | A subscription is a cursor into a shared history |
 | | [subscriber-overload](subscriber-overload.md) | Open the new link before closing the old one, and bound the handshakes |
+| | [head-proofs](head-proofs.md) | The publisher's signature proves where a subscription starts, and every relay is asked at a restart |
 | | [failover-stall](failover-stall.md) | A signature cache large enough for the backlog after a failover |
 | Audit | [covert-sampling](covert-sampling.md) | Windows of fixed length, opened at Poisson times |
 | | [adaptive-sentinel](adaptive-sentinel.md) | A sequential test that allows any sampling rate |

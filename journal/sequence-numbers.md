@@ -19,8 +19,8 @@ These were compared on paper; only the last was built.
 A message is next in order when `previous <= head < sequence`. That one comparison covers normal flow, a restart and a
 checkpoint, and receivers need no notion of a session. The stored reservation and the clock protect each other: reuse
 needs a lost file and a clock set back, together. A clean close stores each head, so the first message of the next run
-still exposes the loss of the last message of this one. After a crash that link is stale, and the loss of the crashed
-run's final messages at one relay goes unnoticed by that relay's subscribers.
+still exposes the loss of the last message of this one. After a crash that link is stale, so subscribers ask
+every relay for the crashed run's final message; see [head-proofs](head-proofs.md).
 
 ## Wrong guess
 The first plan was a block reservation alone, with the gap announced by a signed checkpoint. A relay that drops that

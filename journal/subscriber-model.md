@@ -15,8 +15,7 @@ interval; a line-by-line comparison with `subscriber/` found the rest.
 
 Both now import `internal/failover`, and the model returns to its primary. The constants cannot diverge again; the logic
 still can. The model also omits a client's limit on outage reports, which binds only with many subscriptions in one
-process. The TypeScript subscriber has its own copy of the constants, with the same scores and intervals, and sends no
-copies of a departure's report.
+process. The TypeScript subscriber has its own copy of the constants, with the same scores and intervals.
 
 ## Which interval
 `streamjury-sim trials --pattern '^(random|random-no-sentinel|mixed)$' --runs 9`, seed 1, at 762bb5f with
