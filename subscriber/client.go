@@ -10,16 +10,10 @@ import (
 	"net"
 	"time"
 
-	"golang.org/x/time/rate"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/issuerclient"
-)
-
-// A client sends few reports of unavailable relays, however many subscriptions it has.
-const (
-	outageReportsPerSecond = 2
-	outageReportBurst      = 32
 )
 
 // Config holds a Client's options. The zero value is valid.
@@ -39,7 +33,9 @@ type Client struct {
 	signatures    *signatureCache
 	dials         *dialGate
 	runEnds       *runEndCache
-	outageReports *rate.Limiter
+	latenessTests *semaphore.Weighted
+	// The allowances are separate, so that an outage cannot suppress the reports about a late relay.
+	outageReports, latenessReports reportAllowance
 }
 
 // NewClient returns a Client. It opens no connection.
@@ -52,7 +48,8 @@ func NewClient(config Config) *Client {
 	}
 	return &Client{
 		config: config, issuers: issuerclient.NewPool(config.Dial), signatures: newSignatureCache(),
-		dials: newDialGate(), runEnds: newRunEndCache(), outageReports: rate.NewLimiter(outageReportsPerSecond, outageReportBurst),
+		dials: newDialGate(), runEnds: newRunEndCache(), latenessTests: semaphore.NewWeighted(maxLatenessTests),
+		outageReports: newReportAllowance(), latenessReports: newReportAllowance(),
 	}
 }
 

@@ -55,14 +55,17 @@ func (s *Subscription) connect(ctx context.Context, isNew bool) error {
 		}
 		outcome := s.openLink(ctx, plan)
 		if opened := s.recordOutcome(outcome); opened != nil {
-			if s.report == nil && len(outcome.failed) > 0 && outcome.failed[0] == s.grant.relays[0] {
-				s.reportUnavailable(s.grant.relays[0])
+			if len(outcome.failed) > 0 && outcome.failed[0] == s.grant.relays[0] {
+				s.reportOutage(s.grant.relays[0])
 			}
 			s.setLink(opened)
 			if isNew {
 				s.head = s.findStart(ctx)
 			}
 			return nil
+		}
+		if outcome.link == nil {
+			s.discardOutageReport()
 		}
 		if refusal != nil {
 			return refusal
@@ -123,6 +126,9 @@ func (s *Subscription) setLink(next *link) {
 	next.record = s.getRecord(next.relay)
 	s.liveness.resetForLink(next.isStalled, time.Now())
 	s.standby.scheduleReturn(s.grant.epochLength)
+	if !next.isPrompt {
+		s.discardOutageReport()
+	}
 	s.sendPendingReport()
 }
 
@@ -150,15 +156,16 @@ func (s *Subscription) recordRelayFailure(cause error) {
 		record.isBanned = true
 		s.prepareReport(s.link.relay, false)
 		s.spreadReport()
-	default:
-		if !s.liveness.isStalled && errors.Is(cause, errBehind) {
-			// The relay withheld messages while it claimed to be current, which a restart or an outage does not do.
-			record.missedCount = max(record.missedCount, 1)
-		}
-		s.reportUnavailable(s.link.relay)
-		if !s.liveness.isStalled && (errors.Is(cause, errBehind) || errors.Is(cause, errLateDelivery)) {
+	case errors.Is(cause, errBehind) && !s.liveness.isStalled && s.liveness.pingSentAt.IsZero():
+		// The relay answered a ping and withheld messages, which no restart, outage or overload does.
+		if record.missedCount = max(record.missedCount, 1); record.isReportDue(s.grant.epochLength) {
+			s.prepareReport(s.link.relay, true)
 			s.spreadReport()
 		}
+	case errors.Is(cause, errLateDelivery) && !s.liveness.isStalled:
+		s.reportLateness()
+	default:
+		s.reportOutage(s.link.relay)
 	}
 	record.failedAt, record.lateCount = time.Now(), 0
 	s.updateStats(func(stats *Stats) { stats.Failovers++ })

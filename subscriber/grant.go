@@ -52,3 +52,7 @@ func newGrant(encoded *apiv1.Grant) (*grant, error) {
 
 // getHalfLife returns the time after which a connection moves to a newer ticket.
 func (g *grant) getHalfLife() time.Time { return g.issuedAt.Add(g.expiresAt.Sub(g.issuedAt) / 2) }
+
+// getPromptDialTime returns the longest dial that shows a working network. A dial takes three round trips, so a path
+// that is this fast cannot explain a delivery after the deadline.
+func (g *grant) getPromptDialTime() time.Duration { return max(g.deadline, time.Second) }

@@ -23,7 +23,9 @@ type link struct {
 	openedAt   time.Time
 	backlogEnd Sequence
 	isStalled  bool
-	headProof  wire.HeadProof
+	// isPrompt is false after a slow dial. The subscriber's own host or network may then be why another relay failed.
+	isPrompt  bool
+	headProof wire.HeadProof
 	// provenHead and proofErr are the result of verifying headProof. A repair's link leaves them unset.
 	provenHead wire.ProvenHead
 	proofErr   error
@@ -108,11 +110,13 @@ func (s *Subscription) dialRelay(ctx context.Context, plan dialPlan, relay *apiv
 	err = s.client.dials.runDial(ctx, func() error {
 		ctx, cancel := context.WithTimeout(ctx, plan.timeout)
 		defer cancel()
+		startedAt := time.Now()
 		connection, ack, err := relayclient.Subscribe(ctx, s.client.config.Dial, relay, plan.grant.network, s.key, plan.request.CloneVT())
 		if err == nil {
 			opened = &link{
 				connection: connection, relay: relay, grant: plan.grant, openedAt: time.Now(),
 				backlogEnd: Sequence(ack.GetHead()), isStalled: ack.GetStalled(), headProof: ack.GetHeadProof(),
+				isPrompt: time.Since(startedAt) <= plan.grant.getPromptDialTime(),
 			}
 		}
 		return err

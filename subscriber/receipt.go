@@ -54,11 +54,31 @@ func (s *Subscription) recordGap(until Sequence) {
 	}
 }
 
-// reportUnavailable draws on the client's allowance, because one restart or partition fails many subscriptions at
-// once and a few of their reports say as much as all.
-func (s *Subscription) reportUnavailable(relay *apiv1.RelayEndpoint) {
-	if s.getRecord(relay).isReportDue(s.grant.epochLength) && s.client.outageReports.Allow() {
+// reportOutage sends one report in each report interval, whichever relays fail: several failures at once have a shared
+// cause. It also draws on the client's allowance, because a few reports of one restart or partition say as much as all.
+func (s *Subscription) reportOutage(relay *apiv1.RelayEndpoint) {
+	epochLength := s.grant.epochLength
+	isDue := s.getRecord(relay).isReportDue(epochLength) && time.Since(s.outageReportedAt) >= failover.GetReportInterval(epochLength)
+	if s.report == nil && isDue && s.client.outageReports.spend(epochLength) {
+		s.outageReportedAt = time.Now()
 		s.prepareReport(relay, true)
+	}
+}
+
+// reportLateness sends copies only about the first of several late relays in a row.
+func (s *Subscription) reportLateness() {
+	if s.link.record.isReportDue(s.grant.epochLength) && s.client.latenessReports.spend(s.grant.epochLength) {
+		if s.prepareReport(s.link.relay, true); s.lateness.attemptCount <= 1 && s.client.latenessReports.isNearlyFull() {
+			s.spreadReport()
+		}
+	}
+}
+
+// discardOutageReport runs when the other relays are unreachable or slow too. It keeps a report of missed messages.
+func (s *Subscription) discardOutageReport() {
+	if s.report.GetUnavailable() && s.report.GetMissedCount() == 0 {
+		s.records[RelayID(s.report.GetRelayId())].reportedAt = time.Time{}
+		s.report, s.outageReportedAt = nil, time.Time{}
 	}
 }
 

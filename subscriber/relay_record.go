@@ -10,7 +10,6 @@ import (
 var (
 	errForgedMessage = errors.New("message is not signed by the stream's publisher")
 	errSustainedLoss = errors.New("relay keeps dropping messages")
-	errLateDelivery  = errors.New("relay keeps delivering after the stream's deadline")
 )
 
 // relayRecord is a subscription's experience of one relay.
@@ -42,15 +41,11 @@ func (r *relayRecord) recordForgery() {
 
 // checkService returns the reason to leave the relay, if any.
 func (r *relayRecord) checkService() error {
-	switch {
-	case r.lossScore >= failover.BanScore:
-		r.lossScore = 0
-		return errSustainedLoss
-	case r.lateCount >= failover.MaxLateCount:
-		return errLateDelivery
-	default:
+	if r.lossScore < failover.BanScore {
 		return nil
 	}
+	r.lossScore = 0
+	return errSustainedLoss
 }
 
 func (r *relayRecord) isReportDue(epochLength time.Duration) bool {

@@ -26,6 +26,8 @@ const (
 	purposeReplace
 	// purposeCompare leaves a silent or stalled relay, unless the other is no better: then the publisher is silent.
 	purposeCompare
+	// purposeLeaveLate leaves a late relay, unless the dial is slow too. It holds one of Client.latenessTests.
+	purposeLeaveLate
 )
 
 // standby opens a second link in the background while the current one is still read. A subscription thus gives up
@@ -62,6 +64,9 @@ func (s *Subscription) startStandby(purpose standbyPurpose, relays ...*apiv1.Rel
 	s.standby.purpose, s.standby.outcome, s.standby.cancel = purpose, outcomes, cancel
 	go func() {
 		outcomes <- s.openLink(ctx, plan)
+		if purpose == purposeLeaveLate {
+			s.client.latenessTests.Release(1)
+		}
 		s.interruptRead()
 		<-ctx.Done()
 		select {
@@ -98,14 +103,18 @@ func (s *Subscription) finishStandby(outcome dialOutcome) {
 	opened := s.recordOutcome(outcome)
 	switch purpose := s.standby.purpose; {
 	case purpose == purposeReplace:
-		s.recordRelayFailure(errUnresponsive)
+		if s.recordRelayFailure(errUnresponsive); opened == nil {
+			s.discardOutageReport()
+		}
 	case opened == nil:
 		if purpose == purposeReturn && len(outcome.failed) > 0 {
-			s.reportUnavailable(outcome.failed[0])
+			s.reportOutage(outcome.failed[0])
 			s.sendPendingReport()
 		}
 		return
 	case purpose == purposeReturn && !opened.isStalled:
+	case purpose == purposeLeaveLate && opened.isPrompt && !opened.isStalled:
+		s.recordRelayFailure(errLateDelivery)
 	case purpose == purposeCompare && (opened.backlogEnd > s.head || (s.liveness.lacksPublisher() && !opened.isStalled)):
 		s.recordRelayFailure(errBehind)
 	default:

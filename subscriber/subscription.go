@@ -11,6 +11,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/failover"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/relayclient"
@@ -53,12 +54,15 @@ type Subscription struct {
 	// head is the sequence number up to which nothing more is due. It is 0 only while no relay has proved a start.
 	head Sequence
 	// ready holds accepted messages and gaps that Next has not returned; repairs bound it by maxRepairMessages.
-	ready    []delivery
-	link     *link
-	records  map[RelayID]*relayRecord
-	report   *apiv1.Receipt
-	liveness liveness
-	standby  standby
+	ready   []delivery
+	link    *link
+	records map[RelayID]*relayRecord
+	report  *apiv1.Receipt
+	// outageReportedAt is the time of the last report of an unavailable relay.
+	outageReportedAt time.Time
+	liveness         liveness
+	lateness         lateness
+	standby          standby
 	// watchedDone is the Done channel whose closing interrupts reads, until stopWatching is called.
 	watchedDone <-chan struct{}
 
@@ -210,9 +214,12 @@ func (s *Subscription) handleSignedFrame(ctx context.Context, frame wire.Frame, 
 	} else {
 		s.acceptMessage(message, s.link.getRelayID())
 		record.recordDelivery()
-		isLate := s.liveness.getLateness(message, now) > s.grant.deadline
-		if isLate && hasWaited && !s.link.isRecentBacklog(message.Sequence, now) {
-			record.lateCount++
+		if s.liveness.getLateness(message, now) <= s.grant.deadline {
+			s.lateness.recordTimelyDelivery(now)
+		} else if hasWaited && !s.link.isRecentBacklog(message.Sequence, now) {
+			if record.lateCount++; record.lateCount >= failover.MaxLateCount {
+				s.startLatenessTest(now)
+			}
 		}
 	}
 	return record.checkService()

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/streamjury/streamjury/internal/browsertest"
+	"github.com/streamjury/streamjury/internal/failover"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/relay"
@@ -241,4 +242,26 @@ func TestBrowserLosesNoMessageSilently(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBrowserReportsOneOfSeveralOutages(t *testing.T) {
+	p := openTimedBrowserPage(t, longEpochTiming)
+	p.startReading()
+	p.stopRelaysInTurn(func(expected [][]byte) protocol.RelayID { return p.requirePayloads(expected).RelayID })
+	p.waitUntil("subscription.statistics.lossReportCount === 1")
+}
+
+func TestBrowserKeepsItsLateRelayWhileNoOtherAnswers(t *testing.T) {
+	p := openTimedBrowserPage(t, shortDeadlineTiming)
+	primary := p.startReading()
+	for id, assigned := range p.relays {
+		if id != primary {
+			require.NoError(t, assigned.server.Close())
+		}
+	}
+	p.relays[primary].delayMessages()
+	for range 2 * failover.MaxLateCount {
+		p.requirePayloads(p.publishMessages(1, 8))
+	}
+	p.waitUntil("subscription.statistics.failoverCount === 0")
 }

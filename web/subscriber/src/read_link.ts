@@ -45,7 +45,8 @@ export async function* readLink(session: Session, link: Link, primaryReturn: Pri
         const signed = await session.keeper.grant.verifier.verifyFrame(frame);
         // The relay states backlogEnd, so a backlog excuses lateness for one heartbeat interval only.
         const isRecentBacklog = signed.sequence <= link.backlogEnd && performance.now() - link.openedAtMs < heartbeatMs;
-        const isLate = session.checkLateness(signed) && hasWaited && !isRecentBacklog;
+        const isPastDeadline = session.checkLateness(signed);
+        const isLate = isPastDeadline && hasWaited && !isRecentBacklog;
         const precedingPosition = frame.type === FrameType.Message ? signed.sequence - 1n : signed.sequence;
         if (precedingPosition > session.head) {
           await session.recordGap(link, signed.previous);
@@ -65,8 +66,11 @@ export async function* readLink(session: Session, link: Link, primaryReturn: Pri
         if (record.takeSustainedLoss()) {
           throw new SustainedLossError(`relay ${link.relay.relayId} keeps dropping messages`);
         }
-        if (isNewMessage && isLate && ++lateCount >= maxLateCount) {
-          throw new (link.isStalled ? Error : WithholdingError)(`relay ${link.relay.relayId} keeps delivering after the stream's deadline`);
+        if (isNewMessage && !isPastDeadline) {
+          session.lateness.recordTimelyDelivery();
+        } else if (isNewMessage && isLate && ++lateCount >= maxLateCount && (await session.lateness.checkOtherRelay(session, link))) {
+          const isFirstLateRelay = !link.isStalled && session.lateness.attemptCount <= 1;
+          throw new (isFirstLateRelay ? WithholdingError : Error)(`relay ${link.relay.relayId} keeps delivering after the stream's deadline`);
         }
         if (isFresh) {
           continue;

@@ -129,6 +129,9 @@ export async function* compareWithOtherRelay(session: Session, link: Link, compa
   const other = others[comparisonCount % others.length];
   const result = other && (yield* fetchMessages(session, other, maxSequence, relayTimeoutMs));
   if (session.head !== head || result?.retainedAfter || result?.restart || (lacksPublisher && result?.isStalled === false)) {
+    if (!link.isStalled) {
+      session.getRecord(link.relay).missedCount ||= 1;
+    }
     throw new (link.isStalled ? Error : WithholdingError)(`relay ${link.relay.relayId} is behind relay ${other?.relayId}`);
   }
 }

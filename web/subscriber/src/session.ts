@@ -3,6 +3,7 @@ import type { Message } from "./delivery.js";
 import type { RelayEndpoint } from "./generated/streamjury/v1/records_pb.js";
 import { CloseCode, type Receipt, ReceiptSchema, type Subscribe } from "./generated/streamjury/v1/stream_pb.js";
 import { GrantKeeper, type IssuerOptions } from "./issuer.js";
+import { Lateness } from "./lateness.js";
 import { Link, LinkClosedError } from "./link.js";
 import { RelayRecord } from "./relay_record.js";
 import { getRetryDelayMs, sleep } from "./retry.js";
@@ -13,6 +14,8 @@ import { encodeControl, FrameType, ProtocolError, type SignedFrame } from "./wir
 export const relayTimeoutMs = 2000;
 /** Further relays that get the report about a dropping relay, because its first recipient may collude. */
 const reportCopyCount = 3;
+/** A relay that closes with one of these is not reported. */
+const blamelessCodes = [CloseCode.NOT_ASSIGNED, CloseCode.SLOW_READER, CloseCode.TICKET_EXPIRED];
 const maxNonceSize = 32;
 /** Covers the jump in sequence numbers at a publisher's restart. */
 const maxMissedPerGap = 1024;
@@ -44,6 +47,7 @@ type SubscribeRequest = Pick<Subscribe, "afterSequence" | "untilSequence" | "los
 export class Session {
   readonly statistics: Statistics = { repairedMessageCount: 0, failoverCount: 0, receiptCount: 0, lossReportCount: 0 };
   readonly keeper: GrantKeeper;
+  readonly lateness = new Lateness();
   /** The sequence number up to which nothing more is due. It is 0 only while no relay has proved a start. */
   head: bigint;
   /** The smallest arrival time minus publish time seen; it absorbs the clock offset. */
@@ -52,6 +56,7 @@ export class Session {
   private readonly records = new Map<number, RelayRecord>();
   /** A loss report for the next other relay that the subscription contacts. */
   private report: Receipt | undefined;
+  private outageReportedAtMs = -Infinity;
 
   constructor(
     private readonly options: SubscribeOptions,
@@ -84,6 +89,9 @@ export class Session {
         } catch (error) {
           failure = error;
         }
+      }
+      if (this.report?.unavailable && this.report.missedCount === 0) {
+        this.report = undefined; // No relay is reachable, so the subscriber's own network is the likely cause.
       }
       if (this.keeper.refusal || pass + 1 >= maxPassCount) {
         throw this.keeper.refusal ?? failure;
@@ -149,16 +157,15 @@ export class Session {
     if (cause instanceof ProtocolError) {
       record.recordForgery();
     }
-    if (cause instanceof WithholdingError) {
-      record.missedCount ||= 1;
-    }
     const isDropping = cause instanceof ProtocolError || cause instanceof SustainedLossError;
     record.isBanned ||= isDropping;
-    if (isDropping || (this.isReportDue(record) && !(cause instanceof LinkClosedError && cause.code !== CloseCode.UNSPECIFIED))) {
+    if (isDropping || (cause instanceof WithholdingError && this.isReportDue(record))) {
       await this.prepareReport(link, !isDropping);
-      if (this.report && (isDropping || cause instanceof WithholdingError)) {
+      if (this.report) {
         this.sendReportCopies(this.report, this.listOtherRelays(link).slice(1));
       }
+    } else if (!(cause instanceof LinkClosedError && blamelessCodes.includes(cause.code))) {
+      await this.reportOutage(link);
     }
     if (performance.now() - link.openedAtMs < relayTimeoutMs) { // Relays that accept and close must not cause a busy loop.
       await sleep(getRetryDelayMs(0, 200, 200), this.signal);
@@ -186,8 +193,16 @@ export class Session {
     }
   }
 
-  private isReportDue(record: RelayRecord): boolean {
-    return performance.now() - record.reportedAtMs >= this.keeper.grant.epochMs / 10;
+  /** Sends one report in each report interval, whichever relays fail: several failures at once have a shared cause. */
+  private async reportOutage(link: Link): Promise<void> {
+    if (!this.report && this.isReportDue(this.getRecord(link.relay)) && this.isReportDue({ reportedAtMs: this.outageReportedAtMs })) {
+      this.outageReportedAtMs = performance.now();
+      await this.prepareReport(link, true);
+    }
+  }
+
+  private isReportDue({ reportedAtMs }: { reportedAtMs: number }): boolean {
+    return performance.now() - reportedAtMs >= this.keeper.grant.epochMs / 10;
   }
 
   private async prepareReport(link: Link, isUnavailable: boolean): Promise<void> {
