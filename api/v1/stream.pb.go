@@ -625,6 +625,7 @@ func (x *Attach) GetStreamIds() []uint32 {
 // stream's retained messages above the head, then a Checkpoint, then live messages. On this connection a message
 // that does not follow the head means that the publisher no longer retains the messages between.
 // The publisher sends Ping after a heartbeat interval without a frame from the relay, and before it closes.
+// While frames arrive, the relay sends an unsolicited Pong every half heartbeat interval.
 type Resume struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StreamIds     []uint32               `protobuf:"varint,1,rep,packed,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty"`

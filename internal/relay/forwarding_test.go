@@ -224,3 +224,12 @@ func TestCatchUpReachesOnlySubscribersThatAskedForOldMessages(t *testing.T) {
 		}
 	}
 }
+
+func TestRelayAcknowledgesPublisherWithoutPing(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	publisher := f.attach(0, 0)
+	f.clockOffset.Add(int64(wire.GetHeartbeatInterval(time.Hour) * 3 / 4))
+	require.NoError(t, publisher.WriteFrames(f.signMessage(1, 20)))
+	publisher.expectFrame(wire.TypePong)
+}

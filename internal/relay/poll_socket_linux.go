@@ -20,6 +20,11 @@ const (
 	maxUnsentKernelBytes = 128 << 10
 	// maxPendingBytes is reached only by a client that requests TLS key updates and never reads the answers.
 	maxPendingBytes = 4 * maxBatchBytes
+	// maxQueueingDelay is the round-trip time above its minimum from which a path is congested. It exceeds the
+	// 200 ms for which a client may delay an acknowledgement.
+	maxQueueingDelay = 250 * time.Millisecond
+	// congestionCheckInterval is the number of writes between two readings of the round-trip time.
+	congestionCheckInterval = 16
 )
 
 // pollSocket is a TLS connection that the poller serves. crypto/tls still encrypts and decrypts every record,
@@ -32,6 +37,9 @@ type pollSocket struct {
 	hasFailed bool
 	// sendFlags is MSG_MORE while the answer to the first frame is written, so that its parts share packets.
 	sendFlags uint16
+	// sendCount wraps around. isCoalescing is true while Nagle's algorithm is on.
+	sendCount    uint8
+	isCoalescing bool
 	// pending is ciphertext that the kernel has not accepted.
 	pending    []byte
 	transport  memoryTransport
@@ -101,6 +109,26 @@ func (k *pollSocket) send(frames []byte) {
 		k.failSocket()
 	}
 	k.writeOutput()
+	if k.sendCount++; k.sendCount%congestionCheckInterval == 0 {
+		k.updateCoalescing()
+	}
+}
+
+// updateCoalescing turns Nagle's algorithm on while the path is congested. A connection then sends one partial packet
+// in each round trip, so the packet rate falls as the queue grows (journal/subscriber-overload.md).
+func (k *pollSocket) updateCoalescing() {
+	info, err := unix.GetsockoptTCPInfo(int(k.descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return
+	}
+	isCongested := time.Duration(int64(info.Rtt)-int64(info.Min_rtt))*time.Microsecond > maxQueueingDelay
+	noDelay := 1
+	if isCongested {
+		noDelay = 0
+	}
+	if isCongested != k.isCoalescing && unix.SetsockoptInt(int(k.descriptor), unix.IPPROTO_TCP, unix.TCP_NODELAY, noDelay) == nil {
+		k.isCoalescing = isCongested
+	}
 }
 
 func (k *pollSocket) isBlocked() bool { return k.hasFailed || len(k.pending) > 0 }

@@ -27,8 +27,10 @@ type publisherLink struct {
 	// meanInterval is a moving average of the time between reads.
 	meanInterval time.Duration
 	// pingedAt is zero unless a Ping is unanswered.
-	pingedAt  time.Time
-	isSuspect bool
+	pingedAt time.Time
+	// acknowledgedAt is the time of the last unsolicited Pong.
+	acknowledgedAt time.Time
+	isSuspect      bool
 	// isProven is set once the link has attached a stream.
 	isProven bool
 }
@@ -39,7 +41,7 @@ func (s *Server) getPublisherTimeout() time.Duration {
 }
 
 func (s *Server) startPublisherLocked(c *connection, key identity.PublicKey, attach wire.Frame) error {
-	c.publisher = &publisherLink{key: key, receivedAt: s.now, meanInterval: minPingSilence}
+	c.publisher = &publisherLink{key: key, receivedAt: s.now, acknowledgedAt: s.now, meanInterval: minPingSilence}
 	c.deadline = s.now.Add(s.getPublisherTimeout())
 	s.publishers[c.publisher] = c
 	s.unprovenLinkCount++
@@ -151,6 +153,11 @@ func (s *Server) detachPublisherLocked(link *publisherLink) {
 // checkPublisherLocked pings a link that has gone silent, and marks it suspect when no frame follows.
 func (s *Server) checkPublisherLocked(c *connection) {
 	link := c.publisher
+	// The publisher's own Ping would wait behind its messages, and on a congested link time out while they arrive.
+	if link.receivedAt.Sub(link.acknowledgedAt) > wire.GetHeartbeatInterval(s.config.EpochLength)/2 && !c.socket.isBlocked() {
+		link.acknowledgedAt = s.now
+		c.sendControl(wire.TypePong, &apiv1.Pong{})
+	}
 	if !link.pingedAt.IsZero() {
 		link.isSuspect = s.now.Sub(link.pingedAt) > pongTimeout
 	} else if s.now.Sub(link.receivedAt) > max(minPingSilence, pingSilenceFactor*link.meanInterval) && !c.socket.isBlocked() {
