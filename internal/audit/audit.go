@@ -218,6 +218,12 @@ func (a *Audit) NeedsTarget() bool {
 	return a.missCount > 0 || a.unconfirmedFailureCount > 0 || a.availability.failureCount > 0
 }
 
+// IsExcusedByAbsence reports whether the accused's absence from the ledger ends the audit. It ends only one that has
+// gathered nothing else, or a relay could erase the evidence against it by withholding a few keepalives.
+func (a *Audit) IsExcusedByAbsence() bool {
+	return a.now.Sub(a.startedAt) < a.plan.epochLength/3 && a.missCount < observedLossMissCount
+}
+
 // UpdateTarget raises the loss allowance of an accused that has gained streams or subscribers since the audit began.
 // It may spend the larger allowance on the streams that the audit samples.
 func (a *Audit) UpdateTarget(target *apiv1.AuditTarget) {
@@ -287,6 +293,9 @@ func (a *Audit) Record(now protocol.Timestamp, request SampleRequest, result Sam
 		a.availability.record(now, request, result)
 	} else {
 		request.lossTest.record(now, request, result)
+		if result.Outcome == OutcomeServed && a.availability.failedStreams[request.Stream] {
+			a.availability.recordSuccess(request, result)
+		}
 		if isUnavailable {
 			if a.unconfirmedFailureCount++; request.Witnessed || a.unconfirmedFailureCount >= unconfirmedFailureLimit {
 				a.availability.start(now)

@@ -64,11 +64,12 @@ type availabilityTest struct {
 	failedStreams map[protocol.StreamID]bool
 	recoveryCount int
 	// excusedEvidence parallels excusedCounts in an adaptive test, and totalEvidence holds all failures.
-	excusedEvidence []evidence
-	totalEvidence   evidence
-	logEvidence     float64
-	isPositive      bool
-	isStoppedClean  bool
+	excusedEvidence        []evidence
+	expectedAt, surgeUntil protocol.Timestamp
+	totalEvidence          evidence
+	logEvidence            float64
+	isPositive             bool
+	isStoppedClean         bool
 }
 
 func (t *availabilityTest) start(now protocol.Timestamp) {
@@ -112,9 +113,7 @@ func (t *availabilityTest) record(now protocol.Timestamp, request SampleRequest,
 		return
 	case OutcomeServed, OutcomeMissed:
 		t.sampleCount++
-		if result.DeliveredCount > 0 || result.Outcome == OutcomeMissed {
-			t.recordSuccess(request)
-		}
+		t.recordSuccess(request, result)
 	case OutcomeInconclusive:
 	}
 	t.credit = max(0, t.credit-1)
@@ -125,9 +124,13 @@ func (t *availabilityTest) record(now protocol.Timestamp, request SampleRequest,
 	}
 }
 
-func (t *availabilityTest) recordSuccess(request SampleRequest) {
+func (t *availabilityTest) recordSuccess(request SampleRequest, result SampleResult) {
+	wasDeclared, hasFailed := t.failedStreams[request.Stream]
+	if result.DeliveredCount == 0 && result.Outcome != OutcomeMissed && !wasDeclared {
+		return // An empty window shows only that the relay no longer declares an outage.
+	}
 	t.failureRun = 0
-	if t.failedStreams[request.Stream] && float64(request.OpenedAt.Sub(t.lastFailureAt)) >= recoveryEpochFraction*float64(t.epochLength) {
+	if hasFailed && float64(request.OpenedAt.Sub(t.lastFailureAt)) >= recoveryEpochFraction*float64(t.epochLength) {
 		if t.recoveryCount++; t.recoveryCount >= recoverySampleCount {
 			t.failedStreams = nil
 		}
@@ -145,7 +148,7 @@ func (t *availabilityTest) recordFailure(now protocol.Timestamp, request SampleR
 		t.excusedCounts = append(t.excusedCounts, 0)
 	}
 	if t.failedStreams != nil {
-		t.failedStreams[request.Stream] = true
+		t.failedStreams[request.Stream] = result.IsDeclared
 	}
 	isExcusable := request.OpenedAt.Sub(t.outageStartAt) <= GetOutageAllowance(t.epochLength)
 	if isExcusable {

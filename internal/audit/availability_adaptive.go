@@ -8,15 +8,33 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// getAdaptiveRate takes the full rate only for failures that may go unexcused. A stall shows only at the end of a
-// window, too late to raise the rate, so the full rate continues between recurring outages.
+const (
+	// surgeEpochFraction is how long the full rate lasts after a failure or a report.
+	surgeEpochFraction = 0.035
+	// sufficientFailureCount in an outage that may be excused is as much as the test can use.
+	sufficientFailureCount = 30
+	recurringFactor        = 2
+)
+
+// getAdaptiveRate takes the full rate only during an outage, and only for failures that may go unexcused.
 func (t *availabilityTest) getAdaptiveRate(now protocol.Timestamp) float64 {
+	outageCount := len(t.excusedCounts)
 	isExcusable := t.failedStreams != nil && now.Sub(t.outageStartAt) < GetOutageAllowance(t.epochLength)
-	switch isRecurring := len(t.excusedCounts) >= excusedOutageCount; {
-	case isExcusable && (!isRecurring || t.failureRun >= excusedRunLimit), t.failureCount == 0, t.credit == 0 && !isRecurring:
-		return t.rule.idleSamplesPerEpoch
-	default:
+	isProlonged := t.failedStreams != nil && !isExcusable
+	if isProlonged || (now < t.surgeUntil && (!isExcusable || t.excusedCounts[outageCount-1] < sufficientFailureCount)) {
 		return t.rule.samplesPerEpoch
+	} else if outageCount > 1 {
+		return recurringFactor * t.rule.idleSamplesPerEpoch
+	}
+	return t.rule.idleSamplesPerEpoch
+}
+
+// expectOutage follows a report of an outage, which a sample would show only at the end of its window. Reports
+// that no failure confirms are followed less often.
+func (t *availabilityTest) expectOutage(now protocol.Timestamp) {
+	if (t.lastFailureAt >= t.expectedAt || now.Sub(t.expectedAt) > t.epochLength/5) && now >= t.surgeUntil {
+		t.start(now)
+		t.expectedAt, t.surgeUntil = now, now.Add(scaleDuration(t.epochLength, surgeEpochFraction))
 	}
 }
 
@@ -26,6 +44,7 @@ func (t *availabilityTest) weighFailure(now protocol.Timestamp, request SampleRe
 	if len(t.excusedEvidence) < len(t.excusedCounts) {
 		t.excusedEvidence = append(t.excusedEvidence, evidence{})
 	}
+	t.surgeUntil = max(t.surgeUntil, request.OpenedAt.Add(scaleDuration(t.epochLength, surgeEpochFraction)))
 	// A refusal withholds a whole window.
 	failedCount := cmp.Or(result.BehindCount, t.design.messagesPerSample)
 	honestMean := honestFailureFraction * t.design.exposedPerSample * request.samplesPerEpoch

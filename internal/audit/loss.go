@@ -72,7 +72,9 @@ type lossTest struct {
 	firstMissAt    protocol.Timestamp
 	lastMissAt     protocol.Timestamp
 	honestMean     float64
-	evidence       evidenceWindows
+	// recentLoss is the loss fraction of about the last recentMessageCount sampled messages.
+	recentLoss float64
+	evidence   evidenceWindows
 	// logEvidence is ln(1/p), where p bounds the probability that an honest relay causes the misses.
 	logEvidence    float64
 	isAlert        bool

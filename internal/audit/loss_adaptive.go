@@ -19,6 +19,8 @@ func (t *lossTest) getAdaptiveRate(now protocol.Timestamp, freeCredit float64) f
 	return max(minRate, min(maxRate, t.rule.samplesPerEpoch*freeCredit))
 }
 
+const recentMessageCount = 20
+
 const anticipation, maxAnticipation = 2, 6
 
 // weighSample adds a sample to an adaptive test, whose evidence and credit count every missing message.
@@ -26,6 +28,9 @@ func (t *lossTest) weighSample(request SampleRequest, result SampleResult) {
 	deliveredCount, maxCount := float64(result.DeliveredCount), math.Ceil(2*t.messagesPerSample)
 	t.evidence.addSample(t.getElapsedEpochs(request.OpenedAt), result.MissedCount,
 		deliveredCount-weightMargin*t.messagesPerSample, t.meanPerSample*request.samplesPerEpoch)
+	if messageCount := deliveredCount + float64(result.MissedCount); messageCount > 0 {
+		t.recentLoss -= math.Expm1(-messageCount/recentMessageCount) * (float64(result.MissedCount)/messageCount - t.recentLoss)
+	}
 	if result.MissedCount > 0 {
 		// recordMiss adds the credit of the first missing message.
 		t.credit += t.rule.creditPerMiss*(min(float64(result.MissedCount), maxCount)-1) - min(deliveredCount, maxCount)

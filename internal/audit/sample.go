@@ -56,6 +56,8 @@ type SampleResult struct {
 	// BehindCount is, for OutcomeUnavailable, the number of the witness's messages that the accused did not deliver in
 	// time, scaled to the requested window. It is 0 for a refusal or silence.
 	BehindCount float64
+	// IsDeclared is true for OutcomeUnavailable when the accused refused the subscription or declared a stall.
+	IsDeclared bool
 	// IsConcealed is true for a miss that only the cross-check revealed.
 	IsConcealed bool
 	// Cost is the number of audit messages that the sample used, its witness included.

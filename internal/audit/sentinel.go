@@ -21,6 +21,10 @@ const (
 )
 
 const (
+	// minOutageLevel is the level from which a report of an outage starts witnessed samples.
+	minOutageLevel = 2
+	repeatLevel    = 5
+	repeatCredit   = 50
 	// minAuditLevel is the level at which an audit starts.
 	minAuditLevel = 0.3
 	// creditPerLevel is the number of deliveries that are sampled at once when reports raise a level by 1.
@@ -77,7 +81,9 @@ func (s *Sentinel) getRelay(id protocol.RelayID) *watchedRelay {
 }
 
 func (s *Sentinel) getLevel(now protocol.Timestamp, relay *watchedRelay) float64 {
-	return s.allocator.getLevel(relay.getSuspicion(now, s.epochLength))
+	// After a fault that samples showed, the level falls as a suspicion's does, whatever the price.
+	faultLevel := sustainedLossLevel - float64(now-relay.faultSeenAt)/float64(getSuspicionTimeConstant(s.epochLength).Milliseconds())
+	return max(faultLevel, s.allocator.getLevel(relay.getSuspicion(now, s.epochLength)))
 }
 
 // AddReport implements Selector.
@@ -93,13 +99,18 @@ func (s *Sentinel) AddReport(now protocol.Timestamp, report Report) bool {
 	// The loss may be intermittent, so the time just after a report is the best one for samples.
 	credit := creditPerLevel * (level - oldLevel)
 	if running := relay.audit; running != nil {
-		running.loss.credit += credit
-		if report.Unavailable && credibility > 0.5 && running.availability.failureCount > 0 {
-			running.availability.start(now)
+		if running.loss.missCount >= 3 && level >= repeatLevel && report.MissedCount > 0 && credibility > 0.1 && running.loss.credit < 10 && now.Sub(relay.lookUntil) > s.epochLength/10 {
+			credit += repeatCredit
+		}
+		if running.loss.credit += credit; credit > creditPerLevel/2 {
+			relay.lookUntil = now.Add(s.epochLength / 40)
+		}
+		if report.Unavailable && credibility > 0.1 && level >= minOutageLevel {
+			running.availability.expectOutage(now)
 		}
 		running.reschedule(now)
 	} else {
-		relay.credit += credit
+		relay.credit, relay.lookUntil = relay.credit+credit, now.Add(s.epochLength/40)
 		s.queueRelay(now, relay, level)
 	}
 	return credibility > 0.1
@@ -155,11 +166,11 @@ func (s *Sentinel) reviewRelays(now protocol.Timestamp) {
 		if relay.isSelected {
 			return false
 		}
-		suspicion := relay.getSuspicion(now, s.epochLength)
-		level := s.allocator.getLevel(suspicion)
+		level := s.getLevel(now, relay)
 		relay.credit = min(relay.credit, creditPerLevel*level)
 		s.queueRelay(now, relay, level)
-		isForgotten := !relay.isSelected && relay.surveyAt == 0 && suspicion < 0.01 && now.Sub(relay.eligibleAt) > 2*s.epochLength
+		isForgotten := !relay.isSelected && relay.surveyAt == 0 && now.Sub(relay.eligibleAt) > 2*s.epochLength && level == 0 &&
+			relay.getSuspicion(now, s.epochLength) < 0.01
 		if isForgotten {
 			delete(s.relaysByID, relay.id)
 		}
@@ -197,6 +208,8 @@ func (s *Sentinel) StartAudit(now protocol.Timestamp, id protocol.RelayID, targe
 	}
 	if !s.startAudit(now, relay, target) {
 		s.SkipSuspect(now, id)
+	} else if level >= minOutageLevel && relay.outageCount.getValue(now, s.epochLength/20) > 0.5 {
+		relay.audit.availability.expectOutage(now)
 	}
 	return relay.audit
 }

@@ -18,7 +18,7 @@ const (
 	// agedMessagesPerEpoch is the most that the windows of an aged test hold in one epoch.
 	agedMessagesPerEpoch = 1500
 	// agedCostPerPrice is what aged tests of one relay may cost for each multiple of the price in its loss reports.
-	agedCostPerPrice = 30
+	agedCostPerPrice = 70
 	// minFreshDeliveries must be sampled, over minFreshEpochFraction of an epoch, before the first aged test.
 	minFreshDeliveries    = 50
 	minFreshEpochFraction = 0.15

@@ -14,11 +14,12 @@ const (
 	// maxLevel bounds the effort that one relay's suspicion buys.
 	maxLevel = 8
 	// searchShare of the allowance pays for audits that have seen no sustained loss.
-	searchShare = 0.5
+	searchShare    = 0.5
+	minSearchShare = 0.03
 	// costPerLevel is the typical cost of one level for one epoch.
 	costPerLevel = 150
 	// slowShare of the allowance never pays for rates above the lowest, so that a later wave of droppers is convicted.
-	slowShare = 0.35
+	slowShare = 0.45
 	// reservedCost for each conviction in progress does not pay for them either.
 	reservedCost = 2500
 	// reservedAuditCount is the number of further droppers for which a conviction leaves as much budget as it takes.
@@ -28,6 +29,8 @@ const (
 const (
 	// finalShare of the allowance is left to the audits that have seen sustained loss.
 	finalShare = 0.1
+	// inFlightShare covers the samples in flight that cost more than their estimate.
+	inFlightShare = 0.02
 	// A jury that confirms a record costs about juryCostPerMiss times what one miss cost the sentinel, up to
 	// maxJuryCost. The court's budget, a third of the allowance, is taken to cover four.
 	maxJuryCost        = 2400
@@ -64,7 +67,7 @@ func (a *allocator) divideBudget(now protocol.Timestamp, suspicions []float64, c
 	balance, allowance := a.budget.getBalance(now), a.budget.allowance
 	a.spareShare = max(0, (balance-slowShare*allowance)/(float64(convictionCount)+reservedAuditCount)-reservedCost)
 	// The search spends its balance over an epoch, and leaves the convictions their part.
-	searchCount := min(a.searchBudget.getBalance(now), (balance-finalShare*allowance)/2)
+	searchCount := min(max(a.searchBudget.getBalance(now), minSearchShare*allowance), (balance-finalShare*allowance)/2)
 	a.price = getPrice(suspicions, max(searchCount/costPerLevel, 1))
 }
 

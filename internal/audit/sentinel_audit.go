@@ -14,13 +14,15 @@ const (
 	samplesPerLevel = 25
 	// An audit samples sentinelSamplesPerCredit times an epoch for each unit of credit, up to a limit between these
 	// that follows the budget. A higher rate convicts sooner, toward the floor of a tenth of an epoch, and costs more.
-	sentinelSamplesPerCredit   = 100
-	minSentinelSamplesPerEpoch = 600
+	sentinelSamplesPerCredit = 100
+	// minConvictionCost is what an audit may plan to spend however little budget is spare.
+	minConvictionCost   = 2000
+	lookSamplesPerEpoch = 3000
 	// sustainedLossLevel is the level of a relay whose samples show sustained loss.
 	sustainedLossLevel         = 8
 	sustainedCredit            = 150
 	maxSentinelSamplesPerEpoch = 30000
-	witnessedPerEpoch          = 800
+	witnessedPerEpoch          = 2500
 )
 
 const (
@@ -30,6 +32,7 @@ const (
 	freshTailShare        = 0.5
 	availabilityTailShare = 0.25
 	agedTailShare         = 0.25 / maxAgedTests
+	promisedLossFraction  = 0.1
 	// restartGrowth is the growth of a relay's traffic at which a new audit, which covers the new streams, is faster.
 	restartGrowth = 1.6
 )
@@ -42,11 +45,15 @@ func (s *Sentinel) startAudit(now protocol.Timestamp, relay *watchedRelay, targe
 	}
 	maxRate, maxDuration := min(maxSentinelSamplesPerEpoch, maxSentinelSamplesPerSecond*s.epochLength.Seconds()), maxEvidenceEpochs*s.epochLength
 	getRates := func(now protocol.Timestamp) (float64, float64) {
-		messageCount := s.allocator.spareShare
-		if relay.audit != nil {
-			messageCount += min(float64(relay.audit.spentCount), 2*messageCount)
+		messageCount, lossFraction, minLimit := s.allocator.spareShare, promisedLossFraction, 0.0
+		if running := relay.audit; running != nil {
+			messageCount += min(float64(running.spentCount), 2*messageCount)
+			lossFraction = max(lossFraction, (running.loss.recentLoss-0.15)/0.85)
+			if now < relay.lookUntil {
+				minLimit = lookSamplesPerEpoch
+			}
 		}
-		return samplesPerLevel * s.getLevel(now, relay), max(minSentinelSamplesPerEpoch, min(maxRate, getAffordableRate(&design, messageCount)))
+		return samplesPerLevel * s.getLevel(now, relay), min(maxRate, max(minLimit, getAffordableRate(&design, max(messageCount, minConvictionCost), lossFraction)))
 	}
 	audit := newAudit(relay.id, plan{
 		epochLength: s.epochLength, deadline: now.Add(maxDuration), expectsConcealment: relay.isConcealmentLikely(now, s.epochLength),
@@ -56,24 +63,24 @@ func (s *Sentinel) startAudit(now protocol.Timestamp, relay *watchedRelay, targe
 			quietPeriod: maxDuration, maxDuration: maxDuration,
 		},
 		availability: availabilityRule{
-			samplesPerEpoch: min(max(350, s.allocator.budget.allowance/200), witnessedPerEpoch), idleSamplesPerEpoch: 120,
+			samplesPerEpoch: min(max(350, s.allocator.budget.allowance/40), witnessedPerEpoch), idleSamplesPerEpoch: 120,
 			tail: SentinelTail, tailShare: availabilityTailShare, quietPeriod: s.epochLength / 2, maxDuration: maxDuration,
 		},
 	}, design, &s.allocator.budget, now, s.random)
 	audit.getReserve = func() float64 {
 		if audit.hasSeenFault() {
-			return 0
+			return inFlightShare * s.allocator.budget.allowance
 		}
 		return finalShare * s.allocator.budget.allowance
 	}
-	relay.audit, relay.target, relay.credit, relay.chargedCount = audit, target, 0, 0
+	relay.audit, relay.target, relay.credit, relay.chargedCount, relay.hadFault = audit, target, 0, 0, false
 	return true
 }
 
-// getAffordableRate returns the samples per epoch at which messageCount messages convict a relay that drops 10% at
-// random. At an honest mean m, a conviction takes about m + 6 sqrt(m) + 10 misses.
-func getAffordableRate(design *samplingDesign, messageCount float64) float64 {
-	missCount := messageCount / (TypicalSampleCost - 1 + design.messagesPerSample) * 0.1 * design.messagesPerSample
+// getAffordableRate returns the samples per epoch at which messageCount messages convict a relay that drops
+// lossFraction at random. At an honest mean m, a conviction takes about m + 6 sqrt(m) + 10 misses.
+func getAffordableRate(design *samplingDesign, messageCount, lossFraction float64) float64 {
+	missCount := messageCount / (TypicalSampleCost - 1 + design.messagesPerSample) * lossFraction * design.messagesPerSample
 	root := math.Sqrt(max(9, missCount-1)) - 3
 	return root * root / (HonestLossFraction * weightMargin * design.exposedPerSample)
 }
@@ -94,22 +101,24 @@ func (a *Audit) hasSeenFault() bool {
 // reviewAudit accounts for the relay's audit, and ends it or adds an aged test when that is due. It returns true
 // for a conviction in progress.
 func (s *Sentinel) reviewAudit(now protocol.Timestamp, relay *watchedRelay) bool {
-	running, timeConstant := relay.audit, getSuspicionTimeConstant(s.epochLength)
+	running := relay.audit
 	hasSeenFault, loss := running.hasSeenFault(), &running.loss
-	if !hasSeenFault {
-		s.allocator.searchBudget.spend(float64(running.spentCount - relay.chargedCount))
+	// The search pays for an audit only while it has seen no fault.
+	owedCount := running.spentCount
+	if relay.hadFault = relay.hadFault || hasSeenFault; relay.hadFault {
+		owedCount = 0
 	}
-	relay.chargedCount = running.spentCount
+	s.allocator.searchBudget.spend(float64(owedCount - relay.chargedCount))
+	relay.chargedCount = owedCount
 	// The loss may be intermittent, and the reporters may all have left, so the samples must keep up the suspicion.
-	hasNewFault := loss.hasSustainedLoss() || (hasSeenFault && now.Sub(max(loss.lastMissAt, running.availability.lastFailureAt)) < s.epochLength/10)
-	if missing := s.allocator.price*math.Exp(sustainedLossLevel) - relay.sampledWeight.getValue(now, timeConstant); hasNewFault && missing > 0 {
-		relay.sampledWeight.add(now, timeConstant, missing)
+	if loss.hasSustainedLoss() || (hasSeenFault && now.Sub(max(loss.lastMissAt, running.availability.lastFailureAt)) < s.epochLength/10) {
+		relay.faultSeenAt = now
 	}
 	isAging := running.isAging(now)
 	isIdle := !hasSeenFault && !isAging && loss.credit < loss.rule.creditPerMiss/2 && !running.availability.isRunning(now)
 	switch level, age := s.getLevel(now, relay), now.Sub(running.startedAt); {
 	// A new audit has a new AuditTarget, and an allowance that has not grown with time.
-	case isIdle && (level == 0 || (age >= s.epochLength && now.Sub(max(loss.lastMissAt, running.availability.lastFailureAt)) > s.epochLength/2)),
+	case isIdle && ((level == 0 && age >= s.epochLength/10) || (age >= s.epochLength && now.Sub(max(loss.lastMissAt, running.availability.lastFailureAt)) > s.epochLength/2)),
 		loss.trafficGrowth >= restartGrowth && running.getStrongestLossTest().logEvidence < 5 && running.availability.failureCount == 0 && !isAging:
 		running.ShortenDeadline(now)
 		running.reschedule(now)

@@ -30,9 +30,10 @@ const (
 
 // watchedRelay is what a Sentinel knows about one relay.
 type watchedRelay struct {
-	id protocol.RelayID
-	// lossWeight and outageCount come from reports, and sampledWeight from the sentinel's own samples.
-	lossWeight, outageCount, sampledWeight decayingCount
+	id                      protocol.RelayID
+	lossWeight, outageCount decayingCount
+	// faultSeenAt is when samples last showed sustained loss or a recurring outage.
+	faultSeenAt protocol.Timestamp
 	// sources made the reports since the last audit ended.
 	sources map[uint64]struct{}
 	// minLossAge is the youngest subscription among those of them that claim loss.
@@ -49,6 +50,8 @@ type watchedRelay struct {
 	// isSelected is true from the time that the relay is queued until its selection ends.
 	isSelected bool
 	eligibleAt protocol.Timestamp
+	lookUntil  protocol.Timestamp
+	hadFault   bool
 	// credit is what reports have bought while no audit ran.
 	credit float64
 	audit  *Audit
@@ -104,7 +107,7 @@ func (r *watchedRelay) getLossSuspicion(now protocol.Timestamp, epochLength time
 func (r *watchedRelay) getSuspicion(now protocol.Timestamp, epochLength time.Duration) float64 {
 	timeConstant := getSuspicionTimeConstant(epochLength)
 	outageCount := r.outageCount.getValue(now, timeConstant)
-	suspicion := r.getLossSuspicion(now, epochLength) + r.sampledWeight.getValue(now, timeConstant) +
+	suspicion := r.getLossSuspicion(now, epochLength) +
 		outageWeight*min(outageCount, math.Sqrt(min(outageCount, maxOutageReports)))
 	if r.reporterCount > 0 {
 		suspicion += unreportedSuspicion * math.Pow(silenceProbability, r.reporterCount-1)

@@ -129,6 +129,7 @@ func (s *sample) observeAccused(ctx context.Context) audit.SampleResult {
 	}
 	// The fastest round trip stands in for this one: a relay could otherwise thin its misses by delaying the Pong.
 	deliveredCount, missedCount := s.countWindow(trace, s.request.Duration, pingedAt.Sub(windowStart)+s.getRoundTrip())
+	unavailable.IsDeclared = trace.WasStalled()
 	switch {
 	case missedCount > 0:
 		return audit.SampleResult{Outcome: audit.OutcomeMissed, DeliveredCount: deliveredCount, MissedCount: missedCount, IsConcealed: !hadGap}

@@ -90,19 +90,17 @@ func (w *Watcher) isAccusable(ctx context.Context, relay protocol.RelayID, excus
 }
 
 // scheduleStandingCheck calls endAudit once the relay is no longer accusable. It reads the ledger only for an audit
-// that has seen a fault. Absence ends only an audit that has gathered nothing else, or a relay could erase the
-// evidence against it by withholding a few keepalives.
+// that has seen a fault.
 func (w *Watcher) scheduleStandingCheck(ctx context.Context, examination *audit.Audit, endAudit func()) {
 	time.AfterFunc(max(w.epochLength/30, time.Second), func() {
 		if ctx.Err() != nil {
 			return
 		}
 		w.mutex.Lock()
-		samples, hasSeenFault := examination.GetSummary(), examination.NeedsTarget()
+		excusesAbsence, hasSeenFault := examination.IsExcusedByAbsence(), examination.NeedsTarget()
 		w.mutex.Unlock()
 		if hasSeenFault {
-			isNew := protocol.Timestamp(samples.GetEndedAtMs()).Sub(protocol.Timestamp(samples.GetStartedAtMs())) < w.epochLength/3
-			if isAccusable, err := w.isAccusable(ctx, examination.GetAccused(), isNew && samples.GetMissCount() < 2); err == nil && !isAccusable {
+			if isAccusable, err := w.isAccusable(ctx, examination.GetAccused(), excusesAbsence); err == nil && !isAccusable {
 				endAudit()
 				return
 			}

@@ -12,6 +12,9 @@ import (
 // burstRateRatio is the multiple of its mean rate above which burst_only drops from a stream.
 const burstRateRatio = 2
 
+// IsBurst reports whether burst_only drops from a stream that runs at rateRatio times its mean rate.
+func IsBurst(rateRatio float64) bool { return rateRatio > burstRateRatio }
+
 // Dropper is the Policy of one relay with a [[dropper]] strategy.
 //
 // A strategy that may drop only some deliveries drops enough of them to reach drop_fraction of all that it owes.
@@ -96,7 +99,7 @@ func (d *Dropper) DecideDelivery(delivery Delivery) Action {
 func (d *Dropper) isEligible(delivery Delivery) bool {
 	switch d.config.Strategy {
 	case scenario.StrategyBurstOnly:
-		return delivery.RateRatio > burstRateRatio
+		return IsBurst(delivery.RateRatio)
 	case scenario.StrategyOldSubscriptions:
 		return delivery.Now-delivery.SubscribedAt > d.config.SubscriptionAgeS.Duration()
 	case scenario.StrategyAuditAware:

@@ -54,11 +54,11 @@ func writeDetails(output io.Writer, name string, result *world.Result) {
 			return getDelay(sorted[len(sorted)/2]).Seconds()
 		}
 		slowest := droppers[slices.Index(delays, slices.Max(delays))]
-		fmt.Fprintf(output, "-- %s: median seconds to audit %.0f, accusation %.0f, jury %.0f, ejection %.0f; slowest is relay %d, %.0f s, first drop at %.0f s, owes %.1f/s, lost %.1f%%, gained %d\n   %s\n", label,
+		fmt.Fprintf(output, "-- %s: median seconds to audit %.0f, accusation %.0f, jury %.0f, ejection %.0f; slowest is relay %d, %.0f s, first drop at %.0f s, owes %.1f/s, lost %.1f%%, bursts %.1f%%, gained %d\n   %s\n", label,
 			getMedian(func(dropper *world.DropperResult) time.Duration { return dropper.AuditDelay }),
 			getMedian(func(dropper *world.DropperResult) time.Duration { return dropper.AccusationDelay }),
 			getMedian(func(dropper *world.DropperResult) time.Duration { return dropper.JuryDelay }),
-			estimateQuantile(delays, 0.5).Value, slowest.RelayID, slices.Max(delays), slowest.FirstDropAt.Seconds(), slowest.OwedPerS, 100*slowest.GetDropFraction(), slowest.NetGain,
+			estimateQuantile(delays, 0.5).Value, slowest.RelayID, slices.Max(delays), slowest.FirstDropAt.Seconds(), slowest.OwedPerS, 100*slowest.GetDropFraction(), 100*slowest.BurstShare, slowest.NetGain,
 			strings.Join(slowest.History[max(0, len(slowest.History)-maxHistoryLines):], "\n   "))
 	}
 }

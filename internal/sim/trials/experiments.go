@@ -100,6 +100,7 @@ func listExperiments() []*experiment {
 		{name: "lying-subscribers", runCount: 3, droppers: random, adjust: func(config *world.Config) { config.Scenario.Cartel.SubscriberShare = 0.05 }},
 		{name: "untuned-no-receipts", runCount: 3, droppers: mixed, adjust: func(config *world.Config) { config.Scenario.Subscribers.NoReceiptFraction = 0.25 }},
 		{name: "untuned-tiny-bursts", workload: "tiny_bursts", runCount: 3, droppers: mixed, isExploratory: true, reportsEachRow: true},
+		{name: "untuned-tiny-bursts-60", workload: "tiny_bursts", runCount: 6, droppers: listMixedDroppers(4), isExploratory: true, reportsEachRow: true},
 		{name: "untuned-nearly-idle", workload: "nearly_idle", runCount: 3, droppers: mixed, isExploratory: true, reportsEachRow: true},
 		{name: "untuned-no-subscribers", workload: "no_subscribers", runCount: 3, droppers: mixed, isExploratory: true, reportsEachRow: true},
 	}

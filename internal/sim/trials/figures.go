@@ -22,7 +22,7 @@ const (
 	minSuccessRate    = 0.99
 	maxAuditShare     = 0.01
 	minHonestPayRatio = 0.99
-	minPromisedLoss   = 0.1
+	minBurstShare     = 0.09
 	// maxHeldLoss is the loss under which a dropper that evades the audit may stay in the network.
 	maxHeldLoss = 0.03
 	// minHeadlineDeliveriesPerS is the least traffic of the relays that a p99 target covers.
@@ -51,14 +51,13 @@ func hasRequiredOutcome(dropper *world.DropperResult, window time.Duration) bool
 	}
 }
 
-// isOutOfScope reports whether a dropper that was not ejected in time lost no more than an honest relay may, or is a
-// burst_only dropper whose streams had too few bursts for it to lose 10%.
+// isOutOfScope reports whether a dropper is a burst_only one whose streams had too few bursts for it to lose 10%,
+// whatever became of it, or one that was not ejected in time and lost no more than an honest relay may.
 func isOutOfScope(dropper *world.DropperResult, window time.Duration) bool {
-	limit := audit.HonestLossFraction
-	if dropper.Table.Strategy == scenario.StrategyBurstOnly {
-		limit = 0.9 * minPromisedLoss
+	if dropper.Table.Strategy == scenario.StrategyBurstOnly && dropper.BurstShare < minBurstShare {
+		return true
 	}
-	return !hasRequiredOutcome(dropper, window) && dropper.GetDropFraction() < limit
+	return !hasRequiredOutcome(dropper, window) && dropper.GetDropFraction() < audit.HonestLossFraction
 }
 
 // listDelays returns the ejection delays in seconds, with +Inf for a dropper that was never ejected.
@@ -122,7 +121,7 @@ func (e *experiment) listDropperFigures(results []*world.Result, window time.Dur
 		addRow("all droppers", all)
 	}
 	if outOfScopeCount > 0 {
-		figures = append(figures, Figure{Measure: "not counted: not ejected in time, and lost too little", Estimate: newExactEstimate(float64(outOfScopeCount))})
+		figures = append(figures, Figure{Measure: "not counted: too few bursts, or lost under 1% and stayed", Estimate: newExactEstimate(float64(outOfScopeCount))})
 	}
 	if e.maxP99 > 0 {
 		var floors []float64

@@ -8,6 +8,8 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/ledger/court"
+	"github.com/streamjury/streamjury/internal/sim/adversary"
+	"github.com/streamjury/streamjury/internal/sim/scenario"
 )
 
 // minPayForRatio excludes relays that earned so little that integer rounding dominates their pay ratio.
@@ -43,6 +45,18 @@ func (w *world) recordOwedDeliveries(member *relay, count int) {
 			w.recordDelay(result, &result.AllowanceDelay)
 		}
 	}
+}
+
+func (w *world) recordBurstShare(held *position) {
+	result := held.relay.getDropperResult()
+	if result == nil || result.Table.Strategy != scenario.StrategyBurstOnly || w.now > result.FirstDropAt+3*w.epochLength {
+		return
+	}
+	state := held.relay.dropper
+	if state.windowCount += float64(held.subscriberCount); adversary.IsBurst(w.getRateRatio(held.stream)) {
+		state.burstCount += float64(held.subscriberCount)
+	}
+	result.BurstShare = state.burstCount / state.windowCount
 }
 
 func (w *world) recordFirstDrop(member *relay) {

@@ -56,6 +56,8 @@ type dropper struct {
 	startFunds int64
 	// plannedLoss is drop_fraction of the deliveries owed since the first drop.
 	plannedLoss float64
+	// windowCount and burstCount are the terms of result.BurstShare.
+	windowCount, burstCount float64
 }
 
 func (r *relay) isHonest() bool { return !r.IsCartel && r.dropper == nil }

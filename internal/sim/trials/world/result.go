@@ -76,8 +76,11 @@ type DropperResult struct {
 	OwedPerS float64
 	// OwedCount and DroppedCount count the deliveries to the subscribers at the relay, from the first drop on.
 	OwedCount, DroppedCount int
-	HasDropped              bool
-	FirstDropAt             time.Duration
+	// BurstShare is the share of the deliveries that it owed in the three epochs from its first drop, to subscribers that
+	// left it too, that came in bursts. It is set only for burst_only, which cannot drop more.
+	BurstShare  float64
+	HasDropped  bool
+	FirstDropAt time.Duration
 
 	// AllowanceDelay is the time in which drop_fraction of its traffic adds up to the loss that an honest relay is
 	// allowed in one epoch. No sound rule ejects sooner.

@@ -22,10 +22,12 @@ type sample struct {
 	statedHead protocol.Sequence
 	// isWindowOpen is false while the sample waits for messages that only the witness has delivered.
 	isWindowOpen bool
-	isLate       bool
 	isClosed     bool
 	messageCount int
 	byteCount    float64
+	// lateCount is the number of the window's messages that were delayed, or queued behind a delayed one.
+	lateCount         int
+	hasStoppedReading bool
 }
 
 // convertToTime converts a time since traffic start for audit.Trace.
@@ -70,7 +72,7 @@ func (w *world) openWindow(opened *sample) {
 		return
 	}
 	if accused.isDown || accused.availability == adversary.Refusing {
-		w.closeSample(opened, audit.SampleResult{Outcome: audit.OutcomeUnavailable})
+		w.closeSample(opened, audit.SampleResult{Outcome: audit.OutcomeUnavailable, IsDeclared: true})
 		return
 	}
 	if opened.request.Age > 0 {
@@ -105,13 +107,16 @@ func (w *world) deliverToSample(open *sample) {
 	if action != adversary.Conceal {
 		open.statedHead = head
 	}
-	// Nothing passes a delayed message before the sample times out.
-	if action != adversary.Conceal && action != adversary.Drop && (!open.isLate || open.isWindowOpen) {
+	// After its window a sample reads at most one message, and nothing passes a delayed one before it times out.
+	if action != adversary.Conceal && action != adversary.Drop && (open.isWindowOpen || (open.lateCount == 0 && !open.hasStoppedReading)) {
+		open.hasStoppedReading = !open.isWindowOpen
 		open.addCost(1, open.stream.messageSize)
 	}
 	if action == adversary.Forward || action == adversary.Delay {
 		open.trace.AddMessage(published, convertToTime(w.now))
-		open.isLate = open.isLate || (action == adversary.Delay && open.isWindowOpen)
+		if open.isWindowOpen && (open.lateCount > 0 || action == adversary.Delay) {
+			open.lateCount++
+		}
 	}
 }
 
@@ -129,6 +134,7 @@ func (w *world) closeWindow(open *sample) {
 	}
 	deliveredCount, missedCount := open.trace.CountWindow(open.request.Duration, open.request.Duration, w.random)
 	served, unavailable := audit.SampleResult{Outcome: audit.OutcomeServed, DeliveredCount: deliveredCount}, audit.SampleResult{Outcome: audit.OutcomeUnavailable}
+	unavailable.IsDeclared = open.trace.WasStalled()
 	var owed []audit.Arrival
 	if open.witness != nil {
 		owed = open.trace.ListOwedArrivals(open.witness, convertToTime(open.delivery.SubscribedAt), convertToTime(w.now+1))
@@ -139,8 +145,8 @@ func (w *world) closeWindow(open *sample) {
 		w.closeSample(open, audit.SampleResult{Outcome: audit.OutcomeMissed, DeliveredCount: deliveredCount, MissedCount: missedCount, IsConcealed: !hadGap})
 	case accused.isDown || accused.availability == adversary.Refusing:
 		w.closeSample(open, unavailable)
-	case open.isLate:
-		unavailable.BehindCount = 1
+	case open.lateCount > 0:
+		unavailable.BehindCount = float64(open.lateCount)
 		w.scheduleAfter(deadline, func() { w.closeSample(open, unavailable) })
 	case open.trace.CountBehind(owed, deadline) > 0:
 		w.scheduleAt(owed[len(owed)-1].ArrivedAt.Sub(convertToTime(0))+deadline, func() {

@@ -79,6 +79,7 @@ func (w *world) banRelay(held *position, current *subscriber) {
 func (w *world) deliverToSubscribers(held *position) {
 	member := held.relay
 	w.recordOwedDeliveries(member, held.subscriberCount)
+	w.recordBurstShare(held)
 	for ordinal := range held.subscriberCount {
 		current := w.getSubscriber(held, ordinal)
 		if !member.isServing() {

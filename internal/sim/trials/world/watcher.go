@@ -116,9 +116,9 @@ func (w *world) scheduleSelection(driven *watcher) {
 	})
 }
 
-func (w *world) isAccusable(driven *watcher, suspect *relay) bool {
+func (w *world) isAccusable(driven *watcher, suspect *relay, excusesAbsence bool) bool {
 	isOnStreams := suspect.status == apiv1.RelayStatus_RELAY_STATUS_ACTIVE || suspect.status == apiv1.RelayStatus_RELAY_STATUS_UNBONDING
-	if driven.isStopped || !isOnStreams || (suspect.isDown && w.ledger.GetRelay(suspect.id).Absent) {
+	if driven.isStopped || !isOnStreams || (excusesAbsence && suspect.isDown && w.ledger.GetRelay(suspect.id).Absent) {
 		return false
 	}
 	openCase := w.ledger.GetCourt().GetCase(suspect.openCaseID)
@@ -129,7 +129,7 @@ func (w *world) isAccusable(driven *watcher, suspect *relay) bool {
 }
 
 func (w *world) examineSuspect(driven *watcher, suspect *relay) {
-	if !w.isAccusable(driven, suspect) {
+	if !w.isAccusable(driven, suspect, true) {
 		driven.monitor.SkipSuspect(w.getTimestamp(), suspect.id)
 		return
 	}
@@ -153,7 +153,7 @@ func (w *world) examineSuspect(driven *watcher, suspect *relay) {
 	})
 	var checkSuspect func()
 	checkSuspect = func() {
-		if !run.isStopped && w.isAccusable(driven, suspect) {
+		if !run.isStopped && (!examination.NeedsTarget() || w.isAccusable(driven, suspect, examination.IsExcusedByAbsence())) {
 			w.scheduleAfter(max(w.epochLength/30, time.Second), checkSuspect)
 		} else {
 			w.stopAudit(run)
