@@ -69,6 +69,14 @@ func TestSampleOverheadInBytes(t *testing.T) {
 	require.Less(t, f.meteredBytes.Load(), int64(1250+131), "the head proof and its field header take 131 bytes")
 }
 
+func TestSampleDoesNotResumeWhenItsHandshakeOutlastsItsWindow(t *testing.T) {
+	current := newSession(nil, nil, nil, nil)
+	current.recordPong(testStream, 7, time.Hour)
+	for range 100 {
+		require.Zero(t, current.chooseAfterSequence(audit.SampleRequest{Stream: testStream, Duration: time.Hour}))
+	}
+}
+
 // slowReader is the socket of an auditor on an overloaded host.
 type slowReader struct {
 	net.Conn

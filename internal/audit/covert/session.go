@@ -117,7 +117,8 @@ func (s *session) isRemoved(stream protocol.StreamID) bool {
 func (s *session) chooseAfterSequence(request audit.SampleRequest) protocol.Sequence {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if last := s.lastHeads[request.Stream]; time.Since(last.observedAt) < request.Duration && s.random.Float64() < resumeFraction {
+	setupTime := (1 + subscribeRoundTripCount) * s.minRoundTrip // The TCP handshake comes first.
+	if last := s.lastHeads[request.Stream]; time.Since(last.observedAt) < request.Duration-setupTime && s.random.Float64() < resumeFraction {
 		return last.head
 	}
 	return 0
