@@ -16,6 +16,7 @@ is the design on paper that preceded the code.
 | | [head-proofs](head-proofs.md) | The publisher's signature proves where a subscription starts, and every relay is asked at a restart |
 | | [failover-stall](failover-stall.md) | A signature cache large enough for the backlog after a failover |
 | Audit | [covert-sampling](covert-sampling.md) | Windows of fixed length, opened at Poisson times |
+| | [audit-driver-cost](audit-driver-cost.md) | Tickets in process or from one shard, and an unsubscribe behind the last ping |
 | | [adaptive-sentinel](adaptive-sentinel.md) | A sequential test that allows any sampling rate |
 | | [sentinel-admission](sentinel-admission.md) | Which suspects the sentinel audits when subscribers lie |
 | | [stale-heads-and-outages](stale-heads-and-outages.md) | Cross-checks, witnesses, and failures grouped into outages |

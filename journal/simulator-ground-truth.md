@@ -68,3 +68,30 @@ By a model that had written neither the checks nor the changes, from the code an
 | 01e1753: an ejected relay's share may stay in a short deposit | Yes. The ledger's rules leave that share there. | No, so it is tightened. It allowed a whole epoch's share however short the term, even for a stream that the relay had left. It now allows the relay's time on that stream in that epoch, plus the observer's 3 s of slack. |
 | a9c8a38: the sentinel's answer judges a forged receipt | Yes. A relay serves the subscription whatever the report, so acceptance proved nothing. | Yes for the sentinel: the receipt meets each condition that is checked before its signature. A failed call counts as a refusal, as for every forgery. The relay's own check is covered only by `TestOnlyAuthenticLossReportsReachTheCallback`. |
 | a9c8a38: the drain time before a best-effort phase is not owed | Yes. It required repairs during a deliberate overload. | Yes: exactly the messages whose drain reaches into the overload are exempt. The cost is coverage: with the longer drain, the last 66 s before the overload go unjudged at 600 s epochs. |
+
+## A second count of the audit traffic
+P4 was judged from the daemons' own meter. The simulator now counts at hooks that the daemons cannot bypass: the dialer
+of covert subscriptions (dials, writes of a ping's size, bytes), the relay's interceptor (deliveries to an audit source
+port, probes) and the subscribers (loss reports).
+
+| run | covert deliveries, metered and observed | verdict |
+|---|---|---|
+| `reference.toml` at 2486f28 | 33,720 and 33,758 | Subscriptions equal; pings and bytes within 1%, probes within 4%. |
+| 60 s of `demo.toml`, with a meter patched to skip each subscription's first delivery | 830 and 1,617 | `P4: the daemons metered 830 of covert_delivery, but the simulator observed 1617` |
+
+Counting deliveries during a partition at the interceptor would charge the audit for messages that never leave the
+relay, so those buckets use the meter.
+
+## Review of the checks and adversaries
+By a model that had written neither, against the tables of adversaries.
+
+| finding | action |
+|---|---|
+| A wrong suspension could not fail a run: a suspended relay holds no stream, so its pay matches its assigned time. | A suspension must follow a planned downtime by at most an epoch. |
+| The cartel's seats and honest flaggers' losses were reported and never judged. | Both are checked. |
+| "Unpaid for that time" was not checked for `fake_outage`, nor kept pay for any strategy but `join_and_leave`. | Every ejected dropper is checked. |
+| With `busiest` or `least_busy` droppers the runner announced the launch after it had passed, and publishers skipped the first seconds: 79,681 missed messages that were never sent. | The runner reads its counters concurrently, and a publisher that learns late catches up. |
+| `late` at 10% holds back the messages behind each delayed one, so it is far more visible than 10% of lateness. The trials delay single messages. | Left, and documented. |
+| The cartel times only its stake, and is an honest witness. | Left, and documented. No relay has an input to a draw. |
+| Every partition extends the ejection deadline, even one that cuts off no sponsor node. | Left: every site with a tenth of the network has one. |
+| A forgery whose request fails for any reason counts as refused. | Left. The forged record and vote are otherwise valid, so only the signer check refuses them. |
