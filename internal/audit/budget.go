@@ -31,26 +31,24 @@ type messageBudget interface {
 
 // budget is a token bucket of audit messages.
 type budget struct {
-	balance       float64
-	capacity      float64
-	refillPerMs   float64
-	lastRefillAt  protocol.Timestamp
-	peakAllowance float64
+	balance      float64
+	capacity     float64
+	refillPerMs  float64
+	lastRefillAt protocol.Timestamp
+	peakCapacity float64
 }
 
 func newFixedBudget(messageCount float64) *budget {
 	return &budget{balance: messageCount, capacity: messageCount}
 }
 
-// setAllowance limits spending to allowance messages in any budget window, half of which may go at once. When that
-// half is below minCapacity, the bucket keeps filling, so that the limit holds on average over longer windows.
-func (b *budget) setAllowance(now protocol.Timestamp, epochLength time.Duration, allowance, minCapacity float64) {
+// setLimits lets capacity messages go at once, and refills refillCount in each budget window.
+func (b *budget) setLimits(now protocol.Timestamp, epochLength time.Duration, capacity, refillCount float64) {
 	b.refill(now)
-	b.capacity = max(allowance/2, minCapacity)
-	b.refillPerMs = allowance / 2 / float64(budgetEpochCount*epochLength.Milliseconds())
+	b.capacity, b.refillPerMs = capacity, refillCount/float64(budgetEpochCount*epochLength.Milliseconds())
 	// Traffic that never flowed before brings its burst allowance with it.
-	b.balance = min(b.capacity, b.balance+max(0, allowance-b.peakAllowance)/2)
-	b.peakAllowance = max(b.peakAllowance, allowance)
+	b.balance = min(capacity, b.balance+max(0, capacity-b.peakCapacity))
+	b.peakCapacity = max(b.peakCapacity, capacity)
 }
 
 func (b *budget) refill(now protocol.Timestamp) {

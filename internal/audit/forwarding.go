@@ -35,7 +35,8 @@ func NewForwardingFilter(epochLength time.Duration) *ForwardingFilter {
 
 // SetTraffic sets the budget from a peer's traffic.
 func (f *ForwardingFilter) SetTraffic(now protocol.Timestamp, traffic Traffic) {
-	f.budget.setAllowance(now, f.epochLength, forwardingShare*budgetEpochCount*traffic.DeliveriesPerEpoch, minForwardingCapacity)
+	halfAllowance := forwardingShare * budgetEpochCount * traffic.DeliveriesPerEpoch / 2
+	f.budget.setLimits(now, f.epochLength, max(halfAllowance, minForwardingCapacity), halfAllowance)
 }
 
 // AdmitReport reports whether to forward report, and charges one message when it does.

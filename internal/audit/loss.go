@@ -144,6 +144,8 @@ func (t *lossTest) record(now protocol.Timestamp, request SampleRequest, result 
 	}
 	if result.Outcome == OutcomeMissed {
 		t.recordMiss(now, request.OpenedAt)
+	} else if t.rule.getRates != nil && t.missCount > 0 {
+		t.credit = max(0, t.credit-float64(result.DeliveredCount))
 	} else {
 		// One window that a burst fills is still only one observation.
 		t.credit = max(0, t.credit-min(float64(result.DeliveredCount), math.Ceil(2*t.messagesPerSample)))

@@ -25,7 +25,7 @@ const anticipation, maxAnticipation = 2, 6
 
 // weighSample adds a sample to an adaptive test, whose evidence and credit count every missing message.
 func (t *lossTest) weighSample(request SampleRequest, result SampleResult) {
-	deliveredCount, maxCount := float64(result.DeliveredCount), math.Ceil(2*t.messagesPerSample)
+	deliveredCount := float64(result.DeliveredCount)
 	t.evidence.addSample(t.getElapsedEpochs(request.OpenedAt), result.MissedCount,
 		deliveredCount-weightMargin*t.messagesPerSample, t.meanPerSample*request.samplesPerEpoch)
 	if messageCount := deliveredCount + float64(result.MissedCount); messageCount > 0 {
@@ -33,6 +33,7 @@ func (t *lossTest) weighSample(request SampleRequest, result SampleResult) {
 	}
 	if result.MissedCount > 0 {
 		// recordMiss adds the credit of the first missing message.
-		t.credit += t.rule.creditPerMiss*(min(float64(result.MissedCount), maxCount)-1) - min(deliveredCount, maxCount)
+		t.credit += t.rule.creditPerMiss*float64(result.MissedCount-1) - deliveredCount
+		t.credit = max(0, t.credit)
 	}
 }

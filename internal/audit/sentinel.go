@@ -26,7 +26,7 @@ const (
 	repeatLevel    = 5
 	repeatCredit   = 50
 	// minAuditLevel is the level at which an audit starts.
-	minAuditLevel = 0.3
+	minAuditLevel = 0.1
 	// creditPerLevel is the number of deliveries that are sampled at once when reports raise a level by 1.
 	creditPerLevel = 20
 )

@@ -13,9 +13,10 @@ const (
 	minPrice = 4
 	// maxLevel bounds the effort that one relay's suspicion buys.
 	maxLevel = 8
-	// searchShare of the allowance pays for audits that have seen no sustained loss.
-	searchShare    = 0.5
-	minSearchShare = 0.03
+	// Audits that have seen no fault may spend searchRefillShare of the allowance steadily, and searchBurstShare at once.
+	searchRefillShare = 0.35
+	searchBurstShare  = 0.2
+	minSearchShare    = 0.03
 	// costPerLevel is the typical cost of one level for one epoch.
 	costPerLevel = 150
 	// slowShare of the allowance never pays for rates above the lowest, so that a later wave of droppers is convicted.
@@ -55,7 +56,7 @@ func newAllocator(epochLength time.Duration) allocator {
 
 func (a *allocator) setAllowance(now protocol.Timestamp, allowance float64) {
 	a.budget.allowance = allowance
-	a.searchBudget.setAllowance(now, a.epochLength, searchShare*allowance, 1)
+	a.searchBudget.setLimits(now, a.epochLength, searchBurstShare*allowance, searchRefillShare*allowance)
 }
 
 func (a *allocator) getLevel(suspicion float64) float64 {

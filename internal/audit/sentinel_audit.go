@@ -119,7 +119,7 @@ func (s *Sentinel) reviewAudit(now protocol.Timestamp, relay *watchedRelay) bool
 	switch level, age := s.getLevel(now, relay), now.Sub(running.startedAt); {
 	// A new audit has a new AuditTarget, and an allowance that has not grown with time.
 	case isIdle && ((level == 0 && age >= s.epochLength/10) || (age >= s.epochLength && now.Sub(max(loss.lastMissAt, running.availability.lastFailureAt)) > s.epochLength/2)),
-		loss.trafficGrowth >= restartGrowth && running.getStrongestLossTest().logEvidence < 5 && running.availability.failureCount == 0 && !isAging:
+		loss.trafficGrowth >= restartGrowth && running.getStrongestLossTest().logEvidence < 5 && !running.availability.isRunning(now) && !isAging:
 		running.ShortenDeadline(now)
 		running.reschedule(now)
 	case isIdle:

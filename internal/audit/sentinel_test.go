@@ -94,12 +94,19 @@ func TestSourcesOfACleanEpochAreDiscredited(t *testing.T) {
 }
 
 func TestUnlimitedLiarsNeitherExceedTheSentinelsBudgetNorShieldADropper(t *testing.T) {
+	for seed := range 10 {
+		requireConvictionAmongLiars(t, seed)
+	}
+}
+
+func requireConvictionAmongLiars(t *testing.T, seed int) {
+	t.Helper()
 	const deliveriesPerEpoch, relayCount = 3_000_000, 100
 	// The dropper starts late, and no honest subscriber reports it.
 	accused := behavior{drops: func(elapsed, _ time.Duration, _ protocol.StreamID, random *rand.Rand) bool {
 		return elapsed > 4*testEpoch && random.Float64() < 0.1
 	}}
-	model, source := newSentinelModel(1, deliveriesPerEpoch, &accused), uint64(0)
+	model, source := newSentinelModel(seed, deliveriesPerEpoch, &accused), uint64(0)
 	model.onSecond = func(time.Duration) {
 		for range 20 {
 			source++
@@ -107,7 +114,7 @@ func TestUnlimitedLiarsNeitherExceedTheSentinelsBudgetNorShieldADropper(t *testi
 		}
 	}
 	charge, _ := model.runUntilAccusation(7 * testEpoch)
-	require.Equal(t, dropping, charge)
+	require.Equal(t, dropping, charge, "seed %d", seed)
 	windowLength, windowCost, maxCost := int((budgetEpochCount * testEpoch).Seconds()), 0, 0
 	for second, cost := range model.costs {
 		if windowCost += cost; second >= windowLength {
