@@ -1186,7 +1186,7 @@ type Case struct {
 	SentinelEvidence []*SentinelEvidence    `protobuf:"bytes,7,rep,name=sentinel_evidence,json=sentinelEvidence,proto3" json:"sentinel_evidence,omitempty"`
 	// The last panel is the current one.
 	Panels []*Panel `protobuf:"bytes,8,rep,name=panels,proto3" json:"panels,omitempty"`
-	// Recent cases against the accused that a jury closed without an ejection.
+	// Recent cases against the accused that a panel closed without an ejection.
 	PriorCaseCount uint32  `protobuf:"varint,9,opt,name=prior_case_count,json=priorCaseCount,proto3" json:"prior_case_count,omitempty"`
 	Verdict        Verdict `protobuf:"varint,10,opt,name=verdict,proto3,enum=streamjury.v1.Verdict" json:"verdict,omitempty"`
 	ClosedAtMs     int64   `protobuf:"varint,11,opt,name=closed_at_ms,json=closedAtMs,proto3" json:"closed_at_ms,omitempty"`
@@ -1548,7 +1548,7 @@ type CourtRecord struct {
 	// Lost flags; each one doubles the next deposit.
 	PenaltyCount    uint32 `protobuf:"varint,2,opt,name=penalty_count,json=penaltyCount,proto3" json:"penalty_count,omitempty"`
 	LastPenaltyAtMs int64  `protobuf:"varint,3,opt,name=last_penalty_at_ms,json=lastPenaltyAtMs,proto3" json:"last_penalty_at_ms,omitempty"`
-	// Times of recent cases that a jury closed without an ejection, and of those that suspended the relay.
+	// Times of recent cases that a panel closed without an ejection, and of those that suspended the relay.
 	CaseTimesMs       []int64 `protobuf:"varint,4,rep,packed,name=case_times_ms,json=caseTimesMs,proto3" json:"case_times_ms,omitempty"`
 	SuspensionTimesMs []int64 `protobuf:"varint,5,rep,packed,name=suspension_times_ms,json=suspensionTimesMs,proto3" json:"suspension_times_ms,omitempty"`
 	unknownFields     protoimpl.UnknownFields

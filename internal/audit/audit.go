@@ -76,6 +76,7 @@ type Audit struct {
 	// missCount includes the misses of availability samples, which no threshold counts.
 	missCount               int
 	concealedCount          int
+	unavailableCount        int
 	unconfirmedFailureCount int
 	spentCount              int
 	pausedUntil             protocol.Timestamp
@@ -147,8 +148,8 @@ func (a *Audit) Poll(now protocol.Timestamp) (SampleRequest, bool) {
 	}
 	request := SampleRequest{OpenedAt: a.now}
 	var due *arrivals
-	if a.policyArrivals.getNextTime() <= a.now {
-		a.preparePolicySample(&request)
+	if a.plan.policy != nil {
+		return a.pollPolicy()
 	} else if index := slices.IndexFunc(a.lossTests, func(test *lossTest) bool { return test.arrivals.getNextTime() <= a.now }); index >= 0 {
 		test, fraction := a.lossTests[index], witnessedFraction
 		if test.emptyRun >= emptyRunLimit {
@@ -163,10 +164,8 @@ func (a *Audit) Poll(now protocol.Timestamp) (SampleRequest, bool) {
 	} else {
 		return SampleRequest{}, false
 	}
-	if due != nil {
-		request.samplesPerEpoch = due.getSamplesPerEpoch(a.plan.epochLength)
-		due.advance(a.now, a.random)
-	}
+	request.samplesPerEpoch = due.getSamplesPerEpoch(a.plan.epochLength)
+	due.advance(a.now, a.random)
 	stream := a.takeStream(request)
 	request.Stream, request.StreamIndex, request.Duration = stream.id, stream.targetIndex, stream.window
 	request.estimatedCost = a.estimateCost(request, stream)
@@ -215,7 +214,7 @@ func GetTargetInterval(epochLength time.Duration) time.Duration {
 
 // NeedsTarget reports whether the driver must call UpdateTarget. An audit without evidence has no use for it.
 func (a *Audit) NeedsTarget() bool {
-	return a.missCount > 0 || a.unconfirmedFailureCount > 0 || a.availability.failureCount > 0
+	return a.missCount > 0 || a.unavailableCount > 0
 }
 
 // IsExcusedByAbsence reports whether the accused's absence from the ledger ends the audit. It ends only one that has
@@ -283,6 +282,9 @@ func (a *Audit) Record(now protocol.Timestamp, request SampleRequest, result Sam
 	}
 	if result.Outcome == OutcomeMissed {
 		a.missCount++
+	}
+	if isUnavailable {
+		a.unavailableCount++
 	}
 	if result.IsConcealed {
 		a.concealedCount++

@@ -13,16 +13,8 @@ import (
 const (
 	// observedLossMissCount is the number of first-hand misses at which a juror states that it observed loss.
 	observedLossMissCount = 2
-	// briefSampleCount is the size of the re-audit that accompanies evidence already on the ledger.
-	briefSampleCount = 70
-	// A juror with more than fastJuryMessages samples faster than it could for its whole period, and convicts sooner.
-	fastJuryMessages = 700
-	// briefPeriodCount times its planned duration is allowed to it, because its tickets or handshakes may be slow.
-	briefPeriodCount = 3
 	// minAnsweredCount is the fewest answered samples that support an acquittal.
 	minAnsweredCount = 5
-	// unavailableRunLength is the number of final consecutive failures that means "unavailable now".
-	unavailableRunLength = 3
 )
 
 // Duty is a juror's part in the current panel of a case.
@@ -42,7 +34,8 @@ type JurorAudit struct {
 	establishedFinding apiv1.Finding
 	// excusedUntil ends the outage for which an earlier jury suspended the accused.
 	excusedUntil protocol.Timestamp
-	isScreening  bool
+	// jury is nil for a screening seat, and for a juror with an established finding.
+	jury *juryPolicy
 }
 
 // getSentinelFinding returns what the case's sentinel records prove, or FINDING_UNSPECIFIED.
@@ -75,9 +68,7 @@ func NewJurorAudit(epochLength time.Duration, duty Duty, target *apiv1.AuditTarg
 	panel := panels[len(panels)-1]
 	juror := &JurorAudit{
 		excusedUntil: Never, caseID: duty.Case.GetId(), panelIndex: len(panels) - 1, establishedFinding: getSentinelFinding(duty.Case),
-		isScreening: panel.GetKind() == apiv1.PanelKind_PANEL_KIND_SCREENING,
 	}
-	isAvailabilityCase := duty.Case.GetCharge() == apiv1.Charge_CHARGE_UNAVAILABLE
 	if duty.Case.GetAbsenceEvidence() != nil && juror.establishedFinding == apiv1.Finding_FINDING_UNSPECIFIED {
 		juror.establishedFinding = apiv1.Finding_FINDING_CHRONICALLY_UNAVAILABLE
 	}
@@ -86,78 +77,19 @@ func NewJurorAudit(epochLength time.Duration, duty Duty, target *apiv1.AuditTarg
 	}
 	design := newSamplingDesign(epochLength, target, 0, 1)
 	messageBudget := float64(panel.GetSeatMessageBudget())
-	var auditPlan plan
+	auditPlan := plan{epochLength: epochLength, deadline: duty.Deadline, expectsConcealment: claimsConcealment(duty.Case)}
 	switch {
 	case juror.establishedFinding != apiv1.Finding_FINDING_UNSPECIFIED:
-		auditPlan = planBriefAudit(epochLength, juror.establishedFinding)
-		duty.Deadline = min(duty.Deadline, now.Add(briefPeriodCount*auditPlan.availability.maxDuration+max(epochLength/60, 3*time.Second)))
-	case juror.isScreening:
-		auditPlan = planScreening(epochLength, duty.Deadline.Sub(now), messageBudget, isAvailabilityCase)
+		brief := newBriefPolicy(epochLength, juror.establishedFinding, now)
+		auditPlan.policy, auditPlan.deadline = brief, min(duty.Deadline, brief.getDeadline())
+	case panel.GetKind() == apiv1.PanelKind_PANEL_KIND_SCREENING:
+		auditPlan.policy = newScreeningPolicy(epochLength, duty, now, messageBudget)
 	default:
-		messageBudget *= float64(min(duty.SeatCount, maxTailExponent))
-		auditPlan = planJuryAudit(epochLength, duty, now, messageBudget, isAvailabilityCase)
+		juror.jury = newJuryPolicy(epochLength, duty, &design, now, messageBudget)
+		auditPlan.policy, messageBudget = juror.jury, juror.jury.messageBudget
 	}
-	auditPlan.deadline, auditPlan.expectsConcealment = duty.Deadline, claimsConcealment(duty.Case)
 	juror.Audit = newAudit(protocol.RelayID(duty.Case.GetAccusedId()), auditPlan, design, newFixedBudget(messageBudget), now, random)
 	return juror
-}
-
-// planBriefAudit looks for first-hand confirmation of evidence that is already on the ledger.
-func planBriefAudit(epochLength time.Duration, finding apiv1.Finding) plan {
-	duration := max(epochLength/120, 1500*time.Millisecond)
-	samplesPerEpoch := briefSampleCount * float64(epochLength) / float64(duration)
-	brief := plan{epochLength: epochLength, availability: availabilityRule{
-		samplesPerEpoch: samplesPerEpoch / 5, idleSamplesPerEpoch: samplesPerEpoch / 5,
-		fixedThreshold: unavailableRunLength, maxDuration: duration, quietPeriod: duration,
-		startsAtOnce: finding != apiv1.Finding_FINDING_GUILTY,
-	}}
-	if finding == apiv1.Finding_FINDING_GUILTY {
-		brief.loss = lossRule{
-			samplesPerEpoch: samplesPerEpoch, fixedThreshold: observedLossMissCount, maxDuration: briefPeriodCount * duration,
-			initialCredit: briefSampleCount, maxCredit: briefSampleCount,
-		}
-	}
-	return brief
-}
-
-// planScreening decides only whether a jury is worth its traffic, so it needs no small tail.
-func planScreening(epochLength, duration time.Duration, messageBudget float64, isAvailabilityCase bool) plan {
-	samplesPerEpoch := messageBudget / TypicalSampleCost * float64(epochLength) / float64(max(duration, time.Millisecond))
-	screening := plan{epochLength: epochLength, availability: availabilityRule{
-		samplesPerEpoch: samplesPerEpoch / 2, idleSamplesPerEpoch: samplesPerEpoch / 2, fixedThreshold: 2,
-		maxDuration: duration, quietPeriod: duration, startsAtOnce: isAvailabilityCase,
-	}}
-	if !isAvailabilityCase {
-		screening.loss = lossRule{
-			samplesPerEpoch: 2 * samplesPerEpoch, fixedThreshold: observedLossMissCount, maxDuration: duration,
-			initialCredit: 40, creditPerMiss: 30, maxCredit: 70,
-		}
-	}
-	return screening
-}
-
-// planJuryAudit spreads the budget over the panel's duration, at least one epoch. A repeat case has a later
-// deadline, so it samples more slowly, and it continues after a clean start.
-func planJuryAudit(epochLength time.Duration, duty Duty, now protocol.Timestamp, messageBudget float64, isAvailabilityCase bool) plan {
-	duration, tail := duty.Deadline.Sub(now), GetJurorTail(duty.SeatCount)
-	evenSamplesPerEpoch := messageBudget / TypicalSampleCost * float64(epochLength) / float64(max(duration, epochLength))
-	samplesPerEpoch, witnessedPerEpoch := evenSamplesPerEpoch*min(max(messageBudget/fastJuryMessages, 1), 2), evenSamplesPerEpoch*0.6
-	jury := plan{
-		epochLength: epochLength,
-		loss: lossRule{
-			samplesPerEpoch: samplesPerEpoch, idleSamplesPerEpoch: evenSamplesPerEpoch / 4, tail: tail, maxDuration: duration,
-			initialCredit: 80, creditPerMiss: 40, maxCredit: 200,
-			quietPeriod: time.Duration(duty.Case.GetPriorCaseCount()) * epochLength / 2,
-		},
-		availability: availabilityRule{
-			samplesPerEpoch: witnessedPerEpoch, idleSamplesPerEpoch: witnessedPerEpoch / 2, tail: tail,
-			maxDuration: duration, quietPeriod: epochLength * 2 / 3, startsAtOnce: isAvailabilityCase,
-		},
-	}
-	if isAvailabilityCase {
-		jury.loss.initialCredit, jury.loss.quietPeriod = 20, 0
-	}
-	return jury
 }
 
 // GetBallot returns the vote that the samples support. It is final once the audit is done.
@@ -169,20 +101,24 @@ func (j *JurorAudit) GetBallot() *apiv1.CastVote {
 }
 
 func (j *JurorAudit) getFinding() apiv1.Finding {
-	isUnavailableNow := j.availability.failureRun >= unavailableRunLength
 	if j.establishedFinding != apiv1.Finding_FINDING_UNSPECIFIED {
 		if j.answeredCount == 0 && !j.design.isEmpty() && j.establishedFinding == apiv1.Finding_FINDING_GUILTY {
 			return apiv1.Finding_FINDING_ABSTAIN
 		}
 		return j.establishedFinding
 	}
+	charge := j.plan.policy.getCharge()
+	isUnavailableNow := j.jury != nil && j.jury.isUnavailableNow()
 	switch {
-	case j.loss.isPositive:
+	case charge == apiv1.Charge_CHARGE_DROPPING:
 		return apiv1.Finding_FINDING_GUILTY
-	case !j.isScreening && (j.availability.isPositive || isUnavailableNow && j.availability.lastFailureAt > j.excusedUntil):
+	case j.jury != nil && charge == apiv1.Charge_CHARGE_UNAVAILABLE, isUnavailableNow && j.jury.lastFailureAt > j.excusedUntil:
 		return apiv1.Finding_FINDING_CHRONICALLY_UNAVAILABLE
-	case j.availability.isPositive || isUnavailableNow:
+	case charge == apiv1.Charge_CHARGE_UNAVAILABLE, isUnavailableNow:
 		return apiv1.Finding_FINDING_UNAVAILABLE
+	case j.jury != nil && j.jury.isSuspicious():
+		// A redraw brings a new budget, whereas an acquittal would cost the flaggers their deposits.
+		return apiv1.Finding_FINDING_ABSTAIN
 	case j.answeredCount >= minAnsweredCount || j.design.isEmpty():
 		return apiv1.Finding_FINDING_INNOCENT
 	default:

@@ -42,11 +42,14 @@ func TestJurorRarelyFindsAnHonestRelayGuilty(t *testing.T) {
 	for name, accused := range listHonestPatterns() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			ballots := collectBallots(newCase(jury, dropping), testEpoch, accused, 3000)
+			ballots := collectBallots(newCase(jury, dropping), 2*testEpoch, accused, 3000)
 			require.LessOrEqual(t, getShare(ballots, guilty), JurorTail)
 		})
 	}
 }
+
+// isLateInPeriod is true in the last tenth of each third of an epoch, so that an audit starts with a clean period.
+func isLateInPeriod(elapsed time.Duration) bool { return elapsed%(testEpoch/3) > testEpoch*3/10 }
 
 func TestJurorFindsDroppersGuilty(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -57,6 +60,7 @@ func TestJurorFindsDroppersGuilty(t *testing.T) {
 		"total":                {dropAtRandom(1), 1},
 		"subscriber selective": {behavior{cutOffFraction: 0.1}, 0.85},
 		"on and off":           {dropDuring(func(elapsed time.Duration) bool { return elapsed%(100*time.Second) > 90*time.Second }), 0.8},
+		"on and off, slowly":   {dropDuring(isLateInPeriod), 0.85},
 	} {
 		t.Run(name, func(t *testing.T) {
 			require.GreaterOrEqual(t, getShare(collectBallots(newCase(jury, dropping), testEpoch, test.accused, 300), guilty), test.minShare)
@@ -64,19 +68,28 @@ func TestJurorFindsDroppersGuilty(t *testing.T) {
 	}
 }
 
-func TestCleanAuditEndsEarlyAndARepeatCaseLastsLongerAtALowerRate(t *testing.T) {
-	first := collectBallots(newCase(jury, dropping), testEpoch, behavior{}, 1)[0]
-	repeatCase := newCase(jury, dropping)
-	repeatCase.PriorCaseCount = 2
-	repeat := collectBallots(repeatCase, 2*testEpoch, behavior{}, 1)[0]
-	require.Equal(t, innocent, first.Finding)
-	require.Equal(t, innocent, repeat.Finding)
-	require.Less(t, first.Samples.MessageCount, uint32(450))
-	getDuration := func(ballot *apiv1.CastVote) float64 {
-		return float64(ballot.Samples.EndedAtMs - ballot.Samples.StartedAtMs)
+func TestJurorCrossChecksWhenAFlagClaimsConcealment(t *testing.T) {
+	courtCase := newCase(jury, dropping)
+	courtCase.Flags[0].Accusation = &apiv1.FlagRelay{Samples: &apiv1.SampleSummary{ConcealedCount: 2}}
+	require.Greater(t, getShare(collectBallots(courtCase, 2*testEpoch, behavior{cutOffFraction: 0.1, conceals: true}, 300), guilty), 0.85)
+}
+
+func TestCleanAuditLastsAnEpochAndARepeatCaseLonger(t *testing.T) {
+	for priorCaseCount, expected := range []time.Duration{testEpoch, testEpoch * 3 / 2} {
+		courtCase := newCase(jury, dropping)
+		courtCase.PriorCaseCount = uint32(priorCaseCount)
+		ballot := collectBallots(courtCase, 2*testEpoch, behavior{}, 1)[0]
+		require.Equal(t, innocent, ballot.Finding)
+		require.InDelta(t, expected.Milliseconds(), ballot.Samples.EndedAtMs-ballot.Samples.StartedAtMs, float64(testEpoch.Milliseconds())/5)
+		require.Less(t, ballot.Samples.MessageCount, uint32(900))
 	}
-	require.Greater(t, getDuration(repeat), float64(testEpoch.Milliseconds()))
-	require.Less(t, float64(repeat.Samples.SampleCount)/getDuration(repeat), float64(first.Samples.SampleCount)/getDuration(first)/2)
+}
+
+func TestJurorAbstainsOnLossThatItCannotProve(t *testing.T) {
+	ballots := collectBallots(newCase(jury, dropping), 2*testEpoch, dropAtRandom(0.03), 300)
+	require.Less(t, getShare(ballots, innocent), 0.2)
+	require.Greater(t, getShare(ballots, abstain), 0.2)
+	require.Greater(t, getShare(collectBallots(newCase(jury, dropping), 2*testEpoch, dropAtRandom(0.006), 300), innocent), 0.75)
 }
 
 func TestJurorKeepsItsBudget(t *testing.T) {
@@ -87,8 +100,9 @@ func TestJurorKeepsItsBudget(t *testing.T) {
 
 func TestScreeningPassesDroppersAndDismissesHonestRelays(t *testing.T) {
 	screening := newCase(apiv1.PanelKind_PANEL_KIND_SCREENING, dropping)
-	require.Greater(t, getShare(collectBallots(screening, testEpoch/4, dropAtRandom(0.1), 300), guilty), 0.9)
-	require.Less(t, getShare(collectBallots(screening, testEpoch/4, dropAtRandom(0.01), 300), guilty), 0.3)
+	require.Greater(t, getShare(collectBallots(screening, testEpoch/2, dropAtRandom(0.1), 300), guilty), 0.9)
+	require.Greater(t, getShare(collectBallots(screening, testEpoch/2, dropDuring(isLateInPeriod), 300), guilty), 0.7)
+	require.Less(t, getShare(collectBallots(screening, testEpoch/2, dropAtRandom(0.01), 300), guilty), 0.3)
 }
 
 func newSentinelCase(logEvidenceMillis uint32) *apiv1.Case {
@@ -127,6 +141,21 @@ func TestPermittedOutagesAreNeverChronic(t *testing.T) {
 			require.Zero(t, getShare(ballots, chronic)+getShare(ballots, guilty))
 		})
 	}
+}
+
+func TestOutageInACaseOfDroppingIsChronic(t *testing.T) {
+	ballots := collectBallots(newCase(jury, dropping), 2*testEpoch, failDuring(func(time.Duration) bool { return true }), 100)
+	require.Equal(t, 1.0, getShare(ballots, chronic))
+}
+
+func TestLatenessIsChronicOnlyAboveTheAllowance(t *testing.T) {
+	getChronicShare := func(fraction float64, jurorCount int) float64 {
+		random := newRandom(1)
+		accused := failDuring(func(time.Duration) bool { return random.Float64() < fraction })
+		return getShare(collectBallots(newCase(jury, unavailable), 2*testEpoch, accused, jurorCount), chronic)
+	}
+	require.Greater(t, getChronicShare(0.1, 200), 0.9)
+	require.LessOrEqual(t, getChronicShare(0.01, 1000), JurorTail)
 }
 
 func TestProlongedOrRepeatedOutagesAreChronic(t *testing.T) {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -25,50 +26,30 @@ type Traffic struct {
 	HasSentinel bool
 }
 
-// monitorRole is what differs between a peer and a sentinel.
-type monitorRole interface {
-	setTraffic(now protocol.Timestamp, traffic Traffic)
-	// addReport runs for each credible report, before its suspect may be queued.
-	addReport(now protocol.Timestamp, suspect *suspect, report Report, credibility float64)
-	// getRequiredScore returns the score at which suspect is queued.
-	getRequiredScore(now protocol.Timestamp, suspect *suspect) float64
-	// getQueueDelay returns the time between queuing a suspect and auditing it.
-	getQueueDelay() time.Duration
-	// getBudgetDelay returns 0 when the budget covers another audit, and otherwise the time to wait for it.
-	getBudgetDelay(now protocol.Timestamp) time.Duration
-	// startAudit returns nil when the suspect is not worth an audit.
-	startAudit(now protocol.Timestamp, suspect *suspect, target *apiv1.AuditTarget) *Audit
-	finishAudit(suspect *suspect, isPositive bool)
-	// canTriage reports whether a suspect without a clean audit may be audited briefly, whatever its rank.
-	canTriage(now protocol.Timestamp) bool
-	// getMinRank returns the rank below which a due suspect waits.
-	getMinRank(now protocol.Timestamp) float64
-	// followDeparture runs after each credible departure, and after the start of an audit.
-	followDeparture(now protocol.Timestamp, suspect *suspect)
-}
-
-// Monitor ranks reported relays, audits the most suspect within a budget, and discredits sources that proved wrong.
-//
-// The driver passes it reports and calls SelectSuspect at GetNextTime. It answers each selection with
-// StartAudit or SkipSuspect, runs the audit, and passes it to FinishAudit.
+// Monitor is the Selector with which a relay watches its stream peers. It checks a reported peer cheaply before it
+// risks a deposit on a flag, within a budget, and discredits sources that proved wrong.
 type Monitor struct {
 	epochLength time.Duration
 	random      *rand.Rand
-	role        monitorRole
+	hasSentinel bool
+	budget      peerBudget
 	sources     sourceTable
 	suspects    map[protocol.RelayID]*suspect
-	// queue and selected are in insertion order, so that a seeded run is reproducible.
-	queue        []protocol.RelayID
-	selected     []*suspect
+	// queue is in insertion order, so that a seeded run is reproducible.
+	queue        []*suspect
 	lastPrunedAt protocol.Timestamp
-	// earliestDueAt is the earliest dueAt in queue, or Never. nextSelectionAt spaces the calls of SelectSuspect.
-	earliestDueAt, nextSelectionAt protocol.Timestamp
+	// nextSelectionAt is when SelectSuspect may next return a relay, or Never.
+	nextSelectionAt protocol.Timestamp
 }
 
-func newMonitor(epochLength time.Duration, sourceCapacity int, random *rand.Rand) *Monitor {
+// peerSourceCapacity bounds the subscribers that a peer remembers.
+const peerSourceCapacity = 4096
+
+// NewPeerMonitor returns a Monitor without a budget.
+func NewPeerMonitor(epochLength time.Duration, random *rand.Rand) *Monitor {
 	return &Monitor{
-		epochLength: epochLength, random: random, sources: newSourceTable(epochLength, sourceCapacity),
-		suspects: map[protocol.RelayID]*suspect{}, earliestDueAt: Never,
+		epochLength: epochLength, random: random, budget: peerBudget{epochLength: epochLength},
+		sources: newSourceTable(epochLength, peerSourceCapacity), suspects: map[protocol.RelayID]*suspect{}, nextSelectionAt: Never,
 	}
 }
 
@@ -77,163 +58,140 @@ func GetTickInterval(epochLength time.Duration) time.Duration {
 	return max(epochLength/1200, 100*time.Millisecond)
 }
 
-// SetTraffic sets the budget. A Monitor starts no audit before the first call.
+// SetTraffic implements Selector.
 func (m *Monitor) SetTraffic(now protocol.Timestamp, traffic Traffic) {
-	m.role.setTraffic(now, traffic)
+	share := peerShareWithoutSentinel
+	if m.hasSentinel = traffic.HasSentinel; m.hasSentinel {
+		share = peerShareWithSentinel
+	}
+	m.budget.setAllowance(now, share*budgetEpochCount*traffic.DeliveriesPerEpoch, m.random)
 }
 
-// HasQueuedSuspects reports whether SelectSuspect can return a relay without another report.
-func (m *Monitor) HasQueuedSuspects() bool { return len(m.queue) > 0 }
-
-// GetNextTime returns when SelectSuspect is next worth calling, or Never. A report or a finished audit can advance it.
+// GetNextTime implements Selector.
 func (m *Monitor) GetNextTime(now protocol.Timestamp) protocol.Timestamp {
-	if m.earliestDueAt > now {
-		return m.earliestDueAt
-	}
 	return max(m.nextSelectionAt, now)
 }
 
-// departureRank is the number of ordinary reports that one departure is worth.
-const departureRank = 8
-
-func (m *Monitor) queueSuspect(now protocol.Timestamp, relay protocol.RelayID, record *suspect) {
-	if record.dueAt == 0 && !record.isSelected && m.getScore(now, record) >= m.role.getRequiredScore(now, record) {
-		if !record.needsAgedAudit {
-			record.peakRank = m.getReportRank(now, record)
-		}
-		record.dueAt = max(record.eligibleAt, now.Add(m.role.getQueueDelay()))
-		m.queue, m.earliestDueAt = append(m.queue, relay), min(m.earliestDueAt, record.dueAt)
+// AddReport implements Selector. A peer passes the reports that count through its ForwardingFilter to the sentinel.
+func (m *Monitor) AddReport(now protocol.Timestamp, report Report) bool {
+	credibility := m.sources.admitReport(now, report)
+	if credibility == 0 {
+		return false
 	}
+	m.pruneSuspects(now)
+	record := m.suspects[report.Accused]
+	if record == nil {
+		record = &suspect{id: report.Accused, epochLength: m.epochLength}
+		m.suspects[report.Accused] = record
+	}
+	record.addReport(now, report, credibility, m.random)
+	m.queueSuspect(now, record)
+	return credibility > 0.1
 }
 
-// pruneSuspects discards, once in each epoch, the relays whose score and audit history have decayed.
+func (m *Monitor) queueSuspect(now protocol.Timestamp, record *suspect) {
+	if record.isSelected || !record.needsCheck(now) {
+		return
+	}
+	if record.dueAt == 0 {
+		record.dueAt, m.queue = max(now, record.eligibleAt), append(m.queue, record)
+		if m.hasSentinel {
+			// The sentinel convicts for fewer messages, so it goes first.
+			record.dueAt = now.Add(scaleDuration(m.epochLength, 0.6+0.4*m.random.Float64()))
+		}
+	}
+	m.nextSelectionAt = min(m.nextSelectionAt, record.dueAt)
+}
+
+// pruneSuspects discards, once in each epoch, the relays that nobody has reported for a budget window.
 func (m *Monitor) pruneSuspects(now protocol.Timestamp) {
 	if now.Sub(m.lastPrunedAt) < m.epochLength {
 		return
 	}
 	m.lastPrunedAt = now
-	for relay, record := range m.suspects {
-		if record.dueAt == 0 && !record.isSelected && m.getScore(now, record) < 0.01 && m.getCleanCount(now, record) < 0.2 {
-			delete(m.suspects, relay)
-		}
-	}
+	maps.DeleteFunc(m.suspects, func(_ protocol.RelayID, record *suspect) bool {
+		return record.dueAt == 0 && !record.isSelected && now.Sub(record.lastReportAt) > budgetEpochCount*m.epochLength
+	})
 }
 
-// getQueueTimeout is how long a suspect waits for budget. One that many subscribers left is not reported again.
-func getQueueTimeout(epochLength time.Duration, suspect *suspect) time.Duration {
-	if suspect.peakRank >= 4*departureRank {
-		return budgetEpochCount * epochLength
-	}
-	return epochLength
-}
-
-// SelectSuspect returns the due suspect with the highest rank, when the budget covers an audit. The caller
-// repeats it until it returns false.
+// SelectSuspect implements Selector. It returns the due suspect with the highest rank that the budget covers.
 func (m *Monitor) SelectSuspect(now protocol.Timestamp) (protocol.RelayID, bool) {
-	m.earliestDueAt = Never
-	if len(m.queue) == 0 {
-		return 0, false
-	}
-	var best protocol.RelayID
-	minRank, canTriage := m.role.getMinRank(now), m.role.canTriage(now)
-	bestRank, budgetDelay, kept := -1.0, m.role.getBudgetDelay(now), m.queue[:0]
-	m.nextSelectionAt = now.Add(max(GetTickInterval(m.epochLength), budgetDelay))
-	for _, relay := range m.queue {
-		record := m.suspects[relay]
-		if record.dueAt == 0 || now.Sub(record.dueAt) > getQueueTimeout(m.epochLength, record) {
+	var best *suspect
+	m.nextSelectionAt = Never
+	m.queue = slices.DeleteFunc(m.queue, func(record *suspect) bool {
+		if now.Sub(record.dueAt) > m.epochLength {
 			record.dueAt = 0
-			continue
 		}
-		kept, m.earliestDueAt = append(kept, relay), min(m.earliestDueAt, record.dueAt)
-		if budgetDelay == 0 && record.dueAt <= now {
-			if record.peakRank > bestRank && (record.peakRank >= minRank || (canTriage && record.isEligibleForTriage())) {
-				best, bestRank = relay, record.peakRank
-			}
+		return record.dueAt == 0
+	})
+	for _, record := range m.queue {
+		switch {
+		case record.dueAt > now:
+			m.nextSelectionAt = min(m.nextSelectionAt, record.dueAt)
+		case !m.budget.coversCheck(now, record.claimsLoss(now)):
+			m.nextSelectionAt = min(m.nextSelectionAt, now.Add(m.epochLength/20))
+		case best == nil || record.getRank(now) > best.getRank(now):
+			best = record
 		}
 	}
-	m.queue = kept
-	if best == 0 {
+	if best == nil {
 		return 0, false
 	}
-	record := m.suspects[best]
-	record.dueAt, record.isSelected, record.isTriaged = 0, true, canTriage && record.isEligibleForTriage()
-	m.queue = deleteFirst(m.queue, best)
-	m.selected = append(m.selected, record)
-	return best, true
+	best.dueAt, best.isSelected, best.expense = 0, true, m.budget.reserveCheck(best.claimsLoss(now))
+	m.nextSelectionAt = now
+	return best.id, true
 }
 
-// SkipSuspect ends a selection without an audit, or abandons a running audit: the relay is gone or already on
-// trial, or its AuditTarget could not be read. Later reports can queue it again.
-func (m *Monitor) SkipSuspect(now protocol.Timestamp, relay protocol.RelayID) {
-	record := m.suspects[relay]
-	if record.audit != nil {
-		m.role.finishAudit(record, false)
-	}
-	m.releaseSuspect(record, now.Add(m.epochLength/20))
-}
-
-func (m *Monitor) releaseSuspect(record *suspect, eligibleAt protocol.Timestamp) {
-	record.isSelected, record.audit, record.eligibleAt = false, nil, eligibleAt
-	m.selected = deleteFirst(m.selected, record)
-}
-
-// StartAudit starts the audit of a selected relay. It returns nil, and ends the selection, when target shows that
-// the reports are few for the relay's traffic or that there is nothing to sample.
+// StartAudit implements Selector. It returns nil when the reports are few for the relay's audience.
 func (m *Monitor) StartAudit(now protocol.Timestamp, relay protocol.RelayID, target *apiv1.AuditTarget) *Audit {
-	record := m.suspects[relay]
-	record.owedDeliveries, record.reporterCount = GetOwedDeliveries(target), countReporters(target)
-	record.audit = m.role.startAudit(now, record, target)
-	if record.audit == nil {
-		m.releaseSuspect(record, now)
+	record, design := m.suspects[relay], newSamplingDesign(m.epochLength, target, 0, 1)
+	record.setAudience(target)
+	if design.isEmpty() || !record.needsCheck(record.lastReportAt) {
+		m.releaseSuspect(now, record)
 		return nil
 	}
-	record.audit.accused = relay
-	m.role.followDeparture(now, record)
+	record.audit = newAudit(relay, planCheck(now, record), design, newFixedBudget(peerCheckLimit), now, m.random)
 	return record.audit
 }
 
-// FinishAudit ends the selection of a finished audit's relay and returns the accusation that the audit supports.
+// SkipSuspect implements Selector. Later reports can queue the relay again.
+func (m *Monitor) SkipSuspect(now protocol.Timestamp, relay protocol.RelayID) {
+	record := m.suspects[relay]
+	m.releaseSuspect(now, record)
+	record.eligibleAt = now.Add(m.epochLength / 20)
+}
+
+// FinishAudit implements Selector.
 func (m *Monitor) FinishAudit(now protocol.Timestamp, audit *Audit) (Accusation, bool) {
 	record := m.suspects[audit.accused]
-	accusation := Accusation{Accused: audit.accused, Samples: audit.GetSummary()}
-	switch {
-	case audit.plan.policy != nil:
-		accusation.Charge = audit.plan.policy.getCharge()
-	case audit.loss.isPositive:
-		accusation.Charge = apiv1.Charge_CHARGE_DROPPING
-	case audit.availability.isPositive:
-		accusation.Charge = apiv1.Charge_CHARGE_UNAVAILABLE
-	}
+	accusation := Accusation{Accused: audit.accused, Charge: audit.plan.policy.getCharge(), Samples: audit.GetSummary()}
 	isPositive := accusation.Charge != apiv1.Charge_CHARGE_UNSPECIFIED
-	m.role.finishAudit(record, isPositive)
-	m.releaseSuspect(record, now.Add(m.epochLength/20))
-	record.isUnexplained, record.departures, record.outageDepartures = false, decayingCount{}, decayingCount{}
-	// Sources are wrong only when the audit ran to a clean end and saw no outage that explains their reports.
-	if record.needsAgedAudit {
-		record.score.add(now, m.getScoreTimeConstant(), m.role.getRequiredScore(now, record)+1)
-	} else if !isPositive && audit.loss.credit <= 0 && audit.answeredCount >= minAnsweredCount {
-		record.cleanAudits.add(now, penaltyEpochCount*m.epochLength, 1)
-		if accusation.Samples.UnavailableCount == 0 && audit.missCount < observedLossMissCount && (!record.isTriaged || audit.missCount == 0) {
+	// Sources are wrong only when the check saw no fault that explains their reports.
+	if !isPositive && audit.answeredCount >= minAnsweredCount && audit.missCount < observedLossMissCount {
+		record.cleanChecks.add(now, penaltyEpochCount*m.epochLength, 1)
+		if accusation.Samples.UnavailableCount == 0 {
 			for id := range record.sources {
 				m.sources.addPenalty(now, id)
 			}
 		}
-	} else if !isPositive && audit.missCount >= 2*observedLossMissCount {
-		// The audit ended while it still saw loss. The relay's subscribers may all have left, so no report will come.
-		record.score.add(now, m.getScoreTimeConstant(), m.role.getRequiredScore(now, record)+1)
 	}
-	if !isPositive {
-		m.queueSuspect(now, audit.accused, record)
-	}
-	if record.dueAt == 0 {
-		record.sources = nil
+	sawLoss := !isPositive && hasSeenLoss(audit)
+	m.releaseSuspect(now, record)
+	if sawLoss {
+		// The relay's subscribers may all have left, so no report will come.
+		record.addOwnLoss(now)
+		m.queueSuspect(now, record)
 	}
 	return accusation, isPositive
 }
 
-func deleteFirst[T comparable](values []T, value T) []T {
-	if index := slices.Index(values, value); index >= 0 {
-		return slices.Delete(values, index, index+1)
+func (m *Monitor) releaseSuspect(now protocol.Timestamp, record *suspect) {
+	m.budget.settleCheck(now, record.expense, record.audit)
+	if record.audit != nil {
+		record.resetScores()
 	}
-	return values
+	record.isSelected, record.audit, record.expense = false, nil, nil
+	if len(m.queue) > 0 {
+		m.nextSelectionAt = now
+	}
 }

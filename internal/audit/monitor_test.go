@@ -31,7 +31,7 @@ func examineSuspect(t *testing.T, monitor *Monitor, now protocol.Timestamp, accu
 	t.Helper()
 	relay, isSelected := monitor.SelectSuspect(now)
 	for ; !isSelected; relay, isSelected = monitor.SelectSuspect(now) {
-		require.True(t, monitor.HasQueuedSuspects())
+		require.NotEqual(t, Never, monitor.GetNextTime(now))
 		now = now.Add(GetTickInterval(testEpoch))
 	}
 	examination := monitor.StartAudit(now, relay, newTarget())
@@ -52,11 +52,56 @@ func countCharges(t *testing.T, newMonitor func(seed int) *Monitor, report Repor
 	return counts
 }
 
+// banReport is what a subscriber sends when it leaves a 10% dropper.
+var banReport = Report{MissedCount: 4, ReceivedCount: 36}
+
 func TestPeerFlagsDroppersAndSparesItsDeposit(t *testing.T) {
-	require.Greater(t, countCharges(t, newPeer, Report{}, dropAtRandom(0.1), 300)[dropping], 210)
-	require.LessOrEqual(t, countCharges(t, newPeer, Report{}, dropAtRandom(0.006), 1000)[dropping], 3)
-	require.Zero(t, countCharges(t, newPeer, Report{}, listHonestPatterns()["one burst"], 300)[dropping])
+	require.Greater(t, countCharges(t, newPeer, banReport, dropAtRandom(0.1), 300)[dropping], 240)
+	require.LessOrEqual(t, countCharges(t, newPeer, banReport, dropAtRandom(0.006), 1000)[dropping], 3)
+	// The burst that the subscribers report has just ended.
+	oneBurst := dropDuring(func(elapsed time.Duration) bool { return (elapsed+testEpoch/100)%testEpoch < testEpoch/100 })
+	require.Zero(t, countCharges(t, newPeer, banReport, oneBurst, 300)[dropping])
 	require.Equal(t, 50, countCharges(t, newPeer, Report{Unavailable: true}, behavior{isIsolated: true}, 50)[apiv1.Charge_CHARGE_UNSPECIFIED])
+}
+
+func TestPeerWaitsForTheNextPeriodOfAFault(t *testing.T) {
+	require.Greater(t, countCharges(t, newPeer, banReport, dropDuring(isLateInPeriod), 300)[dropping], 180)
+	recurring := failDuring(func(elapsed time.Duration) bool { return elapsed%(200*time.Second) < 22*time.Second })
+	require.Greater(t, countCharges(t, newPeer, Report{Unavailable: true}, recurring, 300)[unavailable], 240)
+	restart := failDuring(func(elapsed time.Duration) bool { return elapsed < 30*time.Second })
+	require.Zero(t, countCharges(t, newPeer, Report{Unavailable: true}, restart, 300)[unavailable])
+}
+
+// countStartedChecks returns the number of 1,000 peers that start a check on one report each.
+func countStartedChecks(report Report) (checkCount int) {
+	for seed := range 1000 {
+		monitor := newPeer(seed)
+		addReports(monitor, testStart, 0, 1, report)
+		if relay, isSelected := monitor.SelectSuspect(testStart); isSelected && monitor.StartAudit(testStart, relay, newTarget()) != nil {
+			checkCount++
+		}
+	}
+	return checkCount
+}
+
+func TestOneReportStartsACheckOnlyWhenHonestRelaysRarelyCauseIt(t *testing.T) {
+	require.Greater(t, countStartedChecks(banReport), 300)
+	require.Greater(t, countStartedChecks(Report{Unavailable: true, MissedCount: 1}), 300, "a stale head")
+	require.Less(t, countStartedChecks(Report{MissedCount: 1, ReceivedCount: 150}), 10)
+}
+
+func TestCheckForUnavailabilityDoesNotBlockACheckForLoss(t *testing.T) {
+	monitor := NewPeerMonitor(testEpoch, newRandom(1))
+	monitor.SetTraffic(testStart, Traffic{DeliveriesPerEpoch: fullScaleDeliveries / 6000})
+	addReports(monitor, testStart, 0, 20, Report{Unavailable: true})
+	_, now := examineSuspect(t, monitor, testStart, behavior{})
+	for relay := range protocol.RelayID(2) {
+		for source := range uint64(10) {
+			monitor.AddReport(now, Report{Accused: 100 + relay, Source: 100*uint64(1+relay) + source, MissedCount: 4})
+		}
+		_, isSelected := monitor.SelectSuspect(now)
+		require.Equal(t, relay == 0, isSelected)
+	}
 }
 
 func TestOneSourceCountsOnceInEachInterval(t *testing.T) {
@@ -64,7 +109,7 @@ func TestOneSourceCountsOnceInEachInterval(t *testing.T) {
 	for index := range 100 {
 		require.Equal(t, index == 0, monitor.AddReport(testStart+protocol.Timestamp(index), Report{Accused: accusedID, Source: 1}))
 	}
-	require.False(t, monitor.HasQueuedSuspects())
+	require.Equal(t, Never, monitor.GetNextTime(testStart))
 }
 
 func TestUnlimitedLiarsCannotExceedTheBudget(t *testing.T) {
@@ -81,7 +126,7 @@ func TestUnlimitedLiarsCannotExceedTheBudget(t *testing.T) {
 			for now := testStart; now.Sub(testStart) < budgetEpochCount*testEpoch; now = now.Add(time.Second) {
 				for range 20 {
 					source++
-					monitor.AddReport(now, Report{Accused: protocol.RelayID(1 + source%50), Source: source})
+					monitor.AddReport(now, Report{Accused: protocol.RelayID(1 + source%50), Source: source, MissedCount: 4})
 				}
 				if relay, isSelected := monitor.SelectSuspect(now); isSelected {
 					if examination := monitor.StartAudit(now, relay, newTarget()); examination != nil {
@@ -117,12 +162,4 @@ func TestRepeatedDeparturesAndSecondaryRelaysWeighLess(t *testing.T) {
 	require.Equal(t, 1.0, sources.admitReport(testStart, report))
 	require.Less(t, sources.admitReport(testStart.Add(testEpoch/10), report), 0.3)
 	require.Equal(t, 0.25, sources.admitReport(testStart, Report{Source: 2, MissedCount: 100, IsSecondary: true}))
-}
-
-func TestOneReportOfAStaleHeadStartsAPeerCheck(t *testing.T) {
-	monitor := newPeer(1)
-	monitor.AddReport(testStart, Report{Accused: accusedID, Source: 1, Unavailable: true})
-	require.False(t, monitor.HasQueuedSuspects(), "a restart")
-	monitor.AddReport(testStart, Report{Accused: accusedID, Source: 2, Unavailable: true, MissedCount: 1})
-	require.True(t, monitor.HasQueuedSuspects())
 }

@@ -21,11 +21,15 @@ type SampleRequest struct {
 	// CrossChecked asks for the accused's head on a second connection, under another key, just before the window's
 	// closing Ping. A Pong below that head is then a miss. It is never set together with Witnessed.
 	CrossChecked bool
+	// IsRecheck repeats the stream of an earlier sample, and may reuse its ticket.
+	IsRecheck bool
 
 	// lossTest is nil for a sample of the availability test.
 	lossTest *lossTest
 	// samplesPerEpoch is the test's rate at OpenedAt.
 	samplesPerEpoch float64
+	// windowFactor is Duration over the window of the sampling design. Only a samplingPolicy sets it.
+	windowFactor float64
 	// estimatedCost is what the sample has taken from the budget.
 	estimatedCost float64
 }

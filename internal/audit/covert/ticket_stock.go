@@ -60,6 +60,9 @@ func (s *ticketStock) waitForFirstBatch(ctx context.Context) {
 
 // takeTicket fetches the ticket of an aged sample, whose stream the audit does not announce.
 func (s *ticketStock) takeTicket(ctx context.Context, request audit.SampleRequest) *credentials {
+	if request.IsRecheck {
+		return s.takeSpare(request.StreamIndex)
+	}
 	if index := request.StreamIndex; request.Age > 0 && s.fetchTickets(ctx, s.target.GetStreams()[index].GetServiceKey(), map[int]int{index: 1}) != nil {
 		return nil
 	}

@@ -14,10 +14,6 @@ const (
 	classBacked    = apiv1.AdmissionClass_ADMISSION_CLASS_BACKED
 	classUnbacked  = apiv1.AdmissionClass_ADMISSION_CLASS_UNBACKED
 
-	// minSeatMessages is the least allowance with which a seat can convict a relay that drops everything.
-	minSeatMessages = 24
-	// minJuryShares is the number of simultaneous juries that the budget is always divided for.
-	minJuryShares = 60
 	// colludingStakePercent is the largest share of stake that the promises allow to collude.
 	colludingStakePercent = 15
 )
@@ -107,7 +103,7 @@ func (c *Court) admitActiveCases(limit protocol.Amount) {
 //
 // The backed class sets a price in weight: colluders who spent all of their stake at that price would not exhaust
 // what remains of its budget. A storm therefore cannot starve a case that a few honest peers back, however the
-// colluders split their stake. A dismissed flag spends about 40% of its reservation.
+// colluders split their stake. A dismissed flag spends about 60% of its reservation.
 // Flags below the price share the small unbacked class, where they lose deposits too.
 func (c *Court) admitFlaggedCases(limit protocol.Amount) {
 	colludingStake := c.pools[len(c.pools)-1].GetTotalStake().Scale(colludingStakePercent, 100)
@@ -118,7 +114,7 @@ func (c *Court) admitFlaggedCases(limit protocol.Amount) {
 		// In a small network the price also leaves the budget of one jury.
 		spare := min(backed.ownRemaining, max(2*backed.reservation, backed.ownRemaining-min(backed.ownRemaining, juryReservation)))
 		switch {
-		case backed.reservation <= backed.remaining && protocol.Amount(first.backing) >= colludingStake.Scale(backed.reservation*2/5, spare):
+		case backed.reservation <= backed.remaining && protocol.Amount(first.backing) >= colludingStake.Scale(backed.reservation*3/5, spare):
 			c.orderPanel(first.waiting, classBacked, backed.seatMessages)
 		case unbacked.reservation <= unbacked.remaining:
 			c.orderPanel(first.waiting, classUnbacked, unbacked.seatMessages)
@@ -126,48 +122,4 @@ func (c *Court) admitFlaggedCases(limit protocol.Amount) {
 			return
 		}
 	}
-}
-
-// panelOffer is what one class of the budget can give to a panel. All fields count audit messages.
-type panelOffer struct {
-	seatMessages uint32
-	reservation  uint64
-	// ownRemaining is what the class's own limit leaves; remaining also respects its limit on the total.
-	ownRemaining, remaining uint64
-}
-
-// offerPanel sizes the next panel of a case. When the budget is short it offers down to 30% of the usual allowance,
-// and less in a network whose whole budget is hardly more than that.
-func (c *Court) offerPanel(class apiv1.AdmissionClass, waiting *apiv1.Case, limit protocol.Amount) panelOffer {
-	seatCount, percents := uint64(c.getSeatCount(waiting.NextPanelKind)), getClassLimit(class)
-	ownLimit, totalLimit := uint64(limit.Scale(percents.ownPercent, 100)), uint64(limit.Scale(percents.totalPercent, 100))
-	offer := panelOffer{ownRemaining: ownLimit - min(ownLimit, c.budget.committed[class])}
-	offer.remaining = min(offer.ownRemaining, totalLimit-min(totalLimit, c.budget.getTotalCommitted()))
-
-	usual := uint64(c.parameters.JurySeatMessages)
-	// More samples convict sooner, and fewer cost less for each conviction, so a jury takes a part of what remains.
-	preferred := min(max(offer.remaining/uint64(max(minJuryShares, len(c.activeCases)))/seatCount, usual/2), usual*2)
-	switch {
-	case class == classEvidence:
-		usual = uint64(c.parameters.ConfirmationSeatMessages)
-		offer.seatMessages = uint32(min(max(offer.remaining/4/seatCount, usual*6/10), usual))
-		if c.budget.getTotalCommitted() > 3*uint64(limit) {
-			// The evidence convicts without samples; they only decide the slash.
-			offer.seatMessages = uint32(max(minSeatMessages, usual*3/10))
-		}
-		offer.reservation = uint64(offer.seatMessages) * seatCount
-		return offer
-	case waiting.NextPanelKind == apiv1.PanelKind_PANEL_KIND_SCREENING:
-		usual, preferred = uint64(c.parameters.ScreeningSeatMessages), uint64(c.parameters.ScreeningSeatMessages)
-	case waiting.NextPanelKind == apiv1.PanelKind_PANEL_KIND_SECOND_JURY, waiting.Charge == apiv1.Charge_CHARGE_UNAVAILABLE:
-		// Second juries are rare and set the tail of the ejection delay. A sample with a witness costs twice as much.
-		preferred *= 2
-	default:
-		// A repeat case lasts longer, and must prove more loss.
-		preferred += preferred / 2 * uint64(min(waiting.PriorCaseCount, maxRepeatCount))
-	}
-	least := max(minSeatMessages, min(usual*3/10, min(ownLimit, totalLimit)*3/4/seatCount))
-	offer.seatMessages = uint32(max(least, min(preferred, offer.remaining/seatCount)))
-	offer.reservation = uint64(offer.seatMessages) * seatCount
-	return offer
 }

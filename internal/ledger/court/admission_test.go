@@ -52,6 +52,33 @@ func TestStormCannotDelayABackedFlagOrEvidence(t *testing.T) {
 	require.Equal(t, apiv1.CaseStatus_CASE_STATUS_VOTING, f.GetCase(recordedID).Status)
 }
 
+func TestRepeatScreeningLastsLongerWithMoreMessages(t *testing.T) {
+	f := newFixture(t)
+	var panels []*apiv1.Panel
+	for flagger := range protocol.RelayID(2) {
+		caseID := f.flagRelay(10+flagger, accusedID)
+		f.advanceRounds(1)
+		panels = append(panels, court.GetCurrentPanel(f.GetCase(caseID)).CloneVT())
+		f.castVotes(caseID, 5, innocent, false)
+	}
+	require.EqualValues(t, epochLength/2/roundLength, panels[0].DeadlineRound-panels[0].BeaconRound)
+	require.EqualValues(t, 2*epochLength/roundLength, panels[1].DeadlineRound-panels[1].BeaconRound)
+	require.Equal(t, 2*panels[0].SeatMessageBudget, panels[1].SeatMessageBudget)
+}
+
+func TestManyNewScreeningsShrinkTheFirstJury(t *testing.T) {
+	getSeatMessages := func(screeningCount protocol.RelayID) uint32 {
+		f := newFixture(t)
+		f.deliveries = 180_000_000
+		for index := range screeningCount {
+			f.flagRelay(100+index, 1000+index)
+		}
+		return court.GetCurrentPanel(f.GetCase(f.startJury(flaggerID, accusedID))).SeatMessageBudget
+	}
+	require.EqualValues(t, 1500, getSeatMessages(10))
+	require.EqualValues(t, 600, getSeatMessages(100))
+}
+
 func TestHeavierFlagReplacesOneInAFullCase(t *testing.T) {
 	f := newFixture(t)
 	for colluderID := protocol.RelayID(100); colluderID < 108; colluderID++ {

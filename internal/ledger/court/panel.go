@@ -13,20 +13,18 @@ const (
 	// minVotingPeriod covers a watch update, a ticket request, a few samples and the vote's commit.
 	minVotingPeriod = 5 * time.Second
 	minVotingRounds = 3
-	// maxRepeatCount is the number of prior cases that each lengthen a jury by half.
-	maxRepeatCount = 2
 )
 
 // GetVotingPeriod returns the time that a panel of the given kind has for its votes, if rounds are sealed on time.
 func GetVotingPeriod(record *apiv1.Case, kind apiv1.PanelKind, epochLength time.Duration) time.Duration {
-	// A repeat case lasts longer, so that a relay which behaves only while accused cannot drop much on average.
-	period := epochLength + epochLength/2*time.Duration(min(record.GetPriorCaseCount(), maxRepeatCount))
+	// Jurors must outlast one permitted outage, whatever the charge. A repeat screening lasts as long, so that a relay
+	// which behaves only while accused cannot drop much on average.
+	period := 2 * epochLength
 	switch {
-	case hasEvidence(record), kind == apiv1.PanelKind_PANEL_KIND_SCREENING:
+	case hasEvidence(record):
 		period = epochLength / 4
-	case record.GetCharge() == apiv1.Charge_CHARGE_UNAVAILABLE:
-		// Jurors must outlast one permitted outage.
-		period = 2 * epochLength
+	case kind == apiv1.PanelKind_PANEL_KIND_SCREENING && record.GetPriorCaseCount() == 0:
+		period = epochLength / 2
 	}
 	return max(period, minVotingPeriod)
 }

@@ -67,7 +67,7 @@ func (c *Court) addPenalty(flaggerID protocol.RelayID) {
 	record.PenaltyCount, record.LastPenaltyAtMs = penaltyCount, int64(c.now)
 }
 
-// recordOutcome notes a case that a jury closed without an ejection.
+// recordOutcome notes a case that a panel closed without an ejection.
 func (c *Court) recordOutcome(accusedID protocol.RelayID, verdict apiv1.Verdict) {
 	record := c.ensureRecord(accusedID)
 	if len(record.CaseTimesMs) < maxHistoryLength {

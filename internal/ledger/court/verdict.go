@@ -5,6 +5,9 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
+// lateSeatCount is the number of pending seats at which a jury no longer waits for its full deadline.
+const lateSeatCount = 4
+
 // Tally counts a panel's seats, never its votes.
 type Tally struct {
 	Innocent, Guilty, Unavailable, ChronicallyUnavailable, Abstaining int
@@ -107,6 +110,9 @@ func (c *Court) evaluateJury(openCase *apiv1.Case, panel *apiv1.Panel, tally Tal
 	case tally.Pending == 0:
 		c.redrawPanel(openCase)
 	}
+	if hasLivePanel(openCase) && tally.Pending <= lateSeatCount {
+		c.shortenDeadline(panel)
+	}
 }
 
 // selectEjection slashes only when a majority saw the loss first-hand, so that a sponsor's record alone takes no stake.
@@ -117,10 +123,10 @@ func selectEjection(tally Tally, majority int) apiv1.Verdict {
 	return apiv1.Verdict_VERDICT_EJECTED
 }
 
-// shortenDeadline gives the remaining seats a third of the time that the majority took, so that seats which never vote
-// cannot delay an ejection until the full deadline.
+// shortenDeadline gives the remaining seats 60% of the time that the others took, at most T/4, so that seats which
+// never vote cannot delay an ejection or a redraw until the full deadline.
 func (c *Court) shortenDeadline(panel *apiv1.Panel) {
-	gracePeriod := c.now.Sub(protocol.Timestamp(panel.DrawnAtMs)) / 3
+	gracePeriod := min(c.now.Sub(protocol.Timestamp(panel.DrawnAtMs))*3/5, c.epochLength/4)
 	panel.DeadlineRound = min(panel.DeadlineRound, uint64(c.sealedRound)+c.countRounds(gracePeriod))
 }
 
@@ -143,7 +149,7 @@ func (c *Court) closeCase(openCase *apiv1.Case, verdict apiv1.Verdict) {
 	delete(c.caseByAccused, accusedID)
 	c.indexCase(openCase)
 	c.settleCase(openCase)
-	if !IsEjection(verdict) && isJury(GetCurrentPanel(openCase)) {
+	if !IsEjection(verdict) && len(openCase.Panels) > 0 {
 		c.recordOutcome(accusedID, verdict)
 	}
 	c.ledger.CloseCase(accusedID, verdict)

@@ -70,8 +70,18 @@ func TestSeatsWithoutVotesDelayAnEjectionOnlyBriefly(t *testing.T) {
 	caseID := f.startJury(flaggerID, accusedID)
 	f.advanceRounds(10)
 	f.castVotes(caseID, 12, guilty, true)
-	f.advanceRounds(5)
+	f.advanceRounds(8)
 	require.Equal(t, apiv1.PanelKind_PANEL_KIND_SECOND_JURY, court.GetCurrentPanel(f.GetCase(caseID)).Kind)
+}
+
+func TestSeatsWithoutVotesDelayARedrawOnlyBriefly(t *testing.T) {
+	f := newFixture(t)
+	caseID := f.startJury(flaggerID, accusedID)
+	f.advanceRounds(10)
+	f.castVotes(caseID, 9, guilty, true)
+	f.castVotes(caseID, 9, apiv1.Finding_FINDING_ABSTAIN, false)
+	f.advanceRounds(8)
+	require.EqualValues(t, 1, f.GetCase(caseID).RedrawCount)
 }
 
 func TestTimeoutCountsSeatsAndNotVotes(t *testing.T) {

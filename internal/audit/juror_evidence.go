@@ -1,0 +1,108 @@
+package audit
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// windowWeights divide a juror's tail among windows that start half an epoch apart.
+var windowWeights = [...]float64{0.7, 0.1, 0.2}
+
+// windowValues holds one value for each window.
+type windowValues [len(windowWeights)]float64
+
+// jurorEvidence is the test that type evidence describes, with the one scale that suits a juror's budget. It keeps one
+// product for misses and one for the failures that no permitted outage explains. Both are at most the product over
+// all faults, so together they err with the probability of one.
+type jurorEvidence struct {
+	epochLength time.Duration
+	startedAt   protocol.Timestamp
+	scale       float64
+	// meanPerSample times the samples per epoch is the most that an honest relay's samples lack in one epoch.
+	meanPerSample     float64
+	messagesPerSample float64
+	lossLogProducts   windowValues
+	// excessAllowances estimates the loss allowances that traffic above the reported rates adds.
+	excessAllowances   windowValues
+	failureLogProducts windowValues
+	outages            outageSeries
+	// excusableLogProducts holds, for each outage, the failures within GetOutageAllowance of its start.
+	excusableLogProducts []windowValues
+}
+
+func newJurorEvidence(epochLength time.Duration, design *samplingDesign, scale float64, now protocol.Timestamp) jurorEvidence {
+	return jurorEvidence{
+		epochLength: epochLength, startedAt: now, scale: scale,
+		meanPerSample: HonestLossFraction * weightMargin * design.exposedPerSample, messagesPerSample: design.messagesPerSample,
+		outages: outageSeries{epochLength: epochLength},
+	}
+}
+
+// addToWindows adds increment to each window that had started at openedAt.
+func (e *jurorEvidence) addToWindows(values *windowValues, openedAt protocol.Timestamp, increment float64) {
+	for index := range min(len(values), 1+int(2*openedAt.Sub(e.startedAt)/e.epochLength)) {
+		values[index] += increment
+	}
+}
+
+func (e *jurorEvidence) addSample(request SampleRequest, result SampleResult) {
+	if result.DeliveredCount+result.MissedCount > 0 {
+		e.outages.addSuccess(request)
+	}
+	honestMean := e.meanPerSample * request.samplesPerEpoch * request.windowFactor
+	switch {
+	case request.IsRecheck: // Its stream is not drawn by the design, so it is no evidence.
+	case result.Outcome == OutcomeServed || result.Outcome == OutcomeMissed:
+		excessCount := float64(result.DeliveredCount) - weightMargin*e.messagesPerSample*request.windowFactor
+		e.addToWindows(&e.excessAllowances, request.OpenedAt, HonestLossFraction*excessCount/honestMean)
+		e.addToWindows(&e.lossLogProducts, request.OpenedAt, math.Log1p(float64(result.MissedCount)*e.scale/honestMean))
+	case result.Outcome == OutcomeUnavailable && request.Witnessed:
+		// A refusal withholds a whole window.
+		logFactor := math.Log1p(cmp.Or(result.BehindCount, e.messagesPerSample*request.windowFactor) * e.scale / honestMean)
+		e.addToWindows(&e.failureLogProducts, request.OpenedAt, logFactor)
+		if e.outages.addFailure(request) {
+			e.excusableLogProducts = append(e.excusableLogProducts, windowValues{})
+		}
+		if e.outages.isExcused(request.OpenedAt) {
+			e.addToWindows(&e.excusableLogProducts[len(e.excusableLogProducts)-1], request.OpenedAt, logFactor)
+		}
+	}
+}
+
+// getLogValue returns ln(1/p), where p bounds the probability that an honest relay reaches logProducts by now.
+func (e *jurorEvidence) getLogValue(logProducts windowValues, now protocol.Timestamp, trafficGrowth float64) float64 {
+	best := math.Inf(-1)
+	for index, logProduct := range logProducts {
+		epochCount := max(1, math.Ceil(float64(now.Sub(e.startedAt))/float64(e.epochLength)-float64(index)/2))
+		allowanceCount := max(epochCount*trafficGrowth, epochCount+e.excessAllowances[index])
+		best = max(best, logProduct-e.scale*allowanceCount+math.Log(windowWeights[index]))
+	}
+	return best
+}
+
+func (e *jurorEvidence) getLossLogValue(now protocol.Timestamp, trafficGrowth float64) float64 {
+	return e.getLogValue(e.lossLogProducts, now, trafficGrowth)
+}
+
+// getFailureLogValue excuses the excusedOutageCount outages that weigh most in each window.
+func (e *jurorEvidence) getFailureLogValue(now protocol.Timestamp, trafficGrowth float64) float64 {
+	unexcused, logProducts := e.failureLogProducts, make([]float64, len(e.excusableLogProducts))
+	for window := range unexcused {
+		for index, outage := range e.excusableLogProducts {
+			logProducts[index] = outage[window]
+		}
+		slices.Sort(logProducts)
+		for _, logProduct := range logProducts[max(0, len(logProducts)-excusedOutageCount):] {
+			unexcused[window] -= logProduct
+		}
+	}
+	return e.getLogValue(unexcused, now, trafficGrowth)
+}
+
+func (e *jurorEvidence) discardFailures() {
+	e.failureLogProducts, e.excusableLogProducts, e.outages = windowValues{}, nil, outageSeries{epochLength: e.epochLength}
+}

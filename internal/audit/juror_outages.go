@@ -1,0 +1,76 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// outageSeries groups witnessed failures into outages. An outage may affect only some streams, so only samples of
+// the streams that failed can end it.
+type outageSeries struct {
+	epochLength time.Duration
+	// The fields describe the last outage.
+	startAt, lastFailureAt protocol.Timestamp
+	failureCount           int
+	failedStreams          map[protocol.StreamID]bool
+	successes              []success
+	// busiestFailure has the shortest window, and is the sample that a recheck repeats.
+	busiestFailure SampleRequest
+}
+
+// success is a sample in which the accused delivered, or stated a head above, a message.
+type success struct {
+	stream   protocol.StreamID
+	openedAt protocol.Timestamp
+}
+
+// addFailure reports whether the failure starts an outage.
+func (o *outageSeries) addFailure(request SampleRequest) bool {
+	isStart := o.failureCount == 0 || o.hasEndedBefore(request)
+	if isStart {
+		o.startAt, o.failureCount, o.failedStreams = request.OpenedAt, 0, map[protocol.StreamID]bool{}
+		o.successes = slices.DeleteFunc(o.successes, func(served success) bool { return served.openedAt < o.startAt })
+	}
+	o.failedStreams[request.Stream] = true
+	if o.failureCount == 0 || request.Duration < o.busiestFailure.Duration {
+		o.busiestFailure = request
+	}
+	o.failureCount, o.lastFailureAt = o.failureCount+1, max(o.lastFailureAt, request.OpenedAt)
+	return isStart
+}
+
+// hasEndedBefore reports whether the outage's streams recovered before the failure, or were mostly served during it.
+func (o *outageSeries) hasEndedBefore(failure SampleRequest) bool {
+	margin := scaleDuration(o.epochLength, recoveryEpochFraction)
+	var recoveryCount, contradictionCount int
+	for _, served := range o.successes {
+		if served.openedAt.Sub(o.startAt) < margin || served.openedAt >= failure.OpenedAt {
+			continue
+		}
+		if o.failedStreams[served.stream] && served.openedAt.Sub(o.lastFailureAt) >= margin {
+			recoveryCount++
+		}
+		if o.failedStreams[served.stream] || (served.stream == failure.Stream && failure.OpenedAt.Sub(served.openedAt) >= margin) {
+			contradictionCount++
+		}
+	}
+	return recoveryCount >= recoverySampleCount || contradictionCount >= max(recoverySampleCount, o.failureCount*2/3)
+}
+
+func (o *outageSeries) addSuccess(request SampleRequest) {
+	if o.failureCount > 0 {
+		o.successes = append(o.successes, success{stream: request.Stream, openedAt: request.OpenedAt})
+	}
+}
+
+// isExcused reports whether the last outage could still be a permitted one at instant.
+func (o *outageSeries) isExcused(instant protocol.Timestamp) bool {
+	return instant.Sub(o.startAt) <= GetOutageAllowance(o.epochLength)
+}
+
+// needsRecheck reports whether successes could end the last outage, and have not yet.
+func (o *outageSeries) needsRecheck(now protocol.Timestamp) bool {
+	return now.Sub(o.startAt) >= scaleDuration(o.epochLength, recoveryEpochFraction) && !o.hasEndedBefore(SampleRequest{OpenedAt: now})
+}

@@ -1,0 +1,106 @@
+package court
+
+import (
+	"slices"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+const (
+	// minSeatMessages is the least allowance with which a seat can convict a relay that drops everything.
+	minSeatMessages = 24
+	// minJuryShares is the number of simultaneous juries that the budget is always divided for.
+	minJuryShares = 70
+	// A screening that is younger than T/newScreeningDivisor stands for juriesPerNewScreening juries to come. Many
+	// droppers at once show in the rate of screenings before the first juries have spent the others' budget.
+	newScreeningDivisor   = 20
+	juriesPerNewScreening = 3
+)
+
+// panelOffer is what one class of the budget can give to a panel. All fields count audit messages.
+type panelOffer struct {
+	seatMessages uint32
+	reservation  uint64
+	// ownRemaining is what the class's own limit leaves; remaining also respects its limit on the total.
+	ownRemaining, remaining uint64
+}
+
+// offerPanel sizes the next panel of a case. When the budget is short it offers down to half of the usual allowance,
+// and less in a network whose whole budget is hardly more than that.
+func (c *Court) offerPanel(class apiv1.AdmissionClass, waiting *apiv1.Case, limit protocol.Amount) panelOffer {
+	seatCount, percents := uint64(c.getSeatCount(waiting.NextPanelKind)), getClassLimit(class)
+	ownLimit, totalLimit := uint64(limit.Scale(percents.ownPercent, 100)), uint64(limit.Scale(percents.totalPercent, 100))
+	offer := panelOffer{ownRemaining: ownLimit - min(ownLimit, c.budget.committed[class])}
+	offer.remaining = min(offer.ownRemaining, totalLimit-min(totalLimit, c.budget.getTotalCommitted()))
+
+	var usual, preferred uint64
+	switch {
+	case class == classEvidence:
+		offer.seatMessages = c.getEvidenceSeatMessages(offer.remaining, limit)
+		offer.reservation = uint64(offer.seatMessages) * seatCount
+		return offer
+	case waiting.NextPanelKind == apiv1.PanelKind_PANEL_KIND_SCREENING:
+		// A repeat screening lasts longer.
+		usual = uint64(c.parameters.ScreeningSeatMessages) * uint64(1+min(waiting.PriorCaseCount, 1))
+		preferred = usual
+	default:
+		usual, preferred = uint64(c.parameters.JurySeatMessages), c.getJurySeatMessages(waiting, offer.remaining)
+	}
+	least := max(minSeatMessages, min(usual/2, min(ownLimit, totalLimit)*3/4/seatCount))
+	offer.seatMessages = uint32(max(least, min(preferred, offer.remaining/seatCount)))
+	offer.reservation = uint64(offer.seatMessages) * seatCount
+	return offer
+}
+
+func (c *Court) getEvidenceSeatMessages(remaining uint64, limit protocol.Amount) uint32 {
+	usual := uint64(c.parameters.ConfirmationSeatMessages)
+	if c.budget.getTotalCommitted() > 3*uint64(limit) {
+		// The evidence convicts without samples; they only decide the slash.
+		return uint32(max(minSeatMessages, usual*3/10))
+	}
+	return uint32(min(max(remaining/4/uint64(c.parameters.JurySize), usual*6/10), usual))
+}
+
+// getJurySeatMessages returns the allowance that a jury on flags prefers. More samples convict sooner, and fewer cost
+// less for each conviction, so the juries divide what earlier panels have left.
+func (c *Court) getJurySeatMessages(waiting *apiv1.Case, remaining uint64) uint64 {
+	usual := uint64(c.parameters.JurySeatMessages)
+	juryCount, reservations := c.estimateJuryDemand()
+	share := (remaining + reservations) / max(minJuryShares, juryCount) / uint64(c.parameters.JurySize)
+	preferred := min(max(share, usual/2), usual*5/4)
+	switch {
+	case waiting.RedrawCount == 0 && c.expectsNoService(waiting):
+		return usual / 2
+	case waiting.NextPanelKind == apiv1.PanelKind_PANEL_KIND_SECOND_JURY, waiting.RedrawCount > 0, waiting.Charge == apiv1.Charge_CHARGE_UNAVAILABLE:
+		// Further juries are rare and set the tail of the ejection delay. A sample with a witness costs twice as much.
+		return 2 * preferred
+	default:
+		return preferred
+	}
+}
+
+// estimateJuryDemand returns the number of juries that run, wait or are to come, and the reservations of the first.
+func (c *Court) estimateJuryDemand() (juryCount, reservations uint64) {
+	for _, active := range c.activeCases {
+		switch panel := GetCurrentPanel(active); {
+		case !hasLivePanel(active):
+			juryCount++
+		case isJury(panel):
+			juryCount, reservations = juryCount+1, reservations+c.getReservation(panel)
+		case panel.DrawnAtMs == 0 || c.now.Sub(protocol.Timestamp(panel.DrawnAtMs)) < c.epochLength/newScreeningDivisor:
+			juryCount += juriesPerNewScreening
+		}
+	}
+	return juryCount, reservations
+}
+
+// expectsNoService reports whether the accused is leaving, or most samples of every flag failed. Jurors then need few
+// messages to see an outage last.
+func (c *Court) expectsNoService(waiting *apiv1.Case) bool {
+	accused, _ := c.ledger.GetRelayStanding(protocol.RelayID(waiting.AccusedId))
+	return accused.Status == apiv1.RelayStatus_RELAY_STATUS_UNBONDING || !slices.ContainsFunc(waiting.Flags, func(flag *apiv1.Flag) bool {
+		samples := flag.Accusation.GetSamples()
+		return samples.GetUnavailableCount() <= samples.GetSampleCount()/2
+	})
+}
