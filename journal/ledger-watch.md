@@ -59,3 +59,4 @@ a relay's export was refused (`internal/ledger/node/quota_test.go`).
 One quota type now gives each key a reserve for all three. An equal reserve for every funded key was rejected by
 arithmetic: 2,400 colluding relays with 4 MiB of requests each would hold 9.4 GiB. Keys that money can buy share a capped
 pool, and only those that the admin admits have large reserves.
+Lists had the same fault: issuers and sentinels waited for the two shared scan slots, and now have two of their own.

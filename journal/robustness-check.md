@@ -66,6 +66,7 @@ add 60 MiB of rejected transactions, overlapping faults, shared relay outages, a
    threshold. The limit of an epoch is measured against the median relay's last contact instead of the clock, so it applies
    only while the ledger does record keepalives. An overdue keepalive is acknowledged only after its report is applied.
    The cost: each election can delay the absence of a dead relay by one grace period, which is paid.
+   `make robustness ROBUSTNESS_FLAGS="--networks 2 --faults 80"` at 34e19fc, with 5 restarts of all nodes, found no violation.
 4. **A relay logged the wrong verdict. Fixed.** A watch that resumes after a case closed only removes the case, so the
    log fell back to an older closed one. It now queries the verdict, and never returns to an earlier case
    (`TestCaseThatClosedWhileDisconnectedLogsItsOwnVerdict`).

@@ -73,7 +73,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		submitter:      newSubmitter(config.Limits),
 		metrics:        metrics,
 		watchers:       newQuota(getWatcherLimits(config.Limits)),
-		scans:          semaphore.NewWeighted(maxConcurrentScans),
+		scans:          newScanSlots(),
 		archiveQueries: semaphore.NewWeighted(maxConcurrentArchiveQueries),
 		downloads:      newQuota(getDownloadLimits()),
 	}

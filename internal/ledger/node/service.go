@@ -17,7 +17,8 @@ import (
 const (
 	// queryTimeout bounds each wait of a query, also when its caller set no deadline.
 	queryTimeout = 10 * time.Second
-	// maxConcurrentScans bounds the cores, and the share of the state's lock, that lists and searches can take.
+	// maxConcurrentScans bounds the cores, and the share of the state's lock, that one queue of lists and
+	// searches can take.
 	maxConcurrentScans = 2
 	// maxConcurrentArchiveQueries bounds memory: a settlement with its charges decodes to about 15 MB.
 	maxConcurrentArchiveQueries = 8
@@ -35,7 +36,7 @@ type service struct {
 	submitter *submitter
 	metrics   *metrics
 
-	scans          *semaphore.Weighted
+	scans          scanSlots
 	archiveQueries *semaphore.Weighted
 	downloads      *quota
 	watchers       *quota
@@ -100,12 +101,31 @@ func scanState[Response any](ctx context.Context, s *service, query func(*state.
 	if err := s.passBarrier(ctx); err != nil {
 		return nil, err
 	}
-	if err := acquireSlot(ctx, s.scans, "list and search"); err != nil {
+	release, err := s.scans.acquire(ctx, s.identifyCaller(ctx))
+	if err != nil {
 		return nil, err
 	}
-	defer s.scans.Release(1)
+	defer release()
 	s.ledger.read(func(ledger *state.State) { response, err = query(ledger) })
 	return response, err
+}
+
+// scanSlots keeps a queue for trusted keys, because issuers, sentinels and publishers need lists to work.
+type scanSlots struct{ shared, trusted *semaphore.Weighted }
+
+func newScanSlots() scanSlots {
+	return scanSlots{shared: semaphore.NewWeighted(maxConcurrentScans), trusted: semaphore.NewWeighted(maxConcurrentScans)}
+}
+
+func (s scanSlots) acquire(ctx context.Context, holder quotaHolder) (release func(), err error) {
+	slots := s.shared
+	if holder.class == trustedSigner {
+		slots = s.trusted
+	}
+	if err := acquireSlot(ctx, slots, "list and search"); err != nil {
+		return nil, err
+	}
+	return func() { slots.Release(1) }, nil
 }
 
 func acquireSlot(ctx context.Context, slots *semaphore.Weighted, kind string) error {

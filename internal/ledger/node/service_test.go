@@ -1,0 +1,23 @@
+package node
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+)
+
+func TestTrustedKeyListsWhileSharedScanSlotsAreFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slots := newScanSlots()
+		for range maxConcurrentScans {
+			_, err := slots.acquire(t.Context(), quotaHolder{})
+			require.NoError(t, err)
+		}
+		_, err := slots.acquire(t.Context(), quotaHolder{})
+		require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err))
+		_, err = slots.acquire(t.Context(), quotaHolder{class: trustedSigner})
+		require.NoError(t, err)
+	})
+}
