@@ -3,6 +3,7 @@ package subscriber
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,6 +21,8 @@ const (
 // estimates a retransmission timeout (RFC 6298).
 type dialGate struct {
 	slots chan struct{}
+	// hedgeDelay is read before every blocking read of every subscription, so it needs no lock.
+	hedgeDelay atomic.Int64
 
 	mutex           sync.Mutex
 	mean, deviation time.Duration
@@ -29,9 +32,7 @@ func newDialGate() *dialGate { return &dialGate{slots: make(chan struct{}, maxCo
 
 // getHedgeDelay returns the time after which an unanswered dial is probably not going to succeed.
 func (g *dialGate) getHedgeDelay() time.Duration {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return min(max(g.mean+4*g.deviation, minHedgeDelay), maxConnectTimeout/2)
+	return min(max(time.Duration(g.hedgeDelay.Load()), minHedgeDelay), maxConnectTimeout/2)
 }
 
 // getPassTimeout bounds one request of a pass over the relays. It doubles with each pass.
@@ -44,6 +45,7 @@ func (g *dialGate) recordDelay(delay time.Duration) {
 	defer g.mutex.Unlock()
 	g.deviation += ((g.mean - delay).Abs() - g.deviation) / 8
 	g.mean += (delay - g.mean) / 16
+	g.hedgeDelay.Store(int64(g.mean + 4*g.deviation))
 }
 
 // runDial calls dial once a slot is free. After the hedge delay it frees the slot, so that a dead relay cannot hold

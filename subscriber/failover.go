@@ -27,7 +27,7 @@ func (s *Subscription) recordOutcome(outcome dialOutcome) *link {
 	}
 	opened := outcome.link
 	if opened != nil && opened.proofErr != nil {
-		s.client.config.Logger.Debug("refusing relay", "stream", s.grant.stream, "relay", opened.getRelayID(), "cause", opened.proofErr)
+		s.client.config.Logger.Debug("refusing relay", "stream", s.grant.stream, "relay", opened.relayID, "cause", opened.proofErr)
 		opened.closeConnection()
 		s.reportInvalidProof(opened.relay)
 		return nil
@@ -140,7 +140,7 @@ func (s *Subscription) leaveRelay(cause error) {
 
 // recordRelayFailure moves the current relay back in the order, and prepares a loss report when cause is its fault.
 func (s *Subscription) recordRelayFailure(cause error) {
-	s.client.config.Logger.Debug("leaving relay", "stream", s.grant.stream, "relay", s.link.getRelayID(), "cause", cause)
+	s.client.config.Logger.Debug("leaving relay", "stream", s.grant.stream, "relay", s.link.relayID, "cause", cause)
 	record := s.link.record
 	s.refreshRouteAfter(cause)
 	switch {

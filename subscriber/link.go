@@ -15,9 +15,14 @@ var errNoRelay = errors.New("stream has no relay")
 
 // link is an accepted subscription at one relay.
 type link struct {
+	// The first four fields, which every message uses, share a cache line.
 	connection *relayclient.Connection
-	relay      *apiv1.RelayEndpoint
 	record     *relayRecord
+	relayID    RelayID
+	// hasSentMessage is false while the relay may still be skipping messages that it no longer retains.
+	hasSentMessage bool
+
+	relay *apiv1.RelayEndpoint
 	// grant holds the ticket that the relay accepted.
 	grant      *grant
 	openedAt   time.Time
@@ -29,11 +34,7 @@ type link struct {
 	// provenHead and proofErr are the result of verifying headProof. A repair's link leaves them unset.
 	provenHead wire.ProvenHead
 	proofErr   error
-	// hasSentMessage is false while the relay may still be skipping messages that it no longer retains.
-	hasSentMessage bool
 }
-
-func (l *link) getRelayID() RelayID { return RelayID(l.relay.GetRelayId()) }
 
 // isRecentBacklog reports whether a message may be late because it preceded the link. That holds for one heartbeat
 // interval only: the relay states backlogEnd, and could otherwise deliver as slowly as it likes.
@@ -114,7 +115,7 @@ func (s *Subscription) dialRelay(ctx context.Context, plan dialPlan, relay *apiv
 		connection, ack, err := relayclient.Subscribe(ctx, s.client.config.Dial, relay, plan.grant.network, s.key, plan.request.CloneVT())
 		if err == nil {
 			opened = &link{
-				connection: connection, relay: relay, grant: plan.grant, openedAt: time.Now(),
+				connection: connection, relay: relay, relayID: RelayID(relay.GetRelayId()), grant: plan.grant, openedAt: time.Now(),
 				backlogEnd: Sequence(ack.GetHead()), isStalled: ack.GetStalled(), headProof: ack.GetHeadProof(),
 				isPrompt: time.Since(startedAt) <= plan.grant.getPromptDialTime(),
 			}

@@ -71,7 +71,7 @@ func (s *Subscription) fetchMessages(ctx context.Context, relay *apiv1.RelayEndp
 			result.retainedAfter = message.Previous
 			return result, nil
 		default:
-			s.acceptMessage(message, opened.getRelayID())
+			s.acceptMessage(message, opened.relayID)
 			s.updateStats(func(stats *Stats) { stats.RepairedMessages++ })
 		}
 	}

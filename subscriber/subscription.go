@@ -145,7 +145,9 @@ func (s *Subscription) advance(ctx context.Context) error {
 		}
 		err = s.handleSilence()
 	case err == nil:
-		err = s.handleFrame(ctx, frame, isLive && time.Since(readStart) > minReadTimeout)
+		now := time.Now()
+		s.liveness.recordFrame(now)
+		err = s.handleFrame(ctx, frame, isLive && now.Sub(readStart) > minReadTimeout)
 		// Frames that bring nothing new could otherwise keep every read from timing out.
 		if l := &s.liveness; err == nil && l.progressAt.Before(l.lastFrameAt) {
 			s.startDueComparison(l.lastFrameAt)
@@ -160,7 +162,6 @@ func (s *Subscription) advance(ctx context.Context) error {
 // handleFrame returns an error when the subscription must leave the relay. hasWaited is true when the frame was
 // not already queued, so that any lateness is not the caller's.
 func (s *Subscription) handleFrame(ctx context.Context, frame wire.Frame, hasWaited bool) error {
-	s.liveness.recordFrame(time.Now())
 	switch frame.Type() {
 	case wire.TypeMessage, wire.TypeCheckpoint:
 		return s.handleSignedFrame(ctx, frame, hasWaited)
@@ -212,7 +213,7 @@ func (s *Subscription) handleSignedFrame(ctx context.Context, frame wire.Frame, 
 	if !isMessage {
 		s.updateStats(func(stats *Stats) { stats.Checkpoints++ })
 	} else {
-		s.acceptMessage(message, s.link.getRelayID())
+		s.acceptMessage(message, s.link.relayID)
 		record.recordDelivery()
 		if s.liveness.getLateness(message, now) <= s.grant.deadline {
 			s.lateness.recordTimelyDelivery(now)
