@@ -25,6 +25,8 @@ const (
 	// longWindowEpochFraction, because it delays the result.
 	longWindowFactor        = 2.5
 	longWindowEpochFraction = 0.02
+	// A subscription that is cut off loses its whole window, which therefore needs only one message.
+	cutOffWindowFactor = 1.8
 	// After a failure, recheckFraction of the samples, and maxRecheckCount in all, test whether its outage has ended.
 	recheckFraction = 0.5
 	maxRecheckCount = 24
@@ -104,10 +106,12 @@ func (j *juryPolicy) prepareSample(audit *Audit, request *SampleRequest) {
 		request.samplesPerEpoch *= 1 - recheckFraction
 	}
 	j.prepareVariant(audit, request)
-	// A subscription that is cut off loses its whole window, so a longer one tells no more.
-	mayBeCutOff := audit.concealedCount > 0 || (audit.plan.expectsConcealment && j.missCount == 0)
-	if !mayBeCutOff && !request.Witnessed && !j.expectsOutage() {
-		request.windowFactor = min(max(1, longWindowEpochFraction*float64(j.epochLength)/float64(request.Duration)), longWindowFactor)
+	if !request.Witnessed && !j.expectsOutage() {
+		factor := longWindowFactor
+		if audit.concealedCount > 0 || (audit.plan.expectsConcealment && j.missCount == 0) {
+			factor = cutOffWindowFactor
+		}
+		request.windowFactor = min(max(1, longWindowEpochFraction*float64(j.epochLength)/float64(request.Duration)), factor)
 	}
 }
 

@@ -90,16 +90,18 @@ func (m *Monitor) AddReport(now protocol.Timestamp, report Report) bool {
 }
 
 func (m *Monitor) queueSuspect(now protocol.Timestamp, record *suspect) {
-	if record.isSelected || !record.needsCheck(now) {
+	checkTime := record.getCheckTime()
+	if record.isSelected || checkTime == Never {
 		return
 	}
 	if record.dueAt == 0 {
-		record.dueAt, m.queue = max(now, record.eligibleAt), append(m.queue, record)
-		if m.hasSentinel {
+		if m.hasSentinel && record.eligibleAt < now.Add(-m.epochLength) {
 			// The sentinel convicts for fewer messages, so it goes first.
-			record.dueAt = now.Add(scaleDuration(m.epochLength, 0.6+0.4*m.random.Float64()))
+			record.eligibleAt = now.Add(scaleDuration(m.epochLength, 0.6+0.4*m.random.Float64()))
 		}
+		record.dueAt, m.queue = Never, append(m.queue, record)
 	}
+	record.dueAt = min(record.dueAt, max(now, checkTime, record.eligibleAt))
 	m.nextSelectionAt = min(m.nextSelectionAt, record.dueAt)
 }
 
@@ -128,7 +130,7 @@ func (m *Monitor) SelectSuspect(now protocol.Timestamp) (protocol.RelayID, bool)
 		switch {
 		case record.dueAt > now:
 			m.nextSelectionAt = min(m.nextSelectionAt, record.dueAt)
-		case !m.budget.coversCheck(now, record.claimsLoss(now)):
+		case !m.budget.coversCheck(now, record.getUrgency(now)):
 			m.nextSelectionAt = min(m.nextSelectionAt, now.Add(m.epochLength/20))
 		case best == nil || record.getRank(now) > best.getRank(now):
 			best = record
@@ -137,8 +139,8 @@ func (m *Monitor) SelectSuspect(now protocol.Timestamp) (protocol.RelayID, bool)
 	if best == nil {
 		return 0, false
 	}
-	best.dueAt, best.isSelected, best.expense = 0, true, m.budget.reserveCheck(best.claimsLoss(now))
-	m.nextSelectionAt = now
+	best.dueAt, best.isSelected, best.expense = 0, true, m.budget.reserveCheck(best.getUrgency(now))
+	m.nextSelectionAt, m.queue = now, slices.DeleteFunc(m.queue, func(record *suspect) bool { return record == best })
 	return best.id, true
 }
 
@@ -146,11 +148,14 @@ func (m *Monitor) SelectSuspect(now protocol.Timestamp) (protocol.RelayID, bool)
 func (m *Monitor) StartAudit(now protocol.Timestamp, relay protocol.RelayID, target *apiv1.AuditTarget) *Audit {
 	record, design := m.suspects[relay], newSamplingDesign(m.epochLength, target, 0, 1)
 	record.setAudience(target)
-	if design.isEmpty() || !record.needsCheck(record.lastReportAt) {
+	if design.isEmpty() || record.getCheckTime() > now {
 		m.releaseSuspect(now, record)
+		if !design.isEmpty() {
+			m.queueSuspect(now, record)
+		}
 		return nil
 	}
-	record.audit = newAudit(relay, planCheck(now, record), design, newFixedBudget(peerCheckLimit), now, m.random)
+	record.audit = newAudit(relay, planCheck(now, record), design, newFixedBudget(m.budget.getCheckLimit()), now, m.random)
 	return record.audit
 }
 

@@ -96,11 +96,35 @@ func TestCheckForUnavailabilityDoesNotBlockACheckForLoss(t *testing.T) {
 	addReports(monitor, testStart, 0, 20, Report{Unavailable: true})
 	_, now := examineSuspect(t, monitor, testStart, behavior{})
 	for relay := range protocol.RelayID(2) {
-		for source := range uint64(10) {
+		for source := range uint64(2) {
 			monitor.AddReport(now, Report{Accused: 100 + relay, Source: 100*uint64(1+relay) + source, MissedCount: 4})
 		}
 		_, isSelected := monitor.SelectSuspect(now)
 		require.Equal(t, relay == 0, isSelected)
+	}
+}
+
+func TestFewPeersOfANetworkWithLittleTrafficStartAnUrgentCheck(t *testing.T) {
+	startedCount := 0
+	for seed := range 200 {
+		monitor := NewPeerMonitor(testEpoch, newRandom(seed))
+		monitor.SetTraffic(testStart, Traffic{DeliveriesPerEpoch: 3000})
+		addReports(monitor, testStart, 0, 20, banReport)
+		if _, isSelected := monitor.SelectSuspect(testStart); isSelected {
+			startedCount++
+		}
+	}
+	require.InDelta(t, 20, startedCount, 15)
+}
+
+func TestStrongReportBelowTheThresholdOnlyDelaysACheck(t *testing.T) {
+	for seed := range 100 {
+		monitor := newPeer(seed)
+		addReports(monitor, testStart, 0, 1, banReport)
+		relay, _ := monitor.SelectSuspect(testStart)
+		if monitor.StartAudit(testStart, relay, newTarget()) == nil {
+			require.Less(t, monitor.GetNextTime(testStart), testStart.Add(testEpoch/3))
+		}
 	}
 }
 

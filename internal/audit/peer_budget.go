@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	// peerCheckCost is the typical cost of a check, and peerCheckLimit bounds it.
-	peerCheckCost  = 150
-	peerCheckLimit = 500
+	// peerCheckCost is the typical cost of a check. Its limit is overdraftFactor allowances, within these two.
+	peerCheckCost                = 150
+	minCheckLimit, maxCheckLimit = 200, 500
+	// An urgent check may start until a peer's checks have cost overdraftFactor allowances.
+	overdraftFactor = 3.3
 	// negligibleCost of earlier checks never blocks a check.
 	negligibleCost = 20
 	// maxRetentionWindows bounds the wait of a peer whose first allowance came from almost no traffic.
@@ -28,12 +30,22 @@ type peerBudget struct {
 	expenses    []*checkExpense
 }
 
+// urgency orders the reasons for a check by how rarely honest relays and liars give them.
+type urgency uint8
+
+const (
+	// urgencyOutage is for reports of unavailability, which every restart causes.
+	urgencyOutage urgency = iota
+	urgencyLoss
+	// urgencyCorroborated is for strong reports of loss from several subscribers.
+	urgencyCorroborated
+)
+
 // checkExpense counts against the allowance until expiresAt, which is Never while the check runs.
 type checkExpense struct {
 	cost      float64
 	expiresAt protocol.Timestamp
-	// isForLoss is false for a check that reports of unavailability caused.
-	isForLoss bool
+	urgency   urgency
 	// wasJustified is true once the suspect has shown a fault, or another accuser has taken over.
 	wasJustified bool
 }
@@ -45,7 +57,7 @@ func (b *peerBudget) setAllowance(now protocol.Timestamp, allowance float64, ran
 	}
 	// When no peer's allowance covers a check, a random subset starts with one and the others follow at random times.
 	if cost := random.Float64() * peerCheckCost; cost > allowance {
-		b.expenses = append(b.expenses, &checkExpense{cost: peerCheckCost, expiresAt: now.Add(b.getRetention(cost)), isForLoss: true})
+		b.expenses = append(b.expenses, &checkExpense{cost: peerCheckCost, expiresAt: now.Add(b.getRetention(cost)), urgency: urgencyLoss})
 	}
 }
 
@@ -55,30 +67,34 @@ func (b *peerBudget) getRetention(cost float64) time.Duration {
 
 // getReservation is what a running check counts for.
 func (b *peerBudget) getReservation() float64 {
-	return min(max(b.allowance/4, peerCheckCost), peerCheckLimit)
+	return min(max(b.allowance/4, peerCheckCost), maxCheckLimit)
 }
 
-// coversCheck reports whether another check may start. Every restart causes checks for unavailability, and droppers
-// may share a stream, so a peer whose allowance went to those or to justified checks still starts one for loss.
-func (b *peerBudget) coversCheck(now protocol.Timestamp, isForLoss bool) bool {
+func (b *peerBudget) getCheckLimit() float64 {
+	return min(max(overdraftFactor*b.allowance, minCheckLimit), maxCheckLimit)
+}
+
+// coversCheck reports whether another check may start. A peer whose allowance went to less urgent or to justified
+// checks still starts one, and then waits longer for its next.
+func (b *peerBudget) coversCheck(now protocol.Timestamp, required urgency) bool {
 	b.expenses = slices.DeleteFunc(b.expenses, func(expense *checkExpense) bool { return expense.expiresAt <= now })
-	totalCost, lossCost := b.sumCosts()
+	totalCost, competingCost := b.sumCosts(required)
 	return b.allowance > 0 && (totalCost <= max(b.allowance-b.getReservation(), negligibleCost) ||
-		(isForLoss && lossCost <= negligibleCost && totalCost <= peerCheckLimit))
+		(required > urgencyOutage && competingCost <= negligibleCost && totalCost <= min(overdraftFactor*b.allowance, maxCheckLimit)))
 }
 
-// sumCosts returns the cost of all checks, and of those for loss that were not justified.
-func (b *peerBudget) sumCosts() (totalCost, lossCost float64) {
+// sumCosts returns the cost of all checks, and of those with at least minUrgency that were not justified.
+func (b *peerBudget) sumCosts(minUrgency urgency) (totalCost, competingCost float64) {
 	for _, expense := range b.expenses {
-		if totalCost += expense.cost; expense.isForLoss && !expense.wasJustified {
-			lossCost += expense.cost
+		if totalCost += expense.cost; expense.urgency >= minUrgency && !expense.wasJustified {
+			competingCost += expense.cost
 		}
 	}
-	return totalCost, lossCost
+	return totalCost, competingCost
 }
 
-func (b *peerBudget) reserveCheck(isForLoss bool) *checkExpense {
-	expense := &checkExpense{cost: b.getReservation(), expiresAt: Never, isForLoss: isForLoss}
+func (b *peerBudget) reserveCheck(reason urgency) *checkExpense {
+	expense := &checkExpense{cost: b.getReservation(), expiresAt: Never, urgency: reason}
 	b.expenses = append(b.expenses, expense)
 	return expense
 }
@@ -89,8 +105,8 @@ func (b *peerBudget) settleCheck(now protocol.Timestamp, expense *checkExpense, 
 		expense.cost, expense.expiresAt = 0, now
 		return
 	}
-	expense.cost = peerCheckLimit - check.budget.getBalance(now)
-	totalCost, _ := b.sumCosts()
+	expense.cost = float64(check.GetSummary().MessageCount)
+	totalCost, _ := b.sumCosts(urgencyOutage)
 	retention := b.getRetention(totalCost)
 	// Liars cannot cause such a check, and many simultaneous droppers must not use up every peer.
 	expense.wasJustified = hasSeenLoss(check) || !check.isDone || check.plan.policy.getCharge() != apiv1.Charge_CHARGE_UNSPECIFIED

@@ -13,6 +13,11 @@ const (
 	// The loss score is divided by the suspect's reporters over reportersPerLossDivisor, within the two limits.
 	reportersPerLossDivisor        = 10
 	minLossDivisor, maxLossDivisor = 0.2, 3
+	mediumLossWeight               = 0.4
+	// corroboratedLossScore takes strong reports from two or three sources.
+	corroboratedLossScore = 2.5
+	// A check waits staggerEpochFraction for each multiple of its probability that the threshold lacks.
+	staggerEpochFraction = 0.15
 	// outageCheckCount peers would start a check if each subscriber's report of unavailability reached an honest one.
 	// All but one in restartDiscount of them stop when the first sample fails too.
 	outageCheckCount = 40
@@ -49,15 +54,17 @@ type suspect struct {
 	audit      *Audit
 }
 
-// getPeerLossWeight is 1 for a report that an honest relay hardly ever causes. A single gap is far more often an
+// getPeerLossWeight is 1 or more for a report that an honest relay hardly ever causes. A single gap is far more often an
 // honest relay's than a dropper's, and counts only when few messages came with it.
 func getPeerLossWeight(report Report) float64 {
 	switch isHeavy := report.getLossFraction() > 4*HonestLossFraction; {
-	case report.isCutOff(), isHeavy && report.MissedCount > 2:
+	case report.isCutOff():
+		return 2 // Only the subscribers that are cut off report.
+	case isHeavy && report.MissedCount > 2:
 		return 1
 	case report.MissedCount > 5, report.MissedCount > 2 && report.getLossFraction() > 2*HonestLossFraction,
 		isHeavy && report.MissedCount == 2, report.MissedCount == 1 && report.ReceivedCount == 0:
-		return 0.4
+		return mediumLossWeight
 	case isHeavy:
 		return 0.03
 	default:
@@ -122,10 +129,33 @@ func (s *suspect) claimsLoss(now protocol.Timestamp) bool {
 	return loss > outage/restartDiscount
 }
 
-func (s *suspect) needsCheck(now protocol.Timestamp) bool {
-	loss, outage := s.getProbabilities(now)
-	return s.threshold > 0 && loss+outage >= s.threshold
+// getCheckTime returns when the reports justify a check, or Never. Strong reports of loss that leave a peer below
+// its threshold only delay its check, which then adds backing to a case that is still without a jury.
+func (s *suspect) getCheckTime() protocol.Timestamp {
+	loss, outage := s.getProbabilities(s.lastReportAt)
+	switch shortfall := s.threshold / (loss + outage); {
+	case s.threshold == 0:
+		return Never
+	case shortfall <= 1:
+		return s.lastReportAt
+	case shortfall <= maxLossDivisor && s.lossScore.value >= mediumLossWeight:
+		return s.lossScore.updatedAt.Add(scaleDuration(s.epochLength, (shortfall-1)*staggerEpochFraction))
+	default:
+		return Never
+	}
 }
 
-// needsOutageCheck is needsCheck for a suspect that turns out to be down, as every relay is when it restarts.
+// getUrgency classifies the check that the suspect needs.
+func (s *suspect) getUrgency(now protocol.Timestamp) urgency {
+	switch {
+	case s.lossScore.getValue(now, s.epochLength) >= corroboratedLossScore:
+		return urgencyCorroborated
+	case s.claimsLoss(now):
+		return urgencyLoss
+	default:
+		return urgencyOutage
+	}
+}
+
+// needsOutageCheck reports whether a check continues when the suspect is down, as every relay is when it restarts.
 func (s *suspect) needsOutageCheck(now protocol.Timestamp) bool { return s.getRank(now) >= s.threshold }

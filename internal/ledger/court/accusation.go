@@ -44,6 +44,8 @@ func (c *Court) FlagRelay(flaggerID protocol.RelayID, accusation *apiv1.FlagRela
 	flag.Accusation = accusation.CloneVT()
 	c.ledger.LockDeposit(flaggerID, protocol.Amount(flag.Deposit))
 	c.backedCaseCount[flaggerID]++
+	// A flag is an audit message. It counts in a class that has no limit but the total.
+	c.budget.addSpending(classConfirmed, 1, c.now)
 	return c.amendCase(accusedID, accusation.Charge, func(amended *apiv1.Case) {
 		amended.Flags = append(amended.Flags, flag)
 	}), nil

@@ -14,6 +14,8 @@ const (
 	classBacked    = apiv1.AdmissionClass_ADMISSION_CLASS_BACKED
 	classUnbacked  = apiv1.AdmissionClass_ADMISSION_CLASS_UNBACKED
 
+	// A sentinel takes over sentinelPercent of the share of its sponsor's deliveries, and makes juries cheap in return.
+	sentinelPercent = 70
 	// colludingStakePercent is the largest share of stake that the promises allow to collude.
 	colludingStakePercent = 15
 )
@@ -35,13 +37,16 @@ func getClassLimit(class apiv1.AdmissionClass) classLimit {
 	}
 }
 
-// GetAuditBudget returns the messages that panels have reserved or spent in the last three epochs, and the limit.
+// GetAuditBudget returns the messages that flags and panels have reserved or spent in the last three epochs, and the limit.
 func (c *Court) GetAuditBudget() (committed, limit uint64) {
-	// A sentinel takes over 70% of the share of its sponsor's deliveries, and makes juries cheap in return.
 	deliveries := c.ledger.GetDeliveriesPerEpoch()
-	deliveries -= uint64(protocol.Amount(min(deliveries, c.ledger.GetSentinelDeliveriesPerEpoch())).Scale(70, 100))
-	perEpoch := protocol.Amount(deliveries).Scale(uint64(c.parameters.BudgetBasisPoints), basisPointsPerUnit)
-	return c.budget.getTotalCommitted(), uint64(perEpoch) * budgetWindowEpochs
+	deliveries -= uint64(protocol.Amount(min(deliveries, c.ledger.GetSentinelDeliveriesPerEpoch())).Scale(sentinelPercent, 100))
+	return c.budget.getTotalCommitted(), c.convertToBudget(protocol.Amount(deliveries))
+}
+
+// convertToBudget returns the audit messages that deliveriesPerEpoch allow in one budget window.
+func (c *Court) convertToBudget(deliveriesPerEpoch protocol.Amount) uint64 {
+	return uint64(deliveriesPerEpoch.Scale(uint64(c.parameters.BudgetBasisPoints), basisPointsPerUnit)) * budgetWindowEpochs
 }
 
 // enqueueCase ends the case's running panel, if any, and makes the case wait for a panel of the given kind.
@@ -111,8 +116,9 @@ func (c *Court) admitFlaggedCases(limit protocol.Amount) {
 	for len(c.flagQueue) > 0 {
 		first := c.flagQueue.getFirst()
 		backed, unbacked := c.offerPanel(classBacked, first.waiting, limit), c.offerPanel(classUnbacked, first.waiting, limit)
-		// In a small network the price also leaves the budget of one jury.
-		spare := min(backed.ownRemaining, max(2*backed.reservation, backed.ownRemaining-min(backed.ownRemaining, juryReservation)))
+		// In a small network the price also leaves the budget of two juries.
+		available := uint64(limit) - min(uint64(limit), 2*juryReservation+c.budget.committed[classBacked])
+		spare := min(backed.ownRemaining, max(2*backed.reservation, available))
 		switch {
 		case backed.reservation <= backed.remaining && protocol.Amount(first.backing) >= colludingStake.Scale(backed.reservation*3/5, spare):
 			c.orderPanel(first.waiting, classBacked, backed.seatMessages)

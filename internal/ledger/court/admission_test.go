@@ -79,6 +79,52 @@ func TestManyNewScreeningsShrinkTheFirstJury(t *testing.T) {
 	require.EqualValues(t, 600, getSeatMessages(100))
 }
 
+func TestJuryOnEvidenceShrinksToTheBudgetAndNeverWaits(t *testing.T) {
+	f := newFixture(t)
+	f.deliveries = 50_000
+	for accused := range protocol.RelayID(2) {
+		caseID, err := f.SubmitSentinelRecord(1, newSentinelRecord(100+accused))
+		require.NoError(t, err)
+		f.advanceRounds(1)
+		require.Equal(t, apiv1.CaseStatus_CASE_STATUS_VOTING, f.GetCase(caseID).Status)
+	}
+	committed, limit := f.GetAuditBudget()
+	require.LessOrEqual(t, committed, limit+3*court.JurySize)
+}
+
+func TestFlagsLeaveEvidenceItsReserve(t *testing.T) {
+	f := newFixture(t)
+	f.deliveries, f.sentinelDeliveries = 10_000_000, 10_000_000
+	for index := range protocol.RelayID(200) {
+		f.relays[100+index].Stake = 1_000_000
+		f.flagRelay(100+index, 1000+index)
+	}
+	committed, _ := f.GetAuditBudget()
+	require.EqualValues(t, 200, committed, "each flag is one message")
+	for range 5 {
+		f.advanceRounds(1)
+		for _, record := range f.ListCases() {
+			if record.Status == apiv1.CaseStatus_CASE_STATUS_VOTING && len(record.Panels) == 1 {
+				f.castVotes(protocol.CaseID(record.Id), 3, guilty, true)
+			}
+		}
+	}
+	committed, limit := f.GetAuditBudget()
+	require.Greater(t, committed, limit/4)
+	require.LessOrEqual(t, committed, limit/2)
+}
+
+func TestConcealmentRaisesASmallJurysAllowance(t *testing.T) {
+	f := newFixture(t)
+	f.deliveries = 5_000_000
+	flag := newFlag(accusedID)
+	flag.Samples = &apiv1.SampleSummary{SampleCount: 40, MissCount: 4, ConcealedCount: 2}
+	_, err := f.FlagRelay(flaggerID, flag)
+	require.NoError(t, err)
+	require.EqualValues(t, 1500, court.GetCurrentPanel(f.GetCase(f.startJury(flaggerID, accusedID))).SeatMessageBudget)
+	require.EqualValues(t, 600, court.GetCurrentPanel(f.GetCase(f.startJury(flaggerID+10, accusedID+10))).SeatMessageBudget)
+}
+
 func TestHeavierFlagReplacesOneInAFullCase(t *testing.T) {
 	f := newFixture(t)
 	for colluderID := protocol.RelayID(100); colluderID < 108; colluderID++ {

@@ -32,7 +32,12 @@ func (b *auditBudget) reserve(class apiv1.AdmissionClass, messageCount uint64) {
 
 // settleReservation replaces a reservation with the messages that were spent from it.
 func (b *auditBudget) settleReservation(class apiv1.AdmissionClass, reservedCount, spentCount uint64, now protocol.Timestamp) {
-	b.committed[class] -= reservedCount - spentCount
+	b.committed[class] -= reservedCount
+	b.addSpending(class, spentCount, now)
+}
+
+func (b *auditBudget) addSpending(class apiv1.AdmissionClass, spentCount uint64, now protocol.Timestamp) {
+	b.committed[class] += spentCount
 	if len(b.spending) == 0 || b.spending[len(b.spending)-1].IntervalEndMs < int64(now) {
 		b.spending = append(b.spending, &apiv1.AuditSpending{
 			IntervalEndMs: int64(now.Add(b.epochLength / intervalsPerEpoch)),

@@ -33,13 +33,14 @@ type fixture struct {
 	round      protocol.Round
 	now        protocol.Timestamp
 
-	relays       map[protocol.RelayID]*court.RelayStanding
-	balances     map[protocol.RelayID]protocol.Amount
-	deliveries   uint64
-	outageAt     protocol.Timestamp
-	isolatedID   protocol.RelayID
-	closedCases  map[protocol.CaseID]*apiv1.Case
-	openAccusals map[protocol.RelayID]bool
+	relays             map[protocol.RelayID]*court.RelayStanding
+	balances           map[protocol.RelayID]protocol.Amount
+	sentinelDeliveries uint64
+	deliveries         uint64
+	outageAt           protocol.Timestamp
+	isolatedID         protocol.RelayID
+	closedCases        map[protocol.CaseID]*apiv1.Case
+	openAccusals       map[protocol.RelayID]bool
 }
 
 func newParameters() *apiv1.Parameters {
@@ -89,7 +90,7 @@ func (f *fixture) ServesSponsor(relayID protocol.RelayID, _ protocol.SponsorID) 
 
 func (f *fixture) GetDeliveriesPerEpoch() uint64 { return f.deliveries }
 
-func (f *fixture) GetSentinelDeliveriesPerEpoch() uint64 { return 0 }
+func (f *fixture) GetSentinelDeliveriesPerEpoch() uint64 { return f.sentinelDeliveries }
 
 func (f *fixture) GetLastSharedOutageTime() protocol.Timestamp { return f.outageAt }
 

@@ -10,6 +10,8 @@ import (
 const (
 	// minSeatMessages is the least allowance with which a seat can convict a relay that drops everything.
 	minSeatMessages = 24
+	// minEvidenceSeatMessages pays for the one sample that shows a juror that it is not isolated.
+	minEvidenceSeatMessages = 3
 	// minJuryShares is the number of simultaneous juries that the budget is always divided for.
 	minJuryShares = 70
 	// A screening that is younger than T/newScreeningDivisor stands for juriesPerNewScreening juries to come. Many
@@ -26,58 +28,68 @@ type panelOffer struct {
 	ownRemaining, remaining uint64
 }
 
-// offerPanel sizes the next panel of a case. When the budget is short it offers down to half of the usual allowance,
+// offerPanel sizes the next panel of a case. When the budget is short it offers down to the least useful allowance,
 // and less in a network whose whole budget is hardly more than that.
 func (c *Court) offerPanel(class apiv1.AdmissionClass, waiting *apiv1.Case, limit protocol.Amount) panelOffer {
 	seatCount, percents := uint64(c.getSeatCount(waiting.NextPanelKind)), getClassLimit(class)
+	// The classes of flags leave a reserve to evidence, which cannot wait for their panels to end.
+	committed := c.budget.getTotalCommitted()
+	if class != classEvidence {
+		reserve := min(c.getEvidenceReserve(), uint64(limit))
+		limit, committed = limit-protocol.Amount(reserve), committed-min(reserve, c.budget.committed[classEvidence])
+	}
 	ownLimit, totalLimit := uint64(limit.Scale(percents.ownPercent, 100)), uint64(limit.Scale(percents.totalPercent, 100))
 	offer := panelOffer{ownRemaining: ownLimit - min(ownLimit, c.budget.committed[class])}
-	offer.remaining = min(offer.ownRemaining, totalLimit-min(totalLimit, c.budget.getTotalCommitted()))
+	offer.remaining = min(offer.ownRemaining, totalLimit-min(totalLimit, committed))
 
-	var usual, preferred uint64
+	var least, preferred uint64
 	switch {
 	case class == classEvidence:
-		offer.seatMessages = c.getEvidenceSeatMessages(offer.remaining, limit)
+		// The evidence convicts without samples; they only decide the slash.
+		offer.seatMessages = uint32(min(max(offer.remaining/seatCount, minEvidenceSeatMessages), uint64(c.parameters.ConfirmationSeatMessages)))
 		offer.reservation = uint64(offer.seatMessages) * seatCount
 		return offer
 	case waiting.NextPanelKind == apiv1.PanelKind_PANEL_KIND_SCREENING:
 		// A repeat screening lasts longer.
-		usual = uint64(c.parameters.ScreeningSeatMessages) * uint64(1+min(waiting.PriorCaseCount, 1))
-		preferred = usual
+		preferred = uint64(c.parameters.ScreeningSeatMessages) * uint64(1+min(waiting.PriorCaseCount, 1))
+		least = preferred / 2
 	default:
-		usual, preferred = uint64(c.parameters.JurySeatMessages), c.getJurySeatMessages(waiting, offer.remaining)
+		least, preferred = c.getJurySeatMessages(waiting, offer.remaining)
 	}
-	least := max(minSeatMessages, min(usual/2, min(ownLimit, totalLimit)*3/4/seatCount))
+	least = max(minSeatMessages, min(least, min(ownLimit, totalLimit)*3/4/seatCount))
 	offer.seatMessages = uint32(max(least, min(preferred, offer.remaining/seatCount)))
 	offer.reservation = uint64(offer.seatMessages) * seatCount
 	return offer
 }
 
-func (c *Court) getEvidenceSeatMessages(remaining uint64, limit protocol.Amount) uint32 {
-	usual := uint64(c.parameters.ConfirmationSeatMessages)
-	if c.budget.getTotalCommitted() > 3*uint64(limit) {
-		// The evidence convicts without samples; they only decide the slash.
-		return uint32(max(minSeatMessages, usual*3/10))
-	}
-	return uint32(min(max(remaining/4/uint64(c.parameters.JurySize), usual*6/10), usual))
+// getEvidenceReserve returns the part of the budget that only evidence may use: half of what the deliveries of
+// sponsors with a sentinel bring.
+func (c *Court) getEvidenceReserve() uint64 {
+	watched := protocol.Amount(min(c.ledger.GetDeliveriesPerEpoch(), c.ledger.GetSentinelDeliveriesPerEpoch()))
+	return c.convertToBudget(watched.Scale(100-sentinelPercent, 100)) / 2
 }
 
-// getJurySeatMessages returns the allowance that a jury on flags prefers. More samples convict sooner, and fewer cost
-// less for each conviction, so the juries divide what earlier panels have left.
-func (c *Court) getJurySeatMessages(waiting *apiv1.Case, remaining uint64) uint64 {
+// getJurySeatMessages returns the least and the preferred allowance of a jury on flags. More samples convict sooner,
+// and fewer cost less for each conviction, so the juries divide what earlier panels have left.
+func (c *Court) getJurySeatMessages(waiting *apiv1.Case, remaining uint64) (least, preferred uint64) {
 	usual := uint64(c.parameters.JurySeatMessages)
 	juryCount, reservations := c.estimateJuryDemand()
 	share := (remaining + reservations) / max(minJuryShares, juryCount) / uint64(c.parameters.JurySize)
-	preferred := min(max(share, usual/2), usual*5/4)
+	least, preferred = usual/2, min(max(share, usual/2), usual*5/4)
+	if reservations == 0 {
+		least = usual * 3 / 10 // No running jury can return a part of its reservation.
+	}
 	switch {
 	case waiting.RedrawCount == 0 && c.expectsNoService(waiting):
-		return usual / 2
+		preferred = usual / 2
 	case waiting.NextPanelKind == apiv1.PanelKind_PANEL_KIND_SECOND_JURY, waiting.RedrawCount > 0, waiting.Charge == apiv1.Charge_CHARGE_UNAVAILABLE:
 		// Further juries are rare and set the tail of the ejection delay. A sample with a witness costs twice as much.
-		return 2 * preferred
-	default:
-		return preferred
+		preferred *= 2
+	case slices.ContainsFunc(waiting.Flags, func(flag *apiv1.Flag) bool { return flag.Accusation.GetSamples().GetConcealedCount() > 0 }):
+		// Every sample needs a cross-check, and a subscription that is cut off counts as one miss.
+		preferred = max(preferred, usual*5/4)
 	}
+	return least, preferred
 }
 
 // estimateJuryDemand returns the number of juries that run, wait or are to come, and the reservations of the first.

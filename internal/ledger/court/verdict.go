@@ -98,7 +98,7 @@ func (c *Court) evaluateJury(openCase *apiv1.Case, panel *apiv1.Panel, tally Tal
 	case ejectingSeats >= requiredSeats && !isSlashUndecided:
 		c.closeCase(openCase, selectEjection(tally, majority))
 	case ejectingSeats >= requiredSeats, ejectingSeats >= majority && ejectingSeats+tally.Pending >= requiredSeats:
-		c.shortenDeadline(panel)
+		c.shortenDeadline(openCase, panel)
 	case ejectingSeats >= majority:
 		c.enqueueCase(openCase, apiv1.PanelKind_PANEL_KIND_SECOND_JURY)
 	case tally.Innocent >= majority:
@@ -111,7 +111,7 @@ func (c *Court) evaluateJury(openCase *apiv1.Case, panel *apiv1.Panel, tally Tal
 		c.redrawPanel(openCase)
 	}
 	if hasLivePanel(openCase) && tally.Pending <= lateSeatCount {
-		c.shortenDeadline(panel)
+		c.shortenDeadline(openCase, panel)
 	}
 }
 
@@ -123,10 +123,13 @@ func selectEjection(tally Tally, majority int) apiv1.Verdict {
 	return apiv1.Verdict_VERDICT_EJECTED
 }
 
-// shortenDeadline gives the remaining seats 60% of the time that the others took, at most T/4, so that seats which
+// shortenDeadline gives the remaining seats 60% of the time that the others took, at most about T/4, so that seats which
 // never vote cannot delay an ejection or a redraw until the full deadline.
-func (c *Court) shortenDeadline(panel *apiv1.Panel) {
+func (c *Court) shortenDeadline(openCase *apiv1.Case, panel *apiv1.Panel) {
 	gracePeriod := min(c.now.Sub(protocol.Timestamp(panel.DrawnAtMs))*3/5, c.epochLength/4)
+	if !hasEvidence(openCase) {
+		gracePeriod += minVotingPeriod // Jurors stop about this long before a deadline.
+	}
 	panel.DeadlineRound = min(panel.DeadlineRound, uint64(c.sealedRound)+c.countRounds(gracePeriod))
 }
 

@@ -70,7 +70,7 @@ func TestSeatsWithoutVotesDelayAnEjectionOnlyBriefly(t *testing.T) {
 	caseID := f.startJury(flaggerID, accusedID)
 	f.advanceRounds(10)
 	f.castVotes(caseID, 12, guilty, true)
-	f.advanceRounds(8)
+	f.advanceRounds(13)
 	require.Equal(t, apiv1.PanelKind_PANEL_KIND_SECOND_JURY, court.GetCurrentPanel(f.GetCase(caseID)).Kind)
 }
 
@@ -80,7 +80,7 @@ func TestSeatsWithoutVotesDelayARedrawOnlyBriefly(t *testing.T) {
 	f.advanceRounds(10)
 	f.castVotes(caseID, 9, guilty, true)
 	f.castVotes(caseID, 9, apiv1.Finding_FINDING_ABSTAIN, false)
-	f.advanceRounds(8)
+	f.advanceRounds(13)
 	require.EqualValues(t, 1, f.GetCase(caseID).RedrawCount)
 }
 
