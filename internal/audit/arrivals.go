@@ -21,9 +21,8 @@ type arrivals struct {
 	nextAtMs  float64
 }
 
-// setRate keeps an arrival that is due, and the rate that caused it, unless the new rate is 0.
 func (a *arrivals) setRate(now protocol.Timestamp, epochLength time.Duration, samplesPerEpoch float64, random *rand.Rand) {
-	if ratePerMs := samplesPerEpoch / float64(epochLength.Milliseconds()); ratePerMs != a.ratePerMs && (ratePerMs == 0 || a.getNextTime() > now) {
+	if ratePerMs := samplesPerEpoch / float64(epochLength.Milliseconds()); ratePerMs != a.ratePerMs {
 		a.ratePerMs, a.nextAtMs = ratePerMs, float64(now)
 		a.advance(now, random)
 	}

@@ -22,6 +22,8 @@ const (
 // stream, opening rate * window length is proportional to its subscriber count.
 type samplingDesign struct {
 	streams []designStream
+	// sponsor is 0 for a design that samples the streams of all sponsors.
+	sponsor protocol.SponsorID
 	// exposedPerSample is the exposure times all of the relay's deliveries, for each sample. An honest relay's
 	// miss count over one epoch has a mean of at most HonestLossFraction * exposedPerSample * samples per epoch.
 	exposedPerSample float64
@@ -39,6 +41,7 @@ type designStream struct {
 	targetIndex      int
 	window           time.Duration
 	cumulativeWeight float64
+	subscriberCount  float64
 	// messageRate is in messages per second.
 	messageRate float64
 }
@@ -46,12 +49,12 @@ type designStream struct {
 // newSamplingDesign sizes each window for windowMessages messages. When sponsor is not 0, it samples only that
 // sponsor's streams, against the relay's total traffic.
 func newSamplingDesign(epochLength time.Duration, target *apiv1.AuditTarget, sponsor protocol.SponsorID, windowMessages float64) samplingDesign {
-	design := samplingDesign{streams: make([]designStream, 0, len(target.GetStreams()))}
+	design := samplingDesign{sponsor: sponsor, streams: make([]designStream, 0, len(target.GetStreams()))}
 	var totalWeight, deliveryRate, messageSum, windowSum, rateSum float64
 	for index, stream := range target.GetStreams() {
 		rate, subscriberCount := float64(stream.GetMessagesPerEpoch())/epochLength.Seconds(), float64(stream.GetSubscriberCount())
 		deliveryRate += rate * subscriberCount
-		if rate*subscriberCount == 0 || (sponsor != 0 && protocol.SponsorID(stream.GetSponsorId()) != sponsor) {
+		if rate*subscriberCount == 0 || !design.maySample(stream) {
 			continue
 		}
 		windowSeconds := min(windowMessages/rate, maxWindowEpochFraction*epochLength.Seconds())
@@ -61,7 +64,7 @@ func newSamplingDesign(epochLength time.Duration, target *apiv1.AuditTarget, spo
 		windowSum += weight * windowSeconds
 		rateSum += weight * rate
 		design.streams = append(design.streams, designStream{
-			id: protocol.StreamID(stream.GetStreamId()), targetIndex: index, messageRate: rate,
+			id: protocol.StreamID(stream.GetStreamId()), targetIndex: index, messageRate: rate, subscriberCount: subscriberCount,
 			window: time.Duration(windowSeconds * float64(time.Second)), cumulativeWeight: totalWeight,
 		})
 	}
@@ -81,6 +84,37 @@ func (d *samplingDesign) drawStream(random *rand.Rand) designStream {
 	last := len(d.streams) - 1
 	point := random.Float64() * d.streams[last].cumulativeWeight
 	return d.streams[sort.Search(last, func(index int) bool { return d.streams[index].cumulativeWeight > point })]
+}
+
+func (d *samplingDesign) maySample(stream *apiv1.AuditStream) bool {
+	return d.sponsor == 0 || protocol.SponsorID(stream.GetSponsorId()) == d.sponsor
+}
+
+// getCoverage returns the share of a later target's deliveries, among those that a new design would sample, that this
+// one samples too. A change of message rates leaves it at 1.
+func (d *samplingDesign) getCoverage(target *apiv1.AuditTarget) float64 {
+	subscriberCounts := make(map[protocol.StreamID]float64, len(d.streams))
+	for _, stream := range d.streams {
+		subscriberCounts[stream.id] = stream.subscriberCount
+	}
+	coveredCount, totalCount := 1.0, 1.0
+	for _, stream := range target.GetStreams() {
+		if rate, count := float64(stream.GetMessagesPerEpoch()), float64(stream.GetSubscriberCount()); d.maySample(stream) {
+			coveredCount += rate * min(count, subscriberCounts[protocol.StreamID(stream.GetStreamId())])
+			totalCount += rate * count
+		}
+	}
+	return coveredCount / totalCount
+}
+
+// getMessageRate returns the messages per second of a stream that the design samples.
+func (d *samplingDesign) getMessageRate(targetIndex int) float64 {
+	return d.streams[sort.Search(len(d.streams)-1, func(index int) bool { return d.streams[index].targetIndex >= targetIndex })].messageRate
+}
+
+// getHonestMean returns the most messages that an honest relay's samples lack in one epoch, on average.
+func (d *samplingDesign) getHonestMean(samplesPerEpoch float64) float64 {
+	return HonestLossFraction * weightMargin * d.exposedPerSample * samplesPerEpoch
 }
 
 // GetOwedDeliveries returns the deliveries that target's relay owes in one epoch.

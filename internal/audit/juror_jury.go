@@ -121,9 +121,9 @@ func (j *juryPolicy) recordSample(audit *Audit, now protocol.Timestamp, request 
 		j.recordOutcome(now, request, result)
 	}
 	if result.Outcome == OutcomeMissed {
-		j.lossLogEvidence = max(j.lossLogEvidence, j.evidence.getLossLogValue(now, audit.getTrafficGrowth()))
+		j.lossLogEvidence = max(j.lossLogEvidence, j.evidence.getLossLogValue(now, audit.trafficGrowth))
 	} else if result.Outcome == OutcomeUnavailable && request.Witnessed {
-		j.failureLogEvidence = max(j.failureLogEvidence, j.evidence.getFailureLogValue(now, audit.getTrafficGrowth()))
+		j.failureLogEvidence = max(j.failureLogEvidence, j.evidence.getFailureLogValue(now, audit.trafficGrowth))
 		j.recheckCredit = maxRecheckCount
 	}
 	j.updateRate(audit, now)
@@ -148,7 +148,7 @@ func (j *juryPolicy) updateRate(audit *Audit, now protocol.Timestamp) {
 // evidence, so beyond the moment after a miss they need evidence that is ahead of the spending.
 func (j *juryPolicy) isFastForLoss(audit *Audit, now protocol.Timestamp) bool {
 	gathered := j.evidence.lossLogProducts[0]
-	progress := gathered / (gathered + j.requiredLogEvidence - j.evidence.getLossLogValue(now, audit.getTrafficGrowth()))
+	progress := gathered / (gathered + j.requiredLogEvidence - j.evidence.getLossLogValue(now, audit.trafficGrowth))
 	isAhead := progress >= 1.3*(1-audit.budget.getBalance(now)/j.messageBudget)-0.2
 	return audit.concealedCount == 0 && ((isAhead && j.isLosing(now)) || now.Sub(j.lastMissAt) < j.epochLength/200)
 }

@@ -24,11 +24,11 @@ type SampleRequest struct {
 	// IsRecheck repeats the stream of an earlier sample, and may reuse its ticket.
 	IsRecheck bool
 
-	// lossTest is nil for a sample of the availability test.
+	// lossTest is the sentinel's test that took the sample, or nil for its availability test.
 	lossTest *lossTest
 	// samplesPerEpoch is the test's rate at OpenedAt.
 	samplesPerEpoch float64
-	// windowFactor is Duration over the window of the sampling design. Only a samplingPolicy sets it.
+	// windowFactor is Duration over the window of the sampling design.
 	windowFactor float64
 	// estimatedCost is what the sample has taken from the budget.
 	estimatedCost float64

@@ -29,12 +29,6 @@ type Selector interface {
 
 // getAccusation returns the accusation that a finished audit supports.
 func (a *Audit) getAccusation() (Accusation, bool) {
-	accusation := Accusation{Accused: a.accused, Samples: a.GetSummary()}
-	switch {
-	case a.loss.isPositive || a.getStrongestLossTest().isPositive:
-		accusation.Charge = apiv1.Charge_CHARGE_DROPPING
-	case a.availability.isPositive:
-		accusation.Charge = apiv1.Charge_CHARGE_UNAVAILABLE
-	}
+	accusation := Accusation{Accused: a.accused, Charge: a.plan.policy.getCharge(), Samples: a.GetSummary()}
 	return accusation, accusation.Charge != apiv1.Charge_CHARGE_UNSPECIFIED
 }

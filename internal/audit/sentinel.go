@@ -2,7 +2,6 @@ package audit
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -18,17 +17,19 @@ const (
 	reviewsPerEpoch = 300
 	// minCleanSamples without a miss or failure, in a whole epoch, discredit the sources of a relay's reports.
 	minCleanSamples = 60
-)
-
-const (
-	// minOutageLevel is the level from which a report of an outage starts witnessed samples.
+	// minAuditLevel is the level at which an audit starts, and minOutageLevel that from which a report of an outage
+	// starts witnessed samples.
+	minAuditLevel  = 0.1
 	minOutageLevel = 2
-	repeatLevel    = 5
-	repeatCredit   = 50
-	// minAuditLevel is the level at which an audit starts.
-	minAuditLevel = 0.1
+	// faultLevel is the level of a relay while its samples show a fault.
+	faultLevel = 8
 	// creditPerLevel is the number of deliveries that are sampled at once when reports raise a level by 1.
 	creditPerLevel = 20
+	// Reports cannot raise the level of a relay that has shown loss, so from repeatLevel on one buys repeatCredit.
+	repeatLevel  = 5
+	repeatCredit = 50
+	// minReportCredibility is required of a report that starts samples by itself.
+	minReportCredibility = 0.1
 )
 
 // Sentinel is the Selector of a sponsor. It samples each relay at a rate in proportion to its level, the logarithm of
@@ -82,8 +83,8 @@ func (s *Sentinel) getRelay(id protocol.RelayID) *watchedRelay {
 
 func (s *Sentinel) getLevel(now protocol.Timestamp, relay *watchedRelay) float64 {
 	// After a fault that samples showed, the level falls as a suspicion's does, whatever the price.
-	faultLevel := sustainedLossLevel - float64(now-relay.faultSeenAt)/float64(getSuspicionTimeConstant(s.epochLength).Milliseconds())
-	return max(faultLevel, s.allocator.getLevel(relay.getSuspicion(now, s.epochLength)))
+	decay := float64(now-relay.faultSeenAt) / float64(getSuspicionTimeConstant(s.epochLength).Milliseconds())
+	return max(faultLevel-decay, s.allocator.getLevel(relay.getSuspicion(now, s.epochLength)))
 }
 
 // AddReport implements Selector.
@@ -97,23 +98,24 @@ func (s *Sentinel) AddReport(now protocol.Timestamp, report Report) bool {
 	relay.addReport(now, s.epochLength, report, credibility)
 	level := s.getLevel(now, relay)
 	// The loss may be intermittent, so the time just after a report is the best one for samples.
-	credit := creditPerLevel * (level - oldLevel)
-	if running := relay.audit; running != nil {
-		if running.loss.missCount >= 3 && level >= repeatLevel && report.MissedCount > 0 && credibility > 0.1 && running.loss.credit < 10 && now.Sub(relay.lookUntil) > s.epochLength/10 {
-			credit += repeatCredit
-		}
-		if running.loss.credit += credit; credit > creditPerLevel/2 {
-			relay.lookUntil = now.Add(s.epochLength / 40)
-		}
-		if report.Unavailable && credibility > 0.1 && level >= minOutageLevel {
-			running.availability.expectOutage(now)
-		}
-		running.reschedule(now)
-	} else {
-		relay.credit, relay.lookUntil = relay.credit+credit, now.Add(s.epochLength/40)
+	credit, policy, isCredible := creditPerLevel*(level-oldLevel), relay.policy, credibility > minReportCredibility
+	if policy == nil {
+		relay.credit, relay.reportedUntil = relay.credit+credit, now.Add(s.epochLength/40)
 		s.queueRelay(now, relay, level)
+		return isCredible
 	}
-	return credibility > 0.1
+	isBetweenLosses := policy.fresh.missCount >= sustainedMissCount && policy.fresh.credit < creditPerMiss/4 && level >= repeatLevel
+	if isCredible && isBetweenLosses && report.MissedCount > 0 && now.Sub(relay.reportedUntil) > s.epochLength/10 {
+		credit += repeatCredit
+	}
+	if policy.fresh.credit += credit; credit > creditPerLevel/2 {
+		relay.reportedUntil = now.Add(s.epochLength / 40)
+	}
+	if isCredible && report.Unavailable && level >= minOutageLevel {
+		policy.availability.expectOutage(now)
+	}
+	policy.audit.reschedule(now)
+	return isCredible
 }
 
 func (s *Sentinel) queueRelay(now protocol.Timestamp, relay *watchedRelay, level float64) {
@@ -150,34 +152,6 @@ func (s *Sentinel) SelectSuspect(now protocol.Timestamp) (protocol.RelayID, bool
 	return relay.id, true
 }
 
-// reviewRelays divides the budget, starts and ends audits, and forgets the relays that nothing names any more.
-func (s *Sentinel) reviewRelays(now protocol.Timestamp) {
-	var searched []float64
-	convictionCount := 0
-	for _, relay := range s.relays {
-		if relay.audit != nil && s.reviewAudit(now, relay) {
-			convictionCount++
-		} else if suspicion := relay.getSuspicion(now, s.epochLength); suspicion > minPrice && relay.eligibleAt <= now {
-			searched = append(searched, suspicion)
-		}
-	}
-	s.allocator.divideBudget(now, searched, convictionCount)
-	s.relays = slices.DeleteFunc(s.relays, func(relay *watchedRelay) bool {
-		if relay.isSelected {
-			return false
-		}
-		level := s.getLevel(now, relay)
-		relay.credit = min(relay.credit, creditPerLevel*level)
-		s.queueRelay(now, relay, level)
-		isForgotten := !relay.isSelected && relay.surveyAt == 0 && now.Sub(relay.eligibleAt) > 2*s.epochLength && level == 0 &&
-			relay.getSuspicion(now, s.epochLength) < 0.01
-		if isForgotten {
-			delete(s.relaysByID, relay.id)
-		}
-		return isForgotten
-	})
-}
-
 // SkipSuspect implements Selector.
 func (s *Sentinel) SkipSuspect(now protocol.Timestamp, id protocol.RelayID) {
 	relay := s.relaysByID[id]
@@ -186,10 +160,10 @@ func (s *Sentinel) SkipSuspect(now protocol.Timestamp, id protocol.RelayID) {
 }
 
 func (s *Sentinel) releaseRelay(relay *watchedRelay, eligibleAt protocol.Timestamp) {
-	if relay.audit != nil {
-		relay.credit = relay.audit.loss.credit
+	if relay.policy != nil {
+		relay.credit = relay.policy.fresh.credit
 	}
-	relay.isSelected, relay.eligibleAt, relay.audit, relay.target = false, eligibleAt, nil, nil
+	relay.isSelected, relay.eligibleAt, relay.policy = false, eligibleAt, nil
 	s.selectedCount--
 }
 
@@ -206,12 +180,15 @@ func (s *Sentinel) StartAudit(now protocol.Timestamp, id protocol.RelayID, targe
 	if relay.credit > 0 {
 		relay.credit += creditPerLevel * max(0, level-oldLevel)
 	}
-	if !s.startAudit(now, relay, target) {
+	if relay.policy = newSentinelPolicy(s, now, relay, target); relay.policy == nil {
 		s.SkipSuspect(now, id)
-	} else if level >= minOutageLevel && relay.outageCount.getValue(now, s.epochLength/20) > 0.5 {
-		relay.audit.availability.expectOutage(now)
+		return nil
 	}
-	return relay.audit
+	if level >= minOutageLevel && relay.outageCount.getValue(now, s.epochLength/20) > 0.5 {
+		relay.policy.availability.expectOutage(now)
+		relay.policy.audit.reschedule(now)
+	}
+	return relay.policy.audit
 }
 
 // FinishAudit implements Selector.
@@ -221,7 +198,7 @@ func (s *Sentinel) FinishAudit(now protocol.Timestamp, audit *Audit) (Accusation
 	eligibleAt := now
 	if isPositive {
 		eligibleAt = now.Add(s.epochLength / 20)
-		s.allocator.payForJury(float64(audit.spentCount) / float64(max(1, audit.missCount)))
+		s.allocator.budget.spend(s.allocator.getJuryExcess(relay.policy.getCostPerFault()))
 	} else if !audit.NeedsTarget() && audit.answeredCount >= minCleanSamples && now.Sub(audit.startedAt) >= s.epochLength {
 		for id := range relay.sources {
 			s.sources.addPenalty(now, id)

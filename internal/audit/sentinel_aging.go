@@ -7,57 +7,73 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// maxAgedTests bounds the aged tests of one audit.
-const maxAgedTests = 4
-
 const (
-	// agedWindowMessages is larger than a fresh sample's, because aging dominates the cost.
+	// maxAgedTests bounds the aged tests of one audit, which run one after another.
+	maxAgedTests = 4
+	// An aged window holds agedWindowMessages, or a tenth of the messages before it, because aging dominates the cost.
 	agedWindowMessages = 20
-	// agedCredit clean deliveries end an aged test.
-	agedCredit = 70
-	// agedMessagesPerEpoch is the most that the windows of an aged test hold in one epoch.
+	// agedCredit clean deliveries end an aged test, and maxAgedCreditSamples bounds what misses can add.
+	agedCredit           = 70
+	maxAgedCreditSamples = 50
+	// agedMessagesPerEpoch, in windows of up to agedWindowMessages, sets an aged test's rate.
 	agedMessagesPerEpoch = 1500
-	// agedCostPerPrice is what aged tests of one relay may cost for each multiple of the price in its loss reports.
+	// agedCostPerPrice is what the aged tests of one relay may cost for each multiple of the price in its loss reports.
 	agedCostPerPrice = 70
 	// minFreshDeliveries must be sampled, over minFreshEpochFraction of an epoch, before the first aged test.
 	minFreshDeliveries    = 50
 	minFreshEpochFraction = 0.15
+	// An aged test that has lost less than minAgedLoss of minAgedDeliveries gives way to one of a greater age.
+	minAgedLoss       = 0.04
+	minAgedDeliveries = 300
 )
 
-// isAging reports whether an aged test is running.
-func (a *Audit) isAging(now protocol.Timestamp) bool {
-	return len(a.lossTests) > 1 && a.lossTests[len(a.lossTests)-1].isRunning(now)
+func (p *sentinelPolicy) getAgedRate() float64 {
+	// A result takes so long that, after heavy loss, samples open whatever is in flight.
+	if !p.isAging || (p.aged.getFreeCredit() < 1 && p.aged.credit < 2*sustainedCredit) {
+		return 0
+	}
+	return agedMessagesPerEpoch / min(p.aged.design.messagesPerSample, agedWindowMessages)
 }
 
-// chooseAge starts at the youngest reporter's age, at most a quarter of an epoch, and doubles it up to that age or
-// one epoch.
-func (r *watchedRelay) chooseAge(epochLength time.Duration) time.Duration {
-	maxAge := min(epochLength, scaleDuration(min(epochLength, r.minLossAge), 1.1))
-	if r.lastAge == 0 || r.lastAge >= maxAge {
-		return min(maxAge, epochLength/4)
+// reviewAgedTest ends an aged test that is clean, or that sees too little loss to convict.
+func (p *sentinelPolicy) reviewAgedTest() {
+	if test := p.aged; p.isAging {
+		isSlow := test.deliveredCount >= minAgedDeliveries && float64(test.missingCount) < minAgedLoss*float64(test.deliveredCount)
+		p.isAging = !isSlow && (test.credit >= 1 || test.pendingCount > 0)
 	}
-	return min(2*r.lastAge, epochLength)
+}
+
+// chooseAge starts just above the youngest reporter's age, and then doubles from a quarter of an epoch on, because
+// that reporter may lie. It starts again after an epoch, or after half of one if the reporter was younger.
+func (r *watchedRelay) chooseAge(epochLength time.Duration) time.Duration {
+	reportedAge := min(epochLength, r.minLossAge)*5/4 + epochLength/60
+	if r.lastAge == 0 || r.lastAge >= min(epochLength, max(reportedAge, epochLength/2)) {
+		return min(reportedAge, epochLength/4)
+	}
+	return min(max(2*r.lastAge, epochLength/4), epochLength)
 }
 
 // startAgedTest samples old subscriptions beside the fresh ones, when those do not show the loss that reports claim.
-func (s *Sentinel) startAgedTest(now protocol.Timestamp, relay *watchedRelay) {
-	running, age := relay.audit, relay.chooseAge(s.epochLength)
-	allowedCost := agedCostPerPrice*relay.getLossSuspicion(now, s.epochLength)/s.allocator.price - relay.agedCost.getValue(now, s.epochLength)
-	if allowedCost < agedCredit+age.Seconds()*running.design.meanMessageRate/2 || age < s.epochLength/100 || len(running.lossTests) > maxAgedTests ||
-		float64(running.loss.deliveredCount) < minFreshDeliveries || now.Sub(running.startedAt) < scaleDuration(s.epochLength, minFreshEpochFraction) {
+func (p *sentinelPolicy) startAgedTest(now protocol.Timestamp) {
+	relay, allocator, epochLength := p.relay, &p.sentinel.allocator, p.sentinel.epochLength
+	if p.agedTestCount == maxAgedTests || p.fresh.deliveredCount < minFreshDeliveries || p.fresh.getElapsedEpochs(now) < minFreshEpochFraction {
 		return
 	}
-	agingCount := age.Seconds() * running.design.meanMessageRate
-	design := newSamplingDesign(s.epochLength, relay.target, s.sponsor, max(agedWindowMessages, agingCount/10))
+	allowedCost := agedCostPerPrice*relay.getLossSuspicion(now, epochLength)/allocator.price - relay.agedCost.getValue(now, epochLength)
+	age := relay.chooseAge(epochLength)
+	agingCount := age.Seconds() * p.fresh.design.meanMessageRate
+	if allowedCost = min(allowedCost, allocator.searchBudget.getBalance(now)); allowedCost < agedCredit+agingCount/2 {
+		return
+	}
+	design := newSamplingDesign(epochLength, p.target, p.sentinel.sponsor, max(agedWindowMessages, agingCount/10))
 	cost := math.Ceil(agedCredit/design.messagesPerSample) * (SampleOverhead + design.messagesPerSample + age.Seconds()*design.meanMessageRate)
-	if cost > min(allowedCost, s.allocator.searchBudget.getBalance(now)) {
+	if cost > allowedCost {
 		return
 	}
-	relay.agedCost.add(now, s.epochLength, cost)
-	relay.lastAge = age
-	maxRate := agedMessagesPerEpoch / min(design.messagesPerSample, agedWindowMessages)
-	running.addLossTest(now, lossRule{
-		samplesPerEpoch: maxRate, getRates: func(protocol.Timestamp) (float64, float64) { return 0, maxRate }, age: age,
-		tail: SentinelTail, tailShare: agedTailShare, initialCredit: agedCredit, creditPerMiss: 40, maxCredit: 50 * design.messagesPerSample, maxDuration: 2 * s.epochLength,
-	}, &design)
+	relay.agedCost.add(now, epochLength, cost)
+	relay.lastAge, p.agedTestCount, p.isAging = age, p.agedTestCount+1, true
+	p.aged = &lossTest{
+		epochLength: epochLength, design: &design, startedAt: now, age: age, tailShare: agedTailShare,
+		credit: agedCredit, maxCredit: max(2*sustainedCredit, maxAgedCreditSamples*design.messagesPerSample),
+	}
 }

@@ -13,29 +13,41 @@ const (
 	minPrice = 4
 	// maxLevel bounds the effort that one relay's suspicion buys.
 	maxLevel = 8
-	// Audits that have seen no fault may spend searchRefillShare of the allowance steadily, and searchBurstShare at once.
+	// Audits that have seen no fault may spend searchRefillShare of the allowance steadily, and searchBurstShare at
+	// once. The price never rises above what leaves them minSearchShare.
 	searchRefillShare = 0.35
 	searchBurstShare  = 0.2
 	minSearchShare    = 0.03
 	// costPerLevel is the typical cost of one level for one epoch.
 	costPerLevel = 150
-	// slowShare of the allowance never pays for rates above the lowest, so that a later wave of droppers is convicted.
-	slowShare = 0.45
-	// reservedCost for each conviction in progress does not pay for them either.
-	reservedCost = 2500
-	// reservedAuditCount is the number of further droppers for which a conviction leaves as much budget as it takes.
-	reservedAuditCount = 6
-)
 
-const (
-	// finalShare of the allowance is left to the audits that have seen sustained loss.
-	finalShare = 0.1
+	// A conviction in progress plans to spend between minBaseShare and maxBaseShare, by what scarcityFactor times as
+	// many convictions would leave.
+	minBaseShare   = 600
+	maxBaseShare   = 2000
+	scarcityFactor = 3
+	// It may spend more, to convict sooner, but never slowShare of the allowance or reservedCost for each conviction in
+	// progress, and it leaves as much as it takes for each of reservedAuditCount further droppers.
+	slowShare          = 0.45
+	reservedCost       = 2500
+	reservedAuditCount = 6
+	// finalShare of the allowance is left to the audits that have seen a fault. In a small network it is minFinalCount
+	// messages, up to maxFinalShare.
+	finalShare    = 0.1
+	minFinalCount = 6000
+	maxFinalShare = 0.4
 	// inFlightShare covers the samples in flight that cost more than their estimate.
 	inFlightShare = 0.02
-	// A jury that confirms a record costs about juryCostPerMiss times what one miss cost the sentinel, up to
+
+	// The availability test's surge takes between these rates, by the allowance.
+	minSurgeSamplesPerEpoch = 350
+	maxSurgeSamplesPerEpoch = 2500
+	allowancePerSurgeSample = 40
+
+	// A jury that confirms a record costs about juryCostPerFault times what one fault cost the sentinel, up to
 	// maxJuryCost. The court's budget, a third of the allowance, is taken to cover four.
 	maxJuryCost        = 2400
-	juryCostPerMiss    = 45
+	juryCostPerFault   = 30
 	juriesPerAllowance = 12
 )
 
@@ -48,10 +60,12 @@ type allocator struct {
 	price        float64
 	// spareShare is what each conviction in progress may still spend on speed.
 	spareShare float64
+	// baseShare is what it may plan to spend when nothing is spare.
+	baseShare float64
 }
 
 func newAllocator(epochLength time.Duration) allocator {
-	return allocator{epochLength: epochLength, budget: newWindowBudget(epochLength), price: minPrice}
+	return allocator{epochLength: epochLength, budget: newWindowBudget(epochLength), price: minPrice, baseShare: minBaseShare}
 }
 
 func (a *allocator) setAllowance(now protocol.Timestamp, allowance float64) {
@@ -67,8 +81,9 @@ func (a *allocator) getLevel(suspicion float64) float64 {
 func (a *allocator) divideBudget(now protocol.Timestamp, suspicions []float64, convictionCount int) {
 	balance, allowance := a.budget.getBalance(now), a.budget.allowance
 	a.spareShare = max(0, (balance-slowShare*allowance)/(float64(convictionCount)+reservedAuditCount)-reservedCost)
+	a.baseShare = min(max(balance/scarcityFactor/float64(convictionCount+2), minBaseShare), maxBaseShare)
 	// The search spends its balance over an epoch, and leaves the convictions their part.
-	searchCount := min(max(a.searchBudget.getBalance(now), minSearchShare*allowance), (balance-finalShare*allowance)/2)
+	searchCount := min(max(a.searchBudget.getBalance(now), minSearchShare*allowance), (balance-a.getFinalCount())/2)
 	a.price = getPrice(suspicions, max(searchCount/costPerLevel, 1))
 }
 
@@ -86,8 +101,24 @@ func getPrice(suspicions []float64, totalLevel float64) float64 {
 	return max(minPrice, math.Exp((logSum-totalLevel)/max(1, count)))
 }
 
-// payForJury pays for the part of a record's jury that the court's budget cannot, because the court hears every
-// record. That part is 0 from about 55,000 deliveries per second with 30 s epochs, or 2,800 with 600 s epochs.
-func (a *allocator) payForJury(costPerMiss float64) {
-	a.budget.spend(max(0, min(maxJuryCost, juryCostPerMiss*costPerMiss)-a.budget.allowance/juriesPerAllowance))
+// canSpend reports whether an audit may open a sample.
+func (a *allocator) canSpend(now protocol.Timestamp, hadFault bool) bool {
+	if hadFault {
+		return a.budget.getBalance(now) > inFlightShare*a.budget.allowance
+	}
+	return a.budget.getBalance(now) > a.getFinalCount()
+}
+
+func (a *allocator) getFinalCount() float64 {
+	return min(max(finalShare*a.budget.allowance, minFinalCount), maxFinalShare*a.budget.allowance)
+}
+
+func (a *allocator) getSurgeRate() float64 {
+	return min(max(minSurgeSamplesPerEpoch, a.budget.allowance/allowancePerSurgeSample), maxSurgeSamplesPerEpoch)
+}
+
+// getJuryExcess returns the part of a record's jury that the sentinel pays, because the court hears every record and
+// its budget cannot. It is 0 from about 55,000 deliveries per second with 30 s epochs, or 2,800 with 600 s epochs.
+func (a *allocator) getJuryExcess(costPerFault float64) float64 {
+	return max(0, min(maxJuryCost, juryCostPerFault*costPerFault)-a.budget.allowance/juriesPerAllowance)
 }

@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -50,15 +49,11 @@ type watchedRelay struct {
 	// isSelected is true from the time that the relay is queued until its selection ends.
 	isSelected bool
 	eligibleAt protocol.Timestamp
-	lookUntil  protocol.Timestamp
-	hadFault   bool
-	// credit is what reports have bought while no audit ran.
+	// policy is nil unless an audit runs. credit is what the next audit starts with.
+	policy *sentinelPolicy
 	credit float64
-	audit  *Audit
-	// target is the AuditTarget of audit.
-	target *apiv1.AuditTarget
-	// chargedCount is the part of audit's spending that review has accounted for.
-	chargedCount int
+	// reportedUntil ends the time in which the credit that reports bought is spent quickly.
+	reportedUntil protocol.Timestamp
 	// agedCost is the estimated cost of recent aged tests, and lastAge the age of the latest.
 	agedCost decayingCount
 	lastAge  time.Duration

@@ -147,12 +147,12 @@ func TestWindowBudgetReturnsSpendingAfterThreeEpochs(t *testing.T) {
 	require.Equal(t, 1000.0, window.getBalance(testStart.Add(100*testEpoch)))
 }
 
-func TestChangingRateKeepsADueArrival(t *testing.T) {
-	var process arrivals
-	random := newRandom(1)
-	process.setRate(testStart, testEpoch, 100, random)
-	dueAt := process.getNextTime()
-	process.setRate(dueAt, testEpoch, 99, random)
-	require.Equal(t, dueAt, process.getNextTime())
-	require.InDelta(t, 100, process.getSamplesPerEpoch(testEpoch), 1e-9)
+func TestRateThatChangesWithTimeLosesNoSample(t *testing.T) {
+	model := newSentinelModel(1, fullScaleDeliveries, nil)
+	addReports(model.sentinel, testStart, 0, 2000, departure)
+	relay, _ := model.sentinel.SelectSuspect(testStart)
+	examination := model.sentinel.StartAudit(testStart, relay, newTarget())
+	runAudit(examination, newTarget(), behavior{}, newRandom(1))
+	// The level falls from 8 to about 3 in three epochs, and its rise bought 80 samples.
+	require.InDelta(t, 80+3*6*samplesPerLevel, examination.finishedCount, 80)
 }

@@ -1,0 +1,113 @@
+package audit
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+const (
+	// An audit with less than restartEvidence gives way to a new one when it covers less than restartCoverage of the
+	// relay's deliveries. A new availability test must first see the excused outages again, so it needs the square.
+	restartCoverage = 0.6
+	restartEvidence = 5
+	// convictionFaultCount missed or failed samples convict at a low rate.
+	convictionFaultCount = 25
+	// forgottenSuspicion is the suspicion below which a relay that has left the sponsor's streams is forgotten.
+	forgottenSuspicion = 0.01
+)
+
+// reviewRelays divides the budget, starts and ends audits, and forgets the relays that nothing names any more.
+func (s *Sentinel) reviewRelays(now protocol.Timestamp) {
+	var suspicions []float64
+	var convictions []*sentinelPolicy
+	for _, relay := range s.relays {
+		if relay.policy != nil && relay.policy.reviewAudit(now) {
+			convictions = append(convictions, relay.policy)
+		} else if suspicion := relay.getSuspicion(now, s.epochLength); suspicion > minPrice && relay.eligibleAt <= now {
+			suspicions = append(suspicions, suspicion)
+		}
+	}
+	s.allocator.divideBudget(now, suspicions, len(convictions))
+	s.pauseConvictions(now, convictions)
+	s.relays = slices.DeleteFunc(s.relays, func(relay *watchedRelay) bool {
+		if policy := relay.policy; policy != nil {
+			// A rate follows the price and the clock only when the audit draws an opening time.
+			if policy.hadFault || policy.isAging || policy.freshRate < samplesPerLevel {
+				policy.audit.reschedule(now)
+			}
+		}
+		if relay.isSelected {
+			return false
+		}
+		level := s.getLevel(now, relay)
+		relay.credit = min(relay.credit, creditPerLevel*level)
+		s.queueRelay(now, relay, level)
+		isForgotten := !relay.isSelected && relay.surveyAt == 0 && now.Sub(relay.eligibleAt) > 2*s.epochLength && level == 0 &&
+			relay.getSuspicion(now, s.epochLength) < forgottenSuspicion
+		if isForgotten {
+			delete(s.relaysByID, relay.id)
+		}
+		return isForgotten
+	})
+}
+
+// pauseConvictions pauses those that the budget cannot complete, the dearest first. Otherwise none might complete.
+func (s *Sentinel) pauseConvictions(now protocol.Timestamp, convictions []*sentinelPolicy) {
+	slices.SortStableFunc(convictions, func(first, second *sentinelPolicy) int {
+		return cmp.Compare(first.getRemainingCost(), second.getRemainingCost())
+	})
+	balance := s.allocator.budget.getBalance(now)
+	for index, policy := range convictions {
+		balance -= s.allocator.getJuryExcess(policy.getCostPerFault())
+		// The cheapest needs only its jury's cost, because the estimate of its own is rough.
+		policy.isPaused = balance < 0 || (index > 0 && balance < policy.getRemainingCost())
+		balance -= policy.getRemainingCost()
+	}
+}
+
+// getCostPerFault returns the messages that the audit has spent for each missed or failed sample.
+func (p *sentinelPolicy) getCostPerFault() float64 {
+	return float64(p.audit.spentCount) / float64(max(1, p.audit.missCount+p.availability.failureCount))
+}
+
+// getRemainingCost estimates what the conviction still needs at a low rate.
+func (p *sentinelPolicy) getRemainingCost() float64 {
+	return convictionFaultCount * min(p.getCostPerFault(), maxBaseShare/10) * (1 - p.getLogEvidence()/-math.Log(SentinelTail))
+}
+
+// reviewAudit accounts for the audit, and ends it or adds an aged test when that is due. It returns true for a
+// conviction in progress.
+func (p *sentinelPolicy) reviewAudit(now protocol.Timestamp) bool {
+	p.reviewAgedTest()
+	running, epochLength, hasSeenFault := p.audit, p.sentinel.epochLength, p.hasSeenFault()
+	owedCount := running.spentCount
+	if p.isPaused, p.hadFault = false, p.hadFault || hasSeenFault; p.hadFault {
+		owedCount = 0
+	}
+	p.sentinel.allocator.searchBudget.spend(float64(owedCount - p.chargedCount))
+	p.chargedCount = owedCount
+	// The fault may be intermittent, and the reporters may all have left, so the samples must keep up the level.
+	cleanPeriod := now.Sub(max(p.fresh.lastMissAt, p.availability.outages.lastFailureAt, running.startedAt.Add(-epochLength)))
+	if p.fresh.hasSustainedLoss() || (hasSeenFault && cleanPeriod < epochLength/10) {
+		p.relay.faultSeenAt = now
+	}
+	isIdle := !hasSeenFault && !p.isAging && !p.availability.isRunning && p.fresh.credit < creditPerMiss/2
+	duration := now.Sub(running.startedAt)
+	isCleared := isIdle && duration >= epochLength/10 && p.sentinel.getLevel(now, p.relay) == 0
+	// The next audit has a new AuditTarget, and an allowance that has not grown with time.
+	isStale := isIdle && duration >= epochLength && cleanPeriod > epochLength/2
+	minCoverage := restartCoverage
+	if p.availability.failureCount > running.missCount {
+		minCoverage *= restartCoverage
+	}
+	isOutgrown := running.coverage < minCoverage && p.getLogEvidence() < restartEvidence && !p.isAging && !p.availability.isMostlyDeclared()
+	if isCleared || isStale || isOutgrown {
+		running.ShortenDeadline(now)
+	} else if isIdle {
+		p.startAgedTest(now)
+	}
+	return hasSeenFault
+}
