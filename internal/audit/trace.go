@@ -33,6 +33,7 @@ type Trace struct {
 	// isMissing has one element for each message that the relay owed in the window.
 	isMissing []bool
 	hasGap    bool
+	isClosed  bool
 	arrivals  []Arrival
 }
 
@@ -43,6 +44,9 @@ func NewTrace(head protocol.Sequence, isStalled bool) *Trace {
 
 // RestartWindow discards what happened so far. An aged sample calls it when its window begins.
 func (t *Trace) RestartWindow() { *t = *NewTrace(t.head, t.isStalled) }
+
+// CloseWindow follows the count of the window's misses. A later gap is no miss, so CountBehind counts its messages.
+func (t *Trace) CloseWindow() { t.isClosed = true }
 
 // SetStalled records a change of the relay's claim to be current.
 func (t *Trace) SetStalled(isStalled bool) {
@@ -56,7 +60,7 @@ func (t *Trace) StateHead(head protocol.Sequence) {
 		return
 	case t.head == 0:
 		t.wasStalled = true // The relay knew no message of a stream that had some.
-	case !t.isStalled:
+	case !t.isStalled && !t.isClosed:
 		t.hasGap = true
 		gapLength := uint64(head - t.head)
 		if gapLength > maxTraceLength {

@@ -102,4 +102,8 @@ func TestSlowAuditorMetersEveryMessageThatTheRelaySent(t *testing.T) {
 		f.takeSample(t, request)
 		require.Equal(t, sentCount.Load(), f.meteredDeliveryCount.Load(), "%+v", request)
 	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	f.newSession(t, f.target).takeSample(ctx, audit.SampleRequest{Stream: testStream, Duration: time.Minute})
+	require.Equal(t, sentCount.Load(), f.meteredDeliveryCount.Load(), "the audit ended during the sample")
 }

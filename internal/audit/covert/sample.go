@@ -194,6 +194,7 @@ func (s *sample) ageSubscription() error {
 // the number of messages that it did not.
 func (s *sample) waitForOwedArrivals(owed []audit.Arrival) int {
 	trace, last := s.accused.trace, owed[len(owed)-1]
+	trace.CloseWindow()
 	remaining := last.ArrivedAt.Add(s.deadline).Sub(s.sampler.config.Now())
 	// After a read error the messages that are still missing count as not delivered.
 	_ = s.accused.readUntil(time.Now().Add(remaining), func() bool { return trace.GetHead() >= last.Sequence })

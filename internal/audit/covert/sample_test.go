@@ -74,6 +74,17 @@ func TestStaleHeadIsAMissUnderACrossCheckAndUnavailableBeforeAWitness(t *testing
 	require.True(t, result.IsConcealed)
 }
 
+func TestConcealmentThatEndsBeforeTheDeadlineIsUnavailable(t *testing.T) {
+	f := newFixture(t, func(subscription *relay.SubscriptionInfo, delivery relay.Delivery) relay.Decision {
+		if delivery.Now.Sub(subscription.StartedAt) < 2*time.Second {
+			return relay.Decision{Action: relay.ActionConceal}
+		}
+		return relay.Decision{}
+	})
+	f.target.Streams[0].DeadlineMs = time.Minute.Milliseconds()
+	require.Equal(t, audit.OutcomeUnavailable, f.takeSample(t, witnessed).Outcome)
+}
+
 func TestLateMessageIsUnavailable(t *testing.T) {
 	require.Equal(t, audit.OutcomeUnavailable, newFixture(t, applyAlways(relay.ActionDelay)).takeSample(t, witnessed).Outcome)
 }

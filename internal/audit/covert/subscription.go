@@ -29,7 +29,7 @@ var errHistoryFlood = errors.New("relay sent messages that span far more time th
 const minFloodCount = 32
 
 // drainTimeout bounds the wait for the messages that a relay sent before it saw the end of a subscription.
-const drainTimeout = 250 * time.Millisecond
+const drainTimeout = 500 * time.Millisecond
 
 // subscription is one covert connection. Only one goroutine uses it at a time.
 type subscription struct {
@@ -48,6 +48,8 @@ type subscription struct {
 	idleFrameCount int
 	isPingPending  bool
 	isUnsubscribed bool
+	// isDrained is true after the Pong that precedes the end of the subscription.
+	isDrained bool
 }
 
 // open subscribes at relay. The connection closes when ctx ends. The caller calls finish, also after an error.
@@ -62,7 +64,8 @@ func (s *subscription) open(ctx context.Context, relay *apiv1.RelayEndpoint, aft
 	if err != nil {
 		return err
 	}
-	s.connection, s.stopWatch = connection, context.AfterFunc(ctx, connection.Close)
+	s.connection = connection
+	s.stopWatch = context.AfterFunc(ctx, s.abort)
 	stream, head := protocol.StreamID(s.grant.ticket.GetStreamId()), protocol.Sequence(ack.GetHead())
 	s.relayID, s.openedAt = relay.GetRelayId(), s.sampler.GetTime()
 	s.trace = audit.NewTrace(head, ack.GetStalled())
@@ -79,25 +82,10 @@ func (s *subscription) unsubscribe() {
 	}
 }
 
-// drainDeliveries counts the messages that are still in flight. They are no evidence, but the relay sent them.
-func (s *subscription) drainDeliveries() {
-	s.unsubscribe()
-	s.connection.SetReadDeadline(time.Now().Add(drainTimeout))
-	for range maxIdleFrames {
-		frame, err := s.connection.ReadFrame()
-		if err != nil {
-			return
-		}
-		s.countDelivery(frame)
-	}
-}
-
-func (s *subscription) countDelivery(frame wire.Frame) {
-	if frame.Type() == wire.TypeMessage {
-		s.deliveryCount++
-		s.unmeteredBytes.Add(-int64(len(frame)))
-		s.sampler.RecordTraffic(audit.KindDelivery, 1, len(frame))
-	}
+// abort ends the subscription from another goroutine, and leaves its reader the time to count what is in flight.
+func (s *subscription) abort() {
+	time.AfterFunc(drainTimeout, s.connection.Close)
+	_ = s.connection.CloseWrite()
 }
 
 // meterOverhead records the bytes that no delivery accounts for.
@@ -108,9 +96,10 @@ func (s *subscription) meterOverhead() {
 // finish closes the connection and returns its cost in messages.
 func (s *subscription) finish() int {
 	if s.connection != nil {
-		// A relay that floods would otherwise spend the audit's budget a second time.
-		if !s.isFlooded() && s.idleFrameCount <= maxIdleFrames {
-			s.drainDeliveries()
+		// The messages in flight are no evidence, but the relay sent them. One that floods has spent enough.
+		if !s.isDrained && !s.isFlooded() && s.idleFrameCount <= maxIdleFrames {
+			s.unsubscribe()
+			_ = s.readUntil(time.Now().Add(drainTimeout), nil)
 		}
 		s.stopWatch()
 		s.connection.Close()
@@ -159,6 +148,7 @@ func (s *subscription) synchronize(timeout time.Duration, isLast bool) error {
 	if s.isPingPending {
 		return os.ErrDeadlineExceeded
 	}
+	s.isDrained = isLast
 	return nil
 }
 
@@ -230,7 +220,11 @@ func (s *subscription) isFlooded() bool {
 
 // handleMessage treats an invalid message as not delivered, so that the next stated head reveals a miss.
 func (s *subscription) handleMessage(frame wire.Frame) {
-	s.countDelivery(frame)
+	if frame.Type() == wire.TypeMessage {
+		s.deliveryCount++
+		s.unmeteredBytes.Add(-int64(len(frame)))
+		s.sampler.RecordTraffic(audit.KindDelivery, 1, len(frame))
+	}
 	message, err := frame.DecodeMessage()
 	if err != nil || uint32(message.Stream) != s.grant.ticket.GetStreamId() || message.Sequence <= s.trace.GetHead() ||
 		!frame.VerifySignature(s.grant.publisherKey, s.sampler.config.Network) {
