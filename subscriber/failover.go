@@ -64,7 +64,7 @@ func (s *Subscription) connect(ctx context.Context, isNew bool) error {
 			}
 			return nil
 		}
-		if outcome.link == nil {
+		if outcome.link == nil && ctx.Err() == nil {
 			s.discardOutageReport()
 		}
 		if refusal != nil {

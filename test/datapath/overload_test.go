@@ -110,3 +110,18 @@ func TestSubscriberReportsOneOfSeveralOutages(t *testing.T) {
 	n.stopRelaysInTurn(func(expected [][]byte) protocol.RelayID { return n.requireMessages(subscription, expected).Relay })
 	require.EqualValues(t, 1, subscription.GetStats().LossReports)
 }
+
+func TestOutageReportSurvivesCallersTimeout(t *testing.T) {
+	n := startTimedNetwork(t, longEpochTiming)
+	network := new(faultyNetwork)
+	subscription, primary := n.subscribeThrough(network)
+	network.dialDelay.Store(int64(time.Hour))
+	require.NoError(t, n.relays[primary].server.Close())
+	ctx, cancel := context.WithTimeout(n.ctx, 200*time.Millisecond)
+	defer cancel()
+	_, err := subscription.Next(ctx)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	network.dialDelay.Store(0)
+	n.exchangeMessages(subscription, 1)
+	require.EqualValues(t, 1, subscription.GetStats().LossReports)
+}
