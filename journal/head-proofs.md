@@ -44,5 +44,8 @@ A checkpoint now shows the jump too. Otherwise a relay could hide the crash for 
   wait, up to half an epoch. Three subscriptions of a real run ended without their stream's last burst; this is the inferred cause.
 
 ## Result
-The ten scenarios of `listWithholdingScenarios` about loss and reports each fail before the change, in Go and in Chromium. The
+`droppers.toml` at 99ef76e delivered all 19,938,944 owed messages, in one run; the loss was too rare for that to prove the fix.
+The randomized test passes 400 seeds. The ten scenarios of `listWithholdingScenarios` about loss and reports each fail before the change, in Go and in Chromium. The
 eleventh, on copies of a departure's report, fails in Chromium.
+
+`go run ./test/robustness -faults 60 -seed 4100` at 8e5e18a found no violation in 198,198 deliveries, with 15 publisher kills and 8 restarts.

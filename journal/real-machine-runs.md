@@ -61,7 +61,7 @@ halved the time that the same budget buys.
 - Loss reports were 1.0 million of 5.2 million audit messages, and ticket requests 0.5 million. With 20 issuer shards a
   batch of tickets covered about two samples, so sharding undid most of the batching.
 - Past their ceiling the workers delivered less, not the same: 910,000/s at ten times the load and 372,000/s at fifty.
-  Nothing sheds load yet.
+  [subscriber-overload](subscriber-overload.md#goodput-past-the-ceiling) has the later work on this.
 
 ## The reference scenario still misses
 At 8e7e9d0, on a loaded 32-core machine, `reference.toml` ejected one `on_off` dropper after 203 s, against a limit of

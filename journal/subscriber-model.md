@@ -14,8 +14,8 @@ interval; a line-by-line comparison with `subscriber/` found the rest.
 | Gap score, ban score, late count, report copies, ping delay | equal | equal, but copied |
 
 Both now import `internal/failover`, and the model returns to its primary. The constants cannot diverge again; the logic
-still can. The model also omits a client's limit on outage reports, which binds only with many subscriptions in one
-process. The TypeScript subscriber has its own copy of the constants, with the same scores and intervals.
+still can. The model also omits the limits on outage and lateness reports, which bind only with many subscriptions in one
+process or several failed relays. The TypeScript subscriber has its own copy of the constants, with the same scores and intervals.
 
 ## Which interval
 `streamjury-sim trials --pattern '^(random|random-no-sentinel|mixed)$' --runs 9`, seed 1, at 762bb5f with

@@ -38,3 +38,78 @@ subscribers set the p99. No failover rule helps a host that lacks the CPU for it
 - Relays kept 60 s of history. A 50 s partition and the retransmission backoff after it outlasted that, and 3,792 of
   28.9 million deliveries were skipped with a `GapError`. The guess that a repair only ever reaches back seconds was
   wrong; retention is now two epochs and at least five minutes, within the same byte limits.
+
+## Goodput past the ceiling
+The 903-machine run delivered 910,000/s at ten times its load and 372,000/s at fifty. The guess was that failovers, repairs
+and reports fed the overload.
+
+**A shortage of CPU alone did not reproduce it.** With 14 relays, publishers and subscribers on one core, two workloads
+delivered more at each step, a third fell once and recovered, and all dialed at most 112 times a second. The real hosts lacked
+packets, so `scenarios/overload.toml` runs on two cores in a network namespace, with a charge of 1,500 bytes for each packet:
+
+```sh
+unshare -n sh -c 'ip link set lo up; taskset -c 0,1 streamjury-sim run scenarios/overload.toml --out out --log-level debug &
+  sleep 10; tc qdisc add dev lo root tbf rate 140mbit burst 200k limit 500k overhead 1500; wait'
+```
+
+The limit starts when the runner announces the traffic, about 10 s in. The logs then named three causes.
+
+| cause | change |
+|---|---|
+| Most failovers were for lateness. A subscription closed its working link, lost what was in flight, and waited behind thousands of others to dial. Its reports and their copies started audits. | It dials first, and moves only if the dial was prompt. A client runs four such dials at once, so their rate falls as dials slow down. |
+| A publisher's `Ping` waited behind its messages. The timeout closed the link, and the stalled streams' subscribers all compared relays. | The relay sends `Pong` unasked while frames arrive. |
+| Most packets carried one message, even with seconds of queueing. | The relay enables Nagle's algorithm on a connection whose round-trip time is 250 ms above its minimum. |
+
+Deliveries/s at 10 and 50 times the base load, on a shared machine, with the changes added one after another. One run each:
+
+| limit | before (41a8077) | lateness and report rules | and `Pong` | and Nagle | Nagle checked every 4 writes, not 16 |
+|---|---|---|---|---|---|
+| 140 Mbit/s, 500 KB queue | 7,394; 4,370 | 8,526; 11,497 | 8,531; 10,471 | 8,372; 12,849 | 7,607; 10,165 |
+| 140 Mbit/s, 4 MB queue | 9,089; 12,610 | 8,332; 9,435 | 8,008; 8,009 | 12,941; 11,413 | 12,129; 10,521 |
+| 80 Mbit/s, 2 MB queue | 4,397; 6,545 | 4,927; 5,787 | 5,046; 4,966 | 6,589; 5,277 | 6,114; 5,074 |
+
+The `Pong` gained no goodput. It cut the moves to a relay that was further ahead from 84, 89 and 350 to 2, 1 and 21.
+
+Three runs before and three with all changes. The first run before is the one above.
+
+| limit | | 3 times | 10 times | 50 times | failovers | loss reports |
+|---|---|---|---|---|---|---|
+| 140 Mbit/s, 500 KB | before | 6,235 to 6,263 | 7,394; 7,562; 7,746 | 4,370; 6,235; 14,644 | 2,259 to 4,177 | 146 to 445 |
+| | after | 6,278 to 6,292 | 8,161; 7,502; 7,454 | 12,109; 7,999; 7,828 | 428 to 783 | 57 to 76 |
+| 140 Mbit/s, 4 MB | before | 6,207 to 6,269 | 9,089; 9,245; 8,806 | 12,610; 12,768; 13,301 | 5,996 to 7,078 | 274 to 336 |
+| | after | 6,240 to 6,325 | 12,182; 12,408; 12,222 | 10,764; 10,065; 9,205 | 81 to 138 | 247 to 279 |
+| 80 Mbit/s, 2 MB | before | 3,437 to 4,250 | 4,397; 4,710; 3,970 | 6,545; 6,886; 7,732 | 6,859 to 7,103 | 503 to 852 |
+| | after | 5,144 to 5,510 | 5,997; 6,060; 5,872 | 5,326; 5,673; 5,023 | 5 to 29 | 53 to 63 |
+
+- With the short queue, goodput fell by 41% and 18% in two of the three runs before, and in none after.
+- **With the long queues it is not level.** It is a third higher at ten times the load, then falls by 6% to 25%, to less than
+  before. The old failovers probably shed load by accident: a subscription that waited to dial used no packets, and then got its backlog in large ones.
+- In one further run with the 4 MB queue, `ss -ti` showed the publishers' links carrying a steady 1 MB/s while their
+  round-trip time grew from 0.7 s to 1.2 s and 83 MB waited in their sockets. The relays then have little to deliver.
+  Nothing gives those 28 links priority over 5,800 subscriptions.
+- On one core without a packet limit, one run each, goodput at the highest load (200 times) changed from 21,928, 42,966 and
+  17,550 to 13,671, 33,686 and 18,791, and was 10% to 42% higher at 10 and 50 times.
+- The real machines were not run again. There the subscribers' CPU use fell from 117 to 38 cores while that of relays and
+  publishers rose, so traffic from publishers may have displaced deliveries. Only a limit on publishers would prevent that.
+
+## Reports that are not about droppers
+One allowance of 2 a second for each client covered outages, lateness and withheld messages, but not their copies. The
+873 clients of the full run could spend 0.58% of its deliveries that way, and a restart could suppress the report about a
+dropper. [The protocol](../docs/protocol.md#subscriber) has the present bounds, which come to 0.12% before copies.
+
+`honest-restarts.toml` sent 8,651 loss reports at 440fd80 and 6,775 afterwards, in one run each. Both counts include the
+reports about its 30 lossy relays, and with its 40 s epochs the allowance hardly binds. The full run's 1.0 million were not recorded by
+cause. They include 206,475 from lying subscribers and those about 300 droppers, which these bounds leave alone.
+
+## Cost on the message path
+`bench-peers --only relay --relay-systems streamjury --relay-cases many --relay-step-time 2s` and
+`bench-failover --rate 300000 --library-cores 16 --phase-time 3s`, on an idle machine, three alternating runs. The
+comparison includes the [head proofs](head-proofs.md).
+
+| | 440fd80 | 99ef76e |
+|---|---|---|
+| Relay, deliveries/s at p99 ≤ 10 ms | 128,125; 125,625; 144,925 | 131,475; 131,600; 128,525 |
+| Libraries, µs a delivery, six measurements | 25.6 to 26.2 | 26.5 to 27.5 |
+
+8e5e18a then removed a lock and a clock read from the subscriber's path. A second comparison gave 25.0 to 28.2 µs at 440fd80 and
+26.8 to 28.0 µs at 8e5e18a, with means of 26.9 and 27.3.
