@@ -1061,9 +1061,12 @@ type NetworkStatus struct {
 	// Transaction fees, and the pay that ejected relays forfeited. Nobody receives it.
 	Burned uint64 `protobuf:"varint,14,opt,name=burned,proto3" json:"burned,omitempty"`
 	// Slashed stake, forfeited bonds and forfeited flag deposits that the court has not paid out as rewards or seat fees.
-	Treasury      uint64 `protobuf:"varint,15,opt,name=treasury,proto3" json:"treasury,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Treasury uint64 `protobuf:"varint,15,opt,name=treasury,proto3" json:"treasury,omitempty"`
+	// Audit messages that flags and panels have reserved or spent in the last three epochs, and their limit.
+	AuditBudgetCommitted uint64 `protobuf:"varint,16,opt,name=audit_budget_committed,json=auditBudgetCommitted,proto3" json:"audit_budget_committed,omitempty"`
+	AuditBudgetLimit     uint64 `protobuf:"varint,17,opt,name=audit_budget_limit,json=auditBudgetLimit,proto3" json:"audit_budget_limit,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NetworkStatus) Reset() {
@@ -1197,6 +1200,20 @@ func (x *NetworkStatus) GetBurned() uint64 {
 func (x *NetworkStatus) GetTreasury() uint64 {
 	if x != nil {
 		return x.Treasury
+	}
+	return 0
+}
+
+func (x *NetworkStatus) GetAuditBudgetCommitted() uint64 {
+	if x != nil {
+		return x.AuditBudgetCommitted
+	}
+	return 0
+}
+
+func (x *NetworkStatus) GetAuditBudgetLimit() uint64 {
+	if x != nil {
+		return x.AuditBudgetLimit
 	}
 	return 0
 }
@@ -1560,7 +1577,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"deadlineMs\x12\x1f\n" +
 	"\vservice_key\x18\a \x01(\fR\n" +
 	"serviceKey\x12%\n" +
-	"\x0eissuer_address\x18\b \x01(\tR\rissuerAddress\"\xaf\x04\n" +
+	"\x0eissuer_address\x18\b \x01(\tR\rissuerAddress\"\x93\x05\n" +
 	"\rNetworkStatus\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12$\n" +
@@ -1578,7 +1595,9 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x14deliveries_per_epoch\x18\f \x01(\x04R\x12deliveriesPerEpoch\x12#\n" +
 	"\rshared_outage\x18\r \x01(\bR\fsharedOutage\x12\x16\n" +
 	"\x06burned\x18\x0e \x01(\x04R\x06burned\x12\x1a\n" +
-	"\btreasury\x18\x0f \x01(\x04R\btreasury\"\xa8\x02\n" +
+	"\btreasury\x18\x0f \x01(\x04R\btreasury\x124\n" +
+	"\x16audit_budget_committed\x18\x10 \x01(\x04R\x14auditBudgetCommitted\x12,\n" +
+	"\x12audit_budget_limit\x18\x11 \x01(\x04R\x10auditBudgetLimit\"\xa8\x02\n" +
 	"\n" +
 	"Settlement\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +

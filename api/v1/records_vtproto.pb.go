@@ -315,6 +315,8 @@ func (m *NetworkStatus) CloneVT() *NetworkStatus {
 	r.SharedOutage = m.SharedOutage
 	r.Burned = m.Burned
 	r.Treasury = m.Treasury
+	r.AuditBudgetCommitted = m.AuditBudgetCommitted
+	r.AuditBudgetLimit = m.AuditBudgetLimit
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -861,6 +863,12 @@ func (this *NetworkStatus) EqualVT(that *NetworkStatus) bool {
 		return false
 	}
 	if this.Treasury != that.Treasury {
+		return false
+	}
+	if this.AuditBudgetCommitted != that.AuditBudgetCommitted {
+		return false
+	}
+	if this.AuditBudgetLimit != that.AuditBudgetLimit {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1796,6 +1804,20 @@ func (m *NetworkStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AuditBudgetLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AuditBudgetLimit))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.AuditBudgetCommitted != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AuditBudgetCommitted))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Treasury != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Treasury))
 		i--
@@ -2507,6 +2529,12 @@ func (m *NetworkStatus) SizeVT() (n int) {
 	}
 	if m.Treasury != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Treasury))
+	}
+	if m.AuditBudgetCommitted != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AuditBudgetCommitted))
+	}
+	if m.AuditBudgetLimit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AuditBudgetLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5147,6 +5175,44 @@ func (m *NetworkStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Treasury |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditBudgetCommitted", wireType)
+			}
+			m.AuditBudgetCommitted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuditBudgetCommitted |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditBudgetLimit", wireType)
+			}
+			m.AuditBudgetLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuditBudgetLimit |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

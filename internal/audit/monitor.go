@@ -24,6 +24,19 @@ type Traffic struct {
 	DeliveriesPerEpoch float64
 	// HasSentinel tells a peer that a sentinel watches the same streams, so that it checks later and less.
 	HasSentinel bool
+	// IsCourtFull tells a peer that the court's budget has no room for the panel that a flag would need.
+	IsCourtFull bool
+}
+
+// fullCourtPercent of the court's budget is committed when it is full.
+const fullCourtPercent = 85
+
+// NewPeerTraffic gives every relay an equal part of the network's deliveries.
+func NewPeerTraffic(status *apiv1.NetworkStatus, hasSentinel bool) Traffic {
+	return Traffic{
+		DeliveriesPerEpoch: float64(status.GetDeliveriesPerEpoch()) / float64(max(1, status.GetActiveRelayCount())), HasSentinel: hasSentinel,
+		IsCourtFull: float64(status.GetAuditBudgetCommitted()) > fullCourtPercent/100.0*float64(status.GetAuditBudgetLimit()),
+	}
 }
 
 // Monitor is the Selector with which a relay watches its stream peers. It checks a reported peer cheaply before it
@@ -31,7 +44,7 @@ type Traffic struct {
 type Monitor struct {
 	epochLength time.Duration
 	random      *rand.Rand
-	hasSentinel bool
+	traffic     Traffic
 	budget      peerBudget
 	sources     sourceTable
 	suspects    map[protocol.RelayID]*suspect
@@ -61,7 +74,7 @@ func GetTickInterval(epochLength time.Duration) time.Duration {
 // SetTraffic implements Selector.
 func (m *Monitor) SetTraffic(now protocol.Timestamp, traffic Traffic) {
 	share := peerShareWithoutSentinel
-	if m.hasSentinel = traffic.HasSentinel; m.hasSentinel {
+	if m.traffic = traffic; traffic.HasSentinel {
 		share = peerShareWithSentinel
 	}
 	m.budget.setAllowance(now, share*budgetEpochCount*traffic.DeliveriesPerEpoch, m.random)
@@ -95,7 +108,7 @@ func (m *Monitor) queueSuspect(now protocol.Timestamp, record *suspect) {
 		return
 	}
 	if record.dueAt == 0 {
-		if m.hasSentinel && record.eligibleAt < now.Add(-m.epochLength) {
+		if m.traffic.HasSentinel && record.eligibleAt < now.Add(-m.epochLength) {
 			// The sentinel convicts for fewer messages, so it goes first.
 			record.eligibleAt = now.Add(scaleDuration(m.epochLength, 0.6+0.4*m.random.Float64()))
 		}
@@ -130,7 +143,7 @@ func (m *Monitor) SelectSuspect(now protocol.Timestamp) (protocol.RelayID, bool)
 		switch {
 		case record.dueAt > now:
 			m.nextSelectionAt = min(m.nextSelectionAt, record.dueAt)
-		case !m.budget.coversCheck(now, record.getUrgency(now)):
+		case !m.canStartCheck(now, record.getUrgency(now)):
 			m.nextSelectionAt = min(m.nextSelectionAt, now.Add(m.epochLength/20))
 		case best == nil || record.getRank(now) > best.getRank(now):
 			best = record
@@ -142,6 +155,12 @@ func (m *Monitor) SelectSuspect(now protocol.Timestamp) (protocol.RelayID, bool)
 	best.dueAt, best.isSelected, best.expense = 0, true, m.budget.reserveCheck(best.getUrgency(now))
 	m.nextSelectionAt, m.queue = now, slices.DeleteFunc(m.queue, func(record *suspect) bool { return record == best })
 	return best.id, true
+}
+
+// canStartCheck defers most checks while the court is full. Peers exceed their share when most of them check at
+// once, which the total of all audit traffic can afford only while the court stays below its own.
+func (m *Monitor) canStartCheck(now protocol.Timestamp, reason urgency) bool {
+	return (!m.traffic.IsCourtFull || reason == urgencyCorroborated) && m.budget.coversCheck(now, reason)
 }
 
 // StartAudit implements Selector. It returns nil when the reports are few for the relay's audience.

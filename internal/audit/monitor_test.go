@@ -60,12 +60,12 @@ func TestPeerFlagsDroppersAndSparesItsDeposit(t *testing.T) {
 	require.LessOrEqual(t, countCharges(t, newPeer, banReport, dropAtRandom(0.006), 1000)[dropping], 3)
 	// The burst that the subscribers report has just ended.
 	oneBurst := dropDuring(func(elapsed time.Duration) bool { return (elapsed+testEpoch/100)%testEpoch < testEpoch/100 })
-	require.Zero(t, countCharges(t, newPeer, banReport, oneBurst, 300)[dropping])
+	require.Zero(t, countCharges(t, newPeer, Report{MissedCount: 10, ReceivedCount: 100}, oneBurst, 300)[dropping])
 	require.Equal(t, 50, countCharges(t, newPeer, Report{Unavailable: true}, behavior{isIsolated: true}, 50)[apiv1.Charge_CHARGE_UNSPECIFIED])
 }
 
 func TestPeerWaitsForTheNextPeriodOfAFault(t *testing.T) {
-	require.Greater(t, countCharges(t, newPeer, banReport, dropDuring(isLateInPeriod), 300)[dropping], 180)
+	require.Greater(t, countCharges(t, newPeer, Report{MissedCount: 30, ReceivedCount: 100}, dropDuring(isLateInPeriod), 300)[dropping], 180)
 	recurring := failDuring(func(elapsed time.Duration) bool { return elapsed%(200*time.Second) < 22*time.Second })
 	require.Greater(t, countCharges(t, newPeer, Report{Unavailable: true}, recurring, 300)[unavailable], 240)
 	restart := failDuring(func(elapsed time.Duration) bool { return elapsed < 30*time.Second })
@@ -125,6 +125,26 @@ func TestStrongReportBelowTheThresholdOnlyDelaysACheck(t *testing.T) {
 		if monitor.StartAudit(testStart, relay, newTarget()) == nil {
 			require.Less(t, monitor.GetNextTime(testStart), testStart.Add(testEpoch/3))
 		}
+	}
+}
+
+func TestFullCourtDefersAllButCorroboratedChecks(t *testing.T) {
+	status := &apiv1.NetworkStatus{DeliveriesPerEpoch: fullScaleDeliveries, ActiveRelayCount: 3000, AuditBudgetCommitted: 99, AuditBudgetLimit: 100}
+	for reportCount, expected := range map[int]bool{2: false, 3: true} {
+		monitor := NewPeerMonitor(testEpoch, newRandom(1))
+		monitor.SetTraffic(testStart, NewPeerTraffic(status, false))
+		addReports(monitor, testStart, 0, reportCount, banReport)
+		_, isSelected := monitor.SelectSuspect(testStart)
+		require.Equal(t, expected, isSelected)
+	}
+}
+
+func TestCleanCheckOfSteadyLossEndsEarly(t *testing.T) {
+	for report, isEarly := range map[Report]bool{banReport: true, {MissedCount: 30, ReceivedCount: 100}: false} {
+		monitor := newPeer(1)
+		addReports(monitor, testStart, 0, 20, report)
+		_, endedAt := examineSuspect(t, monitor, testStart, behavior{})
+		require.Equal(t, isEarly, endedAt.Sub(testStart) < testEpoch/4)
 	}
 }
 

@@ -20,6 +20,9 @@ func planCheck(now protocol.Timestamp, suspect *suspect) plan {
 		minFailureCount: 3, minFailureSpan: max(epochLength/8, min(epochLength/4, 10*time.Second)),
 		endsOnOutage: !suspect.needsOutageCheck(suspect.lastReportAt),
 	}
+	if suspect.claimsOnlyGaps {
+		rule.schedule.initialSampleCount, rule.endsWhenClean = 35, true
+	}
 	claimsLoss := suspect.claimsLoss(now)
 	if !claimsLoss {
 		rule.schedule.initialSampleCount = 1

@@ -14,7 +14,7 @@ const (
 	peerCheckCost                = 150
 	minCheckLimit, maxCheckLimit = 200, 500
 	// An urgent check may start until a peer's checks have cost overdraftFactor allowances.
-	overdraftFactor = 3.3
+	overdraftFactor = 2.5
 	// negligibleCost of earlier checks never blocks a check.
 	negligibleCost = 20
 	// maxRetentionWindows bounds the wait of a peer whose first allowance came from almost no traffic.
@@ -37,7 +37,7 @@ const (
 	// urgencyOutage is for reports of unavailability, which every restart causes.
 	urgencyOutage urgency = iota
 	urgencyLoss
-	// urgencyCorroborated is for strong reports of loss from several subscribers.
+	// urgencyCorroborated is for strong reports of loss from several subscribers, and for repeated outages.
 	urgencyCorroborated
 )
 
@@ -111,7 +111,7 @@ func (b *peerBudget) settleCheck(now protocol.Timestamp, expense *checkExpense, 
 	// Liars cannot cause such a check, and many simultaneous droppers must not use up every peer.
 	expense.wasJustified = hasSeenLoss(check) || !check.isDone || check.plan.policy.getCharge() != apiv1.Charge_CHARGE_UNSPECIFIED
 	if expense.wasJustified {
-		retention /= 6
+		retention /= 3
 	}
 	expense.expiresAt = now.Add(retention)
 }

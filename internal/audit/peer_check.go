@@ -31,6 +31,8 @@ type checkRule struct {
 	minFailureSpan  time.Duration
 	// endsOnOutage ends the check when its first result is a failure.
 	endsOnOutage bool
+	// endsWhenClean ends it when its initial samples show no fault.
+	endsWhenClean bool
 }
 
 // checkPolicy is the samplingPolicy of a peer's check and of a screening seat. They decide only whether a jury is
@@ -97,6 +99,8 @@ func (c *checkPolicy) updateRate(now protocol.Timestamp) {
 	switch {
 	case c.check.endsOnOutage && c.lastFailureAt > 0 && c.lastServedAt == 0:
 		c.rate, c.check.duration = 0, 0
+	case c.check.endsWhenClean && !c.isLosing(now) && c.missCount == 0 && c.lastFailureAt == 0:
+		c.rate = 0 // A sample in flight may still resume it.
 	case c.isInOutage() && !needsFailure:
 		c.rate = cleanRate / 2
 	case c.hasJustFailed(now) && needsFailure, c.isLosing(now):

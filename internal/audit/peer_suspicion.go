@@ -14,6 +14,10 @@ const (
 	reportersPerLossDivisor        = 10
 	minLossDivisor, maxLossDivisor = 0.2, 3
 	mediumLossWeight               = 0.4
+	// maxSteadyMissCount is the most misses with which a subscriber usually leaves a relay that drops at random.
+	maxSteadyMissCount = 5
+	// maxStaggeredReporters is the audience above which enough peers reach their thresholds.
+	maxStaggeredReporters = 50
 	// corroboratedLossScore takes strong reports from two or three sources.
 	corroboratedLossScore = 2.5
 	// A check waits staggerEpochFraction for each multiple of its probability that the threshold lacks.
@@ -38,9 +42,12 @@ type suspect struct {
 	// threshold is uniform in (0, 1], or 0 before the first of these reports.
 	threshold float64
 	sources   map[uint64]struct{}
-	// claimsCutOff is true once one of them claimed a stale head.
-	claimsCutOff bool
-	cleanChecks  decayingCount
+	// claimsCutOff is true once one of them claimed a stale head, and claimsRepeatedOutage once a credible one came
+	// too late for the outage of an earlier report.
+	claimsCutOff, claimsRepeatedOutage bool
+	// claimsOnlyGaps is true while all of them show short gaps among delivered messages, as steady loss causes.
+	claimsOnlyGaps bool
+	cleanChecks    decayingCount
 	// firstOutageAt is the first of the recent reports of unavailability.
 	firstOutageAt, lastReportAt protocol.Timestamp
 	// subscriberCount and reporterCount are 0 until the AuditTarget has been read. See countReporters.
@@ -62,7 +69,7 @@ func getPeerLossWeight(report Report) float64 {
 		return 2 // Only the subscribers that are cut off report.
 	case isHeavy && report.MissedCount > 2:
 		return 1
-	case report.MissedCount > 5, report.MissedCount > 2 && report.getLossFraction() > 2*HonestLossFraction,
+	case report.MissedCount > maxSteadyMissCount, report.MissedCount > 2 && report.getLossFraction() > 2*HonestLossFraction,
 		isHeavy && report.MissedCount == 2, report.MissedCount == 1 && report.ReceivedCount == 0:
 		return mediumLossWeight
 	case isHeavy:
@@ -74,12 +81,13 @@ func getPeerLossWeight(report Report) float64 {
 
 func (s *suspect) addReport(now protocol.Timestamp, report Report, credibility float64, random *rand.Rand) {
 	if s.threshold == 0 {
-		s.threshold, s.sources = 1-random.Float64(), map[uint64]struct{}{}
+		s.threshold, s.sources, s.claimsOnlyGaps = 1-random.Float64(), map[uint64]struct{}{}, true
 	}
 	if len(s.sources) < maxSourcesPerSuspect {
 		s.sources[report.Source] = struct{}{}
 	}
 	s.lastReportAt, s.claimsCutOff = now, s.claimsCutOff || report.isCutOff()
+	s.claimsOnlyGaps = s.claimsOnlyGaps && !report.Unavailable && report.MissedCount <= maxSteadyMissCount
 	if !report.Unavailable || report.isCutOff() {
 		s.lossScore.add(now, s.epochLength, credibility*getPeerLossWeight(report))
 		return
@@ -89,6 +97,7 @@ func (s *suspect) addReport(now protocol.Timestamp, report Report, credibility f
 	}
 	// A restart causes all of its reports at once.
 	if now.Sub(s.firstOutageAt) > max(s.epochLength/20, 3*time.Second) {
+		s.claimsRepeatedOutage = s.claimsRepeatedOutage || credibility > 0.25
 		credibility *= repeatedOutageWeight
 	}
 	s.outageScore.add(now, s.epochLength, credibility)
@@ -102,6 +111,7 @@ func (s *suspect) addOwnLoss(now protocol.Timestamp) {
 
 func (s *suspect) resetScores() {
 	s.lossScore, s.outageScore, s.threshold, s.sources, s.claimsCutOff = decayingCount{}, decayingCount{}, 0, nil, false
+	s.claimsOnlyGaps, s.claimsRepeatedOutage = false, false
 }
 
 func (s *suspect) setAudience(target *apiv1.AuditTarget) {
@@ -138,7 +148,7 @@ func (s *suspect) getCheckTime() protocol.Timestamp {
 		return Never
 	case shortfall <= 1:
 		return s.lastReportAt
-	case shortfall <= maxLossDivisor && s.lossScore.value >= mediumLossWeight:
+	case shortfall <= maxLossDivisor && s.lossScore.value >= mediumLossWeight && s.reporterCount <= maxStaggeredReporters:
 		return s.lossScore.updatedAt.Add(scaleDuration(s.epochLength, (shortfall-1)*staggerEpochFraction))
 	default:
 		return Never
@@ -148,7 +158,7 @@ func (s *suspect) getCheckTime() protocol.Timestamp {
 // getUrgency classifies the check that the suspect needs.
 func (s *suspect) getUrgency(now protocol.Timestamp) urgency {
 	switch {
-	case s.lossScore.getValue(now, s.epochLength) >= corroboratedLossScore:
+	case s.lossScore.getValue(now, s.epochLength) >= corroboratedLossScore, s.claimsRepeatedOutage:
 		return urgencyCorroborated
 	case s.claimsLoss(now):
 		return urgencyLoss

@@ -45,17 +45,13 @@ func hasSentinel(sponsor *apiv1.Sponsor) bool {
 	return len(sponsor.GetServices().GetSentinelAddresses()) > 0
 }
 
-// GetTraffic gives every relay an equal part of the network's deliveries. A relay defers to sentinels only when
-// every one of its sponsors runs one.
+// GetTraffic defers to sentinels only when every one of the relay's sponsors runs one.
 func (p *peerAuditor) GetTraffic(snapshot *view.Snapshot) audit.Traffic {
-	traffic := audit.Traffic{
-		DeliveriesPerEpoch: float64(snapshot.Status.GetDeliveriesPerEpoch()) / float64(max(1, snapshot.Status.GetActiveRelayCount())),
-		HasSentinel:        true,
-	}
+	isWatched := true
 	for _, sponsor := range snapshot.Sponsors {
-		traffic.HasSentinel = traffic.HasSentinel && hasSentinel(sponsor)
+		isWatched = isWatched && hasSentinel(sponsor)
 	}
-	return traffic
+	return audit.NewPeerTraffic(snapshot.Status, isWatched)
 }
 
 func (p *peerAuditor) CanAddEvidence(openCase *apiv1.Case) bool {

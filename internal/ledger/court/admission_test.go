@@ -125,6 +125,18 @@ func TestConcealmentRaisesASmallJurysAllowance(t *testing.T) {
 	require.EqualValues(t, 600, court.GetCurrentPanel(f.GetCase(f.startJury(flaggerID+10, accusedID+10))).SeatMessageBudget)
 }
 
+func TestFlagsThatJoinAScreeningObtainOneMore(t *testing.T) {
+	f := newFixture(t)
+	caseID := f.flagRelay(flaggerID, accusedID)
+	for screening, expected := range []apiv1.CaseStatus{apiv1.CaseStatus_CASE_STATUS_WAITING, apiv1.CaseStatus_CASE_STATUS_CLOSED} {
+		f.advanceRounds(2)
+		f.flagRelay(protocol.RelayID(10+screening), accusedID)
+		f.flagRelay(protocol.RelayID(20+screening), accusedID)
+		f.castVotes(caseID, 5, innocent, false)
+		require.Equal(t, expected, f.findCase(caseID).Status)
+	}
+}
+
 func TestHeavierFlagReplacesOneInAFullCase(t *testing.T) {
 	f := newFixture(t)
 	for colluderID := protocol.RelayID(100); colluderID < 108; colluderID++ {

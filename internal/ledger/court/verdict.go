@@ -71,14 +71,28 @@ func (c *Court) evaluatePanel(openCase *apiv1.Case, isOverdue bool) {
 
 func (c *Court) evaluateScreening(openCase *apiv1.Case, tally Tally) {
 	passSeats := int(c.parameters.ScreeningPassSeats)
+	isDismissed := tally.countAdverse()+tally.Pending+tally.Abstaining < passSeats
 	switch {
 	case tally.countAdverse() >= passSeats:
+		openCase.RedrawCount = 0
 		c.enqueueCase(openCase, apiv1.PanelKind_PANEL_KIND_FIRST_JURY)
-	case tally.countAdverse()+tally.Pending+tally.Abstaining < passSeats:
+	case isDismissed && !hasGainedBacking(openCase):
 		c.closeCase(openCase, apiv1.Verdict_VERDICT_DISMISSED)
-	case tally.Pending == 0:
+	case isDismissed, tally.Pending == 0:
 		c.redrawPanel(openCase)
 	}
+}
+
+// hasGainedBacking reports whether the flags that joined during a case's first screening outweigh those that obtained
+// it. They have then paid for a screening of their own.
+func hasGainedBacking(openCase *apiv1.Case) bool {
+	var laterBacking uint64
+	for _, flag := range openCase.Flags {
+		if flag.FiledAtMs > GetCurrentPanel(openCase).DrawnAtMs {
+			laterBacking += flag.Weight
+		}
+	}
+	return openCase.RedrawCount == 0 && laterBacking > getBacking(openCase)/2
 }
 
 func (c *Court) evaluateJury(openCase *apiv1.Case, panel *apiv1.Panel, tally Tally) {
@@ -123,10 +137,14 @@ func selectEjection(tally Tally, majority int) apiv1.Verdict {
 	return apiv1.Verdict_VERDICT_EJECTED
 }
 
-// shortenDeadline gives the remaining seats 60% of the time that the others took, at most about T/4, so that seats which
+// shortenDeadline gives the remaining seats 60% of the time that the others took, up to a limit, so that seats which
 // never vote cannot delay an ejection or a redraw until the full deadline.
 func (c *Court) shortenDeadline(openCase *apiv1.Case, panel *apiv1.Panel) {
-	gracePeriod := min(c.now.Sub(protocol.Timestamp(panel.DrawnAtMs))*3/5, c.epochLength/4)
+	maxGracePeriod := c.epochLength / 4
+	if CountVotes(panel).Guilty >= c.getMajority() {
+		maxGracePeriod = c.epochLength / 2 // The other seats may need the next period of an intermittent loss.
+	}
+	gracePeriod := min(c.now.Sub(protocol.Timestamp(panel.DrawnAtMs))*3/5, maxGracePeriod)
 	if !hasEvidence(openCase) {
 		gracePeriod += minVotingPeriod // Jurors stop about this long before a deadline.
 	}

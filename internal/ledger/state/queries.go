@@ -46,6 +46,7 @@ func (s *State) GetMembership() *apiv1.Membership { return s.header.Membership.C
 
 // GetStatus summarizes the state in constant time.
 func (s *State) GetStatus() *apiv1.NetworkStatus {
+	auditCommitted, auditLimit := s.court.GetAuditBudget()
 	return &apiv1.NetworkStatus{
 		TimeMs:             s.header.TimeMs,
 		Epoch:              s.header.Epoch,
@@ -62,6 +63,9 @@ func (s *State) GetStatus() *apiv1.NetworkStatus {
 		SharedOutage:       s.isSharedOutage(),
 		Burned:             s.header.Burned,
 		Treasury:           uint64(s.court.GetTreasury()),
+
+		AuditBudgetCommitted: auditCommitted,
+		AuditBudgetLimit:     auditLimit,
 	}
 }
 

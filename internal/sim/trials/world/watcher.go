@@ -60,9 +60,7 @@ func (w *world) getTraffic(driven *watcher) audit.Traffic {
 	if driven != nil && driven.owner == nil {
 		return audit.Traffic{DeliveriesPerEpoch: float64(status.DeliveriesPerEpoch) / float64(len(w.sentinels))}
 	}
-	return audit.Traffic{
-		DeliveriesPerEpoch: float64(status.DeliveriesPerEpoch) / float64(max(1, status.ActiveRelayCount)), HasSentinel: len(w.sentinels) > 0,
-	}
+	return audit.NewPeerTraffic(status, len(w.sentinels) > 0)
 }
 
 // receiveReport gives a report to a peer of the accused, and returns whether it counted. A colluder discards it.
