@@ -90,21 +90,22 @@ func (d *samplingDesign) maySample(stream *apiv1.AuditStream) bool {
 	return d.sponsor == 0 || protocol.SponsorID(stream.GetSponsorId()) == d.sponsor
 }
 
-// getCoverage returns the share of a later target's deliveries, among those that a new design would sample, that this
-// one samples too. A change of message rates leaves it at 1.
+// getCoverage returns how much of the traffic the design shares with a later target: the smaller of its part of the
+// design's traffic and of the target's. A change of message rates leaves it at 1.
 func (d *samplingDesign) getCoverage(target *apiv1.AuditTarget) float64 {
-	subscriberCounts := make(map[protocol.StreamID]float64, len(d.streams))
+	sampled := make(map[protocol.StreamID]designStream, len(d.streams))
+	var oldCount, keptCount, newCount, coveredCount float64
 	for _, stream := range d.streams {
-		subscriberCounts[stream.id] = stream.subscriberCount
+		sampled[stream.id], oldCount = stream, oldCount+stream.messageRate*stream.subscriberCount
 	}
-	coveredCount, totalCount := 1.0, 1.0
 	for _, stream := range target.GetStreams() {
 		if rate, count := float64(stream.GetMessagesPerEpoch()), float64(stream.GetSubscriberCount()); d.maySample(stream) {
-			coveredCount += rate * min(count, subscriberCounts[protocol.StreamID(stream.GetStreamId())])
-			totalCount += rate * count
+			old := sampled[protocol.StreamID(stream.GetStreamId())]
+			keptCount += old.messageRate * min(count, old.subscriberCount)
+			newCount, coveredCount = newCount+rate*count, coveredCount+rate*min(count, old.subscriberCount)
 		}
 	}
-	return coveredCount / totalCount
+	return min(keptCount/oldCount, (coveredCount+1)/(newCount+1))
 }
 
 // getMessageRate returns the messages per second of a stream that the design samples.

@@ -161,7 +161,9 @@ func (s *Sentinel) SkipSuspect(now protocol.Timestamp, id protocol.RelayID) {
 
 func (s *Sentinel) releaseRelay(relay *watchedRelay, eligibleAt protocol.Timestamp) {
 	if relay.policy != nil {
-		relay.credit = relay.policy.fresh.credit
+		if relay.credit, relay.availability = relay.policy.fresh.credit, nil; relay.policy.getCharge() == apiv1.Charge_CHARGE_UNSPECIFIED {
+			relay.availability = relay.policy.availability
+		}
 	}
 	relay.isSelected, relay.eligibleAt, relay.policy = false, eligibleAt, nil
 	s.selectedCount--
@@ -171,7 +173,7 @@ func (s *Sentinel) releaseRelay(relay *watchedRelay, eligibleAt protocol.Timesta
 func (s *Sentinel) StartAudit(now protocol.Timestamp, id protocol.RelayID, target *apiv1.AuditTarget) *Audit {
 	relay := s.relaysByID[id]
 	oldLevel := s.getLevel(now, relay)
-	relay.owedDeliveries, relay.reporterCount, relay.lookedUpAt = GetOwedDeliveries(target), countReporters(target), now
+	relay.setTarget(now, target)
 	level := s.getLevel(now, relay)
 	if level < minAuditLevel {
 		s.releaseRelay(relay, now)
@@ -198,7 +200,6 @@ func (s *Sentinel) FinishAudit(now protocol.Timestamp, audit *Audit) (Accusation
 	eligibleAt := now
 	if isPositive {
 		eligibleAt = now.Add(s.epochLength / 20)
-		s.allocator.budget.spend(s.allocator.getJuryExcess(relay.policy.getCostPerFault()))
 	} else if !audit.NeedsTarget() && audit.answeredCount >= minCleanSamples && now.Sub(audit.startedAt) >= s.epochLength {
 		for id := range relay.sources {
 			s.sources.addPenalty(now, id)

@@ -43,12 +43,6 @@ const (
 	minSurgeSamplesPerEpoch = 350
 	maxSurgeSamplesPerEpoch = 2500
 	allowancePerSurgeSample = 40
-
-	// A jury that confirms a record costs about juryCostPerFault times what one fault cost the sentinel, up to
-	// maxJuryCost. The court's budget, a third of the allowance, is taken to cover four.
-	maxJuryCost        = 2400
-	juryCostPerFault   = 30
-	juriesPerAllowance = 12
 )
 
 // allocator divides a sentinel's budget between the search for droppers and the convictions in progress.
@@ -115,10 +109,4 @@ func (a *allocator) getFinalCount() float64 {
 
 func (a *allocator) getSurgeRate() float64 {
 	return min(max(minSurgeSamplesPerEpoch, a.budget.allowance/allowancePerSurgeSample), maxSurgeSamplesPerEpoch)
-}
-
-// getJuryExcess returns the part of a record's jury that the sentinel pays, because the court hears every record and
-// its budget cannot. It is 0 from about 55,000 deliveries per second with 30 s epochs, or 2,800 with 600 s epochs.
-func (a *allocator) getJuryExcess(costPerFault float64) float64 {
-	return max(0, min(maxJuryCost, juryCostPerFault*costPerFault)-a.budget.allowance/juriesPerAllowance)
 }

@@ -3,7 +3,6 @@ package audit
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -16,19 +15,28 @@ const (
 	surgeEpochFraction = 0.035
 	// sufficientFailureCount in an outage that may be excused is as much as the test can use.
 	sufficientFailureCount = 30
+	maxWeighedGrowth       = 1.5
 	// confirmationCount samples without a failure end a test that has seen none, or only one outage that is over.
 	confirmationCount = 25
 )
 
-// availabilityTest is a sentinel's series of witnessed samples. It groups their failures into outages, excuses the
-// excusedOutageCount with the most evidence, each up to GetOutageAllowance, and weighs the rest as a lossTest does.
+// outageEvidence holds the failures within GetOutageAllowance of an outage's start, and within half of that.
+type outageEvidence struct{ whole, firstHalf evidence }
+
+// availabilityTest is a sentinel's series of witnessed samples. It groups their failures into outages, excuses one of
+// them up to GetOutageAllowance and another up to half of that, and weighs the rest as a lossTest does. A relay's next
+// audit continues it, for up to maxEvidenceEpochs in all.
 type availabilityTest struct {
 	epochLength time.Duration
 	design      *samplingDesign
 	surgeRate   float64
+	// minOwed and maxOwed are the least deliveries per epoch of any design, and the most that the relay has owed.
+	minOwed, maxOwed float64
 	// startedAt is 0 before the first start.
 	startedAt protocol.Timestamp
-	isRunning bool
+	// weighedSince, when later, is the start of the evidence. sampledAt is the time of the last result.
+	weighedSince, sampledAt protocol.Timestamp
+	isRunning               bool
 	// cleanCount is the number of samples since the last failure or start.
 	cleanCount             int
 	expectedAt, surgeUntil protocol.Timestamp
@@ -40,10 +48,36 @@ type availabilityTest struct {
 	declaredStreams map[protocol.StreamID]bool
 	failureCount    int
 	declaredCount   int
-	// excusable holds, for each outage, the failures within GetOutageAllowance of its start.
-	excusable   []evidence
-	total       evidence
-	logEvidence float64
+	excusable       []outageEvidence
+	total           evidence
+	logEvidence     float64
+}
+
+func newAvailabilityTest(epochLength time.Duration, design *samplingDesign, surgeRate float64) *availabilityTest {
+	return &availabilityTest{
+		epochLength: epochLength, design: design, surgeRate: surgeRate, minOwed: design.owedDeliveries, outages: outageSeries{epochLength: epochLength},
+	}
+}
+
+// continueTest adopts the design of the relay's next audit.
+func (t *availabilityTest) continueTest(now protocol.Timestamp, design *samplingDesign) {
+	if now.Sub(t.sampledAt) > t.epochLength/5 {
+		t.endOutage()
+	}
+	t.design, t.minOwed = design, min(t.minOwed, design.owedDeliveries)
+	// A relay that has grown may be late so much more often that its earlier failures only dilute the evidence.
+	if !t.isMostlyDeclared() && design.owedDeliveries > maxWeighedGrowth*t.minOwed {
+		clear(t.excusable)
+		t.total, t.logEvidence, t.weighedSince, t.minOwed, t.maxOwed = evidence{}, 0, now, design.owedDeliveries, 0
+	}
+}
+
+// endOutage makes the next failure start an outage, because the relay may have recovered unobserved.
+func (t *availabilityTest) endOutage() { t.isInOutage, t.outages.failureCount = false, 0 }
+
+// hasExpired is true once the test may hold more than one permitted outage.
+func (t *availabilityTest) hasExpired(now protocol.Timestamp) bool {
+	return t.startedAt != 0 && now.Sub(t.startedAt) >= maxEvidenceEpochs*t.epochLength
 }
 
 func (t *availabilityTest) start(now protocol.Timestamp) {
@@ -81,7 +115,7 @@ func (t *availabilityTest) getRate(now protocol.Timestamp) float64 {
 
 // recordSample takes one of the test's own samples.
 func (t *availabilityTest) recordSample(now protocol.Timestamp, request SampleRequest, result SampleResult) {
-	if result.Outcome == OutcomeUnavailable {
+	if t.sampledAt = now; result.Outcome == OutcomeUnavailable {
 		t.recordFailure(now, request, result)
 		return
 	}
@@ -89,6 +123,7 @@ func (t *availabilityTest) recordSample(now protocol.Timestamp, request SampleRe
 	isQuiet := (!t.isInOutage && !t.isRecurring()) || now.Sub(t.outages.lastFailureAt) >= t.epochLength/2
 	if t.cleanCount++; t.cleanCount >= confirmationCount && isQuiet && now >= t.surgeUntil {
 		t.isRunning = false
+		t.endOutage()
 	}
 }
 
@@ -103,7 +138,7 @@ func (t *availabilityTest) recordSuccess(now protocol.Timestamp, request SampleR
 
 func (t *availabilityTest) recordFailure(now protocol.Timestamp, request SampleRequest, result SampleResult) {
 	if t.outages.addFailure(request) {
-		t.excusable, t.declaredStreams = append(t.excusable, evidence{}), map[protocol.StreamID]bool{}
+		t.excusable, t.declaredStreams = append(t.excusable, outageEvidence{}), map[protocol.StreamID]bool{}
 	}
 	t.start(now)
 	t.isInOutage, t.declaredStreams[request.Stream] = true, result.IsDeclared
@@ -113,29 +148,33 @@ func (t *availabilityTest) recordFailure(now protocol.Timestamp, request SampleR
 	}
 	// A refusal withholds a whole window.
 	failedCount, honestMean := cmp.Or(result.BehindCount, t.design.messagesPerSample), t.design.getHonestMean(request.samplesPerEpoch)
-	if t.total.addMisses(failedCount, honestMean); t.outages.isExcused(request.OpenedAt) {
-		t.excusable[len(t.excusable)-1].addMisses(failedCount, honestMean)
+	t.total.addMisses(failedCount, honestMean)
+	outage := &t.excusable[len(t.excusable)-1]
+	if t.outages.isExcused(request.OpenedAt) {
+		outage.whole.addMisses(failedCount, honestMean)
+	}
+	if request.OpenedAt.Sub(t.outages.startAt) <= GetOutageAllowance(t.epochLength)/2 {
+		outage.firstHalf.addMisses(failedCount, honestMean)
 	}
 }
 
-// weighFailures sets logEvidence. At each scale it excuses the outages with the most evidence, so what remains is at
-// most the evidence of an honest relay's failures outside its permitted outage.
+// weighFailures sets logEvidence. At each scale it excuses the pair of outages with the most evidence, so what remains
+// is at most the evidence of an honest relay's failures outside its permitted outage.
 func (t *availabilityTest) weighFailures(now protocol.Timestamp, trafficGrowth float64) {
-	unexcused, logProducts := t.total, make([]float64, len(t.excusable))
+	unexcused := t.total
 	for scale := range unexcused.logProducts {
-		for index, outage := range t.excusable {
-			logProducts[index] = outage.logProducts[scale]
+		var bestWhole, bestHalf, bestPair float64
+		for _, outage := range t.excusable {
+			whole, half := outage.whole.logProducts[scale], outage.firstHalf.logProducts[scale]
+			bestPair, bestWhole, bestHalf = max(bestPair, bestWhole+half, bestHalf+whole), max(bestWhole, whole), max(bestHalf, half)
 		}
-		slices.Sort(logProducts)
-		for _, logProduct := range logProducts[max(0, len(logProducts)-excusedOutageCount):] {
-			unexcused.logProducts[scale] -= logProduct
-		}
+		unexcused.logProducts[scale] -= bestPair
 	}
-	if t.isMostlyDeclared() {
-		trafficGrowth = 1
+	allowanceCount := max(1, math.Ceil(float64(now.Sub(max(t.startedAt, t.weighedSince)))/float64(t.epochLength)))
+	if t.maxOwed = max(t.maxOwed, trafficGrowth*t.design.owedDeliveries); !t.isMostlyDeclared() {
+		allowanceCount *= t.maxOwed / t.minOwed
 	}
-	epochCount := max(1, math.Ceil(float64(now.Sub(t.startedAt))/float64(t.epochLength)))
-	t.logEvidence = max(0, unexcused.getLogValue(epochCount*trafficGrowth)+math.Log(availabilityTailShare))
+	t.logEvidence = max(0, unexcused.getLogValue(allowanceCount)+math.Log(availabilityTailShare))
 }
 
 // discardFailures discards the evidence and keeps the schedule.

@@ -8,12 +8,13 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// sentinelModel drives a Sentinel and its concurrent audits in steps of one second. Only accusedID misbehaves.
+// sentinelModel drives a Sentinel and its concurrent audits in steps of one second.
 type sentinelModel struct {
 	sentinel *Sentinel
 	now      protocol.Timestamp
-	accused  behavior
-	target   *apiv1.AuditTarget
+	// accused is the behavior of accusedID, and others that of every other relay.
+	accused, others behavior
+	target          *apiv1.AuditTarget
 	// onSecond may add reports.
 	onSecond func(elapsed time.Duration)
 	audits   []*Audit
@@ -64,7 +65,7 @@ func (m *sentinelModel) recordSamples() (cost int) {
 		if sample.request.OpenedAt.Add(sample.request.Age+sample.request.Duration) > m.now {
 			return false
 		}
-		relay := behavior{}
+		relay := m.others
 		if sample.audit.accused == accusedID {
 			relay = m.accused
 		}

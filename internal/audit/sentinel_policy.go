@@ -45,7 +45,7 @@ type sentinelPolicy struct {
 	audit *Audit
 
 	fresh        lossTest
-	availability availabilityTest
+	availability *availabilityTest
 	// aged is the latest aged test, or nil; see sentinel_aging.go.
 	aged          *lossTest
 	agedTestCount int
@@ -72,10 +72,12 @@ func newSentinelPolicy(sentinel *Sentinel, now protocol.Timestamp, relay *watche
 	maxCredit := max(2*sustainedCredit, 1.5*maxRate/samplesPerCredit, maxRate*design.meanWindow.Seconds()/epochLength.Seconds()*design.messagesPerSample/2)
 	policy := &sentinelPolicy{
 		sentinel: sentinel, relay: relay, target: target,
-		fresh: lossTest{epochLength: epochLength, design: &design, startedAt: now, tailShare: freshTailShare, credit: relay.credit, maxCredit: maxCredit},
-		availability: availabilityTest{
-			epochLength: epochLength, design: &design, surgeRate: sentinel.allocator.getSurgeRate(), outages: outageSeries{epochLength: epochLength},
-		},
+		fresh:        lossTest{epochLength: epochLength, design: &design, startedAt: now, tailShare: freshTailShare, credit: relay.credit, maxCredit: maxCredit},
+		availability: newAvailabilityTest(epochLength, &design, sentinel.allocator.getSurgeRate()),
+	}
+	if previous := relay.availability; previous != nil && previous.failureCount > 0 && !previous.hasExpired(now) {
+		policy.availability = previous
+		previous.continueTest(now, &design)
 	}
 	auditPlan := plan{epochLength: epochLength, policy: policy, deadline: now.Add(maxEvidenceEpochs * epochLength)}
 	policy.audit = newAudit(relay.id, auditPlan, design, &sentinel.allocator.budget, now, sentinel.random)
@@ -177,7 +179,8 @@ func (p *sentinelPolicy) getLogEvidence() float64 {
 
 // hasSeenFault reports whether the audit is more likely than not to end in a record.
 func (p *sentinelPolicy) hasSeenFault() bool {
-	return p.getLogEvidence() > 0 || p.fresh.hasSustainedLoss() || (p.isAging && p.aged.credit >= 2*sustainedCredit) || p.availability.isRecurring()
+	return p.getLogEvidence() > 0 || p.fresh.hasSustainedLoss() || (p.isAging && p.aged.credit >= 2*sustainedCredit) ||
+		(p.availability.isRecurring() && p.availability.isRunning)
 }
 
 func (p *sentinelPolicy) getCharge() apiv1.Charge {

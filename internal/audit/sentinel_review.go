@@ -10,7 +10,7 @@ import (
 
 const (
 	// An audit with less than restartEvidence gives way to a new one when it covers less than restartCoverage of the
-	// relay's deliveries. A new availability test must first see the excused outages again, so it needs the square.
+	// relay's deliveries.
 	restartCoverage = 0.6
 	restartEvidence = 5
 	// convictionFaultCount missed or failed samples convict at a low rate.
@@ -61,27 +61,25 @@ func (s *Sentinel) pauseConvictions(now protocol.Timestamp, convictions []*senti
 	})
 	balance := s.allocator.budget.getBalance(now)
 	for index, policy := range convictions {
-		balance -= s.allocator.getJuryExcess(policy.getCostPerFault())
-		// The cheapest needs only its jury's cost, because the estimate of its own is rough.
-		policy.isPaused = balance < 0 || (index > 0 && balance < policy.getRemainingCost())
+		// The cheapest always continues, because the estimate is rough.
+		policy.isPaused = index > 0 && balance < policy.getRemainingCost()
 		balance -= policy.getRemainingCost()
 	}
 }
 
-// getCostPerFault returns the messages that the audit has spent for each missed or failed sample.
-func (p *sentinelPolicy) getCostPerFault() float64 {
-	return float64(p.audit.spentCount) / float64(max(1, p.audit.missCount+p.availability.failureCount))
-}
-
 // getRemainingCost estimates what the conviction still needs at a low rate.
 func (p *sentinelPolicy) getRemainingCost() float64 {
-	return convictionFaultCount * min(p.getCostPerFault(), maxBaseShare/10) * (1 - p.getLogEvidence()/-math.Log(SentinelTail))
+	costPerFault := float64(p.audit.spentCount) / float64(max(1, p.audit.missCount+p.availability.failureCount))
+	return convictionFaultCount * min(costPerFault, maxBaseShare/10) * (1 - p.getLogEvidence()/-math.Log(SentinelTail))
 }
 
 // reviewAudit accounts for the audit, and ends it or adds an aged test when that is due. It returns true for a
 // conviction in progress.
 func (p *sentinelPolicy) reviewAudit(now protocol.Timestamp) bool {
 	p.reviewAgedTest()
+	if test := p.availability; test.hasExpired(now) {
+		p.availability = newAvailabilityTest(test.epochLength, test.design, test.surgeRate)
+	}
 	running, epochLength, hasSeenFault := p.audit, p.sentinel.epochLength, p.hasSeenFault()
 	owedCount := running.spentCount
 	if p.isPaused, p.hadFault = false, p.hadFault || hasSeenFault; p.hadFault {
@@ -94,19 +92,18 @@ func (p *sentinelPolicy) reviewAudit(now protocol.Timestamp) bool {
 	if p.fresh.hasSustainedLoss() || (hasSeenFault && cleanPeriod < epochLength/10) {
 		p.relay.faultSeenAt = now
 	}
-	isIdle := !hasSeenFault && !p.isAging && !p.availability.isRunning && p.fresh.credit < creditPerMiss/2
+	isClean := !hasSeenFault && !p.isAging && p.fresh.credit < creditPerMiss/2
+	isIdle := isClean && !p.availability.isRunning
 	duration := now.Sub(running.startedAt)
 	isCleared := isIdle && duration >= epochLength/10 && p.sentinel.getLevel(now, p.relay) == 0
 	// The next audit has a new AuditTarget, and an allowance that has not grown with time.
 	isStale := isIdle && duration >= epochLength && cleanPeriod > epochLength/2
-	minCoverage := restartCoverage
-	if p.availability.failureCount > running.missCount {
-		minCoverage *= restartCoverage
-	}
-	isOutgrown := running.coverage < minCoverage && p.getLogEvidence() < restartEvidence && !p.isAging && !p.availability.isMostlyDeclared()
+	isOutgrown := running.coverage < restartCoverage && p.getStrongestLossTest().logEvidence < restartEvidence
 	if isCleared || isStale || isOutgrown {
-		running.ShortenDeadline(now)
-	} else if isIdle {
+		if running.ShortenDeadline(now); p.isAging {
+			p.relay.lastAge, p.relay.agedCost = 0, decayingCount{}
+		}
+	} else if isClean {
 		p.startAgedTest(now)
 	}
 	return hasSeenFault

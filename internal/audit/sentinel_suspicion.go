@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -13,6 +14,7 @@ const (
 	referenceDeliveries = 30_000.0
 	departureWeight     = 20
 	cutOffWeight        = 200
+	deliveriesPerWeight = 50
 	// Every restart makes all subscribers report an outage, so outageWeight is multiplied only by the square root of
 	// their number, up to maxOutageReports.
 	outageWeight     = 20
@@ -41,8 +43,8 @@ type watchedRelay struct {
 	hasCutOff bool
 
 	// These come from the last AuditTarget, and are 0 before the first.
-	owedDeliveries, reporterCount float64
-	lookedUpAt                    protocol.Timestamp
+	owedDeliveries, subscriberCount, reporterCount float64
+	lookedUpAt                                     protocol.Timestamp
 	// surveyAt is the time of the next look-up without a report, or 0.
 	surveyAt protocol.Timestamp
 
@@ -52,6 +54,8 @@ type watchedRelay struct {
 	// policy is nil unless an audit runs. credit is what the next audit starts with.
 	policy *sentinelPolicy
 	credit float64
+	// availability is the test of the last audit that ended without a record.
+	availability *availabilityTest
 	// reportedUntil ends the time in which the credit that reports bought is spent quickly.
 	reportedUntil protocol.Timestamp
 	// agedCost is the estimated cost of recent aged tests, and lastAge the age of the latest.
@@ -72,6 +76,10 @@ func (r *watchedRelay) addReport(now protocol.Timestamp, epochLength time.Durati
 		r.outageCount.add(now, timeConstant, credibility)
 	case report.isSustained() && report.MissedCount > 2:
 		r.lossWeight.add(now, timeConstant, credibility*departureWeight)
+	case report.isSustained():
+		// A loss with no delivery since the last report is ordinary only where subscribers receive few messages.
+		weight := min(max(report.getWeight(), r.owedDeliveries/max(1, r.subscriberCount)/deliveriesPerWeight), departureWeight)
+		r.lossWeight.add(now, timeConstant, credibility*weight)
 	default:
 		r.lossWeight.add(now, timeConstant, credibility*report.getWeight()/max(1, r.owedDeliveries/referenceDeliveries))
 	}
@@ -83,6 +91,13 @@ func (r *watchedRelay) addReport(now protocol.Timestamp, epochLength time.Durati
 	}
 	if report.MissedCount > 0 {
 		r.minLossAge, r.hasCutOff = min(r.minLossAge, report.SubscriptionAge), r.hasCutOff || report.Unavailable
+	}
+}
+
+func (r *watchedRelay) setTarget(now protocol.Timestamp, target *apiv1.AuditTarget) {
+	r.owedDeliveries, r.subscriberCount, r.reporterCount, r.lookedUpAt = GetOwedDeliveries(target), 0, countReporters(target), now
+	for _, stream := range target.GetStreams() {
+		r.subscriberCount += float64(stream.GetSubscriberCount())
 	}
 }
 

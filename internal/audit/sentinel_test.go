@@ -156,3 +156,36 @@ func TestRateThatChangesWithTimeLosesNoSample(t *testing.T) {
 	// The level falls from 8 to about 3 in three epochs, and its rise bought 80 samples.
 	require.InDelta(t, 80+3*6*samplesPerLevel, examination.finishedCount, 80)
 }
+
+func TestSentinelExcusesARestartAfterAnOutageOfOneEpoch(t *testing.T) {
+	accused := failDuring(func(elapsed time.Duration) bool {
+		return elapsed < testEpoch || (elapsed > 2*testEpoch && elapsed < 2*testEpoch+time.Minute)
+	})
+	require.Equal(t, 40, countSentinelCharges(Report{Unavailable: true}, accused, 3*testEpoch, 40)[apiv1.Charge_CHARGE_UNSPECIFIED])
+}
+
+func TestProlongedOutageOutlastsANewAuditForOtherStreams(t *testing.T) {
+	accused := failDuring(func(time.Duration) bool { return true })
+	model := newSentinelModel(1, fullScaleDeliveries, &accused)
+	addReports(model.sentinel, testStart, 0, 20, Report{Unavailable: true})
+	model.runUntilAccusation(testEpoch)
+	first := model.audits[0]
+	for _, stream := range model.target.Streams {
+		stream.StreamId += 100
+	}
+	first.UpdateTarget(model.target)
+	charge, elapsed := model.runUntilAccusation(3 * testEpoch)
+	require.Equal(t, unavailable, charge)
+	require.Less(t, elapsed, 3*testEpoch/2)
+	require.Less(t, first.now.Sub(testStart), 11*testEpoch/10, "end of the first audit")
+}
+
+func TestSentinelCompletesSomeConvictionsThatItsBudgetCannotAllPayFor(t *testing.T) {
+	model := newSentinelModel(1, 150_000, nil)
+	model.others = dropAtRandom(0.1)
+	for source := range uint64(200) {
+		model.sentinel.AddReport(testStart, Report{Accused: protocol.RelayID(10 + source%10), Source: source, MissedCount: 4})
+	}
+	charge, _ := model.runUntilAccusation(3 * testEpoch)
+	require.Equal(t, dropping, charge)
+}

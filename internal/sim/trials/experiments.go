@@ -131,6 +131,10 @@ func listComparisons(random []scenario.Dropper) []*experiment {
 		{name: "compare-100-sentinel-shards", droppers: random, adjust: func(config *world.Config) { config.SentinelShardCount = 100 }},
 		{name: "compare-10-droppers", droppers: []scenario.Dropper{newDroppers(scenario.StrategyRandom, 0.1, scenario.SelectAny, 10)}},
 		{name: "compare-mixed-no-sentinel", droppers: listMixedDroppers(8), adjust: removeSentinel, reportsEachRow: true},
+		{name: "compare-300-mixed-no-sentinel", droppers: listMixedDroppers(20), adjust: removeSentinel, reportsEachRow: true},
+		{name: "compare-liars-no-sentinel", droppers: random, adjust: func(config *world.Config) {
+			config.Scenario.Cartel.SubscriberShare, config.Scenario.Sponsors.Sentinel = 0.05, false
+		}},
 	}
 	for _, comparison := range comparisons {
 		comparison.runCount, comparison.isOptional, comparison.isExploratory = 6, true, true
