@@ -15,8 +15,8 @@ const (
 	maxLevel = 8
 	// Audits that have seen no fault may spend searchRefillShare of the allowance steadily, and searchBurstShare at
 	// once. The price never rises above what leaves them minSearchShare.
-	searchRefillShare = 0.35
-	searchBurstShare  = 0.2
+	searchRefillShare = 0.32
+	searchBurstShare  = 0.1
 	minSearchShare    = 0.03
 	// costPerLevel is the typical cost of one level for one epoch.
 	costPerLevel = 150
@@ -36,6 +36,8 @@ const (
 	finalShare    = 0.1
 	minFinalCount = 6000
 	maxFinalShare = 0.4
+	// reportAllowance is left for subscribers' reports, which no budget limits and a small network cannot absorb.
+	reportAllowance = 900
 	// inFlightShare covers the samples in flight that cost more than their estimate.
 	inFlightShare = 0.02
 
@@ -63,6 +65,7 @@ func newAllocator(epochLength time.Duration) allocator {
 }
 
 func (a *allocator) setAllowance(now protocol.Timestamp, allowance float64) {
+	allowance = max(allowance-reportAllowance, allowance/2)
 	a.budget.allowance = allowance
 	a.searchBudget.setLimits(now, a.epochLength, searchBurstShare*allowance, searchRefillShare*allowance)
 }

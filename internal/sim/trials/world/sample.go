@@ -139,6 +139,7 @@ func (w *world) closeWindow(open *sample) {
 	if open.witness != nil {
 		owed = open.trace.ListOwedArrivals(open.witness, convertToTime(open.delivery.SubscribedAt), convertToTime(w.now+1))
 	}
+	open.trace.CloseWindow()
 	accused, deadline := open.run.accused, open.stream.Tier.DeadlineS.Duration()
 	switch {
 	case missedCount > 0:
