@@ -9,10 +9,12 @@ import (
 // Shares of stream deliveries that each kind of auditor may spend over three epochs. The court's share and the
 // subscribers' reports take the rest of 1%.
 const (
-	sentinelShare            = 0.0058
+	sentinelShare            = 0.0056
 	peerShareWithSentinel    = 0.0004
 	peerShareWithoutSentinel = 0.0017
 	forwardingShare          = 0.0005
+	// reportShare is what subscribers' reports may take before the sentinel spends less.
+	reportShare = 0.001
 	// ProbeShare is the share that receipt probes may spend.
 	ProbeShare = 0.0002
 	// budgetEpochCount is the length of the window over which the shares hold.

@@ -58,7 +58,7 @@ func NewSentinel(epochLength time.Duration, sponsor protocol.SponsorID, random *
 
 // SetTraffic implements Selector.
 func (s *Sentinel) SetTraffic(now protocol.Timestamp, traffic Traffic) {
-	s.allocator.setAllowance(now, sentinelShare*budgetEpochCount*traffic.DeliveriesPerEpoch)
+	s.allocator.setTraffic(now, traffic.DeliveriesPerEpoch)
 }
 
 // WatchRelays names the relays of the sponsor's streams; the driver calls it at least once in each epoch. The sentinel
@@ -89,6 +89,7 @@ func (s *Sentinel) getLevel(now protocol.Timestamp, relay *watchedRelay) float64
 
 // AddReport implements Selector.
 func (s *Sentinel) AddReport(now protocol.Timestamp, report Report) bool {
+	s.allocator.reports.spend(reportsPerForwarded)
 	credibility := s.sources.admitReport(now, report)
 	if credibility == 0 {
 		return false

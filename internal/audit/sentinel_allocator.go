@@ -36,8 +36,10 @@ const (
 	finalShare    = 0.1
 	minFinalCount = 6000
 	maxFinalShare = 0.4
-	// reportAllowance is left for subscribers' reports, which no budget limits and a small network cannot absorb.
-	reportAllowance = 900
+	// Each report that reaches the sentinel stands for reportsPerForwarded that relays received. minReportCount more are
+	// assumed, because the reports about a few droppers are a large share of a small network's traffic.
+	reportsPerForwarded = 5
+	minReportCount      = 900
 	// inFlightShare covers the samples in flight that cost more than their estimate.
 	inFlightShare = 0.02
 
@@ -53,7 +55,9 @@ type allocator struct {
 	// budget pays for everything. searchBudget pays for the search as well, and its balance sets the price.
 	budget       windowBudget
 	searchBudget budget
-	price        float64
+	// reports estimates the reports that subscribers have sent.
+	reports windowBudget
+	price   float64
 	// spareShare is what each conviction in progress may still spend on speed.
 	spareShare float64
 	// baseShare is what it may plan to spend when nothing is spare.
@@ -61,11 +65,14 @@ type allocator struct {
 }
 
 func newAllocator(epochLength time.Duration) allocator {
-	return allocator{epochLength: epochLength, budget: newWindowBudget(epochLength), price: minPrice, baseShare: minBaseShare}
+	return allocator{epochLength: epochLength, budget: newWindowBudget(epochLength), reports: newWindowBudget(epochLength), price: minPrice, baseShare: minBaseShare}
 }
 
-func (a *allocator) setAllowance(now protocol.Timestamp, allowance float64) {
-	allowance = max(allowance-reportAllowance, allowance/2)
+// setTraffic sets the allowance. No budget limits subscribers' reports, so it yields to those beyond reportShare.
+func (a *allocator) setTraffic(now protocol.Timestamp, deliveriesPerEpoch float64) {
+	allowance := sentinelShare * budgetEpochCount * deliveriesPerEpoch
+	a.reports.allowance = reportShare * budgetEpochCount * deliveriesPerEpoch
+	allowance = max(allowance+min(0, a.reports.getBalance(now))-minReportCount, allowance/2)
 	a.budget.allowance = allowance
 	a.searchBudget.setLimits(now, a.epochLength, searchBurstShare*allowance, searchRefillShare*allowance)
 }

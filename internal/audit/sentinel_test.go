@@ -189,3 +189,12 @@ func TestSentinelCompletesSomeConvictionsThatItsBudgetCannotAllPayFor(t *testing
 	charge, _ := model.runUntilAccusation(3 * testEpoch)
 	require.Equal(t, dropping, charge)
 }
+
+func TestSentinelYieldsItsAllowanceToManyReports(t *testing.T) {
+	const deliveriesPerEpoch = 1_000_000
+	sentinel := newSentinelModel(1, deliveriesPerEpoch, nil).sentinel
+	initialAllowance, freeCount := sentinel.allocator.budget.allowance, int(reportShare*budgetEpochCount*deliveriesPerEpoch/reportsPerForwarded)
+	addReports(sentinel, testStart, 0, freeCount+100, Report{})
+	sentinel.SetTraffic(testStart, Traffic{DeliveriesPerEpoch: deliveriesPerEpoch})
+	require.InDelta(t, initialAllowance-100*reportsPerForwarded, sentinel.allocator.budget.allowance, 1)
+}
