@@ -84,7 +84,7 @@ func listExperiments() []*experiment {
 		{name: "random-no-sentinel", runCount: 18, droppers: random, maxP99: 700 * time.Second, adjust: removeSentinel},
 		{name: "total-loss", runCount: 18, droppers: total, maxP99: 120 * time.Second},
 		{name: "total-loss-no-sentinel", runCount: 3, droppers: total, adjust: removeSentinel},
-		{name: "mixed", runCount: 51, droppers: mixed, reportsEachRow: true},
+		{name: "mixed", runCount: 54, droppers: mixed, reportsEachRow: true},
 		{name: "plain-no-sentinel", runCount: 6, droppers: listPlainDroppers(100), adjust: removeSentinel},
 		{name: "no-storm", runCount: 6, droppers: random, adjust: func(config *world.Config) { config.Scenario.Cartel.FlagsPerMin = 0 }},
 		{name: "no-storm-no-sentinel", runCount: 6, droppers: random, adjust: func(config *world.Config) {
