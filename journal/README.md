@@ -26,7 +26,7 @@ is the design on paper that preceded the code.
 | | [beacon-key-generation](beacon-key-generation.md) | Key generation as a state machine on the Raft log |
 | | [beacon-round-message](beacon-round-message.md) | One signature for each round, over the history's checkpoint |
 | | [assignment](assignment.md) | The least loaded of eight random relays |
-| | [settlement](settlement.md) | One clock of paid time for each relay, cumulative rounding, held pay |
+| | [settlement](settlement.md) | One clock of paid time for each relay, rounding errors that cancel, held pay |
 | | [ejection-money](ejection-money.md) | An ejection takes held pay and a bond; only loss that jurors saw takes stake |
 | | [transaction-fees](transaction-fees.md) | A burned fee, with an allowance for each role |
 | | [history-storage](history-storage.md) | Three append-only files instead of Pebble |

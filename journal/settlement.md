@@ -19,12 +19,22 @@ pins the result: at 600 s epochs the unpaid time is between the downtime less 22
 | Rule | Paid of 12,000,000 |
 |---|---|
 | Round each share down | 11,888,041 (relays lose 0.93%) |
-| **Differences of rounded cumulative sums** | **12,000,000** |
+| Differences of rounded cumulative sums | 12,000,000 |
 
 Rounding down alone would use up the 1% of pay that an honest relay may lose under attack. Cumulative rounding needs no
-sort, unlike largest remainders, and keeps each share within one unit. It always rounds the first position down, so
-the starting position rotates with the epoch. In one epoch the worst relay still received 0.95 of its exact pay under
-either rule, which a share of about ten units allows; sponsors who care should use larger units.
+sort and keeps each share within one unit, but its errors are independent from stream to stream. A relay that earns 1,100
+on 115 streams of 50 lost up to 1%, which the trials showed as the worst honest pay and we first blamed on accusations.
+
+A settlement now rounds up the relays that rounding has cost the most so far, so a relay's errors cancel. Shares still
+add up exactly, each within one unit. The worst honest relay's pay in virtual time, with nothing else changed:
+
+| Rule | `scenarios/sparse.toml`, 20 runs | `random-no-sentinel`, seed 2, 10 runs |
+|---|---|---|
+| Cumulative sums | 99.02% | 99.22% |
+| **Largest accumulated loss** | **99.58%** | **99.39%** |
+
+The worst relay that remains was leaving. Each of its streams then has a short vacancy, so `earned` is rounded down on
+all of them; that cause is inferred.
 
 ## Stake at risk must exceed what dropping earns
 

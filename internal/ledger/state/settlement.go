@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math/bits"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -14,6 +15,8 @@ type settlementBuilder struct {
 	paidMs    []int64
 	isSlashed []bool
 	earnings  []uint64
+	// roundingLosses is what rounding has cost each relay in this settlement so far, in 1/fractionScale units.
+	roundingLosses []int64
 
 	charges        []apiv1.StreamCharge
 	relayIDs       []uint32
@@ -25,17 +28,24 @@ type settlementBuilder struct {
 type servicePeriod struct {
 	relayID uint32
 	paidMs  int64
+	// share is the relay's pay for it. fraction is what rounding down took, in 1/fractionScale units, until the share
+	// is rounded up.
+	share    protocol.Amount
+	fraction int64
 }
+
+const fractionScale = 1 << 20
 
 // settleEpoch charges every stream and makes at most one payment to each relay. No record can make it fail.
 func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 	builder := settlementBuilder{
-		paidMs:       make([]int64, len(s.relays)+1),
-		isSlashed:    make([]bool, len(s.relays)+1),
-		earnings:     make([]uint64, len(s.relays)+1),
-		charges:      make([]apiv1.StreamCharge, 0, len(s.streams)),
-		relayIDs:     make([]uint32, 0, s.totals.positionCount*9/8),
-		relayAmounts: make([]uint64, 0, s.totals.positionCount*9/8),
+		paidMs:         make([]int64, len(s.relays)+1),
+		isSlashed:      make([]bool, len(s.relays)+1),
+		earnings:       make([]uint64, len(s.relays)+1),
+		roundingLosses: make([]int64, len(s.relays)+1),
+		charges:        make([]apiv1.StreamCharge, 0, len(s.streams)),
+		relayIDs:       make([]uint32, 0, s.totals.positionCount*9/8),
+		relayAmounts:   make([]uint64, 0, s.totals.positionCount*9/8),
 	}
 	for _, r := range s.relays {
 		r.advanceClock(s.header.TimeMs)
@@ -75,7 +85,7 @@ func (b *settlementBuilder) collectServicePeriods(charged *stream) (totalMs int6
 	b.servicePeriods = b.servicePeriods[:0]
 	for position, relayID := range charged.Record.RelayIds {
 		if paidMs := b.paidMs[relayID] - charged.PeriodStarts[position]; paidMs > 0 {
-			b.servicePeriods = append(b.servicePeriods, servicePeriod{relayID, paidMs})
+			b.servicePeriods = append(b.servicePeriods, servicePeriod{relayID: relayID, paidMs: paidMs})
 			totalMs += paidMs
 		}
 	}
@@ -85,10 +95,40 @@ func (b *settlementBuilder) collectServicePeriods(charged *stream) (totalMs int6
 		if index := slices.IndexFunc(b.servicePeriods[:holderCount], func(t servicePeriod) bool { return t.relayID == ended.RelayId }); index >= 0 {
 			b.servicePeriods[index].paidMs += ended.PaidMs
 		} else {
-			b.servicePeriods = append(b.servicePeriods, servicePeriod{ended.RelayId, ended.PaidMs})
+			b.servicePeriods = append(b.servicePeriods, servicePeriod{relayID: ended.RelayId, paidMs: ended.PaidMs})
 		}
 	}
 	return totalMs
+}
+
+// divideShares sets the shares of b.servicePeriods, which add up to payable, each within one unit of its exact value.
+// It rounds up those of the relays that rounding has cost the most, so the errors of a relay's streams cancel. Ties
+// rotate with the epoch.
+func (b *settlementBuilder) divideShares(payable protocol.Amount, totalMs, epoch uint64) {
+	periods, leftover := b.servicePeriods, payable
+	for index := range periods {
+		served := &periods[index]
+		high, low := bits.Mul64(uint64(payable), uint64(served.paidMs))
+		share, remainder := bits.Div64(high, low, totalMs)
+		served.share, leftover = protocol.Amount(share), leftover-protocol.Amount(share)
+		if remainder > 0 {
+			served.fraction = int64(max(1, protocol.Amount(fractionScale).Scale(remainder, totalMs)))
+		}
+		b.roundingLosses[served.relayID] += served.fraction
+	}
+	start := int(epoch % uint64(len(periods)))
+	for ; leftover > 0; leftover-- {
+		var best *servicePeriod
+		for _, part := range [2][]servicePeriod{periods[start:], periods[:start]} {
+			for index := range part {
+				if served := &part[index]; served.fraction > 0 && (best == nil || b.roundingLosses[served.relayID] > b.roundingLosses[best.relayID]) {
+					best = served
+				}
+			}
+		}
+		best.share, best.fraction = best.share+1, 0
+		b.roundingLosses[best.relayID] -= fractionScale
+	}
 }
 
 // chargeStream splits the stream's pay by service period. Vacant and absent time is not charged. A slashed relay's share
@@ -104,23 +144,17 @@ func (b *settlementBuilder) chargeStream(charged *stream, epoch uint64, epochMs 
 	earned := protocol.Amount(record.Settings.PayPerEpoch).Scale(min(totalMs, fullMs), fullMs)
 	payable := min(earned, protocol.Amount(record.Deposit))
 
-	// Each share is the difference of two rounded cumulative sums, so shares add up exactly and each is within one
-	// unit of its exact value. The order rotates with the epoch, so that no position always rounds down.
-	var cumulativeMs, forfeitedMs uint64
-	var cumulativePay, amount protocol.Amount
-	first, start := len(b.relayIDs), int(epoch%uint64(len(b.servicePeriods)))
-	for _, part := range [2][]servicePeriod{b.servicePeriods[start:], b.servicePeriods[:start]} {
-		for _, served := range part {
-			cumulativeMs += uint64(served.paidMs)
-			share := payable.Scale(cumulativeMs, totalMs) - cumulativePay
-			cumulativePay += share
-			if b.isSlashed[served.relayID] {
-				forfeitedMs += uint64(served.paidMs)
-			} else if share > 0 {
-				amount += share
-				b.earnings[served.relayID] += uint64(share)
-				b.relayIDs, b.relayAmounts = append(b.relayIDs, served.relayID), append(b.relayAmounts, uint64(share))
-			}
+	b.divideShares(payable, totalMs, epoch)
+	var forfeitedMs uint64
+	var amount protocol.Amount
+	first := len(b.relayIDs)
+	for _, served := range b.servicePeriods {
+		if b.isSlashed[served.relayID] {
+			forfeitedMs += uint64(served.paidMs)
+		} else if served.share > 0 {
+			amount += served.share
+			b.earnings[served.relayID] += uint64(served.share)
+			b.relayIDs, b.relayAmounts = append(b.relayIDs, served.relayID), append(b.relayAmounts, uint64(served.share))
 		}
 	}
 

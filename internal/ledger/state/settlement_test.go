@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -32,6 +33,18 @@ func TestRoundingEvensOutOverEpochs(t *testing.T) {
 	network.AdvanceEpochs(7)
 	for id := range protocol.RelayID(7) {
 		require.EqualValues(t, 3, network.GetRelay(id+1).TotalPaid)
+	}
+}
+
+func TestRoundingEvensOutOverARelaysStreams(t *testing.T) {
+	var orders []*apiv1.StreamOrder
+	for index := range 200 {
+		orders = append(orders, newOrder(fmt.Sprint("stream-", index), 7, 50, 1000))
+	}
+	network := launchNetwork(t, 7, largeStake, orders...)
+	network.AdvanceEpochs(1)
+	for _, payment := range getLastSettlement(network).Payments {
+		require.InDelta(t, 200*50.0/7, payment.Amount, 1)
 	}
 }
 
