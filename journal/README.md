@@ -18,7 +18,8 @@ is the design on paper that preceded the code.
 | Audit | [covert-sampling](covert-sampling.md) | Windows of fixed length, opened at Poisson times |
 | | [audit-driver-cost](audit-driver-cost.md) | Tickets in process or from one shard, and an unsubscribe behind the last ping |
 | | [adaptive-sentinel](adaptive-sentinel.md) | A sequential test that allows any sampling rate |
-| | [sentinel-admission](sentinel-admission.md) | Which suspects the sentinel audits when subscribers lie |
+| | [sentinel-admission](sentinel-admission.md) | The sentinel's first way of choosing suspects: a queue, a price in rank, and triage |
+| | [sentinel-search](sentinel-search.md) | Its replacement: sample every suspect at a rate that follows the logarithm of its suspicion |
 | | [stale-heads-and-outages](stale-heads-and-outages.md) | Cross-checks, witnesses, and failures grouped into outages |
 | | [flag-admission](flag-admission.md) | Heaviest flag first, a price in stake, and a 7-seat screening |
 | Ledger | [replica-recovery](replica-recovery.md) | A restarted node is admitted by a committed entry, or by all voters |
