@@ -20,8 +20,15 @@ const (
 	confirmationCount = 25
 )
 
-// outageEvidence holds the failures within GetOutageAllowance of an outage's start, and within half of that.
-type outageEvidence struct{ whole, firstHalf evidence }
+// outageEvidence holds one group of failures. The group may begin with late messages, so a permitted outage may start
+// at any of its failures that follows a success.
+type outageEvidence []outageCandidate
+
+// outageCandidate holds the failures within GetOutageAllowance of startAt, and within half of that.
+type outageCandidate struct {
+	startAt          protocol.Timestamp
+	whole, firstHalf evidence
+}
 
 // availabilityTest is a sentinel's series of witnessed samples. It groups their failures into outages, excuses one of
 // them up to GetOutageAllowance and another up to half of that, and weighs the rest as a lossTest does. A relay's next
@@ -49,7 +56,11 @@ type availabilityTest struct {
 	failureCount    int
 	declaredCount   int
 	excusable       []outageEvidence
-	total           evidence
+	// hasServed is true when a sample succeeded since the last failure.
+	hasServed bool
+	total     evidence
+	// excessAllowance estimates the loss allowances that messages above the reported rates add.
+	excessAllowance float64
 	logEvidence     float64
 }
 
@@ -68,6 +79,7 @@ func (t *availabilityTest) continueTest(now protocol.Timestamp, design *sampling
 	// A relay that has grown may be late so much more often that its earlier failures only dilute the evidence.
 	if !t.isMostlyDeclared() && design.owedDeliveries > maxWeighedGrowth*t.minOwed {
 		clear(t.excusable)
+		t.excessAllowance = 0
 		t.total, t.logEvidence, t.weighedSince, t.minOwed, t.maxOwed = evidence{}, 0, now, design.owedDeliveries, 0
 	}
 }
@@ -115,6 +127,11 @@ func (t *availabilityTest) getRate(now protocol.Timestamp) float64 {
 
 // recordSample takes one of the test's own samples.
 func (t *availabilityTest) recordSample(now protocol.Timestamp, request SampleRequest, result SampleResult) {
+	// A refusal shows no messages.
+	if result.Outcome != OutcomeUnavailable || result.BehindCount > 0 {
+		messageCount := float64(result.DeliveredCount) + result.BehindCount
+		t.excessAllowance += HonestLossFraction * (messageCount - weightMargin*t.design.messagesPerSample) / t.design.getHonestMean(request.samplesPerEpoch)
+	}
 	if t.sampledAt = now; result.Outcome == OutcomeUnavailable {
 		t.recordFailure(now, request, result)
 		return
@@ -129,6 +146,7 @@ func (t *availabilityTest) recordSample(now protocol.Timestamp, request SampleRe
 
 // recordSuccess takes any sample of the audit that did not fail.
 func (t *availabilityTest) recordSuccess(now protocol.Timestamp, request SampleRequest, result SampleResult) {
+	t.hasServed = t.hasServed || (request.Witnessed && result.Outcome != OutcomeInconclusive)
 	hasMessages := request.Witnessed && result.DeliveredCount+result.MissedCount > 0
 	if t.isInOutage && result.Outcome != OutcomeInconclusive && (hasMessages || t.declaredStreams[request.Stream]) {
 		t.outages.addSuccess(request)
@@ -146,15 +164,25 @@ func (t *availabilityTest) recordFailure(now protocol.Timestamp, request SampleR
 	if result.IsDeclared {
 		t.declaredCount++
 	}
-	// A refusal withholds a whole window.
-	failedCount, honestMean := cmp.Or(result.BehindCount, t.design.messagesPerSample), t.design.getHonestMean(request.samplesPerEpoch)
+	// A refusal withholds a whole window of its stream.
+	failedCount := cmp.Or(result.BehindCount, t.design.getMessageRate(request.StreamIndex)*request.Duration.Seconds())
+	honestMean := t.design.getHonestMean(request.samplesPerEpoch)
 	t.total.addMisses(failedCount, honestMean)
 	outage := &t.excusable[len(t.excusable)-1]
-	if t.outages.isExcused(request.OpenedAt) {
-		outage.whole.addMisses(failedCount, honestMean)
+	// The spacing bounds the number of candidates.
+	spacing := scaleDuration(t.epochLength, recoveryEpochFraction)
+	if count := len(*outage); count == 0 || (t.hasServed && request.OpenedAt.Sub((*outage)[count-1].startAt) >= spacing) {
+		*outage, t.hasServed = append(*outage, outageCandidate{startAt: request.OpenedAt}), false
 	}
-	if request.OpenedAt.Sub(t.outages.startAt) <= GetOutageAllowance(t.epochLength)/2 {
-		outage.firstHalf.addMisses(failedCount, honestMean)
+	for index := range *outage {
+		candidate := &(*outage)[index]
+		elapsed, allowance := request.OpenedAt.Sub(candidate.startAt), GetOutageAllowance(t.epochLength)
+		if elapsed <= allowance {
+			candidate.whole.addMisses(failedCount, honestMean)
+		}
+		if elapsed <= allowance/2 {
+			candidate.firstHalf.addMisses(failedCount, honestMean)
+		}
 	}
 }
 
@@ -165,16 +193,20 @@ func (t *availabilityTest) weighFailures(now protocol.Timestamp, trafficGrowth f
 	for scale := range unexcused.logProducts {
 		var bestWhole, bestHalf, bestPair float64
 		for _, outage := range t.excusable {
-			whole, half := outage.whole.logProducts[scale], outage.firstHalf.logProducts[scale]
+			var whole, half float64
+			for _, candidate := range outage {
+				whole, half = max(whole, candidate.whole.logProducts[scale]), max(half, candidate.firstHalf.logProducts[scale])
+			}
 			bestPair, bestWhole, bestHalf = max(bestPair, bestWhole+half, bestHalf+whole), max(bestWhole, whole), max(bestHalf, half)
 		}
 		unexcused.logProducts[scale] -= bestPair
 	}
-	allowanceCount := max(1, math.Ceil(float64(now.Sub(max(t.startedAt, t.weighedSince)))/float64(t.epochLength)))
+	epochCount := max(1, math.Ceil(float64(now.Sub(max(t.startedAt, t.weighedSince)))/float64(t.epochLength)))
+	allowanceCount := epochCount
 	if t.maxOwed = max(t.maxOwed, trafficGrowth*t.design.owedDeliveries); !t.isMostlyDeclared() {
 		allowanceCount *= t.maxOwed / t.minOwed
 	}
-	t.logEvidence = max(0, unexcused.getLogValue(allowanceCount)+math.Log(availabilityTailShare))
+	t.logEvidence = max(0, unexcused.getLogValue(max(allowanceCount, epochCount+t.excessAllowance))+math.Log(availabilityTailShare))
 }
 
 // discardFailures discards the evidence and keeps the schedule.

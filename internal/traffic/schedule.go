@@ -37,12 +37,14 @@ func IterateTicks(ctx context.Context, epochLength time.Duration) iter.Seq[int] 
 	}
 }
 
-// IsReportDue reports whether current differs enough from reported. A first figure or a change by half is due at
-// once. A change by a tenth is due on ticks 1, 2 and 4, while estimates settle, and then four times an epoch.
+// IsReportDue reports whether current differs enough from reported. A first figure, a fall by a third or a rise by
+// a tenth is due at once, because the audit's bound for honest relays rests on figures that are not too low. Any other
+// change by a tenth is due on ticks 1, 2 and 4, while estimates settle, and then four times an epoch.
 func IsReportDue(tick int, reported, current uint64) bool {
 	low, high := min(reported, current), max(reported, current)
 	change := high - low
-	if (reported == 0 && current > 0) || (change > low/2 && change >= minUrgentChange) {
+	isUrgent := change >= minUrgentChange && (change > low/2 || (current > reported && change > low/10))
+	if isUrgent || (reported == 0 && current > 0) {
 		return true
 	}
 	isRoutine := tick <= 2 || tick == 4 || tick%(TicksPerEpoch/4) == 0

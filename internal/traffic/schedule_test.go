@@ -19,6 +19,8 @@ func TestReportIsDueOnMaterialChange(t *testing.T) {
 		{otherTick, 100, 160, true},
 		{otherTick, 160, 100, true},
 		{otherTick, 100, 120, false},
+		{otherTick, 1000, 1110, true},
+		{otherTick, 1110, 1000, false},
 		{otherTick, 2, 8, false},
 		{routineTick, 100, 120, true},
 		{routineTick, 100, 105, false},

@@ -95,7 +95,10 @@ func (s *sample) followWitness(witness *subscription) {
 func (s *sample) observeAccused(ctx context.Context) audit.SampleResult {
 	unavailable := audit.SampleResult{Outcome: audit.OutcomeUnavailable}
 	openedAt := s.sampler.config.Now()
-	if s.accused.open(ctx, s.getAccusedEndpoint(), s.chooseAfterSequence(s.request), s.responseTimeout) != nil || s.ageSubscription() != nil {
+	if s.accused.open(ctx, s.getAccusedEndpoint(), s.chooseAfterSequence(s.request), s.responseTimeout) != nil {
+		return audit.SampleResult{Outcome: audit.OutcomeUnavailable, IsDeclared: true}
+	}
+	if s.ageSubscription() != nil {
 		return unavailable
 	}
 	// The relay's window lasts from its acknowledgement to its Pong, so the Ping leaves one round trip early.
