@@ -140,7 +140,7 @@ func TestFullCourtDefersAllButCorroboratedChecks(t *testing.T) {
 }
 
 func TestCleanCheckOfSteadyLossEndsEarly(t *testing.T) {
-	for report, isEarly := range map[Report]bool{banReport: true, {MissedCount: 30, ReceivedCount: 100}: false} {
+	for report, isEarly := range map[Report]bool{banReport: true, {MissedCount: 30, ReceivedCount: 100}: false, {MissedCount: 4, ReceivedCount: 150}: false} {
 		monitor := newPeer(1)
 		addReports(monitor, testStart, 0, 20, report)
 		_, endedAt := examineSuspect(t, monitor, testStart, behavior{})

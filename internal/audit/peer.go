@@ -20,7 +20,8 @@ func planCheck(now protocol.Timestamp, suspect *suspect) plan {
 		minFailureCount: 3, minFailureSpan: max(epochLength/8, min(epochLength/4, 10*time.Second)),
 		endsOnOutage: !suspect.needsOutageCheck(suspect.lastReportAt),
 	}
-	if suspect.claimsOnlyGaps {
+	// Reports that follow a clean check may come from a loss that recurs.
+	if suspect.claimsOnlyGaps && suspect.cleanChecks.value == 0 {
 		rule.schedule.initialSampleCount, rule.endsWhenClean = 35, true
 	}
 	claimsLoss := suspect.claimsLoss(now)

@@ -79,6 +79,11 @@ func getPeerLossWeight(report Report) float64 {
 	}
 }
 
+// showsShortGaps is false for several misses after many deliveries, which may be the start of a period of total loss.
+func (r Report) showsShortGaps() bool {
+	return r.MissedCount <= 2 || (r.MissedCount <= maxSteadyMissCount && r.getLossFraction() > 4*HonestLossFraction)
+}
+
 func (s *suspect) addReport(now protocol.Timestamp, report Report, credibility float64, random *rand.Rand) {
 	if s.threshold == 0 {
 		s.threshold, s.sources, s.claimsOnlyGaps = 1-random.Float64(), map[uint64]struct{}{}, true
@@ -87,7 +92,7 @@ func (s *suspect) addReport(now protocol.Timestamp, report Report, credibility f
 		s.sources[report.Source] = struct{}{}
 	}
 	s.lastReportAt, s.claimsCutOff = now, s.claimsCutOff || report.isCutOff()
-	s.claimsOnlyGaps = s.claimsOnlyGaps && !report.Unavailable && report.MissedCount <= maxSteadyMissCount
+	s.claimsOnlyGaps = s.claimsOnlyGaps && !report.Unavailable && report.showsShortGaps()
 	if !report.Unavailable || report.isCutOff() {
 		s.lossScore.add(now, s.epochLength, credibility*getPeerLossWeight(report))
 		return

@@ -86,12 +86,14 @@ func getActiveClass(active *apiv1.Case) apiv1.AdmissionClass {
 	return classConfirmed
 }
 
-// admitActiveCases takes evidence first, then the cases that have come furthest, then those with the most backing.
+// admitActiveCases takes evidence first, then the cases with the fewest redraws, which cost the least for each
+// conviction, then those that have come furthest, then the oldest. Backing would put the dearest first, because
+// flags accumulate while a screening is slow to see the fault.
 func (c *Court) admitActiveCases(limit protocol.Amount) {
 	queue := selectCases(c.activeCases, func(active *apiv1.Case) bool { return active.Status == apiv1.CaseStatus_CASE_STATUS_WAITING })
 	slices.SortStableFunc(queue, func(first, second *apiv1.Case) int {
 		return cmp.Or(cmp.Compare(getActiveClass(first), getActiveClass(second)),
-			cmp.Compare(second.NextPanelKind, first.NextPanelKind), cmp.Compare(getBacking(second), getBacking(first)))
+			cmp.Compare(first.RedrawCount, second.RedrawCount), cmp.Compare(second.NextPanelKind, first.NextPanelKind), cmp.Compare(first.QueuedAtMs, second.QueuedAtMs))
 	})
 	for _, waiting := range queue {
 		class := getActiveClass(waiting)

@@ -137,6 +137,23 @@ func TestFlagsThatJoinAScreeningObtainOneMore(t *testing.T) {
 	}
 }
 
+func TestConfirmedCasesWaitInOrderOfArrival(t *testing.T) {
+	f := newFixture(t)
+	caseIDs := []protocol.CaseID{f.flagRelay(10, 100), f.flagRelay(11, 101)}
+	f.flagRelay(12, 101)
+	f.advanceRounds(1)
+	deliveries := f.deliveries
+	f.deliveries = 0
+	for _, caseID := range caseIDs {
+		f.castVotes(caseID, 3, guilty, true)
+		f.advanceRounds(1)
+	}
+	f.deliveries = min(deliveries, 700_000) // The budget of one jury.
+	f.advanceRounds(1)
+	require.Equal(t, apiv1.CaseStatus_CASE_STATUS_VOTING, f.GetCase(caseIDs[0]).Status)
+	require.Equal(t, apiv1.CaseStatus_CASE_STATUS_WAITING, f.GetCase(caseIDs[1]).Status)
+}
+
 func TestHeavierFlagReplacesOneInAFullCase(t *testing.T) {
 	f := newFixture(t)
 	for colluderID := protocol.RelayID(100); colluderID < 108; colluderID++ {

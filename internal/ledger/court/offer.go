@@ -107,12 +107,12 @@ func (c *Court) estimateJuryDemand() (juryCount, reservations uint64) {
 	return juryCount, reservations
 }
 
-// expectsNoService reports whether the accused is leaving, or most samples of every flag failed. Jurors then need few
-// messages to see an outage last.
+// expectsNoService reports whether the accused is leaving, or over a third of every flag's samples failed; a stall
+// leaves the empty ones inconclusive. Jurors then need few messages to see an outage last.
 func (c *Court) expectsNoService(waiting *apiv1.Case) bool {
 	accused, _ := c.ledger.GetRelayStanding(protocol.RelayID(waiting.AccusedId))
 	return accused.Status == apiv1.RelayStatus_RELAY_STATUS_UNBONDING || !slices.ContainsFunc(waiting.Flags, func(flag *apiv1.Flag) bool {
 		samples := flag.Accusation.GetSamples()
-		return samples.GetUnavailableCount() <= samples.GetSampleCount()/2
+		return samples.GetUnavailableCount() <= samples.GetSampleCount()/3
 	})
 }
