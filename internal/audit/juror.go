@@ -15,6 +15,8 @@ const (
 	observedLossMissCount = 2
 	// minAnsweredCount is the fewest answered samples that support an acquittal.
 	minAnsweredCount = 5
+	// An honest relay is permitted one outage in outageIntervalEpochs.
+	outageIntervalEpochs = 3
 )
 
 // Duty is a juror's part in the current panel of a case.
@@ -32,8 +34,9 @@ type JurorAudit struct {
 	panelIndex int
 	// establishedFinding is what the ledger already proves, through a sentinel's record or the accused's absence.
 	establishedFinding apiv1.Finding
-	// excusedUntil ends the outage for which an earlier jury suspended the accused.
-	excusedUntil protocol.Timestamp
+	// excusedUntil ends the outage for which an earlier jury suspended the accused, and nextPermittedAt is the earliest
+	// start of the next permitted outage.
+	excusedUntil, nextPermittedAt protocol.Timestamp
 	// jury is nil for a screening seat, and for a juror with an established finding.
 	jury *juryPolicy
 }
@@ -73,7 +76,8 @@ func NewJurorAudit(epochLength time.Duration, duty Duty, target *apiv1.AuditTarg
 		juror.establishedFinding = apiv1.Finding_FINDING_CHRONICALLY_UNAVAILABLE
 	}
 	if duty.Case.GetPriorSuspensionCount() > 0 {
-		juror.excusedUntil = protocol.Timestamp(duty.Case.GetFirstSuspensionAtMs()).Add(GetOutageAllowance(epochLength))
+		suspendedAt, allowance := protocol.Timestamp(duty.Case.GetFirstSuspensionAtMs()), GetOutageAllowance(epochLength)
+		juror.excusedUntil, juror.nextPermittedAt = suspendedAt.Add(allowance), suspendedAt.Add(outageIntervalEpochs*epochLength-allowance)
 	}
 	design := newSamplingDesign(epochLength, target, 0, 1)
 	messageBudget := float64(panel.GetSeatMessageBudget())
@@ -100,6 +104,12 @@ func (j *JurorAudit) GetBallot() *apiv1.CastVote {
 	}
 }
 
+// isOutageRepeated reports whether the current outage is neither the one of an earlier suspension nor late enough to
+// be the next permitted one.
+func (j *JurorAudit) isOutageRepeated() bool {
+	return j.jury.lastFailureAt > j.excusedUntil && max(j.jury.outageStartAt, j.jury.evidence.outages.startAt) < j.nextPermittedAt
+}
+
 func (j *JurorAudit) getFinding() apiv1.Finding {
 	if j.establishedFinding != apiv1.Finding_FINDING_UNSPECIFIED {
 		if j.answeredCount == 0 && !j.design.isEmpty() && j.establishedFinding == apiv1.Finding_FINDING_GUILTY {
@@ -112,7 +122,7 @@ func (j *JurorAudit) getFinding() apiv1.Finding {
 	switch {
 	case charge == apiv1.Charge_CHARGE_DROPPING:
 		return apiv1.Finding_FINDING_GUILTY
-	case j.jury != nil && charge == apiv1.Charge_CHARGE_UNAVAILABLE, isUnavailableNow && j.jury.lastFailureAt > j.excusedUntil:
+	case j.jury != nil && charge == apiv1.Charge_CHARGE_UNAVAILABLE, isUnavailableNow && j.isOutageRepeated():
 		return apiv1.Finding_FINDING_CHRONICALLY_UNAVAILABLE
 	case charge == apiv1.Charge_CHARGE_UNAVAILABLE, isUnavailableNow:
 		return apiv1.Finding_FINDING_UNAVAILABLE

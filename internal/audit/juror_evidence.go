@@ -22,6 +22,7 @@ type jurorEvidence struct {
 	epochLength time.Duration
 	startedAt   protocol.Timestamp
 	scale       float64
+	design      *samplingDesign
 	// meanPerSample times the samples per epoch is the most that an honest relay's samples lack in one epoch.
 	meanPerSample     float64
 	messagesPerSample float64
@@ -36,7 +37,7 @@ type jurorEvidence struct {
 
 func newJurorEvidence(epochLength time.Duration, design *samplingDesign, scale float64, now protocol.Timestamp) jurorEvidence {
 	return jurorEvidence{
-		epochLength: epochLength, startedAt: now, scale: scale,
+		epochLength: epochLength, startedAt: now, scale: scale, design: design,
 		meanPerSample: HonestLossFraction * weightMargin * design.exposedPerSample, messagesPerSample: design.messagesPerSample,
 		outages: outageSeries{epochLength: epochLength},
 	}
@@ -61,8 +62,9 @@ func (e *jurorEvidence) addSample(request SampleRequest, result SampleResult) {
 		e.addToWindows(&e.excessAllowances, request.OpenedAt, HonestLossFraction*excessCount/honestMean)
 		e.addToWindows(&e.lossLogProducts, request.OpenedAt, math.Log1p(float64(result.MissedCount)*e.scale/honestMean))
 	case result.Outcome == OutcomeUnavailable && request.Witnessed:
-		// A refusal withholds a whole window.
-		logFactor := math.Log1p(cmp.Or(result.BehindCount, e.messagesPerSample*request.windowFactor) * e.scale / honestMean)
+		// A refusal withholds a whole window of its stream.
+		failedCount := cmp.Or(result.BehindCount, e.design.getMessageRate(request.StreamIndex)*request.Duration.Seconds())
+		logFactor := math.Log1p(failedCount * e.scale / honestMean)
 		e.addToWindows(&e.failureLogProducts, request.OpenedAt, logFactor)
 		if e.outages.addFailure(request) {
 			e.excusableLogProducts = append(e.excusableLogProducts, windowValues{})

@@ -58,14 +58,33 @@ var banReport = Report{MissedCount: 4, ReceivedCount: 36}
 func TestPeerFlagsDroppersAndSparesItsDeposit(t *testing.T) {
 	require.Greater(t, countCharges(t, newPeer, banReport, dropAtRandom(0.1), 300)[dropping], 240)
 	require.LessOrEqual(t, countCharges(t, newPeer, banReport, dropAtRandom(0.006), 1000)[dropping], 3)
-	// The burst that the subscribers report has just ended.
-	oneBurst := dropDuring(func(elapsed time.Duration) bool { return (elapsed+testEpoch/100)%testEpoch < testEpoch/100 })
-	require.Zero(t, countCharges(t, newPeer, Report{MissedCount: 10, ReceivedCount: 100}, oneBurst, 300)[dropping])
+	for _, report := range []Report{banReport, {MissedCount: 10, ReceivedCount: 100}} {
+		require.Zero(t, countCharges(t, newPeer, report, listHonestPatterns()["one burst"], 300)[dropping])
+	}
 	require.Equal(t, 50, countCharges(t, newPeer, Report{Unavailable: true}, behavior{isIsolated: true}, 50)[apiv1.Charge_CHARGE_UNSPECIFIED])
 }
 
 func TestPeerWaitsForTheNextPeriodOfAFault(t *testing.T) {
-	require.Greater(t, countCharges(t, newPeer, Report{MissedCount: 30, ReceivedCount: 100}, dropDuring(isLateInPeriod), 300)[dropping], 180)
+	// Reports of short gaps obtain a long check only after a clean one.
+	for _, report := range []Report{{MissedCount: 30, ReceivedCount: 100}, banReport} {
+		flaggedCount := 0
+		for seed := range 300 {
+			monitor, now, charge := newPeer(seed), testStart, apiv1.Charge_CHARGE_UNSPECIFIED
+			for round := 0; round < 3 && charge != dropping; round++ {
+				addReports(monitor, now, 100*round, 20, report)
+				if _, isSelected := monitor.SelectSuspect(now); isSelected {
+					examination := monitor.StartAudit(now, accusedID, newTarget())
+					now = runAudit(examination, newTarget(), dropDuring(isLateInPeriod), monitor.random)
+					accusation, _ := monitor.FinishAudit(now, examination)
+					charge = accusation.Charge
+				}
+			}
+			if charge == dropping {
+				flaggedCount++
+			}
+		}
+		require.Greater(t, flaggedCount, 180)
+	}
 	recurring := failDuring(func(elapsed time.Duration) bool { return elapsed%(200*time.Second) < 22*time.Second })
 	require.Greater(t, countCharges(t, newPeer, Report{Unavailable: true}, recurring, 300)[unavailable], 240)
 	restart := failDuring(func(elapsed time.Duration) bool { return elapsed < 30*time.Second })
@@ -145,6 +164,14 @@ func TestCleanCheckOfSteadyLossEndsEarly(t *testing.T) {
 		addReports(monitor, testStart, 0, 20, report)
 		_, endedAt := examineSuspect(t, monitor, testStart, behavior{})
 		require.Equal(t, isEarly, endedAt.Sub(testStart) < testEpoch/4)
+	}
+}
+
+func TestOneReportOfAStaleHeadQueuesASuspect(t *testing.T) {
+	for seed := range 100 {
+		monitor := newPeer(seed)
+		monitor.AddReport(testStart, Report{Accused: accusedID, Source: 2, Unavailable: true, MissedCount: 1})
+		require.Equal(t, testStart, monitor.GetNextTime(testStart))
 	}
 }
 

@@ -14,8 +14,8 @@ func planCheck(now protocol.Timestamp, suspect *suspect) plan {
 		fastRate: 1200, slowRate: 150, decayingSampleCount: 28,
 		// Subscribers return within this time, and then report a later outage again.
 		duration: epochLength / 2,
-		// The misses must span twice the single burst that an honest relay is allowed.
-		minLossScore: 6.3, minMissSpan: epochLength / 50,
+		// The misses must span more than the single burst that an honest relay is allowed.
+		minLossScore: 6.3, minMissSpan: epochLength / 70,
 		// The ledger marks a relay that is down for this long as absent, which ends the check.
 		minFailureCount: 3, minFailureSpan: max(epochLength/8, min(epochLength/4, 10*time.Second)),
 		endsOnOutage: !suspect.needsOutageCheck(suspect.lastReportAt),
@@ -24,13 +24,18 @@ func planCheck(now protocol.Timestamp, suspect *suspect) plan {
 	if suspect.claimsOnlyGaps && suspect.cleanChecks.value == 0 {
 		rule.schedule.initialSampleCount, rule.endsWhenClean = 35, true
 	}
-	claimsLoss := suspect.claimsLoss(now)
-	if !claimsLoss {
+	if !suspect.claimsLoss(now) {
 		rule.schedule.initialSampleCount = 1
 	}
-	policy := newCheckPolicy(rule, epochLength, now)
-	if claimsLoss && now.Sub(suspect.lossScore.updatedAt) < epochLength/4 {
-		policy.misses.firstEndAt = now // The reports stand for a miss before the check.
+	// An honest relay's next burst may follow an epoch after the last.
+	remaining := suspect.earlierMisses.firstEndAt.Add(epochLength * 9 / 10).Sub(now)
+	if remaining > 0 {
+		rule.duration = min(rule.duration, remaining)
 	}
+	policy := newCheckPolicy(rule, epochLength, now)
+	if remaining > 0 {
+		policy.misses = suspect.earlierMisses
+	}
+	suspect.check = policy
 	return plan{epochLength: epochLength, deadline: now.Add(epochLength), expectsConcealment: suspect.claimsCutOff, policy: policy}
 }

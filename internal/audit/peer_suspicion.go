@@ -59,6 +59,9 @@ type suspect struct {
 	isSelected bool
 	expense    *checkExpense
 	audit      *Audit
+	// check is the policy of the last check, and earlierMisses what it saw when it asked for another.
+	check         *checkPolicy
+	earlierMisses faultSpan
 }
 
 // getPeerLossWeight is 1 or more for a report that an honest relay hardly ever causes. A single gap is far more often an
@@ -112,11 +115,13 @@ func (s *suspect) addReport(now protocol.Timestamp, report Report, credibility f
 func (s *suspect) addOwnLoss(now protocol.Timestamp) {
 	s.threshold, s.sources, s.lastReportAt = math.SmallestNonzeroFloat32, map[uint64]struct{}{}, now
 	s.lossScore.add(now, s.epochLength, 1)
+	s.earlierMisses = s.check.misses
 }
 
 func (s *suspect) resetScores() {
 	s.lossScore, s.outageScore, s.threshold, s.sources, s.claimsCutOff = decayingCount{}, decayingCount{}, 0, nil, false
 	s.claimsOnlyGaps, s.claimsRepeatedOutage = false, false
+	s.earlierMisses = faultSpan{}
 }
 
 func (s *suspect) setAudience(target *apiv1.AuditTarget) {

@@ -70,7 +70,9 @@ func TestSeatsWithoutVotesDelayAnEjectionOnlyBriefly(t *testing.T) {
 	caseID := f.startJury(flaggerID, accusedID)
 	f.advanceRounds(10)
 	f.castVotes(caseID, 12, guilty, true)
-	f.advanceRounds(13)
+	f.advanceRounds(10) // 60% of 10 s, and 5 s.
+	require.Equal(t, apiv1.PanelKind_PANEL_KIND_FIRST_JURY, court.GetCurrentPanel(f.GetCase(caseID)).Kind)
+	f.advanceRounds(1)
 	require.Equal(t, apiv1.PanelKind_PANEL_KIND_SECOND_JURY, court.GetCurrentPanel(f.GetCase(caseID)).Kind)
 }
 
@@ -80,7 +82,9 @@ func TestSeatsWithoutVotesDelayARedrawOnlyBriefly(t *testing.T) {
 	f.advanceRounds(10)
 	f.castVotes(caseID, 9, guilty, true)
 	f.castVotes(caseID, 9, apiv1.Finding_FINDING_ABSTAIN, false)
-	f.advanceRounds(13)
+	f.advanceRounds(10)
+	require.Zero(t, f.GetCase(caseID).RedrawCount)
+	f.advanceRounds(1)
 	require.EqualValues(t, 1, f.GetCase(caseID).RedrawCount)
 }
 
