@@ -2,6 +2,7 @@ package covert
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -71,11 +72,28 @@ func TestSampleOverheadInBytes(t *testing.T) {
 
 func TestSampleDoesNotResumeWhenItsHandshakeOutlastsItsWindow(t *testing.T) {
 	current := newSession(nil, nil, nil, nil)
-	current.recordPong(testStream, 7, time.Hour)
+	current.recordPong(testStream, audit.NewTrace(7, false), time.Hour)
 	for range 100 {
 		require.Zero(t, current.chooseAfterSequence(audit.SampleRequest{Stream: testStream, Duration: time.Hour}))
 	}
 }
+
+func TestLongBacklogIsNoFailureAndIsNotRequestedAgain(t *testing.T) {
+	f := newFixture(t, nil)
+	require.Eventually(t, func() bool { return f.relays[0].GetStatistics().ReceivedCount > 2*maxIdleFrames }, 30*time.Second, publishInterval)
+	current := f.newSession(t, f.target)
+	current.random = rand.New(constantSource{}) // Every sample that may resume does.
+	current.lastHeads[testStream] = observedHead{head: 1, observedAt: time.Now().Add(time.Hour)}
+	result := f.takeSampleIn(t, current, plain)
+	require.Equal(t, audit.OutcomeServed, result.Outcome)
+	require.Greater(t, result.Cost, 2*maxIdleFrames)
+	require.Zero(t, current.chooseAfterSequence(audit.SampleRequest{Stream: testStream, Duration: time.Hour}))
+}
+
+// constantSource makes Float64 return almost 0.
+type constantSource struct{}
+
+func (constantSource) Uint64() uint64 { return 1<<63 | 1<<20 }
 
 // slowReader is the socket of an auditor on an overloaded host.
 type slowReader struct {

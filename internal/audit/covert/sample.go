@@ -124,7 +124,7 @@ func (s *sample) observeAccused(ctx context.Context) audit.SampleResult {
 		err = s.accused.synchronize(s.responseTimeout, isLast)
 	}
 	if err == nil {
-		s.recordPong(s.request.Stream, trace.GetHead(), time.Since(pingedAt))
+		s.recordPong(s.request.Stream, trace, time.Since(pingedAt))
 	}
 	hadGap := trace.HasGap()
 	if err == nil {

@@ -15,6 +15,8 @@ import (
 const (
 	// resumeFraction of the samples that can do so cheaply name an earlier head, as a subscriber that reconnects does.
 	resumeFraction = 0.25
+	// maxResumeCount is the most messages that a window may hold for a later sample to resume from its head.
+	maxResumeCount = 4
 	// targetTimeout bounds the time that a sample's result waits for the ledger.
 	targetTimeout = 2 * time.Second
 )
@@ -142,10 +144,13 @@ func (s *session) getRoundTrip() time.Duration {
 	return s.minRoundTrip
 }
 
-func (s *session) recordPong(stream protocol.StreamID, head protocol.Sequence, roundTrip time.Duration) {
+func (s *session) recordPong(stream protocol.StreamID, trace *audit.Trace, roundTrip time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.lastHeads[stream] = observedHead{head: head, observedAt: time.Now()}
+	// A stream that runs far above its reported rate would have a long backlog.
+	if delete(s.lastHeads, stream); len(trace.GetArrivals()) <= maxResumeCount {
+		s.lastHeads[stream] = observedHead{head: trace.GetHead(), observedAt: time.Now()}
+	}
 	if s.minRoundTrip == 0 || roundTrip < s.minRoundTrip {
 		s.minRoundTrip = roundTrip
 	}

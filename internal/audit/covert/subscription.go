@@ -22,6 +22,9 @@ var errFrameLimit = errors.New("relay exceeded the limit of frames that do not a
 // maxIdleFrames bounds the invalid, replayed and unsolicited frames of one subscription.
 const maxIdleFrames = 64
 
+// maxBacklogFrames bounds the requested backlog that comes on top of them.
+const maxBacklogFrames = 1024
+
 // errHistoryFlood reports a relay that sends retained messages as live ones, which would exhaust the budget too.
 var errHistoryFlood = errors.New("relay sent messages that span far more time than the subscription")
 
@@ -69,6 +72,9 @@ func (s *subscription) open(ctx context.Context, relay *apiv1.RelayEndpoint, aft
 	stream, head := protocol.StreamID(s.grant.ticket.GetStreamId()), protocol.Sequence(ack.GetHead())
 	s.relayID, s.openedAt = relay.GetRelayId(), s.sampler.GetTime()
 	s.trace = audit.NewTrace(head, ack.GetStalled())
+	if afterSequence != 0 && head > afterSequence {
+		s.idleFrameCount = -int(min(head-afterSequence, maxBacklogFrames)) // The backlog does not advance the trace.
+	}
 	// A relay that overstated the head could withhold the window's messages without a miss.
 	_, err = wire.HeadProof(ack.GetHeadProof()).VerifyHead(s.grant.publisherKey, s.sampler.config.Network, stream, head)
 	return err
