@@ -108,11 +108,8 @@ func (a *Audit) Poll(now protocol.Timestamp) (SampleRequest, bool) {
 	if a.update(now); a.isDone || a.arrivals.getNextTime() > a.now {
 		return SampleRequest{}, false
 	}
-	stream := a.takeStream()
-	request := SampleRequest{
-		Stream: stream.id, StreamIndex: stream.targetIndex, OpenedAt: a.now, Duration: stream.window, windowFactor: 1,
-		samplesPerEpoch: a.arrivals.getSamplesPerEpoch(a.plan.epochLength),
-	}
+	request := SampleRequest{OpenedAt: a.now, windowFactor: 1, samplesPerEpoch: a.arrivals.getSamplesPerEpoch(a.plan.epochLength)}
+	request.setStream(a.takeStream())
 	a.arrivals.advance(a.now, a.random)
 	a.plan.policy.prepareSample(a, &request)
 	request.Duration = scaleDuration(request.Duration, request.windowFactor)

@@ -49,6 +49,11 @@ type designStream struct {
 // newSamplingDesign sizes each window for windowMessages messages. When sponsor is not 0, it samples only that
 // sponsor's streams, against the relay's total traffic.
 func newSamplingDesign(epochLength time.Duration, target *apiv1.AuditTarget, sponsor protocol.SponsorID, windowMessages float64) samplingDesign {
+	return newCappedDesign(epochLength, target, sponsor, windowMessages, maxWindowEpochFraction)
+}
+
+// newCappedDesign is newSamplingDesign with windows of at most maxWindowEpochs.
+func newCappedDesign(epochLength time.Duration, target *apiv1.AuditTarget, sponsor protocol.SponsorID, windowMessages, maxWindowEpochs float64) samplingDesign {
 	design := samplingDesign{sponsor: sponsor, streams: make([]designStream, 0, len(target.GetStreams()))}
 	var totalWeight, deliveryRate, messageSum, windowSum, rateSum float64
 	for index, stream := range target.GetStreams() {
@@ -57,7 +62,7 @@ func newSamplingDesign(epochLength time.Duration, target *apiv1.AuditTarget, spo
 		if rate*subscriberCount == 0 || !design.maySample(stream) {
 			continue
 		}
-		windowSeconds := min(windowMessages/rate, maxWindowEpochFraction*epochLength.Seconds())
+		windowSeconds := min(windowMessages/rate, maxWindowEpochs*epochLength.Seconds())
 		weight := subscriberCount * rate / max(rate*windowSeconds, minWindowMessages)
 		totalWeight += weight
 		messageSum += weight * rate * windowSeconds

@@ -34,6 +34,10 @@ type SampleRequest struct {
 	estimatedCost float64
 }
 
+func (r *SampleRequest) setStream(stream designStream) {
+	r.Stream, r.StreamIndex, r.Duration = stream.id, stream.targetIndex, stream.window
+}
+
 // Outcome classifies a finished sample.
 type Outcome uint8
 

@@ -45,7 +45,7 @@ const (
 
 	// The availability test's surge takes between these rates, by the allowance.
 	minSurgeSamplesPerEpoch = 350
-	maxSurgeSamplesPerEpoch = 2500
+	maxSurgeSamplesPerEpoch = 4000
 	allowancePerSurgeSample = 40
 )
 

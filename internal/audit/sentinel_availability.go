@@ -11,6 +11,8 @@ import (
 const (
 	// idleWitnessedPerEpoch is the rate outside a surge. It doubles once outages recur.
 	idleWitnessedPerEpoch = 120
+	// witnessedWindowEpochFraction caps the windows, because a surge covers an outage only from one window after its start.
+	witnessedWindowEpochFraction = 0.0167
 	// surgeEpochFraction is how long the full rate lasts after a failure or a report.
 	surgeEpochFraction = 0.035
 	// sufficientFailureCount in an outage that may be excused is as much as the test can use.
@@ -78,7 +80,11 @@ func (t *availabilityTest) continueTest(now protocol.Timestamp, design *sampling
 	t.design, t.minOwed = design, min(t.minOwed, design.owedDeliveries)
 	// A relay that has grown may be late so much more often that its earlier failures only dilute the evidence.
 	if !t.isMostlyDeclared() && design.owedDeliveries > maxWeighedGrowth*t.minOwed {
-		clear(t.excusable)
+		for _, outage := range t.excusable {
+			for index, candidate := range outage {
+				outage[index] = outageCandidate{startAt: candidate.startAt}
+			}
+		}
 		t.excessAllowance = 0
 		t.total, t.logEvidence, t.weighedSince, t.minOwed, t.maxOwed = evidence{}, 0, now, design.owedDeliveries, 0
 	}

@@ -70,14 +70,15 @@ func newSentinelPolicy(sentinel *Sentinel, now protocol.Timestamp, relay *watche
 	// The credit must cover the samples in flight at the full rate.
 	maxRate := getMaxSentinelRate(epochLength)
 	maxCredit := max(2*sustainedCredit, 1.5*maxRate/samplesPerCredit, maxRate*design.meanWindow.Seconds()/epochLength.Seconds()*design.messagesPerSample/2)
+	witnessedDesign := newCappedDesign(epochLength, target, sentinel.sponsor, sentinelWindowMessages, witnessedWindowEpochFraction)
 	policy := &sentinelPolicy{
 		sentinel: sentinel, relay: relay, target: target,
 		fresh:        lossTest{epochLength: epochLength, design: &design, startedAt: now, tailShare: freshTailShare, credit: relay.credit, maxCredit: maxCredit},
-		availability: newAvailabilityTest(epochLength, &design, sentinel.allocator.getSurgeRate()),
+		availability: newAvailabilityTest(epochLength, &witnessedDesign, sentinel.allocator.getSurgeRate()),
 	}
 	if previous := relay.availability; previous != nil && previous.failureCount > 0 && !previous.hasExpired(now) {
 		policy.availability = previous
-		previous.continueTest(now, &design)
+		previous.continueTest(now, &witnessedDesign)
 	}
 	auditPlan := plan{epochLength: epochLength, policy: policy, deadline: now.Add(maxEvidenceEpochs * epochLength)}
 	policy.audit = newAudit(relay.id, auditPlan, design, &sentinel.allocator.budget, now, sentinel.random)
@@ -129,10 +130,10 @@ func (p *sentinelPolicy) prepareSample(audit *Audit, request *SampleRequest) {
 	// Rounding must not select a series whose rate is 0.
 	switch point := audit.random.Float64() * request.samplesPerEpoch; {
 	case point < p.witnessedRate || p.agedRate+p.freshRate == 0:
+		request.setStream(p.availability.design.drawStream(audit.random))
 		request.Witnessed, request.samplesPerEpoch = true, p.witnessedRate
 	case point < p.witnessedRate+p.agedRate || p.freshRate == 0:
-		stream := p.aged.design.drawStream(audit.random)
-		request.Stream, request.StreamIndex, request.Duration = stream.id, stream.targetIndex, stream.window
+		request.setStream(p.aged.design.drawStream(audit.random))
 		request.lossTest, request.Age, request.CrossChecked, request.samplesPerEpoch = p.aged, p.aged.age, true, p.agedRate
 	default:
 		fraction := witnessedFraction
