@@ -60,7 +60,9 @@ type Audit struct {
 	concealedCount   int
 	unavailableCount int
 	spentCount       int
-	isDone           bool
+	// nominalCount is the nominal cost of the samples that spentCount covers.
+	nominalCount float64
+	isDone       bool
 }
 
 func newAudit(accused protocol.RelayID, plan plan, design samplingDesign, budget messageBudget, now protocol.Timestamp, random *rand.Rand) *Audit {
@@ -181,8 +183,8 @@ func (a *Audit) ShortenDeadline(deadline protocol.Timestamp) {
 	}
 }
 
-// estimateCost is what a sample reserves until its result gives the real cost.
-func (a *Audit) estimateCost(request SampleRequest) float64 {
+// getNominalCost is what a sample costs at the reported message rate.
+func (a *Audit) getNominalCost(request SampleRequest) float64 {
 	cost := SampleOverhead + (request.Age+request.Duration).Seconds()*a.design.getMessageRate(request.StreamIndex)
 	if request.Witnessed {
 		return 2 * cost
@@ -192,10 +194,20 @@ func (a *Audit) estimateCost(request SampleRequest) float64 {
 	return cost
 }
 
+// estimateCost is what a sample reserves until its result gives the real cost. The reported rates may be too low, and
+// an aged sample shows that long after it opened.
+func (a *Audit) estimateCost(request SampleRequest) float64 {
+	cost := a.getNominalCost(request)
+	if request.Age > 0 {
+		cost *= max(1, float64(a.spentCount)/max(1, a.nominalCount))
+	}
+	return cost
+}
+
 // Record takes the result of a request that Poll returned. Each request is recorded exactly once.
 func (a *Audit) Record(now protocol.Timestamp, request SampleRequest, result SampleResult) {
 	a.pendingCount--
-	a.spentCount += result.Cost
+	a.spentCount, a.nominalCount = a.spentCount+result.Cost, a.nominalCount+a.getNominalCost(request)
 	a.budget.spend(float64(result.Cost) - request.estimatedCost)
 	if a.isDone {
 		return

@@ -10,15 +10,17 @@ import (
 const (
 	// maxAgedTests bounds the aged tests of one audit, which run one after another.
 	maxAgedTests = 4
-	// An aged window holds agedWindowMessages, or a tenth of the messages before it, because aging dominates the cost.
+	// An aged window holds agedWindowMessages, or agedWindowShare of the messages before it, because aging dominates the cost.
 	agedWindowMessages = 20
+	agedWindowShare    = 0.05
 	// agedCredit clean deliveries end an aged test, and maxAgedCreditSamples bounds what misses can add.
 	agedCredit           = 70
 	maxAgedCreditSamples = 50
-	// agedMessagesPerEpoch, in windows of up to agedWindowMessages, sets an aged test's rate.
-	agedMessagesPerEpoch = 1500
-	// agedCostPerPrice is what the aged tests of one relay may cost for each multiple of the price in its loss reports.
-	agedCostPerPrice = 70
+	// An aged test takes agedSamplesPerEpoch samples that hold agedWindowMessages messages or more, and more of smaller ones.
+	agedSamplesPerEpoch = 55
+	// The aged tests of one relay may cost agedCostPerWeight times the weight of its loss reports, over the square root of
+	// the price. Liars raise the price, and must not price out the only test that finds this dropper.
+	agedCostPerWeight = 35
 	// minFreshDeliveries must be sampled, over minFreshEpochFraction of an epoch, before the first aged test.
 	minFreshDeliveries    = 50
 	minFreshEpochFraction = 0.15
@@ -32,7 +34,7 @@ func (p *sentinelPolicy) getAgedRate() float64 {
 	if !p.isAging || (p.aged.getFreeCredit() < 1 && p.aged.credit < 2*sustainedCredit) {
 		return 0
 	}
-	return agedMessagesPerEpoch / min(p.aged.design.messagesPerSample, agedWindowMessages)
+	return agedSamplesPerEpoch * max(1, agedWindowMessages/p.aged.design.messagesPerSample)
 }
 
 // reviewAgedTest ends an aged test that is clean, or that sees too little loss to convict.
@@ -59,13 +61,13 @@ func (p *sentinelPolicy) startAgedTest(now protocol.Timestamp) {
 	if p.agedTestCount == maxAgedTests || p.fresh.deliveredCount < minFreshDeliveries || p.fresh.getElapsedEpochs(now) < minFreshEpochFraction {
 		return
 	}
-	allowedCost := agedCostPerPrice*relay.getLossSuspicion(now, epochLength)/allocator.price - relay.agedCost.getValue(now, epochLength)
+	allowedCost := agedCostPerWeight*relay.getLossSuspicion(now, epochLength)/math.Sqrt(allocator.price) - relay.agedCost.getValue(now, epochLength)
 	age := relay.chooseAge(epochLength)
 	agingCount := age.Seconds() * p.fresh.design.meanMessageRate
-	if allowedCost = min(allowedCost, allocator.searchBudget.getBalance(now)); allowedCost < agedCredit+agingCount/2 {
+	if allowedCost = min(allowedCost, allocator.getSearchBalance(now)); allowedCost < agedCredit+agingCount/2 {
 		return
 	}
-	design := newSamplingDesign(epochLength, p.target, p.sentinel.sponsor, max(agedWindowMessages, agingCount/10))
+	design := newSamplingDesign(epochLength, p.target, p.sentinel.sponsor, max(agedWindowMessages, agedWindowShare*agingCount))
 	cost := math.Ceil(agedCredit/design.messagesPerSample) * (SampleOverhead + design.messagesPerSample + age.Seconds()*design.meanMessageRate)
 	if cost > allowedCost {
 		return

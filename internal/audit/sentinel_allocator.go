@@ -15,7 +15,7 @@ const (
 	maxLevel = 8
 	// Audits that have seen no fault may spend searchRefillShare of the allowance steadily, and searchBurstShare at
 	// once. The price never rises above what leaves them minSearchShare.
-	searchRefillShare = 0.32
+	searchRefillShare = 0.28
 	searchBurstShare  = 0.1
 	minSearchShare    = 0.03
 	// costPerLevel is the typical cost of one level for one epoch.
@@ -81,13 +81,14 @@ func (a *allocator) getLevel(suspicion float64) float64 {
 	return min(math.Log(max(1, suspicion/a.price)), maxLevel)
 }
 
-// divideBudget takes the suspicions of the relays that the search covers, and the number of convictions in progress.
-func (a *allocator) divideBudget(now protocol.Timestamp, suspicions []float64, convictionCount int) {
+// divideBudget takes the suspicions of the relays that the search covers, and the number and remaining cost of the
+// convictions in progress.
+func (a *allocator) divideBudget(now protocol.Timestamp, suspicions []float64, convictionCount int, committedCount float64) {
 	balance, allowance := a.budget.getBalance(now), a.budget.allowance
 	a.spareShare = max(0, (balance-slowShare*allowance)/(float64(convictionCount)+reservedAuditCount)-reservedCost)
 	a.baseShare = min(max(balance/scarcityFactor/float64(convictionCount+2), minBaseShare), maxBaseShare)
 	// The search spends its balance over an epoch, and leaves the convictions their part.
-	searchCount := min(max(a.searchBudget.getBalance(now), minSearchShare*allowance), (balance-a.getFinalCount())/2)
+	searchCount := min(a.getSearchBalance(now), (balance-max(a.getFinalCount(), committedCount))/2)
 	a.price = getPrice(suspicions, max(searchCount/costPerLevel, 1))
 }
 
@@ -103,6 +104,10 @@ func getPrice(suspicions []float64, totalLevel float64) float64 {
 		logSum, count = logSum+logSuspicion, count+1
 	}
 	return max(minPrice, math.Exp((logSum-totalLevel)/max(1, count)))
+}
+
+func (a *allocator) getSearchBalance(now protocol.Timestamp) float64 {
+	return max(a.searchBudget.getBalance(now), minSearchShare*a.budget.allowance)
 }
 
 // canSpend reports whether an audit may open a sample.

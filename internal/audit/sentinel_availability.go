@@ -41,7 +41,7 @@ type availabilityTest struct {
 	surgeRate   float64
 	// minOwed and maxOwed are the least deliveries per epoch of any design, and the most that the relay has owed.
 	minOwed, maxOwed float64
-	// startedAt is 0 before the first start.
+	// startedAt is 0 before the first failure, and then precedes the opening of every sample in flight at that time.
 	startedAt protocol.Timestamp
 	// weighedSince, when later, is the start of the evidence. sampledAt is the time of the last result.
 	weighedSince, sampledAt protocol.Timestamp
@@ -98,15 +98,13 @@ func (t *availabilityTest) hasExpired(now protocol.Timestamp) bool {
 	return t.startedAt != 0 && now.Sub(t.startedAt) >= maxEvidenceEpochs*t.epochLength
 }
 
-func (t *availabilityTest) start(now protocol.Timestamp) {
-	t.startedAt, t.isRunning, t.cleanCount = cmp.Or(t.startedAt, now), true, 0
-}
+func (t *availabilityTest) start() { t.isRunning, t.cleanCount = true, 0 }
 
 // expectOutage follows a report of an outage, which a sample would show only at the end of its window. Reports that
 // no failure confirms are followed less often.
 func (t *availabilityTest) expectOutage(now protocol.Timestamp) {
 	if now >= t.surgeUntil && (t.outages.lastFailureAt >= t.expectedAt || now.Sub(t.expectedAt) > t.epochLength/5) {
-		t.start(now)
+		t.start()
 		t.expectedAt, t.surgeUntil = now, now.Add(scaleDuration(t.epochLength, surgeEpochFraction))
 	}
 }
@@ -154,9 +152,10 @@ func (t *availabilityTest) recordSample(now protocol.Timestamp, request SampleRe
 func (t *availabilityTest) recordSuccess(now protocol.Timestamp, request SampleRequest, result SampleResult) {
 	t.hasServed = t.hasServed || (request.Witnessed && result.Outcome != OutcomeInconclusive)
 	hasMessages := request.Witnessed && result.DeliveredCount+result.MissedCount > 0
-	if t.isInOutage && result.Outcome != OutcomeInconclusive && (hasMessages || t.declaredStreams[request.Stream]) {
+	// A late message fails long after its sample opened, so successes still count once the outage seems over.
+	if t.isRunning && result.Outcome != OutcomeInconclusive && (hasMessages || t.declaredStreams[request.Stream]) {
 		t.outages.addSuccess(request)
-		t.isInOutage = !t.outages.hasEndedBefore(SampleRequest{OpenedAt: now})
+		t.isInOutage = t.isInOutage && !t.outages.hasEndedBefore(SampleRequest{OpenedAt: now})
 	}
 }
 
@@ -164,11 +163,17 @@ func (t *availabilityTest) recordFailure(now protocol.Timestamp, request SampleR
 	if t.outages.addFailure(request) {
 		t.excusable, t.declaredStreams = append(t.excusable, outageEvidence{}), map[protocol.StreamID]bool{}
 	}
-	t.start(now)
+	t.start()
 	t.isInOutage, t.declaredStreams[request.Stream] = true, result.IsDeclared
 	t.failureCount, t.surgeUntil = t.failureCount+1, max(t.surgeUntil, request.OpenedAt.Add(scaleDuration(t.epochLength, surgeEpochFraction)))
 	if result.IsDeclared {
 		t.declaredCount++
+	}
+	if t.startedAt == 0 {
+		// The first failure chose the start, so it is no evidence.
+		t.startedAt = request.OpenedAt.Add(-t.epochLength / 20)
+		t.excusable[0] = outageEvidence{{startAt: request.OpenedAt}}
+		return
 	}
 	// A refusal withholds a whole window of its stream.
 	failedCount := cmp.Or(result.BehindCount, t.design.getMessageRate(request.StreamIndex)*request.Duration.Seconds())
@@ -218,5 +223,5 @@ func (t *availabilityTest) weighFailures(now protocol.Timestamp, trafficGrowth f
 // discardFailures discards the evidence and keeps the schedule.
 func (t *availabilityTest) discardFailures() {
 	t.outages, t.isInOutage, t.declaredStreams = outageSeries{epochLength: t.epochLength}, false, nil
-	t.failureCount, t.declaredCount, t.excusable, t.total, t.logEvidence = 0, 0, nil, evidence{}, 0
+	t.startedAt, t.failureCount, t.declaredCount, t.excusable, t.total, t.logEvidence = 0, 0, 0, nil, evidence{}, 0
 }

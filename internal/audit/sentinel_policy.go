@@ -162,7 +162,8 @@ func (p *sentinelPolicy) recordSample(audit *Audit, now protocol.Timestamp, requ
 	case !isUnavailable && request.Age == 0:
 		p.availability.recordSuccess(now, request, result)
 	case isUnavailable && (request.Witnessed || audit.unavailableCount >= unconfirmedFailureLimit):
-		p.availability.start(now)
+		p.availability.start()
+		p.availability.expectOutage(now)
 	}
 }
 

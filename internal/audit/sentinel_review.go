@@ -15,6 +15,7 @@ const (
 	restartEvidence = 5
 	// convictionFaultCount missed or failed samples convict at a low rate.
 	convictionFaultCount = 25
+	maxCostPerFault      = 400
 	// forgottenSuspicion is the suspicion below which a relay that has left the sponsor's streams is forgotten.
 	forgottenSuspicion = 0.01
 )
@@ -30,8 +31,7 @@ func (s *Sentinel) reviewRelays(now protocol.Timestamp) {
 			suspicions = append(suspicions, suspicion)
 		}
 	}
-	s.allocator.divideBudget(now, suspicions, len(convictions))
-	s.pauseConvictions(now, convictions)
+	s.allocator.divideBudget(now, suspicions, len(convictions), s.pauseConvictions(now, convictions))
 	s.relays = slices.DeleteFunc(s.relays, func(relay *watchedRelay) bool {
 		if policy := relay.policy; policy != nil {
 			// A rate follows the price and the clock only when the audit draws an opening time.
@@ -55,22 +55,25 @@ func (s *Sentinel) reviewRelays(now protocol.Timestamp) {
 }
 
 // pauseConvictions pauses those that the budget cannot complete, the dearest first. Otherwise none might complete.
-func (s *Sentinel) pauseConvictions(now protocol.Timestamp, convictions []*sentinelPolicy) {
+// It returns the remaining cost of the others.
+func (s *Sentinel) pauseConvictions(now protocol.Timestamp, convictions []*sentinelPolicy) (committedCount float64) {
 	slices.SortStableFunc(convictions, func(first, second *sentinelPolicy) int {
 		return cmp.Compare(first.getRemainingCost(), second.getRemainingCost())
 	})
 	balance := s.allocator.budget.getBalance(now)
 	for index, policy := range convictions {
 		// The cheapest always continues, because the estimate is rough.
-		policy.isPaused = index > 0 && balance < policy.getRemainingCost()
-		balance -= policy.getRemainingCost()
+		if policy.isPaused = index > 0 && balance < committedCount+policy.getRemainingCost(); !policy.isPaused {
+			committedCount += policy.getRemainingCost()
+		}
 	}
+	return committedCount
 }
 
 // getRemainingCost estimates what the conviction still needs at a low rate.
 func (p *sentinelPolicy) getRemainingCost() float64 {
 	costPerFault := float64(p.audit.spentCount) / float64(max(1, p.audit.missCount+p.availability.failureCount))
-	return convictionFaultCount * min(costPerFault, maxBaseShare/10) * (1 - p.getLogEvidence()/-math.Log(SentinelTail))
+	return convictionFaultCount * min(costPerFault, maxCostPerFault) * (1 - p.getLogEvidence()/-math.Log(SentinelTail))
 }
 
 // reviewAudit accounts for the audit, and ends it or adds an aged test when that is due. It returns true for a

@@ -19,6 +19,9 @@ const (
 	// their number, up to maxOutageReports.
 	outageWeight     = 20
 	maxOutageReports = 25.0
+	// Each recent episode of such reports after the first multiplies it by episodeFactor, up to maxEpisodeCount times.
+	episodeFactor   = 8
+	maxEpisodeCount = 2
 	// A relay with fewer effective subscribers than referenceReporters causes fewer reports, so each weighs more.
 	referenceReporters = 20
 	// unreportedSuspicion is the suspicion of a relay with one effective subscriber, which may never report. Each
@@ -31,8 +34,8 @@ const (
 
 // watchedRelay is what a Sentinel knows about one relay.
 type watchedRelay struct {
-	id                      protocol.RelayID
-	lossWeight, outageCount decayingCount
+	id                                    protocol.RelayID
+	lossWeight, outageCount, episodeCount decayingCount
 	// faultSeenAt is when samples last showed sustained loss or a recurring outage.
 	faultSeenAt protocol.Timestamp
 	// sources made the reports since the last audit ended.
@@ -73,7 +76,10 @@ func (r *watchedRelay) addReport(now protocol.Timestamp, epochLength time.Durati
 	case report.isCutOff():
 		r.lossWeight.add(now, timeConstant, credibility*cutOffWeight)
 	case report.Unavailable:
-		r.outageCount.add(now, timeConstant, credibility)
+		// A restart causes one episode of reports. Later episodes are a sign of recurring outages, or of lateness.
+		if r.outageCount.add(now, timeConstant, credibility); credibility > minReportCredibility && now.Sub(r.episodeCount.updatedAt) > epochLength/10 {
+			r.episodeCount.add(now, epochLength, 1)
+		}
 	case report.isSustained() && report.MissedCount > 2:
 		r.lossWeight.add(now, timeConstant, credibility*departureWeight)
 	case report.isSustained():
@@ -118,7 +124,7 @@ func (r *watchedRelay) getSuspicion(now protocol.Timestamp, epochLength time.Dur
 	timeConstant := getSuspicionTimeConstant(epochLength)
 	outageCount := r.outageCount.getValue(now, timeConstant)
 	suspicion := r.getLossSuspicion(now, epochLength) +
-		outageWeight*min(outageCount, math.Sqrt(min(outageCount, maxOutageReports)))
+		outageWeight*math.Pow(episodeFactor, min(max(0, r.episodeCount.getValue(now, epochLength)-1), maxEpisodeCount))*min(outageCount, math.Sqrt(min(outageCount, maxOutageReports)))
 	if r.reporterCount > 0 {
 		suspicion += unreportedSuspicion * math.Pow(silenceProbability, r.reporterCount-1)
 	}
