@@ -66,7 +66,7 @@ func (e *jurorEvidence) addSample(request SampleRequest, result SampleResult) {
 		failedCount := cmp.Or(result.BehindCount, e.design.getMessageRate(request.StreamIndex)*request.Duration.Seconds())
 		logFactor := math.Log1p(failedCount * e.scale / honestMean)
 		e.addToWindows(&e.failureLogProducts, request.OpenedAt, logFactor)
-		if e.outages.addFailure(request) {
+		if e.outages.addFailure(request, result) {
 			e.excusableLogProducts = append(e.excusableLogProducts, windowValues{})
 		}
 		if e.outages.isExcused(request.OpenedAt) {

@@ -16,6 +16,9 @@ type outageSeries struct {
 	failureCount           int
 	failedStreams          map[protocol.StreamID]bool
 	successes              []success
+	// hasRefusal is true once a failure was a refusal, silence or a declared stall. Late messages then add no stream to
+	// failedStreams, because successes on a healthy stream would split an outage of the others.
+	hasRefusal bool
 	// busiestFailure has the shortest window, and is the sample that a recheck repeats.
 	busiestFailure SampleRequest
 }
@@ -27,15 +30,23 @@ type success struct {
 }
 
 // addFailure reports whether the failure starts an outage.
-func (o *outageSeries) addFailure(request SampleRequest) bool {
-	isStart := o.failureCount == 0 || o.hasEndedBefore(request)
+func (o *outageSeries) addFailure(request SampleRequest, result SampleResult) bool {
+	isLate, compared := result.BehindCount > 0 && !result.IsDeclared, request
+	if isLate && o.hasRefusal {
+		compared = SampleRequest{OpenedAt: request.OpenedAt}
+	}
+	isStart := o.failureCount == 0 || o.hasEndedBefore(compared)
 	if isStart {
-		o.startAt, o.failureCount, o.failedStreams = request.OpenedAt, 0, map[protocol.StreamID]bool{}
+		o.startAt, o.failureCount, o.hasRefusal = request.OpenedAt, 0, false
 		o.successes = slices.DeleteFunc(o.successes, func(served success) bool { return served.openedAt < o.startAt })
 	}
-	o.failedStreams[request.Stream] = true
-	if o.failureCount == 0 || request.Duration < o.busiestFailure.Duration {
-		o.busiestFailure = request
+	if isStart || (!isLate && !o.hasRefusal) {
+		o.failedStreams, o.busiestFailure, o.hasRefusal = map[protocol.StreamID]bool{}, request, !isLate
+	}
+	if !isLate || !o.hasRefusal {
+		if o.failedStreams[request.Stream] = true; request.Duration < o.busiestFailure.Duration {
+			o.busiestFailure = request
+		}
 	}
 	o.failureCount, o.lastFailureAt = o.failureCount+1, max(o.lastFailureAt, request.OpenedAt)
 	return isStart

@@ -160,7 +160,7 @@ func (t *availabilityTest) recordSuccess(now protocol.Timestamp, request SampleR
 }
 
 func (t *availabilityTest) recordFailure(now protocol.Timestamp, request SampleRequest, result SampleResult) {
-	if t.outages.addFailure(request) {
+	if t.outages.addFailure(request, result) {
 		t.excusable, t.declaredStreams = append(t.excusable, outageEvidence{}), map[protocol.StreamID]bool{}
 	}
 	t.start()
