@@ -94,4 +94,4 @@ them exceed the budget.
 ## A check that changed
 A burst_only dropper used to be left out if it escaped *and* had lost under 9%, which is biased, and its measured loss
 was inflated once its subscribers had left (10.4% for one whose streams had 2.7% of their traffic in bursts). It is now left
-out by its streams' share of bursts, whatever became of it. Runs are 300 s longer, so that a late first drop has its three epochs.
+out by its streams' share of bursts, ejected or not. A small bias remains, because that share is counted only until the ejection. Runs are 300 s longer, so that a late first drop has its three epochs.

@@ -98,11 +98,12 @@ func listExperiments() []*experiment {
 			config.Scenario.Relays.LossyLossRate, config.Scenario.Sponsors.Sentinel = adversary.MaxHonestLossRate, false
 		}},
 		{name: "lying-subscribers", runCount: 3, droppers: random, adjust: func(config *world.Config) { config.Scenario.Cartel.SubscriberShare = 0.05 }},
-		{name: "untuned-no-receipts", runCount: 3, droppers: mixed, adjust: func(config *world.Config) { config.Scenario.Subscribers.NoReceiptFraction = 0.25 }},
-		{name: "untuned-tiny-bursts", workload: "tiny_bursts", runCount: 3, droppers: mixed, isExploratory: true, reportsEachRow: true},
-		{name: "untuned-tiny-bursts-60", workload: "tiny_bursts", runCount: 6, droppers: listMixedDroppers(4), isExploratory: true, reportsEachRow: true},
-		{name: "untuned-nearly-idle", workload: "nearly_idle", runCount: 3, droppers: mixed, isExploratory: true, reportsEachRow: true},
-		{name: "untuned-no-subscribers", workload: "no_subscribers", runCount: 3, droppers: mixed, isExploratory: true, reportsEachRow: true},
+		{name: "workload-no-receipts", runCount: 3, droppers: mixed, adjust: func(config *world.Config) { config.Scenario.Subscribers.NoReceiptFraction = 0.25 }},
+		{name: "workload-tiny-bursts", workload: "tiny_bursts", runCount: 3, droppers: mixed, isExploratory: true, reportsEachRow: true},
+		{name: "workload-tiny-bursts-60", workload: "tiny_bursts", runCount: 6, droppers: listMixedDroppers(4), isExploratory: true, reportsEachRow: true},
+		{name: "workload-nearly-idle", workload: "nearly_idle", runCount: 3, droppers: mixed, isExploratory: true, reportsEachRow: true},
+		{name: "workload-large-messages", workload: "large_messages", runCount: 3, droppers: mixed, isExploratory: true, reportsEachRow: true},
+		{name: "workload-no-subscribers", workload: "no_subscribers", runCount: 3, droppers: mixed, isExploratory: true, reportsEachRow: true},
 	}
 	for _, pattern := range []scenario.LossPattern{scenario.LossIndependent, scenario.LossOneBurst, scenario.LossOneStream, scenario.LossOneSubscriber} {
 		experiments = append(experiments, &experiment{name: fmt.Sprint("honest-", pattern), runCount: 2, adjust: func(config *world.Config) {

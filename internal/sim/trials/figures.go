@@ -52,7 +52,7 @@ func hasRequiredOutcome(dropper *world.DropperResult, window time.Duration) bool
 }
 
 // isOutOfScope reports whether a dropper is a burst_only one whose streams had too few bursts for it to lose 10%,
-// whatever became of it, or one that was not ejected in time and lost no more than an honest relay may.
+// ejected or not, or one that was not ejected in time and lost no more than an honest relay may.
 func isOutOfScope(dropper *world.DropperResult, window time.Duration) bool {
 	if dropper.Table.Strategy == scenario.StrategyBurstOnly && dropper.BurstShare < minBurstShare {
 		return true

@@ -76,7 +76,7 @@ type DropperResult struct {
 	OwedPerS float64
 	// OwedCount and DroppedCount count the deliveries to the subscribers at the relay, from the first drop on.
 	OwedCount, DroppedCount int
-	// BurstShare is the share of the deliveries that it owed in the three epochs from its first drop, to subscribers that
+	// BurstShare is the share of the deliveries that it owed from its first drop to its ejection, at most three epochs, to subscribers that
 	// left it too, that came in bursts. It is set only for burst_only, which cannot drop more.
 	BurstShare  float64
 	HasDropped  bool
