@@ -118,7 +118,7 @@ func (m *Member) fabricateSamples(now protocol.Timestamp, missCount uint32) *api
 	}
 	return &apiv1.SampleSummary{
 		StartedAtMs: int64(now.Add(-m.epochLength / 4)), EndedAtMs: int64(now),
-		SampleCount: 200, MissCount: missCount, HonestMeanMillis: 2000,
+		SampleCount: 200, MissCount: missCount,
 		Commitment: commitment, MessageCount: math.MaxUint32,
 	}
 }

@@ -79,7 +79,7 @@ func (f *forger) forgeSentinelRecord(ctx context.Context) bool {
 	peers := f.listPeers(ctx)
 	return len(peers) > 0 && f.isAccepted(ctx, &apiv1.SentinelRecord{
 		AccusedId: uint32(peers[0].RelayID), Charge: apiv1.Charge_CHARGE_DROPPING,
-		Samples: &apiv1.SampleSummary{SampleCount: 1000, MissCount: 500, HonestMeanMillis: 10_000},
+		Samples: &apiv1.SampleSummary{SampleCount: 1000, MissCount: 500},
 	})
 }
 
