@@ -38,6 +38,7 @@ is the design on paper that preceded the code.
 | Interfaces | [stream-lists](stream-lists.md) | Which spellings of CSV and TOML files are accepted or refused |
 | | [web-clients](web-clients.md) | A dashboard without scripts; repairs in the browser subscriber |
 | Testing | [ledger-simulation](ledger-simulation.md) | A seeded simulation that checks each message, proven by planted bugs |
+| | [audit-soundness](audit-soundness.md) | Monte Carlo tests of the tail bounds, the faults that they found, and what remains |
 | | [robustness-check](robustness-check.md) | A history checker over real processes, and what it found |
 | | [subscriber-model](subscriber-model.md) | The trials and the library share one set of failover rules; reports stay at `T/10` |
 | | [simulator-ground-truth](simulator-ground-truth.md) | Owed messages derive from the seed; machines coordinate through the ledger |

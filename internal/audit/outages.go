@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,13 +15,19 @@ type outageSeries struct {
 	// The fields describe the last outage.
 	startAt, lastFailureAt protocol.Timestamp
 	failureCount           int
-	failedStreams          map[protocol.StreamID]bool
+	failedStreams          map[protocol.StreamID]*streamFailures
 	successes              []success
 	// hasRefusal is true once a failure was a refusal, silence or a declared stall. Late messages then add no stream to
 	// failedStreams, because successes on a healthy stream would split an outage of the others.
 	hasRefusal bool
 	// busiestFailure has the shortest window, and is the sample that a recheck repeats.
 	busiestFailure SampleRequest
+}
+
+// streamFailures summarizes one stream's failures in an outage by their opening times.
+type streamFailures struct {
+	count           int
+	firstAt, lastAt protocol.Timestamp
 }
 
 // success is a sample in which the accused delivered, or stated a head above, a message.
@@ -41,10 +48,12 @@ func (o *outageSeries) addFailure(request SampleRequest, result SampleResult) bo
 		o.successes = slices.DeleteFunc(o.successes, func(served success) bool { return served.openedAt < o.startAt })
 	}
 	if isStart || (!isLate && !o.hasRefusal) {
-		o.failedStreams, o.busiestFailure, o.hasRefusal = map[protocol.StreamID]bool{}, request, !isLate
+		o.failedStreams, o.busiestFailure, o.hasRefusal = map[protocol.StreamID]*streamFailures{}, request, !isLate
 	}
 	if !isLate || !o.hasRefusal {
-		if o.failedStreams[request.Stream] = true; request.Duration < o.busiestFailure.Duration {
+		failures := cmp.Or(o.failedStreams[request.Stream], &streamFailures{firstAt: request.OpenedAt})
+		failures.count, failures.firstAt, failures.lastAt = failures.count+1, min(failures.firstAt, request.OpenedAt), max(failures.lastAt, request.OpenedAt)
+		if o.failedStreams[request.Stream] = failures; request.Duration < o.busiestFailure.Duration {
 			o.busiestFailure = request
 		}
 	}
@@ -60,14 +69,37 @@ func (o *outageSeries) hasEndedBefore(failure SampleRequest) bool {
 		if served.openedAt.Sub(o.startAt) < margin || served.openedAt >= failure.OpenedAt {
 			continue
 		}
-		if o.failedStreams[served.stream] && served.openedAt.Sub(o.lastFailureAt) >= margin {
+		if o.failedStreams[served.stream] != nil && served.openedAt.Sub(o.lastFailureAt) >= margin {
 			recoveryCount++
 		}
-		if o.failedStreams[served.stream] || (served.stream == failure.Stream && failure.OpenedAt.Sub(served.openedAt) >= margin) {
+		if o.failedStreams[served.stream] != nil || (served.stream == failure.Stream && failure.OpenedAt.Sub(served.openedAt) >= margin) {
 			contradictionCount++
 		}
 	}
-	return recoveryCount >= recoverySampleCount || contradictionCount >= max(recoverySampleCount, o.failureCount*2/3)
+	hasEnded := recoveryCount >= recoverySampleCount || contradictionCount >= max(recoverySampleCount, o.failureCount*2/3)
+	return hasEnded && !o.isPartialOutage()
+}
+
+// isPartialOutage reports whether half of the failures are on streams that were never served, and kept failing while
+// others were. Successes on streams that failed only briefly then do not end the outage.
+func (o *outageSeries) isPartialOutage() bool {
+	margin, isServed := scaleDuration(o.epochLength, recoveryEpochFraction), map[protocol.StreamID]bool{}
+	for _, served := range o.successes {
+		if served.openedAt.Sub(o.startAt) >= margin {
+			isServed[served.stream] = true
+		}
+	}
+	var totalCount, unservedCount int
+	for stream, failures := range o.failedStreams {
+		totalCount += failures.count
+		isBetweenFailures := func(served success) bool {
+			return failures.firstAt < served.openedAt && served.openedAt < failures.lastAt
+		}
+		if failures.count > 1 && !isServed[stream] && slices.ContainsFunc(o.successes, isBetweenFailures) {
+			unservedCount += failures.count
+		}
+	}
+	return 2*unservedCount >= totalCount
 }
 
 func (o *outageSeries) addSuccess(request SampleRequest) {

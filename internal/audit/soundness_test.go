@@ -115,6 +115,29 @@ func TestPermittedOutageAfterOtherFailuresIsExcused(t *testing.T) {
 	}
 }
 
+// A failure on a healthy stream, and the successes that follow it, must not split the outage of the other streams.
+func TestPartitionFromSomePublishersAmongOtherFailuresIsExcused(t *testing.T) {
+	stall := func(epochs float64, stream protocol.StreamID) float64 {
+		if stream%5 != 0 {
+			return 0
+		}
+		return newIntervalCondition(0.2, 1.2)(epochs, stream)
+	}
+	late, refused := newConstantCondition(HonestLossFraction), newConstantCondition(HonestLossFraction/2)
+	for name, accused := range map[string]honestRelay{
+		"late messages, 5 equal streams":    {target: newUniformTarget(5), stall: stall, delay: late},
+		"late messages, 20 unequal streams": {target: newTarget(), stall: stall, delay: late},
+		"refusals, 5 equal streams":         {target: newUniformTarget(5), stall: stall, refuse: refused},
+		"refusals, 20 unequal streams":      {target: newTarget(), stall: stall, refuse: refused},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			requireTailBound(t, 40, accused.getSentinelLogEvidence)
+			requireTailBound(t, 500, func(seed int) float64 { return accused.getJurorLogEvidence(seed, unavailable) })
+		})
+	}
+}
+
 func TestPermittedOutageFourEpochsAfterASuspensionIsNotChronic(t *testing.T) {
 	courtCase := newCase(jury, dropping)
 	courtCase.PriorCaseCount, courtCase.PriorSuspensionCount = 1, 1
