@@ -12,7 +12,7 @@ import (
 )
 
 // InsecureCurve implements beacon.Curve with points that are their own discrete logarithms modulo 2^61 - 1.
-// Sharing, resharing and signing follow the same algebra as on BLS12-381, so a wrong share or message still fails
+// Sharing and signing follow the same algebra as on BLS12-381, so a wrong share or message still fails
 // verification, but a public key reveals its secret.
 type InsecureCurve struct{}
 

@@ -14,15 +14,8 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-const (
-	// queryTimeout bounds each wait of a query, also when its caller set no deadline.
-	queryTimeout = 10 * time.Second
-	// maxConcurrentScans bounds the cores, and the share of the state's lock, that one queue of lists and
-	// searches can take.
-	maxConcurrentScans = 2
-	// maxConcurrentArchiveQueries bounds memory: a settlement with its charges decodes to about 15 MB.
-	maxConcurrentArchiveQueries = 8
-)
+// queryTimeout bounds each wait of a query, also when its caller set no deadline.
+const queryTimeout = 10 * time.Second
 
 // service implements the ledger API. Its methods are in the service_*.go files.
 type service struct {
@@ -108,31 +101,4 @@ func scanState[Response any](ctx context.Context, s *service, query func(*state.
 	defer release()
 	s.ledger.read(func(ledger *state.State) { response, err = query(ledger) })
 	return response, err
-}
-
-// scanSlots keeps a queue for trusted keys, because issuers, sentinels and publishers need lists to work.
-type scanSlots struct{ shared, trusted *semaphore.Weighted }
-
-func newScanSlots() scanSlots {
-	return scanSlots{shared: semaphore.NewWeighted(maxConcurrentScans), trusted: semaphore.NewWeighted(maxConcurrentScans)}
-}
-
-func (s scanSlots) acquire(ctx context.Context, holder quotaHolder) (release func(), err error) {
-	slots := s.shared
-	if holder.class == trustedSigner {
-		slots = s.trusted
-	}
-	if err := acquireSlot(ctx, slots, "list and search"); err != nil {
-		return nil, err
-	}
-	return func() { slots.Release(1) }, nil
-}
-
-func acquireSlot(ctx context.Context, slots *semaphore.Weighted, kind string) error {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	if err := slots.Acquire(ctx, 1); err != nil {
-		return newError(connect.CodeResourceExhausted, "node is busy with other %s calls: %w", kind, err)
-	}
-	return nil
 }

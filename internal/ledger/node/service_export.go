@@ -12,6 +12,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 )
 
+// chunkBytes is the size of the write buffer behind each FileChunk.
 const chunkBytes = 256 << 10
 
 // waitForCheckpoint returns a signed checkpoint that covers at least recordCount records, within about one round.

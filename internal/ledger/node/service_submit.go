@@ -115,8 +115,8 @@ func (s *service) screenOnState(batch *submission, isCurrent bool) (needsCurrent
 			refusal := transaction.CheckLifetime(checked.Body, now)
 			if batch.classes[index] = classifySigner(ledger, checked.Signer); batch.classes[index] == unknownSigner {
 				refusal = transaction.Reject(transaction.Unauthorized, "signer %s has no account and no role on this ledger", checked.Signer)
-			} else if expiresAt := protocol.Timestamp(checked.Body.ExpiresAtMs); expiresAt < ledger.GetTime() {
-				refusal = transaction.Reject(transaction.Expired, "expires_at_ms is %d, ledger time is %d", expiresAt, ledger.GetTime())
+			} else if err := ledger.CheckExpiry(checked.Body); err != nil {
+				refusal = err
 			} else if refusal == nil {
 				refusal = ledger.CheckFee(checked)
 			}

@@ -14,8 +14,12 @@ import (
 // maxLaunchDelayMs catches a launch time in the wrong unit, which could never be corrected.
 const maxLaunchDelayMs = 366 * 24 * 3600 * 1000
 
+func (s *State) isAdminKey(key identity.PublicKey) bool {
+	return bytes.Equal(key[:], s.genesis.AdminKey)
+}
+
 func (s *State) checkAdmin(signer identity.PublicKey) error {
-	if !bytes.Equal(signer[:], s.genesis.AdminKey) {
+	if !s.isAdminKey(signer) {
 		return transaction.Reject(transaction.Unauthorized, "signer %s is not the admin key %x", signer, s.genesis.AdminKey)
 	}
 	return nil

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -15,10 +14,12 @@ import (
 // that a role has for each epoch length, or else with a fee that is burned. journal/transaction-fees.md has the
 // measurements behind the allowances.
 const (
+	// A relay's node key has nodeAllowanceUnits and its owner key ownerAllowanceUnits, until the relay is withdrawn.
 	nodeAllowanceUnits  = 128
 	ownerAllowanceUnits = 32
 	// sponsorAllowanceUnits, for a sponsor's own key and for its service key, covers the largest CreateStreams.
-	sponsorAllowanceUnits   = 4096
+	sponsorAllowanceUnits = 4096
+	// publisherAllowanceUnits is for a key that publishes at least one stream.
 	publisherAllowanceUnits = 256
 	// Those three keys have streamAllowanceUnits more for each stream: enough for a separate report on every tick.
 	streamAllowanceUnits = 32
@@ -56,7 +57,7 @@ func (s *State) chargeFee(checked transaction.Checked) error {
 // the allowances by admitting sponsors, pays neither.
 func (s *State) selectPayment(checked transaction.Checked) (allowanceUnits, fee uint64, err error) {
 	signer, unitCount := checked.Signer, checked.CountFeeUnits()
-	if bytes.Equal(signer[:], s.genesis.AdminKey) {
+	if s.isAdminKey(signer) {
 		return 0, 0, nil
 	}
 	// A transfer can create an account, so a free one would let the account table grow with every epoch.

@@ -13,8 +13,8 @@ const (
 	// lets it move to another ledger node when its own fails.
 	missedIntervalLimit = 3
 	failoverMs          = 3000
-	// A seal that is over ledgerOutageMs late follows an interruption, also under the same leader.
-	ledgerOutageMs = 2000
+	// A seal that is over interruptionDelayMs late follows an interruption, also under the same leader.
+	interruptionDelayMs = 2000
 )
 
 // RecordPresence notes that a ledger node heard from each of relayIDs. It ignores unknown and departed relays.

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -83,7 +82,7 @@ func (s *State) IsKnownSigner(key identity.PublicKey) bool {
 
 // IsTrustedKey reports whether key is the admin's, or the own, service or publisher key of an admitted sponsor.
 func (s *State) IsTrustedKey(key identity.PublicKey) bool {
-	return s.sponsorsByKey[key] != nil || s.streamsByPublisher[key] != nil || bytes.Equal(key[:], s.genesis.AdminKey)
+	return s.sponsorsByKey[key] != nil || s.streamsByPublisher[key] != nil || s.isAdminKey(key)
 }
 
 // GetSponsorCount returns the highest sponsor ID.

@@ -15,7 +15,7 @@ const maxEpochsPerSeal = 8
 // the last one settled and the following seals continue from there.
 func (s *State) SealRound(now protocol.Timestamp) Outcome {
 	s.header.SealedRound++
-	if int64(now)-s.header.TimeMs > s.parameters.RoundMs+ledgerOutageMs {
+	if int64(now)-s.header.TimeMs > s.parameters.RoundMs+interruptionDelayMs {
 		s.RecordInterruption()
 	}
 	previousTimeMs := s.header.TimeMs

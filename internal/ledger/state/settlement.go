@@ -34,6 +34,7 @@ type servicePeriod struct {
 	fraction int64
 }
 
+// fractionScale is the denominator of the fixed-point fractions of one unit of money.
 const fractionScale = 1 << 20
 
 // settleEpoch charges every stream and makes at most one payment to each relay. No record can make it fail.

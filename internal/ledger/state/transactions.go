@@ -32,8 +32,8 @@ func (s *State) ApplyChecked(checked transaction.Checked) Outcome {
 		}
 		return Outcome{Result: first.getRepeatResult(body, actionHash), Unchanged: !isExtended}
 	}
-	if body.ExpiresAtMs < s.header.TimeMs {
-		return newRefusal(transaction.Reject(transaction.Expired, "expires_at_ms is %d, ledger time is %d", body.ExpiresAtMs, s.header.TimeMs))
+	if err := s.CheckExpiry(body); err != nil {
+		return newRefusal(err)
 	}
 	result, feeError := s.chargeAndApply(checked)
 	if feeError != nil {
@@ -43,6 +43,14 @@ func (s *State) ApplyChecked(checked transaction.Checked) Outcome {
 	s.requests.remember(key, entry, body.ExpiresAtMs)
 	s.pending.Result = entry.getResult()
 	return s.takeOutcome()
+}
+
+// CheckExpiry returns a *transaction.Rejection when body expired before the ledger's time.
+func (s *State) CheckExpiry(body *apiv1.TransactionBody) error {
+	if body.ExpiresAtMs < s.header.TimeMs {
+		return transaction.Reject(transaction.Expired, "expires_at_ms is %d, ledger time is %d", body.ExpiresAtMs, s.header.TimeMs)
+	}
+	return nil
 }
 
 // chargeAndApply returns a nil result for an accepted action without IDs. After a feeError nothing has changed.

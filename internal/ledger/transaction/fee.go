@@ -7,7 +7,7 @@ const (
 	BytesPerFeeUnit = 256
 	// EnvelopeSize is what a Transaction adds to a body of under 128 bytes: the key, the signature and three tags.
 	EnvelopeSize = 102
-
+	// unitFeesPerMinStake is the ratio of min_stake to the fee of one unit.
 	unitFeesPerMinStake = 1000
 )
 

@@ -8,45 +8,16 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/streamjury/streamjury/internal/identity"
-	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
-	"github.com/streamjury/streamjury/internal/protocol"
 )
-
-// signerClass decides whether, and against which limit, a signer's transactions enter the log.
-type signerClass int
-
-const (
-	// unknownSigner has no account and no role. Its transactions never enter the log.
-	unknownSigner signerClass = iota
-	// smallAccount holds less than the minimum stake. Such accounts cost almost nothing to create, so all of them
-	// share one rate limit.
-	smallAccount
-	// fundedSigner holds the minimum stake, or runs or owns a relay. It has a rate limit of its own.
-	fundedSigner
-	// trustedSigner is the admin, or a sponsor's own, service or publisher key. No amount of money makes a key one.
-	trustedSigner
-)
-
-func classifySigner(ledger *state.State, key identity.PublicKey) signerClass {
-	switch {
-	case ledger.IsTrustedKey(key):
-		return trustedSigner
-	case ledger.GetBalance(key) >= protocol.Amount(ledger.GetParameters().MinStake):
-		return fundedSigner
-	case !ledger.IsKnownSigner(key):
-		return unknownSigner
-	case ledger.GetRelayIDByNodeKey(key) != 0, len(ledger.GetRelayIDsByOwner(key)) > 0:
-		return fundedSigner
-	}
-	return smallAccount
-}
 
 const (
 	// signerLimiterCapacity exceeds the number of signers that can be near their limit at once.
 	signerLimiterCapacity = 1 << 16
-	signerBurstSeconds    = 4
-	bytesPerRateToken     = 256
+	// signerBurstSeconds of a signer's rate may arrive at once.
+	signerBurstSeconds = 4
+	// A transaction costs one token, and one more for each bytesPerRateToken of its body.
+	bytesPerRateToken = 256
 	// lifetimePerRateToken bounds the memory of one signer's requests, which the state keeps until they expire.
 	lifetimePerRateToken = 2 * transaction.DefaultLifetime
 )
