@@ -26,8 +26,8 @@ func (s *Subscription) recordOutcome(outcome dialOutcome) *link {
 		s.getRecord(relay).failedAt = time.Now()
 	}
 	opened := outcome.link
-	if opened != nil && opened.proofErr != nil {
-		s.client.config.Logger.Debug("refusing relay", "stream", s.grant.stream, "relay", opened.relayID, "cause", opened.proofErr)
+	if opened != nil && opened.proofError != nil {
+		s.client.config.Logger.Debug("refusing relay", "stream", s.grant.stream, "relay", opened.relayID, "cause", opened.proofError)
 		opened.closeConnection()
 		s.reportInvalidProof(opened.relay)
 		return nil

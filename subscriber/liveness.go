@@ -12,6 +12,7 @@ import (
 const (
 	// minReadTimeout lets a read find data that is already waiting.
 	minReadTimeout = 10 * time.Millisecond
+	// minPongTimeout, plus the hedge delay, is the wait for a Pong before another relay is dialed.
 	minPongTimeout = 500 * time.Millisecond
 	// firstStallDelay gives a stalled relay the time to finish a repair of its own.
 	firstStallDelay = 250 * time.Millisecond

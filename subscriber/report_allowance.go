@@ -6,6 +6,7 @@ import (
 	"golang.org/x/time/rate"
 )
 
+// A reportAllowance refills at reportsPerEpoch, and holds at most reportBurst.
 const (
 	reportsPerEpoch = 120
 	reportBurst     = 32

@@ -22,6 +22,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
+// readBufferSize is the number of bytes that one read of the export requests.
 const readBufferSize = 256 << 10
 
 // Hash is a SHA-256 digest. It prints, and encodes to JSON, in hexadecimal.

@@ -10,6 +10,7 @@ import (
 // maxEvictedRunEnds bounds the runEnds below the floor. They let a subscriber report a loss that it cannot repair.
 const maxEvictedRunEnds = 16
 
+// runEnd is the last message before a jump in sequence numbers, which a restart of the publisher causes.
 type runEnd struct {
 	sequence protocol.Sequence
 	proof    wire.HeadProof
@@ -54,11 +55,14 @@ func (h *history) findProof(until protocol.Sequence) wire.HeadProof {
 		}
 		return proof
 	}
-	if count := sort.Search(len(h.runEnds), func(index int) bool { return h.runEnds[index].sequence > until }); proof == nil && count > 0 {
+	if proof != nil {
+		return proof
+	}
+	if count := sort.Search(len(h.runEnds), func(index int) bool { return h.runEnds[index].sequence > until }); count > 0 {
 		return h.runEnds[count-1].proof
 	}
-	if proof == nil && h.checkpoint != nil {
+	if h.checkpoint != nil {
 		return wire.NewHeadProof(h.checkpoint)
 	}
-	return proof
+	return nil
 }

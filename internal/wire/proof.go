@@ -16,6 +16,7 @@ var ErrInvalidProof = errors.New("invalid head proof")
 // the publisher had reached the frame's sequence number before the proof was sent, whatever any clock says.
 type HeadProof []byte
 
+// proofSize is the length of every HeadProof that is not empty.
 const proofSize = HeaderSize + messageOverhead + sha256.Size
 
 // ProvenHead is the content of a HeadProof. The zero value stands for an absent proof.

@@ -33,8 +33,10 @@ func TestSignedValuesMatchVersion1(t *testing.T) {
 	encodedTransaction, err := transaction.Sign(signerKey, network, body).MarshalVT()
 	require.NoError(t, err)
 
+	message := wire.Message{Stream: 22, Sequence: 24, Previous: 23, PublishedAtMicros: 25, Payload: []byte{26}}
 	actual, err := json.MarshalIndent(map[string][]byte{
 		"checkpoint_frame": wire.SignCheckpoint(signerKey, network, 18, 19, 21, time.UnixMicro(20)),
+		"head_proof":       wire.NewHeadProof(wire.SignMessage(signerKey, network, message)),
 		"join_proof":       transaction.SignJoinProof(signerKey, network, subscriberKey.Public()),
 		"receipt_frame":    wire.EncodeControl(wire.TypeReceipt, receipt),
 		"subscribe_frame":  wire.EncodeControl(wire.TypeSubscribe, &apiv1.Subscribe{Ticket: issued, AfterSequence: 21}),
