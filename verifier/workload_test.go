@@ -155,7 +155,7 @@ func (w *workload) newSamples(missCount uint32) *apiv1.SampleSummary {
 	commitment := fmt.Appendf(nil, "%016x%016x", w.random.Uint64(), w.random.Uint64())
 	return &apiv1.SampleSummary{
 		StartedAtMs: now - 60_000, EndedAtMs: now, SampleCount: 40 + missCount, MissCount: missCount,
-		HonestMeanMillis: 6000, MessageCount: 120, Commitment: commitment,
+		MessageCount: 120, Commitment: commitment,
 	}
 }
 

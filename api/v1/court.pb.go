@@ -644,8 +644,6 @@ type SampleSummary struct {
 	SampleCount      uint32                 `protobuf:"varint,3,opt,name=sample_count,json=sampleCount,proto3" json:"sample_count,omitempty"`
 	MissCount        uint32                 `protobuf:"varint,4,opt,name=miss_count,json=missCount,proto3" json:"miss_count,omitempty"`
 	UnavailableCount uint32                 `protobuf:"varint,5,opt,name=unavailable_count,json=unavailableCount,proto3" json:"unavailable_count,omitempty"`
-	// 1,000 times the largest expected miss count of a relay that loses 1% of one epoch's deliveries.
-	HonestMeanMillis uint64 `protobuf:"varint,6,opt,name=honest_mean_millis,json=honestMeanMillis,proto3" json:"honest_mean_millis,omitempty"`
 	// Hash of the auditor's sample list.
 	Commitment []byte `protobuf:"bytes,7,opt,name=commitment,proto3" json:"commitment,omitempty"`
 	// Audit messages that the samples cost. The rest of a juror's budget returns to the court.
@@ -719,13 +717,6 @@ func (x *SampleSummary) GetMissCount() uint32 {
 func (x *SampleSummary) GetUnavailableCount() uint32 {
 	if x != nil {
 		return x.UnavailableCount
-	}
-	return 0
-}
-
-func (x *SampleSummary) GetHonestMeanMillis() uint64 {
-	if x != nil {
-		return x.HonestMeanMillis
 	}
 	return 0
 }
@@ -848,7 +839,7 @@ type Panel struct {
 	// The relay in each seat; empty until beacon_round is revealed.
 	Seats     []uint32 `protobuf:"varint,6,rep,packed,name=seats,proto3" json:"seats,omitempty"`
 	DrawnAtMs int64    `protobuf:"varint,7,opt,name=drawn_at_ms,json=drawnAtMs,proto3" json:"drawn_at_ms,omitempty"`
-	// Votes are refused once this round is sealed. It moves earlier when a majority has voted to eject.
+	// Votes are refused once this round is sealed. It moves earlier once a majority has voted to eject, or few seats have yet to vote.
 	DeadlineRound uint64 `protobuf:"varint,8,opt,name=deadline_round,json=deadlineRound,proto3" json:"deadline_round,omitempty"`
 	// Audit messages that the holder of one seat may spend.
 	SeatMessageBudget uint32  `protobuf:"varint,9,opt,name=seat_message_budget,json=seatMessageBudget,proto3" json:"seat_message_budget,omitempty"`
@@ -1764,15 +1755,14 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\n" +
 	"accused_id\x18\x01 \x01(\rR\taccusedId\x12-\n" +
 	"\x06charge\x18\x02 \x01(\x0e2\x15.streamjury.v1.ChargeR\x06charge\x126\n" +
-	"\asamples\x18\x03 \x01(\v2\x1c.streamjury.v1.SampleSummaryR\asamples\"\x8e\x03\n" +
+	"\asamples\x18\x03 \x01(\v2\x1c.streamjury.v1.SampleSummaryR\asamples\"\xe0\x02\n" +
 	"\rSampleSummary\x12\"\n" +
 	"\rstarted_at_ms\x18\x01 \x01(\x03R\vstartedAtMs\x12\x1e\n" +
 	"\vended_at_ms\x18\x02 \x01(\x03R\tendedAtMs\x12!\n" +
 	"\fsample_count\x18\x03 \x01(\rR\vsampleCount\x12\x1d\n" +
 	"\n" +
 	"miss_count\x18\x04 \x01(\rR\tmissCount\x12+\n" +
-	"\x11unavailable_count\x18\x05 \x01(\rR\x10unavailableCount\x12,\n" +
-	"\x12honest_mean_millis\x18\x06 \x01(\x04R\x10honestMeanMillis\x12\x1e\n" +
+	"\x11unavailable_count\x18\x05 \x01(\rR\x10unavailableCount\x12\x1e\n" +
 	"\n" +
 	"commitment\x18\a \x01(\fR\n" +
 	"commitment\x12#\n" +

@@ -96,7 +96,6 @@ func (m *SampleSummary) CloneVT() *SampleSummary {
 	r.SampleCount = m.SampleCount
 	r.MissCount = m.MissCount
 	r.UnavailableCount = m.UnavailableCount
-	r.HonestMeanMillis = m.HonestMeanMillis
 	r.MessageCount = m.MessageCount
 	r.ConcealedCount = m.ConcealedCount
 	r.LogEvidenceMillis = m.LogEvidenceMillis
@@ -565,9 +564,6 @@ func (this *SampleSummary) EqualVT(that *SampleSummary) bool {
 		return false
 	}
 	if this.UnavailableCount != that.UnavailableCount {
-		return false
-	}
-	if this.HonestMeanMillis != that.HonestMeanMillis {
 		return false
 	}
 	if string(this.Commitment) != string(that.Commitment) {
@@ -1382,11 +1378,6 @@ func (m *SampleSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Commitment)))
 		i--
 		dAtA[i] = 0x3a
-	}
-	if m.HonestMeanMillis != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HonestMeanMillis))
-		i--
-		dAtA[i] = 0x30
 	}
 	if m.UnavailableCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnavailableCount))
@@ -2430,9 +2421,6 @@ func (m *SampleSummary) SizeVT() (n int) {
 	}
 	if m.UnavailableCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnavailableCount))
-	}
-	if m.HonestMeanMillis != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.HonestMeanMillis))
 	}
 	l = len(m.Commitment)
 	if l > 0 {
@@ -3491,25 +3479,6 @@ func (m *SampleSummary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnavailableCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HonestMeanMillis", wireType)
-			}
-			m.HonestMeanMillis = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HonestMeanMillis |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -162,7 +162,7 @@ func (f *fixture) waitForAssignment() {
 // convictRelay closes case 1 with an ejection.
 func (f *fixture) convictRelay() {
 	ctx, now := f.NewContext(), time.Now().UnixMilli()
-	samples := &apiv1.SampleSummary{StartedAtMs: now - 94_000, EndedAtMs: now, SampleCount: 1050, MissCount: 105, HonestMeanMillis: 60_000}
+	samples := &apiv1.SampleSummary{StartedAtMs: now - 94_000, EndedAtMs: now, SampleCount: 1050, MissCount: 105}
 	f.Submit(f.sponsor.ServiceKey, transaction.NewBody(&apiv1.SentinelRecord{AccusedId: ejectedRelayID, Charge: apiv1.Charge_CHARGE_DROPPING, Samples: samples}))
 	f.WaitUntil("case 1 closes", func() bool {
 		record, err := f.Client.GetCase(ctx, 1)
@@ -182,7 +182,7 @@ func (f *fixture) castVotes(ctx context.Context, record *apiv1.Case) {
 	for _, jurorID := range seats {
 		ballot := &apiv1.CastVote{
 			CaseId: record.Id, PanelIndex: uint32(panelIndex), Finding: apiv1.Finding_FINDING_GUILTY, ObservedLoss: true,
-			Samples: &apiv1.SampleSummary{StartedAtMs: now - 8000, EndedAtMs: now, SampleCount: 50 + jurorID%20, MissCount: 3 + jurorID%5, HonestMeanMillis: 600},
+			Samples: &apiv1.SampleSummary{StartedAtMs: now - 8000, EndedAtMs: now, SampleCount: 50 + jurorID%20, MissCount: 3 + jurorID%5},
 		}
 		if jurorID == seats[0] {
 			ballot.Finding, ballot.ObservedLoss, ballot.Samples = apiv1.Finding_FINDING_INNOCENT, false, nil

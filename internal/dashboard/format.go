@@ -22,13 +22,12 @@ var numberPrinter = message.NewPrinter(language.English)
 
 func newFormatFunctions(parameters *apiv1.Parameters) template.FuncMap {
 	return template.FuncMap{
-		"formatNumber":     formatNumber,
-		"formatTime":       formatTime,
-		"formatDuration":   formatDuration,
-		"formatElapsed":    func(startMs, endMs int64) string { return formatDuration(endMs - startMs) },
-		"formatEnum":       formatEnum,
-		"formatHex":        hex.EncodeToString,
-		"formatThousandth": func(thousandths uint64) string { return fmt.Sprintf("%.2f", float64(thousandths)/1000) },
+		"formatNumber":   formatNumber,
+		"formatTime":     formatTime,
+		"formatDuration": formatDuration,
+		"formatElapsed":  func(startMs, endMs int64) string { return formatDuration(endMs - startMs) },
+		"formatEnum":     formatEnum,
+		"formatHex":      hex.EncodeToString,
 		"formatRate": func(countPerEpoch uint64) string {
 			return formatCompact(float64(countPerEpoch) * 1000 / float64(parameters.EpochMs))
 		},
