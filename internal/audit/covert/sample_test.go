@@ -174,4 +174,5 @@ func TestFloodOfRetainedMessagesEndsTheSample(t *testing.T) {
 	result := f.takeSample(t, plain)
 	require.Equal(t, audit.OutcomeUnavailable, result.Outcome)
 	require.Less(t, result.Cost, 2*minFloodCount)
+	require.GreaterOrEqual(t, f.meteredDeliveryCount.Load(), int64(200), "the flood is metered although the audit does not pay for it")
 }

@@ -94,6 +94,29 @@ func (s *subscription) abort() {
 	_ = s.connection.CloseWrite()
 }
 
+// drainDeliveries meters the messages in flight, which are no evidence. At most maxIdleFrames of them add to the
+// sample's cost, and none after a flood, or a relay could spend an audit's budget.
+func (s *subscription) drainDeliveries() {
+	s.unsubscribe()
+	s.connection.SetReadDeadline(time.Now().Add(drainTimeout))
+	maxCount := s.deliveryCount
+	if !s.isFlooded() && s.idleFrameCount <= maxIdleFrames {
+		maxCount += maxIdleFrames
+	}
+	for frame, err := s.connection.ReadFrame(); err == nil; frame, err = s.connection.ReadFrame() {
+		s.meterDelivery(frame)
+	}
+	s.deliveryCount = min(s.deliveryCount, maxCount)
+}
+
+func (s *subscription) meterDelivery(frame wire.Frame) {
+	if frame.Type() == wire.TypeMessage {
+		s.deliveryCount++
+		s.unmeteredBytes.Add(-int64(len(frame)))
+		s.sampler.RecordTraffic(audit.KindDelivery, 1, len(frame))
+	}
+}
+
 // meterOverhead records the bytes that no delivery accounts for.
 func (s *subscription) meterOverhead() {
 	s.sampler.RecordTraffic(audit.KindSubscription, 0, max(0, int(s.unmeteredBytes.Swap(0))))
@@ -102,10 +125,8 @@ func (s *subscription) meterOverhead() {
 // finish closes the connection and returns its cost in messages.
 func (s *subscription) finish() int {
 	if s.connection != nil {
-		// The messages in flight are no evidence, but the relay sent them. One that floods has spent enough.
-		if !s.isDrained && !s.isFlooded() && s.idleFrameCount <= maxIdleFrames {
-			s.unsubscribe()
-			_ = s.readUntil(time.Now().Add(drainTimeout), nil)
+		if !s.isDrained {
+			s.drainDeliveries()
 		}
 		s.stopWatch()
 		s.connection.Close()
@@ -226,11 +247,7 @@ func (s *subscription) isFlooded() bool {
 
 // handleMessage treats an invalid message as not delivered, so that the next stated head reveals a miss.
 func (s *subscription) handleMessage(frame wire.Frame) {
-	if frame.Type() == wire.TypeMessage {
-		s.deliveryCount++
-		s.unmeteredBytes.Add(-int64(len(frame)))
-		s.sampler.RecordTraffic(audit.KindDelivery, 1, len(frame))
-	}
+	s.meterDelivery(frame)
 	message, err := frame.DecodeMessage()
 	if err != nil || uint32(message.Stream) != s.grant.ticket.GetStreamId() || message.Sequence <= s.trace.GetHead() ||
 		!frame.VerifySignature(s.grant.publisherKey, s.sampler.config.Network) {
