@@ -22,6 +22,7 @@ is the design on paper that preceded the code.
 | | [sentinel-search](sentinel-search.md) | Its replacement: sample every suspect at a rate that follows the logarithm of its suspicion |
 | | [stale-heads-and-outages](stale-heads-and-outages.md) | Cross-checks, witnesses, and failures grouped into outages |
 | | [flag-admission](flag-admission.md) | Heaviest flag first, a price in stake, and a 7-seat screening |
+| | [peers-and-juries](peers-and-juries.md) | Without a sentinel: sample through the next period, at a rate that follows the evidence |
 | Ledger | [replica-recovery](replica-recovery.md) | A restarted node is admitted by a committed entry, or by all voters |
 | | [replica-log-and-batching](replica-log-and-batching.md) | One checksummed log file, batches without a timer, an election timer in the core |
 | | [beacon-key-generation](beacon-key-generation.md) | Key generation as a state machine on the Raft log |

@@ -6,6 +6,7 @@ Colluders file 500 flags a minute. A jury that acquits costs about 5,000 message
 
 All figures are virtual-time trials at full scale, without a sentinel: 60 droppers at 10%, 2,400 colluding relays with
 15% of stake, `streamjury-sim trials --pattern '^random-no-sentinel$' --runs 6`. They do not depend on the machine.
+[peers-and-juries](peers-and-juries.md) has the later changes to the price, the allowances and the peers' checks.
 
 ## First design: clean flaggers first (06f67cb, replaced in bf87ea0)
 Flags from a relay with no recent loss could use 30% of the budget, the others 5%. I assumed that the colluders' clean
@@ -47,8 +48,8 @@ because colluders alone can dismiss a real case in 0.1% of draws instead of 2.7%
 - Charging each seat its own claim, and a silent seat its whole allowance, let colluders and early verdicts exhaust the
   budget on paper. Claims are now capped at 1.25 times the median.
 - Evidence waited for budget like any case. In the first real demo four false screenings blocked three sentinel records
-  for three epochs. Evidence now never waits; the sentinel's budget bounds it. The cost is that a very small network can
-  exceed 1%.
+  for three epochs. Evidence now never waits; the sentinel's budget bounds it. Its jury shrinks to what the budget
+  has left, because a very small network otherwise exceeded 1%.
 - Counting a dismissed screening as a prior case let colluders lengthen, and so weaken, the jury of their own dropper.
 
 ## Peers

@@ -29,7 +29,7 @@ type Traffic struct {
 }
 
 // fullCourtPercent of the court's budget is committed when it is full.
-const fullCourtPercent = 85
+const fullCourtPercent = 79
 
 // NewPeerTraffic gives every relay an equal part of the network's deliveries.
 func NewPeerTraffic(status *apiv1.NetworkStatus, hasSentinel bool) Traffic {
@@ -143,7 +143,7 @@ func (m *Monitor) SelectSuspect(now protocol.Timestamp) (protocol.RelayID, bool)
 		switch {
 		case record.dueAt > now:
 			m.nextSelectionAt = min(m.nextSelectionAt, record.dueAt)
-		case !m.canStartCheck(now, record.getUrgency(now)):
+		case !m.canStartCheck(now, record):
 			m.nextSelectionAt = min(m.nextSelectionAt, now.Add(m.epochLength/20))
 		case best == nil || record.getRank(now) > best.getRank(now):
 			best = record
@@ -159,8 +159,19 @@ func (m *Monitor) SelectSuspect(now protocol.Timestamp) (protocol.RelayID, bool)
 
 // canStartCheck defers most checks while the court is full. Peers exceed their share when most of them check at
 // once, which the total of all audit traffic can afford only while the court stays below its own.
-func (m *Monitor) canStartCheck(now protocol.Timestamp, reason urgency) bool {
-	return (!m.traffic.IsCourtFull || reason == urgencyCorroborated) && m.budget.coversCheck(now, reason)
+func (m *Monitor) canStartCheck(now protocol.Timestamp, record *suspect) bool {
+	reason := record.getUrgency(now)
+	switch {
+	case !m.traffic.IsCourtFull:
+		return m.budget.coversCheck(now, reason)
+	case reason != urgencyCorroborated:
+		return false
+	case record.claimsLoss(now):
+		return m.budget.coversCheck(now, reason)
+	default:
+		// Every peer hears of a recurring outage, so none exceeds its allowance for it.
+		return m.budget.coversCheck(now, urgencyOutage)
+	}
 }
 
 // StartAudit implements Selector. It returns nil when the reports are few for the relay's audience.

@@ -175,6 +175,20 @@ func TestOneReportOfAStaleHeadQueuesASuspect(t *testing.T) {
 	}
 }
 
+func TestSilentStreamsDoNotEndACheck(t *testing.T) {
+	monitor := newPeer(1)
+	addReports(monitor, testStart, 0, 20, banReport)
+	relay, _ := monitor.SelectSuspect(testStart)
+	check := monitor.StartAudit(testStart, relay, newTarget())
+	for range 40 {
+		now := check.GetNextTime()
+		if request, isDue := check.Poll(now); isDue {
+			check.Record(now, request, SampleResult{Outcome: OutcomeServed, Cost: SampleOverhead})
+		}
+	}
+	require.False(t, check.IsDone())
+}
+
 func TestOneSourceCountsOnceInEachInterval(t *testing.T) {
 	monitor := newPeer(1)
 	for index := range 100 {

@@ -11,6 +11,8 @@ const (
 	// The loss score is the log-likelihood ratio of 10% against 1% loss, restarted at 0 and capped at its threshold.
 	missScore   = 2.25
 	servedScore = -0.085
+	// minCleanMessages keeps a silence of the accused's streams from ending a check.
+	minCleanMessages = 20
 	// checkWitnessCount is the scheduleRule's witnessCount.
 	checkWitnessCount = 20
 )
@@ -41,6 +43,7 @@ type checkPolicy struct {
 	schedule
 	check            checkRule
 	lossScore        float64
+	deliveredCount   int
 	misses, failures faultSpan
 	charge           apiv1.Charge
 }
@@ -86,6 +89,7 @@ func (c *checkPolicy) recordSample(_ *Audit, now protocol.Timestamp, request Sam
 			c.charge = apiv1.Charge_CHARGE_UNAVAILABLE
 		}
 	case OutcomeServed:
+		c.deliveredCount += result.DeliveredCount
 		c.lossScore = max(0, c.lossScore+servedScore*float64(min(result.DeliveredCount, 4)))
 	case OutcomeInconclusive:
 	}
@@ -99,7 +103,7 @@ func (c *checkPolicy) updateRate(now protocol.Timestamp) {
 	switch {
 	case c.check.endsOnOutage && c.lastFailureAt > 0 && c.lastServedAt == 0:
 		c.rate, c.check.duration = 0, 0
-	case c.check.endsWhenClean && !c.isLosing(now) && c.missCount == 0 && c.lastFailureAt == 0:
+	case c.check.endsWhenClean && c.deliveredCount >= minCleanMessages && !c.isLosing(now) && c.missCount == 0 && c.lastFailureAt == 0:
 		c.rate = 0 // A sample in flight may still resume it.
 	case c.isInOutage() && !needsFailure:
 		c.rate = cleanRate / 2

@@ -154,6 +154,22 @@ func TestConfirmedCasesWaitInOrderOfArrival(t *testing.T) {
 	require.Equal(t, apiv1.CaseStatus_CASE_STATUS_WAITING, f.GetCase(caseIDs[1]).Status)
 }
 
+func TestJuriesOnFlagsLeaveAMarginForPeers(t *testing.T) {
+	f := newFixture(t)
+	f.deliveries = 50_000_000
+	for index := range protocol.RelayID(100) {
+		f.relays[100+index].Stake = 1_000_000
+		f.flagRelay(100+index, 1000+index)
+	}
+	f.advanceRounds(1)
+	for _, record := range f.ListCases() {
+		f.castVotes(protocol.CaseID(record.Id), 3, guilty, true)
+	}
+	f.advanceRounds(1)
+	committed, limit := f.GetAuditBudget()
+	require.InDelta(t, 0.895, float64(committed)/float64(limit), 0.015)
+}
+
 func TestHeavierFlagReplacesOneInAFullCase(t *testing.T) {
 	f := newFixture(t)
 	for colluderID := protocol.RelayID(100); colluderID < 108; colluderID++ {

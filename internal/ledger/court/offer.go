@@ -12,6 +12,10 @@ const (
 	minSeatMessages = 24
 	// minEvidenceSeatMessages pays for the one sample that shows a juror that it is not isolated.
 	minEvidenceSeatMessages = 3
+	// Enough droppers to exhaust the budget also make the peers exceed their share, so juries on flags leave
+	// peerMarginPercent of it unused. The budget of exemptJuryCount juries is exempt: a small network needs all of it.
+	peerMarginPercent = 10
+	exemptJuryCount   = 5
 	// minJuryShares is the number of simultaneous juries that the budget is always divided for.
 	minJuryShares = 70
 	// A screening that is younger than T/newScreeningDivisor stands for juriesPerNewScreening juries to come. Many
@@ -37,6 +41,10 @@ func (c *Court) offerPanel(class apiv1.AdmissionClass, waiting *apiv1.Case, limi
 	if class != classEvidence {
 		reserve := min(c.getEvidenceReserve(), uint64(limit))
 		limit, committed = limit-protocol.Amount(reserve), committed-min(reserve, c.budget.committed[classEvidence])
+		exempt := protocol.Amount(exemptJuryCount * uint64(c.parameters.JurySize) * uint64(c.parameters.JurySeatMessages))
+		if class == classConfirmed {
+			limit -= (limit - min(limit, exempt)).Scale(peerMarginPercent, 100)
+		}
 	}
 	ownLimit, totalLimit := uint64(limit.Scale(percents.ownPercent, 100)), uint64(limit.Scale(percents.totalPercent, 100))
 	offer := panelOffer{ownRemaining: ownLimit - min(ownLimit, c.budget.committed[class])}

@@ -133,6 +133,11 @@ func listComparisons(random []scenario.Dropper) []*experiment {
 		{name: "compare-10-droppers", droppers: []scenario.Dropper{newDroppers(scenario.StrategyRandom, 0.1, scenario.SelectAny, 10)}},
 		{name: "compare-mixed-no-sentinel", droppers: listMixedDroppers(8), adjust: removeSentinel, reportsEachRow: true},
 		{name: "compare-300-mixed-no-sentinel", droppers: listMixedDroppers(20), adjust: removeSentinel, reportsEachRow: true},
+		{name: "compare-no-cartel-no-sentinel", droppers: slices.DeleteFunc(listMixedDroppers(20), func(table scenario.Dropper) bool {
+			return table.Selection == scenario.SelectCartel
+		}), adjust: func(config *world.Config) {
+			config.Scenario.Cartel, config.Scenario.Sponsors.Sentinel = scenario.Cartel{Votes: scenario.VotesCollude}, false
+		}},
 		{name: "compare-liars-no-sentinel", droppers: random, adjust: func(config *world.Config) {
 			config.Scenario.Cartel.SubscriberShare, config.Scenario.Sponsors.Sentinel = 0.05, false
 		}},
