@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/test/robustness/cluster"
+	"github.com/streamjury/streamjury/test/robustness/history"
 )
 
 // episode is a sequence of ledger faults that ends with every member running. inject receives the leader first.
@@ -168,7 +170,7 @@ func (l *ledgerInjector) stopLedgerForThreeEpochs(ctx context.Context, nodes []*
 	l.killNodes(nodes)
 	end := l.startLedgerFault("outage of three epochs", nodes)
 	sleepFor(ctx, l.epoch)
-	l.startSubscriber(ctx, l.streams[0])
+	l.startSubscriber(ctx, l.streams[0], nil)
 	sleepFor(ctx, 2*l.epoch)
 	appendRecord(l.run, &l.history.LedgerOutages, end())
 	return l.restartNodes(nodes, l.random.IntN(3))
@@ -191,6 +193,10 @@ func (l *ledgerInjector) replaceMember(ctx context.Context, nodes []*ledgerNode)
 		slices.Reverse(nodes)
 	}
 	old, remaining, isLost := nodes[0], nodes[1:], l.random.IntN(2) == 0
+	oldKey, err := l.readBeaconKey(ctx)
+	if err != nil {
+		return err
+	}
 	defer l.startLedgerFault("member replacement", nodes[:1])()
 	if isLost {
 		l.killNodes(nodes[:1])
@@ -219,7 +225,22 @@ func (l *ledgerInjector) replaceMember(ctx context.Context, nodes []*ledgerNode)
 	if err := l.waitForRounds(ctx, replacement, removalRoundCount); err != nil {
 		return err
 	}
+	newKey, err := l.readBeaconKey(ctx)
+	if err != nil {
+		return err
+	}
+	appendRecord(l.run, &l.history.KeyRotations, history.KeyRotation{Before: oldKey, After: newKey})
 	return replacement.SaveDiskImage()
+}
+
+func (l *ledgerInjector) readBeaconKey(ctx context.Context) (key string, err error) {
+	err = l.waitUntil(ctx, "a node returns beacon_public_key", recoveryTimeout, func() bool {
+		node := l.nodes[0].Load()
+		network, _, err := callNode(ctx, l.run, node, node.api.GetNetwork, &apiv1.GetNetworkRequest{})
+		key = hex.EncodeToString(network.GetBeaconPublicKey())
+		return err == nil
+	})
+	return key, err
 }
 
 func (l *ledgerInjector) waitForRounds(ctx context.Context, node *ledgerNode, roundCount uint64) error {

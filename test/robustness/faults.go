@@ -2,10 +2,12 @@ package main
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/test/robustness/cluster"
 	"github.com/streamjury/streamjury/test/robustness/history"
 )
@@ -44,13 +46,15 @@ func (r *run) stopProcess(process *cluster.Process) {
 	process.Stop()
 }
 
-// injectSponsorFaults restarts publishers and the sponsor's daemon, and adds subscribers.
+// injectSponsorFaults restarts publishers and the sponsor's daemon, and adds subscribers: while a publisher is down,
+// and after each fault. Half of the latter resume from a message that preceded the fault.
 func (r *run) injectSponsorFaults(ctx, scheduleCtx context.Context) error {
 	random := r.newRandom("sponsor faults", 0)
 	for sleepFor(scheduleCtx, drawDuration(random, r.epoch/4, r.epoch)) {
 		s := r.streams[min(random.IntN(len(r.streams)), random.IntN(len(r.streams)))]
+		lastDelivery := r.findLastDelivery(s)
 		var err error
-		switch random.IntN(4) {
+		switch random.IntN(5) {
 		case 0:
 			end := r.startFault("sponsor daemon kill", r.sponsor.Name)
 			r.stopProcess(r.sponsor)
@@ -65,8 +69,12 @@ func (r *run) injectSponsorFaults(ctx, scheduleCtx context.Context) error {
 			end()
 		default:
 			end := r.startFault("publisher kill", s.publisher.Name)
+			if random.IntN(3) != 0 {
+				r.discardPublisherTraffic(ctx, s, random)
+			}
 			r.stopProcess(s.publisher)
 			s.stopInput()
+			r.startSubscriber(ctx, s, nil)
 			sleepFor(ctx, drawDuration(random, 0, 2*time.Second))
 			if _, err = s.publisher.DamageDisk(drawElement(random, []cluster.DiskFault{cluster.DiskIntact, cluster.DiskOld}), nil); err == nil {
 				err = r.startPublisher(ctx, s)
@@ -76,7 +84,29 @@ func (r *run) injectSponsorFaults(ctx, scheduleCtx context.Context) error {
 		if err != nil {
 			return err
 		}
-		r.startSubscriber(ctx, s)
+		r.startSubscriber(ctx, s, drawElement(random, []*history.Delivery{nil, lastDelivery}))
 	}
 	return nil
+}
+
+// discardPublisherTraffic withholds the publisher's next messages from up to two relays, so that the relays disagree on
+// its last message if it is then killed. It does nothing while the ledger cannot name the stream's relays.
+func (r *run) discardPublisherTraffic(ctx context.Context, s *stream, random *rand.Rand) {
+	positions, duration := random.Perm(relaysPerStream)[:1+random.IntN(2)], drawDuration(random, 100*time.Millisecond, 1500*time.Millisecond)
+	callCtx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	route, err := r.ledger.GetStreamRoute(callCtx, client.StreamID(s.id))
+	if err != nil {
+		return
+	}
+	var targets []*cluster.Process
+	for _, position := range positions {
+		if id := route.GetRelays()[position].GetRelayId(); id != 0 {
+			targets = append(targets, r.relays[id-1].Process)
+		}
+	}
+	if r.DiscardTraffic(s.publisher, targets) > 0 {
+		defer r.startFault("publisher's last messages lost on some links", s.publisher.Name)()
+		sleepFor(ctx, duration)
+	}
 }

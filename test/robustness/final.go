@@ -61,10 +61,8 @@ func (r *run) hasLastMessages() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, s := range r.streams {
-		for _, subscription := range r.history.Subscriptions {
-			if _, found := subscription.FindMissingLine(s.current); found {
-				return false
-			}
+		if len(r.history.FindMissingLines(s.current)) > 0 {
+			return false
 		}
 	}
 	return true

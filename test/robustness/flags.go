@@ -17,7 +17,7 @@ import (
 func (r *run) raiseAuditBudget(ctx context.Context) error {
 	serviceKey, publisherKey := client.GenerateKey(), client.GenerateKey()
 	admin, service, publisher := r.adminKey.Public(), serviceKey.Public(), publisherKey.Public()
-	id, terms := uint32(len(streamPlans)+1), history.StreamTerms{PayPerEpoch: 10, InitialFunding: 10_000}
+	id, terms := uint32(len(streamPlans)+1), history.StreamTerms{PayPerEpoch: 10, InitialFunding: 10_000, RelayCount: 1}
 	r.history.Streams[id] = terms
 	submit := func(signer client.PrivateKey, action client.Action) error {
 		return r.submitSetupTransaction(ctx, signer, client.NewBody(action))
@@ -45,9 +45,12 @@ func (r *run) fileFalseFlag(ctx context.Context, random *rand.Rand) {
 	peers := slices.DeleteFunc(drawElement(random, page.GetStreams()).GetRelayIds(), func(id uint32) bool { return id == flagger.id })
 	now := time.Now()
 	flag := &apiv1.FlagRelay{AccusedId: drawElement(random, peers), Charge: apiv1.Charge_CHARGE_DROPPING, Samples: &apiv1.SampleSummary{
-		StartedAtMs: now.Add(-r.epoch / 2).UnixMilli(), EndedAtMs: now.UnixMilli(), SampleCount: 40, MissCount: 9, Commitment: make([]byte, 32),
+		StartedAtMs: now.Add(-r.epoch / 2).UnixMilli(), EndedAtMs: now.UnixMilli(), SampleCount: 40, MissCount: 9, Commitment: history.FalseFlagCommitment,
 	}}
-	if _, err := r.ledger.Submit(ctx, flagger.key, client.NewBody(flag)); client.GetRejectionCode(err) != 0 {
+	_, err = r.ledger.Submit(ctx, flagger.key, client.NewBody(flag))
+	if code := client.GetRejectionCode(err); code == apiv1.RejectionCode_REJECTION_CODE_FEE_UNPAID {
+		r.reportFailure("fees", "flag of %s is within its allowance: %v", flagger.Name, err)
+	} else if code != 0 {
 		r.logProgress("false flag refused: %v", err)
 	}
 }

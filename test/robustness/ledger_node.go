@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
 	"github.com/streamjury/streamjury/test/robustness/cluster"
@@ -23,7 +25,8 @@ const callTimeout = 5 * time.Second
 
 type ledgerNode struct {
 	*cluster.Process
-	id uint64
+	id     uint64
+	member *apiv1.LedgerMember
 	// api bypasses the proxies and never fails over, so clients reach each side of a partition.
 	api        apiv1connect.LedgerServiceClient
 	apiAddress string
@@ -68,6 +71,10 @@ func (r *run) createLedgerNode(peers []*ledgerNode) (*ledgerNode, error) {
 		"--api-address", node.publicAPIAddress, "--peer-address", publicPeerAddress)
 	if err != nil {
 		return nil, err
+	}
+	node.member = &apiv1.LedgerMember{}
+	if err := protojson.Unmarshal(member, node.member); err != nil {
+		return nil, fmt.Errorf("parse the member file of %s: %w", name, err)
 	}
 	return node, os.WriteFile(filepath.Join(r.Directory, node.getMemberFile()), member, 0o644)
 }

@@ -23,6 +23,7 @@ func main() {
 	flag.DurationVar(&base.epoch, "epoch", 10*time.Second, "length of an epoch")
 	flag.StringVar(&base.episodeNames, "episodes", "", "comma-separated ledger episodes to draw from; the default is all")
 	flag.IntVar(&base.fillerMiB, "filler-mib", 60, "size of the rejected transactions that bring the first snapshot forward")
+	flag.Float64Var(&base.rateFactor, "rate-factor", 1, "multiplies the message rate of every stream")
 	faultCount := flag.Int("faults", 200, "least number of ledger faults, over all networks; relay and publisher faults are additional")
 	networkCount := flag.Int("networks", 4, "number of networks that run in parallel")
 	outputDirectory := flag.String("out", "out/robustness", "directory for each seed's logs, history and export")
@@ -42,6 +43,9 @@ func main() {
 func checkNetworks(ctx context.Context, base options, faultCount, networkCount int, outputDirectory string) error {
 	if faultCount < 1 || networkCount < 1 {
 		return fmt.Errorf("--faults is %d and --networks is %d, expected at least 1 for each", faultCount, networkCount)
+	}
+	if !(base.rateFactor > 0) {
+		return fmt.Errorf("--rate-factor is %v, expected a value above 0", base.rateFactor)
 	}
 	var binaryErr, directoryErr error
 	base.binary, binaryErr = filepath.Abs(base.binary)

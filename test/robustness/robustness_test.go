@@ -32,7 +32,7 @@ func runEpisodes(t *testing.T, binary, episodeNames string, faultCount int) summ
 	})
 	result, err := checkNetwork(t.Context(), options{
 		binary: binary, directory: filepath.Join(directory, "network"), progress: t.Output(),
-		seed: 1, epoch: 10 * time.Second, episodeNames: episodeNames, faultCount: faultCount,
+		seed: 1, rateFactor: 1, epoch: 10 * time.Second, episodeNames: episodeNames, faultCount: faultCount,
 	})
 	require.NoError(t, err)
 	return result
@@ -44,7 +44,7 @@ func TestShortRunKeepsEveryPromise(t *testing.T) {
 	}
 	result := runEpisodes(t, buildBinary(t), "block_sends,pause,restart_all,rollback,stale_vote", 10)
 	require.Empty(t, result.violations)
-	for _, name := range []string{"transactions: sent to a minority", "reads", "deliveries", "settled epochs", "panels drawn: juries"} {
+	for _, name := range []string{"transactions: sent to a minority", "reads", "fee probes", "deliveries", "settled epochs", "panels drawn: juries"} {
 		require.Positive(t, result.counts[name], name)
 	}
 }

@@ -34,6 +34,7 @@ type options struct {
 	epoch             time.Duration
 	episodeNames      string
 	fillerMiB         int
+	rateFactor        float64
 	progress          io.Writer
 }
 
@@ -79,6 +80,7 @@ func checkNetwork(ctx context.Context, config options) (summary, error) {
 	r.Close()
 	r.background.Wait()
 	r.closeClients()
+	err = errors.Join(err, r.checkLogsForUnpaidFees())
 	if errors.Is(err, errNoProgress) {
 		r.reportFailure("liveness", "%v", err)
 		err = nil
@@ -119,7 +121,10 @@ func (r *run) executePhases(ctx context.Context) error {
 	if err := r.waitForGroup(ctx, "every transaction is answered", load); err != nil {
 		return err
 	}
-	return r.collectFinalState(ctx)
+	if err := r.collectFinalState(ctx); err != nil {
+		return err
+	}
+	return r.probeWatchReserve(ctx)
 }
 
 func (r *run) closeClients() {

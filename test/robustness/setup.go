@@ -41,11 +41,12 @@ type relayNode struct {
 
 // startNetwork starts the ledger, the relays and the sponsor's daemon as the guides describe.
 func (r *run) startNetwork(ctx context.Context) error {
-	r.history = history.History{Epoch: r.epoch, DeadRelayID: deadRelayID, InitialValues: map[int][]uint64{}}
+	r.history = history.History{Epoch: r.epoch, DeadRelayID: deadRelayID, InitialValues: map[int][]uint64{}, InitialStakes: map[uint32]uint64{}}
 	genesis, err := r.createGenesis()
 	if err != nil {
 		return err
 	}
+	r.history.AdminKey, r.history.SeatFee = genesis.GetAdminKey(), genesis.GetParameters().GetCourt().GetSeatFee()
 	for _, node := range r.listNodes() {
 		if err := node.Start(); err != nil {
 			return err
@@ -141,6 +142,7 @@ func (r *run) startRelay(ctx context.Context, id uint32) error {
 		return err
 	}
 	stake := client.Amount(100_000 + 150_000/id)
+	r.history.InitialStakes[id] = uint64(stake)
 	if err := r.submitSetupTransaction(ctx, r.adminKey, r.ledger.NewJoinRelay(r.adminKey.Public(), key, publicAddress, stake)); err != nil {
 		return err
 	}

@@ -32,6 +32,7 @@ var streamPlans = []struct {
 }
 
 type stream struct {
+	id                uint32
 	source            subscriber.Source
 	messagesPerSecond int
 	publisher         *cluster.Process
@@ -57,10 +58,12 @@ func (r *run) startStreams(ctx context.Context) error {
 		order.Streams = append(order.Streams, &apiv1.StreamOrder{TotalFunding: plan.InitialFunding, Settings: &apiv1.StreamSettings{
 			Name: name, PublisherKey: publisherPublic[:], RelayCount: relaysPerStream, PayPerEpoch: plan.PayPerEpoch, DeadlineMs: 5000,
 		}})
+		plan.RelayCount = relaysPerStream
 		r.history.Streams[uint32(index+1)] = plan.StreamTerms
 		counters[0] -= plan.InitialFunding
 		counters = append(counters, plan.InitialFunding)
 		r.streams = append(r.streams, &stream{
+			id:                uint32(index + 1),
 			source:            subscriber.Source{IssuerAddress: issuerAddress, ServiceKey: servicePublic, StreamName: name},
 			messagesPerSecond: plan.messagesPerSecond,
 			publisher:         r.NewProcess("publisher-"+name, "publish", name, "--publisher-key", "publisher.key"),
@@ -89,7 +92,7 @@ func (r *run) startStreams(ctx context.Context) error {
 			return err
 		}
 		for range plan.subscriberCount {
-			r.startSubscriber(ctx, r.streams[index])
+			r.startSubscriber(ctx, r.streams[index], nil)
 		}
 	}
 	if err := r.waitUntil(ctx, "every stream delivers a message", recoveryTimeout, r.isEveryStreamFlowing); err != nil {
@@ -141,7 +144,7 @@ func (r *run) startPublisher(ctx context.Context, s *stream) error {
 		defer close(done)
 		defer input.Close()
 		for line := 0; ; line++ {
-			meanInterval := float64(time.Second) / float64(s.messagesPerSecond)
+			meanInterval := float64(time.Second) / (float64(s.messagesPerSecond) * r.rateFactor)
 			if isBurst := r.getElapsed()%(13*time.Second) < time.Second; isBurst {
 				meanInterval /= 6
 			}
@@ -170,16 +173,33 @@ func (r *run) flushPublisher(ctx context.Context, s *stream) error {
 	})
 }
 
-// startSubscriber records one subscription until ctx ends.
-func (r *run) startSubscriber(ctx context.Context, s *stream) {
+// findLastDelivery returns the newest message of the stream's first subscription, or nil if it has none.
+func (r *run) findLastDelivery(s *stream) *history.Delivery {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, subscription := range r.history.Subscriptions {
+		if count := len(subscription.Deliveries); subscription.Stream == s.source.StreamName && count > 0 {
+			last := subscription.Deliveries[count-1]
+			return &last
+		}
+	}
+	return nil
+}
+
+// startSubscriber records one subscription until ctx ends. It starts at the next message if resumedAfter is nil.
+func (r *run) startSubscriber(ctx context.Context, s *stream, resumedAfter *history.Delivery) {
+	request := subscriber.Request{Source: s.source}
+	if resumedAfter != nil {
+		request.AfterSequence = subscriber.Sequence(resumedAfter.Sequence)
+	}
 	r.background.Go(func() {
-		subscription, err := r.subscribers.Subscribe(ctx, subscriber.Request{Source: s.source})
+		subscription, err := r.subscribers.Subscribe(ctx, request)
 		if err != nil {
 			r.reportFailure("delivery", "subscribe to %s: %v", s.source.StreamName, err)
 			return
 		}
 		defer subscription.Close()
-		record := &history.Subscription{Stream: s.source.StreamName, SubscribedAt: r.getElapsed()}
+		record := &history.Subscription{Stream: s.source.StreamName, SubscribedAt: r.getElapsed(), ResumedAfter: resumedAfter}
 		appendRecord(r, &r.history.Subscriptions, record)
 		for {
 			message, err := subscription.Next(ctx)

@@ -21,12 +21,15 @@ type summary struct {
 func summarizeHistory(seed uint64, h *history.History) summary {
 	result := summary{seed: seed, violations: history.Check(h)}
 	counts := map[string]int{
-		"faults":         len(h.Faults),
-		"transactions":   len(h.Transactions),
-		"reads":          len(h.CounterReads) + len(h.NetworkReads) + len(h.SettlementReads) + len(h.CaseReads),
-		"settled epochs": len(h.ListSettlements()),
-		"panels drawn":   len(h.ListDraws()),
-		"violations":     len(result.violations),
+		"faults":               len(h.Faults),
+		"transactions":         len(h.Transactions),
+		"reads":                len(h.CounterReads) + len(h.NetworkReads) + len(h.SettlementReads) + len(h.CaseReads),
+		"fee probes":           len(h.FeeProbes),
+		"subscriptions":        len(h.Subscriptions),
+		"beacon key rotations": len(h.KeyRotations),
+		"settled epochs":       len(h.ListSettlements()),
+		"panels drawn":         len(h.ListDraws()),
+		"violations":           len(result.violations),
 	}
 	for _, fault := range h.Faults {
 		counts["faults: "+fault.Kind]++
@@ -49,6 +52,12 @@ func summarizeHistory(seed uint64, h *history.History) summary {
 	}
 	for _, closed := range h.ListClosedCases() {
 		counts["cases: "+closed.GetVerdict().String()]++
+		for _, panel := range closed.GetPanels() {
+			for _, vote := range panel.GetVotes() {
+				counts["votes: "+vote.GetBallot().GetFinding().String()]++
+				counts["votes: samples"] += int(vote.GetBallot().GetSamples().GetSampleCount())
+			}
+		}
 	}
 	for id := uint32(1); id <= relayCount; id++ {
 		if id != h.DeadRelayID && !h.IsProtected(id) {

@@ -11,8 +11,12 @@ import (
 	"github.com/streamjury/streamjury/test/robustness/history"
 )
 
-// transactionLifetime outlasts a run, so that every repeat must return the first result.
-const transactionLifetime = 50 * time.Minute
+const (
+	// transactionLifetime outlasts a run, so that every repeat must return the first result.
+	transactionLifetime = 50 * time.Minute
+	// resendTimeout keeps the writer of a healthy node from waiting for a stalled one.
+	resendTimeout = 500 * time.Millisecond
+)
 
 // startLedgerClients starts writers and readers for each node, so a stalled node never stalls the load on another.
 // They begin no operation after loadCtx ends, and abandon one only when ctx ends.
@@ -36,6 +40,7 @@ func (r *run) startLedgerClients(ctx, loadCtx context.Context) *sync.WaitGroup {
 		repeat("outcome", index, 150*time.Millisecond, func(random *rand.Rand) { r.readOutcomes(ctx, node.Load(), random) })
 		repeat("events", index, 200*time.Millisecond, func(*rand.Rand) { r.watchEvents(loadCtx, node.Load(), 0) })
 	}
+	repeat("fee", 0, 100*time.Millisecond, func(random *rand.Rand) { r.probeFees(ctx, random) })
 	repeat("flag", 0, r.epoch/2, func(random *rand.Rand) { r.fileFalseFlag(loadCtx, random) })
 	group.Go(func() { r.fillLog(loadCtx) })
 	r.background.Go(group.Wait)
@@ -61,33 +66,44 @@ func (r *run) drawTransfer(random *rand.Rand) (history.Transfer, client.Action) 
 	return transfer, &apiv1.Transfer{RecipientKey: recipient[:], Amount: transfer.Amount}
 }
 
+// signAction returns nil after it has reported a failure.
+func (r *run) signAction(signer client.PrivateKey, action client.Action) *apiv1.Transaction {
+	body := client.NewBody(action)
+	body.ExpiresAtMs = time.Now().Add(transactionLifetime).UnixMilli()
+	signed, err := r.ledger.Sign(signer, body)
+	if err != nil {
+		r.reportFailure("client", "sign {%v}: %v", body, err)
+		return nil
+	}
+	return signed
+}
+
+func (r *run) submitToNode(ctx context.Context, node *ledgerNode, signed *apiv1.Transaction) history.Attempt {
+	response, call, err := callNode(ctx, r, node, node.api.Submit, &apiv1.SubmitRequest{Transactions: []*apiv1.Transaction{signed}})
+	if answers := response.GetAcknowledgements(); err == nil && len(answers) == 1 {
+		return history.Attempt{Call: call, Answered: true, Code: answers[0].GetResult().GetRejectionCode(), RecordIndex: answers[0].GetRecordIndex()}
+	}
+	return history.Attempt{Call: call}
+}
+
 // executeTransfer submits a new transaction to node, and resends it to random nodes until one answers. One in ten is
 // also sent to a second node at the same time, and one in ten is repeated after its answer.
 func (r *run) executeTransfer(ctx context.Context, node *ledgerNode, random *rand.Rand) {
 	transfer, action := r.drawTransfer(random)
-	body := client.NewBody(action)
-	body.ExpiresAtMs = time.Now().Add(transactionLifetime).UnixMilli()
-	signed, err := r.ledger.Sign(r.accountKeys[transfer.From.Group][transfer.From.Index], body)
-	if err != nil {
-		r.reportFailure("client", "sign {%v}: %v", body, err)
+	signed := r.signAction(r.accountKeys[transfer.From.Group][transfer.From.Index], action)
+	if signed == nil {
 		return
 	}
 	record := history.Transaction{ID: history.GetTransactionID(signed), Transfer: transfer}
 	submit := func(ctx context.Context, target *ledgerNode) bool {
-		response, call, err := callNode(ctx, r, target, target.api.Submit, &apiv1.SubmitRequest{Transactions: []*apiv1.Transaction{signed}})
-		attempt := history.Attempt{Call: call, Answered: err == nil && len(response.GetAcknowledgements()) == 1}
-		if attempt.Answered {
-			answer := response.GetAcknowledgements()[0]
-			attempt.Code, attempt.RecordIndex = answer.GetResult().GetRejectionCode(), answer.GetRecordIndex()
-			// This answer is documented as not final.
-			attempt.Answered = attempt.Code != apiv1.RejectionCode_REJECTION_CODE_FEE_UNPAID
-		}
+		attempt := r.submitToNode(ctx, target, signed)
+		// FEE_UNPAID is not final, so the writer resends. The linearizability check requires a balance of 0 for it.
+		attempt.Answered = attempt.Answered && attempt.Code != apiv1.RejectionCode_REJECTION_CODE_FEE_UNPAID
 		appendRecord(r, &record.Attempts, attempt)
 		return attempt.Answered
 	}
-	// A short timeout keeps the writer of a healthy node from waiting for a stalled one.
 	resend := func(target *ledgerNode) bool {
-		ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+		ctx, cancel := context.WithTimeout(ctx, resendTimeout)
 		defer cancel()
 		return submit(ctx, target)
 	}
@@ -120,10 +136,9 @@ func (r *run) fillLog(ctx context.Context) {
 		}
 		node := drawElement(random, r.listNodes())
 		callCtx, cancel := context.WithTimeout(ctx, time.Second)
-		response, _, _ := callNode(callCtx, r, node, node.api.Submit, &apiv1.SubmitRequest{Transactions: []*apiv1.Transaction{signed}})
-		cancel()
-		if answers := response.GetAcknowledgements(); len(answers) == 1 && answers[0].GetRecordIndex() != 0 {
+		if r.submitToNode(callCtx, node, signed).RecordIndex != 0 {
 			count++
 		}
+		cancel()
 	}
 }

@@ -30,6 +30,8 @@ type Cluster struct {
 	nextPort  int
 	processes []*Process
 	listeners []net.Listener
+	// connections holds the open connections of all proxies.
+	connections map[*connection]struct{}
 	// blockedLinks counts the faults that block each link. linksChanged is signaled after each change.
 	blockedLinks map[Link]int
 	linksChanged *sync.Cond
@@ -40,7 +42,7 @@ func New(binary, directory string) (*Cluster, error) {
 	if err := os.Mkdir(directory, 0o755); err != nil {
 		return nil, err
 	}
-	c := &Cluster{Directory: directory, binary: binary, nextPort: firstPort, blockedLinks: map[Link]int{}}
+	c := &Cluster{Directory: directory, binary: binary, nextPort: firstPort, connections: map[*connection]struct{}{}, blockedLinks: map[Link]int{}}
 	c.linksChanged = sync.NewCond(&c.mutex)
 	c.host = fmt.Sprintf("127.%d.%d.%d", 200+rand.IntN(50), rand.IntN(256), 1+rand.IntN(254))
 	reservation, err := net.Listen("tcp", c.AllocateAddress())

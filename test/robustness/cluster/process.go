@@ -41,9 +41,12 @@ func (c *Cluster) NewProcess(name string, arguments ...string) *Process {
 	return process
 }
 
+// GetLogPath returns the file that holds the output of all executions.
+func (p *Process) GetLogPath() string { return filepath.Join(p.cluster.Directory, p.Name+".log") }
+
 // Start runs the command and appends its output to NAME.log.
 func (p *Process) Start() error {
-	log, err := os.OpenFile(filepath.Join(p.cluster.Directory, p.Name+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
+	log, err := os.OpenFile(p.GetLogPath(), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 	if err != nil {
 		return err
 	}

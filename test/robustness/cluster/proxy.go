@@ -4,13 +4,49 @@ import (
 	"bufio"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"net"
 	"os"
+	"slices"
 	"strings"
+	"sync/atomic"
 )
 
 // Link is one direction of traffic. A nil end stands for every client of a proxy that does not identify its clients.
 type Link struct{ From, To *Process }
+
+// connection is one client's connection to a proxy.
+type connection struct {
+	inbound      net.Conn
+	target       *Process
+	isDiscarding atomic.Bool
+}
+
+// DiscardTraffic makes the open connections between source and targets lose all further bytes, and returns their
+// number. New connections are unaffected.
+func (c *Cluster) DiscardTraffic(source *Process, targets []*Process) (connectionCount int) {
+	c.mutex.Lock()
+	connections := slices.Collect(maps.Keys(c.connections))
+	c.mutex.Unlock()
+	connections = slices.DeleteFunc(connections, func(open *connection) bool {
+		return !slices.Contains(targets, open.target) || c.findClient(open.inbound) != source
+	})
+	for _, open := range connections {
+		open.isDiscarding.Store(true)
+	}
+	return len(connections)
+}
+
+func (c *Cluster) registerConnection(open *connection) (unregister func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.connections[open] = struct{}{}
+	return func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		delete(c.connections, open)
+	}
+}
 
 // BlockLinks holds all traffic on links until the returned function is called. As in a real partition, connections
 // stay open and nothing is reset.
@@ -70,17 +106,22 @@ func (c *Cluster) serveConnection(inbound net.Conn, target *Process, listenAddre
 			return
 		}
 	}
-	go c.forwardBytes(outbound, inbound, Link{target, source})
-	c.forwardBytes(inbound, outbound, Link{source, target})
+	open := &connection{inbound: inbound, target: target}
+	defer c.registerConnection(open)()
+	go c.forwardBytes(outbound, inbound, Link{target, source}, &open.isDiscarding)
+	c.forwardBytes(inbound, outbound, Link{source, target}, &open.isDiscarding)
 }
 
 // forwardBytes checks link after each read, so nothing that is sent after BlockLinks returns passes before the heal.
-func (c *Cluster) forwardBytes(from, to net.Conn, link Link) {
+func (c *Cluster) forwardBytes(from, to net.Conn, link Link, isDiscarding *atomic.Bool) {
 	defer to.Close()
 	buffer := make([]byte, 16<<10)
 	for {
 		count, readErr := from.Read(buffer)
 		c.waitUntilOpen(link)
+		if isDiscarding.Load() {
+			count = 0
+		}
 		if _, err := to.Write(buffer[:count]); err != nil || readErr != nil {
 			return
 		}

@@ -11,7 +11,10 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 )
 
-const insufficientFunds = apiv1.RejectionCode_REJECTION_CODE_INSUFFICIENT_FUNDS
+const (
+	insufficientFunds = apiv1.RejectionCode_REJECTION_CODE_INSUFFICIENT_FUNDS
+	feeUnpaid         = apiv1.RejectionCode_REJECTION_CODE_FEE_UNPAID
+)
 
 func newInterval(startSeconds, endSeconds int) Interval {
 	return Interval{time.Duration(startSeconds) * time.Second, time.Duration(endSeconds) * time.Second}
@@ -42,9 +45,10 @@ func newValidHistory() *History {
 	payer, payee := Counter{1, 0}, Counter{1, 1}
 	first := newSettlement(1, 5)
 	return &History{
-		Epoch: 10 * time.Second, Supply: 200, DeadRelayID: 2,
+		Epoch: 10 * time.Second, Supply: 200, DeadRelayID: 2, SeatFee: 1, AdminKey: []byte("admin"),
+		InitialStakes: map[uint32]uint64{1: 40, 2: 40},
 		InitialValues: map[int][]uint64{1: {11, 11}},
-		Streams:       map[uint32]StreamTerms{1: {PayPerEpoch: 10, InitialFunding: 15}},
+		Streams:       map[uint32]StreamTerms{1: {PayPerEpoch: 10, InitialFunding: 15, RelayCount: 2}},
 		Partitions:    []Partition{{Interval: newInterval(10, 20), Minority: []uint64{5}}},
 		RelayOutages:  []RelayOutage{{newInterval(1, 5), 1, false}},
 		LedgerOutages: []Interval{newInterval(30, 60)},
@@ -53,6 +57,9 @@ func newValidHistory() *History {
 			{"b", Transfer{payer, payee, 6}, []Attempt{{newCall(1, 13, 14), true, insufficientFunds, 2}}},
 			{"unanswered", Transfer{payee, payer, 2}, []Attempt{{Call: newCall(1, 25, 26)}}},
 		},
+		FeeProbes:       []FeeProbe{{Funded: make([]Attempt, 3), Unfunded: Attempt{Code: feeUnpaid}, UnfundedID: "unfunded"}},
+		KeyRotations:    []KeyRotation{{"a", "b"}, {"b", "c"}},
+		WatchProbes:     []WatchProbe{{SharedWatchCount, true, false}},
 		CounterReads:    []CounterRead{{newCall(3, 5, 6), payee, 17}, {newCall(3, 27, 28), payee, 17}},
 		NetworkReads:    []StatusRead{{newCall(1, 5, 5), Progress{8, 7, 0}}, {newCall(2, 11, 12), Progress{9, 9, 1}}},
 		LocalReads:      []StatusRead{{newCall(5, 15, 16), Progress{9, 9, 1}}},
@@ -66,26 +73,28 @@ func newValidHistory() *History {
 		Subscriptions: []*Subscription{
 			{Stream: "s", Deliveries: []Delivery{{1, 1, 0, 0}, {2, 2, 0, 1}, {4, 50, 1, 0}, {41 * time.Second, 51, 1, 1}}},
 			{Stream: "s", SubscribedAt: 35 * time.Second, Deliveries: []Delivery{{41 * time.Second, 51, 1, 1}}},
+			{Stream: "s", SubscribedAt: 65 * time.Second, ResumedAfter: &Delivery{2, 2, 0, 1}, Deliveries: []Delivery{{66 * time.Second, 50, 1, 0}, {66 * time.Second, 51, 1, 1}}},
 		},
 		Final: &FinalState{
 			Status:   &apiv1.NetworkStatus{TimeMs: 25_000, SettledEpoch: 2, Treasury: 3, Burned: 4},
-			Balances: []uint64{88},
+			Balances: []uint64{67},
 			Relays: []*apiv1.Relay{
-				{Id: 1, Stake: 40, HeldPay: 20, TotalPaid: 20},
-				{Id: 2, Stake: 40, Status: apiv1.RelayStatus_RELAY_STATUS_EJECTED},
+				{Id: 1, Stake: 40, Bond: 21, HeldPay: 20, TotalPaid: 20},
+				{Id: 2, Stake: 40, ForfeitedPay: 1, Status: apiv1.RelayStatus_RELAY_STATUS_EJECTED},
 			},
 			Streams: []*apiv1.Stream{{Id: 1, Deposit: 5}},
 		},
 		Export: []Record{
 			{Events: []*apiv1.Event{first}},
-			{TransactionID: "a"},
-			{TransactionID: "b", Code: insufficientFunds},
+			{TransactionID: "a", IsTransfer: true},
+			{TransactionID: "b", IsTransfer: true, Code: insufficientFunds},
 			{TransactionID: "top-up", TopUp: &apiv1.TopUpStream{StreamId: 1, Amount: 10}},
 			{Events: []*apiv1.Event{
 				newSettlement(2, 5),
 				{Kind: &apiv1.Event_PanelDrawn{PanelDrawn: newEjection(2)}},
 				{Kind: &apiv1.Event_CaseClosed{CaseClosed: newEjection(2)}},
 			}},
+			{TransactionID: "free", IsTransfer: true, SignerKey: []byte("admin")},
 		},
 	}
 }
@@ -97,6 +106,7 @@ var violatingChanges = []struct {
 	{"linearizability", "stale read", func(h *History) { h.CounterReads[0].Value = 11 }},
 	{"linearizability", "lost transfer", func(h *History) { h.CounterReads[1].Value = 11 }},
 	{"linearizability", "overdraft", func(h *History) { h.Transactions[1].Attempts[0].Code = 0 }},
+	{"linearizability", "FEE_UNPAID with a balance", func(h *History) { h.Transactions[0].Attempts[0].Code = feeUnpaid }},
 	{"idempotency", "repeat has another result", func(h *History) { h.Transactions[0].Attempts[2].Code = insufficientFunds }},
 	{"monotonic_status", "round moves back", func(h *History) { h.NetworkReads[1].SealedRound = 7 }},
 	{"minority", "acknowledgement", func(h *History) { h.Transactions[1].Attempts[0].NodeID = 5 }},
@@ -113,6 +123,51 @@ var violatingChanges = []struct {
 	{"delivery", "reused sequence", func(h *History) { h.Subscriptions[1].Deliveries[0].Sequence = 2 }},
 	{"delivery", "altered payload", func(h *History) { h.Subscriptions[0].Deliveries[1].Run = -1 }},
 	{"delivery", "reported gap", func(h *History) { h.Subscriptions[0].Errors = []string{"gap"} }},
+	{"delivery", "killed publisher's last message reached only another subscriber", func(h *History) {
+		h.Subscriptions[2].Deliveries = slices.Insert(h.Subscriptions[2].Deliveries, 0, Delivery{66 * time.Second, 3, 0, 2})
+	}},
+	{"delivery", "resumption skips a message", func(h *History) { h.Subscriptions[2].Deliveries = h.Subscriptions[2].Deliveries[1:] }},
+	{"delivery", "resumption repeats a message", func(h *History) { h.Subscriptions[2].ResumedAfter = &Delivery{4, 50, 1, 0} }},
+	{"beacon_key", "unchanged key", func(h *History) { h.KeyRotations[0].After = "a" }},
+	{"beacon_key", "earlier key", func(h *History) { h.KeyRotations[1].After = "a" }},
+	{"watch_reserve", "funded key is refused", func(h *History) { h.WatchProbes[0].IsFundedKeyServed = false }},
+	{"watch_reserve", "unfunded key is served", func(h *History) { h.WatchProbes[0].IsUnfundedKeyServed = true }},
+	{"watch_reserve", "no limit", func(h *History) { h.WatchProbes[0].AnonymousCount++ }},
+	{"fees", "funded account is refused", func(h *History) { h.FeeProbes[0].Funded[1].Code = feeUnpaid }},
+	{"fees", "repeat is refused", func(h *History) { h.FeeProbes[0].Funded[2].Code = feeUnpaid }},
+	{"fees", "empty account is served", func(h *History) { h.FeeProbes[0].Unfunded.Code = insufficientFunds }},
+	{"fees", "unpaid transaction is recorded", func(h *History) { h.FeeProbes[0].UnfundedID = "a" }},
+	{"burned", "fee goes to the treasury", func(h *History) { h.Final.Status.Burned, h.Final.Status.Treasury = 3, 4 }},
+	{"burned", "admin pays a fee", func(h *History) { h.Final.Status.Burned, h.Final.Balances[0] = 5, 66 }},
+	{"held_pay", "early release", func(h *History) { h.Final.Relays[0].HeldPay-- }},
+	{"held_pay", "no release", func(h *History) { h.Final.Status.SettledEpoch, h.Final.Relays[0].HeldPay = 5, 25 }},
+	{"held_pay", "forfeit without an ejection", func(h *History) { h.Final.Relays[0].ForfeitedPay = 1 }},
+	{"held_pay", "ejected relay keeps its pay", func(h *History) { h.Final.Relays[1].HeldPay = 1 }},
+	{"stakes", "stake is lost without a flag", func(h *History) { h.Final.Relays[0].Stake-- }},
+	{"stakes", "deposit of a successful flag is lost", func(h *History) {
+		h.ListClosedCases()[0].Flags, h.Final.Relays[0].Stake = []*apiv1.Flag{{FlaggerId: 1, Deposit: 5}}, 35
+	}},
+	{"stakes", "bond is lost without an ejection", func(h *History) { h.Final.Relays[0].Bond = 0 }},
+	{"stakes", "ejected relay keeps its bond", func(h *History) { h.Final.Relays[1].Bond = 21 }},
+	{"accusations", "absence evidence", func(h *History) {
+		h.ListDraws()[0].AccusedId, h.ListDraws()[0].AbsenceEvidence = 1, &apiv1.AbsenceEvidence{}
+	}},
+	{"accusations", "sentinel record", func(h *History) {
+		h.ListDraws()[0].AccusedId, h.ListDraws()[0].SentinelEvidence = 1, []*apiv1.SentinelEvidence{{}}
+	}},
+	{"accusations", "guilty vote", func(h *History) {
+		h.ListClosedCases()[0].Panels[0].Votes[0].Ballot.Finding = apiv1.Finding_FINDING_GUILTY
+	}},
+	{"accusations", "vote with a miss", func(h *History) {
+		h.ListClosedCases()[0].Panels[0].Votes[0].Ballot.Samples = &apiv1.SampleSummary{MissCount: 1}
+	}},
+	{"accusations", "flag with a miss", func(h *History) {
+		h.ListClosedCases()[0].Flags = []*apiv1.Flag{{Accusation: &apiv1.FlagRelay{Samples: &apiv1.SampleSummary{MissCount: 1}}}}
+	}},
+	{"payments", "unequal shares for equal times", func(h *History) {
+		settlement := h.ListSettlements()[1]
+		settlement.Charges[0].RelayIds, settlement.Charges[0].RelayAmounts = []uint32{1, 2}, []uint64{10, 0}
+	}},
 	{"ledger_outage", "late first message", func(h *History) { h.Subscriptions[1].Deliveries[0].At = 61 * time.Second }},
 	{"durability", "lost transaction", func(h *History) { h.Export[1].TransactionID = "" }},
 	{"durability", "transaction recorded twice", func(h *History) { h.Export = append(h.Export, h.Export[1]) }},
@@ -130,7 +185,7 @@ var violatingChanges = []struct {
 	{"payments", "payments above the charges", func(h *History) { h.ListSettlements()[1].Charges[0].Amount-- }},
 	{"payments", "credited twice", func(h *History) { h.Final.Relays[0].TotalPaid += 10 }},
 	{"deposits", "charge above the deposit", func(h *History) { h.Export[3].Code = insufficientFunds }},
-	{"deposits", "charge above pay_per_epoch", func(h *History) { h.Streams[1] = StreamTerms{9, 15} }},
+	{"deposits", "charge above pay_per_epoch", func(h *History) { h.Streams[1] = StreamTerms{9, 15, 2} }},
 	{"conservation", "money created", func(h *History) { h.Final.Balances[0]++ }},
 	{"juries", "other seat", func(h *History) { h.CaseReads[0].SeatsByRound[9][0] = 2 }},
 	{"juries", "other verdict", func(h *History) { h.CaseReads[0].Verdict = apiv1.Verdict_VERDICT_ACQUITTED }},

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -102,6 +103,38 @@ func checkEjections(h *History, report reportFunc) {
 			report("relay %d is ejected, although its outages were within the limits", id)
 		case !isEjected && id == h.DeadRelayID:
 			report("relay %d stayed down, but its status is %v", id, relay.GetStatus())
+		}
+	}
+}
+
+// FalseFlagCommitment marks the invented samples of the workload's flags.
+var FalseFlagCommitment = make([]byte, 32)
+
+// checkAccusations relies on the workload: no relay drops a message, so no real auditor may count a miss or vote guilty.
+// Neither the ledger nor the sentinel may file evidence against a relay whose outages were within the limits.
+func checkAccusations(h *History, report reportFunc) {
+	for _, event := range h.ListEvents() {
+		for _, found := range []*apiv1.Case{event.GetCaseOpened(), event.GetPanelDrawn(), event.GetCaseClosed()} {
+			if found == nil {
+				continue
+			}
+			id, accusedID := found.GetId(), found.GetAccusedId()
+			if (found.GetAbsenceEvidence() != nil || len(found.GetSentinelEvidence()) > 0) && h.IsProtected(accusedID) {
+				report("case %d has evidence against relay %d, although its outages were within the limits: {%v} %v",
+					id, accusedID, found.GetAbsenceEvidence(), found.GetSentinelEvidence())
+			}
+			for _, flag := range found.GetFlags() {
+				if samples := flag.GetAccusation().GetSamples(); samples.GetMissCount() > 0 && !bytes.Equal(samples.GetCommitment(), FalseFlagCommitment) {
+					report("case %d against relay %d has a flag with misses: {%v}", id, accusedID, flag)
+				}
+			}
+			for _, panel := range found.GetPanels() {
+				for _, vote := range panel.GetVotes() {
+					if ballot := vote.GetBallot(); ballot.GetFinding() == apiv1.Finding_FINDING_GUILTY || ballot.GetObservedLoss() || ballot.GetSamples().GetMissCount() > 0 {
+						report("case %d against relay %d has a vote that claims loss: {%v}", id, accusedID, vote)
+					}
+				}
+			}
 		}
 	}
 }

@@ -4,8 +4,8 @@ import "slices"
 
 type messageID struct{ run, line int }
 
-// checkDelivery requires each subscriber to get, once and in order, every message written after it subscribed. Only
-// the last messages of a killed publisher may be missing.
+// checkDelivery requires each subscriber to get, once and in order, every message written after it subscribed or
+// after the one that it resumed from. A killed publisher's last messages may be missing only if nobody received them.
 func checkDelivery(h *History, report reportFunc) {
 	type streamSequence struct {
 		stream   string
@@ -17,6 +17,9 @@ func checkDelivery(h *History, report reportFunc) {
 			report("subscription %d of %s: %s", index, subscription.Stream, text)
 		}
 		previous := Delivery{Line: -1}
+		if subscription.ResumedAfter != nil {
+			previous = *subscription.ResumedAfter
+		}
 		for _, delivery := range subscription.Deliveries {
 			id, key := messageID{delivery.Run, delivery.Line}, streamSequence{subscription.Stream, delivery.Sequence}
 			if other, known := messages[key]; known && other != id {
@@ -28,31 +31,61 @@ func checkDelivery(h *History, report reportFunc) {
 			}
 			previous = delivery
 		}
-		for _, run := range h.PublisherRuns {
-			if line, found := subscription.FindMissingLine(run); found {
-				report("subscription %d of %s lacks line %d of run %d, written at %v", index, run.Stream, line, run.Run, run.WriteTimes[line])
-			}
+	}
+	for _, run := range h.PublisherRuns {
+		for index, line := range h.FindMissingLines(run) {
+			report("subscription %d of %s lacks line %d of run %d, written at %v", index, run.Stream, line, run.Run, run.WriteTimes[line])
 		}
 	}
 }
 
-// FindMissingLine returns the first line of run that s is owed and has not received.
-func (s *Subscription) FindMissingLine(run *PublisherRun) (line int, found bool) {
-	if run.Stream != s.Stream {
-		return 0, false
+// countPublishedLines returns how many of run's first lines are known to have left the publisher: all if it was
+// flushed, and otherwise those up to the last one that any subscriber received.
+func (h *History) countPublishedLines(run *PublisherRun) (lineCount int) {
+	if run.Flushed {
+		return len(run.WriteTimes)
 	}
-	received, owedCount := map[int]bool{}, 0
-	for _, delivery := range s.Deliveries {
-		if delivery.Run == run.Run {
-			received[delivery.Line], owedCount = true, max(owedCount, delivery.Line+1)
+	for _, subscription := range h.Subscriptions {
+		if subscription.Stream != run.Stream {
+			continue
+		}
+		for _, delivery := range subscription.Deliveries {
+			if delivery.Run == run.Run {
+				lineCount = max(lineCount, delivery.Line+1)
+			}
 		}
 	}
-	for line, writeTime := range run.WriteTimes {
-		if (run.Flushed || line < owedCount) && writeTime > s.SubscribedAt && !received[line] {
-			return line, true
+	return min(lineCount, len(run.WriteTimes))
+}
+
+func (s *Subscription) isOwed(run *PublisherRun, line int) bool {
+	if after := s.ResumedAfter; after != nil {
+		return run.Run > after.Run || (run.Run == after.Run && line > after.Line)
+	}
+	return run.WriteTimes[line] > s.SubscribedAt
+}
+
+// FindMissingLines maps the index of each subscription that lacks an owed line of run to the first such line.
+func (h *History) FindMissingLines(run *PublisherRun) map[int]int {
+	missingLines, lineCount := map[int]int{}, h.countPublishedLines(run)
+	for index, subscription := range h.Subscriptions {
+		if subscription.Stream != run.Stream {
+			continue
+		}
+		isReceived := map[int]bool{}
+		for _, delivery := range subscription.Deliveries {
+			if delivery.Run == run.Run {
+				isReceived[delivery.Line] = true
+			}
+		}
+		for line := range lineCount {
+			if subscription.isOwed(run, line) && !isReceived[line] {
+				missingLines[index] = line
+				break
+			}
 		}
 	}
-	return 0, false
+	return missingLines
 }
 
 // checkLedgerOutages requires a new subscriber to receive a message during each long outage of the whole ledger.

@@ -18,6 +18,8 @@ type Record struct {
 	// TransactionID is empty for a record that holds no transaction.
 	TransactionID string
 	Code          apiv1.RejectionCode
+	SignerKey     []byte
+	IsTransfer    bool
 	TopUp         *apiv1.TopUpStream
 	Events        []*apiv1.Event
 }
@@ -74,7 +76,7 @@ func parseRecord(encoded []byte) (Record, error) {
 		proto.Unmarshal(stored.GetOutcome(), &outcome), proto.Unmarshal(entry.GetTransaction().GetBody(), &body))
 	record := Record{Code: outcome.GetResult().GetRejectionCode(), TopUp: body.GetTopUpStream(), Events: outcome.GetEvents()}
 	if transaction := entry.GetTransaction(); transaction != nil {
-		record.TransactionID = GetTransactionID(transaction)
+		record.TransactionID, record.SignerKey, record.IsTransfer = GetTransactionID(transaction), transaction.GetSignerKey(), body.GetTransfer() != nil
 	}
 	return record, err
 }

@@ -37,11 +37,31 @@ type Attempt struct {
 	RecordIndex uint64
 }
 
-// Transaction is a signed transfer or top-up with all of its submissions.
+// Transaction is a signed transfer or top-up with all of its submissions. FEE_UNPAID is not final, so an attempt
+// with that code is not Answered.
 type Transaction struct {
 	ID string
 	Transfer
 	Attempts []Attempt
+}
+
+// FeeProbe is the life of a new account, whose acknowledged balance pays for exactly one transfer and its fee. The
+// answers come from random nodes.
+type FeeProbe struct {
+	// Funded holds the answers to the admin's funding, to the account's transfer, and to its repeat at a balance of 0.
+	Funded []Attempt
+	// Unfunded is the answer to a second transfer, whose ID is UnfundedID.
+	Unfunded   Attempt
+	UnfundedID string
+}
+
+// KeyRotation holds the beacon's public key before and after a change of members.
+type KeyRotation struct{ Before, After string }
+
+// WatchProbe holds one node's answers after anonymous callers have taken every shared watch slot.
+type WatchProbe struct {
+	AnonymousCount                         int
+	IsFundedKeyServed, IsUnfundedKeyServed bool
 }
 
 // CounterRead is an answered GetAccount or GetStream.
@@ -124,12 +144,17 @@ type Delivery struct {
 type Subscription struct {
 	Stream       string
 	SubscribedAt time.Duration
+	// ResumedAfter is the message that AfterSequence named, or nil for a subscription that starts at the next message.
+	ResumedAfter *Delivery
 	Deliveries   []Delivery
 	Errors       []string
 }
 
 // StreamTerms are what the sponsor ordered.
-type StreamTerms struct{ PayPerEpoch, InitialFunding uint64 }
+type StreamTerms struct {
+	PayPerEpoch, InitialFunding uint64
+	RelayCount                  int
+}
 
 // FinalState is a consistent read of everything that holds money, after the last fault.
 type FinalState struct {
@@ -141,8 +166,13 @@ type FinalState struct {
 
 // History is the record of one run.
 type History struct {
-	Epoch         time.Duration
-	Supply        uint64
+	Epoch  time.Duration
+	Supply uint64
+	// SeatFee is the genesis parameter seat_fee.
+	SeatFee       uint64
+	InitialStakes map[uint32]uint64
+	// AdminKey signs transactions without a fee.
+	AdminKey      []byte
 	InitialValues map[int][]uint64
 	Streams       map[uint32]StreamTerms
 	// DeadRelayID is stopped for good. Every other relay forwards honestly.
@@ -154,6 +184,9 @@ type History struct {
 	LedgerOutages []Interval
 
 	Transactions    []Transaction
+	FeeProbes       []FeeProbe
+	KeyRotations    []KeyRotation
+	WatchProbes     []WatchProbe
 	CounterReads    []CounterRead
 	NetworkReads    []StatusRead
 	LocalReads      []StatusRead

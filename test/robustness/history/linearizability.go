@@ -57,11 +57,17 @@ func (t Transaction) convertToOperation() porcupine.Operation {
 }
 
 func checkLinearizability(h *History, report reportFunc) {
-	operations := map[int][]porcupine.Operation{}
+	operations, reads := map[int][]porcupine.Operation{}, slices.Clone(h.CounterReads)
 	for _, transaction := range h.Transactions {
 		operations[transaction.From.Group] = append(operations[transaction.From.Group], transaction.convertToOperation())
+		for _, attempt := range transaction.Attempts {
+			// FEE_UNPAID states that the payer's balance is below transferFee, so it is a read of 0.
+			if attempt.Code == apiv1.RejectionCode_REJECTION_CODE_FEE_UNPAID {
+				reads = append(reads, CounterRead{Call: attempt.Call, Counter: transaction.From})
+			}
+		}
 	}
-	for _, read := range h.CounterReads {
+	for _, read := range reads {
 		operations[read.Group] = append(operations[read.Group],
 			porcupine.Operation{Input: read, Call: int64(read.Start), Return: int64(read.End)})
 	}

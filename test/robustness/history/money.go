@@ -1,6 +1,14 @@
 package history
 
-import apiv1 "github.com/streamjury/streamjury/api/v1"
+import (
+	"bytes"
+	"slices"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+)
+
+// heldEpochCount is the number of settlements after which a payment is released.
+const heldEpochCount = 4
 
 func checkEpochOrder(h *History, report reportFunc) {
 	status, epochMs := h.Final.Status, h.Epoch.Milliseconds()
@@ -24,6 +32,11 @@ func checkPayments(h *History, report reportFunc) {
 		epoch, shares, charged := settlement.GetEpoch(), map[uint32]uint64{}, uint64(0)
 		for _, charge := range settlement.GetCharges() {
 			charged += charge.GetAmount()
+			// Full pay for exactly relay_count relays means equal times, so only rounding may separate their shares.
+			terms, amounts := h.Streams[charge.GetStreamId()], charge.GetRelayAmounts()
+			if charge.GetAmount()+charge.GetShortfall() == terms.PayPerEpoch && len(amounts) == terms.RelayCount && slices.Max(amounts)-slices.Min(amounts) > 1 {
+				report("epoch %d has the charge {%v}, expected shares that differ by at most 1", epoch, charge)
+			}
 			for index := range min(len(charge.GetRelayIds()), len(charge.GetRelayAmounts())) {
 				shares[charge.GetRelayIds()[index]] += charge.GetRelayAmounts()[index]
 			}
@@ -89,5 +102,88 @@ func checkConservation(h *History, report reportFunc) {
 	}
 	if total != h.Supply {
 		report("balances, stakes, bonds, held pay, deposits, treasury and burned pay add up to %d, expected %d", total, h.Supply)
+	}
+}
+
+// checkBurned requires the burned amount to equal the forfeited pay plus one fee for each recorded transfer and top-up.
+// Every other transaction of the workload is within an allowance.
+func checkBurned(h *History, report reportFunc) {
+	var fees, forfeitedPay uint64
+	for _, record := range h.Export {
+		if (record.IsTransfer || record.TopUp != nil) && !bytes.Equal(record.SignerKey, h.AdminKey) {
+			fees += transferFee
+		}
+	}
+	for _, relay := range h.Final.Relays {
+		forfeitedPay += relay.GetForfeitedPay()
+	}
+	if burned := h.Final.Status.GetBurned(); burned != fees+forfeitedPay {
+		report("burned is %d, expected fees of %d plus forfeited pay of %d", burned, fees, forfeitedPay)
+	}
+}
+
+// checkHeldPay requires a relay to hold its last heldEpochCount payments. Unless a case delayed the release, it holds
+// nothing else but seat fees.
+func checkHeldPay(h *History, report reportFunc) {
+	settledEpoch, settledAtMs := h.Final.Status.GetSettledEpoch(), int64(0)
+	recentPay, maxSeatFees, hadRecentCase := map[uint32]uint64{}, map[uint32]uint64{}, map[uint32]bool{}
+	for _, settlement := range h.ListSettlements() {
+		if epoch := settlement.GetEpoch(); epoch <= settledEpoch && epoch+heldEpochCount > settledEpoch {
+			settledAtMs = settlement.GetSettledAtMs()
+			for _, payment := range settlement.GetPayments() {
+				recentPay[payment.GetRelayId()] += payment.GetAmount()
+			}
+		}
+	}
+	for _, closed := range h.ListClosedCases() {
+		if closed.GetClosedAtMs() >= settledAtMs {
+			hadRecentCase[closed.GetAccusedId()] = true
+		}
+	}
+	for _, drawn := range h.ListDraws() {
+		if panels := drawn.GetPanels(); len(panels) > 0 {
+			for _, jurorID := range panels[len(panels)-1].GetSeats() {
+				maxSeatFees[jurorID] += h.SeatFee
+			}
+		}
+	}
+	for _, relay := range h.Final.Relays {
+		id, heldPay := relay.GetId(), relay.GetHeldPay()
+		switch {
+		case relay.GetStatus() == apiv1.RelayStatus_RELAY_STATUS_EJECTED:
+			if heldPay != 0 || relay.GetForfeitedPay() < recentPay[id] {
+				report("ejected relay %d has held_pay %d and forfeited_pay %d, expected 0 and at least %d", id, heldPay, relay.GetForfeitedPay(), recentPay[id])
+			}
+		case heldPay < recentPay[id] || relay.GetForfeitedPay() != 0:
+			report("relay %d has held_pay %d and forfeited_pay %d, expected at least %d and 0", id, heldPay, relay.GetForfeitedPay(), recentPay[id])
+		case heldPay > recentPay[id]+maxSeatFees[id] && relay.GetOpenCaseId() == 0 && !hadRecentCase[id]:
+			report("relay %d has held_pay %d, expected at most payments of %d plus seat fees of %d", id, heldPay, recentPay[id], maxSeatFees[id])
+		}
+	}
+}
+
+// checkStakes requires a relay to keep its stake, except for the deposits of its own lost flags, and to keep its bond
+// unless it is ejected.
+func checkStakes(h *History, report reportFunc) {
+	lostDeposits := map[uint32]uint64{}
+	losingVerdicts := []apiv1.Verdict{apiv1.Verdict_VERDICT_ACQUITTED, apiv1.Verdict_VERDICT_DISMISSED, apiv1.Verdict_VERDICT_EXPIRED}
+	for _, closed := range h.ListClosedCases() {
+		if slices.Contains(losingVerdicts, closed.GetVerdict()) {
+			for _, flag := range closed.GetFlags() {
+				lostDeposits[flag.GetFlaggerId()] += flag.GetDeposit()
+			}
+		}
+	}
+	for _, relay := range h.Final.Relays {
+		id, expectedBond := relay.GetId(), jurySize*h.SeatFee
+		if relay.GetStatus() == apiv1.RelayStatus_RELAY_STATUS_EJECTED {
+			expectedBond = 0
+		}
+		if relay.GetBond() != expectedBond {
+			report("relay %d with status %v has bond %d, expected %d", id, relay.GetStatus(), relay.GetBond(), expectedBond)
+		}
+		if stake := relay.GetStake(); stake > h.InitialStakes[id] || stake+lostDeposits[id] < h.InitialStakes[id] {
+			report("relay %d has stake %d, expected %d less at most %d of lost flag deposits", id, stake, h.InitialStakes[id], lostDeposits[id])
+		}
 	}
 }

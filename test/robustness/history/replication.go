@@ -115,3 +115,13 @@ func checkDurability(h *History, report reportFunc) {
 		}
 	}
 }
+
+// checkKeyRotations requires each change of members to give the beacon a key that it never had.
+func checkKeyRotations(h *History, report reportFunc) {
+	isUsed := map[string]bool{"": true}
+	for index, rotation := range h.KeyRotations {
+		if isUsed[rotation.Before] = true; isUsed[rotation.After] {
+			report("beacon_public_key is %q after member change %d, expected a new key", rotation.After, index+1)
+		}
+	}
+}

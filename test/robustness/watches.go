@@ -1,0 +1,73 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/test/robustness/history"
+)
+
+// probeWatchReserve takes every shared watch slot of one node, and then watches with a funded and an unfunded key. It
+// runs last, and stops all other processes but the ledger's so that none of them holds or releases a slot.
+func (r *run) probeWatchReserve(ctx context.Context) error {
+	for _, relay := range r.relays {
+		relay.Stop()
+	}
+	r.sponsor.Stop()
+	node := r.nodes[0].Load()
+	if err := r.waitUntil(ctx, node.Name+" has no watcher", recoveryTimeout, func() bool {
+		status, _, err := callNode(ctx, r, node, node.api.GetNodeStatus, &apiv1.GetNodeStatusRequest{})
+		return err == nil && status.GetServing() && status.GetWatcherCount() == 0
+	}); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*recoveryTimeout)
+	defer cancel()
+	relayKey := r.relays[0].key.Public()
+	request := &apiv1.WatchRequest{Filter: &apiv1.WatchFilter{Role: &apiv1.WatchFilter_RelayNodeKey{RelayNodeKey: relayKey[:]}}}
+	var probe history.WatchProbe
+	for ; probe.AnonymousCount <= history.SharedWatchCount; probe.AnonymousCount++ {
+		updates, err := node.api.Watch(ctx, request)
+		if err == nil {
+			defer updates.Close()
+			updates.Receive()
+			err = updates.Err()
+		}
+		if connect.CodeOf(err) == connect.CodeResourceExhausted {
+			break
+		}
+		if err != nil {
+			return fmt.Errorf("%w: open watch %d on %s: %w", errNoProgress, probe.AnonymousCount+1, node.Name, err)
+		}
+	}
+	var fundedErr, unfundedErr error
+	probe.IsFundedKeyServed, fundedErr = r.tryWatch(ctx, node, r.relays[0].key, request, recoveryTimeout)
+	probe.IsUnfundedKeyServed, unfundedErr = r.tryWatch(ctx, node, client.GenerateKey(), request, time.Second)
+	appendRecord(r, &r.history.WatchProbes, probe)
+	cancel() // Close would otherwise wait for the end of each stream.
+	return errors.Join(fundedErr, unfundedErr)
+}
+
+// tryWatch reports whether node sends an update within timeout to a caller that presents key.
+func (r *run) tryWatch(ctx context.Context, node *ledgerNode, key client.PrivateKey, request *apiv1.WatchRequest, timeout time.Duration) (isServed bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	ledger, err := client.New(client.Config{Genesis: r.ledger.Genesis(), Members: []*apiv1.LedgerMember{node.member}, Key: key})
+	if err != nil {
+		return false, err
+	}
+	defer ledger.Close()
+	// Watch retries a refusal, so its error only says that ctx ended.
+	_ = ledger.Watch(ctx, request, func(*apiv1.WatchUpdate) error {
+		isServed = true
+		cancel()
+		return nil
+	})
+	return isServed, nil
+}
