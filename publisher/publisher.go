@@ -104,6 +104,7 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 	}
 	// Checkpoints announce the first sequence number, so no later run may start below it.
 	if _, err := sequences.reserveSequence(sequences.first); err != nil {
+		config.Ledger.Close()
 		return nil, errors.Join(err, sequences.lock.Unlock())
 	}
 	// A run that numbered ahead of the clock could be overlapped by the next, if that one lost the sequence file.
