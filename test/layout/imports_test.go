@@ -39,7 +39,7 @@ func TestProductLinksNoSimulationCode(t *testing.T) {
 func TestCoresImportNoNetworkOrDisk(t *testing.T) {
 	require.NotEmpty(t, findSystemAccess(listPackages(t, "Imports", "internal/relay")))
 	for _, core := range []string{
-		"protocol", "identity", "wire", "ticket", "audit", "beacon",
+		"protocol", "identity", "wire", "ticket", "audit", "beacon", "failover", "ledger/genesis", "ledger/transaction",
 		"ledger/state", "ledger/court", "ledger/sortition", "ledger/machine", "ledger/replica/consensus",
 	} {
 		require.Empty(t, findSystemAccess(listPackages(t, "Imports", "internal/"+core)), core)
