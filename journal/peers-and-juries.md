@@ -30,6 +30,13 @@ slowest droppers, with each juror's samples, explained more than any parameter s
 | with the storm | 256 s, 438 s | 274 s, 474 s | 265 s, 496 s |
 | without it | 260 s, 519 s | 268 s, 486 s | 263 s, 456 s |
 
+The margin for [audit traffic](#audit-traffic) came after these runs. With it (7187788, seed 6), random droppers have a
+p99 of 444 s in 8 runs. Of 96 each, in 12 runs: join_and_leave 96, stream_selective 94, for good 94, late 93, on_off 91,
+11% outages 48 and case_aware 48; subscriber_selective 89 of 95, and burst_only 77 of 85.
+
+One run each on real processes exited 0: `droppers-without-sentinel.toml` with 4 of 4 droppers ejected within 35 s, and
+`reference.toml` without a sentinel, with three random 10% droppers ejected within 34 s. Both ran before 43cc777.
+
 ## What was wrong, and each step
 **Every test ended at its first clean stretch.** A check of 36 deliveries or a screening of 40 fits between two periods
 of on_off. All three roles now sample through the next period, at a rate that decays as 1/time. That costs a false
@@ -94,7 +101,8 @@ The early end assumes that a subscriber of an on_off dropper rarely reports 3 to
 relay that is reported again after a clean check gets the long one.
 
 In `scenarios/small-network.toml`, juries on records spent 1,500 messages of a budget of 700. They now shrink to what
-remains, at the cost of the slash. At full scale 952 of 954 such juries still got their whole allowance.
+remains, at the cost of the slash. At full scale 952 of 954 such juries still got their whole allowance. With the sentinel's
+own changes, the worst of 40 runs is now 0.84% there and 0.97% in `scenarios/sparse.toml`.
 
 ## Wrong guesses
 - A larger seat budget was to make juries faster. From 900 to 1,800 messages it did not: the allowance sets a floor of about
