@@ -33,7 +33,8 @@ the probability of a miss about 10% for every time pattern. If liars accuse ever
 | the rate limit follows the loss seen; a report buys samples again after a miss | 99.7% | fake_outage 96.7% | | |
 | a surge of 2,500 during outages (26c2ec6) | 99.9% | old_subscriptions 99.2% | 21 s | |
 
-The last row also changed the scope of burst_only; see below. [Guarantees](../docs/guarantees.md) has the final figures.
+The last row also changed the scope of burst_only; see below. [An independent review](audit-soundness.md) then found faults
+in the availability test, and [guarantees](../docs/guarantees.md) has the final figures.
 
 ## What failed
 - **Sound accounting made outages harder.** The old availability test allowed 1.2% of one epoch's samples over three epochs,
@@ -77,6 +78,21 @@ The first version spread a short budget over every conviction and finished none.
 
 At that size P3 and P4 conflict. P4 has no lower limit of traffic and P3 has one, so P4 wins. `sparse.toml` ejects fewer
 droppers than before, and now stays within 1%.
+
+## Short epochs with liars
+Full scale hid three faults that a sweep of `scenarios/reference.toml` showed at once: its fault events removed, three
+droppers of one strategy at 10% (fake_outage 12%), scenario seeds 1 to 12, three runs each, so 108 trials a strategy. Liars
+keep the price at 25 to 50 there.
+
+| strategy | before | after | cause |
+|---|---|---|---|
+| late | 94 | 108 | A late message fails one deadline after its sample opened. Successes were dropped once the outage seemed over, so the failure then joined the old, excused outage. |
+| fake_outage | 101 | 108 | Reports of an outage weighed at most 100, under the price that starts a surge, so the first four outages went unsampled while the test's three epochs ran. Later episodes now weigh more, and the clock starts at the first failure. |
+| old_subscriptions | 94 | 94 | Not solved. Each aged sample costs its age times the stream's rate, and three convictions take more than the 37,000 messages that the search leaves. |
+
+For old_subscriptions I tried windows of equal duration on all streams (67: the hot streams then have too few samples), 120
+samples an epoch (84), and twice the allowance for first tests (84, although a relay with one hot stream gained, 75% to 88%).
+The one figure that rose, 97, came from a smaller search, which every other strategy pays for under liars.
 
 ## Not solved: streams that are silent 95% of the time
 A window there is empty, or full of one burst, so an independent observation costs about 40 messages instead of 4. Random
