@@ -49,7 +49,7 @@ export async function* readLink(session: Session, link: Link, primaryReturn: Pri
         const isLate = isPastDeadline && hasWaited && !isRecentBacklog;
         const precedingPosition = frame.type === FrameType.Message ? signed.sequence - 1n : signed.sequence;
         if (precedingPosition > session.head) {
-          await session.recordGap(link, signed.previous);
+          await session.reporter.recordGap(link, signed.previous);
           yield* repairBefore(session, link, signed.previous, precedingPosition);
         }
         link.hasSentMessage ||= frame.type === FrameType.Message;
@@ -81,7 +81,7 @@ export async function* readLink(session: Session, link: Link, primaryReturn: Pri
         pongDueAtMs = Infinity;
         const { head } = fromBinary(PongSchema, frame.body);
         if (head > session.head) {
-          await session.recordGap(link, head);
+          await session.reporter.recordGap(link, head);
           yield* runRepairPass(session, link, head, relayTimeoutMs);
         }
         if (head > session.head) {
@@ -96,7 +96,7 @@ export async function* readLink(session: Session, link: Link, primaryReturn: Pri
         link.sendFrame(encodeControl(FrameType.Pong, PongSchema, { nonce: fromBinary(PingSchema, frame.body).nonce }));
         break;
       case FrameType.Probe:
-        await session.answerProbe(link, fromBinary(ProbeSchema, frame.body).nonce);
+        await session.reporter.answerProbe(link, fromBinary(ProbeSchema, frame.body).nonce);
         break;
       default:
         throw new ProtocolError(`unexpected frame type ${frame?.type} on a subscription`);

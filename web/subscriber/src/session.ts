@@ -1,24 +1,19 @@
-import { create } from "@bufbuild/protobuf";
 import type { Message } from "./delivery.js";
 import type { RelayEndpoint } from "./generated/streamjury/v1/records_pb.js";
-import { CloseCode, type Receipt, ReceiptSchema, type Subscribe } from "./generated/streamjury/v1/stream_pb.js";
+import { CloseCode, type Receipt, type Subscribe } from "./generated/streamjury/v1/stream_pb.js";
 import { GrantKeeper, type IssuerOptions } from "./issuer.js";
 import { Lateness } from "./lateness.js";
 import { Link, LinkClosedError } from "./link.js";
 import { RelayRecord } from "./relay_record.js";
+import { Reporter } from "./reporter.js";
 import { getRetryDelayMs, sleep } from "./retry.js";
 import type { SubscriberKey } from "./signatures.js";
-import { encodeControl, FrameType, ProtocolError, type SignedFrame } from "./wire.js";
+import { ProtocolError, type SignedFrame } from "./wire.js";
 
 /** Bounds each step of the first attempt at a relay; it doubles with each pass over the relays. */
 export const relayTimeoutMs = 2000;
-/** Further relays that get the report about a dropping relay, because its first recipient may collude. */
-const reportCopyCount = 3;
 /** A relay that closes with one of these is not reported. */
 const blamelessCodes = [CloseCode.NOT_ASSIGNED, CloseCode.SLOW_READER, CloseCode.TICKET_EXPIRED];
-const maxNonceSize = 32;
-/** Covers the jump in sequence numbers at a publisher's restart. */
-const maxMissedPerGap = 1024;
 
 export interface SubscribeOptions extends IssuerOptions {
   /** Resumes after a message received earlier. By default the subscription starts at the next message. */
@@ -43,10 +38,11 @@ export class WithholdingError extends Error {}
 
 type SubscribeRequest = Pick<Subscribe, "afterSequence" | "untilSequence" | "lossReport">;
 
-/** A subscription's position in the stream and its dealings with relays: choice, failover and receipts. */
+/** A subscription's position in the stream and its choice of relay. */
 export class Session {
   readonly statistics: Statistics = { repairedMessageCount: 0, failoverCount: 0, receiptCount: 0, lossReportCount: 0 };
   readonly keeper: GrantKeeper;
+  readonly reporter: Reporter;
   readonly lateness = new Lateness();
   /** The sequence number up to which nothing more is due. It is 0 only while no relay has proved a start. */
   head: bigint;
@@ -54,9 +50,6 @@ export class Session {
   private minTransitMs = Infinity;
 
   private readonly records = new Map<number, RelayRecord>();
-  /** A loss report for the next other relay that the subscription contacts. */
-  private report: Receipt | undefined;
-  private outageReportedAtMs = -Infinity;
 
   constructor(
     private readonly options: SubscribeOptions,
@@ -64,6 +57,7 @@ export class Session {
     readonly signal: AbortSignal,
   ) {
     this.keeper = new GrantKeeper(options, key, signal);
+    this.reporter = new Reporter(this, key, !options.disableReceipts);
     this.head = options.afterSequence ?? 0n;
   }
 
@@ -90,9 +84,7 @@ export class Session {
           failure = error;
         }
       }
-      if (this.report?.unavailable && this.report.missedCount === 0) {
-        this.report = undefined; // No relay is reachable, so the subscriber's own network is the likely cause.
-      }
+      this.reporter.discardOutageReport();
       if (this.keeper.refusal || pass + 1 >= maxPassCount) {
         throw this.keeper.refusal ?? failure;
       }
@@ -103,20 +95,20 @@ export class Session {
 
   /** Opens a subscription at head, or a repair when untilSequence is not 0, and hands over any loss report. */
   async openLink(relay: RelayEndpoint, untilSequence: bigint, timeoutMs: number, isNew = false): Promise<Link> {
-    const lossReport = this.report?.relayId === relay.relayId ? undefined : this.report;
+    const lossReport = this.reporter.pending?.relayId === relay.relayId ? undefined : this.reporter.pending;
     // A request with afterSequence 0 skips the relay's retained messages.
     const afterSequence = isNew ? 0n : this.head || 1n;
     try {
       const link = await this.dialRelay(relay, { afterSequence, untilSequence, lossReport }, timeoutMs);
       if (lossReport) {
-        this.report = undefined;
+        this.reporter.pending = undefined;
         this.statistics.lossReportCount++;
       }
       return link;
     } catch (error) {
       this.recordFailure(relay, error);
       if (error instanceof ProtocolError) {
-        await this.reportInvalidAcknowledgement(relay);
+        await this.reporter.reportInvalidAcknowledgement(relay);
       }
       throw error;
     }
@@ -159,13 +151,10 @@ export class Session {
     }
     const isDropping = cause instanceof ProtocolError || cause instanceof SustainedLossError;
     record.isBanned ||= isDropping;
-    if (isDropping || (cause instanceof WithholdingError && this.isReportDue(record))) {
-      await this.prepareReport(link, !isDropping);
-      if (this.report) {
-        this.sendReportCopies(this.report, this.listOtherRelays(link).slice(1));
-      }
+    if (isDropping || (cause instanceof WithholdingError && this.reporter.isReportDue(record))) {
+      await this.reporter.reportDeparture(link, !isDropping);
     } else if (!(cause instanceof LinkClosedError && blamelessCodes.includes(cause.code))) {
-      await this.reportOutage(link);
+      await this.reporter.reportOutage(link);
     }
     if (performance.now() - link.openedAtMs < relayTimeoutMs) { // Relays that accept and close must not cause a busy loop.
       await sleep(getRetryDelayMs(0, 200, 200), this.signal);
@@ -179,89 +168,6 @@ export class Session {
     if (cause instanceof LinkClosedError && [CloseCode.NOT_ASSIGNED, CloseCode.TICKET_EXPIRED].includes(cause.code)) {
       this.keeper.requestRenewal();
     }
-  }
-
-  /** Charges the link's relay with the messages in (head, until], except those before the first message of its backlog. */
-  async recordGap(link: Link, until: bigint): Promise<void> {
-    const after = link.hasSentMessage || link.backlogEnd < this.head ? this.head : link.backlogEnd;
-    if (until > after) {
-      const record = this.getRecord(link.relay);
-      record.recordGap(Math.min(Number(until - after), maxMissedPerGap));
-      if (this.isReportDue(record)) {
-        await this.prepareReport(link, false);
-      }
-    }
-  }
-
-  /** Sends one report in each report interval, whichever relays fail: several failures at once have a shared cause. */
-  private async reportOutage(link: Link): Promise<void> {
-    if (!this.report && this.isReportDue(this.getRecord(link.relay)) && this.isReportDue({ reportedAtMs: this.outageReportedAtMs })) {
-      this.outageReportedAtMs = performance.now();
-      await this.prepareReport(link, true);
-    }
-  }
-
-  private isReportDue({ reportedAtMs }: { reportedAtMs: number }): boolean {
-    return performance.now() - reportedAtMs >= this.keeper.grant.epochMs / 10;
-  }
-
-  private async prepareReport(link: Link, isUnavailable: boolean): Promise<void> {
-    if (!this.options.disableReceipts) {
-      this.report = await this.createReport(link, isUnavailable);
-    }
-  }
-
-  /** Starts new counts for the link's relay. */
-  private async createReport(link: Pick<Link, "relay" | "openedAtMs">, isUnavailable: boolean): Promise<Receipt> {
-    const report = await this.createReceipt(link, new Uint8Array(), isUnavailable);
-    const record = this.getRecord(link.relay);
-    [record.receivedCount, record.missedCount, record.reportedAtMs] = [0, 0, performance.now()];
-    return report;
-  }
-
-  /** The pending report may be about another relay, so this one is sent only as copies. */
-  private async reportInvalidAcknowledgement(relay: RelayEndpoint): Promise<void> {
-    const record = this.getRecord(relay);
-    record.recordForgery();
-    if (!this.options.disableReceipts && this.isReportDue(record)) {
-      this.statistics.lossReportCount++;
-      this.sendReportCopies(await this.createReport({ relay, openedAtMs: performance.now() }, false), this.listOtherRelays({ relay }));
-    }
-  }
-
-  private sendReportCopies(report: Receipt, recipients: RelayEndpoint[]): void {
-    for (const relay of recipients.slice(0, reportCopyCount)) {
-      void this.requestEmptyRepair(relay, this.head || 1n, relayTimeoutMs, report);
-    }
-  }
-
-  async answerProbe(link: Link, nonce: Uint8Array): Promise<void> {
-    // A receipt without a nonce is a loss report, which a relay must not be able to request.
-    if (nonce.length === 0 || nonce.length > maxNonceSize) {
-      throw new ProtocolError(`probe nonce has ${nonce.length} bytes, expected 1 to ${maxNonceSize}`);
-    }
-    if (!this.options.disableReceipts) {
-      link.sendFrame(encodeControl(FrameType.Receipt, ReceiptSchema, await this.createReceipt(link, nonce, false)));
-      this.statistics.receiptCount++;
-    }
-  }
-
-  private async createReceipt(link: Pick<Link, "relay" | "openedAtMs">, nonce: Uint8Array, unavailable: boolean): Promise<Receipt> {
-    const { networkId, ticket } = this.keeper.grant;
-    const { receivedCount, missedCount } = this.getRecord(link.relay);
-    const receipt = create(ReceiptSchema, {
-      ticket,
-      relayId: link.relay.relayId,
-      nonce,
-      receivedCount,
-      missedCount,
-      unavailable,
-      head: this.head,
-      signedAtMs: BigInt(Date.now()),
-      subscriptionAgeMs: BigInt(Math.round(performance.now() - link.openedAtMs)),
-    });
-    receipt.signature = await this.key.signReceipt(networkId, ticket, receipt);
-    return receipt;
   }
 
   private listRelays(): RelayEndpoint[] {
