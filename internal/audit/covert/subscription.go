@@ -106,7 +106,11 @@ func (s *subscription) drainDeliveries() {
 	for frame, err := s.connection.ReadFrame(); err == nil; frame, err = s.connection.ReadFrame() {
 		s.meterDelivery(frame)
 	}
-	s.deliveryCount = min(s.deliveryCount, maxCount)
+	if s.deliveryCount > maxCount {
+		s.sampler.config.Logger.Info("a relay flooded a covert subscription", "relay_id", s.relayID, "stream_id", s.grant.ticket.GetStreamId(),
+			"message_count", s.deliveryCount, "new_message_count", len(s.trace.GetArrivals()), "was_stalled", s.trace.WasStalled())
+		s.deliveryCount = maxCount
+	}
 }
 
 func (s *subscription) meterDelivery(frame wire.Frame) {
