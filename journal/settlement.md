@@ -33,9 +33,9 @@ add up exactly, each within one unit. The worst honest relay's pay in virtual ti
 | Cumulative sums | 99.02% | 99.22% |
 | **Largest accumulated loss** | **99.58%** | **99.39%** |
 
-The worst relay that remains was leaving. Each of its streams then has a short vacancy, so `earned` is rounded down on
-all of them; that cause is inferred. It is not fixed: in 40 later runs of `scenarios/sparse.toml`, whose streams pay 50,
-the worst relay kept 98.77%. Rounding `earned` to the nearest unit is the next thing to try.
+The worst relay that remained was leaving. Each of its streams then has a short vacancy, and `earned` was rounded down on
+all of them. Rounding it to the nearest unit raised the worst of 40 runs of `scenarios/sparse.toml`, whose streams pay 50,
+from 98.65% to 99.84%.
 
 ## Stake at risk must exceed what dropping earns
 

@@ -142,7 +142,8 @@ func (b *settlementBuilder) chargeStream(charged *stream, epoch uint64, epochMs 
 	}
 	record := charged.Record
 	fullMs := uint64(record.Settings.RelayCount) * uint64(epochMs)
-	earned := protocol.Amount(record.Settings.PayPerEpoch).Scale(min(totalMs, fullMs), fullMs)
+	// Rounding to the nearest unit costs the relays of a small stream nothing on average.
+	earned := (protocol.Amount(2*record.Settings.PayPerEpoch).Scale(min(totalMs, fullMs), fullMs) + 1) / 2
 	payable := min(earned, protocol.Amount(record.Deposit))
 
 	b.divideShares(payable, totalMs, epoch)

@@ -48,6 +48,13 @@ func TestRoundingEvensOutOverARelaysStreams(t *testing.T) {
 	}
 }
 
+func TestEarnedPayIsRoundedToTheNearestUnit(t *testing.T) {
+	// Six relays fill seven positions, so the stream earns 42.86.
+	network := launchNetwork(t, 6, largeStake, newOrder("quotes", 7, 50, 1000))
+	network.AdvanceEpochs(1)
+	require.Equal(t, uint64(43), getLastSettlement(network).TotalPaid)
+}
+
 func TestEpochsMissedInLedgerOutageSettleOnceInOrder(t *testing.T) {
 	network := launchNetwork(t, 5, largeStake, newOrder("quotes", 5, 500, 50_000))
 	recovery := network.GetTime().Add(11*epochLength + time.Second)
