@@ -20,6 +20,10 @@ const (
 	toleratedGrowth = 1.1
 	// maxPendingSamples bounds the connections that one audit holds.
 	maxPendingSamples = 1024
+	// observedLossMissCount is the number of missed samples at which an auditor has observed loss first-hand.
+	observedLossMissCount = 2
+	// minAnsweredCount is the fewest answered samples that support an acquittal, or a penalty for a report's sources.
+	minAnsweredCount = 5
 )
 
 // plan is everything that distinguishes one role's audit from another's.
@@ -277,4 +281,9 @@ func (a *Audit) GetSummary() *apiv1.SampleSummary {
 
 func scaleDuration(duration time.Duration, factor float64) time.Duration {
 	return time.Duration(float64(duration) * factor)
+}
+
+// countEpochs returns the time from start to end in epochs.
+func countEpochs(start, end protocol.Timestamp, epochLength time.Duration) float64 {
+	return float64(end.Sub(start)) / float64(epochLength)
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"sort"
@@ -123,6 +124,22 @@ func (d *samplingDesign) getHonestMean(samplesPerEpoch float64) float64 {
 	return HonestLossFraction * weightMargin * d.exposedPerSample * samplesPerEpoch
 }
 
+// getExcessAllowance returns the loss allowances that a sample of messageCount messages adds, because the reported rates
+// do not explain them. It is negative for a sample with fewer messages than those rates allow.
+func (d *samplingDesign) getExcessAllowance(request SampleRequest, messageCount float64) float64 {
+	return HonestLossFraction * (messageCount - weightMargin*d.messagesPerSample*request.windowFactor) / d.getSampleMean(request)
+}
+
+// getSampleMean is getHonestMean at the rate and the window of request.
+func (d *samplingDesign) getSampleMean(request SampleRequest) float64 {
+	return d.getHonestMean(request.samplesPerEpoch) * request.windowFactor
+}
+
+// countFailedMessages returns the weight of a witnessed failure. A refusal withholds a whole window of its stream.
+func (d *samplingDesign) countFailedMessages(request SampleRequest, result SampleResult) float64 {
+	return cmp.Or(result.BehindCount, d.getMessageRate(request.StreamIndex)*request.Duration.Seconds())
+}
+
 // GetOwedDeliveries returns the deliveries that target's relay owes in one epoch.
 func GetOwedDeliveries(target *apiv1.AuditTarget) float64 {
 	var deliveryCount float64
@@ -130,6 +147,13 @@ func GetOwedDeliveries(target *apiv1.AuditTarget) float64 {
 		deliveryCount += float64(stream.GetMessagesPerEpoch()) * float64(stream.GetSubscriberCount())
 	}
 	return deliveryCount
+}
+
+func countSubscribers(target *apiv1.AuditTarget) (subscriberCount float64) {
+	for _, stream := range target.GetStreams() {
+		subscriberCount += float64(stream.GetSubscriberCount())
+	}
+	return subscriberCount
 }
 
 // countReporters returns the participation ratio of the target's subscribers: their number if all are equally busy,

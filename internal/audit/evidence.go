@@ -4,6 +4,8 @@ import (
 	"math"
 
 	"gonum.org/v1/gonum/floats"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 )
 
 // evidenceScales are the values of k that an evidence mixes. The best k is about 6 times the square root of the
@@ -22,9 +24,21 @@ type evidence struct {
 	logProducts [len(evidenceScales)]float64
 }
 
+// getLogFactor returns ln(1 + x * k/mean) for x = missedCount and k = scale.
+func getLogFactor(missedCount, scale, honestMean float64) float64 {
+	return math.Log1p(missedCount * scale / honestMean)
+}
+
+// countAllowances returns the loss allowances that an honest relay may have used in elapsedEpochs: one for each epoch
+// that has begun. trafficGrowth and excessAllowance are two estimates of one increase in traffic, so the larger applies.
+func countAllowances(elapsedEpochs, trafficGrowth, excessAllowance float64) float64 {
+	epochCount := max(1, math.Ceil(elapsedEpochs))
+	return max(epochCount*trafficGrowth, epochCount+excessAllowance)
+}
+
 func (e *evidence) addMisses(missedCount, honestMean float64) {
 	for index, scale := range evidenceScales {
-		e.logProducts[index] += math.Log1p(missedCount * scale / honestMean)
+		e.logProducts[index] += getLogFactor(missedCount, scale, honestMean)
 	}
 }
 
@@ -46,23 +60,32 @@ type evidenceWindows [2 * maxEvidenceEpochs]struct {
 // maxEvidenceEpochs is the longest audit that an evidenceWindows covers.
 const maxEvidenceEpochs = 3
 
-// addSample takes a sample that opened openedEpochs after the start of the audit. excessCount is the number of its
-// messages above what the reported rates explain, and may be negative.
-func (w *evidenceWindows) addSample(openedEpochs float64, missedCount int, excessCount, honestMean float64) {
+// addSample takes a sample that opened openedEpochs after the start of the audit. excessAllowance may be negative.
+func (w *evidenceWindows) addSample(openedEpochs float64, missedCount int, excessAllowance, honestMean float64) {
 	for index := range w[:min(len(w), 1+int(2*openedEpochs))] {
-		if w[index].excessAllowance += HonestLossFraction * excessCount / honestMean; missedCount > 0 {
+		if w[index].excessAllowance += excessAllowance; missedCount > 0 {
 			w[index].addMisses(float64(missedCount), honestMean)
 		}
 	}
 }
 
 // getLogValue returns ln(1/p) at elapsedEpochs after the start of the audit, for the mean of all windows.
-// trafficGrowth and excessAllowance are two estimates of one increase in traffic, so the larger applies.
 func (w *evidenceWindows) getLogValue(elapsedEpochs, trafficGrowth float64) float64 {
 	var logValues [len(w)]float64
 	for index := range w {
-		epochCount := max(1, math.Ceil(elapsedEpochs-float64(index)/2))
-		logValues[index] = w[index].getLogValue(max(epochCount*trafficGrowth, epochCount+w[index].excessAllowance))
+		logValues[index] = w[index].getLogValue(countAllowances(elapsedEpochs-float64(index)/2, trafficGrowth, w[index].excessAllowance))
 	}
 	return floats.LogSumExp(logValues[:]) - math.Log(float64(len(w)))
+}
+
+// selectCharge returns the charge whose evidence has reached requiredLogEvidence, dropping first, or CHARGE_UNSPECIFIED.
+func selectCharge(lossLogEvidence, failureLogEvidence, requiredLogEvidence float64) apiv1.Charge {
+	switch {
+	case lossLogEvidence >= requiredLogEvidence:
+		return apiv1.Charge_CHARGE_DROPPING
+	case failureLogEvidence >= requiredLogEvidence:
+		return apiv1.Charge_CHARGE_UNAVAILABLE
+	default:
+		return apiv1.Charge_CHARGE_UNSPECIFIED
+	}
 }

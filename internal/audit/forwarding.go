@@ -11,9 +11,12 @@ import (
 const (
 	// maxForwardedPerAccused bounds the recent reports about one relay; its other peers forward reports too.
 	maxForwardedPerAccused = 4
+	// forwardedEpochFraction is the time constant with which that count decays.
+	forwardedEpochFraction = 0.125
 	// forwardingAccusedCapacity bounds the relays that a ForwardingFilter remembers.
 	forwardingAccusedCapacity = 1024
-	minForwardingCapacity     = 4
+	// minForwardingCapacity is the least burst, so that a peer with little traffic can still forward a report.
+	minForwardingCapacity = 4
 )
 
 // ForwardingFilter selects the reports that a peer forwards to the sentinel, within a budget. Half of the budget is
@@ -48,7 +51,7 @@ func (f *ForwardingFilter) AdmitReport(now protocol.Timestamp, report Report) bo
 	if !report.IsSecondary {
 		f.sources.Add(report.Source, struct{}{})
 	}
-	timeConstant := scaleDuration(f.epochLength, scoreEpochFraction)
+	timeConstant := scaleDuration(f.epochLength, forwardedEpochFraction)
 	recentCount, _ := f.accused.Get(report.Accused)
 	if f.budget.getBalance(now) < requiredBalance || recentCount.getValue(now, timeConstant) > maxForwardedPerAccused-1 {
 		return false

@@ -1,22 +1,12 @@
 package audit
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
-)
-
-const (
-	// observedLossMissCount is the number of first-hand misses at which a juror states that it observed loss.
-	observedLossMissCount = 2
-	// minAnsweredCount is the fewest answered samples that support an acquittal.
-	minAnsweredCount = 5
-	// An honest relay is permitted one outage in outageIntervalEpochs.
-	outageIntervalEpochs = 3
 )
 
 // Duty is a juror's part in the current panel of a case.
@@ -45,7 +35,7 @@ type JurorAudit struct {
 func getSentinelFinding(courtCase *apiv1.Case) apiv1.Finding {
 	finding := apiv1.Finding_FINDING_UNSPECIFIED
 	for _, evidence := range courtCase.GetSentinelEvidence() {
-		if float64(evidence.GetRecord().GetSamples().GetLogEvidenceMillis())/1000 < -math.Log(SentinelTail) {
+		if float64(evidence.GetRecord().GetSamples().GetLogEvidenceMillis())/1000 < sentinelLogEvidence {
 			continue
 		}
 		if evidence.GetRecord().GetCharge() == apiv1.Charge_CHARGE_DROPPING {

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -19,14 +18,11 @@ type windowValues [len(windowWeights)]float64
 // product for misses and one for the failures that no permitted outage explains. Both are at most the product over
 // all faults, so together they err with the probability of one.
 type jurorEvidence struct {
-	epochLength time.Duration
-	startedAt   protocol.Timestamp
-	scale       float64
-	design      *samplingDesign
-	// meanPerSample times the samples per epoch is the most that an honest relay's samples lack in one epoch.
-	meanPerSample     float64
-	messagesPerSample float64
-	lossLogProducts   windowValues
+	epochLength     time.Duration
+	startedAt       protocol.Timestamp
+	scale           float64
+	design          *samplingDesign
+	lossLogProducts windowValues
 	// excessAllowances estimates the loss allowances that traffic above the reported rates adds.
 	excessAllowances   windowValues
 	failureLogProducts windowValues
@@ -38,7 +34,6 @@ type jurorEvidence struct {
 func newJurorEvidence(epochLength time.Duration, design *samplingDesign, scale float64, now protocol.Timestamp) jurorEvidence {
 	return jurorEvidence{
 		epochLength: epochLength, startedAt: now, scale: scale, design: design,
-		meanPerSample: HonestLossFraction * weightMargin * design.exposedPerSample, messagesPerSample: design.messagesPerSample,
 		outages: outageSeries{epochLength: epochLength},
 	}
 }
@@ -54,17 +49,14 @@ func (e *jurorEvidence) addSample(request SampleRequest, result SampleResult) {
 	if result.DeliveredCount+result.MissedCount > 0 {
 		e.outages.addSuccess(request)
 	}
-	honestMean := e.meanPerSample * request.samplesPerEpoch * request.windowFactor
+	honestMean := e.design.getSampleMean(request)
 	switch {
 	case request.IsRecheck: // Its stream is not drawn by the design, so it is no evidence.
 	case result.Outcome == OutcomeServed || result.Outcome == OutcomeMissed:
-		excessCount := float64(result.DeliveredCount) - weightMargin*e.messagesPerSample*request.windowFactor
-		e.addToWindows(&e.excessAllowances, request.OpenedAt, HonestLossFraction*excessCount/honestMean)
-		e.addToWindows(&e.lossLogProducts, request.OpenedAt, math.Log1p(float64(result.MissedCount)*e.scale/honestMean))
+		e.addToWindows(&e.excessAllowances, request.OpenedAt, e.design.getExcessAllowance(request, float64(result.DeliveredCount)))
+		e.addToWindows(&e.lossLogProducts, request.OpenedAt, getLogFactor(float64(result.MissedCount), e.scale, honestMean))
 	case result.Outcome == OutcomeUnavailable && request.Witnessed:
-		// A refusal withholds a whole window of its stream.
-		failedCount := cmp.Or(result.BehindCount, e.design.getMessageRate(request.StreamIndex)*request.Duration.Seconds())
-		logFactor := math.Log1p(failedCount * e.scale / honestMean)
+		logFactor := getLogFactor(e.design.countFailedMessages(request, result), e.scale, honestMean)
 		e.addToWindows(&e.failureLogProducts, request.OpenedAt, logFactor)
 		if e.outages.addFailure(request, result) {
 			e.excusableLogProducts = append(e.excusableLogProducts, windowValues{})
@@ -79,8 +71,7 @@ func (e *jurorEvidence) addSample(request SampleRequest, result SampleResult) {
 func (e *jurorEvidence) getLogValue(logProducts windowValues, now protocol.Timestamp, trafficGrowth float64) float64 {
 	best := math.Inf(-1)
 	for index, logProduct := range logProducts {
-		epochCount := max(1, math.Ceil(float64(now.Sub(e.startedAt))/float64(e.epochLength)-float64(index)/2))
-		allowanceCount := max(epochCount*trafficGrowth, epochCount+e.excessAllowances[index])
+		allowanceCount := countAllowances(countEpochs(e.startedAt, now, e.epochLength)-float64(index)/2, trafficGrowth, e.excessAllowances[index])
 		best = max(best, logProduct-e.scale*allowanceCount+math.Log(windowWeights[index]))
 	}
 	return best

@@ -76,14 +76,7 @@ func newJuryPolicy(epochLength time.Duration, duty Duty, design *samplingDesign,
 func (j *juryPolicy) getEndTime() protocol.Timestamp { return j.endAt }
 
 func (j *juryPolicy) getCharge() apiv1.Charge {
-	switch {
-	case j.lossLogEvidence >= j.requiredLogEvidence:
-		return apiv1.Charge_CHARGE_DROPPING
-	case j.failureLogEvidence >= j.requiredLogEvidence:
-		return apiv1.Charge_CHARGE_UNAVAILABLE
-	default:
-		return apiv1.Charge_CHARGE_UNSPECIFIED
-	}
+	return selectCharge(j.lossLogEvidence, j.failureLogEvidence, j.requiredLogEvidence)
 }
 
 // isSuspicious reports whether the faults are too many for an acquittal.

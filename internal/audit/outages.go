@@ -8,6 +8,23 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
+const (
+	// An honest relay is permitted one outage in outageIntervalEpochs.
+	outageIntervalEpochs = 3
+	// excusedOutageCount is one more than an honest relay is permitted in three epochs.
+	excusedOutageCount = 2
+	// An outage ends once recoverySampleCount samples were served, on streams that had failed, at least
+	// recoveryEpochFraction of an epoch after its last failure.
+	recoverySampleCount   = 3
+	recoveryEpochFraction = 0.02
+)
+
+// GetOutageAllowance returns the longest unavailability that one permitted outage explains: one epoch, plus time
+// to restart, reconnect and catch up.
+func GetOutageAllowance(epochLength time.Duration) time.Duration {
+	return epochLength + epochLength/4 + 5*time.Second
+}
+
 // outageSeries groups witnessed failures into outages. An outage may affect only some streams, so only samples of
 // the streams that failed can end it.
 type outageSeries struct {

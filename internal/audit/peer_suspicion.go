@@ -13,9 +13,8 @@ const (
 	// The loss score is divided by the suspect's reporters over reportersPerLossDivisor, within the two limits.
 	reportersPerLossDivisor        = 10
 	minLossDivisor, maxLossDivisor = 0.2, 3
-	mediumLossWeight               = 0.4
-	// maxSteadyMissCount is the most misses with which a subscriber usually leaves a relay that drops at random.
-	maxSteadyMissCount = 5
+	// mediumLossWeight is the weight of a report that an honest relay causes seldom; see getPeerLossWeight.
+	mediumLossWeight = 0.4
 	// maxStaggeredReporters is the audience above which enough peers reach their thresholds.
 	maxStaggeredReporters = 50
 	// corroboratedLossScore takes strong reports from two or three sources.
@@ -30,7 +29,7 @@ const (
 	repeatedOutageWeight = 8
 )
 
-// suspect is what a Monitor knows about one reported relay.
+// suspect is what a PeerMonitor knows about one reported relay.
 //
 // Hundreds of peers hear about one dropper, each once or twice, and a few checks are enough. Each peer therefore
 // draws a secret threshold, and divides its scores by the number of reports that the suspect's audience sends to all.
@@ -67,7 +66,7 @@ type suspect struct {
 // getPeerLossWeight is 1 or more for a report that an honest relay hardly ever causes. A single gap is far more often an
 // honest relay's than a dropper's, and counts only when few messages came with it.
 func getPeerLossWeight(report Report) float64 {
-	switch isHeavy := report.getLossFraction() > 4*HonestLossFraction; {
+	switch isHeavy := report.getLossFraction() > heavyLossFraction; {
 	case report.isCutOff():
 		return 2 // Only the subscribers that are cut off report.
 	case isHeavy && report.MissedCount > 2:
@@ -80,11 +79,6 @@ func getPeerLossWeight(report Report) float64 {
 	default:
 		return 0.002
 	}
-}
-
-// showsShortGaps is false for several misses after many deliveries, which may be the start of a period of total loss.
-func (r Report) showsShortGaps() bool {
-	return r.MissedCount <= 2 || (r.MissedCount <= maxSteadyMissCount && r.getLossFraction() > 4*HonestLossFraction)
 }
 
 func (s *suspect) addReport(now protocol.Timestamp, report Report, credibility float64, random *rand.Rand) {
@@ -125,10 +119,7 @@ func (s *suspect) resetScores() {
 }
 
 func (s *suspect) setAudience(target *apiv1.AuditTarget) {
-	s.subscriberCount, s.reporterCount = 0, countReporters(target)
-	for _, stream := range target.GetStreams() {
-		s.subscriberCount += float64(stream.GetSubscriberCount())
-	}
+	s.subscriberCount, s.reporterCount = countSubscribers(target), countReporters(target)
 }
 
 // getProbabilities returns the probabilities with which the reports of loss and of unavailability start a check.

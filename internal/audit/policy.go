@@ -8,14 +8,9 @@ import (
 const (
 	// witnessedFraction of the samples that test for loss have a witness, which exposes a relay that states a stale head.
 	witnessedFraction = 0.04
-	// emptyRunLimit is the number of consecutive empty windows after which more of them have one.
-	emptyRunLimit = 8
-	// excusedOutageCount is one more than an honest relay is permitted in three epochs.
-	excusedOutageCount = 2
-	// An outage ends once recoverySampleCount samples were served, on streams that had failed, at least
-	// recoveryEpochFraction of an epoch after its last failure.
-	recoverySampleCount   = 3
-	recoveryEpochFraction = 0.02
+	// After emptyRunLimit consecutive empty windows, emptyWitnessedFraction of them have one.
+	emptyRunLimit          = 8
+	emptyWitnessedFraction = 0.25
 )
 
 // samplingPolicy decides the samples and the result of an Audit. Each role has its own.

@@ -5,7 +5,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// Selector turns reports into audits, and audits into accusations. Monitor implements it for a peer, and Sentinel for
+// Selector turns reports into audits, and audits into accusations. PeerMonitor implements it for a peer, and Sentinel for
 // a sponsor.
 //
 // The driver passes it reports and calls SelectSuspect at GetNextTime. It answers each selection with StartAudit or
@@ -31,4 +31,22 @@ type Selector interface {
 func (a *Audit) getAccusation() (Accusation, bool) {
 	accusation := Accusation{Accused: a.accused, Charge: a.plan.policy.getCharge(), Samples: a.GetSummary()}
 	return accusation, accusation.Charge != apiv1.Charge_CHARGE_UNSPECIFIED
+}
+
+// Accusation is the content of a FlagRelay or a SentinelRecord.
+type Accusation struct {
+	Accused protocol.RelayID
+	Charge  apiv1.Charge
+	Samples *apiv1.SampleSummary
+}
+
+// Traffic is the load from which a Selector derives its budget.
+type Traffic struct {
+	// DeliveriesPerEpoch is, for a peer, the network's deliveries divided by its active relays; for a sentinel,
+	// its sponsor's deliveries divided by its shards.
+	DeliveriesPerEpoch float64
+	// HasSentinel tells a peer that a sentinel watches the same streams, so that it checks later and less.
+	HasSentinel bool
+	// IsCourtFull tells a peer that the court's budget has no room for the panel that a flag would need.
+	IsCourtFull bool
 }

@@ -43,7 +43,7 @@ const (
 	// inFlightShare covers the samples in flight that cost more than their estimate.
 	inFlightShare = 0.02
 
-	// The availability test's surge takes between these rates, by the allowance.
+	// The availability test's surge takes one sample per epoch for each allowancePerSurgeSample, within these rates.
 	minSurgeSamplesPerEpoch = 350
 	maxSurgeSamplesPerEpoch = 4000
 	allowancePerSurgeSample = 40

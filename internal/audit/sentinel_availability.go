@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -17,7 +16,8 @@ const (
 	surgeEpochFraction = 0.035
 	// sufficientFailureCount in an outage that may be excused is as much as the test can use.
 	sufficientFailureCount = 30
-	maxWeighedGrowth       = 1.5
+	// maxWeighedGrowth is the growth of a relay's deliveries above which a continued test discards its evidence of lateness.
+	maxWeighedGrowth = 1.5
 	// confirmationCount samples without a failure end a test that has seen none, or only one outage that is over.
 	confirmationCount = 25
 )
@@ -133,11 +133,10 @@ func (t *availabilityTest) getRate(now protocol.Timestamp) float64 {
 func (t *availabilityTest) recordSample(now protocol.Timestamp, request SampleRequest, result SampleResult) {
 	// A refusal shows no messages.
 	if result.Outcome != OutcomeUnavailable || result.BehindCount > 0 {
-		messageCount := float64(result.DeliveredCount) + result.BehindCount
-		t.excessAllowance += HonestLossFraction * (messageCount - weightMargin*t.design.messagesPerSample) / t.design.getHonestMean(request.samplesPerEpoch)
+		t.excessAllowance += t.design.getExcessAllowance(request, float64(result.DeliveredCount)+result.BehindCount)
 	}
 	if t.sampledAt = now; result.Outcome == OutcomeUnavailable {
-		t.recordFailure(now, request, result)
+		t.recordFailure(request, result)
 		return
 	}
 	t.recordSuccess(now, request, result)
@@ -159,7 +158,7 @@ func (t *availabilityTest) recordSuccess(now protocol.Timestamp, request SampleR
 	}
 }
 
-func (t *availabilityTest) recordFailure(now protocol.Timestamp, request SampleRequest, result SampleResult) {
+func (t *availabilityTest) recordFailure(request SampleRequest, result SampleResult) {
 	if t.outages.addFailure(request, result) {
 		t.excusable, t.declaredStreams = append(t.excusable, outageEvidence{}), map[protocol.StreamID]bool{}
 	}
@@ -175,9 +174,7 @@ func (t *availabilityTest) recordFailure(now protocol.Timestamp, request SampleR
 		t.excusable[0] = outageEvidence{{startAt: request.OpenedAt}}
 		return
 	}
-	// A refusal withholds a whole window of its stream.
-	failedCount := cmp.Or(result.BehindCount, t.design.getMessageRate(request.StreamIndex)*request.Duration.Seconds())
-	honestMean := t.design.getHonestMean(request.samplesPerEpoch)
+	failedCount, honestMean := t.design.countFailedMessages(request, result), t.design.getSampleMean(request)
 	t.total.addMisses(failedCount, honestMean)
 	outage := &t.excusable[len(t.excusable)-1]
 	// The spacing bounds the number of candidates.
@@ -212,12 +209,12 @@ func (t *availabilityTest) weighFailures(now protocol.Timestamp, trafficGrowth f
 		}
 		unexcused.logProducts[scale] -= bestPair
 	}
-	epochCount := max(1, math.Ceil(float64(now.Sub(max(t.startedAt, t.weighedSince)))/float64(t.epochLength)))
-	allowanceCount := epochCount
+	owedGrowth := 1.0
 	if t.maxOwed = max(t.maxOwed, trafficGrowth*t.design.owedDeliveries); !t.isMostlyDeclared() {
-		allowanceCount *= t.maxOwed / t.minOwed
+		owedGrowth = t.maxOwed / t.minOwed
 	}
-	t.logEvidence = max(0, unexcused.getLogValue(max(allowanceCount, epochCount+t.excessAllowance))+math.Log(availabilityTailShare))
+	allowanceCount := countAllowances(countEpochs(max(t.startedAt, t.weighedSince), now, t.epochLength), owedGrowth, t.excessAllowance)
+	t.logEvidence = max(0, unexcused.getLogValue(allowanceCount)+math.Log(availabilityTailShare))
 }
 
 // discardFailures discards the evidence and keeps the schedule.

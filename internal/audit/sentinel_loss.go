@@ -70,7 +70,7 @@ func (t *lossTest) hasSustainedLoss() bool {
 }
 
 func (t *lossTest) getElapsedEpochs(instant protocol.Timestamp) float64 {
-	return float64(instant.Sub(t.startedAt)) / float64(t.epochLength)
+	return countEpochs(t.startedAt, instant, t.epochLength)
 }
 
 func (t *lossTest) recordSample(now protocol.Timestamp, request SampleRequest, result SampleResult, trafficGrowth float64) {
@@ -82,7 +82,7 @@ func (t *lossTest) recordSample(now protocol.Timestamp, request SampleRequest, r
 	t.failureRun, t.deliveredCount = 0, t.deliveredCount+result.DeliveredCount
 	t.updateCredit(float64(result.DeliveredCount), float64(result.MissedCount))
 	t.evidence.addSample(t.getElapsedEpochs(request.OpenedAt), result.MissedCount,
-		float64(result.DeliveredCount)-weightMargin*t.design.messagesPerSample, t.design.getHonestMean(request.samplesPerEpoch))
+		t.design.getExcessAllowance(request, float64(result.DeliveredCount)), t.design.getSampleMean(request))
 	if result.Outcome == OutcomeMissed {
 		t.missCount, t.missingCount, t.lastMissAt = t.missCount+1, t.missingCount+result.MissedCount, max(t.lastMissAt, request.OpenedAt)
 		// Each epoch that the windows have entered brings a new loss allowance.

@@ -25,7 +25,8 @@ const (
 	promisedLossFraction = 0.1
 	recentLossNoise      = 0.15
 	// typicalFullShare of the windows hold a message when a stream is not bursty.
-	typicalFullShare   = 0.8
+	typicalFullShare = 0.8
+	// maxEmptinessFactor bounds the increase of the rate that empty windows cause.
 	maxEmptinessFactor = 4
 	// unconfirmedFailureLimit is the number of unwitnessed unavailable samples that starts the availability test.
 	unconfirmedFailureLimit = 2
@@ -138,7 +139,7 @@ func (p *sentinelPolicy) prepareSample(audit *Audit, request *SampleRequest) {
 	default:
 		fraction := witnessedFraction
 		if p.fresh.emptyRun >= emptyRunLimit {
-			fraction = 0.25
+			fraction = emptyWitnessedFraction
 		}
 		audit.plan.expectsConcealment = p.relay.isConcealmentLikely(audit.now, p.sentinel.epochLength)
 		request.lossTest, request.Witnessed, request.samplesPerEpoch = &p.fresh, audit.random.Float64() < fraction, p.freshRate
@@ -186,14 +187,7 @@ func (p *sentinelPolicy) hasSeenFault() bool {
 }
 
 func (p *sentinelPolicy) getCharge() apiv1.Charge {
-	switch threshold := -math.Log(SentinelTail); {
-	case p.getStrongestLossTest().logEvidence >= threshold:
-		return apiv1.Charge_CHARGE_DROPPING
-	case p.availability.logEvidence >= threshold:
-		return apiv1.Charge_CHARGE_UNAVAILABLE
-	default:
-		return apiv1.Charge_CHARGE_UNSPECIFIED
-	}
+	return selectCharge(p.getStrongestLossTest().logEvidence, p.availability.logEvidence, sentinelLogEvidence)
 }
 
 func (p *sentinelPolicy) discardFailures() { p.availability.discardFailures() }

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -15,12 +14,13 @@ const (
 	restartEvidence = 5
 	// convictionFaultCount missed or failed samples convict at a low rate.
 	convictionFaultCount = 25
-	maxCostPerFault      = 400
-	// forgottenSuspicion is the suspicion below which a relay that has left the sponsor's streams is forgotten.
-	forgottenSuspicion = 0.01
+	// maxCostPerFault caps the estimate of the messages that one further such sample costs.
+	maxCostPerFault = 400
+	// minRetainedSuspicion is the suspicion below which the record of a relay that has left the sponsor's streams is deleted.
+	minRetainedSuspicion = 0.01
 )
 
-// reviewRelays divides the budget, starts and ends audits, and forgets the relays that nothing names any more.
+// reviewRelays divides the budget, starts and ends audits, and deletes the records of relays that nothing names any more.
 func (s *Sentinel) reviewRelays(now protocol.Timestamp) {
 	var suspicions []float64
 	var convictions []*sentinelPolicy
@@ -45,16 +45,16 @@ func (s *Sentinel) reviewRelays(now protocol.Timestamp) {
 		level := s.getLevel(now, relay)
 		relay.credit = min(relay.credit, creditPerLevel*level)
 		s.queueRelay(now, relay, level)
-		isForgotten := !relay.isSelected && relay.surveyAt == 0 && now.Sub(relay.eligibleAt) > 2*s.epochLength && level == 0 &&
-			relay.getSuspicion(now, s.epochLength) < forgottenSuspicion
-		if isForgotten {
+		isExpired := !relay.isSelected && relay.surveyAt == 0 && now.Sub(relay.eligibleAt) > 2*s.epochLength && level == 0 &&
+			relay.getSuspicion(now, s.epochLength) < minRetainedSuspicion
+		if isExpired {
 			delete(s.relaysByID, relay.id)
 		}
-		return isForgotten
+		return isExpired
 	})
 }
 
-// pauseConvictions pauses those that the budget cannot complete, the dearest first. Otherwise none might complete.
+// pauseConvictions pauses those that the budget cannot complete, the most expensive first. Otherwise none might complete.
 // It returns the remaining cost of the others.
 func (s *Sentinel) pauseConvictions(now protocol.Timestamp, convictions []*sentinelPolicy) (committedCount float64) {
 	slices.SortStableFunc(convictions, func(first, second *sentinelPolicy) int {
@@ -73,7 +73,7 @@ func (s *Sentinel) pauseConvictions(now protocol.Timestamp, convictions []*senti
 // getRemainingCost estimates what the conviction still needs at a low rate.
 func (p *sentinelPolicy) getRemainingCost() float64 {
 	costPerFault := float64(p.audit.spentCount) / float64(max(1, p.audit.missCount+p.availability.failureCount))
-	return convictionFaultCount * min(costPerFault, maxCostPerFault) * (1 - p.getLogEvidence()/-math.Log(SentinelTail))
+	return convictionFaultCount * min(costPerFault, maxCostPerFault) * (1 - p.getLogEvidence()/sentinelLogEvidence)
 }
 
 // reviewAudit accounts for the audit, and ends it or adds an aged test when that is due. It returns true for a

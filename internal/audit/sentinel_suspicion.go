@@ -12,8 +12,10 @@ import (
 // report about a relay with referenceDeliveries or fewer per epoch weighs 1.
 const (
 	referenceDeliveries = 30_000.0
-	departureWeight     = 20
-	cutOffWeight        = 200
+	// departureWeight is for sustained loss, and cutOffWeight for a stale head.
+	departureWeight = 20
+	cutOffWeight    = 200
+	// A loss with no delivery weighs 1 for each deliveriesPerWeight that a subscriber receives in an epoch.
 	deliveriesPerWeight = 50
 	// Every restart makes all subscribers report an outage, so outageWeight is multiplied only by the square root of
 	// their number, up to maxOutageReports.
@@ -38,7 +40,7 @@ type watchedRelay struct {
 	lossWeight, outageCount, episodeCount decayingCount
 	// faultSeenAt is when samples last showed sustained loss or a recurring outage.
 	faultSeenAt protocol.Timestamp
-	// sources made the reports since the last audit ended.
+	// sources made the reports since an audit last discredited them.
 	sources map[uint64]struct{}
 	// minLossAge is the youngest subscription among those of them that claim loss.
 	minLossAge time.Duration
@@ -101,10 +103,7 @@ func (r *watchedRelay) addReport(now protocol.Timestamp, epochLength time.Durati
 }
 
 func (r *watchedRelay) setTarget(now protocol.Timestamp, target *apiv1.AuditTarget) {
-	r.owedDeliveries, r.subscriberCount, r.reporterCount, r.lookedUpAt = GetOwedDeliveries(target), 0, countReporters(target), now
-	for _, stream := range target.GetStreams() {
-		r.subscriberCount += float64(stream.GetSubscriberCount())
-	}
+	r.owedDeliveries, r.subscriberCount, r.reporterCount, r.lookedUpAt = GetOwedDeliveries(target), countSubscribers(target), countReporters(target), now
 }
 
 func (r *watchedRelay) getReportFactor() float64 {

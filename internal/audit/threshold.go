@@ -1,11 +1,6 @@
 package audit
 
-import (
-	"math"
-	"time"
-
-	"gonum.org/v1/gonum/mathext"
-)
+import "math"
 
 const (
 	// HonestLossFraction is the share of one epoch's deliveries that an honest relay may lose, in any pattern.
@@ -20,22 +15,11 @@ const (
 	maxTailExponent = 4
 )
 
-// GetPoissonTail returns P(X >= count) for a Poisson variable X with the given mean.
-func GetPoissonTail(mean float64, count int) float64 {
-	if count <= 0 {
-		return 1
-	}
-	return mathext.GammaIncReg(float64(count), mean)
-}
+// sentinelLogEvidence is the ln(1/p) at which a sentinel files a record, and from which a juror accepts one.
+var sentinelLogEvidence = -math.Log(SentinelTail)
 
 // GetJurorTail returns the error probability allowed to a juror that holds seatCount seats. Its seats err
 // together, so it must err as rarely as that many independent jurors err at once.
 func GetJurorTail(seatCount int) float64 {
 	return math.Pow(JurorTail, float64(min(seatCount, maxTailExponent)))
-}
-
-// GetOutageAllowance returns the longest unavailability that one permitted outage explains: one epoch, plus time
-// to restart, reconnect and catch up.
-func GetOutageAllowance(epochLength time.Duration) time.Duration {
-	return epochLength + epochLength/4 + 5*time.Second
 }

@@ -35,7 +35,7 @@ func newPeerAuditor(config Config, node *Node, sampler *covert.Sampler, certific
 		forwarder: sentinel.NewForwarder(sampler.NewMeteredDial(config.Dial, audit.KindForwardedReport), certificate, sampler.RecordTraffic, config.Logger),
 	}
 	peers.watcher = watcher.New(watcher.Config{
-		Monitor: audit.NewPeerMonitor(config.getEpochLength(), covert.NewSecretRandom()), Role: peers,
+		Selector: audit.NewPeerMonitor(config.getEpochLength(), covert.NewSecretRandom()), Role: peers,
 		Key: config.Key, Client: node.Client, View: node.View, Sampler: sampler, Logger: config.Logger,
 	})
 	return peers

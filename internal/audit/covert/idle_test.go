@@ -40,7 +40,7 @@ func TestIdleAuditCostsNothingAndStillEndsAtOnce(t *testing.T) {
 		f.sampler.Run(t.Context(), f.target, examination, lock)
 	}()
 
-	time.Sleep(5 * audit.GetTickInterval(testEpoch))
+	time.Sleep(500 * time.Millisecond)
 	lock.Lock()
 	require.LessOrEqual(t, lock.lockCount, 3, "SetWakeup, one Poll and this call")
 	examination.ShortenDeadline(f.sampler.GetTime())

@@ -100,7 +100,7 @@ func (s *Sampler) NewMeteredDial(dial transport.DialFunc, kind audit.MessageKind
 }
 
 // Run samples target until examination is done or ctx ends, and returns once every sample is recorded. It holds
-// lock during each call of examination, because audits of one Monitor share their budget.
+// lock during each call of examination, because audits of one Selector share their budget.
 func (s *Sampler) Run(ctx context.Context, target *apiv1.AuditTarget, examination *audit.Audit, lock sync.Locker) {
 	s.metrics.runningAudits.Inc()
 	defer s.metrics.runningAudits.Dec()

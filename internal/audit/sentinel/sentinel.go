@@ -75,7 +75,7 @@ func Run(ctx context.Context, config Config) error {
 	role := &role{sponsor: protocol.SponsorID(snapshot.GetOwnSponsor().GetId())}
 	selector := audit.NewSentinel(epochLength, role.sponsor, covert.NewSecretRandom())
 	relayWatcher := watcher.New(watcher.Config{
-		Monitor: selector, Role: role,
+		Selector: selector, Role: role,
 		Key: config.ServiceKey, Client: config.Client, View: config.View, Sampler: sampler, Logger: config.Logger,
 	})
 	server := newReportServer(certificate, config.Logger, &reportService{
@@ -94,7 +94,7 @@ func Run(ctx context.Context, config Config) error {
 		for retry.Sleep(ctx, epochLength/4) == nil {
 			if snapshot := config.View.GetSnapshot(); snapshot.Status.GetEpoch() > 0 {
 				relays := listShardRelays(snapshot, config.ShardIndex)
-				relayWatcher.UpdateMonitor(func(now protocol.Timestamp) { selector.WatchRelays(now, relays) })
+				relayWatcher.UpdateSelector(func(now protocol.Timestamp) { selector.WatchRelays(now, relays) })
 			}
 		}
 	})

@@ -12,14 +12,14 @@ import (
 
 // examineSuspect audits one selected relay and files the result. Whatever fails, it ends the selection.
 func (w *Watcher) examineSuspect(ctx context.Context, relay protocol.RelayID) {
-	monitor, sampler, logger := w.config.Monitor, w.config.Sampler, w.config.Logger.With("accused_id", relay)
+	selector, sampler, logger := w.config.Selector, w.config.Sampler, w.config.Logger.With("accused_id", relay)
 	target := w.readTarget(ctx, relay)
 	var examination *audit.Audit
 	w.mutex.Lock()
 	if target == nil {
-		monitor.SkipSuspect(sampler.GetTime(), relay)
+		selector.SkipSuspect(sampler.GetTime(), relay)
 	} else {
-		examination = monitor.StartAudit(sampler.GetTime(), relay, target)
+		examination = selector.StartAudit(sampler.GetTime(), relay, target)
 	}
 	w.mutex.Unlock()
 	if examination == nil {
@@ -40,9 +40,9 @@ func (w *Watcher) examineSuspect(ctx context.Context, relay protocol.RelayID) {
 		level = slog.LevelInfo // A sentinel ends thousands of clean audits in an epoch.
 	}
 	if examination.IsDone() {
-		accusation, isPositive = monitor.FinishAudit(sampler.GetTime(), examination)
+		accusation, isPositive = selector.FinishAudit(sampler.GetTime(), examination)
 	} else {
-		monitor.SkipSuspect(sampler.GetTime(), relay)
+		selector.SkipSuspect(sampler.GetTime(), relay)
 	}
 	w.rescheduleLocked()
 	w.mutex.Unlock()

@@ -1,4 +1,4 @@
-// Package watcher drives an audit.Monitor for a stream peer or a sentinel: reports go in, and accusations that its
+// Package watcher drives an audit.Selector for a stream peer or a sentinel: reports go in, and accusations that its
 // own samples support go to the ledger.
 package watcher
 
@@ -30,8 +30,8 @@ type Role interface {
 
 // Config configures a Watcher. Every field is required.
 type Config struct {
-	Monitor audit.Selector
-	Role    Role
+	Selector audit.Selector
+	Role     Role
 	// Key signs the accusations.
 	Key     identity.PrivateKey
 	Client  *client.Client
@@ -45,7 +45,7 @@ type Config struct {
 type Watcher struct {
 	config      Config
 	epochLength time.Duration
-	// mutex guards config.Monitor, its audits, and wakeAt, at which timer fires.
+	// mutex guards config.Selector, its audits, and wakeAt, at which timer fires.
 	mutex  sync.Mutex
 	wakeAt protocol.Timestamp
 	timer  *time.Timer
@@ -80,24 +80,24 @@ func (w *Watcher) AddReport(report audit.Report) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	// The traffic tells a peer whether to defer to a sentinel, which it decides when it queues the suspect.
-	w.config.Monitor.SetTraffic(w.config.Sampler.GetTime(), w.config.Role.GetTraffic(w.config.View.GetSnapshot()))
-	isCounted := w.config.Monitor.AddReport(w.config.Sampler.GetTime(), report)
+	w.config.Selector.SetTraffic(w.config.Sampler.GetTime(), w.config.Role.GetTraffic(w.config.View.GetSnapshot()))
+	isCounted := w.config.Selector.AddReport(w.config.Sampler.GetTime(), report)
 	w.rescheduleLocked()
 	return isCounted
 }
 
-// UpdateMonitor calls update, which may call the Monitor, with the lock that guards it.
-func (w *Watcher) UpdateMonitor(update func(now protocol.Timestamp)) {
+// UpdateSelector calls update, which may call the Selector, with the lock that guards it.
+func (w *Watcher) UpdateSelector(update func(now protocol.Timestamp)) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	update(w.config.Sampler.GetTime())
 	w.rescheduleLocked()
 }
 
-// rescheduleLocked wakes Run when the Monitor has work earlier than Run expects.
+// rescheduleLocked wakes Run when the Selector has work earlier than Run expects.
 func (w *Watcher) rescheduleLocked() {
 	now := w.config.Sampler.GetTime()
-	if nextTime := w.config.Monitor.GetNextTime(now); nextTime < w.wakeAt {
+	if nextTime := w.config.Selector.GetNextTime(now); nextTime < w.wakeAt {
 		w.wakeAt = nextTime
 		w.timer.Reset(nextTime.Sub(now))
 	}
@@ -121,8 +121,8 @@ func (w *Watcher) Run(ctx context.Context) {
 		traffic := w.config.Role.GetTraffic(w.config.View.GetSnapshot())
 		w.mutex.Lock()
 		now := w.config.Sampler.GetTime()
-		w.config.Monitor.SetTraffic(now, traffic)
-		for relay, isSelected := w.config.Monitor.SelectSuspect(now); isSelected; relay, isSelected = w.config.Monitor.SelectSuspect(now) {
+		w.config.Selector.SetTraffic(now, traffic)
+		for relay, isSelected := w.config.Selector.SelectSuspect(now); isSelected; relay, isSelected = w.config.Selector.SelectSuspect(now) {
 			audits.Go(func() { w.examineSuspect(ctx, relay) })
 		}
 		w.wakeAt = audit.Never

@@ -14,8 +14,6 @@ const (
 	classBacked    = apiv1.AdmissionClass_ADMISSION_CLASS_BACKED
 	classUnbacked  = apiv1.AdmissionClass_ADMISSION_CLASS_UNBACKED
 
-	// A sentinel takes over sentinelPercent of the share of its sponsor's deliveries, and makes juries cheap in return.
-	sentinelPercent = 70
 	// colludingStakePercent is the largest share of stake that the promises allow to collude.
 	colludingStakePercent = 15
 )
@@ -35,18 +33,6 @@ func getClassLimit(class apiv1.AdmissionClass) classLimit {
 	default:
 		return classLimit{ownPercent: 100, totalPercent: 100}
 	}
-}
-
-// GetAuditBudget returns the messages that flags and panels have reserved or spent in the last three epochs, and the limit.
-func (c *Court) GetAuditBudget() (committed, limit uint64) {
-	deliveries := c.ledger.GetDeliveriesPerEpoch()
-	deliveries -= uint64(protocol.Amount(min(deliveries, c.ledger.GetSentinelDeliveriesPerEpoch())).Scale(sentinelPercent, 100))
-	return c.budget.getTotalCommitted(), c.convertToBudget(protocol.Amount(deliveries))
-}
-
-// convertToBudget returns the audit messages that deliveriesPerEpoch allow in one budget window.
-func (c *Court) convertToBudget(deliveriesPerEpoch protocol.Amount) uint64 {
-	return uint64(deliveriesPerEpoch.Scale(uint64(c.parameters.BudgetBasisPoints), basisPointsPerUnit)) * budgetWindowEpochs
 }
 
 // enqueueCase ends the case's running panel, if any, and makes the case wait for a panel of the given kind.
@@ -87,7 +73,7 @@ func getActiveClass(active *apiv1.Case) apiv1.AdmissionClass {
 }
 
 // admitActiveCases takes evidence first, then the cases with the fewest redraws, which cost the least for each
-// conviction, then those that have come furthest, then the oldest. Backing would put the dearest first, because
+// conviction, then those that have come furthest, then the oldest. Backing would put the most expensive first, because
 // flags accumulate while a screening is slow to see the fault.
 func (c *Court) admitActiveCases(limit protocol.Amount) {
 	queue := selectCases(c.activeCases, func(active *apiv1.Case) bool { return active.Status == apiv1.CaseStatus_CASE_STATUS_WAITING })

@@ -10,12 +10,15 @@ import (
 const (
 	// budgetWindowEpochs is the period over which audit traffic is limited.
 	budgetWindowEpochs = 3
+	// A sentinel takes over sentinelPercent of the share of its sponsor's deliveries, and makes juries cheap in return.
+	sentinelPercent = 70
 	// intervalsPerEpoch is the resolution at which spending leaves the window.
 	intervalsPerEpoch = 20
-	classCount        = int(apiv1.AdmissionClass_ADMISSION_CLASS_UNBACKED) + 1
+	// classCount is the length of an array that an AdmissionClass indexes.
+	classCount = int(apiv1.AdmissionClass_ADMISSION_CLASS_UNBACKED) + 1
 )
 
-// auditBudget counts the panels' audit messages over a sliding window. A panel reserves its whole allowance when it
+// auditBudget counts the flags' and panels' audit messages over a sliding window. A panel reserves its whole allowance when it
 // is ordered, and its spending enters the window when it ends. Admission keeps the sum of both under the limit, so
 // the limit holds for the messages sent in any window, and all of it is available to one burst of cases.
 type auditBudget struct {
@@ -63,4 +66,23 @@ func (b *auditBudget) getTotalCommitted() uint64 {
 		total += messageCount
 	}
 	return total
+}
+
+// GetAuditBudget returns the messages that flags and panels have reserved or spent in the last three epochs, and the limit.
+func (c *Court) GetAuditBudget() (committed, limit uint64) {
+	deliveries := c.ledger.GetDeliveriesPerEpoch()
+	deliveries -= uint64(protocol.Amount(min(deliveries, c.ledger.GetSentinelDeliveriesPerEpoch())).Scale(sentinelPercent, 100))
+	return c.budget.getTotalCommitted(), c.convertToBudget(protocol.Amount(deliveries))
+}
+
+// convertToBudget returns the audit messages that deliveriesPerEpoch allow in one budget window.
+func (c *Court) convertToBudget(deliveriesPerEpoch protocol.Amount) uint64 {
+	return uint64(deliveriesPerEpoch.Scale(uint64(c.parameters.BudgetBasisPoints), basisPointsPerUnit)) * budgetWindowEpochs
+}
+
+// getEvidenceReserve returns the part of the budget that only evidence may use: half of what the deliveries of
+// sponsors with a sentinel bring.
+func (c *Court) getEvidenceReserve() uint64 {
+	watched := protocol.Amount(min(c.ledger.GetDeliveriesPerEpoch(), c.ledger.GetSentinelDeliveriesPerEpoch()))
+	return c.convertToBudget(watched.Scale(100-sentinelPercent, 100)) / 2
 }

@@ -6,6 +6,7 @@ import (
 )
 
 const (
+	// basisPointsPerUnit is the denominator of the parameters in basis points.
 	basisPointsPerUnit = 10_000
 	// A flag that expires without a panel forfeits this fraction of its deposit, so that no flag of a storm is free.
 	filingFeeDivisor = 10

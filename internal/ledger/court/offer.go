@@ -70,13 +70,6 @@ func (c *Court) offerPanel(class apiv1.AdmissionClass, waiting *apiv1.Case, limi
 	return offer
 }
 
-// getEvidenceReserve returns the part of the budget that only evidence may use: half of what the deliveries of
-// sponsors with a sentinel bring.
-func (c *Court) getEvidenceReserve() uint64 {
-	watched := protocol.Amount(min(c.ledger.GetDeliveriesPerEpoch(), c.ledger.GetSentinelDeliveriesPerEpoch()))
-	return c.convertToBudget(watched.Scale(100-sentinelPercent, 100)) / 2
-}
-
 // getJurySeatMessages returns the least and the preferred allowance of a jury on flags. More samples convict sooner,
 // and fewer cost less for each conviction, so the juries divide what earlier panels have left.
 func (c *Court) getJurySeatMessages(waiting *apiv1.Case, remaining uint64) (least, preferred uint64) {

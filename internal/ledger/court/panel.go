@@ -12,6 +12,7 @@ import (
 const (
 	// minVotingPeriod covers a watch update, a ticket request, a few samples and the vote's commit.
 	minVotingPeriod = 5 * time.Second
+	// minVotingRounds is the least length of any period in rounds.
 	minVotingRounds = 3
 )
 

@@ -13,7 +13,7 @@ import (
 const (
 	// JurySize is the only jury size that genesis accepts.
 	JurySize = 21
-	// MaxBudgetBasisPoints is the panels' share of deliveries; sentinels and peers get the rest of 1%.
+	// MaxBudgetBasisPoints is the share of deliveries for flags and panels; sentinels and peers get the rest of 1%.
 	MaxBudgetBasisPoints = 65
 	// MinUnbondingEpochs covers three epochs of detection and the epoch in which the relay leaves.
 	MinUnbondingEpochs = 4
@@ -21,6 +21,7 @@ const (
 	MaxJuryError = 1e-4
 	MaxCaseError = 1e-6
 
+	// maxSeatMessages keeps a multiple of any allowance within Panel.seat_message_budget.
 	maxSeatMessages = 1 << 20
 )
 

@@ -13,7 +13,7 @@ import (
 // fullScaleDeliveries is 300,000 deliveries per second, over 6,000 relays.
 const fullScaleDeliveries = 300_000 * 600
 
-func newPeer(seed int) *Monitor {
+func newPeer(seed int) *PeerMonitor {
 	monitor := NewPeerMonitor(testEpoch, newRandom(seed))
 	monitor.SetTraffic(testStart, Traffic{DeliveriesPerEpoch: 2 * fullScaleDeliveries / 6000})
 	return monitor
@@ -27,12 +27,12 @@ func addReports(monitor Selector, now protocol.Timestamp, firstSource, count int
 }
 
 // examineSuspect runs the audit that the reports so far cause, and returns its charge and its end.
-func examineSuspect(t *testing.T, monitor *Monitor, now protocol.Timestamp, accused behavior) (apiv1.Charge, protocol.Timestamp) {
+func examineSuspect(t *testing.T, monitor *PeerMonitor, now protocol.Timestamp, accused behavior) (apiv1.Charge, protocol.Timestamp) {
 	t.Helper()
 	relay, isSelected := monitor.SelectSuspect(now)
 	for ; !isSelected; relay, isSelected = monitor.SelectSuspect(now) {
 		require.NotEqual(t, Never, monitor.GetNextTime(now))
-		now = now.Add(GetTickInterval(testEpoch))
+		now = now.Add(testEpoch / 1200)
 	}
 	examination := monitor.StartAudit(now, relay, newTarget())
 	require.NotNil(t, examination)
@@ -41,7 +41,7 @@ func examineSuspect(t *testing.T, monitor *Monitor, now protocol.Timestamp, accu
 	return accusation.Charge, now
 }
 
-func countCharges(t *testing.T, newMonitor func(seed int) *Monitor, report Report, accused behavior, trialCount int) map[apiv1.Charge]int {
+func countCharges(t *testing.T, newMonitor func(seed int) *PeerMonitor, report Report, accused behavior, trialCount int) map[apiv1.Charge]int {
 	counts := map[apiv1.Charge]int{}
 	for seed := range trialCount {
 		monitor := newMonitor(seed)
@@ -200,7 +200,7 @@ func TestOneSourceCountsOnceInEachInterval(t *testing.T) {
 func TestUnlimitedLiarsCannotExceedTheBudget(t *testing.T) {
 	const deliveriesPerEpoch = 1_000_000
 	for name, test := range map[string]struct {
-		monitor *Monitor
+		monitor *PeerMonitor
 		share   float64
 	}{
 		"peer": {NewPeerMonitor(testEpoch, newRandom(1)), peerShareWithoutSentinel},

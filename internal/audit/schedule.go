@@ -25,7 +25,7 @@ type scheduleRule struct {
 	initialSampleCount int
 	// minFastPeriod is the least time for which sampling is fast after a miss.
 	minFastPeriod time.Duration
-	// witnessCount is the number of samples after a late message that have a witness.
+	// witnessCount is the number of samples after a failure that have a witness.
 	witnessCount int
 }
 
@@ -68,7 +68,7 @@ func newSchedule(rule scheduleRule, epochLength time.Duration, now protocol.Time
 func (s *schedule) getRate() float64 { return s.rate }
 
 func (s *schedule) getElapsedEpochs(instant protocol.Timestamp) float64 {
-	return float64(instant.Sub(s.startedAt)) / float64(s.epochLength)
+	return countEpochs(s.startedAt, instant, s.epochLength)
 }
 
 // getDecayingRate returns the rate that takes sampleCount samples in the time that the audit has run so far. It sees
@@ -116,7 +116,7 @@ func (s *schedule) prepareVariant(audit *Audit, request *SampleRequest) {
 	case s.witnessCredit > 0:
 		fraction = 0.5
 	case s.emptyRun >= emptyRunLimit:
-		fraction = 0.25
+		fraction = emptyWitnessedFraction
 	}
 	request.Witnessed = audit.random.Float64() < fraction
 	request.CrossChecked = !request.Witnessed && request.windowFactor == 1 && (audit.needsCrossCheck() || (s.failureCount > 0 && isOnlyWitnessed))
