@@ -1,14 +1,9 @@
 package cluster
 
 import (
-	"bufio"
-	"encoding/binary"
-	"fmt"
 	"maps"
 	"net"
-	"os"
 	"slices"
-	"strings"
 	"sync/atomic"
 )
 
@@ -138,23 +133,4 @@ func (c *Cluster) findClient(inbound net.Conn) *Process {
 		}
 	}
 	return nil
-}
-
-func findSocketInode(local, remote *net.TCPAddr) string {
-	formatAddress := func(address *net.TCPAddr) string {
-		return fmt.Sprintf("%08X:%04X", binary.NativeEndian.Uint32(address.IP.To4()), address.Port)
-	}
-	table, err := os.Open("/proc/net/tcp")
-	if err != nil {
-		return ""
-	}
-	defer table.Close()
-	const inodeColumn = 9
-	addresses := formatAddress(local) + " " + formatAddress(remote)
-	for lines := bufio.NewScanner(table); lines.Scan(); {
-		if strings.Contains(lines.Text(), addresses) {
-			return strings.Fields(lines.Text())[inodeColumn]
-		}
-	}
-	return ""
 }
