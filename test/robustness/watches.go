@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
@@ -31,27 +33,47 @@ func (r *run) probeWatchReserve(ctx context.Context) error {
 	defer cancel()
 	relayKey := r.relays[0].key.Public()
 	request := &apiv1.WatchRequest{Filter: &apiv1.WatchFilter{Role: &apiv1.WatchFilter_RelayNodeKey{RelayNodeKey: relayKey[:]}}}
-	var probe history.WatchProbe
-	for ; probe.AnonymousCount <= history.SharedWatchCount; probe.AnonymousCount++ {
-		updates, err := node.api.Watch(ctx, request)
-		if err == nil {
-			defer updates.Close()
-			updates.Receive()
-			err = updates.Err()
-		}
-		if connect.CodeOf(err) == connect.CodeResourceExhausted {
-			break
-		}
-		if err != nil {
-			return fmt.Errorf("%w: open watch %d on %s: %w", errNoProgress, probe.AnonymousCount+1, node.Name, err)
-		}
+	count, err := openWatchesUntilRefused(ctx, node, request)
+	if err != nil {
+		return fmt.Errorf("%w: open watch %d on %s: %w", errNoProgress, count+1, node.Name, err)
 	}
+	probe := history.WatchProbe{AnonymousCount: count}
 	var fundedErr, unfundedErr error
 	probe.IsFundedKeyServed, fundedErr = r.tryWatch(ctx, node, r.relays[0].key, request, recoveryTimeout)
 	probe.IsUnfundedKeyServed, unfundedErr = r.tryWatch(ctx, node, client.GenerateKey(), request, time.Second)
 	appendRecord(r, &r.history.WatchProbes, probe)
-	cancel() // Close would otherwise wait for the end of each stream.
 	return errors.Join(fundedErr, unfundedErr)
+}
+
+// openWatchesUntilRefused returns the number of anonymous watches that node served. They stay open until ctx ends.
+func openWatchesUntilRefused(ctx context.Context, node *ledgerNode, request *apiv1.WatchRequest) (int, error) {
+	// Each call waits behind the heartbeats of the open watches, so sequential calls would take quadratic time.
+	const concurrentCallCount = 128
+	var count atomic.Int64
+	var group errgroup.Group
+	for range concurrentCallCount {
+		group.Go(func() error {
+			for count.Load() <= history.SharedWatchCount {
+				updates, err := node.api.Watch(ctx, request)
+				if err == nil {
+					isServed := updates.Receive()
+					err = updates.Err()
+					context.AfterFunc(ctx, func() { updates.Close() })
+					if isServed {
+						count.Add(1)
+						continue
+					}
+				}
+				if connect.CodeOf(err) == connect.CodeResourceExhausted {
+					return nil
+				}
+				return err
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	return int(count.Load()), err
 }
 
 // tryWatch reports whether node sends an update within timeout to a caller that presents key.

@@ -166,6 +166,7 @@ var violatingChanges = []struct {
 	}},
 	{"payments", "unequal shares for equal times", func(h *History) {
 		settlement := h.ListSettlements()[1]
+		settlement.Payments[0].UnpaidMs = 0
 		settlement.Charges[0].RelayIds, settlement.Charges[0].RelayAmounts = []uint32{1, 2}, []uint64{10, 0}
 	}},
 	{"ledger_outage", "late first message", func(h *History) { h.Subscriptions[1].Deliveries[0].At = 61 * time.Second }},

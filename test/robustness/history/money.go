@@ -30,11 +30,15 @@ func checkPayments(h *History, report reportFunc) {
 	totalPaid := map[uint32]uint64{}
 	for _, settlement := range h.ListSettlements() {
 		epoch, shares, charged := settlement.GetEpoch(), map[uint32]uint64{}, uint64(0)
+		wasAbsent := func(id uint32) bool {
+			return slices.ContainsFunc(settlement.GetPayments(), func(p *apiv1.Payment) bool { return p.GetRelayId() == id && p.GetUnpaidMs() > 0 })
+		}
 		for _, charge := range settlement.GetCharges() {
 			charged += charge.GetAmount()
-			// Full pay for exactly relay_count relays means equal times, so only rounding may separate their shares.
+			// Full pay for exactly relay_count present relays means equal times, so only rounding may separate their shares.
 			terms, amounts := h.Streams[charge.GetStreamId()], charge.GetRelayAmounts()
-			if charge.GetAmount()+charge.GetShortfall() == terms.PayPerEpoch && len(amounts) == terms.RelayCount && slices.Max(amounts)-slices.Min(amounts) > 1 {
+			isFullPay := charge.GetAmount()+charge.GetShortfall() == terms.PayPerEpoch
+			if isFullPay && len(amounts) == terms.RelayCount && !slices.ContainsFunc(charge.GetRelayIds(), wasAbsent) && slices.Max(amounts)-slices.Min(amounts) > 1 {
 				report("epoch %d has the charge {%v}, expected shares that differ by at most 1", epoch, charge)
 			}
 			for index := range min(len(charge.GetRelayIds()), len(charge.GetRelayAmounts())) {
