@@ -45,4 +45,5 @@ is the design on paper that preceded the code.
 | | [simulator-ground-truth](simulator-ground-truth.md) | Owed messages derive from the seed; machines coordinate through the ledger |
 | | [fault-injection](fault-injection.md) | Delay, partitions and power loss without privileges |
 | | [baseline](baseline.md) | The commit that later versions are measured against, and its figures |
+| | [single-machine-runs](single-machine-runs.md) | Every scenario and variants of the reference on real processes, with each failure |
 | | [real-machine-runs](real-machine-runs.md) | What each step from 26 machines to 1,000 exposed |

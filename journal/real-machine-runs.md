@@ -63,8 +63,8 @@ halved the time that the same budget buys.
 - Past their ceiling the workers delivered less, not the same: 910,000/s at ten times the load and 372,000/s at fifty.
   [subscriber-overload](subscriber-overload.md#goodput-past-the-ceiling) has the later work on this.
 
-## The reference scenario still misses
+## The reference scenario missed
 At 8e7e9d0, on a loaded 32-core machine, `reference.toml` ejected one `on_off` dropper after 203 s, against a limit of
 135 s. The sentinel's first audit of it ended clean after 22 samples in 1.9 s, which fits inside one of that dropper's
 12 s clean periods, and the next audit that it logged ended 169 s later. An early clean stop that must span more than one
-such period is untried.
+such period is untried. [Later runs](single-machine-runs.md) follow the rework of the sentinel.
