@@ -150,7 +150,6 @@ func (w *world) recordVerdict(closed *apiv1.Case) {
 	}
 	w.recordHistory(result, "%v, %+v", closed.Verdict, court.CountVotes(court.GetCurrentPanel(closed)))
 	if court.IsEjection(closed.Verdict) {
-		result.Verdict = closed.Verdict
 		w.recordDelay(result, &result.EjectionDelay)
 	}
 }

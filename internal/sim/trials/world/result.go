@@ -88,7 +88,6 @@ type DropperResult struct {
 	AuditDelay, AccusationDelay, JuryDelay, EjectionDelay time.Duration
 	// History lists the audits and verdicts, for diagnosis.
 	History []string
-	Verdict apiv1.Verdict
 	// NetGain is the change of the owner's money since the first drop: balance, stake and held pay.
 	NetGain int64
 }
