@@ -38,6 +38,11 @@ func (s *Subscription) fetchMessages(ctx context.Context, relay *apiv1.RelayEndp
 	plan.timeout = s.client.dials.getPassTimeout(pass)
 	plan.request.UntilSequence, plan.request.LossReport = uint64(until), s.takeReport(relay)
 	outcome := s.openLink(ctx, plan)
+	if pass >= minRepairPasses && hasCloseCode(outcome.err, apiv1.CloseCode_CLOSE_CODE_OVERLOADED) && relay.GetRelayId() != s.link.relay.GetRelayId() {
+		// A relay that refuses only repairs still sends a backlog to what looks like a failover.
+		plan.request.UntilSequence, plan.request.LossReport = 0, nil
+		outcome = s.openLink(ctx, plan)
+	}
 	opened := s.recordOutcome(outcome)
 	if opened == nil {
 		return fetchResult{}, outcome.err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -142,6 +143,22 @@ func TestRepairWaitsForRelaysThatAreBehind(t *testing.T) {
 	pauses := n.reopenPausablePublisher()
 	subscription, primary := n.subscribe()
 	n.requireMessages(subscription, n.publishAheadToDropper(pauses, primary))
+}
+
+func TestGapIsFilledWhenEveryRelayRefusesRepairs(t *testing.T) {
+	n := startNetwork(t)
+	subscription, primary := n.subscribe()
+	for _, refusing := range n.relays {
+		refusing.refusesRepairs.Store(true)
+	}
+	var hasDropped atomic.Bool
+	n.relays[primary].decideEveryMessage(func(relay.Delivery) relay.Decision {
+		if hasDropped.Swap(true) {
+			return relay.Decision{}
+		}
+		return relay.Decision{Action: relay.ActionDrop}
+	})
+	n.exchangeMessages(subscription, 3)
 }
 
 var shortDeadlineTiming = networkTiming{epochLength: 20 * time.Second, deadline: 100 * time.Millisecond}

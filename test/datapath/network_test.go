@@ -40,12 +40,16 @@ type faultInjector struct {
 	// includesBacklog extends decide to backlogs and repairs.
 	includesBacklog  atomic.Bool
 	dropsCheckpoints atomic.Bool
+	refusesRepairs   atomic.Bool
 	alterAck         atomic.Pointer[func(relay.SubscriptionKind, *apiv1.SubscribeAck)]
 }
 
-func (*faultInjector) AdmitSubscription(*relay.SubscriptionInfo) bool { return true }
-func (*faultInjector) InterceptProbe(*apiv1.Probe) *apiv1.Receipt     { return nil }
-func (f *faultInjector) IsStalled(protocol.StreamID) bool             { return f.isStalled.Load() }
+func (f *faultInjector) AdmitSubscription(subscription *relay.SubscriptionInfo) bool {
+	return subscription.Kind == relay.KindLive || !f.refusesRepairs.Load()
+}
+
+func (*faultInjector) InterceptProbe(*apiv1.Probe) *apiv1.Receipt { return nil }
+func (f *faultInjector) IsStalled(protocol.StreamID) bool         { return f.isStalled.Load() }
 
 func (f *faultInjector) InterceptDelivery(_ *relay.SubscriptionInfo, delivery relay.Delivery) relay.Decision {
 	if delivery.Kind == relay.DeliveryCheckpoint && f.dropsCheckpoints.Load() {

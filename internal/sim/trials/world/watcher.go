@@ -19,7 +19,7 @@ const (
 
 // watcher drives one audit.Selector, as package watcher does.
 type watcher struct {
-	monitor audit.Selector
+	selector audit.Selector
 	// owner is nil for a sentinel.
 	owner *relay
 	// wakeAt is the time of the pending selection, or 0.
@@ -41,7 +41,7 @@ func (w *world) startAuditors() {
 
 func (w *world) startSentinel() {
 	shard, sentinel := len(w.sentinels), audit.NewSentinel(w.epochLength, sponsorID, w.newRandom())
-	driven := &watcher{monitor: sentinel}
+	driven := &watcher{selector: sentinel}
 	w.sentinels = append(w.sentinels, driven)
 	w.scheduleEvery(0, w.epochLength/4, func() {
 		var relays []protocol.RelayID
@@ -69,8 +69,8 @@ func (w *world) receiveReport(peer *relay, report audit.Report) bool {
 		return false
 	}
 	if peer.watcher == nil {
-		peer.watcher = &watcher{monitor: audit.NewPeerMonitor(w.epochLength, w.newRandom()), owner: peer}
-		peer.watcher.monitor.SetTraffic(w.getTimestamp(), w.getTraffic(peer.watcher))
+		peer.watcher = &watcher{selector: audit.NewPeerMonitor(w.epochLength, w.newRandom()), owner: peer}
+		peer.watcher.selector.SetTraffic(w.getTimestamp(), w.getTraffic(peer.watcher))
 		peer.filter = audit.NewForwardingFilter(w.epochLength)
 	}
 	isCounted := w.addReport(peer.watcher, report)
@@ -85,14 +85,14 @@ func (w *world) receiveReport(peer *relay, report audit.Report) bool {
 }
 
 func (w *world) addReport(driven *watcher, report audit.Report) bool {
-	isCounted := driven.monitor.AddReport(w.getTimestamp(), report)
+	isCounted := driven.selector.AddReport(w.getTimestamp(), report)
 	w.scheduleSelection(driven)
 	return isCounted
 }
 
-// scheduleSelection sets a timer for the monitor's next selection, unless an earlier one is pending.
+// scheduleSelection sets a timer for the selector's next selection, unless an earlier one is pending.
 func (w *world) scheduleSelection(driven *watcher) {
-	nextTime := driven.monitor.GetNextTime(w.getTimestamp())
+	nextTime := driven.selector.GetNextTime(w.getTimestamp())
 	if driven.isStopped || nextTime == audit.Never || (driven.wakeAt != 0 && driven.wakeAt <= nextTime) {
 		return
 	}
@@ -101,9 +101,9 @@ func (w *world) scheduleSelection(driven *watcher) {
 		if driven.wakeAt != nextTime {
 			return
 		}
-		driven.monitor.SetTraffic(w.getTimestamp(), w.getTraffic(driven))
+		driven.selector.SetTraffic(w.getTimestamp(), w.getTraffic(driven))
 		for !driven.isStopped {
-			suspectID, isSelected := driven.monitor.SelectSuspect(w.getTimestamp())
+			suspectID, isSelected := driven.selector.SelectSuspect(w.getTimestamp())
 			if !isSelected {
 				break
 			}
@@ -128,10 +128,10 @@ func (w *world) isAccusable(driven *watcher, suspect *relay, excusesAbsence bool
 
 func (w *world) examineSuspect(driven *watcher, suspect *relay) {
 	if !w.isAccusable(driven, suspect, true) {
-		driven.monitor.SkipSuspect(w.getTimestamp(), suspect.id)
+		driven.selector.SkipSuspect(w.getTimestamp(), suspect.id)
 		return
 	}
-	examination := driven.monitor.StartAudit(w.getTimestamp(), suspect.id, w.ledger.GetAuditTarget(suspect.id))
+	examination := driven.selector.StartAudit(w.getTimestamp(), suspect.id, w.ledger.GetAuditTarget(suspect.id))
 	if examination == nil {
 		return
 	}
@@ -143,8 +143,8 @@ func (w *world) examineSuspect(driven *watcher, suspect *relay) {
 	run := w.startAudit(examination, suspect, spender, func() {
 		w.recordAuditEnd(suspect, spender, examination)
 		if !examination.IsDone() {
-			driven.monitor.SkipSuspect(w.getTimestamp(), suspect.id)
-		} else if accusation, isPositive := driven.monitor.FinishAudit(w.getTimestamp(), examination); isPositive {
+			driven.selector.SkipSuspect(w.getTimestamp(), suspect.id)
+		} else if accusation, isPositive := driven.selector.FinishAudit(w.getTimestamp(), examination); isPositive {
 			w.fileAccusation(driven, accusation)
 		}
 		w.scheduleSelection(driven)
