@@ -11,7 +11,7 @@ The alternatives were compared on paper unless a figure is given.
 
 | question | choice | rejected |
 |---|---|---|
-| Partitions without root | A proxy before each listener finds the dialing process through `/proc/net/tcp`, and holds bytes in each direction | Closing connections tells both ends at once, which a partition does not. Source addresses are all 127.0.0.1. The table scan took 0.22 s at 68,000 sockets, so the proxy dials its target first and skips the scan for a dead one |
+| Partitions without root | A proxy before each listener finds the dialing process by its socket's inode, and holds bytes in each direction | Closing connections tells both ends at once, which a partition does not. Source addresses are all 127.0.0.1. A scan of `/proc/net/tcp` took 0.22 s at 68,000 sockets and 0.48 s at 145,000, so the proxy asks `sock_diag` for the one socket |
 | Transactions without an answer | Resend until answered; the operation spans from the first send to the first answer | Operations that stay open to the end double Porcupine's search each |
 | Load during a fault | Writers and readers for each node, without failover on the first attempt | With the `client` package every writer soon leaves the minority, which is the side under test |
 | "No round on a minority" | A deaf node's local progress must not pass the first linearizable read after the cut | A settling delay would depend on the machine's load |
@@ -90,3 +90,27 @@ add 60 MiB of rejected transactions, overlapping faults, shared relay outages, a
 
 SIGKILL keeps the page cache, so a merely missing `fsync` cannot show here. The planted bug keeps the log in the
 process's memory instead.
+
+## Second pass: fees, bonds, head proofs and reserves
+The checks were extended from the docs and schemas alone, after those rules had changed.
+
+| gap | check |
+|---|---|
+| Writers resent after `FEE_UNPAID`, so a spurious one went unreported | It is now a read of 0 in Porcupine's history. The large accounts almost never reach 0, so `fees` also funds a new account and empties it at once through random nodes |
+| A subscriber was owed a killed publisher's lines only up to the last one that it had received itself, so a missed repair passed | It is owed every line that any subscriber received. The proxy discards a publisher's last bytes to one or two relays, because a plain kill leaves all relays at the same head |
+| No subscriber resumed, or joined while a publisher was down | Both now happen at publisher faults |
+| Conservation passes when money goes to the wrong holder | `burned`, `held_pay` and `stakes` |
+| An honest relay could be accused without a trace unless it was ejected | `accusations` reads every flag, record and vote |
+| The beacon key and the watch reserve were not observed | `beacon_key` and `watch_reserve` |
+
+Each new condition has a violating history in `history/check_test.go` or `fees_test.go`. None has a planted bug in the
+product, so these tests prove the checks but not that the workload would provoke such a bug.
+
+Trial runs, all confined to 3 cores at load averages of about 200:
+
+| seeds | flags | result |
+|---|---|---|
+| 5 | `--networks 1 --faults 25` | No violation |
+| 6, 7 | `--networks 2 --faults 90 --epoch 6s` | Seed 6, `liveness`: after a restart of all nodes, peer handshakes timed out for 65 s. The inferred cause is the proxy's scan of `/proc/net/tcp` for each connection, at 0.48 s of CPU time each. Replaced in af8d934. The aborted run also reported one cancelled `Subscribe` |
+| 6, 7 | `--networks 2 --faults 80 --epoch 6s` | Both, `liveness`: the watch probe opened only 11,829 and 14,008 watches in 120 s, one at a time. It now has 128 calls in flight and the same timeout (f1f0063) |
+| 8, 9 | `--networks 2 --faults 2 --epoch 6s --episodes pause` | No violation |
