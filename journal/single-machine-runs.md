@@ -65,6 +65,11 @@ The variants are `reference.toml` with another seed and these changes:
 | v-300 | 8d994c0 | 1 | 5 of 5, 10 to 240 s | 0.82% | 1.08% | 0 | P3 |
 | no-receipts | af8d934 | 0 | 3 of 3, 5 to 15 s | 0.74% | 0.85% | 0 |  |
 | v-epoch30 | af8d934 | 1 | 4 of 4, 10 to 34 s | 1.14% | 1.06% | 0 | P4 |
+| v-oneway | af8d934 | 0 | 4 of 4, 17 to 114 s | 0.71% | 0.94% | 0 |  |
+| honest-outages | f1f0063 | 0 |  | 0.60% | 0.84% | 0 |  |
+| v-epoch90 | af8d934 | 0 | 6 of 6, 4 to 188 s | 0.90% | 1.03% | 0 |  |
+| droppers | 4c7eb32 | 0 | 8 of 8, 2 to 57 s | 0.51% | 0.56% | 0 |  |
+| reference | 40e3aab | 0 | 3 of 3, 6 to 18 s | 0.85% | 0.99% | 0 |  |
 
 ## The failures
 | run | cause | outcome |
@@ -75,9 +80,9 @@ The variants are `reference.toml` with another seed and these changes:
 | v-epoch30, P7 | The runner announced the launch late, and publishers skipped the first seconds. | Fixed in the simulator. |
 | unavailable-relays | A `fake_outage` relay with 1.6 s stalls survived 97 failures in 2,008 samples. When it resumed before the stream's deadline, the gap was no miss and kept the witness's messages from counting. The model never cleared the stall, so the trials had not seen this. | Fixed in 607992b, with a test that reproduces it. |
 | v-300, P4 | The auditors' shares left no room for the liars' reports, 0.17% of the deliveries. | Reports now reduce the sentinel's allowance. |
-| cartel-abstaining, P7 | A repair got no answer for 30 s. Inferred: all five relays of the stream belonged to the cartel, which refuses repairs. A test with such a stream gives the same error. | Open. |
-| v-epoch90 and agreement, meter | The relays sent 4,483 and 1,033 covert deliveries more than the auditors metered, nearly all within one quarter of an epoch that had an ejection. I first blamed a resumed sample's backlog. That was a real fault, which could make an honest relay unavailable, but the shortfall returned after its fix. The sizes match one stream's whole history, so I infer that a newly assigned relay flooded one sample. Two runs with a log line for each covert delivery did not reproduce it. | A flood is now read to its end, metered and logged. Its source is unknown. |
-| v-epoch90, P3 | No audit saw a fault of the `old_subscriptions` dropper. In virtual time 14 of 20 were ejected in time at c3cdc40. | Open. |
+| cartel-abstaining, P7 | A repair got no answer for 30 s. Inferred: all five relays of the stream belonged to the cartel, which refuses repairs. A test with such a stream gives the same error. | Since 21ec4b4 the Go subscriber fetches the range as a failover would. The scenario has not run since. |
+| v-epoch90 and agreement, meter | The relays sent 4,483 and 1,033 covert deliveries more than the auditors metered, nearly all within one quarter of an epoch that had an ejection. I first blamed a resumed sample's backlog. That was a real fault, which could make an honest relay unavailable, but the shortfall returned after its fix. The sizes match one stream's whole history, so I infer that a newly assigned relay flooded one sample. Two runs with a log line for each covert delivery did not reproduce it. | A flood is now read to its end, metered and logged, and no later run fell short. One logged 976 messages from a stalled relay as a partition healed. The source of those two floods is unknown. |
+| v-epoch90, P3 | No audit saw a fault of the `old_subscriptions` dropper. In virtual time 14 of 20 were ejected in time at c3cdc40. | A later run took 188 s of 270. Not shown to be fixed. |
 | v-300, P3 | No audit saw a fault of the `subscriber_selective` dropper for about 200 s. It lost 0.9% of what its remaining subscribers were owed. Inferred: its few victims left at once, and their reports did not outrank the liars'. | Open. |
 | v-epoch30, P4 | With 30 s epochs the liars' reports alone are 0.29% of the deliveries, and one quarter of an epoch had 12,613 covert deliveries for 1,348 subscriptions. | Open. |
 | small-network | It has 120,000 deliveries an epoch for three droppers, on purpose. | Expected. |
