@@ -114,3 +114,26 @@ Trial runs, all confined to 3 cores at load averages of about 200:
 | 6, 7 | `--networks 2 --faults 90 --epoch 6s` | Seed 6, `liveness`: after a restart of all nodes, peer handshakes timed out for 65 s. The inferred cause is the proxy's scan of `/proc/net/tcp` for each connection, at 0.48 s of CPU time each. Replaced in af8d934. The aborted run also reported one cancelled `Subscribe` |
 | 6, 7 | `--networks 2 --faults 80 --epoch 6s` | Both, `liveness`: the watch probe opened only 11,829 and 14,008 watches in 120 s, one at a time. It now has 128 calls in flight and the same timeout (f1f0063) |
 | 8, 9 | `--networks 2 --faults 2 --epoch 6s --episodes pause` | No violation |
+
+### Runs on new seeds
+All at fb3b444, on 12 cores of the shared machine at load averages of about 55 to 180. No run was repeated.
+
+| seeds | flags | ledger faults | all faults | transactions | deliveries | result |
+|---|---|---|---|---|---|---|
+| 910000 to 910004 | `--networks 5 --faults 400 --epoch 8s --rate-factor 1.5 --filler-mib 56` | 404 | 925 | 120,040 | 2,472,476 | No violation |
+| 910010 to 910015 | `--networks 6 --faults 300 --epoch 13s --rate-factor 0.4 --filler-mib 63` | 306 | 588 | 89,371 | 430,082 | Finding 6 |
+
+Together they had 724 subscriptions, 213 publisher kills of which 83 followed discarded bytes, 5,467 fee probes, 22 key
+rotations and 195,449 samples in votes, without a `GapError` or a miss. Only the 11 dead relays were ejected.
+
+`make robustness-mutations` caught 6 of 6, and `make ledger-mutations` 15 of 15. `fees` also caught two of the planted
+bugs: the read from local state, and the resent transaction. `streamjury-sim ledger-seeds --first 910001 --count 2000`
+found no violation in 825,885 entries, 16,503 elections and 18,293 damaged disks.
+
+6. **Anonymous watches took a node out of service for 1.6 s. Not fixed.** On seed 910012 the probe was served 16,512
+   watches and then that of an unfunded key. The node's log shows that it lost contact with the majority during the
+   probe, when no fault was active. A node then ends all watches, which freed the slots; the probe counts opened watches,
+   so the run does not show that the limit was exceeded. The inferred cause is that the watches' heartbeats delayed the
+   node's read barrier past 2.5 s, with `GOMAXPROCS=2` on contended cores. The check is unchanged, because a retry would
+   hide that anonymous callers can end reserved watches. Untried: one timer for all heartbeats, a limit on the rate of
+   new watches, and a shared limit that scales with the CPU count.
