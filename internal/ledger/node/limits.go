@@ -1,6 +1,9 @@
 package node
 
-import "cmp"
+import (
+	"cmp"
+	"runtime"
+)
 
 // Limits bound what clients can make a node do. A field of 0 selects its default.
 type Limits struct {
@@ -11,6 +14,9 @@ type Limits struct {
 	// MaxWatchers counts Watch and WatchEvents calls, and defaults to 16,384. A caller whose TLS certificate is a
 	// funded key or a sponsor's has more of its own.
 	MaxWatchers int
+	// AnonymousUpdatesPerSecond is shared by the watches of callers without a funded key, after each one's first update.
+	// It defaults to 2,000 for each processor, so that their heartbeats cannot delay replication.
+	AnonymousUpdatesPerSecond int
 	// RequestsPerSecond applies to each connection, with a burst of one second, and defaults to 10,000.
 	RequestsPerSecond int
 	// TransactionsPerSecond applies to each signer, with a burst of four seconds, and defaults to 5,000. A
@@ -20,10 +26,11 @@ type Limits struct {
 
 func (l Limits) applyDefaults() Limits {
 	return Limits{
-		MaxConnections:           cmp.Or(l.MaxConnections, 16_384),
-		MaxConnectionsPerAddress: cmp.Or(l.MaxConnectionsPerAddress, 256),
-		MaxWatchers:              cmp.Or(l.MaxWatchers, 16_384),
-		RequestsPerSecond:        cmp.Or(l.RequestsPerSecond, 10_000),
-		TransactionsPerSecond:    cmp.Or(l.TransactionsPerSecond, 5_000),
+		MaxConnections:            cmp.Or(l.MaxConnections, 16_384),
+		MaxConnectionsPerAddress:  cmp.Or(l.MaxConnectionsPerAddress, 256),
+		MaxWatchers:               cmp.Or(l.MaxWatchers, 16_384),
+		AnonymousUpdatesPerSecond: cmp.Or(l.AnonymousUpdatesPerSecond, 2000*runtime.GOMAXPROCS(0)),
+		RequestsPerSecond:         cmp.Or(l.RequestsPerSecond, 10_000),
+		TransactionsPerSecond:     cmp.Or(l.TransactionsPerSecond, 5_000),
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
@@ -63,19 +64,20 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer func() { err = errors.Join(err, log.Close()) }()
 
 	api := &service{
-		config:         &config,
-		id:             id,
-		networkID:      networkID,
-		ledger:         ledger,
-		replica:        log,
-		quorum:         newQuorumMonitor(),
-		presence:       newPresenceCollector(),
-		submitter:      newSubmitter(config.Limits),
-		metrics:        metrics,
-		watchers:       newQuota(getWatcherLimits(config.Limits)),
-		scans:          newScanSlots(),
-		archiveQueries: semaphore.NewWeighted(maxConcurrentArchiveQueries),
-		downloads:      newQuota(getDownloadLimits()),
+		config:           &config,
+		id:               id,
+		networkID:        networkID,
+		ledger:           ledger,
+		replica:          log,
+		quorum:           newQuorumMonitor(),
+		presence:         newPresenceCollector(),
+		submitter:        newSubmitter(config.Limits),
+		metrics:          metrics,
+		watchers:         newQuota(getWatcherLimits(config.Limits)),
+		anonymousUpdates: rate.NewLimiter(rate.Limit(config.Limits.AnonymousUpdatesPerSecond), 1+config.Limits.AnonymousUpdatesPerSecond/20),
+		scans:            newScanSlots(),
+		archiveQueries:   semaphore.NewWeighted(maxConcurrentArchiveQueries),
+		downloads:        newQuota(getDownloadLimits()),
 	}
 	return serve(ctx, api, rounds)
 }

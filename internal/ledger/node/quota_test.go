@@ -2,8 +2,11 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"net"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -81,4 +84,30 @@ func TestFundedKeysDownloadWhileSharedExportSlotsAreFull(t *testing.T) {
 	backup, err := newKeyedClient(cluster.AdminKey).Backup(ctx, &apiv1.BackupRequest{})
 	require.NoError(t, err)
 	require.True(t, backup.Receive(), backup.Err())
+}
+
+func TestAnonymousWatchesShareARateOfUpdatesThatFundedKeysDoNot(t *testing.T) {
+	t.Parallel()
+	const watchCount, updateCount = 50, 4
+	cluster := startWithLimits(t, node.Limits{AnonymousUpdatesPerSecond: 1})
+	var anonymousCount atomic.Int64
+	startedAt := time.Now()
+	for range watchCount {
+		anonymous, err := newRawClient(cluster, 1).Watch(cluster.NewContext(), &apiv1.WatchRequest{})
+		require.NoError(t, err)
+		require.True(t, anonymous.Receive(), "the first update is not limited")
+		go func() {
+			for anonymous.Receive() {
+				anonymousCount.Add(1)
+			}
+		}()
+	}
+	errEnough, fundedCount := errors.New("received enough updates"), 0
+	require.ErrorIs(t, cluster.Client.Watch(cluster.NewContext(), &apiv1.WatchRequest{}, func(*apiv1.WatchUpdate) error {
+		if fundedCount++; fundedCount == updateCount {
+			return errEnough
+		}
+		return nil
+	}), errEnough)
+	require.LessOrEqual(t, float64(anonymousCount.Load()), 1+time.Since(startedAt).Seconds())
 }

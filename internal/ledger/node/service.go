@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
@@ -29,10 +30,11 @@ type service struct {
 	submitter *submitter
 	metrics   *metrics
 
-	scans          scanSlots
-	archiveQueries *semaphore.Weighted
-	downloads      *quota
-	watchers       *quota
+	scans            scanSlots
+	archiveQueries   *semaphore.Weighted
+	downloads        *quota
+	watchers         *quota
+	anonymousUpdates *rate.Limiter
 }
 
 var _ apiv1connect.LedgerServiceHandler = (*service)(nil)

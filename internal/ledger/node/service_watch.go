@@ -18,7 +18,8 @@ func (s *service) runWatch(ctx context.Context, send func() (changed <-chan stru
 	if err := s.passBarrier(ctx); err != nil {
 		return err
 	}
-	release := s.watchers.acquire(s.identifyCaller(ctx), 1)
+	caller := s.identifyCaller(ctx)
+	release := s.watchers.acquire(caller, 1)
 	if release == nil {
 		s.metrics.refusals.WithLabelValues("watchers").Inc()
 		return newError(connect.CodeResourceExhausted, "node %d has its limit of %d watchers", s.id, s.config.Limits.MaxWatchers)
@@ -38,11 +39,26 @@ func (s *service) runWatch(ctx context.Context, send func() (changed <-chan stru
 		case <-changed:
 		case <-heartbeat.C:
 		case <-lost:
-			return newError(connect.CodeUnavailable, "node %d lost contact with a majority of the ledger", s.id)
+			return s.newLostContactError()
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+		if caller.class < fundedSigner {
+			if err := s.anonymousUpdates.Wait(ctx); err != nil {
+				return err
+			}
+			// A watcher that has waited must not report a stale state as current.
+			select {
+			case <-lost:
+				return s.newLostContactError()
+			default:
+			}
+		}
 	}
+}
+
+func (s *service) newLostContactError() error {
+	return newError(connect.CodeUnavailable, "node %d lost contact with a majority of the ledger", s.id)
 }
 
 func (s *service) Watch(ctx context.Context, request *apiv1.WatchRequest, stream *connect.ServerStream[apiv1.WatchUpdate]) error {
