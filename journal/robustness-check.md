@@ -130,10 +130,13 @@ rotations and 195,449 samples in votes, without a `GapError` or a miss. Only the
 bugs: the read from local state, and the resent transaction. `streamjury-sim ledger-seeds --first 910001 --count 2000`
 found no violation in 825,885 entries, 16,503 elections and 18,293 damaged disks.
 
-6. **Anonymous watches took a node out of service for 1.6 s. Not fixed.** On seed 910012 the probe was served 16,512
+6. **Anonymous watches took a node out of service for 1.6 s.** On seed 910012 the probe was served 16,512
    watches and then that of an unfunded key. The node's log shows that it lost contact with the majority during the
    probe, when no fault was active. A node then ends all watches, which freed the slots; the probe counts opened watches,
    so the run does not show that the limit was exceeded. The inferred cause is that the watches' heartbeats delayed the
    node's read barrier past 2.5 s, with `GOMAXPROCS=2` on contended cores. The check is unchanged, because a retry would
-   hide that anonymous callers can end reserved watches. Untried: one timer for all heartbeats, a limit on the rate of
-   new watches, and a shared limit that scales with the CPU count.
+   hide that anonymous callers can end reserved watches. At 8512d44 the watches of callers without a funded key share 2,000
+   updates a second for each processor, where they had caused up to about 19,000. The same seeds and flags then had no
+   violation (571 faults), nor had seeds 920000 to 920004 with `--networks 5 --faults 400 --epoch 9s --rate-factor 1.2`
+   (847 faults). Both ran on 12 cores with less other load than the failure had, and it had appeared in 1 of 11 networks,
+   so that is weak evidence. Opening watches is still limited only for each connection.

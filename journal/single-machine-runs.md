@@ -70,6 +70,8 @@ The variants are `reference.toml` with another seed and these changes:
 | v-epoch90 | af8d934 | 0 | 6 of 6, 4 to 188 s | 0.90% | 1.03% | 0 |  |
 | droppers | 4c7eb32 | 0 | 8 of 8, 2 to 57 s | 0.51% | 0.56% | 0 |  |
 | reference | 40e3aab | 0 | 3 of 3, 6 to 18 s | 0.85% | 0.99% | 0 |  |
+| reference | 8512d44 | 0 | 3 of 3, 3 to 18 s | 0.70% | 0.80% | 0 |  |
+| cartel-abstaining | 8512d44 | 0 | 2 of 2, 34 s | 0.51% | 0.70% | 0 |  |
 
 ## The failures
 | run | cause | outcome |
