@@ -88,3 +88,15 @@ The variants are `reference.toml` with another seed and these changes:
 | v-300, P3 | No audit saw a fault of the `subscriber_selective` dropper for about 200 s. It lost 0.9% of what its remaining subscribers were owed. Inferred: its few victims left at once, and their reports did not outrank the liars'. | Open. |
 | v-epoch30, P4 | With 30 s epochs the liars' reports alone are 0.29% of the deliveries, and one quarter of an epoch had 12,613 covert deliveries for 1,348 subscriptions. | Open. |
 | small-network | It has 120,000 deliveries an epoch for three droppers, on purpose. | Expected. |
+
+## Three whole epochs
+`scenarios/three-epochs.toml` ran once to its end, at a8b34c7 on an 8-core VM, and exited with 1. All 20,716,852 owed messages
+arrived, no honest relay was ejected, and three epochs settled. Of 13 droppers, 12 were ejected after 17 to 815 s. The
+`old_subscriptions` one was still in place when the run ended at 1,900 s, before its deadline; the cause was not examined.
+
+The report put audit traffic at 70%. That machine's ephemeral ports were 16384 to 32767, which overlap the source ports by
+which the simulator recognizes auditors, so it counted most real subscribers as covert ones. The daemons' own counts give at most
+0.89% for any three epochs. The droppers' measured loss is unreliable for the same reason, and `audit_aware` spared real
+subscribers. Earlier runs on such VMs, the full-scale one included, presumably had the same overlap; their audit counts came
+from the daemons and are not affected. The audit ports now move above an overlapping range. That has only a unit test, and
+the run was not repeated.

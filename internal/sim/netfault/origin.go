@@ -3,8 +3,11 @@ package netfault
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
+	"os"
 	"syscall"
 
 	"github.com/streamjury/streamjury/internal/transport"
@@ -25,12 +28,29 @@ const (
 )
 
 const (
-	// The audit ports lie between the simulator's listeners and the ephemeral range of Linux and macOS.
-	firstAuditPort = 16384
-	portsPerOrigin = 6000
+	// The default audit ports lie between the simulator's listeners and the ephemeral range of Linux and macOS.
+	defaultAuditPort = 16384
+	portsPerOrigin   = 6000
 	// maxBindAttempts bounds the search for a source port that is free for one destination.
 	maxBindAttempts = 64
 )
+
+// firstAuditPort keeps the audit ports out of the ephemeral range, or subscribers would be taken for auditors. Machines
+// of one run must have the same range.
+var firstAuditPort = func() int {
+	portRange, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // Without the file, the default applies.
+	return chooseFirstAuditPort(string(portRange))
+}()
+
+// chooseFirstAuditPort takes the first and the last ephemeral port, separated by white space.
+func chooseFirstAuditPort(portRange string) int {
+	const portCount = int(OriginOther) * portsPerOrigin
+	var first, last int
+	if _, err := fmt.Sscan(portRange, &first, &last); err != nil || first >= defaultAuditPort+portCount || last+portCount > math.MaxUint16 {
+		return defaultAuditPort
+	}
+	return max(defaultAuditPort, last+1)
+}
 
 // GetOrigin classifies a connection by its remote address.
 func GetOrigin(remoteAddress net.Addr) Origin {
