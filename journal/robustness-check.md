@@ -136,7 +136,7 @@ found no violation in 825,885 entries, 16,503 elections and 18,293 damaged disks
    so the run does not show that the limit was exceeded. The inferred cause is that the watches' heartbeats delayed the
    node's read barrier past 2.5 s, with `GOMAXPROCS=2` on contended cores. The check is unchanged, because a retry would
    hide that anonymous callers can end reserved watches. At 8512d44 the watches of callers without a funded key share 2,000
-   updates a second for each processor, where they had caused up to about 19,000. The same seeds and flags then had no
+   updates a second for each processor, where their heartbeats alone come to about 19,000 by calculation. The same seeds and flags then had no
    violation (571 faults), nor had seeds 920000 to 920004 with `--networks 5 --faults 400 --epoch 9s --rate-factor 1.2`
    (847 faults). Both ran on 12 cores with less other load than the failure had, and it had appeared in 1 of 11 networks,
    so that is weak evidence. Opening watches is still limited only for each connection.

@@ -2,8 +2,8 @@
 
 ## Problem
 The [first sentinel](sentinel-admission.md) took one suspect at a time from a queue, audited it, and cleared it. At 440fd80
-it missed P3 at full scale (seed 1: old_subscriptions 97.9%, on_off 98.2%, burst_only 98.6%), and three of three runs of
-`scenarios/reference.toml` on real processes had an on_off dropper past its limit of 135 s.
+it missed P3 at full scale (seed 1: old_subscriptions 97.9%, on_off 98.2%, burst_only 98.6%), and both real runs of
+`scenarios/reference.toml` had an on_off dropper past its limit of 135 s.
 
 The slowest droppers' histories showed one cause in several forms: the audit was a state machine, and a dropper escaped
 whenever it was in the wrong state.
@@ -88,7 +88,7 @@ keep the price at 25 to 50 there.
 |---|---|---|---|
 | late | 94 | 108 | A late message fails one deadline after its sample opened. Successes were dropped once the outage seemed over, so the failure then joined the old, excused outage. |
 | fake_outage | 101 | 108 | Reports of an outage weighed at most 100, under the price that starts a surge, so the first four outages went unsampled while the test's three epochs ran. Later episodes now weigh more, and the clock starts at the first failure. |
-| old_subscriptions | 94 | 94 | Not solved. Each aged sample costs its age times the stream's rate, and three convictions take more than the 37,000 messages that the search leaves. |
+| old_subscriptions | 94 | 94 | Not solved. Each aged sample costs its age times the stream's rate, and three convictions take more than the search leaves (an estimated 37,000 messages). |
 
 For old_subscriptions I tried windows of equal duration on all streams (67: the hot streams then have too few samples), 120
 samples an epoch (84), and twice the allowance for first tests (84, although a relay with one hot stream gained, 75% to 88%).
