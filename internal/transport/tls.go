@@ -7,9 +7,11 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"fmt"
 	"math/big"
+	"time"
 
 	"github.com/streamjury/streamjury/internal/identity"
 )
@@ -17,11 +19,17 @@ import (
 // ErrNoPeerKey reports a peer that presented no Ed25519 certificate.
 var ErrNoPeerKey = errors.New("peer presented no Ed25519 certificate")
 
-// NewCertificate wraps key in a minimal self-signed certificate. Peers check only its public key.
+// NewCertificate wraps key in a minimal self-signed certificate. Peers check only its public key. It has a name and
+// a validity period because RFC 5280 requires them, and Java does not parse a certificate without an issuer name.
 func NewCertificate(key identity.PrivateKey) (tls.Certificate, error) {
 	seed := key.Seed()
 	signer := ed25519.NewKeyFromSeed(seed[:])
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(1),
+		Subject:      pkix.Name{CommonName: "streamjury"},
+		NotBefore:    time.Unix(0, 0),
+		NotAfter:     time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC), // RFC 5280's value for no expiry.
+	}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, signer.Public(), signer)
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("create certificate for key %s: %w", key.Public(), err)
