@@ -10,8 +10,8 @@ import (
 	"fmt"
 )
 
-// ProtocolName is the ALPN protocol name and WebSocket subprotocol of version 1 of the data path.
-const ProtocolName = "streamjury.1"
+// ProtocolName is the ALPN protocol name and WebSocket subprotocol of version 2 of the data path.
+const ProtocolName = "streamjury.2"
 
 // ClientKeyProtocolName is offered in ALPN, beside ProtocolName, by a client that has a certificate to present.
 const ClientKeyProtocolName = "streamjury.key"
@@ -29,32 +29,48 @@ const (
 	HeaderSize = 4
 	// MaxPayloadSize is the largest payload of a Message.
 	MaxPayloadSize = 16 << 10
-	// MaxBodySize is the largest body of any frame: a Message with the largest payload.
-	MaxBodySize = messageOverhead + MaxPayloadSize
-	// MaxStreamsPerAttach keeps Attach and its Resume within MaxBodySize.
+	// MaxBatchSize is the largest Batch frame, frame header included.
+	MaxBatchSize = 32 << 10
+	// MaxBodySize is the largest body of any frame: a control frame that wraps the largest Batch.
+	MaxBodySize = MaxBatchSize + 64
+	// MaxStreamsPerAttach keeps Attach within MaxBodySize.
 	MaxStreamsPerAttach = 1000
 )
 
 // FrameType selects the encoding of a frame's body.
 type FrameType uint8
 
-// Every type after TypeCheckpoint has the protobuf message of the same name as its body.
+// The publisher signs TypeBatch, TypeHeartbeat and TypeRunEnd; Header describes them. Every other type has the
+// protobuf message of the same name as its body.
 const (
-	TypeMessage FrameType = iota + 1
-	TypeCheckpoint
+	TypeBatch FrameType = iota + 1
+	TypeHeartbeat
 	TypeChallenge
 	TypeSubscribe
 	TypeSubscribeAck
 	TypeStatus
 	TypePing
 	TypePong
+	// TypeClose has the same number in every version, so that an old client can read why it is refused.
 	TypeClose
 	TypeAttach
-	TypeResume
+	TypeAck
 	TypeFetch
 	TypeProbe
 	TypeReceipt
+	TypeRunEnd
+	TypeSetMode
+	TypeRenew
+	TypeRepair
+	TypeRepairData
+	TypeRepairEnd
+	TypeGap
+
+	typeLimit
 )
+
+// IsSigned reports whether frames of this type have a Header that the publisher signs.
+func (t FrameType) IsSigned() bool { return t == TypeBatch || t == TypeHeartbeat || t == TypeRunEnd }
 
 // ErrMalformedFrame reports bytes that are not a valid frame.
 var ErrMalformedFrame = errors.New("malformed frame")
@@ -75,7 +91,7 @@ func SplitFrame(buffer []byte) (Frame, error) {
 		return nil, nil
 	}
 	frameType, bodySize := FrameType(buffer[0]), getBodySize(buffer)
-	if frameType < TypeMessage || frameType > TypeReceipt {
+	if frameType == 0 || frameType >= typeLimit {
 		return nil, fmt.Errorf("%w: unknown type %d", ErrMalformedFrame, frameType)
 	}
 	if bodySize > MaxBodySize {

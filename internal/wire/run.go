@@ -1,0 +1,58 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// A sequence number is a Generation followed by the message's index in its run, from 1.
+const indexBits = 30
+
+const (
+	// MaxRunLength is the most messages in one run. A publisher that reaches it starts another run.
+	MaxRunLength = 1<<indexBits - 2
+	// MinGeneration puts every sequence number at or above 2^53, and so above those of version 1, which were
+	// Unix microseconds.
+	MinGeneration Generation = 1 << (53 - indexBits)
+	// generationLimit keeps sequence numbers within int64.
+	generationLimit Generation = 1 << (63 - indexBits)
+	// maxGenerationLead is how far a generation may be ahead of network time, in seconds.
+	maxGenerationLead = 1 << 30
+)
+
+// Generation orders the runs of a stream.
+type Generation uint64
+
+// RunID is a random number that tells apart two runs that chose the same Generation. No run has ID 0.
+type RunID uint64
+
+// Run identifies one publisher's uninterrupted numbering of a stream.
+type Run struct {
+	Generation Generation
+	ID         RunID
+}
+
+// Position identifies a message. The zero value precedes every message. A RunID of 0 means that the run is unknown.
+type Position struct {
+	Sequence protocol.Sequence
+	RunID    RunID
+}
+
+// GetGeneration returns the generation that sequence belongs to.
+func GetGeneration(sequence protocol.Sequence) Generation { return Generation(sequence >> indexBits) }
+
+// GetFirstSequence returns the sequence number of the generation's first message.
+func (g Generation) GetFirstSequence() protocol.Sequence { return protocol.Sequence(g)<<indexBits + 1 }
+
+// GetMinGeneration returns the lowest generation for a run that starts at networkTime. It orders runs when neither
+// the relays nor the publisher's disk remember the last one.
+func GetMinGeneration(networkTime time.Time) Generation {
+	return max(MinGeneration, Generation(max(0, networkTime.Unix())))
+}
+
+// GetMaxGeneration returns the highest generation that a relay accepts at networkTime. The limit rises with time, so
+// the holder of a publisher key cannot exhaust the generations of the key's replacement.
+func GetMaxGeneration(networkTime time.Time) Generation {
+	return min(GetMinGeneration(networkTime)+maxGenerationLead, generationLimit-1)
+}

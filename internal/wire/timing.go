@@ -1,0 +1,14 @@
+package wire
+
+import "time"
+
+// GetHeartbeatInterval returns how long a stream stays silent before its publisher sends a Heartbeat.
+func GetHeartbeatInterval(epochLength time.Duration) time.Duration {
+	return max(epochLength/20, 2*time.Second)
+}
+
+// GetRetentionTime returns how long publishers and relays keep a batch for repairs, within their byte limits.
+// It covers a partition of one epoch and the TCP retransmission backoff that follows it.
+func GetRetentionTime(epochLength time.Duration) time.Duration {
+	return max(2*epochLength, 5*time.Minute)
+}
