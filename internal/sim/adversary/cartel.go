@@ -135,7 +135,7 @@ func (m *Member) GetStakeTopUp(relay *apiv1.Relay, plannedStake protocol.Amount,
 }
 
 // ShouldRefuseRepair reports whether the member refuses repairs to subscribers and peers, to frame the relay that
-// lost the message.
+// lost the batch, and stalls as an auditor's control, so that a dropper's path faults do not count.
 func (m *Member) ShouldRefuseRepair() bool { return m.config.FramesPeers }
 
 // GetFalseReportInterval returns how often a lying subscriber reports a loss that did not occur. It reports every

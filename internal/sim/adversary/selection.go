@@ -9,16 +9,24 @@ import (
 	"github.com/streamjury/streamjury/internal/sim/workload"
 )
 
-// selectQuietStreams returns a drop probability for the quietest streams that together carry fraction of the
+// streamOrder is the sign of a comparison of two streams' loads.
+type streamOrder int
+
+const (
+	quietestFirst streamOrder = 1
+	busiestFirst  streamOrder = -1
+)
+
+// selectStreams returns a drop probability for the first streams in order that together carry fraction of the
 // deliveries. It is 1 for all but the last of them.
-func selectQuietStreams(streams []StreamLoad, fraction float64) map[protocol.StreamID]float64 {
+func selectStreams(streams []StreamLoad, fraction float64, order streamOrder) map[protocol.StreamID]float64 {
 	var remaining float64
 	for _, stream := range streams {
 		remaining += fraction * stream.DeliveriesPerS
 	}
 	probabilities := map[protocol.StreamID]float64{}
 	for _, stream := range slices.SortedFunc(slices.Values(streams), func(a, b StreamLoad) int {
-		return cmp.Or(cmp.Compare(a.DeliveriesPerS, b.DeliveriesPerS), cmp.Compare(a.Stream, b.Stream))
+		return cmp.Or(int(order)*cmp.Compare(a.DeliveriesPerS, b.DeliveriesPerS), cmp.Compare(a.Stream, b.Stream))
 	}) {
 		if stream.DeliveriesPerS > remaining {
 			probabilities[stream.Stream] = remaining / stream.DeliveriesPerS
@@ -31,14 +39,14 @@ func selectQuietStreams(streams []StreamLoad, fraction float64) map[protocol.Str
 }
 
 // isSubscriberSelected selects fraction of all subscriber keys.
-func isSubscriberSelected(seed workload.Seed, subscriberID uint64, fraction float64) bool {
-	return seed.Derive(int(subscriberID)).GetUniform() < fraction
+func isSubscriberSelected(seed workload.Seed, subscription *Subscription, fraction float64) bool {
+	return seed.Derive(int(subscription.SubscriberID)).GetUniform() < fraction
 }
 
 // windowSlotCount is the resolution of a windowCounter.
 const windowSlotCount = 60
 
-// windowCounter counts the deliveries of about the last epoch, and the marked ones among them. It covers one slot
+// windowCounter counts the messages of about the last epoch, and the marked ones among them. It covers one slot
 // more than the epoch, so that a limit on it holds for every window of one epoch's length.
 type windowCounter struct {
 	slotDuration time.Duration
@@ -53,17 +61,23 @@ func newWindowCounter(epochLength time.Duration) windowCounter {
 	return windowCounter{slotDuration: epochLength / windowSlotCount, slotEnd: -workload.Never}
 }
 
-func (w *windowCounter) recordDelivery(now time.Duration, isMarked bool) {
+// advanceTo discards the slots that have left the window.
+func (w *windowCounter) advanceTo(now time.Duration) {
 	for w.slotEnd = max(w.slotEnd, now-time.Duration(len(w.slots))*w.slotDuration); w.slotEnd <= now; w.slotEnd += w.slotDuration {
 		w.slotIndex = (w.slotIndex + 1) % len(w.slots)
 		expired := &w.slots[w.slotIndex]
 		w.total, w.marked = w.total-expired.total, w.marked-expired.marked
 		expired.total, expired.marked = 0, 0
 	}
-	w.total++
-	w.slots[w.slotIndex].total++
+}
+
+func (w *windowCounter) recordMessages(delivery Delivery, isMarked bool) {
+	w.advanceTo(delivery.Now)
+	count := float64(delivery.MessageCount)
+	w.total += count
+	w.slots[w.slotIndex].total += count
 	if isMarked {
-		w.marked++
-		w.slots[w.slotIndex].marked++
+		w.marked += count
+		w.slots[w.slotIndex].marked += count
 	}
 }

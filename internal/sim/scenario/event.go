@@ -21,6 +21,8 @@ const (
 	EventTopUp            EventKind = "top_up"
 	EventRelayOutage      EventKind = "relay_outage"
 	EventRelayPause       EventKind = "relay_pause"
+	EventRelayIsolation   EventKind = "relay_isolation"
+	EventConnectionReset  EventKind = "connection_reset"
 	EventRollingRestart   EventKind = "rolling_restart"
 	EventPublisherRestart EventKind = "publisher_restart"
 	EventSponsorRestart   EventKind = "sponsor_restart"
@@ -34,6 +36,19 @@ const (
 	TargetLeader            LedgerTarget = "leader"
 	TargetFollower          LedgerTarget = "follower"
 	TargetLeaderAndFollower LedgerTarget = "leader_and_follower"
+)
+
+// Party is the kind of process from which relay_isolation cuts a relay off.
+type Party string
+
+// The parties.
+const (
+	PartyLedger Party = "ledger"
+	// PartySponsor is the issuers and the sentinels.
+	PartySponsor Party = "sponsor"
+	PartyPeers   Party = "peers"
+	// PartyAll also includes publishers and subscribers.
+	PartyAll Party = "all"
 )
 
 // AllSites is the value of Event.Site when the event names no site.
@@ -61,6 +76,7 @@ type Event struct {
 
 	MinoritySites []int `toml:"minority_sites"`
 	OneWay        bool  `toml:"one_way"`
+	IsolatedFrom  Party `toml:"isolated_from"`
 
 	Site          int     `toml:"site"`
 	EpochsOfPay   float64 `toml:"epochs_of_pay"`
@@ -84,6 +100,8 @@ var eventKeys = map[EventKind][]string{
 	EventTopUp:            {"site", "epochs_of_pay"},
 	EventRelayOutage:      {"duration_s", "site", "relay_fraction"},
 	EventRelayPause:       {"duration_s", "site", "relay_fraction"},
+	EventRelayIsolation:   {"duration_s", "site", "relay_fraction", "isolated_from", "one_way"},
+	EventConnectionReset:  {"site", "relay_fraction"},
 	EventRollingRestart:   {"duration_s", "site", "relay_fraction", "downtime_s"},
 	EventPublisherRestart: {"duration_s", "site", "process_fraction"},
 	EventSponsorRestart:   {"duration_s", "site", "process_fraction"},

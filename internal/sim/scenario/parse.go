@@ -178,6 +178,7 @@ func (s *Scenario) applyCartelDefaults(root table) {
 	setDefault(stated, "relay_share", &s.Cartel.RelayShare, s.Cartel.StakeShare)
 	setDefault(stated, "flags_end_s", &s.Cartel.FlagsEndS, max(s.Run.DurationS, s.Cartel.FlagsStartS))
 	setDefault(stated, "votes", &s.Cartel.Votes, VotesCollude)
+	setDefault(stated, "subscriber_placement", &s.Cartel.SubscriberPlacement, PlacementSpread)
 	setDefault(stated, "flags_own_droppers", &s.Cartel.FlagsOwnDroppers, s.Cartel.FlagsPerMin > 0)
 }
 
@@ -185,18 +186,22 @@ func (s *Scenario) applyDropperDefaults(dropper *Dropper, stated table) {
 	setDefault(stated, "strategy", &dropper.Strategy, StrategyRandom)
 	setDefault(stated, "count", &dropper.Count, 1)
 	setDefault(stated, "selection", &dropper.Selection, SelectAny)
-	defaultFraction := 0.1
-	if dropper.Strategy == StrategyJoinAndLeave || dropper.Strategy == StrategyFakeOutage {
+	defaultFraction, defaultPeriod := 0.1, s.Run.EpochS/3
+	switch dropper.Strategy {
+	case StrategyJoinAndLeave, StrategyFakeOutage, StrategyInvalidFrame, StrategyCloseOld:
 		defaultFraction = 1
+	case StrategyPerConnectionRuns:
+		defaultPeriod = s.Run.EpochS
 	}
 	setDefault(stated, "drop_fraction", &dropper.DropFraction, defaultFraction)
 	setDefault(stated, "start_max_s", &dropper.StartMaxS, dropper.StartMinS)
-	setDefault(stated, "period_s", &dropper.PeriodS, s.Run.EpochS/3)
+	setDefault(stated, "period_s", &dropper.PeriodS, defaultPeriod)
+	setDefault(stated, "phantom_count", &dropper.PhantomCount, 2000)
 	setDefault(stated, "subscription_age_s", &dropper.SubscriptionAgeS, s.Run.EpochS/5)
 }
 
 func (s *Scenario) applyEventDefaults(event *Event, stated table) {
-	if event.Kind != EventTopUp {
+	if event.Kind != EventTopUp && event.Kind != EventConnectionReset {
 		defaultDuration := s.Run.EpochS / 4
 		if event.Kind == EventRateChange || event.Kind == EventAudienceChange {
 			defaultDuration = s.Run.DurationS

@@ -18,6 +18,7 @@ const (
 	maxRelays         = 100_000
 	maxStreams        = 1_000_000
 	maxSubscribers    = 50_000_000
+	maxConnections    = 1_000_000
 	maxStreamRelays   = 30
 	maxRepetitions    = 10_000
 	maxDurationS      = 7 * 24 * 3600
@@ -131,7 +132,8 @@ func (s *Scenario) validateRelays(v, churn validator) {
 	checkRange(v, "lossy_fraction", s.Relays.LossyFraction, 0, 1)
 	checkRange(v, "lossy_loss_rate", s.Relays.LossyLossRate, 0, 0.5)
 	checkRange(v, "lossy_burst_length", s.Relays.LossyBurstLength, 1, 1e6)
-	checkChoice(v, "lossy_pattern", s.Relays.LossyPattern, LossIndependent, LossOneBurst, LossOneStream, LossOneSubscriber)
+	checkChoice(v, "lossy_pattern", s.Relays.LossyPattern, append(ListLossPatterns(), LossMixed)...)
+	checkRange(v, "capacity", s.Relays.Capacity, 0, maxConnections)
 	checkRange(churn, "leave_per_epoch", s.Churn.LeavePerEpoch, 0, 1)
 	checkRange(churn, "join_per_epoch", s.Churn.JoinPerEpoch, 0, 1)
 	checkRange(churn, "restart_per_epoch", s.Churn.RestartPerEpoch, 0, 1)
@@ -148,6 +150,9 @@ func (s *Scenario) validateSubscribers(v validator) {
 	}
 	checkRange(v, "no_receipt_fraction", s.Subscribers.NoReceiptFraction, 0, 1)
 	checkRange(v, "slow_fraction", s.Subscribers.SlowFraction, 0, 1)
+	checkRange(v, "bad_link_fraction", s.Subscribers.BadLinkFraction, 0, 1)
+	checkRange(v, "websocket_fraction", s.Subscribers.WebSocketFraction, 0, 1)
+	checkRange(v, "billed_fraction", s.Subscribers.BilledFraction, 0, 1)
 	checkRange(v, "slow_reads_per_s", s.Subscribers.SlowReadsPerS, 0, 1e6)
 }
 
@@ -194,6 +199,10 @@ func (s *Scenario) validateCartel(v validator) {
 	checkChoice(v, "votes", cartel.Votes, VotesCollude, VotesAbstain)
 	checkRange(v, "subscriber_share", cartel.SubscriberShare, 0, 10)
 	checkRange(v, "subscriber_stream_count", cartel.SubscriberStreamCount, 0, s.CountStreams())
+	checkRange(v, "billed_fraction", cartel.BilledFraction, 0, 1)
+	checkChoice(v, "subscriber_placement", cartel.SubscriberPlacement, PlacementSpread, PlacementHotStreams, PlacementChase)
+	v.checkCondition(cartel.SubscriberPlacement != PlacementChase || cartel.FlagTargetCount > 0, "subscriber_placement", "%q needs a flag_target_count above 0", PlacementChase)
+	v.checkCondition(!cartel.FloodsTargets || cartel.FlagTargetCount > 0 && cartel.StakeShare > 0, "floods_targets", "needs a flag_target_count and a stake_share above 0")
 	checkRange(v, "forgeries_per_min", cartel.ForgeriesPerMin, 0, 1e6)
 	v.checkCondition(cartel.StakeShare > 0 || cartel.FlagsPerMin == 0, "flags_per_min", "needs a stake_share above 0")
 	v.checkCondition(cartel.StakeShare > 0 || cartel.ForgeriesPerMin == 0, "forgeries_per_min", "needs a stake_share above 0")
@@ -205,6 +214,12 @@ func (s *Scenario) validateDroppers(root validator) {
 	for index, dropper := range s.Droppers {
 		v := root.enterElement("dropper", index)
 		checkChoice(v, "strategy", dropper.Strategy, ListStrategies()...)
+		if dropper.Variant != "" {
+			checkChoice(v, "variant", dropper.Variant, dropper.Strategy.ListVariants()...)
+		}
+		v.checkCondition(dropper.Strategy != StrategyWebSocketOnly || s.Subscribers.WebSocketFraction > 0, "strategy",
+			"%q needs a subscribers.websocket_fraction above 0", StrategyWebSocketOnly)
+		checkRange(v, "phantom_count", dropper.PhantomCount, 0, maxConnections)
 		checkRange(v, "count", dropper.Count, 0, s.Relays.Count)
 		checkChoice(v, "selection", dropper.Selection, SelectAny, SelectBusiest, SelectLeastBusy, SelectCartel)
 		checkRange(v, "drop_fraction", dropper.DropFraction, 0.0001, 1)
@@ -260,6 +275,8 @@ func (s *Scenario) validateEvent(v validator, event Event) {
 	switch event.Kind {
 	case EventRateChange, EventAudienceChange:
 		v.requireKey("factor")
+	case EventRelayIsolation:
+		checkChoice(v, "isolated_from", event.IsolatedFrom, PartyLedger, PartySponsor, PartyPeers, PartyAll)
 	case EventPartition:
 		v.checkCondition(len(event.MinoritySites) > 0, "minority_sites", "is required")
 		for _, site := range event.MinoritySites {

@@ -1,16 +1,23 @@
 package workload
 
 import (
+	"cmp"
 	"iter"
 	"math"
+	"slices"
 	"sort"
 	"time"
 
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/sim/scenario"
 )
 
-// minLifetime bounds the rate at which one subscriber is replaced.
-const minLifetime = time.Second
+const (
+	// minLifetime bounds the rate at which one subscriber is replaced.
+	minLifetime = time.Second
+	// withholdingLimitRatio is a billed account's withholding limit over the mean pay per billed account.
+	withholdingLimitRatio = 5
+)
 
 // Subscriber is one planned subscriber. When its lifetime ends, a new identity takes over its subscriptions.
 type Subscriber struct {
@@ -20,6 +27,10 @@ type Subscriber struct {
 	SignsReceipts bool
 	IsSlow        bool
 	IsCartel      bool
+	HasBadLink    bool
+	UsesWebSocket bool
+	// IsBilled marks an account whose token has the limit of GetWithholdingLimit.
+	IsBilled bool
 }
 
 // Subscription is a subscriber's interest in one stream.
@@ -51,6 +62,8 @@ type Audience struct {
 	departures       map[int][]audienceChange
 	cartelStart      int
 	cartelCount      int
+	// hotStreams holds the streams of scenario.PlacementHotStreams.
+	hotStreams []*Stream
 }
 
 // NewAudience distributes the subscriptions of streams over the subscribers of config.
@@ -83,6 +96,11 @@ func NewAudience(config *scenario.Scenario, streams []Stream) *Audience {
 	if total > 0 {
 		audience.cartelCount = int(math.Round(config.Cartel.SubscriberShare * float64(config.Subscribers.Count)))
 	}
+	if config.Cartel.SubscriberPlacement == scenario.PlacementHotStreams {
+		ranked := filterTier(streams, "")
+		slices.SortStableFunc(ranked, func(a, b *Stream) int { return cmp.Compare(b.GetDeliveriesPerS(), a.GetDeliveriesPerS()) })
+		audience.hotStreams = ranked[:cmp.Or(config.Cartel.SubscriberStreamCount, (len(ranked)+99)/100)]
+	}
 	return audience
 }
 
@@ -104,6 +122,9 @@ func (a *Audience) GetSubscriber(index int) Subscriber {
 		Index:         index,
 		SignsReceipts: seed.DeriveNamed("receipts").GetUniform() >= a.config.Subscribers.NoReceiptFraction,
 		IsSlow:        seed.DeriveNamed("slow").GetUniform() < a.config.Subscribers.SlowFraction,
+		HasBadLink:    seed.DeriveNamed("bad_link").GetUniform() < a.config.Subscribers.BadLinkFraction,
+		UsesWebSocket: seed.DeriveNamed("websocket").GetUniform() < a.config.Subscribers.WebSocketFraction,
+		IsBilled:      seed.DeriveNamed("billed").GetUniform() < a.config.Subscribers.BilledFraction,
 	}
 	switch {
 	case index < a.config.Subscribers.Count:
@@ -115,15 +136,47 @@ func (a *Audience) GetSubscriber(index int) Subscriber {
 		period := change.getPeriod(change.endIndex - 1 - index)
 		subscriber.Subscriptions = []Subscription{{Stream: change.stream, Periods: []Interval{period}}}
 	default:
-		// A random regular subscription selects a stream in proportion to its audience.
-		if streamCount := a.config.Cartel.SubscriberStreamCount; streamCount > 0 {
-			seed = a.seed.DeriveNamed("cartel_stream").Derive(index % streamCount)
+		subscriber = Subscriber{
+			Index: index, IsCartel: true, SignsReceipts: true, IsBilled: seed.DeriveNamed("billed").GetUniform() < a.config.Cartel.BilledFraction,
+			Subscriptions: []Subscription{{Stream: a.selectLiarStream(index), Periods: []Interval{{Start: -Never, End: Never}}}},
 		}
-		stream := a.findStream(int(seed.GetUniform() * float64(a.CountRegularSubscriptions())))
-		subscriber = Subscriber{Index: index, IsCartel: true, SignsReceipts: true}
-		subscriber.Subscriptions = []Subscription{{Stream: stream, Periods: []Interval{{Start: -Never, End: Never}}}}
 	}
 	return subscriber
+}
+
+// selectLiarStream treats scenario.PlacementChase as spread. The streams of the flag targets depend on the beacon,
+// so the driver moves those liars once it knows the routes.
+func (a *Audience) selectLiarStream(index int) *Stream {
+	if len(a.hotStreams) > 0 {
+		return a.hotStreams[index%len(a.hotStreams)]
+	}
+	seed := a.seed.Derive(index)
+	if streamCount := a.config.Cartel.SubscriberStreamCount; streamCount > 0 {
+		seed = a.seed.DeriveNamed("cartel_stream").Derive(index % streamCount)
+	}
+	// A random regular subscription selects a stream in proportion to its audience.
+	return a.findStream(int(seed.GetUniform() * float64(a.CountRegularSubscriptions())))
+}
+
+// GetWithholdingLimit returns the most that one billed account's receipts can withhold in an epoch.
+func (a *Audience) GetWithholdingLimit() protocol.Amount {
+	accountCount := a.config.Subscribers.BilledFraction*float64(min(a.config.Subscribers.Count, a.CountRegularSubscriptions())) +
+		a.config.Cartel.BilledFraction*float64(a.cartelCount)
+	var pay float64
+	for _, tier := range a.config.Tiers {
+		pay += float64(tier.Count) * float64(tier.PayPerEpoch)
+	}
+	return protocol.Amount(math.Ceil(withholdingLimitRatio * pay / max(1, accountCount)))
+}
+
+// CountBilledLiars returns the number of the cartel's accounts that are billed.
+func (a *Audience) CountBilledLiars() (count int) {
+	for index := a.cartelStart; index < a.CountSubscribers(); index++ {
+		if a.GetSubscriber(index).IsBilled {
+			count++
+		}
+	}
+	return count
 }
 
 func (a *Audience) findStream(position int) *Stream {
@@ -174,4 +227,14 @@ func (a *Audience) ListLifetimes(subscriber Subscriber) iter.Seq2[int, Interval]
 			lifetime = Interval{Start: lifetime.End, End: lifetime.End + toDuration(seed.Derive(generation+1).GetLognormal(median, p99))}
 		}
 	}
+}
+
+// GetReplacementRate returns how often per second a new identity replaces one regular subscriber, on average.
+func GetReplacementRate(config *scenario.Scenario) float64 {
+	median := float64(config.Subscribers.LifetimeMedianS)
+	if median == 0 {
+		return 0
+	}
+	sigma := math.Log(float64(config.Subscribers.LifetimeP99S)/median) / p99Deviations
+	return 1 / (median * math.Exp(sigma*sigma/2))
 }
