@@ -21,6 +21,173 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type HoldingKind int32
+
+const (
+	HoldingKind_HOLDING_KIND_UNSPECIFIED HoldingKind = 0
+	HoldingKind_HOLDING_KIND_BALANCE     HoldingKind = 1
+	HoldingKind_HOLDING_KIND_STAKE       HoldingKind = 2
+	HoldingKind_HOLDING_KIND_BOND        HoldingKind = 3
+	HoldingKind_HOLDING_KIND_HELD_PAY    HoldingKind = 4
+	HoldingKind_HOLDING_KIND_DEPOSIT     HoldingKind = 5
+	HoldingKind_HOLDING_KIND_TREASURY    HoldingKind = 6
+	HoldingKind_HOLDING_KIND_BURNED      HoldingKind = 7
+	// Receives a settlement's charges and gives out its payments, so it is empty between entries.
+	HoldingKind_HOLDING_KIND_SETTLEMENT HoldingKind = 8
+)
+
+// Enum value maps for HoldingKind.
+var (
+	HoldingKind_name = map[int32]string{
+		0: "HOLDING_KIND_UNSPECIFIED",
+		1: "HOLDING_KIND_BALANCE",
+		2: "HOLDING_KIND_STAKE",
+		3: "HOLDING_KIND_BOND",
+		4: "HOLDING_KIND_HELD_PAY",
+		5: "HOLDING_KIND_DEPOSIT",
+		6: "HOLDING_KIND_TREASURY",
+		7: "HOLDING_KIND_BURNED",
+		8: "HOLDING_KIND_SETTLEMENT",
+	}
+	HoldingKind_value = map[string]int32{
+		"HOLDING_KIND_UNSPECIFIED": 0,
+		"HOLDING_KIND_BALANCE":     1,
+		"HOLDING_KIND_STAKE":       2,
+		"HOLDING_KIND_BOND":        3,
+		"HOLDING_KIND_HELD_PAY":    4,
+		"HOLDING_KIND_DEPOSIT":     5,
+		"HOLDING_KIND_TREASURY":    6,
+		"HOLDING_KIND_BURNED":      7,
+		"HOLDING_KIND_SETTLEMENT":  8,
+	}
+)
+
+func (x HoldingKind) Enum() *HoldingKind {
+	p := new(HoldingKind)
+	*p = x
+	return p
+}
+
+func (x HoldingKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HoldingKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_streamjury_v1_event_proto_enumTypes[0].Descriptor()
+}
+
+func (HoldingKind) Type() protoreflect.EnumType {
+	return &file_streamjury_v1_event_proto_enumTypes[0]
+}
+
+func (x HoldingKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HoldingKind.Descriptor instead.
+func (HoldingKind) EnumDescriptor() ([]byte, []int) {
+	return file_streamjury_v1_event_proto_rawDescGZIP(), []int{0}
+}
+
+type MovementKind int32
+
+const (
+	MovementKind_MOVEMENT_KIND_UNSPECIFIED     MovementKind = 0
+	MovementKind_MOVEMENT_KIND_TRANSFER        MovementKind = 1
+	MovementKind_MOVEMENT_KIND_TRANSACTION_FEE MovementKind = 2
+	// The price of a relay ID or of stream IDs.
+	MovementKind_MOVEMENT_KIND_REGISTRATION_FEE MovementKind = 3
+	MovementKind_MOVEMENT_KIND_FUNDING          MovementKind = 4
+	MovementKind_MOVEMENT_KIND_CHARGE           MovementKind = 5
+	MovementKind_MOVEMENT_KIND_REFUND           MovementKind = 6
+	// Stake or a bond that an owner puts up.
+	MovementKind_MOVEMENT_KIND_STAKING MovementKind = 7
+	// Stake, a bond or held pay that returns after unbonding.
+	MovementKind_MOVEMENT_KIND_WITHDRAWAL MovementKind = 8
+	MovementKind_MOVEMENT_KIND_PAY        MovementKind = 9
+	// Held pay that is no longer at risk.
+	MovementKind_MOVEMENT_KIND_PAY_RELEASE MovementKind = 10
+	// Held pay that an ejection burns.
+	MovementKind_MOVEMENT_KIND_PAY_FORFEIT          MovementKind = 11
+	MovementKind_MOVEMENT_KIND_PAY_WITHHOLDING      MovementKind = 12
+	MovementKind_MOVEMENT_KIND_SLASH                MovementKind = 13
+	MovementKind_MOVEMENT_KIND_BOND_FORFEIT         MovementKind = 14
+	MovementKind_MOVEMENT_KIND_FLAG_DEPOSIT_FORFEIT MovementKind = 15
+	MovementKind_MOVEMENT_KIND_SEAT_FEE             MovementKind = 16
+	MovementKind_MOVEMENT_KIND_FLAG_REWARD          MovementKind = 17
+)
+
+// Enum value maps for MovementKind.
+var (
+	MovementKind_name = map[int32]string{
+		0:  "MOVEMENT_KIND_UNSPECIFIED",
+		1:  "MOVEMENT_KIND_TRANSFER",
+		2:  "MOVEMENT_KIND_TRANSACTION_FEE",
+		3:  "MOVEMENT_KIND_REGISTRATION_FEE",
+		4:  "MOVEMENT_KIND_FUNDING",
+		5:  "MOVEMENT_KIND_CHARGE",
+		6:  "MOVEMENT_KIND_REFUND",
+		7:  "MOVEMENT_KIND_STAKING",
+		8:  "MOVEMENT_KIND_WITHDRAWAL",
+		9:  "MOVEMENT_KIND_PAY",
+		10: "MOVEMENT_KIND_PAY_RELEASE",
+		11: "MOVEMENT_KIND_PAY_FORFEIT",
+		12: "MOVEMENT_KIND_PAY_WITHHOLDING",
+		13: "MOVEMENT_KIND_SLASH",
+		14: "MOVEMENT_KIND_BOND_FORFEIT",
+		15: "MOVEMENT_KIND_FLAG_DEPOSIT_FORFEIT",
+		16: "MOVEMENT_KIND_SEAT_FEE",
+		17: "MOVEMENT_KIND_FLAG_REWARD",
+	}
+	MovementKind_value = map[string]int32{
+		"MOVEMENT_KIND_UNSPECIFIED":          0,
+		"MOVEMENT_KIND_TRANSFER":             1,
+		"MOVEMENT_KIND_TRANSACTION_FEE":      2,
+		"MOVEMENT_KIND_REGISTRATION_FEE":     3,
+		"MOVEMENT_KIND_FUNDING":              4,
+		"MOVEMENT_KIND_CHARGE":               5,
+		"MOVEMENT_KIND_REFUND":               6,
+		"MOVEMENT_KIND_STAKING":              7,
+		"MOVEMENT_KIND_WITHDRAWAL":           8,
+		"MOVEMENT_KIND_PAY":                  9,
+		"MOVEMENT_KIND_PAY_RELEASE":          10,
+		"MOVEMENT_KIND_PAY_FORFEIT":          11,
+		"MOVEMENT_KIND_PAY_WITHHOLDING":      12,
+		"MOVEMENT_KIND_SLASH":                13,
+		"MOVEMENT_KIND_BOND_FORFEIT":         14,
+		"MOVEMENT_KIND_FLAG_DEPOSIT_FORFEIT": 15,
+		"MOVEMENT_KIND_SEAT_FEE":             16,
+		"MOVEMENT_KIND_FLAG_REWARD":          17,
+	}
+)
+
+func (x MovementKind) Enum() *MovementKind {
+	p := new(MovementKind)
+	*p = x
+	return p
+}
+
+func (x MovementKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MovementKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_streamjury_v1_event_proto_enumTypes[1].Descriptor()
+}
+
+func (MovementKind) Type() protoreflect.EnumType {
+	return &file_streamjury_v1_event_proto_enumTypes[1]
+}
+
+func (x MovementKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MovementKind.Descriptor instead.
+func (MovementKind) EnumDescriptor() ([]byte, []int) {
+	return file_streamjury_v1_event_proto_rawDescGZIP(), []int{1}
+}
+
 // Event is an outcome of applying a ledger entry.
 type Event struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -33,6 +200,8 @@ type Event struct {
 	//	*Event_EpochSettled
 	//	*Event_RelayChanged
 	//	*Event_MembershipFrozen
+	//	*Event_MoneyMoved
+	//	*Event_RulesActivated
 	Kind          isEvent_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -136,6 +305,24 @@ func (x *Event) GetMembershipFrozen() *Membership {
 	return nil
 }
 
+func (x *Event) GetMoneyMoved() *Movements {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_MoneyMoved); ok {
+			return x.MoneyMoved
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetRulesActivated() *RulesActivation {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_RulesActivated); ok {
+			return x.RulesActivated
+		}
+	}
+	return nil
+}
+
 type isEvent_Kind interface {
 	isEvent_Kind()
 }
@@ -165,6 +352,15 @@ type Event_MembershipFrozen struct {
 	MembershipFrozen *Membership `protobuf:"bytes,7,opt,name=membership_frozen,json=membershipFrozen,proto3,oneof"`
 }
 
+type Event_MoneyMoved struct {
+	// Under rules 2, the last event of each entry that moved money.
+	MoneyMoved *Movements `protobuf:"bytes,8,opt,name=money_moved,json=moneyMoved,proto3,oneof"`
+}
+
+type Event_RulesActivated struct {
+	RulesActivated *RulesActivation `protobuf:"bytes,9,opt,name=rules_activated,json=rulesActivated,proto3,oneof"`
+}
+
 func (*Event_CaseOpened) isEvent_Kind() {}
 
 func (*Event_PanelDrawn) isEvent_Kind() {}
@@ -177,11 +373,282 @@ func (*Event_RelayChanged) isEvent_Kind() {}
 
 func (*Event_MembershipFrozen) isEvent_Kind() {}
 
+func (*Event_MoneyMoved) isEvent_Kind() {}
+
+func (*Event_RulesActivated) isEvent_Kind() {}
+
+// RulesActivation marks the point in the history from which a rules version applies.
+type RulesActivation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RulesActivation) Reset() {
+	*x = RulesActivation{}
+	mi := &file_streamjury_v1_event_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RulesActivation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RulesActivation) ProtoMessage() {}
+
+func (x *RulesActivation) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_event_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RulesActivation.ProtoReflect.Descriptor instead.
+func (*RulesActivation) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_event_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RulesActivation) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RulesActivation) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// Movements are in the order in which they happened.
+type Movements struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Movements     []*Movement            `protobuf:"bytes,1,rep,name=movements,proto3" json:"movements,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Movements) Reset() {
+	*x = Movements{}
+	mi := &file_streamjury_v1_event_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Movements) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Movements) ProtoMessage() {}
+
+func (x *Movements) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_event_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Movements.ProtoReflect.Descriptor instead.
+func (*Movements) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_event_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Movements) GetMovements() []*Movement {
+	if x != nil {
+		return x.Movements
+	}
+	return nil
+}
+
+// Movement takes an amount from one holding to another. A holding's value at the genesis, or at the activation of
+// rules 2, plus the movements to it, less those from it, is its present value.
+type Movement struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Kind        MovementKind           `protobuf:"varint,1,opt,name=kind,proto3,enum=streamjury.v1.MovementKind" json:"kind,omitempty"`
+	Amount      uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	Source      *Holding               `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	Destination *Holding               `protobuf:"bytes,4,opt,name=destination,proto3" json:"destination,omitempty"`
+	// The current epoch; in a settlement, the settled one.
+	Epoch uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The case that caused the movement, if any.
+	CaseId uint64 `protobuf:"varint,6,opt,name=case_id,json=caseId,proto3" json:"case_id,omitempty"`
+	// The sponsor that caused a movement of another party's money, if any.
+	SponsorId     uint32 `protobuf:"varint,7,opt,name=sponsor_id,json=sponsorId,proto3" json:"sponsor_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Movement) Reset() {
+	*x = Movement{}
+	mi := &file_streamjury_v1_event_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Movement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Movement) ProtoMessage() {}
+
+func (x *Movement) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_event_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Movement.ProtoReflect.Descriptor instead.
+func (*Movement) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_event_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Movement) GetKind() MovementKind {
+	if x != nil {
+		return x.Kind
+	}
+	return MovementKind_MOVEMENT_KIND_UNSPECIFIED
+}
+
+func (x *Movement) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Movement) GetSource() *Holding {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *Movement) GetDestination() *Holding {
+	if x != nil {
+		return x.Destination
+	}
+	return nil
+}
+
+func (x *Movement) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Movement) GetCaseId() uint64 {
+	if x != nil {
+		return x.CaseId
+	}
+	return 0
+}
+
+func (x *Movement) GetSponsorId() uint32 {
+	if x != nil {
+		return x.SponsorId
+	}
+	return 0
+}
+
+// Holding identifies a sum of money on the ledger.
+type Holding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  HoldingKind            `protobuf:"varint,1,opt,name=kind,proto3,enum=streamjury.v1.HoldingKind" json:"kind,omitempty"`
+	// The account, the relay's owner or the sponsor. Empty for the treasury, burned money and a settlement.
+	AccountKey []byte `protobuf:"bytes,2,opt,name=account_key,json=accountKey,proto3" json:"account_key,omitempty"`
+	// Set for a stake, a bond and held pay.
+	RelayId uint32 `protobuf:"varint,3,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	// Set for a deposit. It is 0 in a charge, which is the sum over the sponsor's streams in Settlement.charges.
+	StreamId      uint32 `protobuf:"varint,4,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holding) Reset() {
+	*x = Holding{}
+	mi := &file_streamjury_v1_event_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holding) ProtoMessage() {}
+
+func (x *Holding) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_event_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holding.ProtoReflect.Descriptor instead.
+func (*Holding) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_event_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Holding) GetKind() HoldingKind {
+	if x != nil {
+		return x.Kind
+	}
+	return HoldingKind_HOLDING_KIND_UNSPECIFIED
+}
+
+func (x *Holding) GetAccountKey() []byte {
+	if x != nil {
+		return x.AccountKey
+	}
+	return nil
+}
+
+func (x *Holding) GetRelayId() uint32 {
+	if x != nil {
+		return x.RelayId
+	}
+	return 0
+}
+
+func (x *Holding) GetStreamId() uint32 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
 var File_streamjury_v1_event_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_event_proto_rawDesc = "" +
 	"\n" +
-	"\x19streamjury/v1/event.proto\x12\rstreamjury.v1\x1a\x1bstreamjury/v1/records.proto\x1a\x19streamjury/v1/court.proto\"\x99\x03\n" +
+	"\x19streamjury/v1/event.proto\x12\rstreamjury.v1\x1a\x1bstreamjury/v1/records.proto\x1a\x19streamjury/v1/court.proto\"\xa1\x04\n" +
 	"\x05Event\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x126\n" +
 	"\vcase_opened\x18\x02 \x01(\v2\x13.streamjury.v1.CaseH\x00R\n" +
@@ -192,8 +659,61 @@ const file_streamjury_v1_event_proto_rawDesc = "" +
 	"caseClosed\x12@\n" +
 	"\repoch_settled\x18\x05 \x01(\v2\x19.streamjury.v1.SettlementH\x00R\fepochSettled\x12;\n" +
 	"\rrelay_changed\x18\x06 \x01(\v2\x14.streamjury.v1.RelayH\x00R\frelayChanged\x12H\n" +
-	"\x11membership_frozen\x18\a \x01(\v2\x19.streamjury.v1.MembershipH\x00R\x10membershipFrozenB\x06\n" +
-	"\x04kindB/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
+	"\x11membership_frozen\x18\a \x01(\v2\x19.streamjury.v1.MembershipH\x00R\x10membershipFrozen\x12;\n" +
+	"\vmoney_moved\x18\b \x01(\v2\x18.streamjury.v1.MovementsH\x00R\n" +
+	"moneyMoved\x12I\n" +
+	"\x0frules_activated\x18\t \x01(\v2\x1e.streamjury.v1.RulesActivationH\x00R\x0erulesActivatedB\x06\n" +
+	"\x04kind\"A\n" +
+	"\x0fRulesActivation\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"B\n" +
+	"\tMovements\x125\n" +
+	"\tmovements\x18\x01 \x03(\v2\x17.streamjury.v1.MovementR\tmovements\"\x8b\x02\n" +
+	"\bMovement\x12/\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1b.streamjury.v1.MovementKindR\x04kind\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12.\n" +
+	"\x06source\x18\x03 \x01(\v2\x16.streamjury.v1.HoldingR\x06source\x128\n" +
+	"\vdestination\x18\x04 \x01(\v2\x16.streamjury.v1.HoldingR\vdestination\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x17\n" +
+	"\acase_id\x18\x06 \x01(\x04R\x06caseId\x12\x1d\n" +
+	"\n" +
+	"sponsor_id\x18\a \x01(\rR\tsponsorId\"\x92\x01\n" +
+	"\aHolding\x12.\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1a.streamjury.v1.HoldingKindR\x04kind\x12\x1f\n" +
+	"\vaccount_key\x18\x02 \x01(\fR\n" +
+	"accountKey\x12\x19\n" +
+	"\brelay_id\x18\x03 \x01(\rR\arelayId\x12\x1b\n" +
+	"\tstream_id\x18\x04 \x01(\rR\bstreamId*\xfa\x01\n" +
+	"\vHoldingKind\x12\x1c\n" +
+	"\x18HOLDING_KIND_UNSPECIFIED\x10\x00\x12\x18\n" +
+	"\x14HOLDING_KIND_BALANCE\x10\x01\x12\x16\n" +
+	"\x12HOLDING_KIND_STAKE\x10\x02\x12\x15\n" +
+	"\x11HOLDING_KIND_BOND\x10\x03\x12\x19\n" +
+	"\x15HOLDING_KIND_HELD_PAY\x10\x04\x12\x18\n" +
+	"\x14HOLDING_KIND_DEPOSIT\x10\x05\x12\x19\n" +
+	"\x15HOLDING_KIND_TREASURY\x10\x06\x12\x17\n" +
+	"\x13HOLDING_KIND_BURNED\x10\a\x12\x1b\n" +
+	"\x17HOLDING_KIND_SETTLEMENT\x10\b*\xac\x04\n" +
+	"\fMovementKind\x12\x1d\n" +
+	"\x19MOVEMENT_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16MOVEMENT_KIND_TRANSFER\x10\x01\x12!\n" +
+	"\x1dMOVEMENT_KIND_TRANSACTION_FEE\x10\x02\x12\"\n" +
+	"\x1eMOVEMENT_KIND_REGISTRATION_FEE\x10\x03\x12\x19\n" +
+	"\x15MOVEMENT_KIND_FUNDING\x10\x04\x12\x18\n" +
+	"\x14MOVEMENT_KIND_CHARGE\x10\x05\x12\x18\n" +
+	"\x14MOVEMENT_KIND_REFUND\x10\x06\x12\x19\n" +
+	"\x15MOVEMENT_KIND_STAKING\x10\a\x12\x1c\n" +
+	"\x18MOVEMENT_KIND_WITHDRAWAL\x10\b\x12\x15\n" +
+	"\x11MOVEMENT_KIND_PAY\x10\t\x12\x1d\n" +
+	"\x19MOVEMENT_KIND_PAY_RELEASE\x10\n" +
+	"\x12\x1d\n" +
+	"\x19MOVEMENT_KIND_PAY_FORFEIT\x10\v\x12!\n" +
+	"\x1dMOVEMENT_KIND_PAY_WITHHOLDING\x10\f\x12\x17\n" +
+	"\x13MOVEMENT_KIND_SLASH\x10\r\x12\x1e\n" +
+	"\x1aMOVEMENT_KIND_BOND_FORFEIT\x10\x0e\x12&\n" +
+	"\"MOVEMENT_KIND_FLAG_DEPOSIT_FORFEIT\x10\x0f\x12\x1a\n" +
+	"\x16MOVEMENT_KIND_SEAT_FEE\x10\x10\x12\x1d\n" +
+	"\x19MOVEMENT_KIND_FLAG_REWARD\x10\x11B/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
 
 var (
 	file_streamjury_v1_event_proto_rawDescOnce sync.Once
@@ -207,26 +727,40 @@ func file_streamjury_v1_event_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_event_proto_rawDescData
 }
 
-var file_streamjury_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_streamjury_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_streamjury_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_streamjury_v1_event_proto_goTypes = []any{
-	(*Event)(nil),      // 0: streamjury.v1.Event
-	(*Case)(nil),       // 1: streamjury.v1.Case
-	(*Settlement)(nil), // 2: streamjury.v1.Settlement
-	(*Relay)(nil),      // 3: streamjury.v1.Relay
-	(*Membership)(nil), // 4: streamjury.v1.Membership
+	(HoldingKind)(0),        // 0: streamjury.v1.HoldingKind
+	(MovementKind)(0),       // 1: streamjury.v1.MovementKind
+	(*Event)(nil),           // 2: streamjury.v1.Event
+	(*RulesActivation)(nil), // 3: streamjury.v1.RulesActivation
+	(*Movements)(nil),       // 4: streamjury.v1.Movements
+	(*Movement)(nil),        // 5: streamjury.v1.Movement
+	(*Holding)(nil),         // 6: streamjury.v1.Holding
+	(*Case)(nil),            // 7: streamjury.v1.Case
+	(*Settlement)(nil),      // 8: streamjury.v1.Settlement
+	(*Relay)(nil),           // 9: streamjury.v1.Relay
+	(*Membership)(nil),      // 10: streamjury.v1.Membership
 }
 var file_streamjury_v1_event_proto_depIdxs = []int32{
-	1, // 0: streamjury.v1.Event.case_opened:type_name -> streamjury.v1.Case
-	1, // 1: streamjury.v1.Event.panel_drawn:type_name -> streamjury.v1.Case
-	1, // 2: streamjury.v1.Event.case_closed:type_name -> streamjury.v1.Case
-	2, // 3: streamjury.v1.Event.epoch_settled:type_name -> streamjury.v1.Settlement
-	3, // 4: streamjury.v1.Event.relay_changed:type_name -> streamjury.v1.Relay
-	4, // 5: streamjury.v1.Event.membership_frozen:type_name -> streamjury.v1.Membership
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7,  // 0: streamjury.v1.Event.case_opened:type_name -> streamjury.v1.Case
+	7,  // 1: streamjury.v1.Event.panel_drawn:type_name -> streamjury.v1.Case
+	7,  // 2: streamjury.v1.Event.case_closed:type_name -> streamjury.v1.Case
+	8,  // 3: streamjury.v1.Event.epoch_settled:type_name -> streamjury.v1.Settlement
+	9,  // 4: streamjury.v1.Event.relay_changed:type_name -> streamjury.v1.Relay
+	10, // 5: streamjury.v1.Event.membership_frozen:type_name -> streamjury.v1.Membership
+	4,  // 6: streamjury.v1.Event.money_moved:type_name -> streamjury.v1.Movements
+	3,  // 7: streamjury.v1.Event.rules_activated:type_name -> streamjury.v1.RulesActivation
+	5,  // 8: streamjury.v1.Movements.movements:type_name -> streamjury.v1.Movement
+	1,  // 9: streamjury.v1.Movement.kind:type_name -> streamjury.v1.MovementKind
+	6,  // 10: streamjury.v1.Movement.source:type_name -> streamjury.v1.Holding
+	6,  // 11: streamjury.v1.Movement.destination:type_name -> streamjury.v1.Holding
+	0,  // 12: streamjury.v1.Holding.kind:type_name -> streamjury.v1.HoldingKind
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_event_proto_init() }
@@ -243,19 +777,22 @@ func file_streamjury_v1_event_proto_init() {
 		(*Event_EpochSettled)(nil),
 		(*Event_RelayChanged)(nil),
 		(*Event_MembershipFrozen)(nil),
+		(*Event_MoneyMoved)(nil),
+		(*Event_RulesActivated)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_event_proto_rawDesc), len(file_streamjury_v1_event_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   1,
+			NumEnums:      2,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_streamjury_v1_event_proto_goTypes,
 		DependencyIndexes: file_streamjury_v1_event_proto_depIdxs,
+		EnumInfos:         file_streamjury_v1_event_proto_enumTypes,
 		MessageInfos:      file_streamjury_v1_event_proto_msgTypes,
 	}.Build()
 	File_streamjury_v1_event_proto = out.File

@@ -139,11 +139,15 @@ func (StreamStatus) EnumDescriptor() ([]byte, []int) {
 
 // Sponsor funds streams and admits their subscribers.
 type Sponsor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Services      *SponsorServices       `protobuf:"bytes,4,opt,name=services,proto3" json:"services,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Key      []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Name     string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Services *SponsorServices       `protobuf:"bytes,4,opt,name=services,proto3" json:"services,omitempty"`
+	// The service key before its last replacement; empty if there was none.
+	PreviousServiceKey []byte `protobuf:"bytes,5,opt,name=previous_service_key,json=previousServiceKey,proto3" json:"previous_service_key,omitempty"`
+	// True when the sponsor may neither file sentinel records nor withhold pay.
+	Restricted    bool `protobuf:"varint,6,opt,name=restricted,proto3" json:"restricted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +210,20 @@ func (x *Sponsor) GetServices() *SponsorServices {
 	return nil
 }
 
+func (x *Sponsor) GetPreviousServiceKey() []byte {
+	if x != nil {
+		return x.PreviousServiceKey
+	}
+	return nil
+}
+
+func (x *Sponsor) GetRestricted() bool {
+	if x != nil {
+		return x.Restricted
+	}
+	return false
+}
+
 // SponsorServices locates a sponsor's daemons. One service key signs tickets, audience reports and sentinel
 // records; it cannot move money.
 type SponsorServices struct {
@@ -215,8 +233,10 @@ type SponsorServices struct {
 	IssuerAddresses []string `protobuf:"bytes,2,rep,name=issuer_addresses,json=issuerAddresses,proto3" json:"issuer_addresses,omitempty"`
 	// Relay r is watched by sentinel_addresses[r.id % count]. Empty when the sponsor runs no sentinel.
 	SentinelAddresses []string `protobuf:"bytes,3,rep,name=sentinel_addresses,json=sentinelAddresses,proto3" json:"sentinel_addresses,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The sponsor key's signature of service_key, of at most 256 bytes. The ledger does not interpret it.
+	Endorsement   []byte `protobuf:"bytes,4,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SponsorServices) Reset() {
@@ -270,6 +290,13 @@ func (x *SponsorServices) GetSentinelAddresses() []string {
 	return nil
 }
 
+func (x *SponsorServices) GetEndorsement() []byte {
+	if x != nil {
+		return x.Endorsement
+	}
+	return nil
+}
+
 // Relay is a staked forwarder.
 type Relay struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -300,9 +327,15 @@ type Relay struct {
 	ForfeitedPay uint64 `protobuf:"varint,16,opt,name=forfeited_pay,json=forfeitedPay,proto3" json:"forfeited_pay,omitempty"`
 	StreamCount  uint32 `protobuf:"varint,17,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
 	// One jury's fees, paid at the join in addition to the stake. It returns at withdrawal; an ejection forfeits it.
-	Bond          uint64 `protobuf:"varint,18,opt,name=bond,proto3" json:"bond,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Bond uint64 `protobuf:"varint,18,opt,name=bond,proto3" json:"bond,omitempty"`
+	// The subscriptions that the relay can serve; 0 selects the default of 16,000.
+	Capacity uint32 `protobuf:"varint,19,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	// The part of stake that returns to the owner at the start of unbonding_stake_epoch, or of the first later epoch
+	// without an open case. Until then it can be slashed, but counts neither for juries nor for assignment.
+	UnbondingStake      uint64 `protobuf:"varint,20,opt,name=unbonding_stake,json=unbondingStake,proto3" json:"unbonding_stake,omitempty"`
+	UnbondingStakeEpoch uint64 `protobuf:"varint,21,opt,name=unbonding_stake_epoch,json=unbondingStakeEpoch,proto3" json:"unbonding_stake_epoch,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Relay) Reset() {
@@ -461,13 +494,36 @@ func (x *Relay) GetBond() uint64 {
 	return 0
 }
 
+func (x *Relay) GetCapacity() uint32 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
+func (x *Relay) GetUnbondingStake() uint64 {
+	if x != nil {
+		return x.UnbondingStake
+	}
+	return 0
+}
+
+func (x *Relay) GetUnbondingStakeEpoch() uint64 {
+	if x != nil {
+		return x.UnbondingStakeEpoch
+	}
+	return 0
+}
+
 // RelayEndpoint is what a client needs to connect to a relay. relay_id is 0 for a vacant position.
 type RelayEndpoint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RelayId       uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
-	NodeKey       []byte                 `protobuf:"bytes,2,opt,name=node_key,json=nodeKey,proto3" json:"node_key,omitempty"`
-	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	WebsocketUrl  string                 `protobuf:"bytes,4,opt,name=websocket_url,json=websocketUrl,proto3" json:"websocket_url,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	RelayId      uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	NodeKey      []byte                 `protobuf:"bytes,2,opt,name=node_key,json=nodeKey,proto3" json:"node_key,omitempty"`
+	Address      string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	WebsocketUrl string                 `protobuf:"bytes,4,opt,name=websocket_url,json=websocketUrl,proto3" json:"websocket_url,omitempty"`
+	// See Relay.capacity.
+	Capacity      uint32 `protobuf:"varint,5,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -530,22 +586,31 @@ func (x *RelayEndpoint) GetWebsocketUrl() string {
 	return ""
 }
 
-// StreamSettings are chosen by the sponsor at creation.
+func (x *RelayEndpoint) GetCapacity() uint32 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
+// StreamSettings are chosen by the sponsor.
 type StreamSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unique among the sponsor's streams.
+	// Unique among the sponsor's open streams.
 	Name         string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	PublisherKey []byte `protobuf:"bytes,2,opt,name=publisher_key,json=publisherKey,proto3" json:"publisher_key,omitempty"`
-	// Number of relay positions; it never changes.
+	// Number of relay positions.
 	RelayCount    uint32 `protobuf:"varint,3,opt,name=relay_count,json=relayCount,proto3" json:"relay_count,omitempty"`
 	PayPerEpoch   uint64 `protobuf:"varint,4,opt,name=pay_per_epoch,json=payPerEpoch,proto3" json:"pay_per_epoch,omitempty"`
 	MinRelayStake uint64 `protobuf:"varint,5,opt,name=min_relay_stake,json=minRelayStake,proto3" json:"min_relay_stake,omitempty"`
 	// A delivery later than this after publication is late.
 	DeadlineMs int64 `protobuf:"varint,6,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
-	// Load estimate that balances assignment until the first traffic reports arrive.
+	// Under rules 1, the load estimate that balances assignment until the first traffic reports arrive.
 	ExpectedDeliveriesPerEpoch uint64 `protobuf:"varint,7,opt,name=expected_deliveries_per_epoch,json=expectedDeliveriesPerEpoch,proto3" json:"expected_deliveries_per_epoch,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// The rate up to which relays must deliver in time; 0 when the sponsor declares none.
+	DeclaredMessagesPerS uint32 `protobuf:"varint,8,opt,name=declared_messages_per_s,json=declaredMessagesPerS,proto3" json:"declared_messages_per_s,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StreamSettings) Reset() {
@@ -627,6 +692,13 @@ func (x *StreamSettings) GetExpectedDeliveriesPerEpoch() uint64 {
 	return 0
 }
 
+func (x *StreamSettings) GetDeclaredMessagesPerS() uint32 {
+	if x != nil {
+		return x.DeclaredMessagesPerS
+	}
+	return 0
+}
+
 // Stream is a funded message stream.
 type Stream struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -648,9 +720,17 @@ type Stream struct {
 	// Sum of all StreamCharge shortfalls.
 	TotalShortfall uint64 `protobuf:"varint,12,opt,name=total_shortfall,json=totalShortfall,proto3" json:"total_shortfall,omitempty"`
 	// Remainder of the deposit that returned to the sponsor at closing.
-	Refund        uint64 `protobuf:"varint,13,opt,name=refund,proto3" json:"refund,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refund uint64 `protobuf:"varint,13,opt,name=refund,proto3" json:"refund,omitempty"`
+	// The publisher key before its last replacement; empty if there was none.
+	PreviousPublisherKey []byte `protobuf:"bytes,14,opt,name=previous_publisher_key,json=previousPublisherKey,proto3" json:"previous_publisher_key,omitempty"`
+	// Settings that take effect when the epoch ends; 0 for no change.
+	NextPayPerEpoch uint64 `protobuf:"varint,15,opt,name=next_pay_per_epoch,json=nextPayPerEpoch,proto3" json:"next_pay_per_epoch,omitempty"`
+	NextRelayCount  uint32 `protobuf:"varint,16,opt,name=next_relay_count,json=nextRelayCount,proto3" json:"next_relay_count,omitempty"`
+	// Times of the reports in messages_per_epoch and subscriber_counts; 0 under rules 1.
+	RateReportedAtMs     int64 `protobuf:"varint,17,opt,name=rate_reported_at_ms,json=rateReportedAtMs,proto3" json:"rate_reported_at_ms,omitempty"`
+	AudienceReportedAtMs int64 `protobuf:"varint,18,opt,name=audience_reported_at_ms,json=audienceReportedAtMs,proto3" json:"audience_reported_at_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Stream) Reset() {
@@ -774,6 +854,41 @@ func (x *Stream) GetRefund() uint64 {
 	return 0
 }
 
+func (x *Stream) GetPreviousPublisherKey() []byte {
+	if x != nil {
+		return x.PreviousPublisherKey
+	}
+	return nil
+}
+
+func (x *Stream) GetNextPayPerEpoch() uint64 {
+	if x != nil {
+		return x.NextPayPerEpoch
+	}
+	return 0
+}
+
+func (x *Stream) GetNextRelayCount() uint32 {
+	if x != nil {
+		return x.NextRelayCount
+	}
+	return 0
+}
+
+func (x *Stream) GetRateReportedAtMs() int64 {
+	if x != nil {
+		return x.RateReportedAtMs
+	}
+	return 0
+}
+
+func (x *Stream) GetAudienceReportedAtMs() int64 {
+	if x != nil {
+		return x.AudienceReportedAtMs
+	}
+	return 0
+}
+
 // StreamRoute is the part of a stream that the data path needs.
 type StreamRoute struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -787,9 +902,20 @@ type StreamRoute struct {
 	DeadlineMs    int64  `protobuf:"varint,7,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	RouteVersion  uint64 `protobuf:"varint,8,opt,name=route_version,json=routeVersion,proto3" json:"route_version,omitempty"`
 	// One endpoint for each position.
-	Relays        []*RelayEndpoint `protobuf:"bytes,9,rep,name=relays,proto3" json:"relays,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Relays     []*RelayEndpoint `protobuf:"bytes,9,rep,name=relays,proto3" json:"relays,omitempty"`
+	SponsorKey []byte           `protobuf:"bytes,10,opt,name=sponsor_key,json=sponsorKey,proto3" json:"sponsor_key,omitempty"`
+	// See SponsorServices.endorsement.
+	ServiceKeyEndorsement []byte `protobuf:"bytes,11,opt,name=service_key_endorsement,json=serviceKeyEndorsement,proto3" json:"service_key_endorsement,omitempty"`
+	// Each key before its last replacement; empty if there was none.
+	PreviousServiceKey   []byte `protobuf:"bytes,12,opt,name=previous_service_key,json=previousServiceKey,proto3" json:"previous_service_key,omitempty"`
+	PreviousPublisherKey []byte `protobuf:"bytes,13,opt,name=previous_publisher_key,json=previousPublisherKey,proto3" json:"previous_publisher_key,omitempty"`
+	// All of the sponsor's issuers, issuer_address included.
+	IssuerAddresses []string `protobuf:"bytes,14,rep,name=issuer_addresses,json=issuerAddresses,proto3" json:"issuer_addresses,omitempty"`
+	PayPerEpoch     uint64   `protobuf:"varint,15,opt,name=pay_per_epoch,json=payPerEpoch,proto3" json:"pay_per_epoch,omitempty"`
+	// See StreamSettings.
+	DeclaredMessagesPerS uint32 `protobuf:"varint,16,opt,name=declared_messages_per_s,json=declaredMessagesPerS,proto3" json:"declared_messages_per_s,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StreamRoute) Reset() {
@@ -883,6 +1009,55 @@ func (x *StreamRoute) GetRelays() []*RelayEndpoint {
 		return x.Relays
 	}
 	return nil
+}
+
+func (x *StreamRoute) GetSponsorKey() []byte {
+	if x != nil {
+		return x.SponsorKey
+	}
+	return nil
+}
+
+func (x *StreamRoute) GetServiceKeyEndorsement() []byte {
+	if x != nil {
+		return x.ServiceKeyEndorsement
+	}
+	return nil
+}
+
+func (x *StreamRoute) GetPreviousServiceKey() []byte {
+	if x != nil {
+		return x.PreviousServiceKey
+	}
+	return nil
+}
+
+func (x *StreamRoute) GetPreviousPublisherKey() []byte {
+	if x != nil {
+		return x.PreviousPublisherKey
+	}
+	return nil
+}
+
+func (x *StreamRoute) GetIssuerAddresses() []string {
+	if x != nil {
+		return x.IssuerAddresses
+	}
+	return nil
+}
+
+func (x *StreamRoute) GetPayPerEpoch() uint64 {
+	if x != nil {
+		return x.PayPerEpoch
+	}
+	return 0
+}
+
+func (x *StreamRoute) GetDeclaredMessagesPerS() uint32 {
+	if x != nil {
+		return x.DeclaredMessagesPerS
+	}
+	return 0
 }
 
 // AuditTarget is what an auditor needs to sample one relay in proportion to its deliveries.
@@ -1065,8 +1240,15 @@ type NetworkStatus struct {
 	// Audit messages that flags and panels have reserved or spent in the last three epochs, and their limit.
 	AuditBudgetCommitted uint64 `protobuf:"varint,16,opt,name=audit_budget_committed,json=auditBudgetCommitted,proto3" json:"audit_budget_committed,omitempty"`
 	AuditBudgetLimit     uint64 `protobuf:"varint,17,opt,name=audit_budget_limit,json=auditBudgetLimit,proto3" json:"audit_budget_limit,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The rules in force. It is 0 in a Settlement of rules 1, and from a node that knows only those.
+	RulesVersion uint32 `protobuf:"varint,18,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	// The version that an accepted ActivateRules is about to select; 0 for none.
+	NextRulesVersion uint32 `protobuf:"varint,19,opt,name=next_rules_version,json=nextRulesVersion,proto3" json:"next_rules_version,omitempty"`
+	// Recent outages of the ledger for which it still accepts a ReportService, oldest first.
+	UnobservedPeriods []*Period `protobuf:"bytes,20,rep,name=unobserved_periods,json=unobservedPeriods,proto3" json:"unobserved_periods,omitempty"`
+	AdminKey          []byte    `protobuf:"bytes,21,opt,name=admin_key,json=adminKey,proto3" json:"admin_key,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NetworkStatus) Reset() {
@@ -1218,6 +1400,87 @@ func (x *NetworkStatus) GetAuditBudgetLimit() uint64 {
 	return 0
 }
 
+func (x *NetworkStatus) GetRulesVersion() uint32 {
+	if x != nil {
+		return x.RulesVersion
+	}
+	return 0
+}
+
+func (x *NetworkStatus) GetNextRulesVersion() uint32 {
+	if x != nil {
+		return x.NextRulesVersion
+	}
+	return 0
+}
+
+func (x *NetworkStatus) GetUnobservedPeriods() []*Period {
+	if x != nil {
+		return x.UnobservedPeriods
+	}
+	return nil
+}
+
+func (x *NetworkStatus) GetAdminKey() []byte {
+	if x != nil {
+		return x.AdminKey
+	}
+	return nil
+}
+
+// Period is the ledger time from start_ms up to end_ms.
+type Period struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartMs       int64                  `protobuf:"varint,1,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
+	EndMs         int64                  `protobuf:"varint,2,opt,name=end_ms,json=endMs,proto3" json:"end_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Period) Reset() {
+	*x = Period{}
+	mi := &file_streamjury_v1_records_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Period) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Period) ProtoMessage() {}
+
+func (x *Period) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_records_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Period.ProtoReflect.Descriptor instead.
+func (*Period) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Period) GetStartMs() int64 {
+	if x != nil {
+		return x.StartMs
+	}
+	return 0
+}
+
+func (x *Period) GetEndMs() int64 {
+	if x != nil {
+		return x.EndMs
+	}
+	return 0
+}
+
 // Settlement is the outcome of one epoch.
 type Settlement struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1230,14 +1493,19 @@ type Settlement struct {
 	// In ascending stream_id order. A stream on which no relay earned time has none.
 	Charges []*StreamCharge `protobuf:"bytes,6,rep,name=charges,proto3" json:"charges,omitempty"`
 	// The network's status just after this settlement.
-	Status        *NetworkStatus `protobuf:"bytes,7,opt,name=status,proto3" json:"status,omitempty"`
+	Status *NetworkStatus `protobuf:"bytes,7,opt,name=status,proto3" json:"status,omitempty"`
+	// Time in the epoch that the ledger did not observe. A later settlement pays the part that publishers vouch for.
+	UnobservedMs int64 `protobuf:"varint,8,opt,name=unobserved_ms,json=unobservedMs,proto3" json:"unobserved_ms,omitempty"`
+	// True when the charges, or their lists of relays, were too large for one record and are left out. Payments and
+	// movements are always complete.
+	Abridged      bool `protobuf:"varint,9,opt,name=abridged,proto3" json:"abridged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[10]
+	mi := &file_streamjury_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1517,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[10]
+	mi := &file_streamjury_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1530,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Settlement) GetEpoch() uint64 {
@@ -1314,6 +1582,20 @@ func (x *Settlement) GetStatus() *NetworkStatus {
 	return nil
 }
 
+func (x *Settlement) GetUnobservedMs() int64 {
+	if x != nil {
+		return x.UnobservedMs
+	}
+	return 0
+}
+
+func (x *Settlement) GetAbridged() bool {
+	if x != nil {
+		return x.Abridged
+	}
+	return false
+}
+
 // Payment is one relay's net pay for one epoch.
 type Payment struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1329,7 +1611,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[11]
+	mi := &file_streamjury_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1623,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[11]
+	mi := &file_streamjury_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1636,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Payment) GetRelayId() uint32 {
@@ -1394,16 +1676,18 @@ type StreamCharge struct {
 	Shortfall    uint64 `protobuf:"varint,3,opt,name=shortfall,proto3" json:"shortfall,omitempty"`
 	DepositAfter uint64 `protobuf:"varint,4,opt,name=deposit_after,json=depositAfter,proto3" json:"deposit_after,omitempty"`
 	// Parallel lists: relay_ids[i] earned relay_amounts[i].
-	RelayIds      []uint32 `protobuf:"varint,5,rep,packed,name=relay_ids,json=relayIds,proto3" json:"relay_ids,omitempty"`
-	RelayAmounts  []uint64 `protobuf:"varint,6,rep,packed,name=relay_amounts,json=relayAmounts,proto3" json:"relay_amounts,omitempty"`
-	SponsorId     uint32   `protobuf:"varint,7,opt,name=sponsor_id,json=sponsorId,proto3" json:"sponsor_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RelayIds     []uint32 `protobuf:"varint,5,rep,packed,name=relay_ids,json=relayIds,proto3" json:"relay_ids,omitempty"`
+	RelayAmounts []uint64 `protobuf:"varint,6,rep,packed,name=relay_amounts,json=relayAmounts,proto3" json:"relay_amounts,omitempty"`
+	SponsorId    uint32   `protobuf:"varint,7,opt,name=sponsor_id,json=sponsorId,proto3" json:"sponsor_id,omitempty"`
+	// Service during unobserved time that amount includes, summed over the relays. It may lie in earlier epochs.
+	ReportedServiceMs int64 `protobuf:"varint,8,opt,name=reported_service_ms,json=reportedServiceMs,proto3" json:"reported_service_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StreamCharge) Reset() {
 	*x = StreamCharge{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[12]
+	mi := &file_streamjury_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1699,7 @@ func (x *StreamCharge) String() string {
 func (*StreamCharge) ProtoMessage() {}
 
 func (x *StreamCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[12]
+	mi := &file_streamjury_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1712,7 @@ func (x *StreamCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCharge.ProtoReflect.Descriptor instead.
 func (*StreamCharge) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StreamCharge) GetStreamId() uint32 {
@@ -1480,21 +1764,33 @@ func (x *StreamCharge) GetSponsorId() uint32 {
 	return 0
 }
 
+func (x *StreamCharge) GetReportedServiceMs() int64 {
+	if x != nil {
+		return x.ReportedServiceMs
+	}
+	return 0
+}
+
 var File_streamjury_v1_records_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1bstreamjury/v1/records.proto\x12\rstreamjury.v1\"{\n" +
+	"\x1bstreamjury/v1/records.proto\x12\rstreamjury.v1\"\xcd\x01\n" +
 	"\aSponsor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12:\n" +
-	"\bservices\x18\x04 \x01(\v2\x1e.streamjury.v1.SponsorServicesR\bservices\"\x8c\x01\n" +
+	"\bservices\x18\x04 \x01(\v2\x1e.streamjury.v1.SponsorServicesR\bservices\x120\n" +
+	"\x14previous_service_key\x18\x05 \x01(\fR\x12previousServiceKey\x12\x1e\n" +
+	"\n" +
+	"restricted\x18\x06 \x01(\bR\n" +
+	"restricted\"\xae\x01\n" +
 	"\x0fSponsorServices\x12\x1f\n" +
 	"\vservice_key\x18\x01 \x01(\fR\n" +
 	"serviceKey\x12)\n" +
 	"\x10issuer_addresses\x18\x02 \x03(\tR\x0fissuerAddresses\x12-\n" +
-	"\x12sentinel_addresses\x18\x03 \x03(\tR\x11sentinelAddresses\"\xcd\x04\n" +
+	"\x12sentinel_addresses\x18\x03 \x03(\tR\x11sentinelAddresses\x12 \n" +
+	"\vendorsement\x18\x04 \x01(\fR\vendorsement\"\xc6\x05\n" +
 	"\x05Relay\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1b\n" +
 	"\towner_key\x18\x02 \x01(\fR\bownerKey\x12\x19\n" +
@@ -1517,12 +1813,16 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x11notice_ends_at_ms\x18\x0f \x01(\x03R\x0enoticeEndsAtMs\x12#\n" +
 	"\rforfeited_pay\x18\x10 \x01(\x04R\fforfeitedPay\x12!\n" +
 	"\fstream_count\x18\x11 \x01(\rR\vstreamCount\x12\x12\n" +
-	"\x04bond\x18\x12 \x01(\x04R\x04bond\"\x84\x01\n" +
+	"\x04bond\x18\x12 \x01(\x04R\x04bond\x12\x1a\n" +
+	"\bcapacity\x18\x13 \x01(\rR\bcapacity\x12'\n" +
+	"\x0funbonding_stake\x18\x14 \x01(\x04R\x0eunbondingStake\x122\n" +
+	"\x15unbonding_stake_epoch\x18\x15 \x01(\x04R\x13unbondingStakeEpoch\"\xa0\x01\n" +
 	"\rRelayEndpoint\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x19\n" +
 	"\bnode_key\x18\x02 \x01(\fR\anodeKey\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12#\n" +
-	"\rwebsocket_url\x18\x04 \x01(\tR\fwebsocketUrl\"\x9a\x02\n" +
+	"\rwebsocket_url\x18\x04 \x01(\tR\fwebsocketUrl\x12\x1a\n" +
+	"\bcapacity\x18\x05 \x01(\rR\bcapacity\"\xd1\x02\n" +
 	"\x0eStreamSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rpublisher_key\x18\x02 \x01(\fR\fpublisherKey\x12\x1f\n" +
@@ -1532,7 +1832,8 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x0fmin_relay_stake\x18\x05 \x01(\x04R\rminRelayStake\x12\x1f\n" +
 	"\vdeadline_ms\x18\x06 \x01(\x03R\n" +
 	"deadlineMs\x12A\n" +
-	"\x1dexpected_deliveries_per_epoch\x18\a \x01(\x04R\x1aexpectedDeliveriesPerEpoch\"\xe1\x03\n" +
+	"\x1dexpected_deliveries_per_epoch\x18\a \x01(\x04R\x1aexpectedDeliveriesPerEpoch\x125\n" +
+	"\x17declared_messages_per_s\x18\b \x01(\rR\x14declaredMessagesPerS\"\xd4\x05\n" +
 	"\x06Stream\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
 	"\n" +
@@ -1549,7 +1850,12 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	" \x01(\x04R\x10messagesPerEpoch\x12+\n" +
 	"\x11subscriber_counts\x18\v \x03(\rR\x10subscriberCounts\x12'\n" +
 	"\x0ftotal_shortfall\x18\f \x01(\x04R\x0etotalShortfall\x12\x16\n" +
-	"\x06refund\x18\r \x01(\x04R\x06refund\"\xc6\x02\n" +
+	"\x06refund\x18\r \x01(\x04R\x06refund\x124\n" +
+	"\x16previous_publisher_key\x18\x0e \x01(\fR\x14previousPublisherKey\x12+\n" +
+	"\x12next_pay_per_epoch\x18\x0f \x01(\x04R\x0fnextPayPerEpoch\x12(\n" +
+	"\x10next_relay_count\x18\x10 \x01(\rR\x0enextRelayCount\x12-\n" +
+	"\x13rate_reported_at_ms\x18\x11 \x01(\x03R\x10rateReportedAtMs\x125\n" +
+	"\x17audience_reported_at_ms\x18\x12 \x01(\x03R\x14audienceReportedAtMs\"\x8d\x05\n" +
 	"\vStreamRoute\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1d\n" +
 	"\n" +
@@ -1562,7 +1868,16 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\a \x01(\x03R\n" +
 	"deadlineMs\x12#\n" +
 	"\rroute_version\x18\b \x01(\x04R\frouteVersion\x124\n" +
-	"\x06relays\x18\t \x03(\v2\x1c.streamjury.v1.RelayEndpointR\x06relays\"w\n" +
+	"\x06relays\x18\t \x03(\v2\x1c.streamjury.v1.RelayEndpointR\x06relays\x12\x1f\n" +
+	"\vsponsor_key\x18\n" +
+	" \x01(\fR\n" +
+	"sponsorKey\x126\n" +
+	"\x17service_key_endorsement\x18\v \x01(\fR\x15serviceKeyEndorsement\x120\n" +
+	"\x14previous_service_key\x18\f \x01(\fR\x12previousServiceKey\x124\n" +
+	"\x16previous_publisher_key\x18\r \x01(\fR\x14previousPublisherKey\x12)\n" +
+	"\x10issuer_addresses\x18\x0e \x03(\tR\x0fissuerAddresses\x12\"\n" +
+	"\rpay_per_epoch\x18\x0f \x01(\x04R\vpayPerEpoch\x125\n" +
+	"\x17declared_messages_per_s\x18\x10 \x01(\rR\x14declaredMessagesPerS\"w\n" +
 	"\vAuditTarget\x122\n" +
 	"\x05relay\x18\x01 \x01(\v2\x1c.streamjury.v1.RelayEndpointR\x05relay\x124\n" +
 	"\astreams\x18\x02 \x03(\v2\x1a.streamjury.v1.AuditStreamR\astreams\"\xa7\x02\n" +
@@ -1577,7 +1892,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"deadlineMs\x12\x1f\n" +
 	"\vservice_key\x18\a \x01(\fR\n" +
 	"serviceKey\x12%\n" +
-	"\x0eissuer_address\x18\b \x01(\tR\rissuerAddress\"\x93\x05\n" +
+	"\x0eissuer_address\x18\b \x01(\tR\rissuerAddress\"\xc9\x06\n" +
 	"\rNetworkStatus\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12$\n" +
@@ -1597,7 +1912,14 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x06burned\x18\x0e \x01(\x04R\x06burned\x12\x1a\n" +
 	"\btreasury\x18\x0f \x01(\x04R\btreasury\x124\n" +
 	"\x16audit_budget_committed\x18\x10 \x01(\x04R\x14auditBudgetCommitted\x12,\n" +
-	"\x12audit_budget_limit\x18\x11 \x01(\x04R\x10auditBudgetLimit\"\xa8\x02\n" +
+	"\x12audit_budget_limit\x18\x11 \x01(\x04R\x10auditBudgetLimit\x12#\n" +
+	"\rrules_version\x18\x12 \x01(\rR\frulesVersion\x12,\n" +
+	"\x12next_rules_version\x18\x13 \x01(\rR\x10nextRulesVersion\x12D\n" +
+	"\x12unobserved_periods\x18\x14 \x03(\v2\x15.streamjury.v1.PeriodR\x11unobservedPeriods\x12\x1b\n" +
+	"\tadmin_key\x18\x15 \x01(\fR\badminKey\":\n" +
+	"\x06Period\x12\x19\n" +
+	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x15\n" +
+	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\"\xe9\x02\n" +
 	"\n" +
 	"Settlement\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
@@ -1608,12 +1930,14 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"total_paid\x18\x04 \x01(\x04R\ttotalPaid\x122\n" +
 	"\bpayments\x18\x05 \x03(\v2\x16.streamjury.v1.PaymentR\bpayments\x125\n" +
 	"\acharges\x18\x06 \x03(\v2\x1b.streamjury.v1.StreamChargeR\acharges\x124\n" +
-	"\x06status\x18\a \x01(\v2\x1c.streamjury.v1.NetworkStatusR\x06status\"m\n" +
+	"\x06status\x18\a \x01(\v2\x1c.streamjury.v1.NetworkStatusR\x06status\x12#\n" +
+	"\runobserved_ms\x18\b \x01(\x03R\funobservedMs\x12\x1a\n" +
+	"\babridged\x18\t \x01(\bR\babridged\"m\n" +
 	"\aPayment\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x12\n" +
 	"\x04held\x18\x03 \x01(\bR\x04held\x12\x1b\n" +
-	"\tunpaid_ms\x18\x04 \x01(\x03R\bunpaidMs\"\xe7\x01\n" +
+	"\tunpaid_ms\x18\x04 \x01(\x03R\bunpaidMs\"\x97\x02\n" +
 	"\fStreamCharge\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x1c\n" +
@@ -1622,7 +1946,8 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\trelay_ids\x18\x05 \x03(\rR\brelayIds\x12#\n" +
 	"\rrelay_amounts\x18\x06 \x03(\x04R\frelayAmounts\x12\x1d\n" +
 	"\n" +
-	"sponsor_id\x18\a \x01(\rR\tsponsorId*\xd0\x01\n" +
+	"sponsor_id\x18\a \x01(\rR\tsponsorId\x12.\n" +
+	"\x13reported_service_ms\x18\b \x01(\x03R\x11reportedServiceMs*\xd0\x01\n" +
 	"\vRelayStatus\x12\x1c\n" +
 	"\x18RELAY_STATUS_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13RELAY_STATUS_ACTIVE\x10\x01\x12\x1c\n" +
@@ -1650,7 +1975,7 @@ func file_streamjury_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_streamjury_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_streamjury_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_streamjury_v1_records_proto_goTypes = []any{
 	(RelayStatus)(0),        // 0: streamjury.v1.RelayStatus
 	(StreamStatus)(0),       // 1: streamjury.v1.StreamStatus
@@ -1664,9 +1989,10 @@ var file_streamjury_v1_records_proto_goTypes = []any{
 	(*AuditTarget)(nil),     // 9: streamjury.v1.AuditTarget
 	(*AuditStream)(nil),     // 10: streamjury.v1.AuditStream
 	(*NetworkStatus)(nil),   // 11: streamjury.v1.NetworkStatus
-	(*Settlement)(nil),      // 12: streamjury.v1.Settlement
-	(*Payment)(nil),         // 13: streamjury.v1.Payment
-	(*StreamCharge)(nil),    // 14: streamjury.v1.StreamCharge
+	(*Period)(nil),          // 12: streamjury.v1.Period
+	(*Settlement)(nil),      // 13: streamjury.v1.Settlement
+	(*Payment)(nil),         // 14: streamjury.v1.Payment
+	(*StreamCharge)(nil),    // 15: streamjury.v1.StreamCharge
 }
 var file_streamjury_v1_records_proto_depIdxs = []int32{
 	3,  // 0: streamjury.v1.Sponsor.services:type_name -> streamjury.v1.SponsorServices
@@ -1676,14 +2002,15 @@ var file_streamjury_v1_records_proto_depIdxs = []int32{
 	5,  // 4: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
 	5,  // 5: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
 	10, // 6: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
-	13, // 7: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
-	14, // 8: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
-	11, // 9: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 7: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
+	14, // 8: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
+	15, // 9: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
+	11, // 10: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_records_proto_init() }
@@ -1697,7 +2024,7 @@ func file_streamjury_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_records_proto_rawDesc), len(file_streamjury_v1_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,10 +27,16 @@ func (m *Sponsor) CloneVT() *Sponsor {
 	r.Id = m.Id
 	r.Name = m.Name
 	r.Services = m.Services.CloneVT()
+	r.Restricted = m.Restricted
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Key = tmpBytes
+	}
+	if rhs := m.PreviousServiceKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.PreviousServiceKey = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -62,6 +68,11 @@ func (m *SponsorServices) CloneVT() *SponsorServices {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.SentinelAddresses = tmpContainer
+	}
+	if rhs := m.Endorsement; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Endorsement = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -95,6 +106,9 @@ func (m *Relay) CloneVT() *Relay {
 	r.ForfeitedPay = m.ForfeitedPay
 	r.StreamCount = m.StreamCount
 	r.Bond = m.Bond
+	r.Capacity = m.Capacity
+	r.UnbondingStake = m.UnbondingStake
+	r.UnbondingStakeEpoch = m.UnbondingStakeEpoch
 	if rhs := m.OwnerKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -124,6 +138,7 @@ func (m *RelayEndpoint) CloneVT() *RelayEndpoint {
 	r.RelayId = m.RelayId
 	r.Address = m.Address
 	r.WebsocketUrl = m.WebsocketUrl
+	r.Capacity = m.Capacity
 	if rhs := m.NodeKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -151,6 +166,7 @@ func (m *StreamSettings) CloneVT() *StreamSettings {
 	r.MinRelayStake = m.MinRelayStake
 	r.DeadlineMs = m.DeadlineMs
 	r.ExpectedDeliveriesPerEpoch = m.ExpectedDeliveriesPerEpoch
+	r.DeclaredMessagesPerS = m.DeclaredMessagesPerS
 	if rhs := m.PublisherKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -183,6 +199,10 @@ func (m *Stream) CloneVT() *Stream {
 	r.MessagesPerEpoch = m.MessagesPerEpoch
 	r.TotalShortfall = m.TotalShortfall
 	r.Refund = m.Refund
+	r.NextPayPerEpoch = m.NextPayPerEpoch
+	r.NextRelayCount = m.NextRelayCount
+	r.RateReportedAtMs = m.RateReportedAtMs
+	r.AudienceReportedAtMs = m.AudienceReportedAtMs
 	if rhs := m.RelayIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -192,6 +212,11 @@ func (m *Stream) CloneVT() *Stream {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.SubscriberCounts = tmpContainer
+	}
+	if rhs := m.PreviousPublisherKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.PreviousPublisherKey = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -215,6 +240,8 @@ func (m *StreamRoute) CloneVT() *StreamRoute {
 	r.IssuerAddress = m.IssuerAddress
 	r.DeadlineMs = m.DeadlineMs
 	r.RouteVersion = m.RouteVersion
+	r.PayPerEpoch = m.PayPerEpoch
+	r.DeclaredMessagesPerS = m.DeclaredMessagesPerS
 	if rhs := m.PublisherKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -231,6 +258,31 @@ func (m *StreamRoute) CloneVT() *StreamRoute {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Relays = tmpContainer
+	}
+	if rhs := m.SponsorKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SponsorKey = tmpBytes
+	}
+	if rhs := m.ServiceKeyEndorsement; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ServiceKeyEndorsement = tmpBytes
+	}
+	if rhs := m.PreviousServiceKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.PreviousServiceKey = tmpBytes
+	}
+	if rhs := m.PreviousPublisherKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.PreviousPublisherKey = tmpBytes
+	}
+	if rhs := m.IssuerAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.IssuerAddresses = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -317,6 +369,20 @@ func (m *NetworkStatus) CloneVT() *NetworkStatus {
 	r.Treasury = m.Treasury
 	r.AuditBudgetCommitted = m.AuditBudgetCommitted
 	r.AuditBudgetLimit = m.AuditBudgetLimit
+	r.RulesVersion = m.RulesVersion
+	r.NextRulesVersion = m.NextRulesVersion
+	if rhs := m.UnobservedPeriods; rhs != nil {
+		tmpContainer := make([]*Period, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.UnobservedPeriods = tmpContainer
+	}
+	if rhs := m.AdminKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.AdminKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -325,6 +391,24 @@ func (m *NetworkStatus) CloneVT() *NetworkStatus {
 }
 
 func (m *NetworkStatus) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Period) CloneVT() *Period {
+	if m == nil {
+		return (*Period)(nil)
+	}
+	r := new(Period)
+	r.StartMs = m.StartMs
+	r.EndMs = m.EndMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Period) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -338,6 +422,8 @@ func (m *Settlement) CloneVT() *Settlement {
 	r.SettledAtMs = m.SettledAtMs
 	r.TotalPaid = m.TotalPaid
 	r.Status = m.Status.CloneVT()
+	r.UnobservedMs = m.UnobservedMs
+	r.Abridged = m.Abridged
 	if rhs := m.Payments; rhs != nil {
 		tmpContainer := make([]*Payment, len(rhs))
 		for k, v := range rhs {
@@ -393,6 +479,7 @@ func (m *StreamCharge) CloneVT() *StreamCharge {
 	r.Shortfall = m.Shortfall
 	r.DepositAfter = m.DepositAfter
 	r.SponsorId = m.SponsorId
+	r.ReportedServiceMs = m.ReportedServiceMs
 	if rhs := m.RelayIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -432,6 +519,12 @@ func (this *Sponsor) EqualVT(that *Sponsor) bool {
 	if !this.Services.EqualVT(that.Services) {
 		return false
 	}
+	if string(this.PreviousServiceKey) != string(that.PreviousServiceKey) {
+		return false
+	}
+	if this.Restricted != that.Restricted {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -468,6 +561,9 @@ func (this *SponsorServices) EqualVT(that *SponsorServices) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if string(this.Endorsement) != string(that.Endorsement) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -539,6 +635,15 @@ func (this *Relay) EqualVT(that *Relay) bool {
 	if this.Bond != that.Bond {
 		return false
 	}
+	if this.Capacity != that.Capacity {
+		return false
+	}
+	if this.UnbondingStake != that.UnbondingStake {
+		return false
+	}
+	if this.UnbondingStakeEpoch != that.UnbondingStakeEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -565,6 +670,9 @@ func (this *RelayEndpoint) EqualVT(that *RelayEndpoint) bool {
 		return false
 	}
 	if this.WebsocketUrl != that.WebsocketUrl {
+		return false
+	}
+	if this.Capacity != that.Capacity {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -602,6 +710,9 @@ func (this *StreamSettings) EqualVT(that *StreamSettings) bool {
 		return false
 	}
 	if this.ExpectedDeliveriesPerEpoch != that.ExpectedDeliveriesPerEpoch {
+		return false
+	}
+	if this.DeclaredMessagesPerS != that.DeclaredMessagesPerS {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -671,6 +782,21 @@ func (this *Stream) EqualVT(that *Stream) bool {
 	if this.Refund != that.Refund {
 		return false
 	}
+	if string(this.PreviousPublisherKey) != string(that.PreviousPublisherKey) {
+		return false
+	}
+	if this.NextPayPerEpoch != that.NextPayPerEpoch {
+		return false
+	}
+	if this.NextRelayCount != that.NextRelayCount {
+		return false
+	}
+	if this.RateReportedAtMs != that.RateReportedAtMs {
+		return false
+	}
+	if this.AudienceReportedAtMs != that.AudienceReportedAtMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -727,6 +853,33 @@ func (this *StreamRoute) EqualVT(that *StreamRoute) bool {
 				return false
 			}
 		}
+	}
+	if string(this.SponsorKey) != string(that.SponsorKey) {
+		return false
+	}
+	if string(this.ServiceKeyEndorsement) != string(that.ServiceKeyEndorsement) {
+		return false
+	}
+	if string(this.PreviousServiceKey) != string(that.PreviousServiceKey) {
+		return false
+	}
+	if string(this.PreviousPublisherKey) != string(that.PreviousPublisherKey) {
+		return false
+	}
+	if len(this.IssuerAddresses) != len(that.IssuerAddresses) {
+		return false
+	}
+	for i, vx := range this.IssuerAddresses {
+		vy := that.IssuerAddresses[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.PayPerEpoch != that.PayPerEpoch {
+		return false
+	}
+	if this.DeclaredMessagesPerS != that.DeclaredMessagesPerS {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -871,11 +1024,59 @@ func (this *NetworkStatus) EqualVT(that *NetworkStatus) bool {
 	if this.AuditBudgetLimit != that.AuditBudgetLimit {
 		return false
 	}
+	if this.RulesVersion != that.RulesVersion {
+		return false
+	}
+	if this.NextRulesVersion != that.NextRulesVersion {
+		return false
+	}
+	if len(this.UnobservedPeriods) != len(that.UnobservedPeriods) {
+		return false
+	}
+	for i, vx := range this.UnobservedPeriods {
+		vy := that.UnobservedPeriods[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Period{}
+			}
+			if q == nil {
+				q = &Period{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if string(this.AdminKey) != string(that.AdminKey) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *NetworkStatus) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*NetworkStatus)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Period) EqualVT(that *Period) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.StartMs != that.StartMs {
+		return false
+	}
+	if this.EndMs != that.EndMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Period) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Period)
 	if !ok {
 		return false
 	}
@@ -934,6 +1135,12 @@ func (this *Settlement) EqualVT(that *Settlement) bool {
 		}
 	}
 	if !this.Status.EqualVT(that.Status) {
+		return false
+	}
+	if this.UnobservedMs != that.UnobservedMs {
+		return false
+	}
+	if this.Abridged != that.Abridged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1013,6 +1220,9 @@ func (this *StreamCharge) EqualVT(that *StreamCharge) bool {
 	if this.SponsorId != that.SponsorId {
 		return false
 	}
+	if this.ReportedServiceMs != that.ReportedServiceMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1052,6 +1262,23 @@ func (m *Sponsor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Restricted {
+		i--
+		if m.Restricted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.PreviousServiceKey) > 0 {
+		i -= len(m.PreviousServiceKey)
+		copy(dAtA[i:], m.PreviousServiceKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PreviousServiceKey)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.Services != nil {
 		size, err := m.Services.MarshalToSizedBufferVT(dAtA[:i])
@@ -1115,6 +1342,13 @@ func (m *SponsorServices) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Endorsement) > 0 {
+		i -= len(m.Endorsement)
+		copy(dAtA[i:], m.Endorsement)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Endorsement)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if len(m.SentinelAddresses) > 0 {
 		for iNdEx := len(m.SentinelAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.SentinelAddresses[iNdEx])
@@ -1172,6 +1406,27 @@ func (m *Relay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnbondingStakeEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnbondingStakeEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.UnbondingStake != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnbondingStake))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.Capacity != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Capacity))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.Bond != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bond))
@@ -1315,6 +1570,11 @@ func (m *RelayEndpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Capacity != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Capacity))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.WebsocketUrl) > 0 {
 		i -= len(m.WebsocketUrl)
 		copy(dAtA[i:], m.WebsocketUrl)
@@ -1373,6 +1633,11 @@ func (m *StreamSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeclaredMessagesPerS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeclaredMessagesPerS))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.ExpectedDeliveriesPerEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedDeliveriesPerEpoch))
@@ -1445,6 +1710,39 @@ func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AudienceReportedAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AudienceReportedAtMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.RateReportedAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RateReportedAtMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.NextRelayCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextRelayCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.NextPayPerEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextPayPerEpoch))
+		i--
+		dAtA[i] = 0x78
+	}
+	if len(m.PreviousPublisherKey) > 0 {
+		i -= len(m.PreviousPublisherKey)
+		copy(dAtA[i:], m.PreviousPublisherKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PreviousPublisherKey)))
+		i--
+		dAtA[i] = 0x72
 	}
 	if m.Refund != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Refund))
@@ -1578,6 +1876,55 @@ func (m *StreamRoute) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeclaredMessagesPerS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeclaredMessagesPerS))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.PayPerEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PayPerEpoch))
+		i--
+		dAtA[i] = 0x78
+	}
+	if len(m.IssuerAddresses) > 0 {
+		for iNdEx := len(m.IssuerAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.IssuerAddresses[iNdEx])
+			copy(dAtA[i:], m.IssuerAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IssuerAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x72
+		}
+	}
+	if len(m.PreviousPublisherKey) > 0 {
+		i -= len(m.PreviousPublisherKey)
+		copy(dAtA[i:], m.PreviousPublisherKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PreviousPublisherKey)))
+		i--
+		dAtA[i] = 0x6a
+	}
+	if len(m.PreviousServiceKey) > 0 {
+		i -= len(m.PreviousServiceKey)
+		copy(dAtA[i:], m.PreviousServiceKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PreviousServiceKey)))
+		i--
+		dAtA[i] = 0x62
+	}
+	if len(m.ServiceKeyEndorsement) > 0 {
+		i -= len(m.ServiceKeyEndorsement)
+		copy(dAtA[i:], m.ServiceKeyEndorsement)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ServiceKeyEndorsement)))
+		i--
+		dAtA[i] = 0x5a
+	}
+	if len(m.SponsorKey) > 0 {
+		i -= len(m.SponsorKey)
+		copy(dAtA[i:], m.SponsorKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SponsorKey)))
+		i--
+		dAtA[i] = 0x52
 	}
 	if len(m.Relays) > 0 {
 		for iNdEx := len(m.Relays) - 1; iNdEx >= 0; iNdEx-- {
@@ -1804,6 +2151,43 @@ func (m *NetworkStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AdminKey) > 0 {
+		i -= len(m.AdminKey)
+		copy(dAtA[i:], m.AdminKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AdminKey)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
+	if len(m.UnobservedPeriods) > 0 {
+		for iNdEx := len(m.UnobservedPeriods) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UnobservedPeriods[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
+	if m.NextRulesVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextRulesVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.RulesVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RulesVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.AuditBudgetLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AuditBudgetLimit))
 		i--
@@ -1901,6 +2285,49 @@ func (m *NetworkStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Period) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Period) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Period) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EndMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.StartMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartMs))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Settlement) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1930,6 +2357,21 @@ func (m *Settlement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Abridged {
+		i--
+		if m.Abridged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.UnobservedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnobservedMs))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Status != nil {
 		size, err := m.Status.MarshalToSizedBufferVT(dAtA[:i])
@@ -2076,6 +2518,11 @@ func (m *StreamCharge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReportedServiceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedServiceMs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.SponsorId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SponsorId))
 		i--
@@ -2165,6 +2612,13 @@ func (m *Sponsor) SizeVT() (n int) {
 		l = m.Services.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.PreviousServiceKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Restricted {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2190,6 +2644,10 @@ func (m *SponsorServices) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.Endorsement)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2259,6 +2717,15 @@ func (m *Relay) SizeVT() (n int) {
 	if m.Bond != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Bond))
 	}
+	if m.Capacity != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Capacity))
+	}
+	if m.UnbondingStake != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnbondingStake))
+	}
+	if m.UnbondingStakeEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnbondingStakeEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2283,6 +2750,9 @@ func (m *RelayEndpoint) SizeVT() (n int) {
 	l = len(m.WebsocketUrl)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Capacity != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Capacity))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2316,6 +2786,9 @@ func (m *StreamSettings) SizeVT() (n int) {
 	}
 	if m.ExpectedDeliveriesPerEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpectedDeliveriesPerEpoch))
+	}
+	if m.DeclaredMessagesPerS != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeclaredMessagesPerS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2375,6 +2848,22 @@ func (m *Stream) SizeVT() (n int) {
 	if m.Refund != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Refund))
 	}
+	l = len(m.PreviousPublisherKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NextPayPerEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextPayPerEpoch))
+	}
+	if m.NextRelayCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextRelayCount))
+	}
+	if m.RateReportedAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RateReportedAtMs))
+	}
+	if m.AudienceReportedAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AudienceReportedAtMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2418,6 +2907,34 @@ func (m *StreamRoute) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.SponsorKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ServiceKeyEndorsement)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.PreviousServiceKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.PreviousPublisherKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.IssuerAddresses) > 0 {
+		for _, s := range m.IssuerAddresses {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.PayPerEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PayPerEpoch))
+	}
+	if m.DeclaredMessagesPerS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeclaredMessagesPerS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2536,6 +3053,38 @@ func (m *NetworkStatus) SizeVT() (n int) {
 	if m.AuditBudgetLimit != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AuditBudgetLimit))
 	}
+	if m.RulesVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RulesVersion))
+	}
+	if m.NextRulesVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextRulesVersion))
+	}
+	if len(m.UnobservedPeriods) > 0 {
+		for _, e := range m.UnobservedPeriods {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	l = len(m.AdminKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Period) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.StartMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartMs))
+	}
+	if m.EndMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2573,6 +3122,12 @@ func (m *Settlement) SizeVT() (n int) {
 	if m.Status != nil {
 		l = m.Status.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnobservedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnobservedMs))
+	}
+	if m.Abridged {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2634,6 +3189,9 @@ func (m *StreamCharge) SizeVT() (n int) {
 	}
 	if m.SponsorId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SponsorId))
+	}
+	if m.ReportedServiceMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReportedServiceMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2789,6 +3347,60 @@ func (m *Sponsor) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousServiceKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousServiceKey = append(m.PreviousServiceKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.PreviousServiceKey == nil {
+				m.PreviousServiceKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restricted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Restricted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2937,6 +3549,40 @@ func (m *SponsorServices) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.SentinelAddresses = append(m.SentinelAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Endorsement", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Endorsement = append(m.Endorsement[:0], dAtA[iNdEx:postIndex]...)
+			if m.Endorsement == nil {
+				m.Endorsement = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -3388,6 +4034,63 @@ func (m *Relay) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Capacity", wireType)
+			}
+			m.Capacity = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Capacity |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnbondingStake", wireType)
+			}
+			m.UnbondingStake = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnbondingStake |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnbondingStakeEpoch", wireType)
+			}
+			m.UnbondingStakeEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnbondingStakeEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3556,6 +4259,25 @@ func (m *RelayEndpoint) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WebsocketUrl = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Capacity", wireType)
+			}
+			m.Capacity = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Capacity |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3764,6 +4486,25 @@ func (m *StreamSettings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpectedDeliveriesPerEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclaredMessagesPerS", wireType)
+			}
+			m.DeclaredMessagesPerS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeclaredMessagesPerS |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4197,6 +4938,116 @@ func (m *Stream) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousPublisherKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousPublisherKey = append(m.PreviousPublisherKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.PreviousPublisherKey == nil {
+				m.PreviousPublisherKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextPayPerEpoch", wireType)
+			}
+			m.NextPayPerEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextPayPerEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextRelayCount", wireType)
+			}
+			m.NextRelayCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextRelayCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RateReportedAtMs", wireType)
+			}
+			m.RateReportedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RateReportedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AudienceReportedAtMs", wireType)
+			}
+			m.AudienceReportedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AudienceReportedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4490,6 +5341,212 @@ func (m *StreamRoute) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SponsorKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SponsorKey = append(m.SponsorKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.SponsorKey == nil {
+				m.SponsorKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceKeyEndorsement", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ServiceKeyEndorsement = append(m.ServiceKeyEndorsement[:0], dAtA[iNdEx:postIndex]...)
+			if m.ServiceKeyEndorsement == nil {
+				m.ServiceKeyEndorsement = []byte{}
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousServiceKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousServiceKey = append(m.PreviousServiceKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.PreviousServiceKey == nil {
+				m.PreviousServiceKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousPublisherKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousPublisherKey = append(m.PreviousPublisherKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.PreviousPublisherKey == nil {
+				m.PreviousPublisherKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IssuerAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IssuerAddresses = append(m.IssuerAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PayPerEpoch", wireType)
+			}
+			m.PayPerEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PayPerEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclaredMessagesPerS", wireType)
+			}
+			m.DeclaredMessagesPerS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeclaredMessagesPerS |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5217,6 +6274,201 @@ func (m *NetworkStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulesVersion", wireType)
+			}
+			m.RulesVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RulesVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextRulesVersion", wireType)
+			}
+			m.NextRulesVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextRulesVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnobservedPeriods", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnobservedPeriods = append(m.UnobservedPeriods, &Period{})
+			if err := m.UnobservedPeriods[len(m.UnobservedPeriods)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdminKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AdminKey = append(m.AdminKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.AdminKey == nil {
+				m.AdminKey = []byte{}
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Period) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Period: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Period: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartMs", wireType)
+			}
+			m.StartMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndMs", wireType)
+			}
+			m.EndMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5448,6 +6700,45 @@ func (m *Settlement) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnobservedMs", wireType)
+			}
+			m.UnobservedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnobservedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Abridged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Abridged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5870,6 +7161,25 @@ func (m *StreamCharge) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SponsorId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedServiceMs", wireType)
+			}
+			m.ReportedServiceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReportedServiceMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

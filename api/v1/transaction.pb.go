@@ -171,18 +171,25 @@ type TransactionBody struct {
 	//	*TransactionBody_LaunchNetwork
 	//	*TransactionBody_AdmitSponsor
 	//	*TransactionBody_ChangeLedgerMembers
+	//	*TransactionBody_ActivateRules
+	//	*TransactionBody_ReplaceAdminKey
 	//	*TransactionBody_SetSponsorServices
 	//	*TransactionBody_CreateStreams
 	//	*TransactionBody_TopUpStream
 	//	*TransactionBody_CloseStream
 	//	*TransactionBody_ReportPublishRates
 	//	*TransactionBody_ReportAudiences
+	//	*TransactionBody_UpdateStreams
+	//	*TransactionBody_CloseStreams
+	//	*TransactionBody_ReportService
 	//	*TransactionBody_JoinRelay
 	//	*TransactionBody_AddStake
 	//	*TransactionBody_UpdateRelay
 	//	*TransactionBody_SetMaintenance
 	//	*TransactionBody_LeaveRelay
 	//	*TransactionBody_WithdrawStake
+	//	*TransactionBody_ReplaceNodeKey
+	//	*TransactionBody_ReduceStake
 	//	*TransactionBody_FlagRelay
 	//	*TransactionBody_CastVote
 	//	*TransactionBody_SubmitSentinelRecord
@@ -278,6 +285,24 @@ func (x *TransactionBody) GetChangeLedgerMembers() *ChangeLedgerMembers {
 	return nil
 }
 
+func (x *TransactionBody) GetActivateRules() *ActivateRules {
+	if x != nil {
+		if x, ok := x.Action.(*TransactionBody_ActivateRules); ok {
+			return x.ActivateRules
+		}
+	}
+	return nil
+}
+
+func (x *TransactionBody) GetReplaceAdminKey() *ReplaceAdminKey {
+	if x != nil {
+		if x, ok := x.Action.(*TransactionBody_ReplaceAdminKey); ok {
+			return x.ReplaceAdminKey
+		}
+	}
+	return nil
+}
+
 func (x *TransactionBody) GetSetSponsorServices() *SponsorServices {
 	if x != nil {
 		if x, ok := x.Action.(*TransactionBody_SetSponsorServices); ok {
@@ -327,6 +352,33 @@ func (x *TransactionBody) GetReportAudiences() *ReportAudiences {
 	if x != nil {
 		if x, ok := x.Action.(*TransactionBody_ReportAudiences); ok {
 			return x.ReportAudiences
+		}
+	}
+	return nil
+}
+
+func (x *TransactionBody) GetUpdateStreams() *UpdateStreams {
+	if x != nil {
+		if x, ok := x.Action.(*TransactionBody_UpdateStreams); ok {
+			return x.UpdateStreams
+		}
+	}
+	return nil
+}
+
+func (x *TransactionBody) GetCloseStreams() *CloseStreams {
+	if x != nil {
+		if x, ok := x.Action.(*TransactionBody_CloseStreams); ok {
+			return x.CloseStreams
+		}
+	}
+	return nil
+}
+
+func (x *TransactionBody) GetReportService() *ReportService {
+	if x != nil {
+		if x, ok := x.Action.(*TransactionBody_ReportService); ok {
+			return x.ReportService
 		}
 	}
 	return nil
@@ -386,6 +438,24 @@ func (x *TransactionBody) GetWithdrawStake() *WithdrawStake {
 	return nil
 }
 
+func (x *TransactionBody) GetReplaceNodeKey() *ReplaceNodeKey {
+	if x != nil {
+		if x, ok := x.Action.(*TransactionBody_ReplaceNodeKey); ok {
+			return x.ReplaceNodeKey
+		}
+	}
+	return nil
+}
+
+func (x *TransactionBody) GetReduceStake() *ReduceStake {
+	if x != nil {
+		if x, ok := x.Action.(*TransactionBody_ReduceStake); ok {
+			return x.ReduceStake
+		}
+	}
+	return nil
+}
+
 func (x *TransactionBody) GetFlagRelay() *FlagRelay {
 	if x != nil {
 		if x, ok := x.Action.(*TransactionBody_FlagRelay); ok {
@@ -433,6 +503,14 @@ type TransactionBody_ChangeLedgerMembers struct {
 	ChangeLedgerMembers *ChangeLedgerMembers `protobuf:"bytes,13,opt,name=change_ledger_members,json=changeLedgerMembers,proto3,oneof"`
 }
 
+type TransactionBody_ActivateRules struct {
+	ActivateRules *ActivateRules `protobuf:"bytes,14,opt,name=activate_rules,json=activateRules,proto3,oneof"`
+}
+
+type TransactionBody_ReplaceAdminKey struct {
+	ReplaceAdminKey *ReplaceAdminKey `protobuf:"bytes,15,opt,name=replace_admin_key,json=replaceAdminKey,proto3,oneof"`
+}
+
 type TransactionBody_SetSponsorServices struct {
 	SetSponsorServices *SponsorServices `protobuf:"bytes,20,opt,name=set_sponsor_services,json=setSponsorServices,proto3,oneof"`
 }
@@ -455,6 +533,18 @@ type TransactionBody_ReportPublishRates struct {
 
 type TransactionBody_ReportAudiences struct {
 	ReportAudiences *ReportAudiences `protobuf:"bytes,25,opt,name=report_audiences,json=reportAudiences,proto3,oneof"`
+}
+
+type TransactionBody_UpdateStreams struct {
+	UpdateStreams *UpdateStreams `protobuf:"bytes,26,opt,name=update_streams,json=updateStreams,proto3,oneof"`
+}
+
+type TransactionBody_CloseStreams struct {
+	CloseStreams *CloseStreams `protobuf:"bytes,27,opt,name=close_streams,json=closeStreams,proto3,oneof"`
+}
+
+type TransactionBody_ReportService struct {
+	ReportService *ReportService `protobuf:"bytes,28,opt,name=report_service,json=reportService,proto3,oneof"`
 }
 
 type TransactionBody_JoinRelay struct {
@@ -481,6 +571,14 @@ type TransactionBody_WithdrawStake struct {
 	WithdrawStake *WithdrawStake `protobuf:"bytes,35,opt,name=withdraw_stake,json=withdrawStake,proto3,oneof"`
 }
 
+type TransactionBody_ReplaceNodeKey struct {
+	ReplaceNodeKey *ReplaceNodeKey `protobuf:"bytes,36,opt,name=replace_node_key,json=replaceNodeKey,proto3,oneof"`
+}
+
+type TransactionBody_ReduceStake struct {
+	ReduceStake *ReduceStake `protobuf:"bytes,37,opt,name=reduce_stake,json=reduceStake,proto3,oneof"`
+}
+
 type TransactionBody_FlagRelay struct {
 	FlagRelay *FlagRelay `protobuf:"bytes,40,opt,name=flag_relay,json=flagRelay,proto3,oneof"`
 }
@@ -501,6 +599,10 @@ func (*TransactionBody_AdmitSponsor) isTransactionBody_Action() {}
 
 func (*TransactionBody_ChangeLedgerMembers) isTransactionBody_Action() {}
 
+func (*TransactionBody_ActivateRules) isTransactionBody_Action() {}
+
+func (*TransactionBody_ReplaceAdminKey) isTransactionBody_Action() {}
+
 func (*TransactionBody_SetSponsorServices) isTransactionBody_Action() {}
 
 func (*TransactionBody_CreateStreams) isTransactionBody_Action() {}
@@ -512,6 +614,12 @@ func (*TransactionBody_CloseStream) isTransactionBody_Action() {}
 func (*TransactionBody_ReportPublishRates) isTransactionBody_Action() {}
 
 func (*TransactionBody_ReportAudiences) isTransactionBody_Action() {}
+
+func (*TransactionBody_UpdateStreams) isTransactionBody_Action() {}
+
+func (*TransactionBody_CloseStreams) isTransactionBody_Action() {}
+
+func (*TransactionBody_ReportService) isTransactionBody_Action() {}
 
 func (*TransactionBody_JoinRelay) isTransactionBody_Action() {}
 
@@ -525,6 +633,10 @@ func (*TransactionBody_LeaveRelay) isTransactionBody_Action() {}
 
 func (*TransactionBody_WithdrawStake) isTransactionBody_Action() {}
 
+func (*TransactionBody_ReplaceNodeKey) isTransactionBody_Action() {}
+
+func (*TransactionBody_ReduceStake) isTransactionBody_Action() {}
+
 func (*TransactionBody_FlagRelay) isTransactionBody_Action() {}
 
 func (*TransactionBody_CastVote) isTransactionBody_Action() {}
@@ -532,11 +644,14 @@ func (*TransactionBody_CastVote) isTransactionBody_Action() {}
 func (*TransactionBody_SubmitSentinelRecord) isTransactionBody_Action() {}
 
 type Transfer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RecipientKey  []byte                 `protobuf:"bytes,1,opt,name=recipient_key,json=recipientKey,proto3" json:"recipient_key,omitempty"`
-	Amount        uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	RecipientKey []byte                 `protobuf:"bytes,1,opt,name=recipient_key,json=recipientKey,proto3" json:"recipient_key,omitempty"`
+	Amount       uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	// The sender's statement that recipient_key is free of typing errors, because it had a checksum or came from a key
+	// file. Without it, rules 2 reject a recipient that has neither an account nor a role.
+	RecipientChecked bool `protobuf:"varint,3,opt,name=recipient_checked,json=recipientChecked,proto3" json:"recipient_checked,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Transfer) Reset() {
@@ -583,7 +698,114 @@ func (x *Transfer) GetAmount() uint64 {
 	return 0
 }
 
-// LaunchNetwork fixes the start of epoch 1. Signed by the admin key, once.
+func (x *Transfer) GetRecipientChecked() bool {
+	if x != nil {
+		return x.RecipientChecked
+	}
+	return false
+}
+
+// ActivateRules switches to a later rules version when the current epoch ends, or with the next round before the
+// launch. Signed by the admin key.
+type ActivateRules struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActivateRules) Reset() {
+	*x = ActivateRules{}
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivateRules) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivateRules) ProtoMessage() {}
+
+func (x *ActivateRules) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivateRules.ProtoReflect.Descriptor instead.
+func (*ActivateRules) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ActivateRules) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// ReplaceAdminKey is signed by the current admin key.
+type ReplaceAdminKey struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	AdminKey []byte                 `protobuf:"bytes,1,opt,name=admin_key,json=adminKey,proto3" json:"admin_key,omitempty"`
+	// The new key's signature of the current one, which proves possession.
+	AdminSignature []byte `protobuf:"bytes,2,opt,name=admin_signature,json=adminSignature,proto3" json:"admin_signature,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ReplaceAdminKey) Reset() {
+	*x = ReplaceAdminKey{}
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplaceAdminKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplaceAdminKey) ProtoMessage() {}
+
+func (x *ReplaceAdminKey) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplaceAdminKey.ProtoReflect.Descriptor instead.
+func (*ReplaceAdminKey) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReplaceAdminKey) GetAdminKey() []byte {
+	if x != nil {
+		return x.AdminKey
+	}
+	return nil
+}
+
+func (x *ReplaceAdminKey) GetAdminSignature() []byte {
+	if x != nil {
+		return x.AdminSignature
+	}
+	return nil
+}
+
+// LaunchNetwork sets the start of epoch 1. Signed by the admin key. Rules 2 allow a correction until that time.
 type LaunchNetwork struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LaunchTimeMs  int64                  `protobuf:"varint,1,opt,name=launch_time_ms,json=launchTimeMs,proto3" json:"launch_time_ms,omitempty"`
@@ -593,7 +815,7 @@ type LaunchNetwork struct {
 
 func (x *LaunchNetwork) Reset() {
 	*x = LaunchNetwork{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[3]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +827,7 @@ func (x *LaunchNetwork) String() string {
 func (*LaunchNetwork) ProtoMessage() {}
 
 func (x *LaunchNetwork) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[3]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +840,7 @@ func (x *LaunchNetwork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaunchNetwork.ProtoReflect.Descriptor instead.
 func (*LaunchNetwork) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{3}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LaunchNetwork) GetLaunchTimeMs() int64 {
@@ -628,18 +850,21 @@ func (x *LaunchNetwork) GetLaunchTimeMs() int64 {
 	return 0
 }
 
-// AdmitSponsor is signed by the admin key.
+// AdmitSponsor is signed by the admin key. Under rules 2, a repeat changes restricted, and corrects the key or the name
+// of a sponsor that has neither services nor streams.
 type AdmitSponsor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SponsorKey    []byte                 `protobuf:"bytes,1,opt,name=sponsor_key,json=sponsorKey,proto3" json:"sponsor_key,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SponsorKey []byte                 `protobuf:"bytes,1,opt,name=sponsor_key,json=sponsorKey,proto3" json:"sponsor_key,omitempty"`
+	Name       string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// See Sponsor.restricted.
+	Restricted    bool `protobuf:"varint,3,opt,name=restricted,proto3" json:"restricted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdmitSponsor) Reset() {
 	*x = AdmitSponsor{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[4]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +876,7 @@ func (x *AdmitSponsor) String() string {
 func (*AdmitSponsor) ProtoMessage() {}
 
 func (x *AdmitSponsor) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[4]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +889,7 @@ func (x *AdmitSponsor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitSponsor.ProtoReflect.Descriptor instead.
 func (*AdmitSponsor) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{4}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AdmitSponsor) GetSponsorKey() []byte {
@@ -681,6 +906,13 @@ func (x *AdmitSponsor) GetName() string {
 	return ""
 }
 
+func (x *AdmitSponsor) GetRestricted() bool {
+	if x != nil {
+		return x.Restricted
+	}
+	return false
+}
+
 // ChangeLedgerMembers adds a member, removes one, or both. Signed by the admin key.
 type ChangeLedgerMembers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -692,7 +924,7 @@ type ChangeLedgerMembers struct {
 
 func (x *ChangeLedgerMembers) Reset() {
 	*x = ChangeLedgerMembers{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[5]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +936,7 @@ func (x *ChangeLedgerMembers) String() string {
 func (*ChangeLedgerMembers) ProtoMessage() {}
 
 func (x *ChangeLedgerMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[5]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +949,7 @@ func (x *ChangeLedgerMembers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLedgerMembers.ProtoReflect.Descriptor instead.
 func (*ChangeLedgerMembers) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{5}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChangeLedgerMembers) GetAdd() *LedgerMember {
@@ -744,7 +976,7 @@ type CreateStreams struct {
 
 func (x *CreateStreams) Reset() {
 	*x = CreateStreams{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[6]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +988,7 @@ func (x *CreateStreams) String() string {
 func (*CreateStreams) ProtoMessage() {}
 
 func (x *CreateStreams) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[6]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +1001,7 @@ func (x *CreateStreams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateStreams.ProtoReflect.Descriptor instead.
 func (*CreateStreams) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CreateStreams) GetStreams() []*StreamOrder {
@@ -789,7 +1021,7 @@ type StreamOrder struct {
 
 func (x *StreamOrder) Reset() {
 	*x = StreamOrder{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[7]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +1033,7 @@ func (x *StreamOrder) String() string {
 func (*StreamOrder) ProtoMessage() {}
 
 func (x *StreamOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[7]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +1046,7 @@ func (x *StreamOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamOrder.ProtoReflect.Descriptor instead.
 func (*StreamOrder) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StreamOrder) GetSettings() *StreamSettings {
@@ -841,7 +1073,7 @@ type TopUpStream struct {
 
 func (x *TopUpStream) Reset() {
 	*x = TopUpStream{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[8]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +1085,7 @@ func (x *TopUpStream) String() string {
 func (*TopUpStream) ProtoMessage() {}
 
 func (x *TopUpStream) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[8]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +1098,7 @@ func (x *TopUpStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopUpStream.ProtoReflect.Descriptor instead.
 func (*TopUpStream) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TopUpStream) GetStreamId() uint32 {
@@ -892,7 +1124,7 @@ type CloseStream struct {
 
 func (x *CloseStream) Reset() {
 	*x = CloseStream{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[9]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1136,7 @@ func (x *CloseStream) String() string {
 func (*CloseStream) ProtoMessage() {}
 
 func (x *CloseStream) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[9]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1149,7 @@ func (x *CloseStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseStream.ProtoReflect.Descriptor instead.
 func (*CloseStream) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CloseStream) GetStreamId() uint32 {
@@ -925,6 +1157,292 @@ func (x *CloseStream) GetStreamId() uint32 {
 		return x.StreamId
 	}
 	return 0
+}
+
+// CloseStreams is safe to repeat: it skips streams that are already closed.
+type CloseStreams struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StreamIds     []uint32               `protobuf:"varint,1,rep,packed,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseStreams) Reset() {
+	*x = CloseStreams{}
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseStreams) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseStreams) ProtoMessage() {}
+
+func (x *CloseStreams) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseStreams.ProtoReflect.Descriptor instead.
+func (*CloseStreams) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CloseStreams) GetStreamIds() []uint32 {
+	if x != nil {
+		return x.StreamIds
+	}
+	return nil
+}
+
+// UpdateStreams changes open streams in place. Signed by the sponsor key.
+type UpdateStreams struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Updates       []*StreamUpdate        `protobuf:"bytes,1,rep,name=updates,proto3" json:"updates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateStreams) Reset() {
+	*x = UpdateStreams{}
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateStreams) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateStreams) ProtoMessage() {}
+
+func (x *UpdateStreams) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateStreams.ProtoReflect.Descriptor instead.
+func (*UpdateStreams) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *UpdateStreams) GetUpdates() []*StreamUpdate {
+	if x != nil {
+		return x.Updates
+	}
+	return nil
+}
+
+// StreamUpdate leaves each absent setting as it is.
+type StreamUpdate struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StreamId uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	// These two take effect when the epoch ends, or at once before the launch.
+	PayPerEpoch *uint64 `protobuf:"varint,2,opt,name=pay_per_epoch,json=payPerEpoch,proto3,oneof" json:"pay_per_epoch,omitempty"`
+	RelayCount  *uint32 `protobuf:"varint,3,opt,name=relay_count,json=relayCount,proto3,oneof" json:"relay_count,omitempty"`
+	// These take effect at once.
+	DeadlineMs           *int64  `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3,oneof" json:"deadline_ms,omitempty"`
+	PublisherKey         []byte  `protobuf:"bytes,5,opt,name=publisher_key,json=publisherKey,proto3,oneof" json:"publisher_key,omitempty"`
+	DeclaredMessagesPerS *uint32 `protobuf:"varint,6,opt,name=declared_messages_per_s,json=declaredMessagesPerS,proto3,oneof" json:"declared_messages_per_s,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *StreamUpdate) Reset() {
+	*x = StreamUpdate{}
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamUpdate) ProtoMessage() {}
+
+func (x *StreamUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamUpdate.ProtoReflect.Descriptor instead.
+func (*StreamUpdate) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *StreamUpdate) GetStreamId() uint32 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+func (x *StreamUpdate) GetPayPerEpoch() uint64 {
+	if x != nil && x.PayPerEpoch != nil {
+		return *x.PayPerEpoch
+	}
+	return 0
+}
+
+func (x *StreamUpdate) GetRelayCount() uint32 {
+	if x != nil && x.RelayCount != nil {
+		return *x.RelayCount
+	}
+	return 0
+}
+
+func (x *StreamUpdate) GetDeadlineMs() int64 {
+	if x != nil && x.DeadlineMs != nil {
+		return *x.DeadlineMs
+	}
+	return 0
+}
+
+func (x *StreamUpdate) GetPublisherKey() []byte {
+	if x != nil {
+		return x.PublisherKey
+	}
+	return nil
+}
+
+func (x *StreamUpdate) GetDeclaredMessagesPerS() uint32 {
+	if x != nil && x.DeclaredMessagesPerS != nil {
+		return *x.DeclaredMessagesPerS
+	}
+	return 0
+}
+
+// ReportService is a publisher's evidence that relays served during time that the ledger did not observe. Signed by the
+// streams' publisher key. The ledger ignores time outside NetworkStatus.unobserved_periods, and time up to the end of an
+// earlier record of the same relay and stream, so a report is safe to repeat.
+type ReportService struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first.
+	Records       []*ServiceRecord `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportService) Reset() {
+	*x = ReportService{}
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportService) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportService) ProtoMessage() {}
+
+func (x *ReportService) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportService.ProtoReflect.Descriptor instead.
+func (*ReportService) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ReportService) GetRecords() []*ServiceRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+// ServiceRecord states that a relay accepted the publisher's traffic for some streams throughout a period.
+type ServiceRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RelayId       uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	Period        *Period                `protobuf:"bytes,2,opt,name=period,proto3" json:"period,omitempty"`
+	StreamIds     []uint32               `protobuf:"varint,3,rep,packed,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceRecord) Reset() {
+	*x = ServiceRecord{}
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceRecord) ProtoMessage() {}
+
+func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceRecord.ProtoReflect.Descriptor instead.
+func (*ServiceRecord) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ServiceRecord) GetRelayId() uint32 {
+	if x != nil {
+		return x.RelayId
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetPeriod() *Period {
+	if x != nil {
+		return x.Period
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetStreamIds() []uint32 {
+	if x != nil {
+		return x.StreamIds
+	}
+	return nil
 }
 
 // ReportPublishRates is signed by the streams' publisher key. The lists are parallel.
@@ -938,7 +1456,7 @@ type ReportPublishRates struct {
 
 func (x *ReportPublishRates) Reset() {
 	*x = ReportPublishRates{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[10]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1468,7 @@ func (x *ReportPublishRates) String() string {
 func (*ReportPublishRates) ProtoMessage() {}
 
 func (x *ReportPublishRates) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[10]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1481,7 @@ func (x *ReportPublishRates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportPublishRates.ProtoReflect.Descriptor instead.
 func (*ReportPublishRates) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReportPublishRates) GetStreamIds() []uint32 {
@@ -990,7 +1508,7 @@ type ReportAudiences struct {
 
 func (x *ReportAudiences) Reset() {
 	*x = ReportAudiences{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[11]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1520,7 @@ func (x *ReportAudiences) String() string {
 func (*ReportAudiences) ProtoMessage() {}
 
 func (x *ReportAudiences) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[11]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1533,7 @@ func (x *ReportAudiences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportAudiences.ProtoReflect.Descriptor instead.
 func (*ReportAudiences) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReportAudiences) GetAudiences() []*Audience {
@@ -1035,7 +1553,7 @@ type Audience struct {
 
 func (x *Audience) Reset() {
 	*x = Audience{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[12]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1565,7 @@ func (x *Audience) String() string {
 func (*Audience) ProtoMessage() {}
 
 func (x *Audience) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[12]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1578,7 @@ func (x *Audience) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audience.ProtoReflect.Descriptor instead.
 func (*Audience) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Audience) GetStreamId() uint32 {
@@ -1086,13 +1604,15 @@ type JoinRelay struct {
 	Address       string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	WebsocketUrl  string `protobuf:"bytes,4,opt,name=websocket_url,json=websocketUrl,proto3" json:"websocket_url,omitempty"`
 	Stake         uint64 `protobuf:"varint,5,opt,name=stake,proto3" json:"stake,omitempty"`
+	// See Relay.capacity.
+	Capacity      uint32 `protobuf:"varint,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JoinRelay) Reset() {
 	*x = JoinRelay{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[13]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1624,7 @@ func (x *JoinRelay) String() string {
 func (*JoinRelay) ProtoMessage() {}
 
 func (x *JoinRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[13]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1637,7 @@ func (x *JoinRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRelay.ProtoReflect.Descriptor instead.
 func (*JoinRelay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *JoinRelay) GetNodeKey() []byte {
@@ -1155,6 +1675,13 @@ func (x *JoinRelay) GetStake() uint64 {
 	return 0
 }
 
+func (x *JoinRelay) GetCapacity() uint32 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
 type AddStake struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RelayId       uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
@@ -1165,7 +1692,7 @@ type AddStake struct {
 
 func (x *AddStake) Reset() {
 	*x = AddStake{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[14]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1704,7 @@ func (x *AddStake) String() string {
 func (*AddStake) ProtoMessage() {}
 
 func (x *AddStake) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[14]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1717,7 @@ func (x *AddStake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddStake.ProtoReflect.Descriptor instead.
 func (*AddStake) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AddStake) GetRelayId() uint32 {
@@ -1207,18 +1734,135 @@ func (x *AddStake) GetAmount() uint64 {
 	return 0
 }
 
-type UpdateRelay struct {
+// ReduceStake starts to unbond a part of the stake; see Relay.unbonding_stake. Signed by the owner key.
+type ReduceStake struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RelayId       uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	WebsocketUrl  string                 `protobuf:"bytes,3,opt,name=websocket_url,json=websocketUrl,proto3" json:"websocket_url,omitempty"`
+	Amount        uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReduceStake) Reset() {
+	*x = ReduceStake{}
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReduceStake) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReduceStake) ProtoMessage() {}
+
+func (x *ReduceStake) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReduceStake.ProtoReflect.Descriptor instead.
+func (*ReduceStake) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ReduceStake) GetRelayId() uint32 {
+	if x != nil {
+		return x.RelayId
+	}
+	return 0
+}
+
+func (x *ReduceStake) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+// ReplaceNodeKey takes effect at once. Signed by the owner key.
+type ReplaceNodeKey struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RelayId uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	NodeKey []byte                 `protobuf:"bytes,2,opt,name=node_key,json=nodeKey,proto3" json:"node_key,omitempty"`
+	// As in JoinRelay.
+	NodeSignature []byte `protobuf:"bytes,3,opt,name=node_signature,json=nodeSignature,proto3" json:"node_signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplaceNodeKey) Reset() {
+	*x = ReplaceNodeKey{}
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplaceNodeKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplaceNodeKey) ProtoMessage() {}
+
+func (x *ReplaceNodeKey) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplaceNodeKey.ProtoReflect.Descriptor instead.
+func (*ReplaceNodeKey) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ReplaceNodeKey) GetRelayId() uint32 {
+	if x != nil {
+		return x.RelayId
+	}
+	return 0
+}
+
+func (x *ReplaceNodeKey) GetNodeKey() []byte {
+	if x != nil {
+		return x.NodeKey
+	}
+	return nil
+}
+
+func (x *ReplaceNodeKey) GetNodeSignature() []byte {
+	if x != nil {
+		return x.NodeSignature
+	}
+	return nil
+}
+
+type UpdateRelay struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	RelayId      uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	Address      string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	WebsocketUrl string                 `protobuf:"bytes,3,opt,name=websocket_url,json=websocketUrl,proto3" json:"websocket_url,omitempty"`
+	// See Relay.capacity.
+	Capacity      uint32 `protobuf:"varint,4,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateRelay) Reset() {
 	*x = UpdateRelay{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[15]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1874,7 @@ func (x *UpdateRelay) String() string {
 func (*UpdateRelay) ProtoMessage() {}
 
 func (x *UpdateRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[15]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1887,7 @@ func (x *UpdateRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRelay.ProtoReflect.Descriptor instead.
 func (*UpdateRelay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UpdateRelay) GetRelayId() uint32 {
@@ -1267,6 +1911,13 @@ func (x *UpdateRelay) GetWebsocketUrl() string {
 	return ""
 }
 
+func (x *UpdateRelay) GetCapacity() uint32 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
 // SetMaintenance is signed by the owner key or the node key.
 type SetMaintenance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1278,7 +1929,7 @@ type SetMaintenance struct {
 
 func (x *SetMaintenance) Reset() {
 	*x = SetMaintenance{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[16]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1941,7 @@ func (x *SetMaintenance) String() string {
 func (*SetMaintenance) ProtoMessage() {}
 
 func (x *SetMaintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[16]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1954,7 @@ func (x *SetMaintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenance.ProtoReflect.Descriptor instead.
 func (*SetMaintenance) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetMaintenance) GetRelayId() uint32 {
@@ -1329,7 +1980,7 @@ type LeaveRelay struct {
 
 func (x *LeaveRelay) Reset() {
 	*x = LeaveRelay{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[17]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1992,7 @@ func (x *LeaveRelay) String() string {
 func (*LeaveRelay) ProtoMessage() {}
 
 func (x *LeaveRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[17]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +2005,7 @@ func (x *LeaveRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRelay.ProtoReflect.Descriptor instead.
 func (*LeaveRelay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LeaveRelay) GetRelayId() uint32 {
@@ -1373,7 +2024,7 @@ type WithdrawStake struct {
 
 func (x *WithdrawStake) Reset() {
 	*x = WithdrawStake{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[18]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +2036,7 @@ func (x *WithdrawStake) String() string {
 func (*WithdrawStake) ProtoMessage() {}
 
 func (x *WithdrawStake) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[18]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +2049,7 @@ func (x *WithdrawStake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawStake.ProtoReflect.Descriptor instead.
 func (*WithdrawStake) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WithdrawStake) GetRelayId() uint32 {
@@ -1410,9 +2061,10 @@ func (x *WithdrawStake) GetRelayId() uint32 {
 
 // TransactionResult has rejection_code 0 when the transaction was applied.
 type TransactionResult struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	RejectionCode   RejectionCode          `protobuf:"varint,1,opt,name=rejection_code,json=rejectionCode,proto3,enum=streamjury.v1.RejectionCode" json:"rejection_code,omitempty"`
-	RejectionReason string                 `protobuf:"bytes,2,opt,name=rejection_reason,json=rejectionReason,proto3" json:"rejection_reason,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RejectionCode RejectionCode          `protobuf:"varint,1,opt,name=rejection_code,json=rejectionCode,proto3,enum=streamjury.v1.RejectionCode" json:"rejection_code,omitempty"`
+	// Under rules 2 the history and snapshots leave it out.
+	RejectionReason string `protobuf:"bytes,2,opt,name=rejection_reason,json=rejectionReason,proto3" json:"rejection_reason,omitempty"`
 	// IDs of the sponsor, relay, streams or case that the transaction created or matched.
 	Ids           []uint64 `protobuf:"varint,3,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1421,7 +2073,7 @@ type TransactionResult struct {
 
 func (x *TransactionResult) Reset() {
 	*x = TransactionResult{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[19]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +2085,7 @@ func (x *TransactionResult) String() string {
 func (*TransactionResult) ProtoMessage() {}
 
 func (x *TransactionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[19]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +2098,7 @@ func (x *TransactionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionResult.ProtoReflect.Descriptor instead.
 func (*TransactionResult) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TransactionResult) GetRejectionCode() RejectionCode {
@@ -1479,7 +2131,7 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1d\n" +
 	"\n" +
 	"signer_key\x18\x02 \x01(\fR\tsignerKey\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x89\v\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xfc\x0e\n" +
 	"\x0fTransactionBody\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\"\n" +
@@ -1488,13 +2140,18 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	" \x01(\v2\x17.streamjury.v1.TransferH\x00R\btransfer\x12E\n" +
 	"\x0elaunch_network\x18\v \x01(\v2\x1c.streamjury.v1.LaunchNetworkH\x00R\rlaunchNetwork\x12B\n" +
 	"\radmit_sponsor\x18\f \x01(\v2\x1b.streamjury.v1.AdmitSponsorH\x00R\fadmitSponsor\x12X\n" +
-	"\x15change_ledger_members\x18\r \x01(\v2\".streamjury.v1.ChangeLedgerMembersH\x00R\x13changeLedgerMembers\x12R\n" +
+	"\x15change_ledger_members\x18\r \x01(\v2\".streamjury.v1.ChangeLedgerMembersH\x00R\x13changeLedgerMembers\x12E\n" +
+	"\x0eactivate_rules\x18\x0e \x01(\v2\x1c.streamjury.v1.ActivateRulesH\x00R\ractivateRules\x12L\n" +
+	"\x11replace_admin_key\x18\x0f \x01(\v2\x1e.streamjury.v1.ReplaceAdminKeyH\x00R\x0freplaceAdminKey\x12R\n" +
 	"\x14set_sponsor_services\x18\x14 \x01(\v2\x1e.streamjury.v1.SponsorServicesH\x00R\x12setSponsorServices\x12E\n" +
 	"\x0ecreate_streams\x18\x15 \x01(\v2\x1c.streamjury.v1.CreateStreamsH\x00R\rcreateStreams\x12@\n" +
 	"\rtop_up_stream\x18\x16 \x01(\v2\x1a.streamjury.v1.TopUpStreamH\x00R\vtopUpStream\x12?\n" +
 	"\fclose_stream\x18\x17 \x01(\v2\x1a.streamjury.v1.CloseStreamH\x00R\vcloseStream\x12U\n" +
 	"\x14report_publish_rates\x18\x18 \x01(\v2!.streamjury.v1.ReportPublishRatesH\x00R\x12reportPublishRates\x12K\n" +
-	"\x10report_audiences\x18\x19 \x01(\v2\x1e.streamjury.v1.ReportAudiencesH\x00R\x0freportAudiences\x129\n" +
+	"\x10report_audiences\x18\x19 \x01(\v2\x1e.streamjury.v1.ReportAudiencesH\x00R\x0freportAudiences\x12E\n" +
+	"\x0eupdate_streams\x18\x1a \x01(\v2\x1c.streamjury.v1.UpdateStreamsH\x00R\rupdateStreams\x12B\n" +
+	"\rclose_streams\x18\x1b \x01(\v2\x1b.streamjury.v1.CloseStreamsH\x00R\fcloseStreams\x12E\n" +
+	"\x0ereport_service\x18\x1c \x01(\v2\x1c.streamjury.v1.ReportServiceH\x00R\rreportService\x129\n" +
 	"\n" +
 	"join_relay\x18\x1e \x01(\v2\x18.streamjury.v1.JoinRelayH\x00R\tjoinRelay\x126\n" +
 	"\tadd_stake\x18\x1f \x01(\v2\x17.streamjury.v1.AddStakeH\x00R\baddStake\x12?\n" +
@@ -1502,21 +2159,32 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\x0fset_maintenance\x18! \x01(\v2\x1d.streamjury.v1.SetMaintenanceH\x00R\x0esetMaintenance\x12<\n" +
 	"\vleave_relay\x18\" \x01(\v2\x19.streamjury.v1.LeaveRelayH\x00R\n" +
 	"leaveRelay\x12E\n" +
-	"\x0ewithdraw_stake\x18# \x01(\v2\x1c.streamjury.v1.WithdrawStakeH\x00R\rwithdrawStake\x129\n" +
+	"\x0ewithdraw_stake\x18# \x01(\v2\x1c.streamjury.v1.WithdrawStakeH\x00R\rwithdrawStake\x12I\n" +
+	"\x10replace_node_key\x18$ \x01(\v2\x1d.streamjury.v1.ReplaceNodeKeyH\x00R\x0ereplaceNodeKey\x12?\n" +
+	"\freduce_stake\x18% \x01(\v2\x1a.streamjury.v1.ReduceStakeH\x00R\vreduceStake\x129\n" +
 	"\n" +
 	"flag_relay\x18( \x01(\v2\x18.streamjury.v1.FlagRelayH\x00R\tflagRelay\x126\n" +
 	"\tcast_vote\x18) \x01(\v2\x17.streamjury.v1.CastVoteH\x00R\bcastVote\x12U\n" +
 	"\x16submit_sentinel_record\x18* \x01(\v2\x1d.streamjury.v1.SentinelRecordH\x00R\x14submitSentinelRecordB\b\n" +
-	"\x06action\"G\n" +
+	"\x06action\"t\n" +
 	"\bTransfer\x12#\n" +
 	"\rrecipient_key\x18\x01 \x01(\fR\frecipientKey\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"5\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12+\n" +
+	"\x11recipient_checked\x18\x03 \x01(\bR\x10recipientChecked\")\n" +
+	"\rActivateRules\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"W\n" +
+	"\x0fReplaceAdminKey\x12\x1b\n" +
+	"\tadmin_key\x18\x01 \x01(\fR\badminKey\x12'\n" +
+	"\x0fadmin_signature\x18\x02 \x01(\fR\x0eadminSignature\"5\n" +
 	"\rLaunchNetwork\x12$\n" +
-	"\x0elaunch_time_ms\x18\x01 \x01(\x03R\flaunchTimeMs\"C\n" +
+	"\x0elaunch_time_ms\x18\x01 \x01(\x03R\flaunchTimeMs\"c\n" +
 	"\fAdmitSponsor\x12\x1f\n" +
 	"\vsponsor_key\x18\x01 \x01(\fR\n" +
 	"sponsorKey\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"a\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +
+	"\n" +
+	"restricted\x18\x03 \x01(\bR\n" +
+	"restricted\"a\n" +
 	"\x13ChangeLedgerMembers\x12-\n" +
 	"\x03add\x18\x01 \x01(\v2\x1b.streamjury.v1.LedgerMemberR\x03add\x12\x1b\n" +
 	"\tremove_id\x18\x02 \x01(\x04R\bremoveId\"E\n" +
@@ -1529,7 +2197,33 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\"*\n" +
 	"\vCloseStream\x12\x1b\n" +
-	"\tstream_id\x18\x01 \x01(\rR\bstreamId\"a\n" +
+	"\tstream_id\x18\x01 \x01(\rR\bstreamId\"-\n" +
+	"\fCloseStreams\x12\x1d\n" +
+	"\n" +
+	"stream_ids\x18\x01 \x03(\rR\tstreamIds\"F\n" +
+	"\rUpdateStreams\x125\n" +
+	"\aupdates\x18\x01 \x03(\v2\x1b.streamjury.v1.StreamUpdateR\aupdates\"\xe6\x02\n" +
+	"\fStreamUpdate\x12\x1b\n" +
+	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12'\n" +
+	"\rpay_per_epoch\x18\x02 \x01(\x04H\x00R\vpayPerEpoch\x88\x01\x01\x12$\n" +
+	"\vrelay_count\x18\x03 \x01(\rH\x01R\n" +
+	"relayCount\x88\x01\x01\x12$\n" +
+	"\vdeadline_ms\x18\x04 \x01(\x03H\x02R\n" +
+	"deadlineMs\x88\x01\x01\x12(\n" +
+	"\rpublisher_key\x18\x05 \x01(\fH\x03R\fpublisherKey\x88\x01\x01\x12:\n" +
+	"\x17declared_messages_per_s\x18\x06 \x01(\rH\x04R\x14declaredMessagesPerS\x88\x01\x01B\x10\n" +
+	"\x0e_pay_per_epochB\x0e\n" +
+	"\f_relay_countB\x0e\n" +
+	"\f_deadline_msB\x10\n" +
+	"\x0e_publisher_keyB\x1a\n" +
+	"\x18_declared_messages_per_s\"G\n" +
+	"\rReportService\x126\n" +
+	"\arecords\x18\x01 \x03(\v2\x1c.streamjury.v1.ServiceRecordR\arecords\"x\n" +
+	"\rServiceRecord\x12\x19\n" +
+	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12-\n" +
+	"\x06period\x18\x02 \x01(\v2\x15.streamjury.v1.PeriodR\x06period\x12\x1d\n" +
+	"\n" +
+	"stream_ids\x18\x03 \x03(\rR\tstreamIds\"a\n" +
 	"\x12ReportPublishRates\x12\x1d\n" +
 	"\n" +
 	"stream_ids\x18\x01 \x03(\rR\tstreamIds\x12,\n" +
@@ -1538,20 +2232,29 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\taudiences\x18\x01 \x03(\v2\x17.streamjury.v1.AudienceR\taudiences\"T\n" +
 	"\bAudience\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12+\n" +
-	"\x11subscriber_counts\x18\x02 \x03(\rR\x10subscriberCounts\"\xa2\x01\n" +
+	"\x11subscriber_counts\x18\x02 \x03(\rR\x10subscriberCounts\"\xbe\x01\n" +
 	"\tJoinRelay\x12\x19\n" +
 	"\bnode_key\x18\x01 \x01(\fR\anodeKey\x12%\n" +
 	"\x0enode_signature\x18\x02 \x01(\fR\rnodeSignature\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12#\n" +
 	"\rwebsocket_url\x18\x04 \x01(\tR\fwebsocketUrl\x12\x14\n" +
-	"\x05stake\x18\x05 \x01(\x04R\x05stake\"=\n" +
+	"\x05stake\x18\x05 \x01(\x04R\x05stake\x12\x1a\n" +
+	"\bcapacity\x18\x06 \x01(\rR\bcapacity\"=\n" +
 	"\bAddStake\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"g\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"@\n" +
+	"\vReduceStake\x12\x19\n" +
+	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"m\n" +
+	"\x0eReplaceNodeKey\x12\x19\n" +
+	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x19\n" +
+	"\bnode_key\x18\x02 \x01(\fR\anodeKey\x12%\n" +
+	"\x0enode_signature\x18\x03 \x01(\fR\rnodeSignature\"\x83\x01\n" +
 	"\vUpdateRelay\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
-	"\rwebsocket_url\x18\x03 \x01(\tR\fwebsocketUrl\"E\n" +
+	"\rwebsocket_url\x18\x03 \x01(\tR\fwebsocketUrl\x12\x1a\n" +
+	"\bcapacity\x18\x04 \x01(\rR\bcapacity\"E\n" +
 	"\x0eSetMaintenance\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x18\n" +
 	"\aenabled\x18\x02 \x01(\bR\aenabled\"'\n" +
@@ -1591,66 +2294,86 @@ func file_streamjury_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_streamjury_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_streamjury_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_streamjury_v1_transaction_proto_goTypes = []any{
 	(RejectionCode)(0),          // 0: streamjury.v1.RejectionCode
 	(*Transaction)(nil),         // 1: streamjury.v1.Transaction
 	(*TransactionBody)(nil),     // 2: streamjury.v1.TransactionBody
 	(*Transfer)(nil),            // 3: streamjury.v1.Transfer
-	(*LaunchNetwork)(nil),       // 4: streamjury.v1.LaunchNetwork
-	(*AdmitSponsor)(nil),        // 5: streamjury.v1.AdmitSponsor
-	(*ChangeLedgerMembers)(nil), // 6: streamjury.v1.ChangeLedgerMembers
-	(*CreateStreams)(nil),       // 7: streamjury.v1.CreateStreams
-	(*StreamOrder)(nil),         // 8: streamjury.v1.StreamOrder
-	(*TopUpStream)(nil),         // 9: streamjury.v1.TopUpStream
-	(*CloseStream)(nil),         // 10: streamjury.v1.CloseStream
-	(*ReportPublishRates)(nil),  // 11: streamjury.v1.ReportPublishRates
-	(*ReportAudiences)(nil),     // 12: streamjury.v1.ReportAudiences
-	(*Audience)(nil),            // 13: streamjury.v1.Audience
-	(*JoinRelay)(nil),           // 14: streamjury.v1.JoinRelay
-	(*AddStake)(nil),            // 15: streamjury.v1.AddStake
-	(*UpdateRelay)(nil),         // 16: streamjury.v1.UpdateRelay
-	(*SetMaintenance)(nil),      // 17: streamjury.v1.SetMaintenance
-	(*LeaveRelay)(nil),          // 18: streamjury.v1.LeaveRelay
-	(*WithdrawStake)(nil),       // 19: streamjury.v1.WithdrawStake
-	(*TransactionResult)(nil),   // 20: streamjury.v1.TransactionResult
-	(*SponsorServices)(nil),     // 21: streamjury.v1.SponsorServices
-	(*FlagRelay)(nil),           // 22: streamjury.v1.FlagRelay
-	(*CastVote)(nil),            // 23: streamjury.v1.CastVote
-	(*SentinelRecord)(nil),      // 24: streamjury.v1.SentinelRecord
-	(*LedgerMember)(nil),        // 25: streamjury.v1.LedgerMember
-	(*StreamSettings)(nil),      // 26: streamjury.v1.StreamSettings
+	(*ActivateRules)(nil),       // 4: streamjury.v1.ActivateRules
+	(*ReplaceAdminKey)(nil),     // 5: streamjury.v1.ReplaceAdminKey
+	(*LaunchNetwork)(nil),       // 6: streamjury.v1.LaunchNetwork
+	(*AdmitSponsor)(nil),        // 7: streamjury.v1.AdmitSponsor
+	(*ChangeLedgerMembers)(nil), // 8: streamjury.v1.ChangeLedgerMembers
+	(*CreateStreams)(nil),       // 9: streamjury.v1.CreateStreams
+	(*StreamOrder)(nil),         // 10: streamjury.v1.StreamOrder
+	(*TopUpStream)(nil),         // 11: streamjury.v1.TopUpStream
+	(*CloseStream)(nil),         // 12: streamjury.v1.CloseStream
+	(*CloseStreams)(nil),        // 13: streamjury.v1.CloseStreams
+	(*UpdateStreams)(nil),       // 14: streamjury.v1.UpdateStreams
+	(*StreamUpdate)(nil),        // 15: streamjury.v1.StreamUpdate
+	(*ReportService)(nil),       // 16: streamjury.v1.ReportService
+	(*ServiceRecord)(nil),       // 17: streamjury.v1.ServiceRecord
+	(*ReportPublishRates)(nil),  // 18: streamjury.v1.ReportPublishRates
+	(*ReportAudiences)(nil),     // 19: streamjury.v1.ReportAudiences
+	(*Audience)(nil),            // 20: streamjury.v1.Audience
+	(*JoinRelay)(nil),           // 21: streamjury.v1.JoinRelay
+	(*AddStake)(nil),            // 22: streamjury.v1.AddStake
+	(*ReduceStake)(nil),         // 23: streamjury.v1.ReduceStake
+	(*ReplaceNodeKey)(nil),      // 24: streamjury.v1.ReplaceNodeKey
+	(*UpdateRelay)(nil),         // 25: streamjury.v1.UpdateRelay
+	(*SetMaintenance)(nil),      // 26: streamjury.v1.SetMaintenance
+	(*LeaveRelay)(nil),          // 27: streamjury.v1.LeaveRelay
+	(*WithdrawStake)(nil),       // 28: streamjury.v1.WithdrawStake
+	(*TransactionResult)(nil),   // 29: streamjury.v1.TransactionResult
+	(*SponsorServices)(nil),     // 30: streamjury.v1.SponsorServices
+	(*FlagRelay)(nil),           // 31: streamjury.v1.FlagRelay
+	(*CastVote)(nil),            // 32: streamjury.v1.CastVote
+	(*SentinelRecord)(nil),      // 33: streamjury.v1.SentinelRecord
+	(*LedgerMember)(nil),        // 34: streamjury.v1.LedgerMember
+	(*StreamSettings)(nil),      // 35: streamjury.v1.StreamSettings
+	(*Period)(nil),              // 36: streamjury.v1.Period
 }
 var file_streamjury_v1_transaction_proto_depIdxs = []int32{
 	3,  // 0: streamjury.v1.TransactionBody.transfer:type_name -> streamjury.v1.Transfer
-	4,  // 1: streamjury.v1.TransactionBody.launch_network:type_name -> streamjury.v1.LaunchNetwork
-	5,  // 2: streamjury.v1.TransactionBody.admit_sponsor:type_name -> streamjury.v1.AdmitSponsor
-	6,  // 3: streamjury.v1.TransactionBody.change_ledger_members:type_name -> streamjury.v1.ChangeLedgerMembers
-	21, // 4: streamjury.v1.TransactionBody.set_sponsor_services:type_name -> streamjury.v1.SponsorServices
-	7,  // 5: streamjury.v1.TransactionBody.create_streams:type_name -> streamjury.v1.CreateStreams
-	9,  // 6: streamjury.v1.TransactionBody.top_up_stream:type_name -> streamjury.v1.TopUpStream
-	10, // 7: streamjury.v1.TransactionBody.close_stream:type_name -> streamjury.v1.CloseStream
-	11, // 8: streamjury.v1.TransactionBody.report_publish_rates:type_name -> streamjury.v1.ReportPublishRates
-	12, // 9: streamjury.v1.TransactionBody.report_audiences:type_name -> streamjury.v1.ReportAudiences
-	14, // 10: streamjury.v1.TransactionBody.join_relay:type_name -> streamjury.v1.JoinRelay
-	15, // 11: streamjury.v1.TransactionBody.add_stake:type_name -> streamjury.v1.AddStake
-	16, // 12: streamjury.v1.TransactionBody.update_relay:type_name -> streamjury.v1.UpdateRelay
-	17, // 13: streamjury.v1.TransactionBody.set_maintenance:type_name -> streamjury.v1.SetMaintenance
-	18, // 14: streamjury.v1.TransactionBody.leave_relay:type_name -> streamjury.v1.LeaveRelay
-	19, // 15: streamjury.v1.TransactionBody.withdraw_stake:type_name -> streamjury.v1.WithdrawStake
-	22, // 16: streamjury.v1.TransactionBody.flag_relay:type_name -> streamjury.v1.FlagRelay
-	23, // 17: streamjury.v1.TransactionBody.cast_vote:type_name -> streamjury.v1.CastVote
-	24, // 18: streamjury.v1.TransactionBody.submit_sentinel_record:type_name -> streamjury.v1.SentinelRecord
-	25, // 19: streamjury.v1.ChangeLedgerMembers.add:type_name -> streamjury.v1.LedgerMember
-	8,  // 20: streamjury.v1.CreateStreams.streams:type_name -> streamjury.v1.StreamOrder
-	26, // 21: streamjury.v1.StreamOrder.settings:type_name -> streamjury.v1.StreamSettings
-	13, // 22: streamjury.v1.ReportAudiences.audiences:type_name -> streamjury.v1.Audience
-	0,  // 23: streamjury.v1.TransactionResult.rejection_code:type_name -> streamjury.v1.RejectionCode
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	6,  // 1: streamjury.v1.TransactionBody.launch_network:type_name -> streamjury.v1.LaunchNetwork
+	7,  // 2: streamjury.v1.TransactionBody.admit_sponsor:type_name -> streamjury.v1.AdmitSponsor
+	8,  // 3: streamjury.v1.TransactionBody.change_ledger_members:type_name -> streamjury.v1.ChangeLedgerMembers
+	4,  // 4: streamjury.v1.TransactionBody.activate_rules:type_name -> streamjury.v1.ActivateRules
+	5,  // 5: streamjury.v1.TransactionBody.replace_admin_key:type_name -> streamjury.v1.ReplaceAdminKey
+	30, // 6: streamjury.v1.TransactionBody.set_sponsor_services:type_name -> streamjury.v1.SponsorServices
+	9,  // 7: streamjury.v1.TransactionBody.create_streams:type_name -> streamjury.v1.CreateStreams
+	11, // 8: streamjury.v1.TransactionBody.top_up_stream:type_name -> streamjury.v1.TopUpStream
+	12, // 9: streamjury.v1.TransactionBody.close_stream:type_name -> streamjury.v1.CloseStream
+	18, // 10: streamjury.v1.TransactionBody.report_publish_rates:type_name -> streamjury.v1.ReportPublishRates
+	19, // 11: streamjury.v1.TransactionBody.report_audiences:type_name -> streamjury.v1.ReportAudiences
+	14, // 12: streamjury.v1.TransactionBody.update_streams:type_name -> streamjury.v1.UpdateStreams
+	13, // 13: streamjury.v1.TransactionBody.close_streams:type_name -> streamjury.v1.CloseStreams
+	16, // 14: streamjury.v1.TransactionBody.report_service:type_name -> streamjury.v1.ReportService
+	21, // 15: streamjury.v1.TransactionBody.join_relay:type_name -> streamjury.v1.JoinRelay
+	22, // 16: streamjury.v1.TransactionBody.add_stake:type_name -> streamjury.v1.AddStake
+	25, // 17: streamjury.v1.TransactionBody.update_relay:type_name -> streamjury.v1.UpdateRelay
+	26, // 18: streamjury.v1.TransactionBody.set_maintenance:type_name -> streamjury.v1.SetMaintenance
+	27, // 19: streamjury.v1.TransactionBody.leave_relay:type_name -> streamjury.v1.LeaveRelay
+	28, // 20: streamjury.v1.TransactionBody.withdraw_stake:type_name -> streamjury.v1.WithdrawStake
+	24, // 21: streamjury.v1.TransactionBody.replace_node_key:type_name -> streamjury.v1.ReplaceNodeKey
+	23, // 22: streamjury.v1.TransactionBody.reduce_stake:type_name -> streamjury.v1.ReduceStake
+	31, // 23: streamjury.v1.TransactionBody.flag_relay:type_name -> streamjury.v1.FlagRelay
+	32, // 24: streamjury.v1.TransactionBody.cast_vote:type_name -> streamjury.v1.CastVote
+	33, // 25: streamjury.v1.TransactionBody.submit_sentinel_record:type_name -> streamjury.v1.SentinelRecord
+	34, // 26: streamjury.v1.ChangeLedgerMembers.add:type_name -> streamjury.v1.LedgerMember
+	10, // 27: streamjury.v1.CreateStreams.streams:type_name -> streamjury.v1.StreamOrder
+	35, // 28: streamjury.v1.StreamOrder.settings:type_name -> streamjury.v1.StreamSettings
+	15, // 29: streamjury.v1.UpdateStreams.updates:type_name -> streamjury.v1.StreamUpdate
+	17, // 30: streamjury.v1.ReportService.records:type_name -> streamjury.v1.ServiceRecord
+	36, // 31: streamjury.v1.ServiceRecord.period:type_name -> streamjury.v1.Period
+	20, // 32: streamjury.v1.ReportAudiences.audiences:type_name -> streamjury.v1.Audience
+	0,  // 33: streamjury.v1.TransactionResult.rejection_code:type_name -> streamjury.v1.RejectionCode
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_transaction_proto_init() }
@@ -1666,29 +2389,37 @@ func file_streamjury_v1_transaction_proto_init() {
 		(*TransactionBody_LaunchNetwork)(nil),
 		(*TransactionBody_AdmitSponsor)(nil),
 		(*TransactionBody_ChangeLedgerMembers)(nil),
+		(*TransactionBody_ActivateRules)(nil),
+		(*TransactionBody_ReplaceAdminKey)(nil),
 		(*TransactionBody_SetSponsorServices)(nil),
 		(*TransactionBody_CreateStreams)(nil),
 		(*TransactionBody_TopUpStream)(nil),
 		(*TransactionBody_CloseStream)(nil),
 		(*TransactionBody_ReportPublishRates)(nil),
 		(*TransactionBody_ReportAudiences)(nil),
+		(*TransactionBody_UpdateStreams)(nil),
+		(*TransactionBody_CloseStreams)(nil),
+		(*TransactionBody_ReportService)(nil),
 		(*TransactionBody_JoinRelay)(nil),
 		(*TransactionBody_AddStake)(nil),
 		(*TransactionBody_UpdateRelay)(nil),
 		(*TransactionBody_SetMaintenance)(nil),
 		(*TransactionBody_LeaveRelay)(nil),
 		(*TransactionBody_WithdrawStake)(nil),
+		(*TransactionBody_ReplaceNodeKey)(nil),
+		(*TransactionBody_ReduceStake)(nil),
 		(*TransactionBody_FlagRelay)(nil),
 		(*TransactionBody_CastVote)(nil),
 		(*TransactionBody_SubmitSentinelRecord)(nil),
 	}
+	file_streamjury_v1_transaction_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_transaction_proto_rawDesc), len(file_streamjury_v1_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

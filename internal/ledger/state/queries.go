@@ -190,6 +190,14 @@ func (s *State) GetStreamRoute(id protocol.StreamID) *apiv1.StreamRoute {
 		DeadlineMs:    record.Settings.DeadlineMs,
 		RouteVersion:  record.RouteVersion,
 		Relays:        make([]*apiv1.RelayEndpoint, len(record.RelayIds)),
+
+		SponsorKey:            slices.Clone(owner.Key),
+		ServiceKeyEndorsement: slices.Clone(owner.Services.GetEndorsement()),
+		PreviousServiceKey:    slices.Clone(owner.PreviousServiceKey),
+		PreviousPublisherKey:  slices.Clone(record.PreviousPublisherKey),
+		IssuerAddresses:       slices.Clone(owner.Services.GetIssuerAddresses()),
+		PayPerEpoch:           record.Settings.PayPerEpoch,
+		DeclaredMessagesPerS:  record.Settings.DeclaredMessagesPerS,
 	}
 	for position, relayID := range record.RelayIds {
 		route.Relays[position] = newEndpoint(lookUp(s.relays, relayID))
@@ -207,6 +215,7 @@ func newEndpoint(r *relay) *apiv1.RelayEndpoint {
 		NodeKey:      slices.Clone(r.Record.NodeKey),
 		Address:      r.Record.Address,
 		WebsocketUrl: r.Record.WebsocketUrl,
+		Capacity:     r.Record.Capacity,
 	}
 }
 

@@ -40,9 +40,16 @@ type StateHeader struct {
 	// True when a relay became assignable since the last draw, so that starved streams are worth another try.
 	PoolGrew bool `protobuf:"varint,12,opt,name=pool_grew,json=poolGrew,proto3" json:"pool_grew,omitempty"`
 	// Positions that rebalancing moved in this epoch.
-	MoveCount     uint32 `protobuf:"varint,13,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MoveCount uint32 `protobuf:"varint,13,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
+	// 0 for rules 1.
+	RulesVersion     uint32 `protobuf:"varint,14,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	NextRulesVersion uint32 `protobuf:"varint,15,opt,name=next_rules_version,json=nextRulesVersion,proto3" json:"next_rules_version,omitempty"`
+	// Empty until it replaces the admin key of the genesis.
+	AdminKey          []byte              `protobuf:"bytes,16,opt,name=admin_key,json=adminKey,proto3" json:"admin_key,omitempty"`
+	UnobservedPeriods []*UnobservedPeriod `protobuf:"bytes,17,rep,name=unobserved_periods,json=unobservedPeriods,proto3" json:"unobserved_periods,omitempty"`
+	PendingDraw       *PendingDraw        `protobuf:"bytes,18,opt,name=pending_draw,json=pendingDraw,proto3" json:"pending_draw,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StateHeader) Reset() {
@@ -166,6 +173,353 @@ func (x *StateHeader) GetMoveCount() uint32 {
 	return 0
 }
 
+func (x *StateHeader) GetRulesVersion() uint32 {
+	if x != nil {
+		return x.RulesVersion
+	}
+	return 0
+}
+
+func (x *StateHeader) GetNextRulesVersion() uint32 {
+	if x != nil {
+		return x.NextRulesVersion
+	}
+	return 0
+}
+
+func (x *StateHeader) GetAdminKey() []byte {
+	if x != nil {
+		return x.AdminKey
+	}
+	return nil
+}
+
+func (x *StateHeader) GetUnobservedPeriods() []*UnobservedPeriod {
+	if x != nil {
+		return x.UnobservedPeriods
+	}
+	return nil
+}
+
+func (x *StateHeader) GetPendingDraw() *PendingDraw {
+	if x != nil {
+		return x.PendingDraw
+	}
+	return nil
+}
+
+// UnobservedPeriod is an outage of the ledger. Evidence of service in it is accepted up to last_round.
+type UnobservedPeriod struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Period        *v1.Period             `protobuf:"bytes,1,opt,name=period,proto3" json:"period,omitempty"`
+	LastRound     uint64                 `protobuf:"varint,2,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnobservedPeriod) Reset() {
+	*x = UnobservedPeriod{}
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnobservedPeriod) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnobservedPeriod) ProtoMessage() {}
+
+func (x *UnobservedPeriod) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnobservedPeriod.ProtoReflect.Descriptor instead.
+func (*UnobservedPeriod) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *UnobservedPeriod) GetPeriod() *v1.Period {
+	if x != nil {
+		return x.Period
+	}
+	return nil
+}
+
+func (x *UnobservedPeriod) GetLastRound() uint64 {
+	if x != nil {
+		return x.LastRound
+	}
+	return 0
+}
+
+// PendingDraw holds every input of an assignment, fixed when its round is sealed.
+type PendingDraw struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	// The assignable relays, by descending stake.
+	Candidates []*DrawCandidate `protobuf:"bytes,2,rep,name=candidates,proto3" json:"candidates,omitempty"`
+	// The streams with a position to fill, or every open stream when move_limit is not 0.
+	Streams []*DrawStream `protobuf:"bytes,3,rep,name=streams,proto3" json:"streams,omitempty"`
+	// The positions that rebalancing may move.
+	MoveLimit     uint64 `protobuf:"varint,4,opt,name=move_limit,json=moveLimit,proto3" json:"move_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingDraw) Reset() {
+	*x = PendingDraw{}
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingDraw) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingDraw) ProtoMessage() {}
+
+func (x *PendingDraw) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingDraw.ProtoReflect.Descriptor instead.
+func (*PendingDraw) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PendingDraw) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *PendingDraw) GetCandidates() []*DrawCandidate {
+	if x != nil {
+		return x.Candidates
+	}
+	return nil
+}
+
+func (x *PendingDraw) GetStreams() []*DrawStream {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
+func (x *PendingDraw) GetMoveLimit() uint64 {
+	if x != nil {
+		return x.MoveLimit
+	}
+	return 0
+}
+
+type DrawCandidate struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	RelayId    uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	Stake      uint64                 `protobuf:"varint,2,opt,name=stake,proto3" json:"stake,omitempty"`
+	Capacity   uint64                 `protobuf:"varint,3,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	UnderAudit bool                   `protobuf:"varint,4,opt,name=under_audit,json=underAudit,proto3" json:"under_audit,omitempty"`
+	// Sums over the relay's positions.
+	Pay                       uint64 `protobuf:"varint,5,opt,name=pay,proto3" json:"pay,omitempty"`
+	ReservedSubscriptionCount uint64 `protobuf:"varint,6,opt,name=reserved_subscription_count,json=reservedSubscriptionCount,proto3" json:"reserved_subscription_count,omitempty"`
+	PositionCount             uint64 `protobuf:"varint,7,opt,name=position_count,json=positionCount,proto3" json:"position_count,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
+}
+
+func (x *DrawCandidate) Reset() {
+	*x = DrawCandidate{}
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrawCandidate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrawCandidate) ProtoMessage() {}
+
+func (x *DrawCandidate) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrawCandidate.ProtoReflect.Descriptor instead.
+func (*DrawCandidate) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DrawCandidate) GetRelayId() uint32 {
+	if x != nil {
+		return x.RelayId
+	}
+	return 0
+}
+
+func (x *DrawCandidate) GetStake() uint64 {
+	if x != nil {
+		return x.Stake
+	}
+	return 0
+}
+
+func (x *DrawCandidate) GetCapacity() uint64 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
+func (x *DrawCandidate) GetUnderAudit() bool {
+	if x != nil {
+		return x.UnderAudit
+	}
+	return false
+}
+
+func (x *DrawCandidate) GetPay() uint64 {
+	if x != nil {
+		return x.Pay
+	}
+	return 0
+}
+
+func (x *DrawCandidate) GetReservedSubscriptionCount() uint64 {
+	if x != nil {
+		return x.ReservedSubscriptionCount
+	}
+	return 0
+}
+
+func (x *DrawCandidate) GetPositionCount() uint64 {
+	if x != nil {
+		return x.PositionCount
+	}
+	return 0
+}
+
+type DrawStream struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StreamId      uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	MinRelayStake uint64                 `protobuf:"varint,2,opt,name=min_relay_stake,json=minRelayStake,proto3" json:"min_relay_stake,omitempty"`
+	RelayIds      []uint32               `protobuf:"varint,3,rep,packed,name=relay_ids,json=relayIds,proto3" json:"relay_ids,omitempty"`
+	// Bit i is set when position i is vacant or its holder needs a substitute.
+	OpenPositions uint64 `protobuf:"varint,4,opt,name=open_positions,json=openPositions,proto3" json:"open_positions,omitempty"`
+	// For one position: its funded pay in fixed point, its subscriptions, and the part of them that uses up capacity.
+	Pay                       uint64 `protobuf:"varint,5,opt,name=pay,proto3" json:"pay,omitempty"`
+	SubscriptionCount         uint64 `protobuf:"varint,6,opt,name=subscription_count,json=subscriptionCount,proto3" json:"subscription_count,omitempty"`
+	ReservedSubscriptionCount uint64 `protobuf:"varint,7,opt,name=reserved_subscription_count,json=reservedSubscriptionCount,proto3" json:"reserved_subscription_count,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
+}
+
+func (x *DrawStream) Reset() {
+	*x = DrawStream{}
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrawStream) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrawStream) ProtoMessage() {}
+
+func (x *DrawStream) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrawStream.ProtoReflect.Descriptor instead.
+func (*DrawStream) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DrawStream) GetStreamId() uint32 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+func (x *DrawStream) GetMinRelayStake() uint64 {
+	if x != nil {
+		return x.MinRelayStake
+	}
+	return 0
+}
+
+func (x *DrawStream) GetRelayIds() []uint32 {
+	if x != nil {
+		return x.RelayIds
+	}
+	return nil
+}
+
+func (x *DrawStream) GetOpenPositions() uint64 {
+	if x != nil {
+		return x.OpenPositions
+	}
+	return 0
+}
+
+func (x *DrawStream) GetPay() uint64 {
+	if x != nil {
+		return x.Pay
+	}
+	return 0
+}
+
+func (x *DrawStream) GetSubscriptionCount() uint64 {
+	if x != nil {
+		return x.SubscriptionCount
+	}
+	return 0
+}
+
+func (x *DrawStream) GetReservedSubscriptionCount() uint64 {
+	if x != nil {
+		return x.ReservedSubscriptionCount
+	}
+	return 0
+}
+
 type RelayState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record *v1.Relay              `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
@@ -192,14 +546,16 @@ type RelayState struct {
 	// Seat fees and rewards of the current epoch.
 	CourtIncome uint64 `protobuf:"varint,13,opt,name=court_income,json=courtIncome,proto3" json:"court_income,omitempty"`
 	// True when the relay was ejected and slashed.
-	Slashed       bool `protobuf:"varint,14,opt,name=slashed,proto3" json:"slashed,omitempty"`
+	Slashed bool `protobuf:"varint,14,opt,name=slashed,proto3" json:"slashed,omitempty"`
+	// What rounding has cost the relay so far, in units of 2^-20.
+	RoundingLoss  int64 `protobuf:"zigzag64,16,opt,name=rounding_loss,json=roundingLoss,proto3" json:"rounding_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RelayState) Reset() {
 	*x = RelayState{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[1]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +567,7 @@ func (x *RelayState) String() string {
 func (*RelayState) ProtoMessage() {}
 
 func (x *RelayState) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[1]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +580,7 @@ func (x *RelayState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayState.ProtoReflect.Descriptor instead.
 func (*RelayState) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{1}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RelayState) GetRecord() *v1.Relay {
@@ -332,6 +688,13 @@ func (x *RelayState) GetSlashed() bool {
 	return false
 }
 
+func (x *RelayState) GetRoundingLoss() int64 {
+	if x != nil {
+		return x.RoundingLoss
+	}
+	return 0
+}
+
 type Outage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StartRound    uint64                 `protobuf:"varint,1,opt,name=start_round,json=startRound,proto3" json:"start_round,omitempty"`
@@ -343,7 +706,7 @@ type Outage struct {
 
 func (x *Outage) Reset() {
 	*x = Outage{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[2]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +718,7 @@ func (x *Outage) String() string {
 func (*Outage) ProtoMessage() {}
 
 func (x *Outage) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[2]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +731,7 @@ func (x *Outage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outage.ProtoReflect.Descriptor instead.
 func (*Outage) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Outage) GetStartRound() uint64 {
@@ -402,7 +765,7 @@ type StreamPosition struct {
 
 func (x *StreamPosition) Reset() {
 	*x = StreamPosition{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[3]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +777,7 @@ func (x *StreamPosition) String() string {
 func (*StreamPosition) ProtoMessage() {}
 
 func (x *StreamPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[3]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +790,7 @@ func (x *StreamPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPosition.ProtoReflect.Descriptor instead.
 func (*StreamPosition) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StreamPosition) GetStreamId() uint32 {
@@ -456,14 +819,20 @@ type StreamState struct {
 	// True when the last draw found no eligible relay for a vacant position.
 	Starved bool `protobuf:"varint,6,opt,name=starved,proto3" json:"starved,omitempty"`
 	// Oldest first.
-	Reservations  []*Reservation `protobuf:"bytes,7,rep,name=reservations,proto3" json:"reservations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reservations []*Reservation `protobuf:"bytes,7,rep,name=reservations,proto3" json:"reservations,omitempty"`
+	// What rounding has saved the sponsor so far, in units of 2^-20.
+	RoundingGain int64 `protobuf:"zigzag64,8,opt,name=rounding_gain,json=roundingGain,proto3" json:"rounding_gain,omitempty"`
+	// For each position, the time up to which no evidence of service is accepted. Empty when all are 0.
+	CreditedUntilMs []int64 `protobuf:"varint,9,rep,packed,name=credited_until_ms,json=creditedUntilMs,proto3" json:"credited_until_ms,omitempty"`
+	// The part of ended_periods that ReportService added.
+	ReportedServiceMs int64 `protobuf:"varint,10,opt,name=reported_service_ms,json=reportedServiceMs,proto3" json:"reported_service_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StreamState) Reset() {
 	*x = StreamState{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[4]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +844,7 @@ func (x *StreamState) String() string {
 func (*StreamState) ProtoMessage() {}
 
 func (x *StreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[4]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +857,7 @@ func (x *StreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamState.ProtoReflect.Descriptor instead.
 func (*StreamState) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StreamState) GetRecord() *v1.Stream {
@@ -540,6 +909,27 @@ func (x *StreamState) GetReservations() []*Reservation {
 	return nil
 }
 
+func (x *StreamState) GetRoundingGain() int64 {
+	if x != nil {
+		return x.RoundingGain
+	}
+	return 0
+}
+
+func (x *StreamState) GetCreditedUntilMs() []int64 {
+	if x != nil {
+		return x.CreditedUntilMs
+	}
+	return nil
+}
+
+func (x *StreamState) GetReportedServiceMs() int64 {
+	if x != nil {
+		return x.ReportedServiceMs
+	}
+	return 0
+}
+
 // Reservation lets a relay take a position back when its suspension or maintenance ends.
 type Reservation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -551,7 +941,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[5]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +953,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[5]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +966,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Reservation) GetRelayId() uint32 {
@@ -604,7 +994,7 @@ type EndedPeriod struct {
 
 func (x *EndedPeriod) Reset() {
 	*x = EndedPeriod{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[6]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +1006,7 @@ func (x *EndedPeriod) String() string {
 func (*EndedPeriod) ProtoMessage() {}
 
 func (x *EndedPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[6]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +1019,7 @@ func (x *EndedPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedPeriod.ProtoReflect.Descriptor instead.
 func (*EndedPeriod) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EndedPeriod) GetRelayId() uint32 {
@@ -660,7 +1050,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +1062,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +1075,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RequestRecord) GetKey() []byte {
@@ -727,7 +1117,7 @@ type UsedAllowance struct {
 
 func (x *UsedAllowance) Reset() {
 	*x = UsedAllowance{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +1129,7 @@ func (x *UsedAllowance) String() string {
 func (*UsedAllowance) ProtoMessage() {}
 
 func (x *UsedAllowance) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +1142,7 @@ func (x *UsedAllowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedAllowance.ProtoReflect.Descriptor instead.
 func (*UsedAllowance) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UsedAllowance) GetKey() []byte {
@@ -790,7 +1180,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +1192,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +1205,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotRecord) GetKind() isSnapshotRecord_Kind {
@@ -975,7 +1365,7 @@ type SnapshotPreamble struct {
 
 func (x *SnapshotPreamble) Reset() {
 	*x = SnapshotPreamble{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1377,7 @@ func (x *SnapshotPreamble) String() string {
 func (*SnapshotPreamble) ProtoMessage() {}
 
 func (x *SnapshotPreamble) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1390,7 @@ func (x *SnapshotPreamble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPreamble.ProtoReflect.Descriptor instead.
 func (*SnapshotPreamble) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotPreamble) GetFormatVersion() uint32 {
@@ -1021,7 +1411,7 @@ var File_streamjury_v1_state_snapshot_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xef\x03\n" +
+	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xee\x05\n" +
 	"\vStateHeader\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12$\n" +
 	"\x0elaunch_time_ms\x18\x02 \x01(\x03R\flaunchTimeMs\x12\x14\n" +
@@ -1039,7 +1429,42 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x11last_outage_at_ms\x18\v \x01(\x03R\x0elastOutageAtMs\x12\x1b\n" +
 	"\tpool_grew\x18\f \x01(\bR\bpoolGrew\x12\x1d\n" +
 	"\n" +
-	"move_count\x18\r \x01(\rR\tmoveCount\"\xbf\x04\n" +
+	"move_count\x18\r \x01(\rR\tmoveCount\x12#\n" +
+	"\rrules_version\x18\x0e \x01(\rR\frulesVersion\x12,\n" +
+	"\x12next_rules_version\x18\x0f \x01(\rR\x10nextRulesVersion\x12\x1b\n" +
+	"\tadmin_key\x18\x10 \x01(\fR\badminKey\x12N\n" +
+	"\x12unobserved_periods\x18\x11 \x03(\v2\x1f.streamjury.v1.UnobservedPeriodR\x11unobservedPeriods\x12=\n" +
+	"\fpending_draw\x18\x12 \x01(\v2\x1a.streamjury.v1.PendingDrawR\vpendingDraw\"`\n" +
+	"\x10UnobservedPeriod\x12-\n" +
+	"\x06period\x18\x01 \x01(\v2\x15.streamjury.v1.PeriodR\x06period\x12\x1d\n" +
+	"\n" +
+	"last_round\x18\x02 \x01(\x04R\tlastRound\"\xb5\x01\n" +
+	"\vPendingDraw\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12<\n" +
+	"\n" +
+	"candidates\x18\x02 \x03(\v2\x1c.streamjury.v1.DrawCandidateR\n" +
+	"candidates\x123\n" +
+	"\astreams\x18\x03 \x03(\v2\x19.streamjury.v1.DrawStreamR\astreams\x12\x1d\n" +
+	"\n" +
+	"move_limit\x18\x04 \x01(\x04R\tmoveLimit\"\xf6\x01\n" +
+	"\rDrawCandidate\x12\x19\n" +
+	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x14\n" +
+	"\x05stake\x18\x02 \x01(\x04R\x05stake\x12\x1a\n" +
+	"\bcapacity\x18\x03 \x01(\x04R\bcapacity\x12\x1f\n" +
+	"\vunder_audit\x18\x04 \x01(\bR\n" +
+	"underAudit\x12\x10\n" +
+	"\x03pay\x18\x05 \x01(\x04R\x03pay\x12>\n" +
+	"\x1breserved_subscription_count\x18\x06 \x01(\x04R\x19reservedSubscriptionCount\x12%\n" +
+	"\x0eposition_count\x18\a \x01(\x04R\rpositionCount\"\x96\x02\n" +
+	"\n" +
+	"DrawStream\x12\x1b\n" +
+	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12&\n" +
+	"\x0fmin_relay_stake\x18\x02 \x01(\x04R\rminRelayStake\x12\x1b\n" +
+	"\trelay_ids\x18\x03 \x03(\rR\brelayIds\x12%\n" +
+	"\x0eopen_positions\x18\x04 \x01(\x04R\ropenPositions\x12\x10\n" +
+	"\x03pay\x18\x05 \x01(\x04R\x03pay\x12-\n" +
+	"\x12subscription_count\x18\x06 \x01(\x04R\x11subscriptionCount\x12>\n" +
+	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\xe4\x04\n" +
 	"\n" +
 	"RelayState\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.streamjury.v1.RelayR\x06record\x12\x1d\n" +
@@ -1060,7 +1485,8 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x13absence_limit_round\x18\v \x01(\x04R\x11absenceLimitRound\x12/\n" +
 	"\aoutages\x18\f \x03(\v2\x15.streamjury.v1.OutageR\aoutages\x12!\n" +
 	"\fcourt_income\x18\r \x01(\x04R\vcourtIncome\x12\x18\n" +
-	"\aslashed\x18\x0e \x01(\bR\aslashed\"j\n" +
+	"\aslashed\x18\x0e \x01(\bR\aslashed\x12#\n" +
+	"\rrounding_loss\x18\x10 \x01(\x12R\froundingLoss\"j\n" +
 	"\x06Outage\x12\x1f\n" +
 	"\vstart_round\x18\x01 \x01(\x04R\n" +
 	"startRound\x12\x1b\n" +
@@ -1068,7 +1494,7 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\rstarted_at_ms\x18\x03 \x01(\x03R\vstartedAtMs\"I\n" +
 	"\x0eStreamPosition\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\rR\bposition\"\xb9\x02\n" +
+	"\bposition\x18\x02 \x01(\rR\bposition\"\xba\x03\n" +
 	"\vStreamState\x12-\n" +
 	"\x06record\x18\x01 \x01(\v2\x15.streamjury.v1.StreamR\x06record\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12#\n" +
@@ -1076,7 +1502,11 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\rended_periods\x18\x04 \x03(\v2\x1a.streamjury.v1.EndedPeriodR\fendedPeriods\x12#\n" +
 	"\rrate_reported\x18\x05 \x01(\bR\frateReported\x12\x18\n" +
 	"\astarved\x18\x06 \x01(\bR\astarved\x12>\n" +
-	"\freservations\x18\a \x03(\v2\x1a.streamjury.v1.ReservationR\freservations\"D\n" +
+	"\freservations\x18\a \x03(\v2\x1a.streamjury.v1.ReservationR\freservations\x12#\n" +
+	"\rrounding_gain\x18\b \x01(\x12R\froundingGain\x12*\n" +
+	"\x11credited_until_ms\x18\t \x03(\x03R\x0fcreditedUntilMs\x12.\n" +
+	"\x13reported_service_ms\x18\n" +
+	" \x01(\x03R\x11reportedServiceMs\"D\n" +
 	"\vReservation\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\rR\bposition\"A\n" +
@@ -1121,52 +1551,62 @@ func file_streamjury_v1_state_snapshot_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_state_snapshot_proto_rawDescData
 }
 
-var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_streamjury_v1_state_snapshot_proto_goTypes = []any{
 	(*StateHeader)(nil),          // 0: streamjury.v1.StateHeader
-	(*RelayState)(nil),           // 1: streamjury.v1.RelayState
-	(*Outage)(nil),               // 2: streamjury.v1.Outage
-	(*StreamPosition)(nil),       // 3: streamjury.v1.StreamPosition
-	(*StreamState)(nil),          // 4: streamjury.v1.StreamState
-	(*Reservation)(nil),          // 5: streamjury.v1.Reservation
-	(*EndedPeriod)(nil),          // 6: streamjury.v1.EndedPeriod
-	(*RequestRecord)(nil),        // 7: streamjury.v1.RequestRecord
-	(*UsedAllowance)(nil),        // 8: streamjury.v1.UsedAllowance
-	(*SnapshotRecord)(nil),       // 9: streamjury.v1.SnapshotRecord
-	(*SnapshotPreamble)(nil),     // 10: streamjury.v1.SnapshotPreamble
-	(*v1.LedgerMember)(nil),      // 11: streamjury.v1.LedgerMember
-	(*v1.Membership)(nil),        // 12: streamjury.v1.Membership
-	(*v1.Relay)(nil),             // 13: streamjury.v1.Relay
-	(*v1.Stream)(nil),            // 14: streamjury.v1.Stream
-	(*v1.TransactionResult)(nil), // 15: streamjury.v1.TransactionResult
-	(*v1.Account)(nil),           // 16: streamjury.v1.Account
-	(*v1.Sponsor)(nil),           // 17: streamjury.v1.Sponsor
-	(*v1.CourtSnapshot)(nil),     // 18: streamjury.v1.CourtSnapshot
+	(*UnobservedPeriod)(nil),     // 1: streamjury.v1.UnobservedPeriod
+	(*PendingDraw)(nil),          // 2: streamjury.v1.PendingDraw
+	(*DrawCandidate)(nil),        // 3: streamjury.v1.DrawCandidate
+	(*DrawStream)(nil),           // 4: streamjury.v1.DrawStream
+	(*RelayState)(nil),           // 5: streamjury.v1.RelayState
+	(*Outage)(nil),               // 6: streamjury.v1.Outage
+	(*StreamPosition)(nil),       // 7: streamjury.v1.StreamPosition
+	(*StreamState)(nil),          // 8: streamjury.v1.StreamState
+	(*Reservation)(nil),          // 9: streamjury.v1.Reservation
+	(*EndedPeriod)(nil),          // 10: streamjury.v1.EndedPeriod
+	(*RequestRecord)(nil),        // 11: streamjury.v1.RequestRecord
+	(*UsedAllowance)(nil),        // 12: streamjury.v1.UsedAllowance
+	(*SnapshotRecord)(nil),       // 13: streamjury.v1.SnapshotRecord
+	(*SnapshotPreamble)(nil),     // 14: streamjury.v1.SnapshotPreamble
+	(*v1.LedgerMember)(nil),      // 15: streamjury.v1.LedgerMember
+	(*v1.Membership)(nil),        // 16: streamjury.v1.Membership
+	(*v1.Period)(nil),            // 17: streamjury.v1.Period
+	(*v1.Relay)(nil),             // 18: streamjury.v1.Relay
+	(*v1.Stream)(nil),            // 19: streamjury.v1.Stream
+	(*v1.TransactionResult)(nil), // 20: streamjury.v1.TransactionResult
+	(*v1.Account)(nil),           // 21: streamjury.v1.Account
+	(*v1.Sponsor)(nil),           // 22: streamjury.v1.Sponsor
+	(*v1.CourtSnapshot)(nil),     // 23: streamjury.v1.CourtSnapshot
 }
 var file_streamjury_v1_state_snapshot_proto_depIdxs = []int32{
-	11, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
-	12, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
-	13, // 2: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
-	3,  // 3: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
-	2,  // 4: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
-	14, // 5: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
-	6,  // 6: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
-	5,  // 7: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
-	15, // 8: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
-	10, // 9: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
-	0,  // 10: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
-	16, // 11: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
-	8,  // 12: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
-	17, // 13: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
-	1,  // 14: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
-	4,  // 15: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
-	7,  // 16: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
-	18, // 17: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	15, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
+	16, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
+	1,  // 2: streamjury.v1.StateHeader.unobserved_periods:type_name -> streamjury.v1.UnobservedPeriod
+	2,  // 3: streamjury.v1.StateHeader.pending_draw:type_name -> streamjury.v1.PendingDraw
+	17, // 4: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
+	3,  // 5: streamjury.v1.PendingDraw.candidates:type_name -> streamjury.v1.DrawCandidate
+	4,  // 6: streamjury.v1.PendingDraw.streams:type_name -> streamjury.v1.DrawStream
+	18, // 7: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
+	7,  // 8: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
+	6,  // 9: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
+	19, // 10: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
+	10, // 11: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
+	9,  // 12: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
+	20, // 13: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
+	14, // 14: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
+	0,  // 15: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
+	21, // 16: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
+	12, // 17: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
+	22, // 18: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
+	5,  // 19: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
+	8,  // 20: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
+	11, // 21: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
+	23, // 22: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_state_snapshot_proto_init() }
@@ -1174,7 +1614,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 	if File_streamjury_v1_state_snapshot_proto != nil {
 		return
 	}
-	file_streamjury_v1_state_snapshot_proto_msgTypes[9].OneofWrappers = []any{
+	file_streamjury_v1_state_snapshot_proto_msgTypes[13].OneofWrappers = []any{
 		(*SnapshotRecord_Preamble)(nil),
 		(*SnapshotRecord_Header)(nil),
 		(*SnapshotRecord_Account)(nil),
@@ -1191,7 +1631,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_state_snapshot_proto_rawDesc), len(file_streamjury_v1_state_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
