@@ -26,7 +26,9 @@ type Charge int32
 
 const (
 	Charge_CHARGE_UNSPECIFIED Charge = 0
-	Charge_CHARGE_DROPPING    Charge = 1
+	// Undeclared relay faults: skipped or invalid batches.
+	Charge_CHARGE_DROPPING Charge = 1
+	// Downtime: declared gaps and stalls, and path faults.
 	Charge_CHARGE_UNAVAILABLE Charge = 2
 )
 
@@ -76,10 +78,11 @@ type Finding int32
 const (
 	Finding_FINDING_UNSPECIFIED Finding = 0
 	Finding_FINDING_INNOCENT    Finding = 1
-	Finding_FINDING_GUILTY      Finding = 2
-	// Unavailable now, for no longer than one permitted outage.
+	// Undeclared relay faults.
+	Finding_FINDING_GUILTY Finding = 2
+	// Downtime. Under rules 2 a jury's ballot states it in samples.downtime, and the ledger decides whether it is excused.
 	Finding_FINDING_UNAVAILABLE Finding = 3
-	// Unavailable for longer, or more often, than one permitted outage explains.
+	// Rules 1 only. Unavailable for longer, or more often, than one permitted outage explains.
 	Finding_FINDING_CHRONICALLY_UNAVAILABLE Finding = 4
 	Finding_FINDING_ABSTAIN                 Finding = 5
 )
@@ -131,6 +134,63 @@ func (Finding) EnumDescriptor() ([]byte, []int) {
 	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{1}
 }
 
+// PanelTask tells the jurors what to examine. It is unspecified under rules 1.
+type PanelTask int32
+
+const (
+	PanelTask_PANEL_TASK_UNSPECIFIED PanelTask = 0
+	// Sample the accused's streams, and vote on those samples alone, whatever the charge.
+	PanelTask_PANEL_TASK_SAMPLE PanelTask = 1
+	// Vote the charge of Panel.record, and repeat its downtime. The juror's own samples decide observed_loss.
+	PanelTask_PANEL_TASK_CONFIRM_RECORD PanelTask = 2
+	// The accused is absent or suspended. Attempt handshakes with its node key: vote innocent if the first ones complete,
+	// and otherwise vote the downtime once one completes or the deadline is near.
+	PanelTask_PANEL_TASK_CONNECT PanelTask = 3
+)
+
+// Enum value maps for PanelTask.
+var (
+	PanelTask_name = map[int32]string{
+		0: "PANEL_TASK_UNSPECIFIED",
+		1: "PANEL_TASK_SAMPLE",
+		2: "PANEL_TASK_CONFIRM_RECORD",
+		3: "PANEL_TASK_CONNECT",
+	}
+	PanelTask_value = map[string]int32{
+		"PANEL_TASK_UNSPECIFIED":    0,
+		"PANEL_TASK_SAMPLE":         1,
+		"PANEL_TASK_CONFIRM_RECORD": 2,
+		"PANEL_TASK_CONNECT":        3,
+	}
+)
+
+func (x PanelTask) Enum() *PanelTask {
+	p := new(PanelTask)
+	*p = x
+	return p
+}
+
+func (x PanelTask) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PanelTask) Descriptor() protoreflect.EnumDescriptor {
+	return file_streamjury_v1_court_proto_enumTypes[2].Descriptor()
+}
+
+func (PanelTask) Type() protoreflect.EnumType {
+	return &file_streamjury_v1_court_proto_enumTypes[2]
+}
+
+func (x PanelTask) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PanelTask.Descriptor instead.
+func (PanelTask) EnumDescriptor() ([]byte, []int) {
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{2}
+}
+
 type PanelKind int32
 
 const (
@@ -168,11 +228,11 @@ func (x PanelKind) String() string {
 }
 
 func (PanelKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_streamjury_v1_court_proto_enumTypes[2].Descriptor()
+	return file_streamjury_v1_court_proto_enumTypes[3].Descriptor()
 }
 
 func (PanelKind) Type() protoreflect.EnumType {
-	return &file_streamjury_v1_court_proto_enumTypes[2]
+	return &file_streamjury_v1_court_proto_enumTypes[3]
 }
 
 func (x PanelKind) Number() protoreflect.EnumNumber {
@@ -181,7 +241,7 @@ func (x PanelKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PanelKind.Descriptor instead.
 func (PanelKind) EnumDescriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{2}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{3}
 }
 
 // AdmissionClass orders waiting cases, first to last, and selects their share of the audit budget.
@@ -189,7 +249,7 @@ type AdmissionClass int32
 
 const (
 	AdmissionClass_ADMISSION_CLASS_UNSPECIFIED AdmissionClass = 0
-	// Sentinel evidence or the ledger's record of absence.
+	// A sentinel's record; under rules 1 also the ledger's record of absence.
 	AdmissionClass_ADMISSION_CLASS_EVIDENCE AdmissionClass = 1
 	// An earlier panel of the case confirmed the accusation or was undecided.
 	AdmissionClass_ADMISSION_CLASS_CONFIRMED AdmissionClass = 2
@@ -197,6 +257,10 @@ const (
 	AdmissionClass_ADMISSION_CLASS_BACKED AdmissionClass = 3
 	// Any other flag.
 	AdmissionClass_ADMISSION_CLASS_UNBACKED AdmissionClass = 4
+	// Rules 2. A sentinel saw path faults. It ranks after ADMISSION_CLASS_CONFIRMED.
+	AdmissionClass_ADMISSION_CLASS_SUSPECTED AdmissionClass = 5
+	// Rules 2. The ledger opened the case, and no panel has found a fault. It ranks after ADMISSION_CLASS_BACKED.
+	AdmissionClass_ADMISSION_CLASS_REVIEW AdmissionClass = 6
 )
 
 // Enum value maps for AdmissionClass.
@@ -207,6 +271,8 @@ var (
 		2: "ADMISSION_CLASS_CONFIRMED",
 		3: "ADMISSION_CLASS_BACKED",
 		4: "ADMISSION_CLASS_UNBACKED",
+		5: "ADMISSION_CLASS_SUSPECTED",
+		6: "ADMISSION_CLASS_REVIEW",
 	}
 	AdmissionClass_value = map[string]int32{
 		"ADMISSION_CLASS_UNSPECIFIED": 0,
@@ -214,6 +280,8 @@ var (
 		"ADMISSION_CLASS_CONFIRMED":   2,
 		"ADMISSION_CLASS_BACKED":      3,
 		"ADMISSION_CLASS_UNBACKED":    4,
+		"ADMISSION_CLASS_SUSPECTED":   5,
+		"ADMISSION_CLASS_REVIEW":      6,
 	}
 )
 
@@ -228,11 +296,11 @@ func (x AdmissionClass) String() string {
 }
 
 func (AdmissionClass) Descriptor() protoreflect.EnumDescriptor {
-	return file_streamjury_v1_court_proto_enumTypes[3].Descriptor()
+	return file_streamjury_v1_court_proto_enumTypes[4].Descriptor()
 }
 
 func (AdmissionClass) Type() protoreflect.EnumType {
-	return &file_streamjury_v1_court_proto_enumTypes[3]
+	return &file_streamjury_v1_court_proto_enumTypes[4]
 }
 
 func (x AdmissionClass) Number() protoreflect.EnumNumber {
@@ -241,7 +309,7 @@ func (x AdmissionClass) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AdmissionClass.Descriptor instead.
 func (AdmissionClass) EnumDescriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{3}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{4}
 }
 
 type CaseStatus int32
@@ -283,11 +351,11 @@ func (x CaseStatus) String() string {
 }
 
 func (CaseStatus) Descriptor() protoreflect.EnumDescriptor {
-	return file_streamjury_v1_court_proto_enumTypes[4].Descriptor()
+	return file_streamjury_v1_court_proto_enumTypes[5].Descriptor()
 }
 
 func (CaseStatus) Type() protoreflect.EnumType {
-	return &file_streamjury_v1_court_proto_enumTypes[4]
+	return &file_streamjury_v1_court_proto_enumTypes[5]
 }
 
 func (x CaseStatus) Number() protoreflect.EnumNumber {
@@ -296,7 +364,7 @@ func (x CaseStatus) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CaseStatus.Descriptor instead.
 func (CaseStatus) EnumDescriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{4}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{5}
 }
 
 type Verdict int32
@@ -306,11 +374,14 @@ const (
 	Verdict_VERDICT_ACQUITTED           Verdict = 1
 	Verdict_VERDICT_EJECTED_AND_SLASHED Verdict = 2
 	Verdict_VERDICT_EJECTED             Verdict = 3
-	Verdict_VERDICT_SUSPENDED           Verdict = 4
+	// The accused is down. It is off its streams and unpaid until it is reachable.
+	Verdict_VERDICT_SUSPENDED Verdict = 4
 	// The screening panel saw no loss.
 	Verdict_VERDICT_DISMISSED Verdict = 5
 	// Never admitted, or no panel reached a decision.
 	Verdict_VERDICT_EXPIRED Verdict = 6
+	// Rules 2. The accused loses the pay of its downtime. It is reachable, so it keeps its streams.
+	Verdict_VERDICT_UNPAID Verdict = 7
 )
 
 // Enum value maps for Verdict.
@@ -323,6 +394,7 @@ var (
 		4: "VERDICT_SUSPENDED",
 		5: "VERDICT_DISMISSED",
 		6: "VERDICT_EXPIRED",
+		7: "VERDICT_UNPAID",
 	}
 	Verdict_value = map[string]int32{
 		"VERDICT_UNSPECIFIED":         0,
@@ -332,6 +404,7 @@ var (
 		"VERDICT_SUSPENDED":           4,
 		"VERDICT_DISMISSED":           5,
 		"VERDICT_EXPIRED":             6,
+		"VERDICT_UNPAID":              7,
 	}
 )
 
@@ -346,11 +419,11 @@ func (x Verdict) String() string {
 }
 
 func (Verdict) Descriptor() protoreflect.EnumDescriptor {
-	return file_streamjury_v1_court_proto_enumTypes[5].Descriptor()
+	return file_streamjury_v1_court_proto_enumTypes[6].Descriptor()
 }
 
 func (Verdict) Type() protoreflect.EnumType {
-	return &file_streamjury_v1_court_proto_enumTypes[5]
+	return &file_streamjury_v1_court_proto_enumTypes[6]
 }
 
 func (x Verdict) Number() protoreflect.EnumNumber {
@@ -359,7 +432,59 @@ func (x Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict.Descriptor instead.
 func (Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{5}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{6}
+}
+
+// WithholdingCause is the source of a claim. Both describe the same loss, so the greater of their burns applies.
+type WithholdingCause int32
+
+const (
+	WithholdingCause_WITHHOLDING_CAUSE_UNSPECIFIED WithholdingCause = 0
+	// Receipts of billed subscriptions.
+	WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS WithholdingCause = 1
+	// Path faults that a sentinel proved.
+	WithholdingCause_WITHHOLDING_CAUSE_PATH_FAULTS WithholdingCause = 2
+)
+
+// Enum value maps for WithholdingCause.
+var (
+	WithholdingCause_name = map[int32]string{
+		0: "WITHHOLDING_CAUSE_UNSPECIFIED",
+		1: "WITHHOLDING_CAUSE_RECEIPTS",
+		2: "WITHHOLDING_CAUSE_PATH_FAULTS",
+	}
+	WithholdingCause_value = map[string]int32{
+		"WITHHOLDING_CAUSE_UNSPECIFIED": 0,
+		"WITHHOLDING_CAUSE_RECEIPTS":    1,
+		"WITHHOLDING_CAUSE_PATH_FAULTS": 2,
+	}
+)
+
+func (x WithholdingCause) Enum() *WithholdingCause {
+	p := new(WithholdingCause)
+	*p = x
+	return p
+}
+
+func (x WithholdingCause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WithholdingCause) Descriptor() protoreflect.EnumDescriptor {
+	return file_streamjury_v1_court_proto_enumTypes[7].Descriptor()
+}
+
+func (WithholdingCause) Type() protoreflect.EnumType {
+	return &file_streamjury_v1_court_proto_enumTypes[7]
+}
+
+func (x WithholdingCause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WithholdingCause.Descriptor instead.
+func (WithholdingCause) EnumDescriptor() ([]byte, []int) {
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{7}
 }
 
 // CourtParameters govern flags, juries and penalties.
@@ -576,11 +701,16 @@ func (x *FlagRelay) GetSamples() *SampleSummary {
 
 // SentinelRecord is a sponsor's first-hand evidence. It opens a case or joins the open one, ahead of the queue.
 // Signed by the sponsor's service key.
+//
+// Under rules 2 a record holds relay faults only: undeclared ones for CHARGE_DROPPING, and declared ones, with
+// samples.downtime, for CHARGE_UNAVAILABLE. The ledger rejects one whose log_evidence_millis is below the threshold.
 type SentinelRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AccusedId     uint32                 `protobuf:"varint,1,opt,name=accused_id,json=accusedId,proto3" json:"accused_id,omitempty"`
-	Charge        Charge                 `protobuf:"varint,2,opt,name=charge,proto3,enum=streamjury.v1.Charge" json:"charge,omitempty"`
-	Samples       *SampleSummary         `protobuf:"bytes,3,opt,name=samples,proto3" json:"samples,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AccusedId uint32                 `protobuf:"varint,1,opt,name=accused_id,json=accusedId,proto3" json:"accused_id,omitempty"`
+	Charge    Charge                 `protobuf:"varint,2,opt,name=charge,proto3,enum=streamjury.v1.Charge" json:"charge,omitempty"`
+	Samples   *SampleSummary         `protobuf:"bytes,3,opt,name=samples,proto3" json:"samples,omitempty"`
+	// Rules 2, with CHARGE_UNAVAILABLE. The samples count path faults, so they only open a case and are no evidence.
+	HasPathFaults bool `protobuf:"varint,4,opt,name=has_path_faults,json=hasPathFaults,proto3" json:"has_path_faults,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -636,6 +766,13 @@ func (x *SentinelRecord) GetSamples() *SampleSummary {
 	return nil
 }
 
+func (x *SentinelRecord) GetHasPathFaults() bool {
+	if x != nil {
+		return x.HasPathFaults
+	}
+	return false
+}
+
 // SampleSummary states what one auditor observed.
 type SampleSummary struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -648,12 +785,14 @@ type SampleSummary struct {
 	Commitment []byte `protobuf:"bytes,7,opt,name=commitment,proto3" json:"commitment,omitempty"`
 	// Audit messages that the samples cost. The rest of a juror's budget returns to the court.
 	MessageCount uint32 `protobuf:"varint,8,opt,name=message_count,json=messageCount,proto3" json:"message_count,omitempty"`
-	// Misses that the accused hid by stating a stale head on one connection. Jurors then cross-check every sample.
+	// Rules 1 only. Misses that the accused hid by stating a stale head on one connection.
 	ConcealedCount uint32 `protobuf:"varint,20,opt,name=concealed_count,json=concealedCount,proto3" json:"concealed_count,omitempty"`
 	// 1,000 times ln(1/p), where p bounds the probability that a relay with 1% loss causes these misses.
 	LogEvidenceMillis uint32 `protobuf:"varint,21,opt,name=log_evidence_millis,json=logEvidenceMillis,proto3" json:"log_evidence_millis,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Rules 2. Set when the samples prove more downtime than the loss allowance explains.
+	Downtime      *DowntimePeriod `protobuf:"bytes,22,opt,name=downtime,proto3" json:"downtime,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SampleSummary) Reset() {
@@ -749,6 +888,76 @@ func (x *SampleSummary) GetLogEvidenceMillis() uint32 {
 	return 0
 }
 
+func (x *SampleSummary) GetDowntime() *DowntimePeriod {
+	if x != nil {
+		return x.Downtime
+	}
+	return nil
+}
+
+// DowntimePeriod states that a relay was down for down_ms, somewhere from started_at_ms to ended_at_ms.
+type DowntimePeriod struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Network time. The interval covers every fault that the proof counts.
+	StartedAtMs int64 `protobuf:"varint,1,opt,name=started_at_ms,json=startedAtMs,proto3" json:"started_at_ms,omitempty"`
+	EndedAtMs   int64 `protobuf:"varint,2,opt,name=ended_at_ms,json=endedAtMs,proto3" json:"ended_at_ms,omitempty"`
+	// The interval's length times the share of its deliveries that failed. An auditor rounds this estimate down.
+	DownMs        int64 `protobuf:"varint,3,opt,name=down_ms,json=downMs,proto3" json:"down_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DowntimePeriod) Reset() {
+	*x = DowntimePeriod{}
+	mi := &file_streamjury_v1_court_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DowntimePeriod) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DowntimePeriod) ProtoMessage() {}
+
+func (x *DowntimePeriod) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_court_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DowntimePeriod.ProtoReflect.Descriptor instead.
+func (*DowntimePeriod) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DowntimePeriod) GetStartedAtMs() int64 {
+	if x != nil {
+		return x.StartedAtMs
+	}
+	return 0
+}
+
+func (x *DowntimePeriod) GetEndedAtMs() int64 {
+	if x != nil {
+		return x.EndedAtMs
+	}
+	return 0
+}
+
+func (x *DowntimePeriod) GetDownMs() int64 {
+	if x != nil {
+		return x.DownMs
+	}
+	return 0
+}
+
 // CastVote votes all of the signer's seats on one panel. Signed by a node key.
 type CastVote struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -756,15 +965,17 @@ type CastVote struct {
 	PanelIndex uint32                 `protobuf:"varint,2,opt,name=panel_index,json=panelIndex,proto3" json:"panel_index,omitempty"`
 	Finding    Finding                `protobuf:"varint,3,opt,name=finding,proto3,enum=streamjury.v1.Finding" json:"finding,omitempty"`
 	// True when the juror observed loss first-hand. A slash needs a majority of such seats.
-	ObservedLoss  bool           `protobuf:"varint,4,opt,name=observed_loss,json=observedLoss,proto3" json:"observed_loss,omitempty"`
-	Samples       *SampleSummary `protobuf:"bytes,5,opt,name=samples,proto3" json:"samples,omitempty"`
+	ObservedLoss bool           `protobuf:"varint,4,opt,name=observed_loss,json=observedLoss,proto3" json:"observed_loss,omitempty"`
+	Samples      *SampleSummary `protobuf:"bytes,5,opt,name=samples,proto3" json:"samples,omitempty"`
+	// Rules 2, with FINDING_UNAVAILABLE. The juror's last attempts completed no handshake with the accused.
+	IsUnreachable bool `protobuf:"varint,6,opt,name=is_unreachable,json=isUnreachable,proto3" json:"is_unreachable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CastVote) Reset() {
 	*x = CastVote{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[4]
+	mi := &file_streamjury_v1_court_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +987,7 @@ func (x *CastVote) String() string {
 func (*CastVote) ProtoMessage() {}
 
 func (x *CastVote) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[4]
+	mi := &file_streamjury_v1_court_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +1000,7 @@ func (x *CastVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CastVote.ProtoReflect.Descriptor instead.
 func (*CastVote) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{4}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CastVote) GetCaseId() uint64 {
@@ -827,6 +1038,13 @@ func (x *CastVote) GetSamples() *SampleSummary {
 	return nil
 }
 
+func (x *CastVote) GetIsUnreachable() bool {
+	if x != nil {
+		return x.IsUnreachable
+	}
+	return false
+}
+
 // Panel is one draw of seats for a case.
 type Panel struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -846,13 +1064,21 @@ type Panel struct {
 	Votes             []*Vote `protobuf:"bytes,10,rep,name=votes,proto3" json:"votes,omitempty"`
 	// The class of the audit budget that pays for this panel.
 	AdmissionClass AdmissionClass `protobuf:"varint,11,opt,name=admission_class,json=admissionClass,proto3,enum=streamjury.v1.AdmissionClass" json:"admission_class,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The remaining fields belong to rules 2.
+	Task PanelTask `protobuf:"varint,12,opt,name=task,proto3,enum=streamjury.v1.PanelTask" json:"task,omitempty"`
+	// Set for PANEL_TASK_CONFIRM_RECORD.
+	Record *SentinelEvidence `protobuf:"bytes,13,opt,name=record,proto3" json:"record,omitempty"`
+	// True when the accused was absent or off its streams during PANEL_TASK_SAMPLE. The panel can convict but not acquit.
+	IsInterrupted bool `protobuf:"varint,14,opt,name=is_interrupted,json=isInterrupted,proto3" json:"is_interrupted,omitempty"`
+	// The downtime that a majority of the seats proved; set when the panel ends.
+	Downtime      *DowntimePeriod `protobuf:"bytes,15,opt,name=downtime,proto3" json:"downtime,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Panel) Reset() {
 	*x = Panel{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[5]
+	mi := &file_streamjury_v1_court_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +1090,7 @@ func (x *Panel) String() string {
 func (*Panel) ProtoMessage() {}
 
 func (x *Panel) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[5]
+	mi := &file_streamjury_v1_court_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +1103,7 @@ func (x *Panel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Panel.ProtoReflect.Descriptor instead.
 func (*Panel) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{5}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Panel) GetKind() PanelKind {
@@ -957,20 +1183,50 @@ func (x *Panel) GetAdmissionClass() AdmissionClass {
 	return AdmissionClass_ADMISSION_CLASS_UNSPECIFIED
 }
 
+func (x *Panel) GetTask() PanelTask {
+	if x != nil {
+		return x.Task
+	}
+	return PanelTask_PANEL_TASK_UNSPECIFIED
+}
+
+func (x *Panel) GetRecord() *SentinelEvidence {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *Panel) GetIsInterrupted() bool {
+	if x != nil {
+		return x.IsInterrupted
+	}
+	return false
+}
+
+func (x *Panel) GetDowntime() *DowntimePeriod {
+	if x != nil {
+		return x.Downtime
+	}
+	return nil
+}
+
 // Vote is a recorded CastVote.
 type Vote struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	JurorId       uint32                 `protobuf:"varint,1,opt,name=juror_id,json=jurorId,proto3" json:"juror_id,omitempty"`
-	SeatCount     uint32                 `protobuf:"varint,2,opt,name=seat_count,json=seatCount,proto3" json:"seat_count,omitempty"`
-	Ballot        *CastVote              `protobuf:"bytes,3,opt,name=ballot,proto3" json:"ballot,omitempty"`
-	CastAtMs      int64                  `protobuf:"varint,4,opt,name=cast_at_ms,json=castAtMs,proto3" json:"cast_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	JurorId   uint32                 `protobuf:"varint,1,opt,name=juror_id,json=jurorId,proto3" json:"juror_id,omitempty"`
+	SeatCount uint32                 `protobuf:"varint,2,opt,name=seat_count,json=seatCount,proto3" json:"seat_count,omitempty"`
+	Ballot    *CastVote              `protobuf:"bytes,3,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	CastAtMs  int64                  `protobuf:"varint,4,opt,name=cast_at_ms,json=castAtMs,proto3" json:"cast_at_ms,omitempty"`
+	// Rules 2. The ballot's downtime and Case.prior_downtime exceed what is excused, so its seats count toward an ejection.
+	ExceedsExcusedDowntime bool `protobuf:"varint,5,opt,name=exceeds_excused_downtime,json=exceedsExcusedDowntime,proto3" json:"exceeds_excused_downtime,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[6]
+	mi := &file_streamjury_v1_court_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1238,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[6]
+	mi := &file_streamjury_v1_court_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1251,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Vote) GetJurorId() uint32 {
@@ -1026,6 +1282,13 @@ func (x *Vote) GetCastAtMs() int64 {
 	return 0
 }
 
+func (x *Vote) GetExceedsExcusedDowntime() bool {
+	if x != nil {
+		return x.ExceedsExcusedDowntime
+	}
+	return false
+}
+
 // Flag is a recorded FlagRelay.
 type Flag struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1041,7 +1304,7 @@ type Flag struct {
 
 func (x *Flag) Reset() {
 	*x = Flag{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[7]
+	mi := &file_streamjury_v1_court_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1316,7 @@ func (x *Flag) String() string {
 func (*Flag) ProtoMessage() {}
 
 func (x *Flag) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[7]
+	mi := &file_streamjury_v1_court_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1329,7 @@ func (x *Flag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flag.ProtoReflect.Descriptor instead.
 func (*Flag) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Flag) GetFlaggerId() uint32 {
@@ -1106,17 +1369,19 @@ func (x *Flag) GetWeight() uint64 {
 
 // SentinelEvidence is a recorded SentinelRecord.
 type SentinelEvidence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SponsorId     uint32                 `protobuf:"varint,1,opt,name=sponsor_id,json=sponsorId,proto3" json:"sponsor_id,omitempty"`
-	FiledAtMs     int64                  `protobuf:"varint,2,opt,name=filed_at_ms,json=filedAtMs,proto3" json:"filed_at_ms,omitempty"`
-	Record        *SentinelRecord        `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	SponsorId uint32                 `protobuf:"varint,1,opt,name=sponsor_id,json=sponsorId,proto3" json:"sponsor_id,omitempty"`
+	FiledAtMs int64                  `protobuf:"varint,2,opt,name=filed_at_ms,json=filedAtMs,proto3" json:"filed_at_ms,omitempty"`
+	Record    *SentinelRecord        `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	// Rules 2. True once a jury has ended on this record.
+	IsHeard       bool `protobuf:"varint,4,opt,name=is_heard,json=isHeard,proto3" json:"is_heard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SentinelEvidence) Reset() {
 	*x = SentinelEvidence{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[8]
+	mi := &file_streamjury_v1_court_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1393,7 @@ func (x *SentinelEvidence) String() string {
 func (*SentinelEvidence) ProtoMessage() {}
 
 func (x *SentinelEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[8]
+	mi := &file_streamjury_v1_court_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1406,7 @@ func (x *SentinelEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SentinelEvidence.ProtoReflect.Descriptor instead.
 func (*SentinelEvidence) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SentinelEvidence) GetSponsorId() uint32 {
@@ -1165,6 +1430,13 @@ func (x *SentinelEvidence) GetRecord() *SentinelRecord {
 	return nil
 }
 
+func (x *SentinelEvidence) GetIsHeard() bool {
+	if x != nil {
+		return x.IsHeard
+	}
+	return false
+}
+
 // Case is one proceeding against one relay.
 type Case struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1182,9 +1454,9 @@ type Case struct {
 	Verdict        Verdict `protobuf:"varint,10,opt,name=verdict,proto3,enum=streamjury.v1.Verdict" json:"verdict,omitempty"`
 	ClosedAtMs     int64   `protobuf:"varint,11,opt,name=closed_at_ms,json=closedAtMs,proto3" json:"closed_at_ms,omitempty"`
 	SlashedAmount  uint64  `protobuf:"varint,12,opt,name=slashed_amount,json=slashedAmount,proto3" json:"slashed_amount,omitempty"`
-	// The ledger's own record of the accused's absence; set when it exceeds one permitted outage.
+	// The ledger's own record of the accused's absence; it opens a case and, under rules 2, is no evidence.
 	AbsenceEvidence *AbsenceEvidence `protobuf:"bytes,13,opt,name=absence_evidence,json=absenceEvidence,proto3" json:"absence_evidence,omitempty"`
-	// Recent verdicts that suspended the accused, and the time of the oldest one.
+	// Rules 1 only. Recent verdicts that suspended the accused, and the time of the oldest one.
 	PriorSuspensionCount uint32 `protobuf:"varint,14,opt,name=prior_suspension_count,json=priorSuspensionCount,proto3" json:"prior_suspension_count,omitempty"`
 	FirstSuspensionAtMs  int64  `protobuf:"varint,15,opt,name=first_suspension_at_ms,json=firstSuspensionAtMs,proto3" json:"first_suspension_at_ms,omitempty"`
 	// The panel that a waiting case needs, and the time since which it has waited.
@@ -1195,13 +1467,23 @@ type Case struct {
 	SharedOutage bool `protobuf:"varint,19,opt,name=shared_outage,json=sharedOutage,proto3" json:"shared_outage,omitempty"`
 	// The accused's bond, which every ejection forfeits.
 	ForfeitedBond uint64 `protobuf:"varint,20,opt,name=forfeited_bond,json=forfeitedBond,proto3" json:"forfeited_bond,omitempty"`
+	// The rules that decide the case; 0 means rules 1, which has none of the remaining fields.
+	RulesVersion uint32 `protobuf:"varint,21,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	// The downtime that earlier juries proved in the last three epochs, oldest first.
+	PriorDowntime []*DowntimePeriod `protobuf:"bytes,22,rep,name=prior_downtime,json=priorDowntime,proto3" json:"prior_downtime,omitempty"`
+	// Set when the ledger opened this case to continue another: after downtime, or with an accusation left unheard.
+	PreviousCaseId uint64 `protobuf:"varint,23,opt,name=previous_case_id,json=previousCaseId,proto3" json:"previous_case_id,omitempty"`
+	// The held pay that the ejection burned.
+	ForfeitedPay uint64 `protobuf:"varint,24,opt,name=forfeited_pay,json=forfeitedPay,proto3" json:"forfeited_pay,omitempty"`
+	// The round since which the case has waited. Waiting counts rounds, so a ledger outage expires no case.
+	QueuedRound   uint64 `protobuf:"varint,25,opt,name=queued_round,json=queuedRound,proto3" json:"queued_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Case) Reset() {
 	*x = Case{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[9]
+	mi := &file_streamjury_v1_court_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1495,7 @@ func (x *Case) String() string {
 func (*Case) ProtoMessage() {}
 
 func (x *Case) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[9]
+	mi := &file_streamjury_v1_court_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1508,7 @@ func (x *Case) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Case.ProtoReflect.Descriptor instead.
 func (*Case) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Case) GetId() uint64 {
@@ -1369,6 +1651,41 @@ func (x *Case) GetForfeitedBond() uint64 {
 	return 0
 }
 
+func (x *Case) GetRulesVersion() uint32 {
+	if x != nil {
+		return x.RulesVersion
+	}
+	return 0
+}
+
+func (x *Case) GetPriorDowntime() []*DowntimePeriod {
+	if x != nil {
+		return x.PriorDowntime
+	}
+	return nil
+}
+
+func (x *Case) GetPreviousCaseId() uint64 {
+	if x != nil {
+		return x.PreviousCaseId
+	}
+	return 0
+}
+
+func (x *Case) GetForfeitedPay() uint64 {
+	if x != nil {
+		return x.ForfeitedPay
+	}
+	return 0
+}
+
+func (x *Case) GetQueuedRound() uint64 {
+	if x != nil {
+		return x.QueuedRound
+	}
+	return 0
+}
+
 // AbsenceEvidence states the absence that the ledger recorded, shared outages excluded.
 type AbsenceEvidence struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1381,7 +1698,7 @@ type AbsenceEvidence struct {
 
 func (x *AbsenceEvidence) Reset() {
 	*x = AbsenceEvidence{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[10]
+	mi := &file_streamjury_v1_court_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1710,7 @@ func (x *AbsenceEvidence) String() string {
 func (*AbsenceEvidence) ProtoMessage() {}
 
 func (x *AbsenceEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[10]
+	mi := &file_streamjury_v1_court_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1723,7 @@ func (x *AbsenceEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbsenceEvidence.ProtoReflect.Descriptor instead.
 func (*AbsenceEvidence) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AbsenceEvidence) GetFirstAbsentAtMs() int64 {
@@ -1439,16 +1756,19 @@ type CourtSnapshot struct {
 	Treasury    uint64                 `protobuf:"varint,4,opt,name=treasury,proto3" json:"treasury,omitempty"`
 	OpenCases   []*Case                `protobuf:"bytes,5,rep,name=open_cases,json=openCases,proto3" json:"open_cases,omitempty"`
 	// The current membership, and earlier ones that a pending draw names.
-	Memberships   []*Membership    `protobuf:"bytes,6,rep,name=memberships,proto3" json:"memberships,omitempty"`
-	Records       []*CourtRecord   `protobuf:"bytes,7,rep,name=records,proto3" json:"records,omitempty"`
-	Spending      []*AuditSpending `protobuf:"bytes,8,rep,name=spending,proto3" json:"spending,omitempty"`
+	Memberships []*Membership  `protobuf:"bytes,6,rep,name=memberships,proto3" json:"memberships,omitempty"`
+	Records     []*CourtRecord `protobuf:"bytes,7,rep,name=records,proto3" json:"records,omitempty"`
+	// Rules 1 only.
+	Spending []*AuditSpending `protobuf:"bytes,8,rep,name=spending,proto3" json:"spending,omitempty"`
+	// Rules 2 only.
+	PanelBudget   *PanelBudget `protobuf:"bytes,9,opt,name=panel_budget,json=panelBudget,proto3" json:"panel_budget,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CourtSnapshot) Reset() {
 	*x = CourtSnapshot{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[11]
+	mi := &file_streamjury_v1_court_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1780,7 @@ func (x *CourtSnapshot) String() string {
 func (*CourtSnapshot) ProtoMessage() {}
 
 func (x *CourtSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[11]
+	mi := &file_streamjury_v1_court_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1793,7 @@ func (x *CourtSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CourtSnapshot.ProtoReflect.Descriptor instead.
 func (*CourtSnapshot) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CourtSnapshot) GetTimeMs() int64 {
@@ -1532,6 +1852,13 @@ func (x *CourtSnapshot) GetSpending() []*AuditSpending {
 	return nil
 }
 
+func (x *CourtSnapshot) GetPanelBudget() *PanelBudget {
+	if x != nil {
+		return x.PanelBudget
+	}
+	return nil
+}
+
 // CourtRecord is one relay's recent history as a flagger and as an accused.
 type CourtRecord struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1542,13 +1869,15 @@ type CourtRecord struct {
 	// Times of recent cases that a panel closed without an ejection, and of those that suspended the relay.
 	CaseTimesMs       []int64 `protobuf:"varint,4,rep,packed,name=case_times_ms,json=caseTimesMs,proto3" json:"case_times_ms,omitempty"`
 	SuspensionTimesMs []int64 `protobuf:"varint,5,rep,packed,name=suspension_times_ms,json=suspensionTimesMs,proto3" json:"suspension_times_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Rules 2. The downtime that juries proved in the last three epochs, oldest first.
+	Downtime      []*DowntimePeriod `protobuf:"bytes,6,rep,name=downtime,proto3" json:"downtime,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CourtRecord) Reset() {
 	*x = CourtRecord{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[12]
+	mi := &file_streamjury_v1_court_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1889,7 @@ func (x *CourtRecord) String() string {
 func (*CourtRecord) ProtoMessage() {}
 
 func (x *CourtRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[12]
+	mi := &file_streamjury_v1_court_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1902,7 @@ func (x *CourtRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CourtRecord.ProtoReflect.Descriptor instead.
 func (*CourtRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CourtRecord) GetRelayId() uint32 {
@@ -1611,6 +1940,68 @@ func (x *CourtRecord) GetSuspensionTimesMs() []int64 {
 	return nil
 }
 
+func (x *CourtRecord) GetDowntime() []*DowntimePeriod {
+	if x != nil {
+		return x.Downtime
+	}
+	return nil
+}
+
+// PanelBudget is the token bucket that pays for panels under rules 2.
+type PanelBudget struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The spent part of the bucket, in billionths of its capacity.
+	SpentBillionths uint64 `protobuf:"varint,1,opt,name=spent_billionths,json=spentBillionths,proto3" json:"spent_billionths,omitempty"`
+	// The first round in which ADMISSION_CLASS_UNBACKED may get another panel.
+	NextUnbackedRound uint64 `protobuf:"varint,2,opt,name=next_unbacked_round,json=nextUnbackedRound,proto3" json:"next_unbacked_round,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *PanelBudget) Reset() {
+	*x = PanelBudget{}
+	mi := &file_streamjury_v1_court_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PanelBudget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PanelBudget) ProtoMessage() {}
+
+func (x *PanelBudget) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_court_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PanelBudget.ProtoReflect.Descriptor instead.
+func (*PanelBudget) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PanelBudget) GetSpentBillionths() uint64 {
+	if x != nil {
+		return x.SpentBillionths
+	}
+	return 0
+}
+
+func (x *PanelBudget) GetNextUnbackedRound() uint64 {
+	if x != nil {
+		return x.NextUnbackedRound
+	}
+	return 0
+}
+
 // AuditSpending is the audit messages of the panels that ended in one interval, by admission class.
 type AuditSpending struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1622,7 +2013,7 @@ type AuditSpending struct {
 
 func (x *AuditSpending) Reset() {
 	*x = AuditSpending{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[13]
+	mi := &file_streamjury_v1_court_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +2025,7 @@ func (x *AuditSpending) String() string {
 func (*AuditSpending) ProtoMessage() {}
 
 func (x *AuditSpending) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[13]
+	mi := &file_streamjury_v1_court_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +2038,7 @@ func (x *AuditSpending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditSpending.ProtoReflect.Descriptor instead.
 func (*AuditSpending) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AuditSpending) GetIntervalEndMs() int64 {
@@ -1676,7 +2067,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[14]
+	mi := &file_streamjury_v1_court_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +2079,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[14]
+	mi := &file_streamjury_v1_court_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +2092,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Membership) GetEpoch() uint64 {
@@ -1723,6 +2114,552 @@ func (x *Membership) GetStakes() []uint64 {
 		return x.Stakes
 	}
 	return nil
+}
+
+// WithholdPay burns pay that relays earned from the signer's sponsor in one of the last two settled epochs. Signed by
+// the service key. The amounts of different batches add up. Rules 2.
+type WithholdPay struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Random and nonzero. A batch that the sponsor has already submitted for this epoch succeeds without effect.
+	BatchId uint64           `protobuf:"fixed64,2,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
+	Cause   WithholdingCause `protobuf:"varint,3,opt,name=cause,proto3,enum=streamjury.v1.WithholdingCause" json:"cause,omitempty"`
+	// 1 to 1,000, by ascending relay_id. A relay that earned nothing from the sponsor in the epoch is skipped.
+	Claims        []*WithholdingClaim `protobuf:"bytes,4,rep,name=claims,proto3" json:"claims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithholdPay) Reset() {
+	*x = WithholdPay{}
+	mi := &file_streamjury_v1_court_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithholdPay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithholdPay) ProtoMessage() {}
+
+func (x *WithholdPay) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_court_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithholdPay.ProtoReflect.Descriptor instead.
+func (*WithholdPay) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *WithholdPay) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *WithholdPay) GetBatchId() uint64 {
+	if x != nil {
+		return x.BatchId
+	}
+	return 0
+}
+
+func (x *WithholdPay) GetCause() WithholdingCause {
+	if x != nil {
+		return x.Cause
+	}
+	return WithholdingCause_WITHHOLDING_CAUSE_UNSPECIFIED
+}
+
+func (x *WithholdPay) GetClaims() []*WithholdingClaim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+// WithholdingClaim burns loss_amount, plus what outage_amount exceeds the pay already lost to downtime by, less 5% of
+// the relay's pay from the sponsor in the epoch, and at most that pay.
+type WithholdingClaim struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RelayId uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	// Pay for loss outside excused outages, already multiplied by five.
+	LossAmount uint64 `protobuf:"varint,2,opt,name=loss_amount,json=lossAmount,proto3" json:"loss_amount,omitempty"`
+	// Pay for the time of excused outages, counted once.
+	OutageAmount uint64 `protobuf:"varint,3,opt,name=outage_amount,json=outageAmount,proto3" json:"outage_amount,omitempty"`
+	// Receipts, or failed samples for WITHHOLDING_CAUSE_PATH_FAULTS.
+	ReceiptCount  uint32 `protobuf:"varint,4,opt,name=receipt_count,json=receiptCount,proto3" json:"receipt_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithholdingClaim) Reset() {
+	*x = WithholdingClaim{}
+	mi := &file_streamjury_v1_court_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithholdingClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithholdingClaim) ProtoMessage() {}
+
+func (x *WithholdingClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_court_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithholdingClaim.ProtoReflect.Descriptor instead.
+func (*WithholdingClaim) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *WithholdingClaim) GetRelayId() uint32 {
+	if x != nil {
+		return x.RelayId
+	}
+	return 0
+}
+
+func (x *WithholdingClaim) GetLossAmount() uint64 {
+	if x != nil {
+		return x.LossAmount
+	}
+	return 0
+}
+
+func (x *WithholdingClaim) GetOutageAmount() uint64 {
+	if x != nil {
+		return x.OutageAmount
+	}
+	return 0
+}
+
+func (x *WithholdingClaim) GetReceiptCount() uint32 {
+	if x != nil {
+		return x.ReceiptCount
+	}
+	return 0
+}
+
+// PayDeduction is settled pay that was burned from a relay's held pay, by a sponsor's claim or by a verdict on downtime.
+type PayDeduction struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RelayId uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	// The epoch in which the pay was earned.
+	Epoch  uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Amount uint64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	TimeMs int64  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// Set for a claim. The claim is the sum of the sponsor's batches with this cause so far.
+	SponsorId uint32            `protobuf:"varint,5,opt,name=sponsor_id,json=sponsorId,proto3" json:"sponsor_id,omitempty"`
+	Cause     WithholdingCause  `protobuf:"varint,6,opt,name=cause,proto3,enum=streamjury.v1.WithholdingCause" json:"cause,omitempty"`
+	Claim     *WithholdingClaim `protobuf:"bytes,7,opt,name=claim,proto3" json:"claim,omitempty"`
+	// Set for a verdict.
+	CaseId        uint64 `protobuf:"varint,8,opt,name=case_id,json=caseId,proto3" json:"case_id,omitempty"`
+	DownMs        int64  `protobuf:"varint,9,opt,name=down_ms,json=downMs,proto3" json:"down_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayDeduction) Reset() {
+	*x = PayDeduction{}
+	mi := &file_streamjury_v1_court_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayDeduction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayDeduction) ProtoMessage() {}
+
+func (x *PayDeduction) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_court_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayDeduction.ProtoReflect.Descriptor instead.
+func (*PayDeduction) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *PayDeduction) GetRelayId() uint32 {
+	if x != nil {
+		return x.RelayId
+	}
+	return 0
+}
+
+func (x *PayDeduction) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *PayDeduction) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *PayDeduction) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *PayDeduction) GetSponsorId() uint32 {
+	if x != nil {
+		return x.SponsorId
+	}
+	return 0
+}
+
+func (x *PayDeduction) GetCause() WithholdingCause {
+	if x != nil {
+		return x.Cause
+	}
+	return WithholdingCause_WITHHOLDING_CAUSE_UNSPECIFIED
+}
+
+func (x *PayDeduction) GetClaim() *WithholdingClaim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *PayDeduction) GetCaseId() uint64 {
+	if x != nil {
+		return x.CaseId
+	}
+	return 0
+}
+
+func (x *PayDeduction) GetDownMs() int64 {
+	if x != nil {
+		return x.DownMs
+	}
+	return 0
+}
+
+// ReportDeliveryQuality publishes what a sentinel saw in one of the last two settled epochs. It moves no money and is
+// no evidence. Signed by the service key. A later report of the same sponsor, epoch and relay replaces the earlier. Rules 2.
+type ReportDeliveryQuality struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// 1 to 1,000, by ascending relay_id.
+	Relays        []*DeliveryQuality `protobuf:"bytes,2,rep,name=relays,proto3" json:"relays,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportDeliveryQuality) Reset() {
+	*x = ReportDeliveryQuality{}
+	mi := &file_streamjury_v1_court_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportDeliveryQuality) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportDeliveryQuality) ProtoMessage() {}
+
+func (x *ReportDeliveryQuality) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_court_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportDeliveryQuality.ProtoReflect.Descriptor instead.
+func (*ReportDeliveryQuality) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ReportDeliveryQuality) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ReportDeliveryQuality) GetRelays() []*DeliveryQuality {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
+// DeliveryQuality describes one relay in one epoch.
+type DeliveryQuality struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	RelayId           uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	SampleCount       uint32                 `protobuf:"varint,2,opt,name=sample_count,json=sampleCount,proto3" json:"sample_count,omitempty"`
+	FailedSampleCount uint32                 `protobuf:"varint,3,opt,name=failed_sample_count,json=failedSampleCount,proto3" json:"failed_sample_count,omitempty"`
+	// Subscribers' loss reports.
+	ComplaintCount uint32 `protobuf:"varint,4,opt,name=complaint_count,json=complaintCount,proto3" json:"complaint_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DeliveryQuality) Reset() {
+	*x = DeliveryQuality{}
+	mi := &file_streamjury_v1_court_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeliveryQuality) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeliveryQuality) ProtoMessage() {}
+
+func (x *DeliveryQuality) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_court_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeliveryQuality.ProtoReflect.Descriptor instead.
+func (*DeliveryQuality) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *DeliveryQuality) GetRelayId() uint32 {
+	if x != nil {
+		return x.RelayId
+	}
+	return 0
+}
+
+func (x *DeliveryQuality) GetSampleCount() uint32 {
+	if x != nil {
+		return x.SampleCount
+	}
+	return 0
+}
+
+func (x *DeliveryQuality) GetFailedSampleCount() uint32 {
+	if x != nil {
+		return x.FailedSampleCount
+	}
+	return 0
+}
+
+func (x *DeliveryQuality) GetComplaintCount() uint32 {
+	if x != nil {
+		return x.ComplaintCount
+	}
+	return 0
+}
+
+// CourtEvent is an outcome of rules 2 that belongs to no single case.
+type CourtEvent struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Deductions []*PayDeduction        `protobuf:"bytes,1,rep,name=deductions,proto3" json:"deductions,omitempty"`
+	// An accepted report, and the sponsor that filed it.
+	DeliveryQuality *ReportDeliveryQuality `protobuf:"bytes,2,opt,name=delivery_quality,json=deliveryQuality,proto3" json:"delivery_quality,omitempty"`
+	SponsorId       uint32                 `protobuf:"varint,3,opt,name=sponsor_id,json=sponsorId,proto3" json:"sponsor_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *CourtEvent) Reset() {
+	*x = CourtEvent{}
+	mi := &file_streamjury_v1_court_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CourtEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CourtEvent) ProtoMessage() {}
+
+func (x *CourtEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_court_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CourtEvent.ProtoReflect.Descriptor instead.
+func (*CourtEvent) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *CourtEvent) GetDeductions() []*PayDeduction {
+	if x != nil {
+		return x.Deductions
+	}
+	return nil
+}
+
+func (x *CourtEvent) GetDeliveryQuality() *ReportDeliveryQuality {
+	if x != nil {
+		return x.DeliveryQuality
+	}
+	return nil
+}
+
+func (x *CourtEvent) GetSponsorId() uint32 {
+	if x != nil {
+		return x.SponsorId
+	}
+	return 0
+}
+
+// RelayPenalties is the part of a relay's record that the court maintains under rules 2.
+type RelayPenalties struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The most recent deductions, oldest first, with one element for each epoch and cause. Events have all of them.
+	Deductions []*PayDeduction `protobuf:"bytes,1,rep,name=deductions,proto3" json:"deductions,omitempty"`
+	// Sum of all deductions.
+	DeductedPay uint64 `protobuf:"varint,2,opt,name=deducted_pay,json=deductedPay,proto3" json:"deducted_pay,omitempty"`
+	// Flag deposits that were taken from the stake. Pay restores them before it is released, and until then they still
+	// count toward a minimum stake.
+	ForfeitedDeposits uint64 `protobuf:"varint,3,opt,name=forfeited_deposits,json=forfeitedDeposits,proto3" json:"forfeited_deposits,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *RelayPenalties) Reset() {
+	*x = RelayPenalties{}
+	mi := &file_streamjury_v1_court_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayPenalties) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayPenalties) ProtoMessage() {}
+
+func (x *RelayPenalties) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_court_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayPenalties.ProtoReflect.Descriptor instead.
+func (*RelayPenalties) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RelayPenalties) GetDeductions() []*PayDeduction {
+	if x != nil {
+		return x.Deductions
+	}
+	return nil
+}
+
+func (x *RelayPenalties) GetDeductedPay() uint64 {
+	if x != nil {
+		return x.DeductedPay
+	}
+	return 0
+}
+
+func (x *RelayPenalties) GetForfeitedDeposits() uint64 {
+	if x != nil {
+		return x.ForfeitedDeposits
+	}
+	return 0
+}
+
+// RelayCourtState is the part of a relay's state that the court maintains under rules 2. It is no API.
+type RelayCourtState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayCourtState) Reset() {
+	*x = RelayCourtState{}
+	mi := &file_streamjury_v1_court_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayCourtState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayCourtState) ProtoMessage() {}
+
+func (x *RelayCourtState) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_court_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayCourtState.ProtoReflect.Descriptor instead.
+func (*RelayCourtState) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{24}
 }
 
 var File_streamjury_v1_court_proto protoreflect.FileDescriptor
@@ -1750,12 +2687,13 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\n" +
 	"accused_id\x18\x01 \x01(\rR\taccusedId\x12-\n" +
 	"\x06charge\x18\x02 \x01(\x0e2\x15.streamjury.v1.ChargeR\x06charge\x126\n" +
-	"\asamples\x18\x03 \x01(\v2\x1c.streamjury.v1.SampleSummaryR\asamples\"\x96\x01\n" +
+	"\asamples\x18\x03 \x01(\v2\x1c.streamjury.v1.SampleSummaryR\asamples\"\xbe\x01\n" +
 	"\x0eSentinelRecord\x12\x1d\n" +
 	"\n" +
 	"accused_id\x18\x01 \x01(\rR\taccusedId\x12-\n" +
 	"\x06charge\x18\x02 \x01(\x0e2\x15.streamjury.v1.ChargeR\x06charge\x126\n" +
-	"\asamples\x18\x03 \x01(\v2\x1c.streamjury.v1.SampleSummaryR\asamples\"\xe0\x02\n" +
+	"\asamples\x18\x03 \x01(\v2\x1c.streamjury.v1.SampleSummaryR\asamples\x12&\n" +
+	"\x0fhas_path_faults\x18\x04 \x01(\bR\rhasPathFaults\"\x9b\x03\n" +
 	"\rSampleSummary\x12\"\n" +
 	"\rstarted_at_ms\x18\x01 \x01(\x03R\vstartedAtMs\x12\x1e\n" +
 	"\vended_at_ms\x18\x02 \x01(\x03R\tendedAtMs\x12!\n" +
@@ -1768,14 +2706,20 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"commitment\x12#\n" +
 	"\rmessage_count\x18\b \x01(\rR\fmessageCount\x12'\n" +
 	"\x0fconcealed_count\x18\x14 \x01(\rR\x0econcealedCount\x12.\n" +
-	"\x13log_evidence_millis\x18\x15 \x01(\rR\x11logEvidenceMillis\"\xd3\x01\n" +
+	"\x13log_evidence_millis\x18\x15 \x01(\rR\x11logEvidenceMillis\x129\n" +
+	"\bdowntime\x18\x16 \x01(\v2\x1d.streamjury.v1.DowntimePeriodR\bdowntime\"m\n" +
+	"\x0eDowntimePeriod\x12\"\n" +
+	"\rstarted_at_ms\x18\x01 \x01(\x03R\vstartedAtMs\x12\x1e\n" +
+	"\vended_at_ms\x18\x02 \x01(\x03R\tendedAtMs\x12\x17\n" +
+	"\adown_ms\x18\x03 \x01(\x03R\x06downMs\"\xfa\x01\n" +
 	"\bCastVote\x12\x17\n" +
 	"\acase_id\x18\x01 \x01(\x04R\x06caseId\x12\x1f\n" +
 	"\vpanel_index\x18\x02 \x01(\rR\n" +
 	"panelIndex\x120\n" +
 	"\afinding\x18\x03 \x01(\x0e2\x16.streamjury.v1.FindingR\afinding\x12#\n" +
 	"\robserved_loss\x18\x04 \x01(\bR\fobservedLoss\x126\n" +
-	"\asamples\x18\x05 \x01(\v2\x1c.streamjury.v1.SampleSummaryR\asamples\"\xcc\x03\n" +
+	"\asamples\x18\x05 \x01(\v2\x1c.streamjury.v1.SampleSummaryR\asamples\x12%\n" +
+	"\x0eis_unreachable\x18\x06 \x01(\bR\risUnreachable\"\x95\x05\n" +
 	"\x05Panel\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.streamjury.v1.PanelKindR\x04kind\x12!\n" +
 	"\fbeacon_round\x18\x02 \x01(\x04R\vbeaconRound\x12\x1e\n" +
@@ -1790,14 +2734,19 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x13seat_message_budget\x18\t \x01(\rR\x11seatMessageBudget\x12)\n" +
 	"\x05votes\x18\n" +
 	" \x03(\v2\x13.streamjury.v1.VoteR\x05votes\x12F\n" +
-	"\x0fadmission_class\x18\v \x01(\x0e2\x1d.streamjury.v1.AdmissionClassR\x0eadmissionClass\"\x8f\x01\n" +
+	"\x0fadmission_class\x18\v \x01(\x0e2\x1d.streamjury.v1.AdmissionClassR\x0eadmissionClass\x12,\n" +
+	"\x04task\x18\f \x01(\x0e2\x18.streamjury.v1.PanelTaskR\x04task\x127\n" +
+	"\x06record\x18\r \x01(\v2\x1f.streamjury.v1.SentinelEvidenceR\x06record\x12%\n" +
+	"\x0eis_interrupted\x18\x0e \x01(\bR\risInterrupted\x129\n" +
+	"\bdowntime\x18\x0f \x01(\v2\x1d.streamjury.v1.DowntimePeriodR\bdowntime\"\xc9\x01\n" +
 	"\x04Vote\x12\x19\n" +
 	"\bjuror_id\x18\x01 \x01(\rR\ajurorId\x12\x1d\n" +
 	"\n" +
 	"seat_count\x18\x02 \x01(\rR\tseatCount\x12/\n" +
 	"\x06ballot\x18\x03 \x01(\v2\x17.streamjury.v1.CastVoteR\x06ballot\x12\x1c\n" +
 	"\n" +
-	"cast_at_ms\x18\x04 \x01(\x03R\bcastAtMs\"\xb1\x01\n" +
+	"cast_at_ms\x18\x04 \x01(\x03R\bcastAtMs\x128\n" +
+	"\x18exceeds_excused_downtime\x18\x05 \x01(\bR\x16exceedsExcusedDowntime\"\xb1\x01\n" +
 	"\x04Flag\x12\x1d\n" +
 	"\n" +
 	"flagger_id\x18\x01 \x01(\rR\tflaggerId\x12\x18\n" +
@@ -1806,12 +2755,13 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\n" +
 	"accusation\x18\x04 \x01(\v2\x18.streamjury.v1.FlagRelayR\n" +
 	"accusation\x12\x16\n" +
-	"\x06weight\x18\x05 \x01(\x04R\x06weight\"\x88\x01\n" +
+	"\x06weight\x18\x05 \x01(\x04R\x06weight\"\xa3\x01\n" +
 	"\x10SentinelEvidence\x12\x1d\n" +
 	"\n" +
 	"sponsor_id\x18\x01 \x01(\rR\tsponsorId\x12\x1e\n" +
 	"\vfiled_at_ms\x18\x02 \x01(\x03R\tfiledAtMs\x125\n" +
-	"\x06record\x18\x03 \x01(\v2\x1d.streamjury.v1.SentinelRecordR\x06record\"\x8e\a\n" +
+	"\x06record\x18\x03 \x01(\v2\x1d.streamjury.v1.SentinelRecordR\x06record\x12\x19\n" +
+	"\bis_heard\x18\x04 \x01(\bR\aisHeard\"\xeb\b\n" +
 	"\x04Case\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1837,11 +2787,16 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"queuedAtMs\x12!\n" +
 	"\fredraw_count\x18\x12 \x01(\rR\vredrawCount\x12#\n" +
 	"\rshared_outage\x18\x13 \x01(\bR\fsharedOutage\x12%\n" +
-	"\x0eforfeited_bond\x18\x14 \x01(\x04R\rforfeitedBond\"\x86\x01\n" +
+	"\x0eforfeited_bond\x18\x14 \x01(\x04R\rforfeitedBond\x12#\n" +
+	"\rrules_version\x18\x15 \x01(\rR\frulesVersion\x12D\n" +
+	"\x0eprior_downtime\x18\x16 \x03(\v2\x1d.streamjury.v1.DowntimePeriodR\rpriorDowntime\x12(\n" +
+	"\x10previous_case_id\x18\x17 \x01(\x04R\x0epreviousCaseId\x12#\n" +
+	"\rforfeited_pay\x18\x18 \x01(\x04R\fforfeitedPay\x12!\n" +
+	"\fqueued_round\x18\x19 \x01(\x04R\vqueuedRound\"\x86\x01\n" +
 	"\x0fAbsenceEvidence\x12+\n" +
 	"\x12first_absent_at_ms\x18\x01 \x01(\x03R\x0ffirstAbsentAtMs\x12)\n" +
 	"\x11last_absent_at_ms\x18\x02 \x01(\x03R\x0elastAbsentAtMs\x12\x1b\n" +
-	"\tabsent_ms\x18\x03 \x01(\x03R\babsentMs\"\xea\x02\n" +
+	"\tabsent_ms\x18\x03 \x01(\x03R\babsentMs\"\xa9\x03\n" +
 	"\rCourtSnapshot\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12!\n" +
 	"\fsealed_round\x18\x02 \x01(\x04R\vsealedRound\x12 \n" +
@@ -1852,13 +2807,18 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"open_cases\x18\x05 \x03(\v2\x13.streamjury.v1.CaseR\topenCases\x12;\n" +
 	"\vmemberships\x18\x06 \x03(\v2\x19.streamjury.v1.MembershipR\vmemberships\x124\n" +
 	"\arecords\x18\a \x03(\v2\x1a.streamjury.v1.CourtRecordR\arecords\x128\n" +
-	"\bspending\x18\b \x03(\v2\x1c.streamjury.v1.AuditSpendingR\bspending\"\xce\x01\n" +
+	"\bspending\x18\b \x03(\v2\x1c.streamjury.v1.AuditSpendingR\bspending\x12=\n" +
+	"\fpanel_budget\x18\t \x01(\v2\x1a.streamjury.v1.PanelBudgetR\vpanelBudget\"\x89\x02\n" +
 	"\vCourtRecord\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12#\n" +
 	"\rpenalty_count\x18\x02 \x01(\rR\fpenaltyCount\x12+\n" +
 	"\x12last_penalty_at_ms\x18\x03 \x01(\x03R\x0flastPenaltyAtMs\x12\"\n" +
 	"\rcase_times_ms\x18\x04 \x03(\x03R\vcaseTimesMs\x12.\n" +
-	"\x13suspension_times_ms\x18\x05 \x03(\x03R\x11suspensionTimesMs\"^\n" +
+	"\x13suspension_times_ms\x18\x05 \x03(\x03R\x11suspensionTimesMs\x129\n" +
+	"\bdowntime\x18\x06 \x03(\v2\x1d.streamjury.v1.DowntimePeriodR\bdowntime\"h\n" +
+	"\vPanelBudget\x12)\n" +
+	"\x10spent_billionths\x18\x01 \x01(\x04R\x0fspentBillionths\x12.\n" +
+	"\x13next_unbacked_round\x18\x02 \x01(\x04R\x11nextUnbackedRound\"^\n" +
 	"\rAuditSpending\x12&\n" +
 	"\x0finterval_end_ms\x18\x01 \x01(\x03R\rintervalEndMs\x12%\n" +
 	"\x0emessage_counts\x18\x02 \x03(\x04R\rmessageCounts\"W\n" +
@@ -1866,7 +2826,52 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"Membership\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\trelay_ids\x18\x02 \x03(\rR\brelayIds\x12\x16\n" +
-	"\x06stakes\x18\x03 \x03(\x04R\x06stakes*M\n" +
+	"\x06stakes\x18\x03 \x03(\x04R\x06stakes\"\xae\x01\n" +
+	"\vWithholdPay\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
+	"\bbatch_id\x18\x02 \x01(\x06R\abatchId\x125\n" +
+	"\x05cause\x18\x03 \x01(\x0e2\x1f.streamjury.v1.WithholdingCauseR\x05cause\x127\n" +
+	"\x06claims\x18\x04 \x03(\v2\x1f.streamjury.v1.WithholdingClaimR\x06claims\"\x98\x01\n" +
+	"\x10WithholdingClaim\x12\x19\n" +
+	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x1f\n" +
+	"\vloss_amount\x18\x02 \x01(\x04R\n" +
+	"lossAmount\x12#\n" +
+	"\routage_amount\x18\x03 \x01(\x04R\foutageAmount\x12#\n" +
+	"\rreceipt_count\x18\x04 \x01(\rR\freceiptCount\"\xaf\x02\n" +
+	"\fPayDeduction\x12\x19\n" +
+	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x04R\x06amount\x12\x17\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x1d\n" +
+	"\n" +
+	"sponsor_id\x18\x05 \x01(\rR\tsponsorId\x125\n" +
+	"\x05cause\x18\x06 \x01(\x0e2\x1f.streamjury.v1.WithholdingCauseR\x05cause\x125\n" +
+	"\x05claim\x18\a \x01(\v2\x1f.streamjury.v1.WithholdingClaimR\x05claim\x12\x17\n" +
+	"\acase_id\x18\b \x01(\x04R\x06caseId\x12\x17\n" +
+	"\adown_ms\x18\t \x01(\x03R\x06downMs\"e\n" +
+	"\x15ReportDeliveryQuality\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x126\n" +
+	"\x06relays\x18\x02 \x03(\v2\x1e.streamjury.v1.DeliveryQualityR\x06relays\"\xa8\x01\n" +
+	"\x0fDeliveryQuality\x12\x19\n" +
+	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12!\n" +
+	"\fsample_count\x18\x02 \x01(\rR\vsampleCount\x12.\n" +
+	"\x13failed_sample_count\x18\x03 \x01(\rR\x11failedSampleCount\x12'\n" +
+	"\x0fcomplaint_count\x18\x04 \x01(\rR\x0ecomplaintCount\"\xb9\x01\n" +
+	"\n" +
+	"CourtEvent\x12;\n" +
+	"\n" +
+	"deductions\x18\x01 \x03(\v2\x1b.streamjury.v1.PayDeductionR\n" +
+	"deductions\x12O\n" +
+	"\x10delivery_quality\x18\x02 \x01(\v2$.streamjury.v1.ReportDeliveryQualityR\x0fdeliveryQuality\x12\x1d\n" +
+	"\n" +
+	"sponsor_id\x18\x03 \x01(\rR\tsponsorId\"\x9f\x01\n" +
+	"\x0eRelayPenalties\x12;\n" +
+	"\n" +
+	"deductions\x18\x01 \x03(\v2\x1b.streamjury.v1.PayDeductionR\n" +
+	"deductions\x12!\n" +
+	"\fdeducted_pay\x18\x02 \x01(\x04R\vdeductedPay\x12-\n" +
+	"\x12forfeited_deposits\x18\x03 \x01(\x04R\x11forfeitedDeposits\"\x11\n" +
+	"\x0fRelayCourtState*M\n" +
 	"\x06Charge\x12\x16\n" +
 	"\x12CHARGE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCHARGE_DROPPING\x10\x01\x12\x16\n" +
@@ -1877,25 +2882,32 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x0eFINDING_GUILTY\x10\x02\x12\x17\n" +
 	"\x13FINDING_UNAVAILABLE\x10\x03\x12#\n" +
 	"\x1fFINDING_CHRONICALLY_UNAVAILABLE\x10\x04\x12\x13\n" +
-	"\x0fFINDING_ABSTAIN\x10\x05*x\n" +
+	"\x0fFINDING_ABSTAIN\x10\x05*u\n" +
+	"\tPanelTask\x12\x1a\n" +
+	"\x16PANEL_TASK_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11PANEL_TASK_SAMPLE\x10\x01\x12\x1d\n" +
+	"\x19PANEL_TASK_CONFIRM_RECORD\x10\x02\x12\x16\n" +
+	"\x12PANEL_TASK_CONNECT\x10\x03*x\n" +
 	"\tPanelKind\x12\x1a\n" +
 	"\x16PANEL_KIND_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14PANEL_KIND_SCREENING\x10\x01\x12\x19\n" +
 	"\x15PANEL_KIND_FIRST_JURY\x10\x02\x12\x1a\n" +
-	"\x16PANEL_KIND_SECOND_JURY\x10\x03*\xa8\x01\n" +
+	"\x16PANEL_KIND_SECOND_JURY\x10\x03*\xe3\x01\n" +
 	"\x0eAdmissionClass\x12\x1f\n" +
 	"\x1bADMISSION_CLASS_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18ADMISSION_CLASS_EVIDENCE\x10\x01\x12\x1d\n" +
 	"\x19ADMISSION_CLASS_CONFIRMED\x10\x02\x12\x1a\n" +
 	"\x16ADMISSION_CLASS_BACKED\x10\x03\x12\x1c\n" +
-	"\x18ADMISSION_CLASS_UNBACKED\x10\x04*\x8b\x01\n" +
+	"\x18ADMISSION_CLASS_UNBACKED\x10\x04\x12\x1d\n" +
+	"\x19ADMISSION_CLASS_SUSPECTED\x10\x05\x12\x1a\n" +
+	"\x16ADMISSION_CLASS_REVIEW\x10\x06*\x8b\x01\n" +
 	"\n" +
 	"CaseStatus\x12\x1b\n" +
 	"\x17CASE_STATUS_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13CASE_STATUS_WAITING\x10\x01\x12\x17\n" +
 	"\x13CASE_STATUS_DRAWING\x10\x02\x12\x16\n" +
 	"\x12CASE_STATUS_VOTING\x10\x03\x12\x16\n" +
-	"\x12CASE_STATUS_CLOSED\x10\x04*\xb2\x01\n" +
+	"\x12CASE_STATUS_CLOSED\x10\x04*\xc6\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11VERDICT_ACQUITTED\x10\x01\x12\x1f\n" +
@@ -1903,7 +2915,12 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x0fVERDICT_EJECTED\x10\x03\x12\x15\n" +
 	"\x11VERDICT_SUSPENDED\x10\x04\x12\x15\n" +
 	"\x11VERDICT_DISMISSED\x10\x05\x12\x13\n" +
-	"\x0fVERDICT_EXPIRED\x10\x06B/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
+	"\x0fVERDICT_EXPIRED\x10\x06\x12\x12\n" +
+	"\x0eVERDICT_UNPAID\x10\a*x\n" +
+	"\x10WithholdingCause\x12!\n" +
+	"\x1dWITHHOLDING_CAUSE_UNSPECIFIED\x10\x00\x12\x1e\n" +
+	"\x1aWITHHOLDING_CAUSE_RECEIPTS\x10\x01\x12!\n" +
+	"\x1dWITHHOLDING_CAUSE_PATH_FAULTS\x10\x02B/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
 
 var (
 	file_streamjury_v1_court_proto_rawDescOnce sync.Once
@@ -1917,61 +2934,88 @@ func file_streamjury_v1_court_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_court_proto_rawDescData
 }
 
-var file_streamjury_v1_court_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_streamjury_v1_court_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_streamjury_v1_court_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_streamjury_v1_court_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_streamjury_v1_court_proto_goTypes = []any{
-	(Charge)(0),              // 0: streamjury.v1.Charge
-	(Finding)(0),             // 1: streamjury.v1.Finding
-	(PanelKind)(0),           // 2: streamjury.v1.PanelKind
-	(AdmissionClass)(0),      // 3: streamjury.v1.AdmissionClass
-	(CaseStatus)(0),          // 4: streamjury.v1.CaseStatus
-	(Verdict)(0),             // 5: streamjury.v1.Verdict
-	(*CourtParameters)(nil),  // 6: streamjury.v1.CourtParameters
-	(*FlagRelay)(nil),        // 7: streamjury.v1.FlagRelay
-	(*SentinelRecord)(nil),   // 8: streamjury.v1.SentinelRecord
-	(*SampleSummary)(nil),    // 9: streamjury.v1.SampleSummary
-	(*CastVote)(nil),         // 10: streamjury.v1.CastVote
-	(*Panel)(nil),            // 11: streamjury.v1.Panel
-	(*Vote)(nil),             // 12: streamjury.v1.Vote
-	(*Flag)(nil),             // 13: streamjury.v1.Flag
-	(*SentinelEvidence)(nil), // 14: streamjury.v1.SentinelEvidence
-	(*Case)(nil),             // 15: streamjury.v1.Case
-	(*AbsenceEvidence)(nil),  // 16: streamjury.v1.AbsenceEvidence
-	(*CourtSnapshot)(nil),    // 17: streamjury.v1.CourtSnapshot
-	(*CourtRecord)(nil),      // 18: streamjury.v1.CourtRecord
-	(*AuditSpending)(nil),    // 19: streamjury.v1.AuditSpending
-	(*Membership)(nil),       // 20: streamjury.v1.Membership
+	(Charge)(0),                   // 0: streamjury.v1.Charge
+	(Finding)(0),                  // 1: streamjury.v1.Finding
+	(PanelTask)(0),                // 2: streamjury.v1.PanelTask
+	(PanelKind)(0),                // 3: streamjury.v1.PanelKind
+	(AdmissionClass)(0),           // 4: streamjury.v1.AdmissionClass
+	(CaseStatus)(0),               // 5: streamjury.v1.CaseStatus
+	(Verdict)(0),                  // 6: streamjury.v1.Verdict
+	(WithholdingCause)(0),         // 7: streamjury.v1.WithholdingCause
+	(*CourtParameters)(nil),       // 8: streamjury.v1.CourtParameters
+	(*FlagRelay)(nil),             // 9: streamjury.v1.FlagRelay
+	(*SentinelRecord)(nil),        // 10: streamjury.v1.SentinelRecord
+	(*SampleSummary)(nil),         // 11: streamjury.v1.SampleSummary
+	(*DowntimePeriod)(nil),        // 12: streamjury.v1.DowntimePeriod
+	(*CastVote)(nil),              // 13: streamjury.v1.CastVote
+	(*Panel)(nil),                 // 14: streamjury.v1.Panel
+	(*Vote)(nil),                  // 15: streamjury.v1.Vote
+	(*Flag)(nil),                  // 16: streamjury.v1.Flag
+	(*SentinelEvidence)(nil),      // 17: streamjury.v1.SentinelEvidence
+	(*Case)(nil),                  // 18: streamjury.v1.Case
+	(*AbsenceEvidence)(nil),       // 19: streamjury.v1.AbsenceEvidence
+	(*CourtSnapshot)(nil),         // 20: streamjury.v1.CourtSnapshot
+	(*CourtRecord)(nil),           // 21: streamjury.v1.CourtRecord
+	(*PanelBudget)(nil),           // 22: streamjury.v1.PanelBudget
+	(*AuditSpending)(nil),         // 23: streamjury.v1.AuditSpending
+	(*Membership)(nil),            // 24: streamjury.v1.Membership
+	(*WithholdPay)(nil),           // 25: streamjury.v1.WithholdPay
+	(*WithholdingClaim)(nil),      // 26: streamjury.v1.WithholdingClaim
+	(*PayDeduction)(nil),          // 27: streamjury.v1.PayDeduction
+	(*ReportDeliveryQuality)(nil), // 28: streamjury.v1.ReportDeliveryQuality
+	(*DeliveryQuality)(nil),       // 29: streamjury.v1.DeliveryQuality
+	(*CourtEvent)(nil),            // 30: streamjury.v1.CourtEvent
+	(*RelayPenalties)(nil),        // 31: streamjury.v1.RelayPenalties
+	(*RelayCourtState)(nil),       // 32: streamjury.v1.RelayCourtState
 }
 var file_streamjury_v1_court_proto_depIdxs = []int32{
 	0,  // 0: streamjury.v1.FlagRelay.charge:type_name -> streamjury.v1.Charge
-	9,  // 1: streamjury.v1.FlagRelay.samples:type_name -> streamjury.v1.SampleSummary
+	11, // 1: streamjury.v1.FlagRelay.samples:type_name -> streamjury.v1.SampleSummary
 	0,  // 2: streamjury.v1.SentinelRecord.charge:type_name -> streamjury.v1.Charge
-	9,  // 3: streamjury.v1.SentinelRecord.samples:type_name -> streamjury.v1.SampleSummary
-	1,  // 4: streamjury.v1.CastVote.finding:type_name -> streamjury.v1.Finding
-	9,  // 5: streamjury.v1.CastVote.samples:type_name -> streamjury.v1.SampleSummary
-	2,  // 6: streamjury.v1.Panel.kind:type_name -> streamjury.v1.PanelKind
-	12, // 7: streamjury.v1.Panel.votes:type_name -> streamjury.v1.Vote
-	3,  // 8: streamjury.v1.Panel.admission_class:type_name -> streamjury.v1.AdmissionClass
-	10, // 9: streamjury.v1.Vote.ballot:type_name -> streamjury.v1.CastVote
-	7,  // 10: streamjury.v1.Flag.accusation:type_name -> streamjury.v1.FlagRelay
-	8,  // 11: streamjury.v1.SentinelEvidence.record:type_name -> streamjury.v1.SentinelRecord
-	0,  // 12: streamjury.v1.Case.charge:type_name -> streamjury.v1.Charge
-	4,  // 13: streamjury.v1.Case.status:type_name -> streamjury.v1.CaseStatus
-	13, // 14: streamjury.v1.Case.flags:type_name -> streamjury.v1.Flag
-	14, // 15: streamjury.v1.Case.sentinel_evidence:type_name -> streamjury.v1.SentinelEvidence
-	11, // 16: streamjury.v1.Case.panels:type_name -> streamjury.v1.Panel
-	5,  // 17: streamjury.v1.Case.verdict:type_name -> streamjury.v1.Verdict
-	16, // 18: streamjury.v1.Case.absence_evidence:type_name -> streamjury.v1.AbsenceEvidence
-	2,  // 19: streamjury.v1.Case.next_panel_kind:type_name -> streamjury.v1.PanelKind
-	15, // 20: streamjury.v1.CourtSnapshot.open_cases:type_name -> streamjury.v1.Case
-	20, // 21: streamjury.v1.CourtSnapshot.memberships:type_name -> streamjury.v1.Membership
-	18, // 22: streamjury.v1.CourtSnapshot.records:type_name -> streamjury.v1.CourtRecord
-	19, // 23: streamjury.v1.CourtSnapshot.spending:type_name -> streamjury.v1.AuditSpending
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	11, // 3: streamjury.v1.SentinelRecord.samples:type_name -> streamjury.v1.SampleSummary
+	12, // 4: streamjury.v1.SampleSummary.downtime:type_name -> streamjury.v1.DowntimePeriod
+	1,  // 5: streamjury.v1.CastVote.finding:type_name -> streamjury.v1.Finding
+	11, // 6: streamjury.v1.CastVote.samples:type_name -> streamjury.v1.SampleSummary
+	3,  // 7: streamjury.v1.Panel.kind:type_name -> streamjury.v1.PanelKind
+	15, // 8: streamjury.v1.Panel.votes:type_name -> streamjury.v1.Vote
+	4,  // 9: streamjury.v1.Panel.admission_class:type_name -> streamjury.v1.AdmissionClass
+	2,  // 10: streamjury.v1.Panel.task:type_name -> streamjury.v1.PanelTask
+	17, // 11: streamjury.v1.Panel.record:type_name -> streamjury.v1.SentinelEvidence
+	12, // 12: streamjury.v1.Panel.downtime:type_name -> streamjury.v1.DowntimePeriod
+	13, // 13: streamjury.v1.Vote.ballot:type_name -> streamjury.v1.CastVote
+	9,  // 14: streamjury.v1.Flag.accusation:type_name -> streamjury.v1.FlagRelay
+	10, // 15: streamjury.v1.SentinelEvidence.record:type_name -> streamjury.v1.SentinelRecord
+	0,  // 16: streamjury.v1.Case.charge:type_name -> streamjury.v1.Charge
+	5,  // 17: streamjury.v1.Case.status:type_name -> streamjury.v1.CaseStatus
+	16, // 18: streamjury.v1.Case.flags:type_name -> streamjury.v1.Flag
+	17, // 19: streamjury.v1.Case.sentinel_evidence:type_name -> streamjury.v1.SentinelEvidence
+	14, // 20: streamjury.v1.Case.panels:type_name -> streamjury.v1.Panel
+	6,  // 21: streamjury.v1.Case.verdict:type_name -> streamjury.v1.Verdict
+	19, // 22: streamjury.v1.Case.absence_evidence:type_name -> streamjury.v1.AbsenceEvidence
+	3,  // 23: streamjury.v1.Case.next_panel_kind:type_name -> streamjury.v1.PanelKind
+	12, // 24: streamjury.v1.Case.prior_downtime:type_name -> streamjury.v1.DowntimePeriod
+	18, // 25: streamjury.v1.CourtSnapshot.open_cases:type_name -> streamjury.v1.Case
+	24, // 26: streamjury.v1.CourtSnapshot.memberships:type_name -> streamjury.v1.Membership
+	21, // 27: streamjury.v1.CourtSnapshot.records:type_name -> streamjury.v1.CourtRecord
+	23, // 28: streamjury.v1.CourtSnapshot.spending:type_name -> streamjury.v1.AuditSpending
+	22, // 29: streamjury.v1.CourtSnapshot.panel_budget:type_name -> streamjury.v1.PanelBudget
+	12, // 30: streamjury.v1.CourtRecord.downtime:type_name -> streamjury.v1.DowntimePeriod
+	7,  // 31: streamjury.v1.WithholdPay.cause:type_name -> streamjury.v1.WithholdingCause
+	26, // 32: streamjury.v1.WithholdPay.claims:type_name -> streamjury.v1.WithholdingClaim
+	7,  // 33: streamjury.v1.PayDeduction.cause:type_name -> streamjury.v1.WithholdingCause
+	26, // 34: streamjury.v1.PayDeduction.claim:type_name -> streamjury.v1.WithholdingClaim
+	29, // 35: streamjury.v1.ReportDeliveryQuality.relays:type_name -> streamjury.v1.DeliveryQuality
+	27, // 36: streamjury.v1.CourtEvent.deductions:type_name -> streamjury.v1.PayDeduction
+	28, // 37: streamjury.v1.CourtEvent.delivery_quality:type_name -> streamjury.v1.ReportDeliveryQuality
+	27, // 38: streamjury.v1.RelayPenalties.deductions:type_name -> streamjury.v1.PayDeduction
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_court_proto_init() }
@@ -1984,8 +3028,8 @@ func file_streamjury_v1_court_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_court_proto_rawDesc), len(file_streamjury_v1_court_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   15,
+			NumEnums:      8,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

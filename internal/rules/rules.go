@@ -1,0 +1,60 @@
+// Package rules defines the tolerances, windows and bounds that the ledger and the audit share under rules version 2.
+// The ledger replays its history with these values, so a change to one that it reads needs a new rules version.
+package rules
+
+import "time"
+
+// The promises.
+const (
+	// AllowedLossPercent is the loss in any window of one epoch that never ejects a relay (P2).
+	AllowedLossPercent = 1
+	// EjectedLossPercent is the loss over WindowEpochs that ejects a relay (P3).
+	EjectedLossPercent = 10
+	// AllowedLoss and EjectedLoss are the same values as fractions.
+	AllowedLoss = AllowedLossPercent / 100.0
+	EjectedLoss = EjectedLossPercent / 100.0
+	// WindowEpochs is the period over which loss, downtime and audit traffic are judged.
+	WindowEpochs = 3
+	// ColludingStakePercent is the largest share of stake that may collude. An outage of more stake must include
+	// honest relays, and ejects nobody.
+	ColludingStakePercent = 15
+)
+
+// The strength of evidence.
+const (
+	// RecordThreshold is the e-value of a sentinel's record: a tenth of the error that P2 allows for one case.
+	RecordThreshold = 1e7
+	// RecordLogEvidenceMillis is 1,000 ln(RecordThreshold), rounded down. The ledger rejects a weaker record.
+	RecordLogEvidenceMillis = 16_118
+)
+
+// Withholding.
+const (
+	// WithholdingMultiplier is the pay that a subscription withholds for each unit of pay that its loss stands for.
+	WithholdingMultiplier = 5
+	// WithholdingDeductiblePercent is the share of a relay's pay that the allowed loss can withhold. It is not burned.
+	WithholdingDeductiblePercent = WithholdingMultiplier * AllowedLossPercent
+	// ReportEpochs is the number of settled epochs for which the ledger accepts WithholdPay and ReportDeliveryQuality.
+	ReportEpochs = 2
+	// MaxReportedRelays bounds the relays in one of those transactions.
+	MaxReportedRelays = 1000
+)
+
+// reconnectionTime is the part of any outage that does not scale with the epoch: process start and reconnection.
+const reconnectionTime = 5 * time.Second
+
+// GetExcusedOutage returns the length of the one outage that is excused in WindowEpochs. An honest outage lasts up to
+// an epoch; the further quarter absorbs the error of the jurors' estimates.
+func GetExcusedOutage(epochLength time.Duration) time.Duration {
+	return epochLength*5/4 + reconnectionTime
+}
+
+// GetExcusedRestart returns the length of the one restart that is excused beside the outage. It includes the longest
+// interval between a subscriber's attempts to reach its primary.
+func GetExcusedRestart(epochLength time.Duration) time.Duration {
+	return epochLength/20 + reconnectionTime
+}
+
+// GetDowntimeWatch returns how long a juror of a relay that is known to be down follows the outage before it votes.
+// Three such juries outlast an excused outage and a restart.
+func GetDowntimeWatch(epochLength time.Duration) time.Duration { return epochLength / 2 }
