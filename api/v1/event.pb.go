@@ -115,6 +115,10 @@ const (
 	MovementKind_MOVEMENT_KIND_FLAG_DEPOSIT_FORFEIT MovementKind = 15
 	MovementKind_MOVEMENT_KIND_SEAT_FEE             MovementKind = 16
 	MovementKind_MOVEMENT_KIND_FLAG_REWARD          MovementKind = 17
+	// Held pay that a verdict on downtime burns.
+	MovementKind_MOVEMENT_KIND_DOWNTIME_DEDUCTION MovementKind = 18
+	// Held pay that replaces a forfeited flag deposit in the stake.
+	MovementKind_MOVEMENT_KIND_STAKE_RESTORATION MovementKind = 19
 )
 
 // Enum value maps for MovementKind.
@@ -138,6 +142,8 @@ var (
 		15: "MOVEMENT_KIND_FLAG_DEPOSIT_FORFEIT",
 		16: "MOVEMENT_KIND_SEAT_FEE",
 		17: "MOVEMENT_KIND_FLAG_REWARD",
+		18: "MOVEMENT_KIND_DOWNTIME_DEDUCTION",
+		19: "MOVEMENT_KIND_STAKE_RESTORATION",
 	}
 	MovementKind_value = map[string]int32{
 		"MOVEMENT_KIND_UNSPECIFIED":          0,
@@ -158,6 +164,8 @@ var (
 		"MOVEMENT_KIND_FLAG_DEPOSIT_FORFEIT": 15,
 		"MOVEMENT_KIND_SEAT_FEE":             16,
 		"MOVEMENT_KIND_FLAG_REWARD":          17,
+		"MOVEMENT_KIND_DOWNTIME_DEDUCTION":   18,
+		"MOVEMENT_KIND_STAKE_RESTORATION":    19,
 	}
 )
 
@@ -202,6 +210,7 @@ type Event struct {
 	//	*Event_MembershipFrozen
 	//	*Event_MoneyMoved
 	//	*Event_RulesActivated
+	//	*Event_Court
 	Kind          isEvent_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -323,6 +332,15 @@ func (x *Event) GetRulesActivated() *RulesActivation {
 	return nil
 }
 
+func (x *Event) GetCourt() *CourtEvent {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Court); ok {
+			return x.Court
+		}
+	}
+	return nil
+}
+
 type isEvent_Kind interface {
 	isEvent_Kind()
 }
@@ -361,6 +379,10 @@ type Event_RulesActivated struct {
 	RulesActivated *RulesActivation `protobuf:"bytes,9,opt,name=rules_activated,json=rulesActivated,proto3,oneof"`
 }
 
+type Event_Court struct {
+	Court *CourtEvent `protobuf:"bytes,10,opt,name=court,proto3,oneof"`
+}
+
 func (*Event_CaseOpened) isEvent_Kind() {}
 
 func (*Event_PanelDrawn) isEvent_Kind() {}
@@ -376,6 +398,8 @@ func (*Event_MembershipFrozen) isEvent_Kind() {}
 func (*Event_MoneyMoved) isEvent_Kind() {}
 
 func (*Event_RulesActivated) isEvent_Kind() {}
+
+func (*Event_Court) isEvent_Kind() {}
 
 // RulesActivation marks the point in the history from which a rules version applies.
 type RulesActivation struct {
@@ -648,7 +672,7 @@ var File_streamjury_v1_event_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_event_proto_rawDesc = "" +
 	"\n" +
-	"\x19streamjury/v1/event.proto\x12\rstreamjury.v1\x1a\x1bstreamjury/v1/records.proto\x1a\x19streamjury/v1/court.proto\"\xa1\x04\n" +
+	"\x19streamjury/v1/event.proto\x12\rstreamjury.v1\x1a\x1bstreamjury/v1/records.proto\x1a\x19streamjury/v1/court.proto\"\xd4\x04\n" +
 	"\x05Event\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x126\n" +
 	"\vcase_opened\x18\x02 \x01(\v2\x13.streamjury.v1.CaseH\x00R\n" +
@@ -662,7 +686,9 @@ const file_streamjury_v1_event_proto_rawDesc = "" +
 	"\x11membership_frozen\x18\a \x01(\v2\x19.streamjury.v1.MembershipH\x00R\x10membershipFrozen\x12;\n" +
 	"\vmoney_moved\x18\b \x01(\v2\x18.streamjury.v1.MovementsH\x00R\n" +
 	"moneyMoved\x12I\n" +
-	"\x0frules_activated\x18\t \x01(\v2\x1e.streamjury.v1.RulesActivationH\x00R\x0erulesActivatedB\x06\n" +
+	"\x0frules_activated\x18\t \x01(\v2\x1e.streamjury.v1.RulesActivationH\x00R\x0erulesActivated\x121\n" +
+	"\x05court\x18\n" +
+	" \x01(\v2\x19.streamjury.v1.CourtEventH\x00R\x05courtB\x06\n" +
 	"\x04kind\"A\n" +
 	"\x0fRulesActivation\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -693,7 +719,7 @@ const file_streamjury_v1_event_proto_rawDesc = "" +
 	"\x14HOLDING_KIND_DEPOSIT\x10\x05\x12\x19\n" +
 	"\x15HOLDING_KIND_TREASURY\x10\x06\x12\x17\n" +
 	"\x13HOLDING_KIND_BURNED\x10\a\x12\x1b\n" +
-	"\x17HOLDING_KIND_SETTLEMENT\x10\b*\xac\x04\n" +
+	"\x17HOLDING_KIND_SETTLEMENT\x10\b*\xf7\x04\n" +
 	"\fMovementKind\x12\x1d\n" +
 	"\x19MOVEMENT_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16MOVEMENT_KIND_TRANSFER\x10\x01\x12!\n" +
@@ -713,7 +739,9 @@ const file_streamjury_v1_event_proto_rawDesc = "" +
 	"\x1aMOVEMENT_KIND_BOND_FORFEIT\x10\x0e\x12&\n" +
 	"\"MOVEMENT_KIND_FLAG_DEPOSIT_FORFEIT\x10\x0f\x12\x1a\n" +
 	"\x16MOVEMENT_KIND_SEAT_FEE\x10\x10\x12\x1d\n" +
-	"\x19MOVEMENT_KIND_FLAG_REWARD\x10\x11B/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
+	"\x19MOVEMENT_KIND_FLAG_REWARD\x10\x11\x12$\n" +
+	" MOVEMENT_KIND_DOWNTIME_DEDUCTION\x10\x12\x12#\n" +
+	"\x1fMOVEMENT_KIND_STAKE_RESTORATION\x10\x13B/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
 
 var (
 	file_streamjury_v1_event_proto_rawDescOnce sync.Once
@@ -741,6 +769,7 @@ var file_streamjury_v1_event_proto_goTypes = []any{
 	(*Settlement)(nil),      // 8: streamjury.v1.Settlement
 	(*Relay)(nil),           // 9: streamjury.v1.Relay
 	(*Membership)(nil),      // 10: streamjury.v1.Membership
+	(*CourtEvent)(nil),      // 11: streamjury.v1.CourtEvent
 }
 var file_streamjury_v1_event_proto_depIdxs = []int32{
 	7,  // 0: streamjury.v1.Event.case_opened:type_name -> streamjury.v1.Case
@@ -751,16 +780,17 @@ var file_streamjury_v1_event_proto_depIdxs = []int32{
 	10, // 5: streamjury.v1.Event.membership_frozen:type_name -> streamjury.v1.Membership
 	4,  // 6: streamjury.v1.Event.money_moved:type_name -> streamjury.v1.Movements
 	3,  // 7: streamjury.v1.Event.rules_activated:type_name -> streamjury.v1.RulesActivation
-	5,  // 8: streamjury.v1.Movements.movements:type_name -> streamjury.v1.Movement
-	1,  // 9: streamjury.v1.Movement.kind:type_name -> streamjury.v1.MovementKind
-	6,  // 10: streamjury.v1.Movement.source:type_name -> streamjury.v1.Holding
-	6,  // 11: streamjury.v1.Movement.destination:type_name -> streamjury.v1.Holding
-	0,  // 12: streamjury.v1.Holding.kind:type_name -> streamjury.v1.HoldingKind
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 8: streamjury.v1.Event.court:type_name -> streamjury.v1.CourtEvent
+	5,  // 9: streamjury.v1.Movements.movements:type_name -> streamjury.v1.Movement
+	1,  // 10: streamjury.v1.Movement.kind:type_name -> streamjury.v1.MovementKind
+	6,  // 11: streamjury.v1.Movement.source:type_name -> streamjury.v1.Holding
+	6,  // 12: streamjury.v1.Movement.destination:type_name -> streamjury.v1.Holding
+	0,  // 13: streamjury.v1.Holding.kind:type_name -> streamjury.v1.HoldingKind
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_event_proto_init() }
@@ -779,6 +809,7 @@ func file_streamjury_v1_event_proto_init() {
 		(*Event_MembershipFrozen)(nil),
 		(*Event_MoneyMoved)(nil),
 		(*Event_RulesActivated)(nil),
+		(*Event_Court)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -111,6 +111,15 @@ func (m *Event_RulesActivated) CloneVT() isEvent_Kind {
 	return r
 }
 
+func (m *Event_Court) CloneVT() isEvent_Kind {
+	if m == nil {
+		return (*Event_Court)(nil)
+	}
+	r := new(Event_Court)
+	r.Court = m.Court.CloneVT()
+	return r
+}
+
 func (m *RulesActivation) CloneVT() *RulesActivation {
 	if m == nil {
 		return (*RulesActivation)(nil)
@@ -420,6 +429,31 @@ func (this *Event_RulesActivated) EqualVT(thatIface isEvent_Kind) bool {
 		}
 		if q == nil {
 			q = &RulesActivation{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Event_Court) EqualVT(thatIface isEvent_Kind) bool {
+	that, ok := thatIface.(*Event_Court)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Court, that.Court; p != q {
+		if p == nil {
+			p = &CourtEvent{}
+		}
+		if q == nil {
+			q = &CourtEvent{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -744,6 +778,25 @@ func (m *Event_RulesActivated) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x4a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Event_Court) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Event_Court) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Court != nil {
+		size, err := m.Court.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
 	}
 	return len(dAtA) - i, nil
 }
@@ -1076,6 +1129,18 @@ func (m *Event_RulesActivated) SizeVT() (n int) {
 	_ = l
 	if m.RulesActivated != nil {
 		l = m.RulesActivated.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Event_Court) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Court != nil {
+		l = m.Court.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -1542,6 +1607,47 @@ func (m *Event) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &Event_RulesActivated{RulesActivated: v}
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Court", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Event_Court); ok {
+				if err := oneof.Court.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &CourtEvent{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Event_Court{Court: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -332,8 +332,9 @@ type Relay struct {
 	Capacity uint32 `protobuf:"varint,19,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// The part of stake that returns to the owner at the start of unbonding_stake_epoch, or of the first later epoch
 	// without an open case. Until then it can be slashed, but counts neither for juries nor for assignment.
-	UnbondingStake      uint64 `protobuf:"varint,20,opt,name=unbonding_stake,json=unbondingStake,proto3" json:"unbonding_stake,omitempty"`
-	UnbondingStakeEpoch uint64 `protobuf:"varint,21,opt,name=unbonding_stake_epoch,json=unbondingStakeEpoch,proto3" json:"unbonding_stake_epoch,omitempty"`
+	UnbondingStake      uint64          `protobuf:"varint,20,opt,name=unbonding_stake,json=unbondingStake,proto3" json:"unbonding_stake,omitempty"`
+	UnbondingStakeEpoch uint64          `protobuf:"varint,21,opt,name=unbonding_stake_epoch,json=unbondingStakeEpoch,proto3" json:"unbonding_stake_epoch,omitempty"`
+	Penalties           *RelayPenalties `protobuf:"bytes,22,opt,name=penalties,proto3" json:"penalties,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -513,6 +514,13 @@ func (x *Relay) GetUnbondingStakeEpoch() uint64 {
 		return x.UnbondingStakeEpoch
 	}
 	return 0
+}
+
+func (x *Relay) GetPenalties() *RelayPenalties {
+	if x != nil {
+		return x.Penalties
+	}
+	return nil
 }
 
 // RelayEndpoint is what a client needs to connect to a relay. relay_id is 0 for a vacant position.
@@ -1775,7 +1783,7 @@ var File_streamjury_v1_records_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1bstreamjury/v1/records.proto\x12\rstreamjury.v1\"\xcd\x01\n" +
+	"\x1bstreamjury/v1/records.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\"\xcd\x01\n" +
 	"\aSponsor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
@@ -1790,7 +1798,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"serviceKey\x12)\n" +
 	"\x10issuer_addresses\x18\x02 \x03(\tR\x0fissuerAddresses\x12-\n" +
 	"\x12sentinel_addresses\x18\x03 \x03(\tR\x11sentinelAddresses\x12 \n" +
-	"\vendorsement\x18\x04 \x01(\fR\vendorsement\"\xc6\x05\n" +
+	"\vendorsement\x18\x04 \x01(\fR\vendorsement\"\x83\x06\n" +
 	"\x05Relay\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1b\n" +
 	"\towner_key\x18\x02 \x01(\fR\bownerKey\x12\x19\n" +
@@ -1816,7 +1824,8 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x04bond\x18\x12 \x01(\x04R\x04bond\x12\x1a\n" +
 	"\bcapacity\x18\x13 \x01(\rR\bcapacity\x12'\n" +
 	"\x0funbonding_stake\x18\x14 \x01(\x04R\x0eunbondingStake\x122\n" +
-	"\x15unbonding_stake_epoch\x18\x15 \x01(\x04R\x13unbondingStakeEpoch\"\xa0\x01\n" +
+	"\x15unbonding_stake_epoch\x18\x15 \x01(\x04R\x13unbondingStakeEpoch\x12;\n" +
+	"\tpenalties\x18\x16 \x01(\v2\x1d.streamjury.v1.RelayPenaltiesR\tpenalties\"\xa0\x01\n" +
 	"\rRelayEndpoint\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x19\n" +
 	"\bnode_key\x18\x02 \x01(\fR\anodeKey\x12\x18\n" +
@@ -1993,24 +2002,26 @@ var file_streamjury_v1_records_proto_goTypes = []any{
 	(*Settlement)(nil),      // 13: streamjury.v1.Settlement
 	(*Payment)(nil),         // 14: streamjury.v1.Payment
 	(*StreamCharge)(nil),    // 15: streamjury.v1.StreamCharge
+	(*RelayPenalties)(nil),  // 16: streamjury.v1.RelayPenalties
 }
 var file_streamjury_v1_records_proto_depIdxs = []int32{
 	3,  // 0: streamjury.v1.Sponsor.services:type_name -> streamjury.v1.SponsorServices
 	0,  // 1: streamjury.v1.Relay.status:type_name -> streamjury.v1.RelayStatus
-	6,  // 2: streamjury.v1.Stream.settings:type_name -> streamjury.v1.StreamSettings
-	1,  // 3: streamjury.v1.Stream.status:type_name -> streamjury.v1.StreamStatus
-	5,  // 4: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
-	5,  // 5: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
-	10, // 6: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
-	12, // 7: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
-	14, // 8: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
-	15, // 9: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
-	11, // 10: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	16, // 2: streamjury.v1.Relay.penalties:type_name -> streamjury.v1.RelayPenalties
+	6,  // 3: streamjury.v1.Stream.settings:type_name -> streamjury.v1.StreamSettings
+	1,  // 4: streamjury.v1.Stream.status:type_name -> streamjury.v1.StreamStatus
+	5,  // 5: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
+	5,  // 6: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
+	10, // 7: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
+	12, // 8: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
+	14, // 9: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
+	15, // 10: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
+	11, // 11: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_records_proto_init() }
@@ -2018,6 +2029,7 @@ func file_streamjury_v1_records_proto_init() {
 	if File_streamjury_v1_records_proto != nil {
 		return
 	}
+	file_streamjury_v1_court_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

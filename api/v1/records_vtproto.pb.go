@@ -109,6 +109,7 @@ func (m *Relay) CloneVT() *Relay {
 	r.Capacity = m.Capacity
 	r.UnbondingStake = m.UnbondingStake
 	r.UnbondingStakeEpoch = m.UnbondingStakeEpoch
+	r.Penalties = m.Penalties.CloneVT()
 	if rhs := m.OwnerKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -642,6 +643,9 @@ func (this *Relay) EqualVT(that *Relay) bool {
 		return false
 	}
 	if this.UnbondingStakeEpoch != that.UnbondingStakeEpoch {
+		return false
+	}
+	if !this.Penalties.EqualVT(that.Penalties) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1406,6 +1410,18 @@ func (m *Relay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Penalties != nil {
+		size, err := m.Penalties.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.UnbondingStakeEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnbondingStakeEpoch))
@@ -2725,6 +2741,10 @@ func (m *Relay) SizeVT() (n int) {
 	}
 	if m.UnbondingStakeEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnbondingStakeEpoch))
+	}
+	if m.Penalties != nil {
+		l = m.Penalties.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4091,6 +4111,42 @@ func (m *Relay) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Penalties", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Penalties == nil {
+				m.Penalties = &RelayPenalties{}
+			}
+			if err := m.Penalties.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

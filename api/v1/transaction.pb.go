@@ -193,6 +193,8 @@ type TransactionBody struct {
 	//	*TransactionBody_FlagRelay
 	//	*TransactionBody_CastVote
 	//	*TransactionBody_SubmitSentinelRecord
+	//	*TransactionBody_WithholdPay
+	//	*TransactionBody_ReportDeliveryQuality
 	Action        isTransactionBody_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -483,6 +485,24 @@ func (x *TransactionBody) GetSubmitSentinelRecord() *SentinelRecord {
 	return nil
 }
 
+func (x *TransactionBody) GetWithholdPay() *WithholdPay {
+	if x != nil {
+		if x, ok := x.Action.(*TransactionBody_WithholdPay); ok {
+			return x.WithholdPay
+		}
+	}
+	return nil
+}
+
+func (x *TransactionBody) GetReportDeliveryQuality() *ReportDeliveryQuality {
+	if x != nil {
+		if x, ok := x.Action.(*TransactionBody_ReportDeliveryQuality); ok {
+			return x.ReportDeliveryQuality
+		}
+	}
+	return nil
+}
+
 type isTransactionBody_Action interface {
 	isTransactionBody_Action()
 }
@@ -591,6 +611,14 @@ type TransactionBody_SubmitSentinelRecord struct {
 	SubmitSentinelRecord *SentinelRecord `protobuf:"bytes,42,opt,name=submit_sentinel_record,json=submitSentinelRecord,proto3,oneof"`
 }
 
+type TransactionBody_WithholdPay struct {
+	WithholdPay *WithholdPay `protobuf:"bytes,43,opt,name=withhold_pay,json=withholdPay,proto3,oneof"`
+}
+
+type TransactionBody_ReportDeliveryQuality struct {
+	ReportDeliveryQuality *ReportDeliveryQuality `protobuf:"bytes,44,opt,name=report_delivery_quality,json=reportDeliveryQuality,proto3,oneof"`
+}
+
 func (*TransactionBody_Transfer) isTransactionBody_Action() {}
 
 func (*TransactionBody_LaunchNetwork) isTransactionBody_Action() {}
@@ -642,6 +670,10 @@ func (*TransactionBody_FlagRelay) isTransactionBody_Action() {}
 func (*TransactionBody_CastVote) isTransactionBody_Action() {}
 
 func (*TransactionBody_SubmitSentinelRecord) isTransactionBody_Action() {}
+
+func (*TransactionBody_WithholdPay) isTransactionBody_Action() {}
+
+func (*TransactionBody_ReportDeliveryQuality) isTransactionBody_Action() {}
 
 type Transfer struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -2131,7 +2163,7 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1d\n" +
 	"\n" +
 	"signer_key\x18\x02 \x01(\fR\tsignerKey\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xfc\x0e\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x9d\x10\n" +
 	"\x0fTransactionBody\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\"\n" +
@@ -2165,7 +2197,9 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\n" +
 	"flag_relay\x18( \x01(\v2\x18.streamjury.v1.FlagRelayH\x00R\tflagRelay\x126\n" +
 	"\tcast_vote\x18) \x01(\v2\x17.streamjury.v1.CastVoteH\x00R\bcastVote\x12U\n" +
-	"\x16submit_sentinel_record\x18* \x01(\v2\x1d.streamjury.v1.SentinelRecordH\x00R\x14submitSentinelRecordB\b\n" +
+	"\x16submit_sentinel_record\x18* \x01(\v2\x1d.streamjury.v1.SentinelRecordH\x00R\x14submitSentinelRecord\x12?\n" +
+	"\fwithhold_pay\x18+ \x01(\v2\x1a.streamjury.v1.WithholdPayH\x00R\vwithholdPay\x12^\n" +
+	"\x17report_delivery_quality\x18, \x01(\v2$.streamjury.v1.ReportDeliveryQualityH\x00R\x15reportDeliveryQualityB\b\n" +
 	"\x06action\"t\n" +
 	"\bTransfer\x12#\n" +
 	"\rrecipient_key\x18\x01 \x01(\fR\frecipientKey\x12\x16\n" +
@@ -2296,43 +2330,45 @@ func file_streamjury_v1_transaction_proto_rawDescGZIP() []byte {
 var file_streamjury_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_streamjury_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_streamjury_v1_transaction_proto_goTypes = []any{
-	(RejectionCode)(0),          // 0: streamjury.v1.RejectionCode
-	(*Transaction)(nil),         // 1: streamjury.v1.Transaction
-	(*TransactionBody)(nil),     // 2: streamjury.v1.TransactionBody
-	(*Transfer)(nil),            // 3: streamjury.v1.Transfer
-	(*ActivateRules)(nil),       // 4: streamjury.v1.ActivateRules
-	(*ReplaceAdminKey)(nil),     // 5: streamjury.v1.ReplaceAdminKey
-	(*LaunchNetwork)(nil),       // 6: streamjury.v1.LaunchNetwork
-	(*AdmitSponsor)(nil),        // 7: streamjury.v1.AdmitSponsor
-	(*ChangeLedgerMembers)(nil), // 8: streamjury.v1.ChangeLedgerMembers
-	(*CreateStreams)(nil),       // 9: streamjury.v1.CreateStreams
-	(*StreamOrder)(nil),         // 10: streamjury.v1.StreamOrder
-	(*TopUpStream)(nil),         // 11: streamjury.v1.TopUpStream
-	(*CloseStream)(nil),         // 12: streamjury.v1.CloseStream
-	(*CloseStreams)(nil),        // 13: streamjury.v1.CloseStreams
-	(*UpdateStreams)(nil),       // 14: streamjury.v1.UpdateStreams
-	(*StreamUpdate)(nil),        // 15: streamjury.v1.StreamUpdate
-	(*ReportService)(nil),       // 16: streamjury.v1.ReportService
-	(*ServiceRecord)(nil),       // 17: streamjury.v1.ServiceRecord
-	(*ReportPublishRates)(nil),  // 18: streamjury.v1.ReportPublishRates
-	(*ReportAudiences)(nil),     // 19: streamjury.v1.ReportAudiences
-	(*Audience)(nil),            // 20: streamjury.v1.Audience
-	(*JoinRelay)(nil),           // 21: streamjury.v1.JoinRelay
-	(*AddStake)(nil),            // 22: streamjury.v1.AddStake
-	(*ReduceStake)(nil),         // 23: streamjury.v1.ReduceStake
-	(*ReplaceNodeKey)(nil),      // 24: streamjury.v1.ReplaceNodeKey
-	(*UpdateRelay)(nil),         // 25: streamjury.v1.UpdateRelay
-	(*SetMaintenance)(nil),      // 26: streamjury.v1.SetMaintenance
-	(*LeaveRelay)(nil),          // 27: streamjury.v1.LeaveRelay
-	(*WithdrawStake)(nil),       // 28: streamjury.v1.WithdrawStake
-	(*TransactionResult)(nil),   // 29: streamjury.v1.TransactionResult
-	(*SponsorServices)(nil),     // 30: streamjury.v1.SponsorServices
-	(*FlagRelay)(nil),           // 31: streamjury.v1.FlagRelay
-	(*CastVote)(nil),            // 32: streamjury.v1.CastVote
-	(*SentinelRecord)(nil),      // 33: streamjury.v1.SentinelRecord
-	(*LedgerMember)(nil),        // 34: streamjury.v1.LedgerMember
-	(*StreamSettings)(nil),      // 35: streamjury.v1.StreamSettings
-	(*Period)(nil),              // 36: streamjury.v1.Period
+	(RejectionCode)(0),            // 0: streamjury.v1.RejectionCode
+	(*Transaction)(nil),           // 1: streamjury.v1.Transaction
+	(*TransactionBody)(nil),       // 2: streamjury.v1.TransactionBody
+	(*Transfer)(nil),              // 3: streamjury.v1.Transfer
+	(*ActivateRules)(nil),         // 4: streamjury.v1.ActivateRules
+	(*ReplaceAdminKey)(nil),       // 5: streamjury.v1.ReplaceAdminKey
+	(*LaunchNetwork)(nil),         // 6: streamjury.v1.LaunchNetwork
+	(*AdmitSponsor)(nil),          // 7: streamjury.v1.AdmitSponsor
+	(*ChangeLedgerMembers)(nil),   // 8: streamjury.v1.ChangeLedgerMembers
+	(*CreateStreams)(nil),         // 9: streamjury.v1.CreateStreams
+	(*StreamOrder)(nil),           // 10: streamjury.v1.StreamOrder
+	(*TopUpStream)(nil),           // 11: streamjury.v1.TopUpStream
+	(*CloseStream)(nil),           // 12: streamjury.v1.CloseStream
+	(*CloseStreams)(nil),          // 13: streamjury.v1.CloseStreams
+	(*UpdateStreams)(nil),         // 14: streamjury.v1.UpdateStreams
+	(*StreamUpdate)(nil),          // 15: streamjury.v1.StreamUpdate
+	(*ReportService)(nil),         // 16: streamjury.v1.ReportService
+	(*ServiceRecord)(nil),         // 17: streamjury.v1.ServiceRecord
+	(*ReportPublishRates)(nil),    // 18: streamjury.v1.ReportPublishRates
+	(*ReportAudiences)(nil),       // 19: streamjury.v1.ReportAudiences
+	(*Audience)(nil),              // 20: streamjury.v1.Audience
+	(*JoinRelay)(nil),             // 21: streamjury.v1.JoinRelay
+	(*AddStake)(nil),              // 22: streamjury.v1.AddStake
+	(*ReduceStake)(nil),           // 23: streamjury.v1.ReduceStake
+	(*ReplaceNodeKey)(nil),        // 24: streamjury.v1.ReplaceNodeKey
+	(*UpdateRelay)(nil),           // 25: streamjury.v1.UpdateRelay
+	(*SetMaintenance)(nil),        // 26: streamjury.v1.SetMaintenance
+	(*LeaveRelay)(nil),            // 27: streamjury.v1.LeaveRelay
+	(*WithdrawStake)(nil),         // 28: streamjury.v1.WithdrawStake
+	(*TransactionResult)(nil),     // 29: streamjury.v1.TransactionResult
+	(*SponsorServices)(nil),       // 30: streamjury.v1.SponsorServices
+	(*FlagRelay)(nil),             // 31: streamjury.v1.FlagRelay
+	(*CastVote)(nil),              // 32: streamjury.v1.CastVote
+	(*SentinelRecord)(nil),        // 33: streamjury.v1.SentinelRecord
+	(*WithholdPay)(nil),           // 34: streamjury.v1.WithholdPay
+	(*ReportDeliveryQuality)(nil), // 35: streamjury.v1.ReportDeliveryQuality
+	(*LedgerMember)(nil),          // 36: streamjury.v1.LedgerMember
+	(*StreamSettings)(nil),        // 37: streamjury.v1.StreamSettings
+	(*Period)(nil),                // 38: streamjury.v1.Period
 }
 var file_streamjury_v1_transaction_proto_depIdxs = []int32{
 	3,  // 0: streamjury.v1.TransactionBody.transfer:type_name -> streamjury.v1.Transfer
@@ -2361,19 +2397,21 @@ var file_streamjury_v1_transaction_proto_depIdxs = []int32{
 	31, // 23: streamjury.v1.TransactionBody.flag_relay:type_name -> streamjury.v1.FlagRelay
 	32, // 24: streamjury.v1.TransactionBody.cast_vote:type_name -> streamjury.v1.CastVote
 	33, // 25: streamjury.v1.TransactionBody.submit_sentinel_record:type_name -> streamjury.v1.SentinelRecord
-	34, // 26: streamjury.v1.ChangeLedgerMembers.add:type_name -> streamjury.v1.LedgerMember
-	10, // 27: streamjury.v1.CreateStreams.streams:type_name -> streamjury.v1.StreamOrder
-	35, // 28: streamjury.v1.StreamOrder.settings:type_name -> streamjury.v1.StreamSettings
-	15, // 29: streamjury.v1.UpdateStreams.updates:type_name -> streamjury.v1.StreamUpdate
-	17, // 30: streamjury.v1.ReportService.records:type_name -> streamjury.v1.ServiceRecord
-	36, // 31: streamjury.v1.ServiceRecord.period:type_name -> streamjury.v1.Period
-	20, // 32: streamjury.v1.ReportAudiences.audiences:type_name -> streamjury.v1.Audience
-	0,  // 33: streamjury.v1.TransactionResult.rejection_code:type_name -> streamjury.v1.RejectionCode
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	34, // 26: streamjury.v1.TransactionBody.withhold_pay:type_name -> streamjury.v1.WithholdPay
+	35, // 27: streamjury.v1.TransactionBody.report_delivery_quality:type_name -> streamjury.v1.ReportDeliveryQuality
+	36, // 28: streamjury.v1.ChangeLedgerMembers.add:type_name -> streamjury.v1.LedgerMember
+	10, // 29: streamjury.v1.CreateStreams.streams:type_name -> streamjury.v1.StreamOrder
+	37, // 30: streamjury.v1.StreamOrder.settings:type_name -> streamjury.v1.StreamSettings
+	15, // 31: streamjury.v1.UpdateStreams.updates:type_name -> streamjury.v1.StreamUpdate
+	17, // 32: streamjury.v1.ReportService.records:type_name -> streamjury.v1.ServiceRecord
+	38, // 33: streamjury.v1.ServiceRecord.period:type_name -> streamjury.v1.Period
+	20, // 34: streamjury.v1.ReportAudiences.audiences:type_name -> streamjury.v1.Audience
+	0,  // 35: streamjury.v1.TransactionResult.rejection_code:type_name -> streamjury.v1.RejectionCode
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_transaction_proto_init() }
@@ -2411,6 +2449,8 @@ func file_streamjury_v1_transaction_proto_init() {
 		(*TransactionBody_FlagRelay)(nil),
 		(*TransactionBody_CastVote)(nil),
 		(*TransactionBody_SubmitSentinelRecord)(nil),
+		(*TransactionBody_WithholdPay)(nil),
+		(*TransactionBody_ReportDeliveryQuality)(nil),
 	}
 	file_streamjury_v1_transaction_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}

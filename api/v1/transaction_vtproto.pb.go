@@ -311,6 +311,24 @@ func (m *TransactionBody_SubmitSentinelRecord) CloneVT() isTransactionBody_Actio
 	return r
 }
 
+func (m *TransactionBody_WithholdPay) CloneVT() isTransactionBody_Action {
+	if m == nil {
+		return (*TransactionBody_WithholdPay)(nil)
+	}
+	r := new(TransactionBody_WithholdPay)
+	r.WithholdPay = m.WithholdPay.CloneVT()
+	return r
+}
+
+func (m *TransactionBody_ReportDeliveryQuality) CloneVT() isTransactionBody_Action {
+	if m == nil {
+		return (*TransactionBody_ReportDeliveryQuality)(nil)
+	}
+	r := new(TransactionBody_ReportDeliveryQuality)
+	r.ReportDeliveryQuality = m.ReportDeliveryQuality.CloneVT()
+	return r
+}
+
 func (m *Transfer) CloneVT() *Transfer {
 	if m == nil {
 		return (*Transfer)(nil)
@@ -1599,6 +1617,56 @@ func (this *TransactionBody_SubmitSentinelRecord) EqualVT(thatIface isTransactio
 		}
 		if q == nil {
 			q = &SentinelRecord{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *TransactionBody_WithholdPay) EqualVT(thatIface isTransactionBody_Action) bool {
+	that, ok := thatIface.(*TransactionBody_WithholdPay)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.WithholdPay, that.WithholdPay; p != q {
+		if p == nil {
+			p = &WithholdPay{}
+		}
+		if q == nil {
+			q = &WithholdPay{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *TransactionBody_ReportDeliveryQuality) EqualVT(thatIface isTransactionBody_Action) bool {
+	that, ok := thatIface.(*TransactionBody_ReportDeliveryQuality)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ReportDeliveryQuality, that.ReportDeliveryQuality; p != q {
+		if p == nil {
+			p = &ReportDeliveryQuality{}
+		}
+		if q == nil {
+			q = &ReportDeliveryQuality{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2947,6 +3015,48 @@ func (m *TransactionBody_SubmitSentinelRecord) MarshalToSizedBufferVT(dAtA []byt
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xd2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *TransactionBody_WithholdPay) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TransactionBody_WithholdPay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.WithholdPay != nil {
+		size, err := m.WithholdPay.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xda
+	}
+	return len(dAtA) - i, nil
+}
+func (m *TransactionBody_ReportDeliveryQuality) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TransactionBody_ReportDeliveryQuality) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ReportDeliveryQuality != nil {
+		size, err := m.ReportDeliveryQuality.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe2
 	}
 	return len(dAtA) - i, nil
 }
@@ -4664,6 +4774,30 @@ func (m *TransactionBody_SubmitSentinelRecord) SizeVT() (n int) {
 	_ = l
 	if m.SubmitSentinelRecord != nil {
 		l = m.SubmitSentinelRecord.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *TransactionBody_WithholdPay) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.WithholdPay != nil {
+		l = m.WithholdPay.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *TransactionBody_ReportDeliveryQuality) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ReportDeliveryQuality != nil {
+		l = m.ReportDeliveryQuality.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -6468,6 +6602,88 @@ func (m *TransactionBody) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Action = &TransactionBody_SubmitSentinelRecord{SubmitSentinelRecord: v}
+			}
+			iNdEx = postIndex
+		case 43:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithholdPay", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Action.(*TransactionBody_WithholdPay); ok {
+				if err := oneof.WithholdPay.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &WithholdPay{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Action = &TransactionBody_WithholdPay{WithholdPay: v}
+			}
+			iNdEx = postIndex
+		case 44:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportDeliveryQuality", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Action.(*TransactionBody_ReportDeliveryQuality); ok {
+				if err := oneof.ReportDeliveryQuality.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ReportDeliveryQuality{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Action = &TransactionBody_ReportDeliveryQuality{ReportDeliveryQuality: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -14,16 +14,18 @@ import (
 )
 
 const (
-	// FormatVersion is the version of the genesis format and of the ledger rules that it selects.
+	// FormatVersion is the version of a new genesis, and of the ledger rules that its network starts with.
 	FormatVersion = 1
+	// MaxFormatVersion is the highest version that this release reads.
+	MaxFormatVersion = 2
 	// MaxSupply bounds the sum of all balances, so that no sum of amounts overflows, signed or not.
 	MaxSupply protocol.Amount = math.MaxInt64
 )
 
 // Validate returns an error that names the first invalid field of genesis.
 func Validate(genesis *apiv1.Genesis) error {
-	if genesis.GetFormatVersion() != FormatVersion {
-		return fmt.Errorf("genesis format_version is %d, expected %d", genesis.GetFormatVersion(), FormatVersion)
+	if version := genesis.GetFormatVersion(); version == 0 || version > MaxFormatVersion {
+		return fmt.Errorf("genesis format_version is %d, expected 1 to %d", version, MaxFormatVersion)
 	}
 	if err := validateFields(genesis); err != nil {
 		return fmt.Errorf("genesis: %w", err)

@@ -14,13 +14,19 @@ import (
 // maxLaunchDelayMs catches a launch time in the wrong unit, which could never be corrected.
 const maxLaunchDelayMs = 366 * 24 * 3600 * 1000
 
-func (s *State) isAdminKey(key identity.PublicKey) bool {
-	return bytes.Equal(key[:], s.genesis.AdminKey)
+// GetAdminKey returns the current admin key, which need not be that of the genesis.
+func (s *State) GetAdminKey() identity.PublicKey {
+	if len(s.header.AdminKey) > 0 {
+		return identity.PublicKey(s.header.AdminKey)
+	}
+	return identity.PublicKey(s.genesis.AdminKey)
 }
+
+func (s *State) isAdminKey(key identity.PublicKey) bool { return key == s.GetAdminKey() }
 
 func (s *State) checkAdmin(signer identity.PublicKey) error {
 	if !s.isAdminKey(signer) {
-		return transaction.Reject(transaction.Unauthorized, "signer %s is not the admin key %x", signer, s.genesis.AdminKey)
+		return transaction.Reject(transaction.Unauthorized, "signer %s is not the admin key %s", signer, s.GetAdminKey())
 	}
 	return nil
 }

@@ -27,12 +27,17 @@ const (
 	maxExemptUnits = 4
 )
 
-// CheckFee returns a *transaction.Rejection when ApplyChecked would refuse checked because its signer cannot pay.
+// CheckFee returns a *transaction.Rejection when ApplyChecked would refuse checked because its signer cannot pay,
+// or because the rules in force do not admit it.
 func (s *State) CheckFee(checked transaction.Checked) error {
+	checked, err := s.parseTransaction(checked)
+	if err != nil {
+		return err
+	}
 	if s.isExemptIfAccepted(checked) {
 		return nil
 	}
-	_, _, err := s.selectPayment(checked)
+	_, _, err = s.selectPayment(checked)
 	if err != nil {
 		if _, isRepeat := s.requests.find(getRequestKey(checked.Signer, checked.Body.RequestId)); isRepeat {
 			return nil

@@ -33,10 +33,12 @@ type Changes struct {
 }
 
 func (s *State) takeOutcome() Outcome {
+	courtChanges := s.court.TakeChanges()
+	s.pending.Events = append(s.pending.Events, courtChanges.Events...)
+	s.emitMovements()
 	outcome := s.pending
 	s.pending = Outcome{}
-	changes, courtChanges := &outcome.Changes, s.court.TakeChanges()
-	outcome.Events = append(outcome.Events, courtChanges.Events...)
+	changes := &outcome.Changes
 	changes.Relays = sortUnique(changes.Relays)
 	changes.Streams = sortUnique(changes.Streams)
 	changes.Cases = courtChanges.CaseIDs

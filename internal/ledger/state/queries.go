@@ -45,6 +45,16 @@ func (s *State) GetMembership() *apiv1.Membership { return s.header.Membership.C
 
 // GetStatus summarizes the state in constant time.
 func (s *State) GetStatus() *apiv1.NetworkStatus {
+	status := s.getSettledStatus()
+	status.RulesVersion, status.NextRulesVersion, status.AdminKey = s.rules.version, s.header.NextRulesVersion, s.GetAdminKey().Bytes()
+	for _, unobserved := range s.header.UnobservedPeriods {
+		status.UnobservedPeriods = append(status.UnobservedPeriods, unobserved.Period.CloneVT())
+	}
+	return status
+}
+
+// getSettledStatus returns the part of the status that a settlement puts into the history.
+func (s *State) getSettledStatus() *apiv1.NetworkStatus {
 	auditCommitted, auditLimit := s.court.GetAuditBudget()
 	return &apiv1.NetworkStatus{
 		TimeMs:             s.header.TimeMs,
@@ -65,6 +75,7 @@ func (s *State) GetStatus() *apiv1.NetworkStatus {
 
 		AuditBudgetCommitted: auditCommitted,
 		AuditBudgetLimit:     auditLimit,
+		RulesVersion:         s.header.RulesVersion,
 	}
 }
 

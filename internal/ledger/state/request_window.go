@@ -72,7 +72,11 @@ func (e requestEntry) getResult() *apiv1.TransactionResult {
 	if e.result == nil {
 		return new(apiv1.TransactionResult)
 	}
-	return e.result.CloneVT()
+	result := e.result.CloneVT()
+	if result.RejectionCode != 0 && result.RejectionReason == "" {
+		result.RejectionReason = "an earlier copy of this request was rejected, and this node has only the code"
+	}
+	return result
 }
 
 func (e requestEntry) getRepeatResult(repeat *apiv1.TransactionBody, actionHash uint64) *apiv1.TransactionResult {

@@ -59,10 +59,7 @@ func (s *State) restoreRecord(index int, record *statepb.SnapshotRecord) (err er
 	case 0:
 		return s.checkPreamble(record.GetPreamble())
 	case 1:
-		if s.header = record.GetHeader(); s.header.GetMembership() == nil {
-			return errors.New("header is missing")
-		}
-		return nil
+		return s.restoreHeader(record.GetHeader())
 	}
 	switch kind := record.Kind.(type) {
 	case *statepb.SnapshotRecord_Account:
@@ -94,12 +91,26 @@ func (s *State) restoreRecord(index int, record *statepb.SnapshotRecord) (err er
 }
 
 func (s *State) checkPreamble(preamble *statepb.SnapshotPreamble) error {
-	if version := preamble.GetFormatVersion(); version != SnapshotFormatVersion {
-		return fmt.Errorf("format_version is %d, expected %d", version, SnapshotFormatVersion)
+	if version := preamble.GetFormatVersion(); getRuleSet(version) == nil {
+		return fmt.Errorf("format_version is %d, expected 1 to %d", version, MaxRulesVersion)
 	}
 	if !bytes.Equal(preamble.NetworkId, s.networkID[:]) {
 		return fmt.Errorf("network ID is %x, genesis has %s", preamble.NetworkId, s.networkID)
 	}
+	return nil
+}
+
+func (s *State) restoreHeader(header *statepb.StateHeader) error {
+	if header.GetMembership() == nil {
+		return errors.New("header is missing")
+	}
+	if version := max(header.RulesVersion, header.NextRulesVersion); version > MaxRulesVersion {
+		return fmt.Errorf("header has rules version %d, expected at most %d", version, MaxRulesVersion)
+	}
+	if len(header.AdminKey) > 0 && !isKey(header.AdminKey) {
+		return errors.New("header has a malformed admin_key")
+	}
+	s.header, s.rules = header, getRuleSet(max(header.RulesVersion, 1))
 	return nil
 }
 

@@ -15,6 +15,9 @@ const maxEpochsPerSeal = 8
 // the last one settled and the following seals continue from there.
 func (s *State) SealRound(now protocol.Timestamp) Outcome {
 	s.header.SealedRound++
+	if s.header.Epoch == 0 {
+		s.activateScheduledRules()
+	}
 	if int64(now)-s.header.TimeMs > s.parameters.RoundMs+interruptionDelayMs {
 		s.RecordInterruption()
 	}
@@ -63,7 +66,7 @@ func (s *State) endEpoch(settledAt protocol.Timestamp) {
 	}
 	s.header.Epoch++
 	if settlement != nil {
-		settlement.Status = s.GetStatus()
+		settlement.Status = s.getSettledStatus()
 		s.emitEvent(&apiv1.Event{Kind: &apiv1.Event_EpochSettled{EpochSettled: settlement}})
 	}
 	s.header.MoveCount = 0
@@ -83,6 +86,7 @@ func (s *State) endEpoch(settledAt protocol.Timestamp) {
 	if s.header.Epoch == 1 {
 		s.startAbsenceRules()
 	}
+	s.activateScheduledRules()
 	s.freezeMembership()
 }
 

@@ -17,9 +17,6 @@ import (
 )
 
 const (
-	// SnapshotFormatVersion is the version of the encoding that WriteSnapshot produces.
-	SnapshotFormatVersion = 1
-
 	recordLengthSize = 4
 	writeBufferSize  = 64 << 10
 )
@@ -30,12 +27,14 @@ type Snapshot struct {
 	encodedRecords [][]byte
 	requests       []requestBucket
 	encodedCourt   []byte
+	rules          *ruleSet
 }
 
 // CaptureSnapshot takes time linear in the accounts, relays, streams and cases, whatever the number of remembered
 // requests.
 func (s *State) CaptureSnapshot() *Snapshot {
 	snapshot := &Snapshot{
+		rules:        s.rules,
 		requests:     s.requests.captureBuckets(),
 		encodedCourt: appendRecord(nil, &statepb.SnapshotRecord{Kind: &statepb.SnapshotRecord_Court{Court: s.court.Snapshot()}}),
 	}
@@ -63,7 +62,7 @@ func (s *Snapshot) Write(writer io.Writer) error {
 		for index := range bucket.requests {
 			entry := bucket.getEntry(index)
 			request.Key = bucket.requests[index].key[:]
-			request.ActionHash, request.ExpirySecond, request.Result = entry.actionHash, entry.expirySecond, entry.result
+			request.ActionHash, request.ExpirySecond, request.Result = entry.actionHash, entry.expirySecond, s.rules.getStoredResult(entry.result)
 			_, _ = buffered.Write(appendRecord(buffered.AvailableBuffer(), record))
 		}
 	}
@@ -95,8 +94,9 @@ func (s *State) iterateRecords() iter.Seq[*statepb.SnapshotRecord] {
 		record, isConsumed := new(statepb.SnapshotRecord), true
 		emit := func() { isConsumed = isConsumed && yield(record) }
 
+		// The format's version is that of the rules, so a release can read exactly the states that it can continue.
 		record.Kind = &statepb.SnapshotRecord_Preamble{
-			Preamble: &statepb.SnapshotPreamble{FormatVersion: SnapshotFormatVersion, NetworkId: s.networkID[:]},
+			Preamble: &statepb.SnapshotPreamble{FormatVersion: s.GetRequiredRulesVersion(), NetworkId: s.networkID[:]},
 		}
 		emit()
 		record.Kind = &statepb.SnapshotRecord_Header{Header: s.header}

@@ -38,6 +38,7 @@ type State struct {
 	court          *court.Court
 
 	// These fields derive from the stored ones; ReadSnapshot rebuilds them.
+	rules              *ruleSet
 	sponsorsByKey      map[identity.PublicKey]*sponsor // By sponsor key and by service key.
 	relaysByNodeKey    map[identity.PublicKey]*relay
 	relaysByOwner      map[identity.PublicKey][]protocol.RelayID
@@ -51,7 +52,8 @@ type State struct {
 	totals             totals
 
 	// pending collects the effects of the entry that is being applied.
-	pending Outcome
+	pending          Outcome
+	pendingMovements []*apiv1.Movement
 }
 
 // totals are maintained incrementally, so that no round scans the relays or the streams.
@@ -77,6 +79,10 @@ func New(initial *apiv1.Genesis) (*State, error) {
 		TimeMs:     initial.CreatedAtMs,
 		Members:    cloneMembers(initial.Members),
 		Membership: new(apiv1.Membership),
+	}
+	s.rules = getRuleSet(initial.FormatVersion)
+	if initial.FormatVersion > 1 { // A snapshot of version 1 has no such field.
+		s.header.RulesVersion = initial.FormatVersion
 	}
 	for _, member := range initial.Members {
 		s.header.LastMemberId = max(s.header.LastMemberId, member.Id)

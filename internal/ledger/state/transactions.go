@@ -13,13 +13,17 @@ const MaxBatchSize = 1000
 
 // ApplyTransaction is ApplyChecked for a simulation, which has no signed form of body.
 func (s *State) ApplyTransaction(signer identity.PublicKey, body *apiv1.TransactionBody) Outcome {
-	return s.ApplyChecked(transaction.Checked{Signer: signer, Body: body, Size: transaction.EnvelopeSize + body.SizeVT()})
+	return s.ApplyChecked(transaction.NewChecked(signer, body))
 }
 
 // ApplyChecked charges for a transaction whose signature the caller has verified, and applies it. A repeat of a request
 // ID with the same action returns the first result, rejection included, until the latest expiry that any paid copy
 // carried. The State keeps no reference to the body.
 func (s *State) ApplyChecked(checked transaction.Checked) Outcome {
+	checked, err := s.parseTransaction(checked)
+	if err != nil {
+		return newRefusal(err)
+	}
 	body := checked.Body
 	if size := len(body.GetRequestId()); size != transaction.RequestIDSize {
 		return newRefusal(transaction.Reject(transaction.Malformed, "request_id has %d bytes, expected %d", size, transaction.RequestIDSize))
@@ -83,6 +87,37 @@ func (s *State) GetRecordedResult(signer identity.PublicKey, body *apiv1.Transac
 	return first.getRepeatResult(body, hashAction(body))
 }
 
+// GetRepeatResult returns what ApplyChecked would for a request ID that the ledger remembers. It returns nil when
+// checked must go through the log: it is new, or it expires later than every earlier copy and can pay for that.
+func (s *State) GetRepeatResult(checked transaction.Checked) *apiv1.TransactionResult {
+	first, exists := s.requests.find(getRequestKey(checked.Signer, checked.Body.GetRequestId()))
+	if !exists || len(checked.Body.RequestId) != transaction.RequestIDSize {
+		return nil
+	}
+	checked, err := s.parseTransaction(checked)
+	if err != nil {
+		return nil
+	}
+	if getExpirySecond(checked.Body.ExpiresAtMs) > first.expirySecond {
+		if _, _, err := s.selectPayment(checked); err == nil {
+			return nil
+		}
+	}
+	return first.getRepeatResult(checked.Body, hashAction(checked.Body))
+}
+
+// GetStoredResult returns the part of result that the history and snapshots hold.
+func (s *State) GetStoredResult(result *apiv1.TransactionResult) *apiv1.TransactionResult {
+	return s.rules.getStoredResult(result)
+}
+
+func (r *ruleSet) getStoredResult(result *apiv1.TransactionResult) *apiv1.TransactionResult {
+	if r.omitsRejectionReasons && result.GetRejectionReason() != "" {
+		return &apiv1.TransactionResult{RejectionCode: result.RejectionCode}
+	}
+	return result
+}
+
 func newRefusal(err error) Outcome {
 	return Outcome{Result: transaction.NewRejectedResult(err), Unchanged: true}
 }
@@ -97,6 +132,9 @@ func (s *State) applyAction(signer identity.PublicKey, body *apiv1.TransactionBo
 		return s.admitSponsor(signer, action.AdmitSponsor)
 	case *apiv1.TransactionBody_ChangeLedgerMembers:
 		return nil, s.changeLedgerMembers(signer, action.ChangeLedgerMembers)
+	case *apiv1.TransactionBody_ActivateRules:
+		s.scheduleRules(action.ActivateRules)
+		return nil, nil
 	case *apiv1.TransactionBody_SetSponsorServices:
 		return nil, s.setSponsorServices(signer, action.SetSponsorServices)
 	case *apiv1.TransactionBody_CreateStreams:

@@ -34,6 +34,17 @@ type Checked struct {
 	Body   *apiv1.TransactionBody
 	// Size is the length in bytes of the encoded Transaction, unknown fields included.
 	Size int
+
+	encodedBody []byte
+	usage       fieldUsage
+}
+
+// NewChecked returns what Decode would for a signed form of body. It is for simulations, which sign nothing.
+func NewChecked(signer identity.PublicKey, body *apiv1.TransactionBody) Checked {
+	encoded, _ := body.MarshalVT() // The generated encoder has no failure path.
+	checked := Checked{Signer: signer, Body: body, Size: EnvelopeSize + len(encoded), encodedBody: encoded}
+	checked.usage.scanFields(encoded, bodySchema)
+	return checked
 }
 
 // NewRequestID returns a random request ID.
@@ -69,17 +80,19 @@ func Decode(transaction *apiv1.Transaction) (Checked, error) {
 	if err != nil {
 		return Checked{}, Reject(Malformed, "signer_key: %v", err)
 	}
-	body := new(apiv1.TransactionBody)
-	if err := body.UnmarshalVT(transaction.Body); err != nil {
+	checked := Checked{Signer: signer, Size: transaction.SizeVT()}
+	checked.usage.hasUnknownField = len(transaction.ProtoReflect().GetUnknown()) > 0
+	if err := checked.decodeBody(transaction.Body); err != nil {
 		return Checked{}, Reject(Malformed, "body is not a TransactionBody: %v", err)
 	}
+	body := checked.Body
 	if len(body.RequestId) != RequestIDSize {
 		return Checked{}, Reject(Malformed, "request_id has %d bytes, expected %d", len(body.RequestId), RequestIDSize)
 	}
 	if body.Action == nil {
 		return Checked{}, Reject(Malformed, "body has no action that this ledger version supports")
 	}
-	return Checked{Signer: signer, Body: body, Size: transaction.SizeVT()}, nil
+	return checked, nil
 }
 
 // CheckBatch parses transactions and verifies their signatures. Both results are parallel to transactions, and each

@@ -548,7 +548,8 @@ type RelayState struct {
 	// True when the relay was ejected and slashed.
 	Slashed bool `protobuf:"varint,14,opt,name=slashed,proto3" json:"slashed,omitempty"`
 	// What rounding has cost the relay so far, in units of 2^-20.
-	RoundingLoss  int64 `protobuf:"zigzag64,16,opt,name=rounding_loss,json=roundingLoss,proto3" json:"rounding_loss,omitempty"`
+	RoundingLoss  int64               `protobuf:"zigzag64,16,opt,name=rounding_loss,json=roundingLoss,proto3" json:"rounding_loss,omitempty"`
+	Court         *v1.RelayCourtState `protobuf:"bytes,17,opt,name=court,proto3" json:"court,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -693,6 +694,13 @@ func (x *RelayState) GetRoundingLoss() int64 {
 		return x.RoundingLoss
 	}
 	return 0
+}
+
+func (x *RelayState) GetCourt() *v1.RelayCourtState {
+	if x != nil {
+		return x.Court
+	}
+	return nil
 }
 
 type Outage struct {
@@ -1464,7 +1472,7 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x0eopen_positions\x18\x04 \x01(\x04R\ropenPositions\x12\x10\n" +
 	"\x03pay\x18\x05 \x01(\x04R\x03pay\x12-\n" +
 	"\x12subscription_count\x18\x06 \x01(\x04R\x11subscriptionCount\x12>\n" +
-	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\xe4\x04\n" +
+	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\x9a\x05\n" +
 	"\n" +
 	"RelayState\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.streamjury.v1.RelayR\x06record\x12\x1d\n" +
@@ -1486,7 +1494,8 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\aoutages\x18\f \x03(\v2\x15.streamjury.v1.OutageR\aoutages\x12!\n" +
 	"\fcourt_income\x18\r \x01(\x04R\vcourtIncome\x12\x18\n" +
 	"\aslashed\x18\x0e \x01(\bR\aslashed\x12#\n" +
-	"\rrounding_loss\x18\x10 \x01(\x12R\froundingLoss\"j\n" +
+	"\rrounding_loss\x18\x10 \x01(\x12R\froundingLoss\x124\n" +
+	"\x05court\x18\x11 \x01(\v2\x1e.streamjury.v1.RelayCourtStateR\x05court\"j\n" +
 	"\x06Outage\x12\x1f\n" +
 	"\vstart_round\x18\x01 \x01(\x04R\n" +
 	"startRound\x12\x1b\n" +
@@ -1572,11 +1581,12 @@ var file_streamjury_v1_state_snapshot_proto_goTypes = []any{
 	(*v1.Membership)(nil),        // 16: streamjury.v1.Membership
 	(*v1.Period)(nil),            // 17: streamjury.v1.Period
 	(*v1.Relay)(nil),             // 18: streamjury.v1.Relay
-	(*v1.Stream)(nil),            // 19: streamjury.v1.Stream
-	(*v1.TransactionResult)(nil), // 20: streamjury.v1.TransactionResult
-	(*v1.Account)(nil),           // 21: streamjury.v1.Account
-	(*v1.Sponsor)(nil),           // 22: streamjury.v1.Sponsor
-	(*v1.CourtSnapshot)(nil),     // 23: streamjury.v1.CourtSnapshot
+	(*v1.RelayCourtState)(nil),   // 19: streamjury.v1.RelayCourtState
+	(*v1.Stream)(nil),            // 20: streamjury.v1.Stream
+	(*v1.TransactionResult)(nil), // 21: streamjury.v1.TransactionResult
+	(*v1.Account)(nil),           // 22: streamjury.v1.Account
+	(*v1.Sponsor)(nil),           // 23: streamjury.v1.Sponsor
+	(*v1.CourtSnapshot)(nil),     // 24: streamjury.v1.CourtSnapshot
 }
 var file_streamjury_v1_state_snapshot_proto_depIdxs = []int32{
 	15, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
@@ -1589,24 +1599,25 @@ var file_streamjury_v1_state_snapshot_proto_depIdxs = []int32{
 	18, // 7: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
 	7,  // 8: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
 	6,  // 9: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
-	19, // 10: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
-	10, // 11: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
-	9,  // 12: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
-	20, // 13: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
-	14, // 14: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
-	0,  // 15: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
-	21, // 16: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
-	12, // 17: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
-	22, // 18: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
-	5,  // 19: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
-	8,  // 20: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
-	11, // 21: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
-	23, // 22: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	19, // 10: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
+	20, // 11: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
+	10, // 12: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
+	9,  // 13: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
+	21, // 14: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
+	14, // 15: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
+	0,  // 16: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
+	22, // 17: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
+	12, // 18: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
+	23, // 19: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
+	5,  // 20: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
+	8,  // 21: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
+	11, // 22: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
+	24, // 23: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_state_snapshot_proto_init() }

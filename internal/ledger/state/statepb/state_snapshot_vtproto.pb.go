@@ -189,6 +189,7 @@ func (m *RelayState) CloneVT() *RelayState {
 	r.CourtIncome = m.CourtIncome
 	r.Slashed = m.Slashed
 	r.RoundingLoss = m.RoundingLoss
+	r.Court = m.Court.CloneVT()
 	if rhs := m.RecentPay; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -848,6 +849,9 @@ func (this *RelayState) EqualVT(that *RelayState) bool {
 		return false
 	}
 	if this.RoundingLoss != that.RoundingLoss {
+		return false
+	}
+	if !this.Court.EqualVT(that.Court) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1822,6 +1826,18 @@ func (m *RelayState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Court != nil {
+		size, err := m.Court.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8a
 	}
 	if m.RoundingLoss != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.RoundingLoss)<<1)^uint64((m.RoundingLoss>>63))))
@@ -2885,6 +2901,10 @@ func (m *RelayState) SizeVT() (n int) {
 	}
 	if m.RoundingLoss != 0 {
 		n += 2 + protohelpers.SizeOfZigzag(uint64(m.RoundingLoss))
+	}
+	if m.Court != nil {
+		l = m.Court.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4794,6 +4814,42 @@ func (m *RelayState) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.RoundingLoss = int64(v)
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Court", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Court == nil {
+				m.Court = &v1.RelayCourtState{}
+			}
+			if err := m.Court.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,99 @@
+package state
+
+import (
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
+)
+
+// MaxRulesVersion is the highest version of the ledger rules that this release implements.
+const MaxRulesVersion = 2
+
+// ruleSet is everything in which the versions of the ledger rules differ. The rest of the package is one engine for
+// all of them, and consults this table instead of comparing version numbers. A released version never changes, because
+// stored histories are replayed through it; for version 1 that includes the text of each rejection.
+type ruleSet struct {
+	version uint32
+	// parseTransaction returns the transaction as the version sees it. An error is a refusal that nothing records.
+	parseTransaction func(transaction.Checked) (transaction.Checked, error)
+
+	// omitsRejectionReasons keeps only a rejection's code in the history and in snapshots.
+	omitsRejectionReasons bool
+	// recordsMovements adds a money_moved event to each entry that moves money.
+	recordsMovements bool
+}
+
+// getRuleSet returns nil for a version that this release does not implement.
+func getRuleSet(version uint32) *ruleSet {
+	switch version {
+	case 1:
+		return &ruleSet{
+			version:          1,
+			parseTransaction: parseVersion1Transaction,
+		}
+	case 2:
+		return &ruleSet{
+			version:          2,
+			parseTransaction: transaction.ParseStrictly,
+
+			omitsRejectionReasons: true,
+			recordsMovements:      true,
+		}
+	}
+	return nil
+}
+
+// parseVersion1Transaction admits one later action: ActivateRules. Version 1 nodes saw no action in it and recorded
+// nothing, so it changes the meaning of no stored history.
+func parseVersion1Transaction(checked transaction.Checked) (transaction.Checked, error) {
+	parsed, err := transaction.ParseAsVersion1(checked)
+	if err != nil && checked.Body.GetActivateRules() != nil {
+		return transaction.ParseStrictly(checked)
+	}
+	return parsed, err
+}
+
+// GetRulesVersion returns the version of the rules in force.
+func (s *State) GetRulesVersion() uint32 { return s.rules.version }
+
+// GetRequiredRulesVersion returns the highest version that is in force or scheduled.
+func (s *State) GetRequiredRulesVersion() uint32 {
+	return max(s.rules.version, s.header.NextRulesVersion)
+}
+
+// parseTransaction refuses, rather than records, an activation that will be rejected. Otherwise any account could make
+// the upgraded nodes of a ledger write a record that the older ones do not.
+func (s *State) parseTransaction(checked transaction.Checked) (transaction.Checked, error) {
+	parsed, err := s.rules.parseTransaction(checked)
+	if activation := parsed.Body.GetActivateRules(); activation != nil {
+		err = s.checkActivation(parsed.Signer, activation)
+	}
+	return parsed, err
+}
+
+func (s *State) checkActivation(signer identity.PublicKey, activation *apiv1.ActivateRules) error {
+	if err := s.checkAdmin(signer); err != nil {
+		return err
+	}
+	if minVersion := max(s.GetRequiredRulesVersion(), 2); activation.Version < minVersion || activation.Version > MaxRulesVersion {
+		return transaction.Reject(transaction.Malformed, "version is %d, expected %d to %d", activation.Version, minVersion, MaxRulesVersion)
+	}
+	return nil
+}
+
+// scheduleRules applies an activation that has passed checkActivation.
+func (s *State) scheduleRules(activation *apiv1.ActivateRules) {
+	if activation.Version > s.rules.version {
+		s.header.NextRulesVersion = activation.Version
+	}
+}
+
+// activateScheduledRules runs between two epochs, or in any seal before the launch, so no epoch is paid by two versions.
+func (s *State) activateScheduledRules() {
+	version := s.header.NextRulesVersion
+	if version == 0 {
+		return
+	}
+	s.header.RulesVersion, s.header.NextRulesVersion, s.rules = version, 0, getRuleSet(version)
+	s.emitEvent(&apiv1.Event{Kind: &apiv1.Event_RulesActivated{RulesActivated: &apiv1.RulesActivation{Version: version, Epoch: s.header.Epoch}}})
+}
