@@ -114,7 +114,7 @@ var File_streamjury_v1_audit_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_audit_proto_rawDesc = "" +
 	"\n" +
-	"\x19streamjury/v1/audit.proto\x12\rstreamjury.v1\x1a\x1astreamjury/v1/stream.proto\"K\n" +
+	"\x19streamjury/v1/audit.proto\x12\rstreamjury.v1\x1a\x1astreamjury/v1/ticket.proto\"K\n" +
 	"\x15ForwardReportsRequest\x122\n" +
 	"\breceipts\x18\x01 \x03(\v2\x16.streamjury.v1.ReceiptR\breceipts\"A\n" +
 	"\x16ForwardReportsResponse\x12'\n" +
@@ -156,7 +156,7 @@ func file_streamjury_v1_audit_proto_init() {
 	if File_streamjury_v1_audit_proto != nil {
 		return
 	}
-	file_streamjury_v1_stream_proto_init()
+	file_streamjury_v1_ticket_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

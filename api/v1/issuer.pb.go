@@ -26,9 +26,15 @@ type IssueTicketRequest struct {
 	StreamName    string                 `protobuf:"bytes,1,opt,name=stream_name,json=streamName,proto3" json:"stream_name,omitempty"`
 	SubscriberKey []byte                 `protobuf:"bytes,2,opt,name=subscriber_key,json=subscriberKey,proto3" json:"subscriber_key,omitempty"`
 	// A JSON Web Token from the sponsor's login system.
-	Token         string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Token string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	// Must be 2. An older client is told to upgrade.
+	WireVersion uint32 `protobuf:"varint,4,opt,name=wire_version,json=wireVersion,proto3" json:"wire_version,omitempty"`
+	// True when the stream's home issuer is unreachable: this issuer then answers with a grant, not a redirect.
+	RefusesRedirect bool `protobuf:"varint,5,opt,name=refuses_redirect,json=refusesRedirect,proto3" json:"refuses_redirect,omitempty"`
+	// In a renewal, a ticket of the previous grant.
+	PreviousTicket *Ticket `protobuf:"bytes,6,opt,name=previous_ticket,json=previousTicket,proto3" json:"previous_ticket,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *IssueTicketRequest) Reset() {
@@ -80,6 +86,27 @@ func (x *IssueTicketRequest) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+func (x *IssueTicketRequest) GetWireVersion() uint32 {
+	if x != nil {
+		return x.WireVersion
+	}
+	return 0
+}
+
+func (x *IssueTicketRequest) GetRefusesRedirect() bool {
+	if x != nil {
+		return x.RefusesRedirect
+	}
+	return false
+}
+
+func (x *IssueTicketRequest) GetPreviousTicket() *Ticket {
+	if x != nil {
+		return x.PreviousTicket
+	}
+	return nil
 }
 
 type IssueTicketResponse struct {
@@ -157,7 +184,7 @@ type IssueTicketResponse_Grant struct {
 }
 
 type IssueTicketResponse_RedirectAddress struct {
-	// The address of the issuer shard that serves the stream.
+	// The address of the stream's home issuer, which counts its audience.
 	RedirectAddress string `protobuf:"bytes,2,opt,name=redirect_address,json=redirectAddress,proto3,oneof"`
 }
 
@@ -170,12 +197,27 @@ type Grant struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	NetworkId []byte                 `protobuf:"bytes,1,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
 	EpochMs   int64                  `protobuf:"varint,2,opt,name=epoch_ms,json=epochMs,proto3" json:"epoch_ms,omitempty"`
-	Ticket    *Ticket                `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	Route     *StreamRoute           `protobuf:"bytes,4,opt,name=route,proto3" json:"route,omitempty"`
-	// Remaining lifetime of the ticket, so that renewal does not depend on the subscriber's clock.
-	LifetimeMs    int64 `protobuf:"varint,5,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The ticket to show. It lasts about two epochs, and no longer than the token.
+	Ticket *Ticket      `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Route  *StreamRoute `protobuf:"bytes,4,opt,name=route,proto3" json:"route,omitempty"`
+	// The ticket to show when the first is about to expire and no issuer answers. It lasts as long as the token, 24 hours
+	// at most, and is absent when the first does too.
+	ReserveTicket *Ticket `protobuf:"bytes,6,opt,name=reserve_ticket,json=reserveTicket,proto3" json:"reserve_ticket,omitempty"`
+	// Network time when the grant was issued.
+	TimeMs int64 `protobuf:"varint,7,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// When to request the next grant, in network time.
+	RenewAtMs int64 `protobuf:"varint,8,opt,name=renew_at_ms,json=renewAtMs,proto3" json:"renew_at_ms,omitempty"`
+	// The keys from the oldest retained batch until the last ticket expires.
+	PayloadKeys []*PayloadKey `protobuf:"bytes,9,rep,name=payload_keys,json=payloadKeys,proto3" json:"payload_keys,omitempty"`
+	// The start of epoch 1 in network time, or 0 when the network is not launched. Epoch e ends e * epoch_ms later.
+	LaunchTimeMs int64 `protobuf:"varint,10,opt,name=launch_time_ms,json=launchTimeMs,proto3" json:"launch_time_ms,omitempty"`
+	// Present when the subscriber may report loss.
+	ReportRight *ReportRight `protobuf:"bytes,11,opt,name=report_right,json=reportRight,proto3" json:"report_right,omitempty"`
+	// Above 0 for a billed account: the least probability, in millionths, with which it sends a withholding receipt for an
+	// epoch with any loss. It is high where one subscription's part is a large share of a relay's pay.
+	MinReceiptMillionths uint32 `protobuf:"varint,12,opt,name=min_receipt_millionths,json=minReceiptMillionths,proto3" json:"min_receipt_millionths,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -236,11 +278,105 @@ func (x *Grant) GetRoute() *StreamRoute {
 	return nil
 }
 
-func (x *Grant) GetLifetimeMs() int64 {
+func (x *Grant) GetReserveTicket() *Ticket {
 	if x != nil {
-		return x.LifetimeMs
+		return x.ReserveTicket
+	}
+	return nil
+}
+
+func (x *Grant) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
 	}
 	return 0
+}
+
+func (x *Grant) GetRenewAtMs() int64 {
+	if x != nil {
+		return x.RenewAtMs
+	}
+	return 0
+}
+
+func (x *Grant) GetPayloadKeys() []*PayloadKey {
+	if x != nil {
+		return x.PayloadKeys
+	}
+	return nil
+}
+
+func (x *Grant) GetLaunchTimeMs() int64 {
+	if x != nil {
+		return x.LaunchTimeMs
+	}
+	return 0
+}
+
+func (x *Grant) GetReportRight() *ReportRight {
+	if x != nil {
+		return x.ReportRight
+	}
+	return nil
+}
+
+func (x *Grant) GetMinReceiptMillionths() uint32 {
+	if x != nil {
+		return x.MinReceiptMillionths
+	}
+	return 0
+}
+
+type PayloadKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayloadKey) Reset() {
+	*x = PayloadKey{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayloadKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayloadKey) ProtoMessage() {}
+
+func (x *PayloadKey) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayloadKey.ProtoReflect.Descriptor instead.
+func (*PayloadKey) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PayloadKey) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *PayloadKey) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
 }
 
 type ReleaseTicketRequest struct {
@@ -254,7 +390,7 @@ type ReleaseTicketRequest struct {
 
 func (x *ReleaseTicketRequest) Reset() {
 	*x = ReleaseTicketRequest{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[3]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -266,7 +402,7 @@ func (x *ReleaseTicketRequest) String() string {
 func (*ReleaseTicketRequest) ProtoMessage() {}
 
 func (x *ReleaseTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[3]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -279,7 +415,7 @@ func (x *ReleaseTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseTicketRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseTicketRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{3}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReleaseTicketRequest) GetTicket() *Ticket {
@@ -304,7 +440,7 @@ type ReleaseTicketResponse struct {
 
 func (x *ReleaseTicketResponse) Reset() {
 	*x = ReleaseTicketResponse{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[4]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +452,7 @@ func (x *ReleaseTicketResponse) String() string {
 func (*ReleaseTicketResponse) ProtoMessage() {}
 
 func (x *ReleaseTicketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[4]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,21 +465,103 @@ func (x *ReleaseTicketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseTicketResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseTicketResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{4}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{5}
+}
+
+type SubmitReceiptRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Receipt       *WithholdingReceipt    `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitReceiptRequest) Reset() {
+	*x = SubmitReceiptRequest{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitReceiptRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitReceiptRequest) ProtoMessage() {}
+
+func (x *SubmitReceiptRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitReceiptRequest.ProtoReflect.Descriptor instead.
+func (*SubmitReceiptRequest) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SubmitReceiptRequest) GetReceipt() *WithholdingReceipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+type SubmitReceiptResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitReceiptResponse) Reset() {
+	*x = SubmitReceiptResponse{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitReceiptResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitReceiptResponse) ProtoMessage() {}
+
+func (x *SubmitReceiptResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitReceiptResponse.ProtoReflect.Descriptor instead.
+func (*SubmitReceiptResponse) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{7}
 }
 
 type IssueAuditTicketsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The tickets' slots have this relay as their primary.
-	RelayId       uint32              `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
-	Orders        []*AuditTicketOrder `protobuf:"bytes,2,rep,name=orders,proto3" json:"orders,omitempty"`
+	// The target of the audit.
+	RelayId uint32              `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	Orders  []*AuditTicketOrder `protobuf:"bytes,2,rep,name=orders,proto3" json:"orders,omitempty"`
+	// The case on whose panel the caller sits; 0 for a stream peer or a sentinel.
+	CaseId        uint64 `protobuf:"varint,3,opt,name=case_id,json=caseId,proto3" json:"case_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IssueAuditTicketsRequest) Reset() {
 	*x = IssueAuditTicketsRequest{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[5]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +573,7 @@ func (x *IssueAuditTicketsRequest) String() string {
 func (*IssueAuditTicketsRequest) ProtoMessage() {}
 
 func (x *IssueAuditTicketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[5]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +586,7 @@ func (x *IssueAuditTicketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueAuditTicketsRequest.ProtoReflect.Descriptor instead.
 func (*IssueAuditTicketsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{5}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IssueAuditTicketsRequest) GetRelayId() uint32 {
@@ -385,19 +603,28 @@ func (x *IssueAuditTicketsRequest) GetOrders() []*AuditTicketOrder {
 	return nil
 }
 
+func (x *IssueAuditTicketsRequest) GetCaseId() uint64 {
+	if x != nil {
+		return x.CaseId
+	}
+	return 0
+}
+
 type AuditTicketOrder struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	StreamId       uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	SubscriberKeys [][]byte               `protobuf:"bytes,2,rep,name=subscriber_keys,json=subscriberKeys,proto3" json:"subscriber_keys,omitempty"`
 	// True when the caller already holds the route; the batch's route then has only its stream_id.
-	OmitRoute     bool `protobuf:"varint,3,opt,name=omit_route,json=omitRoute,proto3" json:"omit_route,omitempty"`
+	OmitRoute bool `protobuf:"varint,3,opt,name=omit_route,json=omitRoute,proto3" json:"omit_route,omitempty"`
+	// True for slots whose first backup is the target. Otherwise the target is their primary.
+	Backup        bool `protobuf:"varint,4,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditTicketOrder) Reset() {
 	*x = AuditTicketOrder{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[6]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +636,7 @@ func (x *AuditTicketOrder) String() string {
 func (*AuditTicketOrder) ProtoMessage() {}
 
 func (x *AuditTicketOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[6]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +649,7 @@ func (x *AuditTicketOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditTicketOrder.ProtoReflect.Descriptor instead.
 func (*AuditTicketOrder) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AuditTicketOrder) GetStreamId() uint32 {
@@ -446,10 +673,16 @@ func (x *AuditTicketOrder) GetOmitRoute() bool {
 	return false
 }
 
+func (x *AuditTicketOrder) GetBackup() bool {
+	if x != nil {
+		return x.Backup
+	}
+	return false
+}
+
 type IssueAuditTicketsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One batch for each order whose stream is the sponsor's and the relay carries, whichever shard serves its
-	// subscribers; other orders are omitted.
+	// One batch for each order. It is empty when the target does not carry the stream, or the caller may not audit it.
 	Batches       []*AuditTicketBatch `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -457,7 +690,7 @@ type IssueAuditTicketsResponse struct {
 
 func (x *IssueAuditTicketsResponse) Reset() {
 	*x = IssueAuditTicketsResponse{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[7]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +702,7 @@ func (x *IssueAuditTicketsResponse) String() string {
 func (*IssueAuditTicketsResponse) ProtoMessage() {}
 
 func (x *IssueAuditTicketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[7]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +715,7 @@ func (x *IssueAuditTicketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueAuditTicketsResponse.ProtoReflect.Descriptor instead.
 func (*IssueAuditTicketsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IssueAuditTicketsResponse) GetBatches() []*AuditTicketBatch {
@@ -494,9 +727,9 @@ func (x *IssueAuditTicketsResponse) GetBatches() []*AuditTicketBatch {
 
 type AuditTicketBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The route holds only stream_id, publisher_key and up to four other relays, which can act as witnesses.
+	// The route holds only what verifies the stream's frames, and up to three other relays, which act as controls.
 	Route *StreamRoute `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
-	// In the order of subscriber_keys.
+	// In the order of subscriber_keys. The list ends early at the limit of audit tickets for the target.
 	Tickets       []*Ticket `protobuf:"bytes,2,rep,name=tickets,proto3" json:"tickets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -504,7 +737,7 @@ type AuditTicketBatch struct {
 
 func (x *AuditTicketBatch) Reset() {
 	*x = AuditTicketBatch{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[8]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +749,7 @@ func (x *AuditTicketBatch) String() string {
 func (*AuditTicketBatch) ProtoMessage() {}
 
 func (x *AuditTicketBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[8]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +762,7 @@ func (x *AuditTicketBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditTicketBatch.ProtoReflect.Descriptor instead.
 func (*AuditTicketBatch) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AuditTicketBatch) GetRoute() *StreamRoute {
@@ -546,49 +779,246 @@ func (x *AuditTicketBatch) GetTickets() []*Ticket {
 	return nil
 }
 
+type ForwardClaimsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Claims        []*AccountClaim        `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardClaimsRequest) Reset() {
+	*x = ForwardClaimsRequest{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardClaimsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardClaimsRequest) ProtoMessage() {}
+
+func (x *ForwardClaimsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardClaimsRequest.ProtoReflect.Descriptor instead.
+func (*ForwardClaimsRequest) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ForwardClaimsRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ForwardClaimsRequest) GetClaims() []*AccountClaim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+type ForwardClaimsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardClaimsResponse) Reset() {
+	*x = ForwardClaimsResponse{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardClaimsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardClaimsResponse) ProtoMessage() {}
+
+func (x *ForwardClaimsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardClaimsResponse.ProtoReflect.Descriptor instead.
+func (*ForwardClaimsResponse) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{13}
+}
+
+// AccountClaim is a receipt in units of money, before its account's limit applies.
+type AccountClaim struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A keyed hash of the token's subject.
+	Account       uint64  `protobuf:"fixed64,1,opt,name=account,proto3" json:"account,omitempty"`
+	AccountLimit  float64 `protobuf:"fixed64,2,opt,name=account_limit,json=accountLimit,proto3" json:"account_limit,omitempty"`
+	RelayId       uint32  `protobuf:"varint,3,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	LossAmount    float64 `protobuf:"fixed64,4,opt,name=loss_amount,json=lossAmount,proto3" json:"loss_amount,omitempty"`
+	OutageAmount  float64 `protobuf:"fixed64,5,opt,name=outage_amount,json=outageAmount,proto3" json:"outage_amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountClaim) Reset() {
+	*x = AccountClaim{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountClaim) ProtoMessage() {}
+
+func (x *AccountClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountClaim.ProtoReflect.Descriptor instead.
+func (*AccountClaim) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *AccountClaim) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *AccountClaim) GetAccountLimit() float64 {
+	if x != nil {
+		return x.AccountLimit
+	}
+	return 0
+}
+
+func (x *AccountClaim) GetRelayId() uint32 {
+	if x != nil {
+		return x.RelayId
+	}
+	return 0
+}
+
+func (x *AccountClaim) GetLossAmount() float64 {
+	if x != nil {
+		return x.LossAmount
+	}
+	return 0
+}
+
+func (x *AccountClaim) GetOutageAmount() float64 {
+	if x != nil {
+		return x.OutageAmount
+	}
+	return 0
+}
+
 var File_streamjury_v1_issuer_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\n" +
-	"\x1astreamjury/v1/issuer.proto\x12\rstreamjury.v1\x1a\x1bstreamjury/v1/records.proto\x1a\x1astreamjury/v1/stream.proto\"r\n" +
+	"\x1astreamjury/v1/issuer.proto\x12\rstreamjury.v1\x1a\x1bstreamjury/v1/records.proto\x1a\x1astreamjury/v1/ticket.proto\"\x80\x02\n" +
 	"\x12IssueTicketRequest\x12\x1f\n" +
 	"\vstream_name\x18\x01 \x01(\tR\n" +
 	"streamName\x12%\n" +
 	"\x0esubscriber_key\x18\x02 \x01(\fR\rsubscriberKey\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"{\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\x12!\n" +
+	"\fwire_version\x18\x04 \x01(\rR\vwireVersion\x12)\n" +
+	"\x10refuses_redirect\x18\x05 \x01(\bR\x0frefusesRedirect\x12>\n" +
+	"\x0fprevious_ticket\x18\x06 \x01(\v2\x15.streamjury.v1.TicketR\x0epreviousTicket\"{\n" +
 	"\x13IssueTicketResponse\x12,\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.streamjury.v1.GrantH\x00R\x05grant\x12+\n" +
 	"\x10redirect_address\x18\x02 \x01(\tH\x00R\x0fredirectAddressB\t\n" +
-	"\aoutcome\"\xc3\x01\n" +
+	"\aoutcome\"\xf8\x03\n" +
 	"\x05Grant\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\fR\tnetworkId\x12\x19\n" +
 	"\bepoch_ms\x18\x02 \x01(\x03R\aepochMs\x12-\n" +
 	"\x06ticket\x18\x03 \x01(\v2\x15.streamjury.v1.TicketR\x06ticket\x120\n" +
-	"\x05route\x18\x04 \x01(\v2\x1a.streamjury.v1.StreamRouteR\x05route\x12\x1f\n" +
-	"\vlifetime_ms\x18\x05 \x01(\x03R\n" +
-	"lifetimeMs\"c\n" +
+	"\x05route\x18\x04 \x01(\v2\x1a.streamjury.v1.StreamRouteR\x05route\x12<\n" +
+	"\x0ereserve_ticket\x18\x06 \x01(\v2\x15.streamjury.v1.TicketR\rreserveTicket\x12\x17\n" +
+	"\atime_ms\x18\a \x01(\x03R\x06timeMs\x12\x1e\n" +
+	"\vrenew_at_ms\x18\b \x01(\x03R\trenewAtMs\x12<\n" +
+	"\fpayload_keys\x18\t \x03(\v2\x19.streamjury.v1.PayloadKeyR\vpayloadKeys\x12$\n" +
+	"\x0elaunch_time_ms\x18\n" +
+	" \x01(\x03R\flaunchTimeMs\x12=\n" +
+	"\freport_right\x18\v \x01(\v2\x1a.streamjury.v1.ReportRightR\vreportRight\x124\n" +
+	"\x16min_receipt_millionths\x18\f \x01(\rR\x14minReceiptMillionthsJ\x04\b\x05\x10\x06\".\n" +
+	"\n" +
+	"PayloadKey\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"c\n" +
 	"\x14ReleaseTicketRequest\x12-\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x15.streamjury.v1.TicketR\x06ticket\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x17\n" +
-	"\x15ReleaseTicketResponse\"n\n" +
+	"\x15ReleaseTicketResponse\"S\n" +
+	"\x14SubmitReceiptRequest\x12;\n" +
+	"\areceipt\x18\x01 \x01(\v2!.streamjury.v1.WithholdingReceiptR\areceipt\"\x17\n" +
+	"\x15SubmitReceiptResponse\"\x87\x01\n" +
 	"\x18IssueAuditTicketsRequest\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x127\n" +
-	"\x06orders\x18\x02 \x03(\v2\x1f.streamjury.v1.AuditTicketOrderR\x06orders\"w\n" +
+	"\x06orders\x18\x02 \x03(\v2\x1f.streamjury.v1.AuditTicketOrderR\x06orders\x12\x17\n" +
+	"\acase_id\x18\x03 \x01(\x04R\x06caseId\"\x8f\x01\n" +
 	"\x10AuditTicketOrder\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12'\n" +
 	"\x0fsubscriber_keys\x18\x02 \x03(\fR\x0esubscriberKeys\x12\x1d\n" +
 	"\n" +
-	"omit_route\x18\x03 \x01(\bR\tomitRoute\"V\n" +
+	"omit_route\x18\x03 \x01(\bR\tomitRoute\x12\x16\n" +
+	"\x06backup\x18\x04 \x01(\bR\x06backup\"V\n" +
 	"\x19IssueAuditTicketsResponse\x129\n" +
 	"\abatches\x18\x01 \x03(\v2\x1f.streamjury.v1.AuditTicketBatchR\abatches\"u\n" +
 	"\x10AuditTicketBatch\x120\n" +
 	"\x05route\x18\x01 \x01(\v2\x1a.streamjury.v1.StreamRouteR\x05route\x12/\n" +
-	"\atickets\x18\x02 \x03(\v2\x15.streamjury.v1.TicketR\atickets2\xa9\x02\n" +
+	"\atickets\x18\x02 \x03(\v2\x15.streamjury.v1.TicketR\atickets\"a\n" +
+	"\x14ForwardClaimsRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x123\n" +
+	"\x06claims\x18\x02 \x03(\v2\x1b.streamjury.v1.AccountClaimR\x06claims\"\x17\n" +
+	"\x15ForwardClaimsResponse\"\xae\x01\n" +
+	"\fAccountClaim\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x06R\aaccount\x12#\n" +
+	"\raccount_limit\x18\x02 \x01(\x01R\faccountLimit\x12\x19\n" +
+	"\brelay_id\x18\x03 \x01(\rR\arelayId\x12\x1f\n" +
+	"\vloss_amount\x18\x04 \x01(\x01R\n" +
+	"lossAmount\x12#\n" +
+	"\routage_amount\x18\x05 \x01(\x01R\foutageAmount2\xe1\x03\n" +
 	"\rIssuerService\x12T\n" +
 	"\vIssueTicket\x12!.streamjury.v1.IssueTicketRequest\x1a\".streamjury.v1.IssueTicketResponse\x12Z\n" +
-	"\rReleaseTicket\x12#.streamjury.v1.ReleaseTicketRequest\x1a$.streamjury.v1.ReleaseTicketResponse\x12f\n" +
-	"\x11IssueAuditTickets\x12'.streamjury.v1.IssueAuditTicketsRequest\x1a(.streamjury.v1.IssueAuditTicketsResponseB/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
+	"\rReleaseTicket\x12#.streamjury.v1.ReleaseTicketRequest\x1a$.streamjury.v1.ReleaseTicketResponse\x12Z\n" +
+	"\rSubmitReceipt\x12#.streamjury.v1.SubmitReceiptRequest\x1a$.streamjury.v1.SubmitReceiptResponse\x12f\n" +
+	"\x11IssueAuditTickets\x12'.streamjury.v1.IssueAuditTicketsRequest\x1a(.streamjury.v1.IssueAuditTicketsResponse\x12Z\n" +
+	"\rForwardClaims\x12#.streamjury.v1.ForwardClaimsRequest\x1a$.streamjury.v1.ForwardClaimsResponseB/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
 
 var (
 	file_streamjury_v1_issuer_proto_rawDescOnce sync.Once
@@ -602,40 +1032,58 @@ func file_streamjury_v1_issuer_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_issuer_proto_rawDescData
 }
 
-var file_streamjury_v1_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_streamjury_v1_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_streamjury_v1_issuer_proto_goTypes = []any{
 	(*IssueTicketRequest)(nil),        // 0: streamjury.v1.IssueTicketRequest
 	(*IssueTicketResponse)(nil),       // 1: streamjury.v1.IssueTicketResponse
 	(*Grant)(nil),                     // 2: streamjury.v1.Grant
-	(*ReleaseTicketRequest)(nil),      // 3: streamjury.v1.ReleaseTicketRequest
-	(*ReleaseTicketResponse)(nil),     // 4: streamjury.v1.ReleaseTicketResponse
-	(*IssueAuditTicketsRequest)(nil),  // 5: streamjury.v1.IssueAuditTicketsRequest
-	(*AuditTicketOrder)(nil),          // 6: streamjury.v1.AuditTicketOrder
-	(*IssueAuditTicketsResponse)(nil), // 7: streamjury.v1.IssueAuditTicketsResponse
-	(*AuditTicketBatch)(nil),          // 8: streamjury.v1.AuditTicketBatch
-	(*Ticket)(nil),                    // 9: streamjury.v1.Ticket
-	(*StreamRoute)(nil),               // 10: streamjury.v1.StreamRoute
+	(*PayloadKey)(nil),                // 3: streamjury.v1.PayloadKey
+	(*ReleaseTicketRequest)(nil),      // 4: streamjury.v1.ReleaseTicketRequest
+	(*ReleaseTicketResponse)(nil),     // 5: streamjury.v1.ReleaseTicketResponse
+	(*SubmitReceiptRequest)(nil),      // 6: streamjury.v1.SubmitReceiptRequest
+	(*SubmitReceiptResponse)(nil),     // 7: streamjury.v1.SubmitReceiptResponse
+	(*IssueAuditTicketsRequest)(nil),  // 8: streamjury.v1.IssueAuditTicketsRequest
+	(*AuditTicketOrder)(nil),          // 9: streamjury.v1.AuditTicketOrder
+	(*IssueAuditTicketsResponse)(nil), // 10: streamjury.v1.IssueAuditTicketsResponse
+	(*AuditTicketBatch)(nil),          // 11: streamjury.v1.AuditTicketBatch
+	(*ForwardClaimsRequest)(nil),      // 12: streamjury.v1.ForwardClaimsRequest
+	(*ForwardClaimsResponse)(nil),     // 13: streamjury.v1.ForwardClaimsResponse
+	(*AccountClaim)(nil),              // 14: streamjury.v1.AccountClaim
+	(*Ticket)(nil),                    // 15: streamjury.v1.Ticket
+	(*StreamRoute)(nil),               // 16: streamjury.v1.StreamRoute
+	(*ReportRight)(nil),               // 17: streamjury.v1.ReportRight
+	(*WithholdingReceipt)(nil),        // 18: streamjury.v1.WithholdingReceipt
 }
 var file_streamjury_v1_issuer_proto_depIdxs = []int32{
-	2,  // 0: streamjury.v1.IssueTicketResponse.grant:type_name -> streamjury.v1.Grant
-	9,  // 1: streamjury.v1.Grant.ticket:type_name -> streamjury.v1.Ticket
-	10, // 2: streamjury.v1.Grant.route:type_name -> streamjury.v1.StreamRoute
-	9,  // 3: streamjury.v1.ReleaseTicketRequest.ticket:type_name -> streamjury.v1.Ticket
-	6,  // 4: streamjury.v1.IssueAuditTicketsRequest.orders:type_name -> streamjury.v1.AuditTicketOrder
-	8,  // 5: streamjury.v1.IssueAuditTicketsResponse.batches:type_name -> streamjury.v1.AuditTicketBatch
-	10, // 6: streamjury.v1.AuditTicketBatch.route:type_name -> streamjury.v1.StreamRoute
-	9,  // 7: streamjury.v1.AuditTicketBatch.tickets:type_name -> streamjury.v1.Ticket
-	0,  // 8: streamjury.v1.IssuerService.IssueTicket:input_type -> streamjury.v1.IssueTicketRequest
-	3,  // 9: streamjury.v1.IssuerService.ReleaseTicket:input_type -> streamjury.v1.ReleaseTicketRequest
-	5,  // 10: streamjury.v1.IssuerService.IssueAuditTickets:input_type -> streamjury.v1.IssueAuditTicketsRequest
-	1,  // 11: streamjury.v1.IssuerService.IssueTicket:output_type -> streamjury.v1.IssueTicketResponse
-	4,  // 12: streamjury.v1.IssuerService.ReleaseTicket:output_type -> streamjury.v1.ReleaseTicketResponse
-	7,  // 13: streamjury.v1.IssuerService.IssueAuditTickets:output_type -> streamjury.v1.IssueAuditTicketsResponse
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	15, // 0: streamjury.v1.IssueTicketRequest.previous_ticket:type_name -> streamjury.v1.Ticket
+	2,  // 1: streamjury.v1.IssueTicketResponse.grant:type_name -> streamjury.v1.Grant
+	15, // 2: streamjury.v1.Grant.ticket:type_name -> streamjury.v1.Ticket
+	16, // 3: streamjury.v1.Grant.route:type_name -> streamjury.v1.StreamRoute
+	15, // 4: streamjury.v1.Grant.reserve_ticket:type_name -> streamjury.v1.Ticket
+	3,  // 5: streamjury.v1.Grant.payload_keys:type_name -> streamjury.v1.PayloadKey
+	17, // 6: streamjury.v1.Grant.report_right:type_name -> streamjury.v1.ReportRight
+	15, // 7: streamjury.v1.ReleaseTicketRequest.ticket:type_name -> streamjury.v1.Ticket
+	18, // 8: streamjury.v1.SubmitReceiptRequest.receipt:type_name -> streamjury.v1.WithholdingReceipt
+	9,  // 9: streamjury.v1.IssueAuditTicketsRequest.orders:type_name -> streamjury.v1.AuditTicketOrder
+	11, // 10: streamjury.v1.IssueAuditTicketsResponse.batches:type_name -> streamjury.v1.AuditTicketBatch
+	16, // 11: streamjury.v1.AuditTicketBatch.route:type_name -> streamjury.v1.StreamRoute
+	15, // 12: streamjury.v1.AuditTicketBatch.tickets:type_name -> streamjury.v1.Ticket
+	14, // 13: streamjury.v1.ForwardClaimsRequest.claims:type_name -> streamjury.v1.AccountClaim
+	0,  // 14: streamjury.v1.IssuerService.IssueTicket:input_type -> streamjury.v1.IssueTicketRequest
+	4,  // 15: streamjury.v1.IssuerService.ReleaseTicket:input_type -> streamjury.v1.ReleaseTicketRequest
+	6,  // 16: streamjury.v1.IssuerService.SubmitReceipt:input_type -> streamjury.v1.SubmitReceiptRequest
+	8,  // 17: streamjury.v1.IssuerService.IssueAuditTickets:input_type -> streamjury.v1.IssueAuditTicketsRequest
+	12, // 18: streamjury.v1.IssuerService.ForwardClaims:input_type -> streamjury.v1.ForwardClaimsRequest
+	1,  // 19: streamjury.v1.IssuerService.IssueTicket:output_type -> streamjury.v1.IssueTicketResponse
+	5,  // 20: streamjury.v1.IssuerService.ReleaseTicket:output_type -> streamjury.v1.ReleaseTicketResponse
+	7,  // 21: streamjury.v1.IssuerService.SubmitReceipt:output_type -> streamjury.v1.SubmitReceiptResponse
+	10, // 22: streamjury.v1.IssuerService.IssueAuditTickets:output_type -> streamjury.v1.IssueAuditTicketsResponse
+	13, // 23: streamjury.v1.IssuerService.ForwardClaims:output_type -> streamjury.v1.ForwardClaimsResponse
+	19, // [19:24] is the sub-list for method output_type
+	14, // [14:19] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_issuer_proto_init() }
@@ -644,7 +1092,7 @@ func file_streamjury_v1_issuer_proto_init() {
 		return
 	}
 	file_streamjury_v1_records_proto_init()
-	file_streamjury_v1_stream_proto_init()
+	file_streamjury_v1_ticket_proto_init()
 	file_streamjury_v1_issuer_proto_msgTypes[1].OneofWrappers = []any{
 		(*IssueTicketResponse_Grant)(nil),
 		(*IssueTicketResponse_RedirectAddress)(nil),
@@ -655,7 +1103,7 @@ func file_streamjury_v1_issuer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_issuer_proto_rawDesc), len(file_streamjury_v1_issuer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

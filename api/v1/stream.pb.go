@@ -21,23 +21,85 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Start selects where the live feed begins.
+type Start int32
+
+const (
+	// Above the relay's head.
+	Start_START_NEW Start = 0
+	// Above SetMode.after_sequence, or at the oldest retained batch if that is later.
+	Start_START_AFTER Start = 1
+	// At the latest retained batch, or above the head if there is none.
+	Start_START_LATEST Start = 2
+	// There is no live feed: the relay sends only answers.
+	Start_START_REPAIR_ONLY Start = 3
+)
+
+// Enum value maps for Start.
+var (
+	Start_name = map[int32]string{
+		0: "START_NEW",
+		1: "START_AFTER",
+		2: "START_LATEST",
+		3: "START_REPAIR_ONLY",
+	}
+	Start_value = map[string]int32{
+		"START_NEW":         0,
+		"START_AFTER":       1,
+		"START_LATEST":      2,
+		"START_REPAIR_ONLY": 3,
+	}
+)
+
+func (x Start) Enum() *Start {
+	p := new(Start)
+	*p = x
+	return p
+}
+
+func (x Start) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Start) Descriptor() protoreflect.EnumDescriptor {
+	return file_streamjury_v1_stream_proto_enumTypes[0].Descriptor()
+}
+
+func (Start) Type() protoreflect.EnumType {
+	return &file_streamjury_v1_stream_proto_enumTypes[0]
+}
+
+func (x Start) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Start.Descriptor instead.
+func (Start) EnumDescriptor() ([]byte, []int) {
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{0}
+}
+
 type CloseCode int32
 
 const (
 	CloseCode_CLOSE_CODE_UNSPECIFIED CloseCode = 0
-	// The repair or fetch is complete.
+	// A probe has ended, or there is no subscriber to probe or publisher to follow.
 	CloseCode_CLOSE_CODE_COMPLETE       CloseCode = 1
 	CloseCode_CLOSE_CODE_MALFORMED      CloseCode = 2
 	CloseCode_CLOSE_CODE_UNAUTHORIZED   CloseCode = 3
 	CloseCode_CLOSE_CODE_TICKET_EXPIRED CloseCode = 4
-	CloseCode_CLOSE_CODE_TICKET_IN_USE  CloseCode = 5
-	// The relay does not, or no longer, carry the stream; the subscriber refreshes its route.
-	CloseCode_CLOSE_CODE_NOT_ASSIGNED  CloseCode = 6
+	// The relay does not, or no longer, carry the stream; the client refreshes its route. A live feed has then sent
+	// everything up to the relay's head.
+	CloseCode_CLOSE_CODE_NOT_ASSIGNED CloseCode = 6
+	// The client's next batch has left the relay's history, or the client does not read its answers.
 	CloseCode_CLOSE_CODE_SLOW_READER   CloseCode = 7
 	CloseCode_CLOSE_CODE_OVERLOADED    CloseCode = 8
 	CloseCode_CLOSE_CODE_SHUTTING_DOWN CloseCode = 9
-	// The relay lacks messages that are due on this subscription, and closes it in place of skipping them.
-	CloseCode_CLOSE_CODE_HISTORY_LOST CloseCode = 10
+	// The same key has opened another connection for the stream.
+	CloseCode_CLOSE_CODE_REPLACED CloseCode = 11
+	// The relay is full, and has admitted a subscription of higher priority.
+	CloseCode_CLOSE_CODE_DISPLACED CloseCode = 12
+	// The client offered only an older version of the protocol.
+	CloseCode_CLOSE_CODE_UPGRADE_REQUIRED CloseCode = 13
 )
 
 // Enum value maps for CloseCode.
@@ -48,25 +110,27 @@ var (
 		2:  "CLOSE_CODE_MALFORMED",
 		3:  "CLOSE_CODE_UNAUTHORIZED",
 		4:  "CLOSE_CODE_TICKET_EXPIRED",
-		5:  "CLOSE_CODE_TICKET_IN_USE",
 		6:  "CLOSE_CODE_NOT_ASSIGNED",
 		7:  "CLOSE_CODE_SLOW_READER",
 		8:  "CLOSE_CODE_OVERLOADED",
 		9:  "CLOSE_CODE_SHUTTING_DOWN",
-		10: "CLOSE_CODE_HISTORY_LOST",
+		11: "CLOSE_CODE_REPLACED",
+		12: "CLOSE_CODE_DISPLACED",
+		13: "CLOSE_CODE_UPGRADE_REQUIRED",
 	}
 	CloseCode_value = map[string]int32{
-		"CLOSE_CODE_UNSPECIFIED":    0,
-		"CLOSE_CODE_COMPLETE":       1,
-		"CLOSE_CODE_MALFORMED":      2,
-		"CLOSE_CODE_UNAUTHORIZED":   3,
-		"CLOSE_CODE_TICKET_EXPIRED": 4,
-		"CLOSE_CODE_TICKET_IN_USE":  5,
-		"CLOSE_CODE_NOT_ASSIGNED":   6,
-		"CLOSE_CODE_SLOW_READER":    7,
-		"CLOSE_CODE_OVERLOADED":     8,
-		"CLOSE_CODE_SHUTTING_DOWN":  9,
-		"CLOSE_CODE_HISTORY_LOST":   10,
+		"CLOSE_CODE_UNSPECIFIED":      0,
+		"CLOSE_CODE_COMPLETE":         1,
+		"CLOSE_CODE_MALFORMED":        2,
+		"CLOSE_CODE_UNAUTHORIZED":     3,
+		"CLOSE_CODE_TICKET_EXPIRED":   4,
+		"CLOSE_CODE_NOT_ASSIGNED":     6,
+		"CLOSE_CODE_SLOW_READER":      7,
+		"CLOSE_CODE_OVERLOADED":       8,
+		"CLOSE_CODE_SHUTTING_DOWN":    9,
+		"CLOSE_CODE_REPLACED":         11,
+		"CLOSE_CODE_DISPLACED":        12,
+		"CLOSE_CODE_UPGRADE_REQUIRED": 13,
 	}
 )
 
@@ -81,11 +145,11 @@ func (x CloseCode) String() string {
 }
 
 func (CloseCode) Descriptor() protoreflect.EnumDescriptor {
-	return file_streamjury_v1_stream_proto_enumTypes[0].Descriptor()
+	return file_streamjury_v1_stream_proto_enumTypes[1].Descriptor()
 }
 
 func (CloseCode) Type() protoreflect.EnumType {
-	return &file_streamjury_v1_stream_proto_enumTypes[0]
+	return &file_streamjury_v1_stream_proto_enumTypes[1]
 }
 
 func (x CloseCode) Number() protoreflect.EnumNumber {
@@ -94,85 +158,7 @@ func (x CloseCode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CloseCode.Descriptor instead.
 func (CloseCode) EnumDescriptor() ([]byte, []int) {
-	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{0}
-}
-
-// Ticket admits one subscriber key to one stream.
-type Ticket struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StreamId      uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
-	Slot          uint64                 `protobuf:"fixed64,2,opt,name=slot,proto3" json:"slot,omitempty"`
-	SubscriberKey []byte                 `protobuf:"bytes,3,opt,name=subscriber_key,json=subscriberKey,proto3" json:"subscriber_key,omitempty"`
-	ExpiresAtMs   int64                  `protobuf:"varint,4,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	// By the sponsor's service key, over the other fields.
-	Signature     []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Ticket) Reset() {
-	*x = Ticket{}
-	mi := &file_streamjury_v1_stream_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Ticket) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Ticket) ProtoMessage() {}
-
-func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_stream_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
-func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *Ticket) GetStreamId() uint32 {
-	if x != nil {
-		return x.StreamId
-	}
-	return 0
-}
-
-func (x *Ticket) GetSlot() uint64 {
-	if x != nil {
-		return x.Slot
-	}
-	return 0
-}
-
-func (x *Ticket) GetSubscriberKey() []byte {
-	if x != nil {
-		return x.SubscriberKey
-	}
-	return nil
-}
-
-func (x *Ticket) GetExpiresAtMs() int64 {
-	if x != nil {
-		return x.ExpiresAtMs
-	}
-	return 0
-}
-
-func (x *Ticket) GetSignature() []byte {
-	if x != nil {
-		return x.Signature
-	}
-	return nil
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{1}
 }
 
 // Challenge is the relay's first frame on a WebSocket connection, where TLS keying material is not available.
@@ -185,7 +171,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_streamjury_v1_stream_proto_msgTypes[1]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +183,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_stream_proto_msgTypes[1]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +196,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{1}
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Challenge) GetBinding() []byte {
@@ -220,29 +206,27 @@ func (x *Challenge) GetBinding() []byte {
 	return nil
 }
 
-// Subscribe opens the connection's only subscription. The relay answers with SubscribeAck or Close.
+// Subscribe opens a subscriber's connection. The relay answers with SubscribeAck or Close. A subscriber key holds one
+// connection for each stream at a relay: a new one replaces the old.
 //
-// After SubscribeAck the relay sends, in sequence order, the backlog and then live messages. Every later Message,
-// Checkpoint and Pong states a head, and is queued behind every message up to that head.
+// Afterward the subscriber may send SetMode, Renew, Repair, Ping and Receipt. A Receipt with a nonce answers a Probe,
+// and one without is a loss report about another relay.
 type Subscribe struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ticket *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// The subscriber key's signature of the connection's binding and the relay's node key.
-	Proof []byte `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
-	// When not 0, the backlog holds the retained messages above this sequence number.
-	AfterSequence uint64 `protobuf:"varint,3,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
-	// When not 0, this is a repair: the relay sends the backlog up to this sequence number, then Close(COMPLETE).
-	// A repair does not count as a second use of the ticket.
-	UntilSequence uint64 `protobuf:"varint,4,opt,name=until_sequence,json=untilSequence,proto3" json:"until_sequence,omitempty"`
-	// Optional: loss that the subscriber saw at another relay.
-	LossReport    *Receipt `protobuf:"bytes,5,opt,name=loss_report,json=lossReport,proto3" json:"loss_report,omitempty"`
+	Proof []byte   `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	Mode  *SetMode `protobuf:"bytes,3,opt,name=mode,proto3" json:"mode,omitempty"`
+	// Optional: the head proof of the latest frame that the subscriber has. A restarted relay learns from it which runs
+	// are superseded.
+	HeadProof     []byte `protobuf:"bytes,4,opt,name=head_proof,json=headProof,proto3" json:"head_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_streamjury_v1_stream_proto_msgTypes[2]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +238,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_stream_proto_msgTypes[2]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +251,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{2}
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Subscribe) GetTicket() *Ticket {
@@ -284,38 +268,88 @@ func (x *Subscribe) GetProof() []byte {
 	return nil
 }
 
-func (x *Subscribe) GetAfterSequence() uint64 {
+func (x *Subscribe) GetMode() *SetMode {
+	if x != nil {
+		return x.Mode
+	}
+	return nil
+}
+
+func (x *Subscribe) GetHeadProof() []byte {
+	if x != nil {
+		return x.HeadProof
+	}
+	return nil
+}
+
+// SetMode ends the connection's live feed, if it has one, and starts another. The relay answers with SubscribeAck.
+//
+// The live feed consists of Batch, Heartbeat, RunEnd, Gap, Status, Probe and Pong frames. Batches are in sequence order,
+// and none is omitted unless a Gap says so. A frame that states a head follows every batch up to that head. A Heartbeat
+// or RunEnd is omitted when a later signed frame is already due.
+type SetMode struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         Start                  `protobuf:"varint,1,opt,name=start,proto3,enum=streamjury.v1.Start" json:"start,omitempty"`
+	AfterSequence uint64                 `protobuf:"varint,2,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMode) Reset() {
+	*x = SetMode{}
+	mi := &file_streamjury_v1_stream_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMode) ProtoMessage() {}
+
+func (x *SetMode) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_stream_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMode.ProtoReflect.Descriptor instead.
+func (*SetMode) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SetMode) GetStart() Start {
+	if x != nil {
+		return x.Start
+	}
+	return Start_START_NEW
+}
+
+func (x *SetMode) GetAfterSequence() uint64 {
 	if x != nil {
 		return x.AfterSequence
 	}
 	return 0
 }
 
-func (x *Subscribe) GetUntilSequence() uint64 {
-	if x != nil {
-		return x.UntilSequence
-	}
-	return 0
-}
-
-func (x *Subscribe) GetLossReport() *Receipt {
-	if x != nil {
-		return x.LossReport
-	}
-	return nil
-}
-
-// SubscribeAck accepts a subscription.
+// SubscribeAck answers Subscribe and SetMode. The frames behind it belong to the new mode.
 type SubscribeAck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The relay's head at this moment; 0 when the stream has none. The backlog ends here.
-	Head uint64 `protobuf:"varint,1,opt,name=head,proto3" json:"head,omitempty"`
-	// True when the relay cannot claim to be current.
+	Head  uint64                 `protobuf:"varint,1,opt,name=head,proto3" json:"head,omitempty"`
+	// As in Status.
 	Stalled bool `protobuf:"varint,2,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	// A Message or Checkpoint frame with the SHA-256 of its payload in place of the payload; empty when the relay has
-	// neither. On a subscription its sequence number is at least head. On a repair it is the last message up to
-	// until_sequence, provided that no later one exists or that a jump follows it.
-	HeadProof     []byte `protobuf:"bytes,3,opt,name=head_proof,json=headProof,proto3" json:"head_proof,omitempty"`
+	// The head proof of the relay's latest signed frame. It is empty when there is none, and head is then 0.
+	HeadProof []byte `protobuf:"bytes,3,opt,name=head_proof,json=headProof,proto3" json:"head_proof,omitempty"`
+	// The live feed starts above this sequence number. When it exceeds the requested one, the relay does not retain the
+	// messages between the two.
+	AfterSequence uint64 `protobuf:"varint,4,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,17 +405,293 @@ func (x *SubscribeAck) GetHeadProof() []byte {
 	return nil
 }
 
-// Status reports a change of SubscribeAck.stalled.
-type Status struct {
+func (x *SubscribeAck) GetAfterSequence() uint64 {
+	if x != nil {
+		return x.AfterSequence
+	}
+	return 0
+}
+
+// Renew replaces the connection's ticket by one for the same stream and subscriber key. There is no answer, except
+// Close for an invalid ticket. The relay closes a connection when its ticket expires.
+type Renew struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stalled       bool                   `protobuf:"varint,1,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Ticket        *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Renew) Reset() {
+	*x = Renew{}
+	mi := &file_streamjury_v1_stream_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Renew) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Renew) ProtoMessage() {}
+
+func (x *Renew) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_stream_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Renew.ProtoReflect.Descriptor instead.
+func (*Renew) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Renew) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+// Repair requests the retained batches of a range. The relay answers the requests in order, each with any number of
+// RepairData frames and one RepairEnd, and only while the live feed has nothing due. At most 64 may be unanswered.
+type Repair struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	AfterSequence uint64                 `protobuf:"varint,2,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	UntilSequence uint64                 `protobuf:"varint,3,opt,name=until_sequence,json=untilSequence,proto3" json:"until_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repair) Reset() {
+	*x = Repair{}
+	mi := &file_streamjury_v1_stream_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repair) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repair) ProtoMessage() {}
+
+func (x *Repair) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_stream_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repair.ProtoReflect.Descriptor instead.
+func (*Repair) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Repair) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *Repair) GetAfterSequence() uint64 {
+	if x != nil {
+		return x.AfterSequence
+	}
+	return 0
+}
+
+func (x *Repair) GetUntilSequence() uint64 {
+	if x != nil {
+		return x.UntilSequence
+	}
+	return 0
+}
+
+type RepairData struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// One whole Batch frame.
+	Frame         []byte `protobuf:"bytes,2,opt,name=frame,proto3" json:"frame,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairData) Reset() {
+	*x = RepairData{}
+	mi := &file_streamjury_v1_stream_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairData) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairData) ProtoMessage() {}
+
+func (x *RepairData) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_stream_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairData.ProtoReflect.Descriptor instead.
+func (*RepairData) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RepairData) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *RepairData) GetFrame() []byte {
+	if x != nil {
+		return x.Frame
+	}
+	return nil
+}
+
+// RepairEnd states that the relay has sent every batch that it retains of the requested range.
+type RepairEnd struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The relay's head. Messages above it may still reach the relay; missing ones up to it will not.
+	Head          uint64 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairEnd) Reset() {
+	*x = RepairEnd{}
+	mi := &file_streamjury_v1_stream_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairEnd) ProtoMessage() {}
+
+func (x *RepairEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_stream_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairEnd.ProtoReflect.Descriptor instead.
+func (*RepairEnd) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RepairEnd) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *RepairEnd) GetHead() uint64 {
+	if x != nil {
+		return x.Head
+	}
+	return 0
+}
+
+// Gap declares that the relay never received the range's messages. The live feed continues above it.
+type Gap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterSequence uint64                 `protobuf:"varint,1,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	UntilSequence uint64                 `protobuf:"varint,2,opt,name=until_sequence,json=untilSequence,proto3" json:"until_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_streamjury_v1_stream_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_stream_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Gap) GetAfterSequence() uint64 {
+	if x != nil {
+		return x.AfterSequence
+	}
+	return 0
+}
+
+func (x *Gap) GetUntilSequence() uint64 {
+	if x != nil {
+		return x.UntilSequence
+	}
+	return 0
+}
+
+// Status declares a change on the live feed.
+type Status struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// True while the relay cannot claim to be current: it hears neither the highest run nor a peer that does.
+	Stalled       bool `protobuf:"varint,1,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_streamjury_v1_stream_proto_msgTypes[4]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +703,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_stream_proto_msgTypes[4]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +716,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{4}
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Status) GetStalled() bool {
@@ -416,7 +726,10 @@ func (x *Status) GetStalled() bool {
 	return false
 }
 
-// Ping is answered by Pong on any kind of connection.
+// Ping is answered by Pong. Any client may send it, and the relay sends it to a silent publisher.
+//
+// Apart from Repair, a subscriber or peer may send a burst of 128 frames, and then 2 a second and 1 for each batch of
+// its stream.
 type Ping struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nonce         uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -426,7 +739,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_streamjury_v1_stream_proto_msgTypes[5]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +751,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_stream_proto_msgTypes[5]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +764,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{5}
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Ping) GetNonce() uint64 {
@@ -462,17 +775,18 @@ func (x *Ping) GetNonce() uint64 {
 }
 
 type Pong struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Head          uint64                 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`
-	Stalled       bool                   `protobuf:"varint,3,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// To a subscriber or peer: the relay's head when the Ping arrived, and its status.
+	Head          uint64 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`
+	Stalled       bool   `protobuf:"varint,3,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_streamjury_v1_stream_proto_msgTypes[6]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +798,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_stream_proto_msgTypes[6]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +811,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pong) GetNonce() uint64 {
@@ -521,18 +835,20 @@ func (x *Pong) GetStalled() bool {
 	return false
 }
 
-// Close is the relay's last frame on a connection.
+// Close is the relay's last frame on a connection. Its type and its first two fields are the same in every version.
 type Close struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          CloseCode              `protobuf:"varint,1,opt,name=code,proto3,enum=streamjury.v1.CloseCode" json:"code,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Code   CloseCode              `protobuf:"varint,1,opt,name=code,proto3,enum=streamjury.v1.CloseCode" json:"code,omitempty"`
+	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// With NOT_ASSIGNED, for a stream that the relay carried: the head proof of its latest signed frame.
+	HeadProof     []byte `protobuf:"bytes,3,opt,name=head_proof,json=headProof,proto3" json:"head_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_streamjury_v1_stream_proto_msgTypes[7]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +860,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_stream_proto_msgTypes[7]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +873,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Close) GetCode() CloseCode {
@@ -574,8 +890,20 @@ func (x *Close) GetReason() string {
 	return ""
 }
 
-// Attach names streams that the publisher will send on this connection. It may repeat. One publisher key may hold
-// several connections to a relay; a stream belongs to the connection that attached it last.
+func (x *Close) GetHeadProof() []byte {
+	if x != nil {
+		return x.HeadProof
+	}
+	return nil
+}
+
+// Attach asks for the state of streams. The relay answers with an Ack that lists each of them, with head_proof.
+// It may repeat, and changes no stream, so a standby can poll with it.
+//
+// A publisher claims a stream with its run's first Heartbeat. The relay follows the run with the highest generation,
+// on whichever connection its frames arrive, and answers a frame of any other run with an Ack that has head_proof.
+// On each connection the publisher sends its retained batches above the relay's head, a Heartbeat, and then live
+// frames. A frame that does not follow the head makes the relay declare a Gap.
 type Attach struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StreamIds     []uint32               `protobuf:"varint,1,rep,packed,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty"`
@@ -585,7 +913,7 @@ type Attach struct {
 
 func (x *Attach) Reset() {
 	*x = Attach{}
-	mi := &file_streamjury_v1_stream_proto_msgTypes[8]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +925,7 @@ func (x *Attach) String() string {
 func (*Attach) ProtoMessage() {}
 
 func (x *Attach) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_stream_proto_msgTypes[8]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +938,7 @@ func (x *Attach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attach.ProtoReflect.Descriptor instead.
 func (*Attach) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Attach) GetStreamIds() []uint32 {
@@ -620,35 +948,30 @@ func (x *Attach) GetStreamIds() []uint32 {
 	return nil
 }
 
-// Resume gives the relay's head for attached streams that it carries; the lists are parallel. The relay omits a
-// stream that it does not carry yet, and the publisher attaches it again later. The publisher sends each listed
-// stream's retained messages above the head, then a Checkpoint, then live messages. On this connection a message
-// that does not follow the head means that the publisher no longer retains the messages between.
-// The publisher sends Ping after a heartbeat interval without a frame from the relay, and before it closes.
-// While frames arrive, the relay sends an unsolicited Pong every half heartbeat interval.
-type Resume struct {
+// Ack acknowledges a publisher's frames cumulatively. The relay sends it at most 250 ms after a frame, before each Pong,
+// and at once after 256 KiB, a RunEnd, a change of run or a change of backpressure.
+type Ack struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	StreamIds     []uint32               `protobuf:"varint,1,rep,packed,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty"`
-	Heads         []uint64               `protobuf:"varint,2,rep,packed,name=heads,proto3" json:"heads,omitempty"`
+	Streams       []*StreamAck           `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Resume) Reset() {
-	*x = Resume{}
-	mi := &file_streamjury_v1_stream_proto_msgTypes[9]
+func (x *Ack) Reset() {
+	*x = Ack{}
+	mi := &file_streamjury_v1_stream_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Resume) String() string {
+func (x *Ack) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Resume) ProtoMessage() {}
+func (*Ack) ProtoMessage() {}
 
-func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_stream_proto_msgTypes[9]
+func (x *Ack) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_stream_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,40 +982,131 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Resume.ProtoReflect.Descriptor instead.
-func (*Resume) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{9}
+// Deprecated: Use Ack.ProtoReflect.Descriptor instead.
+func (*Ack) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *Resume) GetStreamIds() []uint32 {
+func (x *Ack) GetStreams() []*StreamAck {
 	if x != nil {
-		return x.StreamIds
+		return x.Streams
 	}
 	return nil
 }
 
-func (x *Resume) GetHeads() []uint64 {
+type StreamAck struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StreamId uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	// NOT_ASSIGNED or UNAUTHORIZED when the relay discards this connection's frames of the stream. Its view of the
+	// ledger may be behind, so the publisher attaches again later. No other field is then set.
+	Refusal CloseCode `protobuf:"varint,2,opt,name=refusal,proto3,enum=streamjury.v1.CloseCode" json:"refusal,omitempty"`
+	Head    uint64    `protobuf:"varint,3,opt,name=head,proto3" json:"head,omitempty"`
+	// The relay has received every message in (gap_end, head], and lacks the message at gap_end.
+	GapEnd uint64 `protobuf:"varint,4,opt,name=gap_end,json=gapEnd,proto3" json:"gap_end,omitempty"`
+	// The head proof of the latest frame of the highest run. It is set in the answer to Attach, after a change of run or a
+	// RunEnd, and whenever another connection has the run.
+	HeadProof []byte `protobuf:"bytes,5,opt,name=head_proof,json=headProof,proto3" json:"head_proof,omitempty"`
+	// As in Status.
+	Stalled bool `protobuf:"varint,6,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// True while a subscriber that keeps reading is far behind. The publisher then accepts new messages no faster than
+	// the stream's declared rate. It goes on sending those that it has accepted, and the relay goes on reading.
+	Backpressure  bool `protobuf:"varint,7,opt,name=backpressure,proto3" json:"backpressure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamAck) Reset() {
+	*x = StreamAck{}
+	mi := &file_streamjury_v1_stream_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamAck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamAck) ProtoMessage() {}
+
+func (x *StreamAck) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_stream_proto_msgTypes[15]
 	if x != nil {
-		return x.Heads
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamAck.ProtoReflect.Descriptor instead.
+func (*StreamAck) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *StreamAck) GetStreamId() uint32 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+func (x *StreamAck) GetRefusal() CloseCode {
+	if x != nil {
+		return x.Refusal
+	}
+	return CloseCode_CLOSE_CODE_UNSPECIFIED
+}
+
+func (x *StreamAck) GetHead() uint64 {
+	if x != nil {
+		return x.Head
+	}
+	return 0
+}
+
+func (x *StreamAck) GetGapEnd() uint64 {
+	if x != nil {
+		return x.GapEnd
+	}
+	return 0
+}
+
+func (x *StreamAck) GetHeadProof() []byte {
+	if x != nil {
+		return x.HeadProof
 	}
 	return nil
 }
 
-// Fetch asks a stream peer for its retained messages in (after_sequence, until_sequence], then Close(COMPLETE).
+func (x *StreamAck) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
+}
+
+func (x *StreamAck) GetBackpressure() bool {
+	if x != nil {
+		return x.Backpressure
+	}
+	return false
+}
+
+// Fetch asks a stream peer for a live feed above after_sequence, without a SubscribeAck. The peer sends Close(COMPLETE)
+// as soon as it does not hear the publisher itself, so that no cycle of relays claims to be current.
 type Fetch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StreamId      uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	AfterSequence uint64                 `protobuf:"varint,2,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
-	UntilSequence uint64                 `protobuf:"varint,3,opt,name=until_sequence,json=untilSequence,proto3" json:"until_sequence,omitempty"`
-	// When true, until_sequence is ignored and live messages follow for as long as the peer has a publisher link.
-	Follow        bool `protobuf:"varint,4,opt,name=follow,proto3" json:"follow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_streamjury_v1_stream_proto_msgTypes[10]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +1118,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_stream_proto_msgTypes[10]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +1131,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Fetch) GetStreamId() uint32 {
@@ -734,23 +1148,9 @@ func (x *Fetch) GetAfterSequence() uint64 {
 	return 0
 }
 
-func (x *Fetch) GetUntilSequence() uint64 {
-	if x != nil {
-		return x.UntilSequence
-	}
-	return 0
-}
-
-func (x *Fetch) GetFollow() bool {
-	if x != nil {
-		return x.Follow
-	}
-	return false
-}
-
-// Probe asks for a receipt. A stream peer sends it to a relay, which forwards it, in order with the messages, to
-// its subscriber whose slot is the first at or after slot (wrapping around), and returns that subscriber's Receipt.
-// A relay with no subscriber on the stream answers Close(COMPLETE).
+// Probe asks for a receipt. A stream peer sends it to a relay, which forwards it on the live feed whose ticket's slot
+// is the first at or after slot (wrapping around), and returns that subscriber's Receipt. A relay with no live feed on
+// the stream answers Close(COMPLETE).
 type Probe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StreamId      uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
@@ -762,7 +1162,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_streamjury_v1_stream_proto_msgTypes[11]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +1174,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_stream_proto_msgTypes[11]
+	mi := &file_streamjury_v1_stream_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +1187,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Probe) GetStreamId() uint32 {
@@ -811,154 +1211,47 @@ func (x *Probe) GetNonce() []byte {
 	return nil
 }
 
-// Receipt is a subscriber's statement about one relay. It answers a Probe or, without a nonce, reports loss.
-type Receipt struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Ticket  *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	RelayId uint32                 `protobuf:"varint,2,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
-	Nonce   []byte                 `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// Messages received from and missed at relay_id since the subscriber's previous loss report.
-	// received_count is 0 in the report of a forged message.
-	ReceivedCount uint32 `protobuf:"varint,4,opt,name=received_count,json=receivedCount,proto3" json:"received_count,omitempty"`
-	MissedCount   uint32 `protobuf:"varint,5,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
-	// The subscriber's head.
-	Head       uint64 `protobuf:"varint,6,opt,name=head,proto3" json:"head,omitempty"`
-	SignedAtMs int64  `protobuf:"varint,7,opt,name=signed_at_ms,json=signedAtMs,proto3" json:"signed_at_ms,omitempty"`
-	// True when the relay was unreachable, stalled or silent while another relay had newer messages.
-	Unavailable bool `protobuf:"varint,8,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
-	// By the ticket's subscriber key, over the other fields.
-	Signature []byte `protobuf:"bytes,9,opt,name=signature,proto3" json:"signature,omitempty"`
-	// Time since the subscriber connected to relay_id.
-	SubscriptionAgeMs int64 `protobuf:"varint,10,opt,name=subscription_age_ms,json=subscriptionAgeMs,proto3" json:"subscription_age_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
-}
-
-func (x *Receipt) Reset() {
-	*x = Receipt{}
-	mi := &file_streamjury_v1_stream_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Receipt) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Receipt) ProtoMessage() {}
-
-func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_stream_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
-func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_stream_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *Receipt) GetTicket() *Ticket {
-	if x != nil {
-		return x.Ticket
-	}
-	return nil
-}
-
-func (x *Receipt) GetRelayId() uint32 {
-	if x != nil {
-		return x.RelayId
-	}
-	return 0
-}
-
-func (x *Receipt) GetNonce() []byte {
-	if x != nil {
-		return x.Nonce
-	}
-	return nil
-}
-
-func (x *Receipt) GetReceivedCount() uint32 {
-	if x != nil {
-		return x.ReceivedCount
-	}
-	return 0
-}
-
-func (x *Receipt) GetMissedCount() uint32 {
-	if x != nil {
-		return x.MissedCount
-	}
-	return 0
-}
-
-func (x *Receipt) GetHead() uint64 {
-	if x != nil {
-		return x.Head
-	}
-	return 0
-}
-
-func (x *Receipt) GetSignedAtMs() int64 {
-	if x != nil {
-		return x.SignedAtMs
-	}
-	return 0
-}
-
-func (x *Receipt) GetUnavailable() bool {
-	if x != nil {
-		return x.Unavailable
-	}
-	return false
-}
-
-func (x *Receipt) GetSignature() []byte {
-	if x != nil {
-		return x.Signature
-	}
-	return nil
-}
-
-func (x *Receipt) GetSubscriptionAgeMs() int64 {
-	if x != nil {
-		return x.SubscriptionAgeMs
-	}
-	return 0
-}
-
 var File_streamjury_v1_stream_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x1astreamjury/v1/stream.proto\x12\rstreamjury.v1\"\xa2\x01\n" +
-	"\x06Ticket\x12\x1b\n" +
-	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x12\n" +
-	"\x04slot\x18\x02 \x01(\x06R\x04slot\x12%\n" +
-	"\x0esubscriber_key\x18\x03 \x01(\fR\rsubscriberKey\x12\"\n" +
-	"\rexpires_at_ms\x18\x04 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
-	"\tsignature\x18\x05 \x01(\fR\tsignature\"%\n" +
+	"\x1astreamjury/v1/stream.proto\x12\rstreamjury.v1\x1a\x1astreamjury/v1/ticket.proto\"%\n" +
 	"\tChallenge\x12\x18\n" +
-	"\abinding\x18\x01 \x01(\fR\abinding\"\xd7\x01\n" +
+	"\abinding\x18\x01 \x01(\fR\abinding\"\x9b\x01\n" +
 	"\tSubscribe\x12-\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x15.streamjury.v1.TicketR\x06ticket\x12\x14\n" +
-	"\x05proof\x18\x02 \x01(\fR\x05proof\x12%\n" +
-	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\x12%\n" +
-	"\x0euntil_sequence\x18\x04 \x01(\x04R\runtilSequence\x127\n" +
-	"\vloss_report\x18\x05 \x01(\v2\x16.streamjury.v1.ReceiptR\n" +
-	"lossReport\"[\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\x12*\n" +
+	"\x04mode\x18\x03 \x01(\v2\x16.streamjury.v1.SetModeR\x04mode\x12\x1d\n" +
+	"\n" +
+	"head_proof\x18\x04 \x01(\fR\theadProof\"\\\n" +
+	"\aSetMode\x12*\n" +
+	"\x05start\x18\x01 \x01(\x0e2\x14.streamjury.v1.StartR\x05start\x12%\n" +
+	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\"\x82\x01\n" +
 	"\fSubscribeAck\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x18\n" +
 	"\astalled\x18\x02 \x01(\bR\astalled\x12\x1d\n" +
 	"\n" +
-	"head_proof\x18\x03 \x01(\fR\theadProof\"\"\n" +
+	"head_proof\x18\x03 \x01(\fR\theadProof\x12%\n" +
+	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\"6\n" +
+	"\x05Renew\x12-\n" +
+	"\x06ticket\x18\x01 \x01(\v2\x15.streamjury.v1.TicketR\x06ticket\"u\n" +
+	"\x06Repair\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\x12%\n" +
+	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12%\n" +
+	"\x0euntil_sequence\x18\x03 \x01(\x04R\runtilSequence\"A\n" +
+	"\n" +
+	"RepairData\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
+	"\x05frame\x18\x02 \x01(\fR\x05frame\">\n" +
+	"\tRepairEnd\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
+	"\x04head\x18\x02 \x01(\x04R\x04head\"S\n" +
+	"\x03Gap\x12%\n" +
+	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\x12%\n" +
+	"\x0euntil_sequence\x18\x02 \x01(\x04R\runtilSequence\"\"\n" +
 	"\x06Status\x12\x18\n" +
 	"\astalled\x18\x01 \x01(\bR\astalled\"\x1c\n" +
 	"\x04Ping\x12\x14\n" +
@@ -966,51 +1259,52 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\x04Pong\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x18\n" +
-	"\astalled\x18\x03 \x01(\bR\astalled\"M\n" +
+	"\astalled\x18\x03 \x01(\bR\astalled\"l\n" +
 	"\x05Close\x12,\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x18.streamjury.v1.CloseCodeR\x04code\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"'\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +
+	"\n" +
+	"head_proof\x18\x03 \x01(\fR\theadProof\"'\n" +
 	"\x06Attach\x12\x1d\n" +
 	"\n" +
-	"stream_ids\x18\x01 \x03(\rR\tstreamIds\"=\n" +
-	"\x06Resume\x12\x1d\n" +
+	"stream_ids\x18\x01 \x03(\rR\tstreamIds\"9\n" +
+	"\x03Ack\x122\n" +
+	"\astreams\x18\x01 \x03(\v2\x18.streamjury.v1.StreamAckR\astreams\"\xe6\x01\n" +
+	"\tStreamAck\x12\x1b\n" +
+	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x122\n" +
+	"\arefusal\x18\x02 \x01(\x0e2\x18.streamjury.v1.CloseCodeR\arefusal\x12\x12\n" +
+	"\x04head\x18\x03 \x01(\x04R\x04head\x12\x17\n" +
+	"\agap_end\x18\x04 \x01(\x04R\x06gapEnd\x12\x1d\n" +
 	"\n" +
-	"stream_ids\x18\x01 \x03(\rR\tstreamIds\x12\x14\n" +
-	"\x05heads\x18\x02 \x03(\x04R\x05heads\"\x8a\x01\n" +
+	"head_proof\x18\x05 \x01(\fR\theadProof\x12\x18\n" +
+	"\astalled\x18\x06 \x01(\bR\astalled\x12\"\n" +
+	"\fbackpressure\x18\a \x01(\bR\fbackpressure\"K\n" +
 	"\x05Fetch\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12%\n" +
-	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12%\n" +
-	"\x0euntil_sequence\x18\x03 \x01(\x04R\runtilSequence\x12\x16\n" +
-	"\x06follow\x18\x04 \x01(\bR\x06follow\"N\n" +
+	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\"N\n" +
 	"\x05Probe\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x06R\x04slot\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\fR\x05nonce\"\xd9\x02\n" +
-	"\aReceipt\x12-\n" +
-	"\x06ticket\x18\x01 \x01(\v2\x15.streamjury.v1.TicketR\x06ticket\x12\x19\n" +
-	"\brelay_id\x18\x02 \x01(\rR\arelayId\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12%\n" +
-	"\x0ereceived_count\x18\x04 \x01(\rR\rreceivedCount\x12!\n" +
-	"\fmissed_count\x18\x05 \x01(\rR\vmissedCount\x12\x12\n" +
-	"\x04head\x18\x06 \x01(\x04R\x04head\x12 \n" +
-	"\fsigned_at_ms\x18\a \x01(\x03R\n" +
-	"signedAtMs\x12 \n" +
-	"\vunavailable\x18\b \x01(\bR\vunavailable\x12\x1c\n" +
-	"\tsignature\x18\t \x01(\fR\tsignature\x12.\n" +
-	"\x13subscription_age_ms\x18\n" +
-	" \x01(\x03R\x11subscriptionAgeMs*\xc3\x02\n" +
+	"\x05nonce\x18\x03 \x01(\fR\x05nonce*P\n" +
+	"\x05Start\x12\r\n" +
+	"\tSTART_NEW\x10\x00\x12\x0f\n" +
+	"\vSTART_AFTER\x10\x01\x12\x10\n" +
+	"\fSTART_LATEST\x10\x02\x12\x15\n" +
+	"\x11START_REPAIR_ONLY\x10\x03*\xe8\x02\n" +
 	"\tCloseCode\x12\x1a\n" +
 	"\x16CLOSE_CODE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13CLOSE_CODE_COMPLETE\x10\x01\x12\x18\n" +
 	"\x14CLOSE_CODE_MALFORMED\x10\x02\x12\x1b\n" +
 	"\x17CLOSE_CODE_UNAUTHORIZED\x10\x03\x12\x1d\n" +
-	"\x19CLOSE_CODE_TICKET_EXPIRED\x10\x04\x12\x1c\n" +
-	"\x18CLOSE_CODE_TICKET_IN_USE\x10\x05\x12\x1b\n" +
+	"\x19CLOSE_CODE_TICKET_EXPIRED\x10\x04\x12\x1b\n" +
 	"\x17CLOSE_CODE_NOT_ASSIGNED\x10\x06\x12\x1a\n" +
 	"\x16CLOSE_CODE_SLOW_READER\x10\a\x12\x19\n" +
 	"\x15CLOSE_CODE_OVERLOADED\x10\b\x12\x1c\n" +
-	"\x18CLOSE_CODE_SHUTTING_DOWN\x10\t\x12\x1b\n" +
-	"\x17CLOSE_CODE_HISTORY_LOST\x10\n" +
+	"\x18CLOSE_CODE_SHUTTING_DOWN\x10\t\x12\x17\n" +
+	"\x13CLOSE_CODE_REPLACED\x10\v\x12\x18\n" +
+	"\x14CLOSE_CODE_DISPLACED\x10\f\x12\x1f\n" +
+	"\x1bCLOSE_CODE_UPGRADE_REQUIRED\x10\r\"\x04\b\x05\x10\x05\"\x04\b\n" +
+	"\x10\n" +
 	"B/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
 
 var (
@@ -1025,34 +1319,44 @@ func file_streamjury_v1_stream_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_stream_proto_rawDescData
 }
 
-var file_streamjury_v1_stream_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_streamjury_v1_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_streamjury_v1_stream_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_streamjury_v1_stream_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_streamjury_v1_stream_proto_goTypes = []any{
-	(CloseCode)(0),       // 0: streamjury.v1.CloseCode
-	(*Ticket)(nil),       // 1: streamjury.v1.Ticket
+	(Start)(0),           // 0: streamjury.v1.Start
+	(CloseCode)(0),       // 1: streamjury.v1.CloseCode
 	(*Challenge)(nil),    // 2: streamjury.v1.Challenge
 	(*Subscribe)(nil),    // 3: streamjury.v1.Subscribe
-	(*SubscribeAck)(nil), // 4: streamjury.v1.SubscribeAck
-	(*Status)(nil),       // 5: streamjury.v1.Status
-	(*Ping)(nil),         // 6: streamjury.v1.Ping
-	(*Pong)(nil),         // 7: streamjury.v1.Pong
-	(*Close)(nil),        // 8: streamjury.v1.Close
-	(*Attach)(nil),       // 9: streamjury.v1.Attach
-	(*Resume)(nil),       // 10: streamjury.v1.Resume
-	(*Fetch)(nil),        // 11: streamjury.v1.Fetch
-	(*Probe)(nil),        // 12: streamjury.v1.Probe
-	(*Receipt)(nil),      // 13: streamjury.v1.Receipt
+	(*SetMode)(nil),      // 4: streamjury.v1.SetMode
+	(*SubscribeAck)(nil), // 5: streamjury.v1.SubscribeAck
+	(*Renew)(nil),        // 6: streamjury.v1.Renew
+	(*Repair)(nil),       // 7: streamjury.v1.Repair
+	(*RepairData)(nil),   // 8: streamjury.v1.RepairData
+	(*RepairEnd)(nil),    // 9: streamjury.v1.RepairEnd
+	(*Gap)(nil),          // 10: streamjury.v1.Gap
+	(*Status)(nil),       // 11: streamjury.v1.Status
+	(*Ping)(nil),         // 12: streamjury.v1.Ping
+	(*Pong)(nil),         // 13: streamjury.v1.Pong
+	(*Close)(nil),        // 14: streamjury.v1.Close
+	(*Attach)(nil),       // 15: streamjury.v1.Attach
+	(*Ack)(nil),          // 16: streamjury.v1.Ack
+	(*StreamAck)(nil),    // 17: streamjury.v1.StreamAck
+	(*Fetch)(nil),        // 18: streamjury.v1.Fetch
+	(*Probe)(nil),        // 19: streamjury.v1.Probe
+	(*Ticket)(nil),       // 20: streamjury.v1.Ticket
 }
 var file_streamjury_v1_stream_proto_depIdxs = []int32{
-	1,  // 0: streamjury.v1.Subscribe.ticket:type_name -> streamjury.v1.Ticket
-	13, // 1: streamjury.v1.Subscribe.loss_report:type_name -> streamjury.v1.Receipt
-	0,  // 2: streamjury.v1.Close.code:type_name -> streamjury.v1.CloseCode
-	1,  // 3: streamjury.v1.Receipt.ticket:type_name -> streamjury.v1.Ticket
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	20, // 0: streamjury.v1.Subscribe.ticket:type_name -> streamjury.v1.Ticket
+	4,  // 1: streamjury.v1.Subscribe.mode:type_name -> streamjury.v1.SetMode
+	0,  // 2: streamjury.v1.SetMode.start:type_name -> streamjury.v1.Start
+	20, // 3: streamjury.v1.Renew.ticket:type_name -> streamjury.v1.Ticket
+	1,  // 4: streamjury.v1.Close.code:type_name -> streamjury.v1.CloseCode
+	17, // 5: streamjury.v1.Ack.streams:type_name -> streamjury.v1.StreamAck
+	1,  // 6: streamjury.v1.StreamAck.refusal:type_name -> streamjury.v1.CloseCode
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_stream_proto_init() }
@@ -1060,13 +1364,14 @@ func file_streamjury_v1_stream_proto_init() {
 	if File_streamjury_v1_stream_proto != nil {
 		return
 	}
+	file_streamjury_v1_ticket_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_stream_proto_rawDesc), len(file_streamjury_v1_stream_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   13,
+			NumEnums:      2,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

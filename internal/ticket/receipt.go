@@ -9,7 +9,10 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-const receiptDomain identity.Domain = "receipt"
+const (
+	receiptDomain     identity.Domain = "receipt.2"
+	reportRightDomain identity.Domain = "report-right"
+)
 
 // MaxNonceSize is the longest probe nonce that a subscriber signs.
 const MaxNonceSize = 32
@@ -18,42 +21,89 @@ const MaxNonceSize = 32
 // subscriber push a whole batch of forwarded reports past the sentinel's request limit.
 const maxReceiptSize = 400
 
-// The signed payload is the ticket's payload (52) | relay ID (4) | received count (4) | missed count (4) | head (8) |
-// signing time (8) | subscription age (8) | unavailable (1) | nonce, with big-endian integers.
-func encodeReceipt(receipt *apiv1.Receipt) []byte {
-	payload := encodeTicket(receipt.GetTicket())
+// The signed payload is the ticket's payload (80) | relay ID (4) | received count (4) | missed count (4) | head (8) |
+// signing time (8) | subscription age (8) | flags (1: unavailable, 2: WebSocket) | nonce, with big-endian integers.
+func (s Stream) encodeReceipt(receipt *apiv1.Receipt) []byte {
+	payload := s.encodeTicket(receipt.GetTicket())
 	payload = binary.BigEndian.AppendUint32(payload, receipt.GetRelayId())
 	payload = binary.BigEndian.AppendUint32(payload, receipt.GetReceivedCount())
 	payload = binary.BigEndian.AppendUint32(payload, receipt.GetMissedCount())
 	payload = binary.BigEndian.AppendUint64(payload, receipt.GetHead())
 	payload = binary.BigEndian.AppendUint64(payload, uint64(receipt.GetSignedAtMs()))
 	payload = binary.BigEndian.AppendUint64(payload, uint64(receipt.GetSubscriptionAgeMs()))
-	var unavailable byte
+	var flags byte
 	if receipt.GetUnavailable() {
-		unavailable = 1
+		flags |= 1
 	}
-	return append(append(payload, unavailable), receipt.GetNonce()...)
+	if receipt.GetWebsocket() {
+		flags |= 2
+	}
+	return append(append(payload, flags), receipt.GetNonce()...)
+}
+
+// The signed payload is the ticket's payload with the right's expiry (80) | share (4, big-endian).
+func (s Stream) encodeReportRight(ticket *apiv1.Ticket, right *apiv1.ReportRight) []byte {
+	return binary.BigEndian.AppendUint32(s.encodeHolder(ticket, right.GetExpiresAtMs()), right.GetShareMillionths())
+}
+
+// SignReportRight sets right.Signature, which is valid with any ticket of the same slot and subscriber key.
+func (s Stream) SignReportRight(serviceKey identity.PrivateKey, ticket *apiv1.Ticket, right *apiv1.ReportRight) {
+	right.Signature = serviceKey.Sign(reportRightDomain, s.Network, s.encodeReportRight(ticket, right))
+}
+
+// reportersPerRelay is the expected number of report rights for one relay. It bounds the traffic of reports, and a
+// relay that fails a tenth of its subscribers still fails ten holders.
+const reportersPerRelay = 100
+
+// GetReportShare returns the share of a relay's service that one subscription's report stands for, and the probability
+// that the subscription gets a report right. trafficShare and accountShare are the subscription's shares of the relay's
+// deliveries and subscriptions.
+func GetReportShare(trafficShare, accountShare float64) (share, probability float64) {
+	ownShare := min(1, (trafficShare+accountShare)/2)
+	share = max(ownShare, 1.0/reportersPerRelay)
+	return share, ownShare / share
 }
 
 // SignReceipt sets receipt.Signature.
-func SignReceipt(subscriberKey identity.PrivateKey, network protocol.NetworkID, receipt *apiv1.Receipt) {
-	receipt.Signature = subscriberKey.Sign(receiptDomain, network, encodeReceipt(receipt))
+func (s Stream) SignReceipt(subscriberKey identity.PrivateKey, receipt *apiv1.Receipt) {
+	receipt.Signature = subscriberKey.Sign(receiptDomain, s.Network, s.encodeReceipt(receipt))
 }
 
-// VerifyReceipt checks the receipt's ticket and signature, and returns the subscriber key.
-func VerifyReceipt(receipt *apiv1.Receipt, serviceKey identity.PublicKey, network protocol.NetworkID, now protocol.Timestamp) (identity.PublicKey, error) {
+// VerifyReceipt checks the receipt's ticket and signature, and the report right of a loss report. It returns the
+// subscriber key.
+func (s Stream) VerifyReceipt(receipt *apiv1.Receipt, now protocol.Timestamp) (identity.PublicKey, error) {
 	if len(receipt.GetNonce()) > MaxNonceSize {
 		return identity.PublicKey{}, fmt.Errorf("%w: receipt nonce has %d bytes, limit is %d", ErrInvalid, len(receipt.GetNonce()), MaxNonceSize)
 	}
 	if size := receipt.SizeVT(); size > maxReceiptSize {
 		return identity.PublicKey{}, fmt.Errorf("%w: receipt has %d bytes, limit is %d", ErrInvalid, size, maxReceiptSize)
 	}
-	subscriber, err := Verify(receipt.GetTicket(), serviceKey, network, now)
+	subscriber, err := s.Verify(receipt.GetTicket(), now)
 	if err != nil {
 		return identity.PublicKey{}, err
 	}
-	if !subscriber.Verify(receiptDomain, network, encodeReceipt(receipt), receipt.GetSignature()) {
+	if !subscriber.Verify(receiptDomain, s.Network, s.encodeReceipt(receipt), receipt.GetSignature()) {
 		return identity.PublicKey{}, fmt.Errorf("%w: receipt is not by subscriber key %s", ErrInvalid, subscriber)
 	}
-	return subscriber, nil
+	if len(receipt.GetNonce()) > 0 {
+		return subscriber, nil
+	}
+	right := receipt.GetReportRight()
+	if !s.isSignedByIssuer(reportRightDomain, s.encodeReportRight(receipt.GetTicket(), right), right.GetSignature()) {
+		return identity.PublicKey{}, fmt.Errorf("%w: subscriber key %s has no report right", ErrInvalid, subscriber)
+	}
+	return subscriber, checkExpiry(right.GetExpiresAtMs(), now)
+}
+
+// GetPrimaryRelay returns the first relay of route in the order of slot, or nil when every position is vacant.
+func GetPrimaryRelay(route *apiv1.StreamRoute, slot protocol.Slot) *apiv1.RelayEndpoint {
+	if len(route.GetRelays()) == 0 {
+		return nil
+	}
+	for _, position := range protocol.GetPositionOrder(slot, len(route.GetRelays())) {
+		if relay := route.GetRelays()[position]; relay.GetRelayId() != 0 {
+			return relay
+		}
+	}
+	return nil
 }

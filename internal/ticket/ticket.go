@@ -1,62 +1,101 @@
-// Package ticket signs and verifies tickets and what their holders sign: possession proofs, receipts and releases.
-// It imports no network, disk or clock.
+// Package ticket signs and verifies tickets, what their holders sign (possession proofs, receipts and releases), and
+// the endorsement of the key that issues them. It imports no network, disk or clock.
 package ticket
 
 import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"time"
+	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
+// WireVersion is the version of the data path that tickets admit to.
+const WireVersion = 2
+
 const (
-	ticketDomain  identity.Domain = "ticket"
+	ticketDomain  identity.Domain = "ticket.2"
 	proofDomain   identity.Domain = "ticket-proof"
 	releaseDomain identity.Domain = "ticket-release"
 )
 
 var (
-	// ErrInvalid reports a malformed or forged ticket, proof, receipt or release.
+	// ErrInvalid reports a malformed or forged ticket, proof, receipt, release or endorsement.
 	ErrInvalid = errors.New("invalid ticket")
-	// ErrExpired reports a genuine ticket past its expiry.
+	// ErrExpired reports a genuine ticket or report right past its expiry.
 	ErrExpired = errors.New("ticket expired")
 )
 
-// The signed payload is stream ID (4) | slot (8) | expiry (8) | subscriber key (32), with big-endian integers.
-func encodeTicket(ticket *apiv1.Ticket) []byte {
-	payload := binary.BigEndian.AppendUint32(make([]byte, 0, 52), ticket.GetStreamId())
+// Stream signs and verifies the tickets and receipts of one stream.
+type Stream struct {
+	Network protocol.NetworkID
+	ID      protocol.StreamID
+	Scope   protocol.StreamScope
+	// ServiceKeys are the keys whose tickets verify.
+	ServiceKeys []identity.PublicKey
+}
+
+// NewStream returns the Stream of route, which accepts the tickets of the route's current service key.
+func NewStream(network protocol.NetworkID, route *apiv1.StreamRoute) Stream {
+	stream := Stream{Network: network, ID: protocol.StreamID(route.GetStreamId()), Scope: protocol.GetStreamScope(network, route)}
+	if serviceKey, err := identity.NewPublicKey(route.GetServiceKey()); err == nil {
+		stream.ServiceKeys = []identity.PublicKey{serviceKey}
+	}
+	return stream
+}
+
+// The signed payload is scope (32) | slot (8) | expiry (8) | subscriber key (32), with big-endian integers.
+func (s Stream) encodeHolder(ticket *apiv1.Ticket, expiresAtMs int64) []byte {
+	payload := append(make([]byte, 0, 160), s.Scope[:]...)
 	payload = binary.BigEndian.AppendUint64(payload, ticket.GetSlot())
-	payload = binary.BigEndian.AppendUint64(payload, uint64(ticket.GetExpiresAtMs()))
+	payload = binary.BigEndian.AppendUint64(payload, uint64(expiresAtMs))
 	return append(payload, ticket.GetSubscriberKey()...)
 }
 
+func (s Stream) encodeTicket(ticket *apiv1.Ticket) []byte {
+	return s.encodeHolder(ticket, ticket.GetExpiresAtMs())
+}
+
+func (s Stream) isSignedByIssuer(domain identity.Domain, payload, signature []byte) bool {
+	return slices.ContainsFunc(s.ServiceKeys, func(key identity.PublicKey) bool { return key.Verify(domain, s.Network, payload, signature) })
+}
+
 // Issue returns a ticket signed by serviceKey.
-func Issue(serviceKey identity.PrivateKey, network protocol.NetworkID, stream protocol.StreamID, slot protocol.Slot,
-	subscriber identity.PublicKey, expiry protocol.Timestamp,
-) *apiv1.Ticket {
-	ticket := &apiv1.Ticket{StreamId: uint32(stream), Slot: uint64(slot), SubscriberKey: subscriber.Bytes(), ExpiresAtMs: int64(expiry)}
-	ticket.Signature = serviceKey.Sign(ticketDomain, network, encodeTicket(ticket))
+func (s Stream) Issue(serviceKey identity.PrivateKey, slot protocol.Slot, subscriber identity.PublicKey, expiry protocol.Timestamp) *apiv1.Ticket {
+	ticket := &apiv1.Ticket{StreamId: uint32(s.ID), Slot: uint64(slot), SubscriberKey: subscriber.Bytes(), ExpiresAtMs: int64(expiry)}
+	ticket.Signature = serviceKey.Sign(ticketDomain, s.Network, s.encodeTicket(ticket))
 	return ticket
 }
 
-// Verify checks the ticket's signature and expiry, and returns its subscriber key. The caller selects serviceKey
-// by the ticket's stream ID.
-func Verify(ticket *apiv1.Ticket, serviceKey identity.PublicKey, network protocol.NetworkID, now protocol.Timestamp) (identity.PublicKey, error) {
+// Authenticate checks the ticket's signature but not its expiry, and returns its subscriber key.
+func (s Stream) Authenticate(ticket *apiv1.Ticket) (identity.PublicKey, error) {
 	subscriber, err := identity.NewPublicKey(ticket.GetSubscriberKey())
 	if err != nil {
 		return identity.PublicKey{}, fmt.Errorf("%w: subscriber_key: %w", ErrInvalid, err)
 	}
-	if !serviceKey.Verify(ticketDomain, network, encodeTicket(ticket), ticket.GetSignature()) {
-		return identity.PublicKey{}, fmt.Errorf("%w: not signed by service key %s of stream %d", ErrInvalid, serviceKey, ticket.GetStreamId())
-	}
-	if expiry := protocol.Timestamp(ticket.GetExpiresAtMs()); expiry <= now {
-		return identity.PublicKey{}, fmt.Errorf("%w: %s ago", ErrExpired, now.Sub(expiry))
+	if ticket.GetStreamId() != uint32(s.ID) || !s.isSignedByIssuer(ticketDomain, s.encodeTicket(ticket), ticket.GetSignature()) {
+		return identity.PublicKey{}, fmt.Errorf("%w: not signed for stream %d by service key %s", ErrInvalid, s.ID, s.ServiceKeys)
 	}
 	return subscriber, nil
+}
+
+// Verify checks the ticket's signature and expiry, and returns its subscriber key.
+func (s Stream) Verify(ticket *apiv1.Ticket, now protocol.Timestamp) (identity.PublicKey, error) {
+	subscriber, err := s.Authenticate(ticket)
+	if err != nil {
+		return subscriber, err
+	}
+	return subscriber, checkExpiry(ticket.GetExpiresAtMs(), now)
+}
+
+func checkExpiry(expiresAtMs int64, now protocol.Timestamp) error {
+	if expiry := protocol.Timestamp(expiresAtMs); expiry <= now {
+		return fmt.Errorf("%w: %s ago", ErrExpired, now.Sub(expiry))
+	}
+	return nil
 }
 
 // SignProof proves possession of subscriberKey on the connection to relayKey that binding identifies.
@@ -83,10 +122,4 @@ func VerifyRelease(signature []byte, subscriber identity.PublicKey, network prot
 		return fmt.Errorf("%w: release is not by subscriber key %s", ErrInvalid, subscriber)
 	}
 	return nil
-}
-
-// GetRenewalInterval returns the mean time between a subscriber's ticket renewals. An issuer stops counting a
-// subscriber in the audience after twice this time without one.
-func GetRenewalInterval(epochLength time.Duration) time.Duration {
-	return max(2*epochLength, time.Minute)
 }

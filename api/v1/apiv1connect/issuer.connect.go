@@ -39,20 +39,31 @@ const (
 	// IssuerServiceReleaseTicketProcedure is the fully-qualified name of the IssuerService's
 	// ReleaseTicket RPC.
 	IssuerServiceReleaseTicketProcedure = "/streamjury.v1.IssuerService/ReleaseTicket"
+	// IssuerServiceSubmitReceiptProcedure is the fully-qualified name of the IssuerService's
+	// SubmitReceipt RPC.
+	IssuerServiceSubmitReceiptProcedure = "/streamjury.v1.IssuerService/SubmitReceipt"
 	// IssuerServiceIssueAuditTicketsProcedure is the fully-qualified name of the IssuerService's
 	// IssueAuditTickets RPC.
 	IssuerServiceIssueAuditTicketsProcedure = "/streamjury.v1.IssuerService/IssueAuditTickets"
+	// IssuerServiceForwardClaimsProcedure is the fully-qualified name of the IssuerService's
+	// ForwardClaims RPC.
+	IssuerServiceForwardClaimsProcedure = "/streamjury.v1.IssuerService/ForwardClaims"
 )
 
 // IssuerServiceClient is a client for the streamjury.v1.IssuerService service.
 type IssuerServiceClient interface {
-	// IssueTicket issues or renews the ticket of one subscriber key. A renewal keeps the slot.
+	// IssueTicket issues or renews the tickets of one subscriber key. A renewal keeps the slot.
 	IssueTicket(context.Context, *v1.IssueTicketRequest) (*v1.IssueTicketResponse, error)
 	// ReleaseTicket removes a departing subscriber from the stream's audience count.
 	ReleaseTicket(context.Context, *v1.ReleaseTicketRequest) (*v1.ReleaseTicketResponse, error)
-	// IssueAuditTickets issues tickets that a relay cannot tell from a subscriber's. The client certificate must be
-	// the node key of a staked relay or the sponsor's service key.
+	// SubmitReceipt accepts one receipt for each subscription, relay and epoch, until half an epoch after that epoch's end.
+	SubmitReceipt(context.Context, *v1.SubmitReceiptRequest) (*v1.SubmitReceiptResponse, error)
+	// IssueAuditTickets issues tickets that a relay cannot tell from a subscriber's. The client certificate must be the
+	// sponsor's service key, the node key of a relay of the stream, or that of a seat on the target's case.
 	IssueAuditTickets(context.Context, *v1.IssueAuditTicketsRequest) (*v1.IssueAuditTicketsResponse, error)
+	// ForwardClaims passes claims to the issuer that enforces their accounts' limits. The client certificate must be the
+	// sponsor's service key.
+	ForwardClaims(context.Context, *v1.ForwardClaimsRequest) (*v1.ForwardClaimsResponse, error)
 }
 
 // NewIssuerServiceClient constructs a client for the streamjury.v1.IssuerService service. By
@@ -78,10 +89,22 @@ func NewIssuerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(issuerServiceMethods.ByName("ReleaseTicket")),
 			connect.WithClientOptions(opts...),
 		),
+		submitReceipt: connect.NewClient[v1.SubmitReceiptRequest, v1.SubmitReceiptResponse](
+			httpClient,
+			baseURL+IssuerServiceSubmitReceiptProcedure,
+			connect.WithSchema(issuerServiceMethods.ByName("SubmitReceipt")),
+			connect.WithClientOptions(opts...),
+		),
 		issueAuditTickets: connect.NewClient[v1.IssueAuditTicketsRequest, v1.IssueAuditTicketsResponse](
 			httpClient,
 			baseURL+IssuerServiceIssueAuditTicketsProcedure,
 			connect.WithSchema(issuerServiceMethods.ByName("IssueAuditTickets")),
+			connect.WithClientOptions(opts...),
+		),
+		forwardClaims: connect.NewClient[v1.ForwardClaimsRequest, v1.ForwardClaimsResponse](
+			httpClient,
+			baseURL+IssuerServiceForwardClaimsProcedure,
+			connect.WithSchema(issuerServiceMethods.ByName("ForwardClaims")),
 			connect.WithClientOptions(opts...),
 		),
 	}
@@ -91,7 +114,9 @@ func NewIssuerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 type issuerServiceClient struct {
 	issueTicket       *connect.Client[v1.IssueTicketRequest, v1.IssueTicketResponse]
 	releaseTicket     *connect.Client[v1.ReleaseTicketRequest, v1.ReleaseTicketResponse]
+	submitReceipt     *connect.Client[v1.SubmitReceiptRequest, v1.SubmitReceiptResponse]
 	issueAuditTickets *connect.Client[v1.IssueAuditTicketsRequest, v1.IssueAuditTicketsResponse]
+	forwardClaims     *connect.Client[v1.ForwardClaimsRequest, v1.ForwardClaimsResponse]
 }
 
 // IssueTicket calls streamjury.v1.IssuerService.IssueTicket.
@@ -112,6 +137,15 @@ func (c *issuerServiceClient) ReleaseTicket(ctx context.Context, req *v1.Release
 	return nil, err
 }
 
+// SubmitReceipt calls streamjury.v1.IssuerService.SubmitReceipt.
+func (c *issuerServiceClient) SubmitReceipt(ctx context.Context, req *v1.SubmitReceiptRequest) (*v1.SubmitReceiptResponse, error) {
+	response, err := c.submitReceipt.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // IssueAuditTickets calls streamjury.v1.IssuerService.IssueAuditTickets.
 func (c *issuerServiceClient) IssueAuditTickets(ctx context.Context, req *v1.IssueAuditTicketsRequest) (*v1.IssueAuditTicketsResponse, error) {
 	response, err := c.issueAuditTickets.CallUnary(ctx, connect.NewRequest(req))
@@ -121,15 +155,29 @@ func (c *issuerServiceClient) IssueAuditTickets(ctx context.Context, req *v1.Iss
 	return nil, err
 }
 
+// ForwardClaims calls streamjury.v1.IssuerService.ForwardClaims.
+func (c *issuerServiceClient) ForwardClaims(ctx context.Context, req *v1.ForwardClaimsRequest) (*v1.ForwardClaimsResponse, error) {
+	response, err := c.forwardClaims.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // IssuerServiceHandler is an implementation of the streamjury.v1.IssuerService service.
 type IssuerServiceHandler interface {
-	// IssueTicket issues or renews the ticket of one subscriber key. A renewal keeps the slot.
+	// IssueTicket issues or renews the tickets of one subscriber key. A renewal keeps the slot.
 	IssueTicket(context.Context, *v1.IssueTicketRequest) (*v1.IssueTicketResponse, error)
 	// ReleaseTicket removes a departing subscriber from the stream's audience count.
 	ReleaseTicket(context.Context, *v1.ReleaseTicketRequest) (*v1.ReleaseTicketResponse, error)
-	// IssueAuditTickets issues tickets that a relay cannot tell from a subscriber's. The client certificate must be
-	// the node key of a staked relay or the sponsor's service key.
+	// SubmitReceipt accepts one receipt for each subscription, relay and epoch, until half an epoch after that epoch's end.
+	SubmitReceipt(context.Context, *v1.SubmitReceiptRequest) (*v1.SubmitReceiptResponse, error)
+	// IssueAuditTickets issues tickets that a relay cannot tell from a subscriber's. The client certificate must be the
+	// sponsor's service key, the node key of a relay of the stream, or that of a seat on the target's case.
 	IssueAuditTickets(context.Context, *v1.IssueAuditTicketsRequest) (*v1.IssueAuditTicketsResponse, error)
+	// ForwardClaims passes claims to the issuer that enforces their accounts' limits. The client certificate must be the
+	// sponsor's service key.
+	ForwardClaims(context.Context, *v1.ForwardClaimsRequest) (*v1.ForwardClaimsResponse, error)
 }
 
 // NewIssuerServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -151,10 +199,22 @@ func NewIssuerServiceHandler(svc IssuerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(issuerServiceMethods.ByName("ReleaseTicket")),
 		connect.WithHandlerOptions(opts...),
 	)
+	issuerServiceSubmitReceiptHandler := connect.NewUnaryHandlerSimple(
+		IssuerServiceSubmitReceiptProcedure,
+		svc.SubmitReceipt,
+		connect.WithSchema(issuerServiceMethods.ByName("SubmitReceipt")),
+		connect.WithHandlerOptions(opts...),
+	)
 	issuerServiceIssueAuditTicketsHandler := connect.NewUnaryHandlerSimple(
 		IssuerServiceIssueAuditTicketsProcedure,
 		svc.IssueAuditTickets,
 		connect.WithSchema(issuerServiceMethods.ByName("IssueAuditTickets")),
+		connect.WithHandlerOptions(opts...),
+	)
+	issuerServiceForwardClaimsHandler := connect.NewUnaryHandlerSimple(
+		IssuerServiceForwardClaimsProcedure,
+		svc.ForwardClaims,
+		connect.WithSchema(issuerServiceMethods.ByName("ForwardClaims")),
 		connect.WithHandlerOptions(opts...),
 	)
 	return "/streamjury.v1.IssuerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -163,8 +223,12 @@ func NewIssuerServiceHandler(svc IssuerServiceHandler, opts ...connect.HandlerOp
 			issuerServiceIssueTicketHandler.ServeHTTP(w, r)
 		case IssuerServiceReleaseTicketProcedure:
 			issuerServiceReleaseTicketHandler.ServeHTTP(w, r)
+		case IssuerServiceSubmitReceiptProcedure:
+			issuerServiceSubmitReceiptHandler.ServeHTTP(w, r)
 		case IssuerServiceIssueAuditTicketsProcedure:
 			issuerServiceIssueAuditTicketsHandler.ServeHTTP(w, r)
+		case IssuerServiceForwardClaimsProcedure:
+			issuerServiceForwardClaimsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -182,6 +246,14 @@ func (UnimplementedIssuerServiceHandler) ReleaseTicket(context.Context, *v1.Rele
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.IssuerService.ReleaseTicket is not implemented"))
 }
 
+func (UnimplementedIssuerServiceHandler) SubmitReceipt(context.Context, *v1.SubmitReceiptRequest) (*v1.SubmitReceiptResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.IssuerService.SubmitReceipt is not implemented"))
+}
+
 func (UnimplementedIssuerServiceHandler) IssueAuditTickets(context.Context, *v1.IssueAuditTicketsRequest) (*v1.IssueAuditTicketsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.IssuerService.IssueAuditTickets is not implemented"))
+}
+
+func (UnimplementedIssuerServiceHandler) ForwardClaims(context.Context, *v1.ForwardClaimsRequest) (*v1.ForwardClaimsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.IssuerService.ForwardClaims is not implemented"))
 }

@@ -1,0 +1,163 @@
+package issuerclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/ticket"
+)
+
+var (
+	// ErrDenied reports that the issuer refused the token.
+	ErrDenied = errors.New("access denied")
+	// ErrUnknownStream reports that the sponsor has no open stream of that name.
+	ErrUnknownStream = errors.New("unknown stream")
+)
+
+// Session is one subscription's side of the exchange with its sponsor's issuers. It fails over among them, and follows
+// a replaced service key. It is safe for concurrent use.
+type Session struct {
+	pool          *Pool
+	firstAddress  string
+	streamName    string
+	subscriberKey identity.PrivateKey
+	state         atomic.Pointer[sessionState]
+}
+
+// sessionState is what the latest grant established.
+type sessionState struct {
+	issuer Issuer
+	grant  *apiv1.Grant
+	stream ticket.Stream
+}
+
+// NewSession opens no connection. pinnedKey is the sponsor key or the service key.
+func (p *Pool) NewSession(address string, pinnedKey identity.PublicKey, streamName string, subscriberKey identity.PrivateKey) *Session {
+	session := &Session{pool: p, firstAddress: address, streamName: streamName, subscriberKey: subscriberKey}
+	session.state.Store(&sessionState{issuer: Issuer{Address: address, Trust: Trust{ServiceKey: pinnedKey, SponsorKey: pinnedKey}}})
+	return session
+}
+
+// RequestGrant tries each known issuer once, and returns a grant whose network ID, keys and ticket are well formed.
+// An error that matches ErrDenied or ErrUnknownStream is final for this token, and so is ErrUntrusted before the first
+// grant. After any other the caller may retry.
+func (s *Session) RequestGrant(ctx context.Context, token string) (*apiv1.Grant, error) {
+	state := s.state.Load()
+	route := state.grant.GetRoute()
+	addresses := slices.Concat([]string{route.GetIssuerAddress(), s.firstAddress}, route.GetIssuerAddresses())
+	exchange := grantExchange{pool: s.pool, trust: state.issuer.Trust, isTried: map[string]bool{"": true}, request: &apiv1.IssueTicketRequest{
+		StreamName: s.streamName, SubscriberKey: s.subscriberKey.Public().Bytes(), Token: token,
+		WireVersion: ticket.WireVersion, PreviousTicket: state.grant.GetTicket(),
+	}}
+	var failures []error
+	for _, address := range addresses {
+		if exchange.isTried[address] {
+			continue
+		}
+		next, err := exchange.requestFrom(ctx, address, false)
+		if err == nil {
+			if state.grant != nil && next.stream.Scope != state.stream.Scope {
+				return nil, fmt.Errorf("%w: stream %d was closed, and name %q now belongs to stream %d", ErrUnknownStream, state.stream.ID, s.streamName, next.stream.ID)
+			}
+			s.state.Store(next)
+			return next.grant, nil
+		}
+		if isRefusal(err) {
+			return nil, err
+		}
+		failures = append(failures, fmt.Errorf("issuer %s: %w", address, err))
+	}
+	return nil, errors.Join(failures...)
+}
+
+func isRefusal(err error) bool { return errors.Is(err, ErrDenied) || errors.Is(err, ErrUnknownStream) }
+
+// grantExchange is one pass over a sponsor's issuers.
+type grantExchange struct {
+	pool    *Pool
+	trust   Trust
+	request *apiv1.IssueTicketRequest
+	isTried map[string]bool
+}
+
+// requestFrom follows one redirect, and returns to address when the home issuer fails.
+func (e grantExchange) requestFrom(ctx context.Context, address string, refusesRedirect bool) (*sessionState, error) {
+	e.isTried[address], e.request.RefusesRedirect = true, refusesRedirect
+	response, err := Call(ctx, e.pool, Issuer{Address: address, Trust: e.trust}, apiv1connect.IssuerServiceClient.IssueTicket, e.request)
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	homeAddress := response.GetRedirectAddress()
+	if homeAddress == "" || refusesRedirect {
+		return newSessionState(address, response.GetGrant())
+	}
+	if !e.isTried[homeAddress] {
+		if state, err := e.requestFrom(ctx, homeAddress, true); err == nil || isRefusal(err) {
+			return state, err
+		}
+	}
+	return e.requestFrom(ctx, address, true)
+}
+
+func classifyError(err error) error {
+	refusal, _ := errors.AsType[*connect.Error](err)
+	switch code := connect.CodeOf(err); {
+	case !connect.IsWireError(err):
+		return err
+	case code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied:
+		return fmt.Errorf("%w: %s", ErrDenied, refusal.Message())
+	case code == connect.CodeNotFound:
+		return fmt.Errorf("%w: %s", ErrUnknownStream, refusal.Message())
+	}
+	return err
+}
+
+func newSessionState(address string, grant *apiv1.Grant) (*sessionState, error) {
+	route := grant.GetRoute()
+	network, networkErr := protocol.NewHash(grant.GetNetworkId())
+	serviceKey, serviceErr := identity.NewPublicKey(route.GetServiceKey())
+	_, publisherErr := identity.NewPublicKey(route.GetPublisherKey())
+	stream := ticket.NewStream(network, route)
+	_, ticketErr := stream.Authenticate(grant.GetTicket())
+	if err := errors.Join(networkErr, serviceErr, publisherErr, ticketErr); err != nil {
+		return nil, fmt.Errorf("malformed grant: %w", err)
+	}
+	if len(route.GetRelays()) == 0 || grant.GetEpochMs() <= 0 {
+		return nil, fmt.Errorf("malformed grant: %d relay positions, epoch_ms %d", len(route.GetRelays()), grant.GetEpochMs())
+	}
+	// A route from a version 1 cache has no sponsor key, and a sponsor of rules 1 has no endorsement.
+	sponsorKey, _ := identity.NewPublicKey(route.GetSponsorKey())
+	serial, _ := ticket.VerifyEndorsement(route.GetServiceKeyEndorsement(), sponsorKey, serviceKey)
+	trust := Trust{ServiceKey: serviceKey, SponsorKey: sponsorKey, MinSerial: serial}
+	return &sessionState{issuer: Issuer{Address: address, Trust: trust}, grant: grant, stream: stream}, nil
+}
+
+// SubmitReceipt adds the ticket and the signature to receipt, and sends it to the issuer of the latest grant.
+func (s *Session) SubmitReceipt(ctx context.Context, receipt *apiv1.WithholdingReceipt) error {
+	state := s.state.Load()
+	receipt.Ticket = state.grant.GetTicket()
+	state.stream.SignWithholdingReceipt(s.subscriberKey, receipt)
+	_, err := Call(ctx, s.pool, state.issuer, apiv1connect.IssuerServiceClient.SubmitReceipt, &apiv1.SubmitReceiptRequest{Receipt: receipt})
+	return err
+}
+
+// ReleaseTicket removes the subscription from its stream's audience. Submit its last receipt first.
+func (s *Session) ReleaseTicket(ctx context.Context) error {
+	state := s.state.Load()
+	if state.grant == nil {
+		return nil
+	}
+	held := state.grant.GetTicket()
+	_, err := Call(ctx, s.pool, state.issuer, apiv1connect.IssuerServiceClient.ReleaseTicket,
+		&apiv1.ReleaseTicketRequest{Ticket: held, Signature: ticket.SignRelease(s.subscriberKey, state.stream.Network, held)})
+	return err
+}
