@@ -24,6 +24,7 @@ import (
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 // Config configures a View.
@@ -35,7 +36,9 @@ type Config struct {
 	CachePath string
 	// IsAvailable is asked before each keepalive of a relay; false withholds the keepalive. nil means always.
 	IsAvailable func() bool
-	Logger      *slog.Logger
+	// Now sets the network time until the ledger's is known. The default is time.Now.
+	Now    func() time.Time
+	Logger *slog.Logger
 }
 
 // NewRelayFilter selects a relay's record, streams, sponsors and cases. A view with this filter sends keepalives.
@@ -56,6 +59,7 @@ func NewPublisherFilter(key identity.PublicKey) *apiv1.WatchFilter {
 // View is safe for concurrent use.
 type View struct {
 	config   Config
+	clock    *networkClock
 	snapshot atomic.Pointer[Snapshot]
 	// contactedAt is when the last update arrived; nil before the first.
 	contactedAt atomic.Pointer[time.Time]
@@ -68,7 +72,11 @@ func New(config Config) *View {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
-	view := &View{config: config, cacheStale: make(chan struct{}, 1)}
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	roundLength := time.Duration(config.Client.Genesis().GetParameters().GetRoundMs()) * time.Millisecond
+	view := &View{config: config, clock: newNetworkClock(config.Now(), roundLength), cacheStale: make(chan struct{}, 1)}
 	view.snapshot.Store(&Snapshot{
 		Parameters: config.Client.Genesis().GetParameters(),
 		Status:     &apiv1.NetworkStatus{},
@@ -98,6 +106,9 @@ func (v *View) Run(ctx context.Context) error {
 	err := v.config.Client.Watch(ctx, request, func(update *apiv1.WatchUpdate) error {
 		now := time.Now()
 		v.contactedAt.Store(&now)
+		if ledgerTime := protocol.Timestamp(update.GetStatus().GetTimeMs()); ledgerTime != 0 {
+			v.synchronizeClock(ledgerTime)
+		}
 		if v.publishUpdate(update) {
 			select {
 			case v.cacheStale <- struct{}{}:
