@@ -12,13 +12,19 @@ type service = apiv1connect.LedgerServiceClient
 
 // GetNodeStatus asks the node with the given id about itself. It makes one attempt and works without a majority.
 func (c *Client) GetNodeStatus(ctx context.Context, id ReplicaID) (*apiv1.NodeStatus, error) {
+	return c.GetNodeStatusAt(ctx, id, 0)
+}
+
+// GetNodeStatusAt is GetNodeStatus with a head of at most maxRecordCount records, unless that is 0. Two nodes hold the
+// same history if their heads of equal length are equal.
+func (c *Client) GetNodeStatusAt(ctx context.Context, id ReplicaID, maxRecordCount uint64) (*apiv1.NodeStatus, error) {
 	node := c.nodes.findNode(id)
 	if node == nil {
 		return nil, fmt.Errorf("%w: ledger member %d", ErrNotFound, id)
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.AttemptTimeout)
 	defer cancel()
-	status, err := node.getService().GetNodeStatus(ctx, &apiv1.GetNodeStatusRequest{})
+	status, err := node.getService().GetNodeStatus(ctx, &apiv1.GetNodeStatusRequest{MaxRecordCount: maxRecordCount})
 	if err != nil {
 		return nil, fmt.Errorf("%w: node %d at %s: %w", ErrUnavailable, id, node.member.ApiAddress, err)
 	}

@@ -20,6 +20,7 @@ type replay struct {
 	// coveredRecordCount is the record_count of the newest checkpoint that was queued for checking.
 	coveredRecordCount uint64
 	report             Report
+	continuity         continuity
 }
 
 func newReplay(ledger *machine.Machine, lastCheckpoint *apiv1.LedgerCheckpoint, options Options) *replay {
@@ -85,6 +86,7 @@ func (r *replay) applyRecord(index uint64, entry machine.Entry, record []byte) e
 	if !bytes.Equal(applied.Record, record) {
 		return describeMismatch(record, applied.Record)
 	}
+	r.trackContinuity(entry.Message)
 	for _, event := range applied.Events {
 		r.countEvent(event)
 		if r.options.OnEvent != nil {

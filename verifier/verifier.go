@@ -36,6 +36,9 @@ func ParseHash(text string) (Hash, error) { return protocol.ParseHash(text) }
 type Options struct {
 	// GenesisHash, unless zero, is the only network whose export is accepted.
 	GenesisHash Hash
+	// KnownCheckpoint, unless nil, is one that the caller trusts, such as LastCheckpoint of an earlier Report. An export
+	// that does not contain it is a fork or a rollback. Only RecordCount and RootHash are compared.
+	KnownCheckpoint *Checkpoint
 	// Concurrency bounds the goroutines that check signatures. The default is runtime.GOMAXPROCS.
 	Concurrency int
 	// OnProgress is called after every few hundred records.
@@ -59,6 +62,8 @@ type Report struct {
 	// BeaconPublicKey signed LastCheckpoint, and is hexadecimal. A change of ledger members replaces it.
 	BeaconPublicKey string     `json:"beacon_public_key"`
 	LastCheckpoint  Checkpoint `json:"last_checkpoint"`
+	// Lineages lists where the history was started and each restore from a backup, oldest first.
+	Lineages []Lineage `json:"lineages,omitempty"`
 
 	TransactionCount  uint64 `json:"transaction_count"`
 	RoundCount        uint64 `json:"round_count"`
@@ -83,6 +88,11 @@ var (
 	ErrInvalidHeader = errors.New("export header is invalid")
 	// ErrWrongNetwork reports a genesis that does not match Options.GenesisHash.
 	ErrWrongNetwork = errors.New("export belongs to another network")
+	// ErrHistoryChanged reports an export that does not contain Options.KnownCheckpoint.
+	ErrHistoryChanged = errors.New("history was forked or rolled back")
+	// ErrUnvouchedLineage reports a restore that discarded the beacon's key. Whoever holds one member's key can write
+	// such a history, so Options.KnownCheckpoint must be one that the new key signed.
+	ErrUnvouchedLineage = errors.New("a restore discarded the beacon's key, and no known checkpoint follows it")
 )
 
 // RecordError names the first bad record of an export. Records are numbered from 0.
@@ -108,7 +118,7 @@ func newRecordError(index uint64, err error) *RecordError {
 }
 
 // Verify reads export to its end. Memory use depends on the size of the ledger's state, not on the length of its
-// history. The error is a *RecordError, wraps ErrInvalidHeader or ErrWrongNetwork, or is the error of ctx.
+// history. The error is a *RecordError, wraps one of this package's Err values, or is the error of ctx.
 func Verify(ctx context.Context, export io.Reader, options Options) (*Report, error) {
 	options.Concurrency = cmp.Or(max(options.Concurrency, 0), runtime.GOMAXPROCS(0))
 	reader := bufio.NewReaderSize(export, readBufferSize)
@@ -142,6 +152,9 @@ func Verify(ctx context.Context, export io.Reader, options Options) (*Report, er
 	}
 	if recordError != nil {
 		return nil, recordError
+	}
+	if err := replay.checkContinuity(); err != nil {
+		return nil, err
 	}
 	return replay.buildReport(), nil
 }

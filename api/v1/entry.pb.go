@@ -31,6 +31,7 @@ type Entry struct {
 	//	*Entry_RevealRound
 	//	*Entry_Presence
 	//	*Entry_Keygen
+	//	*Entry_StartLineage
 	Kind          isEntry_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -118,6 +119,15 @@ func (x *Entry) GetKeygen() *KeygenMessage {
 	return nil
 }
 
+func (x *Entry) GetStartLineage() *Lineage {
+	if x != nil {
+		if x, ok := x.Kind.(*Entry_StartLineage); ok {
+			return x.StartLineage
+		}
+	}
+	return nil
+}
+
 type isEntry_Kind interface {
 	isEntry_Kind()
 }
@@ -142,6 +152,10 @@ type Entry_Keygen struct {
 	Keygen *KeygenMessage `protobuf:"bytes,5,opt,name=keygen,proto3,oneof"`
 }
 
+type Entry_StartLineage struct {
+	StartLineage *Lineage `protobuf:"bytes,6,opt,name=start_lineage,json=startLineage,proto3,oneof"`
+}
+
 func (*Entry_Transaction) isEntry_Kind() {}
 
 func (*Entry_SealRound) isEntry_Kind() {}
@@ -151,6 +165,143 @@ func (*Entry_RevealRound) isEntry_Kind() {}
 func (*Entry_Presence) isEntry_Kind() {}
 
 func (*Entry_Keygen) isEntry_Kind() {}
+
+func (*Entry_StartLineage) isEntry_Kind() {}
+
+// Lineage marks where an administrator started the history, or continued it from a backup.
+type Lineage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and not 0.
+	Id   uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Later than that of every earlier lineage of the history.
+	StartedAtMs int64 `protobuf:"varint,3,opt,name=started_at_ms,json=startedAtMs,proto3" json:"started_at_ms,omitempty"`
+	// The number of records before this entry.
+	FirstRecordIndex uint64 `protobuf:"varint,4,opt,name=first_record_index,json=firstRecordIndex,proto3" json:"first_record_index,omitempty"`
+	// If set, too few node keys were left to sign with the beacon's key, and these members generate a new one. Nothing
+	// in the history then vouches for the later records.
+	NewKeyHolderIds []uint64 `protobuf:"varint,5,rep,packed,name=new_key_holder_ids,json=newKeyHolderIds,proto3" json:"new_key_holder_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_streamjury_v1_entry_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_entry_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Lineage) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Lineage) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Lineage) GetStartedAtMs() int64 {
+	if x != nil {
+		return x.StartedAtMs
+	}
+	return 0
+}
+
+func (x *Lineage) GetFirstRecordIndex() uint64 {
+	if x != nil {
+		return x.FirstRecordIndex
+	}
+	return 0
+}
+
+func (x *Lineage) GetNewKeyHolderIds() []uint64 {
+	if x != nil {
+		return x.NewKeyHolderIds
+	}
+	return nil
+}
+
+// HistoryHead identifies a history by its length and its Merkle root.
+type HistoryHead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RecordCount   uint64                 `protobuf:"varint,1,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	RootHash      []byte                 `protobuf:"bytes,2,opt,name=root_hash,json=rootHash,proto3" json:"root_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryHead) Reset() {
+	*x = HistoryHead{}
+	mi := &file_streamjury_v1_entry_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryHead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryHead) ProtoMessage() {}
+
+func (x *HistoryHead) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_entry_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryHead.ProtoReflect.Descriptor instead.
+func (*HistoryHead) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HistoryHead) GetRecordCount() uint64 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
+func (x *HistoryHead) GetRootHash() []byte {
+	if x != nil {
+		return x.RootHash
+	}
+	return nil
+}
 
 // SealRound fixes everything that a round's randomness decides, and advances the ledger's clock.
 type SealRound struct {
@@ -166,7 +317,7 @@ type SealRound struct {
 
 func (x *SealRound) Reset() {
 	*x = SealRound{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[1]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +329,7 @@ func (x *SealRound) String() string {
 func (*SealRound) ProtoMessage() {}
 
 func (x *SealRound) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[1]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +342,7 @@ func (x *SealRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRound.ProtoReflect.Descriptor instead.
 func (*SealRound) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{1}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SealRound) GetRound() uint64 {
@@ -227,7 +378,7 @@ type RevealRound struct {
 
 func (x *RevealRound) Reset() {
 	*x = RevealRound{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[2]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +390,7 @@ func (x *RevealRound) String() string {
 func (*RevealRound) ProtoMessage() {}
 
 func (x *RevealRound) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[2]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +403,7 @@ func (x *RevealRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealRound.ProtoReflect.Descriptor instead.
 func (*RevealRound) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{2}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RevealRound) GetRound() uint64 {
@@ -281,7 +432,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[3]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +444,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[3]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +457,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{3}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Presence) GetMemberId() uint64 {
@@ -341,7 +492,7 @@ type LedgerCheckpoint struct {
 
 func (x *LedgerCheckpoint) Reset() {
 	*x = LedgerCheckpoint{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[4]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +504,7 @@ func (x *LedgerCheckpoint) String() string {
 func (*LedgerCheckpoint) ProtoMessage() {}
 
 func (x *LedgerCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[4]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +517,7 @@ func (x *LedgerCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCheckpoint.ProtoReflect.Descriptor instead.
 func (*LedgerCheckpoint) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{4}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LedgerCheckpoint) GetRound() uint64 {
@@ -424,7 +575,7 @@ type HistoryRecord struct {
 
 func (x *HistoryRecord) Reset() {
 	*x = HistoryRecord{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[5]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +587,7 @@ func (x *HistoryRecord) String() string {
 func (*HistoryRecord) ProtoMessage() {}
 
 func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[5]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +600,7 @@ func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRecord.ProtoReflect.Descriptor instead.
 func (*HistoryRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{5}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HistoryRecord) GetEntry() []byte {
@@ -478,7 +629,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[6]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +641,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[6]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +654,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Outcome) GetResult() *TransactionResult {
@@ -535,7 +686,7 @@ type InclusionProof struct {
 
 func (x *InclusionProof) Reset() {
 	*x = InclusionProof{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[7]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +698,7 @@ func (x *InclusionProof) String() string {
 func (*InclusionProof) ProtoMessage() {}
 
 func (x *InclusionProof) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[7]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +711,7 @@ func (x *InclusionProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InclusionProof.ProtoReflect.Descriptor instead.
 func (*InclusionProof) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *InclusionProof) GetRecordIndex() uint64 {
@@ -602,7 +753,7 @@ type ExportHeader struct {
 
 func (x *ExportHeader) Reset() {
 	*x = ExportHeader{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[8]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +765,7 @@ func (x *ExportHeader) String() string {
 func (*ExportHeader) ProtoMessage() {}
 
 func (x *ExportHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[8]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +778,7 @@ func (x *ExportHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportHeader.ProtoReflect.Descriptor instead.
 func (*ExportHeader) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExportHeader) GetGenesis() *Genesis {
@@ -656,13 +807,15 @@ type MachineSnapshot struct {
 	// Checkpoints of the rounds that are sealed but not revealed, oldest first.
 	UnsignedCheckpoints []*LedgerCheckpoint `protobuf:"bytes,7,rep,name=unsigned_checkpoints,json=unsignedCheckpoints,proto3" json:"unsigned_checkpoints,omitempty"`
 	SignedCheckpoint    *LedgerCheckpoint   `protobuf:"bytes,8,opt,name=signed_checkpoint,json=signedCheckpoint,proto3" json:"signed_checkpoint,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Oldest first.
+	Lineages      []*Lineage `protobuf:"bytes,9,rep,name=lineages,proto3" json:"lineages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MachineSnapshot) Reset() {
 	*x = MachineSnapshot{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[9]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +827,7 @@ func (x *MachineSnapshot) String() string {
 func (*MachineSnapshot) ProtoMessage() {}
 
 func (x *MachineSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[9]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +840,7 @@ func (x *MachineSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineSnapshot.ProtoReflect.Descriptor instead.
 func (*MachineSnapshot) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MachineSnapshot) GetFormatVersion() uint32 {
@@ -739,20 +892,36 @@ func (x *MachineSnapshot) GetSignedCheckpoint() *LedgerCheckpoint {
 	return nil
 }
 
+func (x *MachineSnapshot) GetLineages() []*Lineage {
+	if x != nil {
+		return x.Lineages
+	}
+	return nil
+}
+
 // MemberReport is what each ledger node sends to the others, outside the log, about once per round.
 type MemberReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ClockMs int64                  `protobuf:"varint,1,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	// The KeySharing that the shares belong to.
-	SessionId     uint64        `protobuf:"varint,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
-	Shares        []*RoundShare `protobuf:"bytes,3,rep,name=shares,proto3" json:"shares,omitempty"`
+	SessionId uint64        `protobuf:"varint,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	Shares    []*RoundShare `protobuf:"bytes,3,rep,name=shares,proto3" json:"shares,omitempty"`
+	// The sender's history after the log entry at applied_index. It is absent from a release that compares none.
+	Head         *HistoryHead `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
+	AppliedIndex uint64       `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// Asks for an early report, because the sender waits for a majority to confirm its history.
+	AwaitsConfirmation bool `protobuf:"varint,6,opt,name=awaits_confirmation,json=awaitsConfirmation,proto3" json:"awaits_confirmation,omitempty"`
+	// The highest rules version that the sender implements. 0 means 1.
+	MaxRulesVersion uint32 `protobuf:"varint,7,opt,name=max_rules_version,json=maxRulesVersion,proto3" json:"max_rules_version,omitempty"`
+	// A report with a repair message holds nothing else.
+	Repair        *RepairMessage `protobuf:"bytes,8,opt,name=repair,proto3" json:"repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[10]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +933,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[10]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +946,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MemberReport) GetClockMs() int64 {
@@ -801,6 +970,104 @@ func (x *MemberReport) GetShares() []*RoundShare {
 	return nil
 }
 
+func (x *MemberReport) GetHead() *HistoryHead {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *MemberReport) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *MemberReport) GetAwaitsConfirmation() bool {
+	if x != nil {
+		return x.AwaitsConfirmation
+	}
+	return false
+}
+
+func (x *MemberReport) GetMaxRulesVersion() uint32 {
+	if x != nil {
+		return x.MaxRulesVersion
+	}
+	return 0
+}
+
+func (x *MemberReport) GetRepair() *RepairMessage {
+	if x != nil {
+		return x.Repair
+	}
+	return nil
+}
+
+// RepairMessage requests or carries the frames of the history from one record on.
+type RepairMessage struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	RecordIndex uint64                 `protobuf:"varint,1,opt,name=record_index,json=recordIndex,proto3" json:"record_index,omitempty"`
+	// The number of bytes of those frames that precede data.
+	Offset uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Empty in a request.
+	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairMessage) Reset() {
+	*x = RepairMessage{}
+	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairMessage) ProtoMessage() {}
+
+func (x *RepairMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairMessage.ProtoReflect.Descriptor instead.
+func (*RepairMessage) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RepairMessage) GetRecordIndex() uint64 {
+	if x != nil {
+		return x.RecordIndex
+	}
+	return 0
+}
+
+func (x *RepairMessage) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *RepairMessage) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 // RoundShare holds one member's share of the signature in a RevealRound.
 type RoundShare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -812,7 +1079,7 @@ type RoundShare struct {
 
 func (x *RoundShare) Reset() {
 	*x = RoundShare{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[11]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +1091,7 @@ func (x *RoundShare) String() string {
 func (*RoundShare) ProtoMessage() {}
 
 func (x *RoundShare) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[11]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +1104,7 @@ func (x *RoundShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundShare.ProtoReflect.Descriptor instead.
 func (*RoundShare) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RoundShare) GetRound() uint64 {
@@ -858,15 +1125,25 @@ var File_streamjury_v1_entry_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x19streamjury/v1/entry.proto\x12\rstreamjury.v1\x1a\x1astreamjury/v1/beacon.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xba\x02\n" +
+	"\x19streamjury/v1/entry.proto\x12\rstreamjury.v1\x1a\x1astreamjury/v1/beacon.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xf9\x02\n" +
 	"\x05Entry\x12>\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x1a.streamjury.v1.TransactionH\x00R\vtransaction\x129\n" +
 	"\n" +
 	"seal_round\x18\x02 \x01(\v2\x18.streamjury.v1.SealRoundH\x00R\tsealRound\x12?\n" +
 	"\freveal_round\x18\x03 \x01(\v2\x1a.streamjury.v1.RevealRoundH\x00R\vrevealRound\x125\n" +
 	"\bpresence\x18\x04 \x01(\v2\x17.streamjury.v1.PresenceH\x00R\bpresence\x126\n" +
-	"\x06keygen\x18\x05 \x01(\v2\x1c.streamjury.v1.KeygenMessageH\x00R\x06keygenB\x06\n" +
-	"\x04kind\"Y\n" +
+	"\x06keygen\x18\x05 \x01(\v2\x1c.streamjury.v1.KeygenMessageH\x00R\x06keygen\x12=\n" +
+	"\rstart_lineage\x18\x06 \x01(\v2\x16.streamjury.v1.LineageH\x00R\fstartLineageB\x06\n" +
+	"\x04kind\"\xac\x01\n" +
+	"\aLineage\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\"\n" +
+	"\rstarted_at_ms\x18\x03 \x01(\x03R\vstartedAtMs\x12,\n" +
+	"\x12first_record_index\x18\x04 \x01(\x04R\x10firstRecordIndex\x12+\n" +
+	"\x12new_key_holder_ids\x18\x05 \x03(\x04R\x0fnewKeyHolderIds\"M\n" +
+	"\vHistoryHead\x12!\n" +
+	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12\x1b\n" +
+	"\troot_hash\x18\x02 \x01(\fR\brootHash\"Y\n" +
 	"\tSealRound\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1d\n" +
@@ -903,7 +1180,7 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\agenesis\x18\x01 \x01(\v2\x16.streamjury.v1.GenesisR\agenesis\x12?\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\v2\x1f.streamjury.v1.LedgerCheckpointR\n" +
-	"checkpoint\"\xf7\x02\n" +
+	"checkpoint\"\xab\x03\n" +
 	"\x0fMachineSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -912,12 +1189,22 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\frecord_count\x18\x05 \x01(\x04R\vrecordCount\x12%\n" +
 	"\x0esubtree_hashes\x18\x06 \x03(\fR\rsubtreeHashes\x12R\n" +
 	"\x14unsigned_checkpoints\x18\a \x03(\v2\x1f.streamjury.v1.LedgerCheckpointR\x13unsignedCheckpoints\x12L\n" +
-	"\x11signed_checkpoint\x18\b \x01(\v2\x1f.streamjury.v1.LedgerCheckpointR\x10signedCheckpoint\"{\n" +
+	"\x11signed_checkpoint\x18\b \x01(\v2\x1f.streamjury.v1.LedgerCheckpointR\x10signedCheckpoint\x122\n" +
+	"\blineages\x18\t \x03(\v2\x16.streamjury.v1.LineageR\blineages\"\xe3\x02\n" +
 	"\fMemberReport\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x02 \x01(\x04R\tsessionId\x121\n" +
-	"\x06shares\x18\x03 \x03(\v2\x19.streamjury.v1.RoundShareR\x06shares\"@\n" +
+	"\x06shares\x18\x03 \x03(\v2\x19.streamjury.v1.RoundShareR\x06shares\x12.\n" +
+	"\x04head\x18\x04 \x01(\v2\x1a.streamjury.v1.HistoryHeadR\x04head\x12#\n" +
+	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12/\n" +
+	"\x13awaits_confirmation\x18\x06 \x01(\bR\x12awaitsConfirmation\x12*\n" +
+	"\x11max_rules_version\x18\a \x01(\rR\x0fmaxRulesVersion\x124\n" +
+	"\x06repair\x18\b \x01(\v2\x1c.streamjury.v1.RepairMessageR\x06repair\"^\n" +
+	"\rRepairMessage\x12!\n" +
+	"\frecord_index\x18\x01 \x01(\x04R\vrecordIndex\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"@\n" +
 	"\n" +
 	"RoundShare\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1c\n" +
@@ -935,47 +1222,54 @@ func file_streamjury_v1_entry_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_entry_proto_rawDescData
 }
 
-var file_streamjury_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_streamjury_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_streamjury_v1_entry_proto_goTypes = []any{
 	(*Entry)(nil),             // 0: streamjury.v1.Entry
-	(*SealRound)(nil),         // 1: streamjury.v1.SealRound
-	(*RevealRound)(nil),       // 2: streamjury.v1.RevealRound
-	(*Presence)(nil),          // 3: streamjury.v1.Presence
-	(*LedgerCheckpoint)(nil),  // 4: streamjury.v1.LedgerCheckpoint
-	(*HistoryRecord)(nil),     // 5: streamjury.v1.HistoryRecord
-	(*Outcome)(nil),           // 6: streamjury.v1.Outcome
-	(*InclusionProof)(nil),    // 7: streamjury.v1.InclusionProof
-	(*ExportHeader)(nil),      // 8: streamjury.v1.ExportHeader
-	(*MachineSnapshot)(nil),   // 9: streamjury.v1.MachineSnapshot
-	(*MemberReport)(nil),      // 10: streamjury.v1.MemberReport
-	(*RoundShare)(nil),        // 11: streamjury.v1.RoundShare
-	(*Transaction)(nil),       // 12: streamjury.v1.Transaction
-	(*KeygenMessage)(nil),     // 13: streamjury.v1.KeygenMessage
-	(*TransactionResult)(nil), // 14: streamjury.v1.TransactionResult
-	(*Event)(nil),             // 15: streamjury.v1.Event
-	(*Genesis)(nil),           // 16: streamjury.v1.Genesis
-	(*BeaconState)(nil),       // 17: streamjury.v1.BeaconState
+	(*Lineage)(nil),           // 1: streamjury.v1.Lineage
+	(*HistoryHead)(nil),       // 2: streamjury.v1.HistoryHead
+	(*SealRound)(nil),         // 3: streamjury.v1.SealRound
+	(*RevealRound)(nil),       // 4: streamjury.v1.RevealRound
+	(*Presence)(nil),          // 5: streamjury.v1.Presence
+	(*LedgerCheckpoint)(nil),  // 6: streamjury.v1.LedgerCheckpoint
+	(*HistoryRecord)(nil),     // 7: streamjury.v1.HistoryRecord
+	(*Outcome)(nil),           // 8: streamjury.v1.Outcome
+	(*InclusionProof)(nil),    // 9: streamjury.v1.InclusionProof
+	(*ExportHeader)(nil),      // 10: streamjury.v1.ExportHeader
+	(*MachineSnapshot)(nil),   // 11: streamjury.v1.MachineSnapshot
+	(*MemberReport)(nil),      // 12: streamjury.v1.MemberReport
+	(*RepairMessage)(nil),     // 13: streamjury.v1.RepairMessage
+	(*RoundShare)(nil),        // 14: streamjury.v1.RoundShare
+	(*Transaction)(nil),       // 15: streamjury.v1.Transaction
+	(*KeygenMessage)(nil),     // 16: streamjury.v1.KeygenMessage
+	(*TransactionResult)(nil), // 17: streamjury.v1.TransactionResult
+	(*Event)(nil),             // 18: streamjury.v1.Event
+	(*Genesis)(nil),           // 19: streamjury.v1.Genesis
+	(*BeaconState)(nil),       // 20: streamjury.v1.BeaconState
 }
 var file_streamjury_v1_entry_proto_depIdxs = []int32{
-	12, // 0: streamjury.v1.Entry.transaction:type_name -> streamjury.v1.Transaction
-	1,  // 1: streamjury.v1.Entry.seal_round:type_name -> streamjury.v1.SealRound
-	2,  // 2: streamjury.v1.Entry.reveal_round:type_name -> streamjury.v1.RevealRound
-	3,  // 3: streamjury.v1.Entry.presence:type_name -> streamjury.v1.Presence
-	13, // 4: streamjury.v1.Entry.keygen:type_name -> streamjury.v1.KeygenMessage
-	14, // 5: streamjury.v1.Outcome.result:type_name -> streamjury.v1.TransactionResult
-	15, // 6: streamjury.v1.Outcome.events:type_name -> streamjury.v1.Event
-	4,  // 7: streamjury.v1.InclusionProof.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	16, // 8: streamjury.v1.ExportHeader.genesis:type_name -> streamjury.v1.Genesis
-	4,  // 9: streamjury.v1.ExportHeader.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	17, // 10: streamjury.v1.MachineSnapshot.beacon:type_name -> streamjury.v1.BeaconState
-	4,  // 11: streamjury.v1.MachineSnapshot.unsigned_checkpoints:type_name -> streamjury.v1.LedgerCheckpoint
-	4,  // 12: streamjury.v1.MachineSnapshot.signed_checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	11, // 13: streamjury.v1.MemberReport.shares:type_name -> streamjury.v1.RoundShare
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 0: streamjury.v1.Entry.transaction:type_name -> streamjury.v1.Transaction
+	3,  // 1: streamjury.v1.Entry.seal_round:type_name -> streamjury.v1.SealRound
+	4,  // 2: streamjury.v1.Entry.reveal_round:type_name -> streamjury.v1.RevealRound
+	5,  // 3: streamjury.v1.Entry.presence:type_name -> streamjury.v1.Presence
+	16, // 4: streamjury.v1.Entry.keygen:type_name -> streamjury.v1.KeygenMessage
+	1,  // 5: streamjury.v1.Entry.start_lineage:type_name -> streamjury.v1.Lineage
+	17, // 6: streamjury.v1.Outcome.result:type_name -> streamjury.v1.TransactionResult
+	18, // 7: streamjury.v1.Outcome.events:type_name -> streamjury.v1.Event
+	6,  // 8: streamjury.v1.InclusionProof.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	19, // 9: streamjury.v1.ExportHeader.genesis:type_name -> streamjury.v1.Genesis
+	6,  // 10: streamjury.v1.ExportHeader.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	20, // 11: streamjury.v1.MachineSnapshot.beacon:type_name -> streamjury.v1.BeaconState
+	6,  // 12: streamjury.v1.MachineSnapshot.unsigned_checkpoints:type_name -> streamjury.v1.LedgerCheckpoint
+	6,  // 13: streamjury.v1.MachineSnapshot.signed_checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	1,  // 14: streamjury.v1.MachineSnapshot.lineages:type_name -> streamjury.v1.Lineage
+	14, // 15: streamjury.v1.MemberReport.shares:type_name -> streamjury.v1.RoundShare
+	2,  // 16: streamjury.v1.MemberReport.head:type_name -> streamjury.v1.HistoryHead
+	13, // 17: streamjury.v1.MemberReport.repair:type_name -> streamjury.v1.RepairMessage
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_entry_proto_init() }
@@ -993,6 +1287,7 @@ func file_streamjury_v1_entry_proto_init() {
 		(*Entry_RevealRound)(nil),
 		(*Entry_Presence)(nil),
 		(*Entry_Keygen)(nil),
+		(*Entry_StartLineage)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1000,7 +1295,7 @@ func file_streamjury_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_entry_proto_rawDesc), len(file_streamjury_v1_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

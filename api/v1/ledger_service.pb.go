@@ -166,9 +166,11 @@ func (x *Acknowledgement) GetRecordIndex() uint64 {
 }
 
 type GetNodeStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unless 0, NodeStatus.head describes at most this many records, so that the roots of several nodes can be compared.
+	MaxRecordCount uint64 `protobuf:"varint,1,opt,name=max_record_count,json=maxRecordCount,proto3" json:"max_record_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusRequest) Reset() {
@@ -201,6 +203,13 @@ func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
 	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{3}
 }
 
+func (x *GetNodeStatusRequest) GetMaxRecordCount() uint64 {
+	if x != nil {
+		return x.MaxRecordCount
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -217,6 +226,19 @@ type NodeStatus struct {
 	NetworkId    []byte `protobuf:"bytes,8,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
 	// The node's applied state, which may be stale.
 	NetworkStatus *NetworkStatus `protobuf:"bytes,9,opt,name=network_status,json=networkStatus,proto3" json:"network_status,omitempty"`
+	// The last lineage of the node's history; absent if it has none.
+	Lineage *Lineage     `protobuf:"bytes,10,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Head    *HistoryHead `protobuf:"bytes,11,opt,name=head,proto3" json:"head,omitempty"`
+	// What a recovering node waits for.
+	RecoveryObstacle string `protobuf:"bytes,12,opt,name=recovery_obstacle,json=recoveryObstacle,proto3" json:"recovery_obstacle,omitempty"`
+	// The highest rules version that the node implements. 0 means 1.
+	MaxRulesVersion uint32 `protobuf:"varint,13,opt,name=max_rules_version,json=maxRulesVersion,proto3" json:"max_rules_version,omitempty"`
+	// The node's wall clock minus the median of the members' clocks.
+	ClockOffsetMs int64 `protobuf:"varint,14,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`
+	// True while a damaged record of the history awaits repair.
+	HistoryDamaged bool `protobuf:"varint,15,opt,name=history_damaged,json=historyDamaged,proto3" json:"history_damaged,omitempty"`
+	// True while the node votes in consensus.
+	Voter         bool `protobuf:"varint,16,opt,name=voter,proto3" json:"voter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +336,55 @@ func (x *NodeStatus) GetNetworkStatus() *NetworkStatus {
 	return nil
 }
 
+func (x *NodeStatus) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetHead() *HistoryHead {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetRecoveryObstacle() string {
+	if x != nil {
+		return x.RecoveryObstacle
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetMaxRulesVersion() uint32 {
+	if x != nil {
+		return x.MaxRulesVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetClockOffsetMs() int64 {
+	if x != nil {
+		return x.ClockOffsetMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetHistoryDamaged() bool {
+	if x != nil {
+		return x.HistoryDamaged
+	}
+	return false
+}
+
+func (x *NodeStatus) GetVoter() bool {
+	if x != nil {
+		return x.Voter
+	}
+	return false
+}
+
 type GetGenesisRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -394,8 +465,10 @@ type Network struct {
 	Name       string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	// The active key, which a change of members replaces; empty until key generation has finished.
 	BeaconPublicKey []byte `protobuf:"bytes,5,opt,name=beacon_public_key,json=beaconPublicKey,proto3" json:"beacon_public_key,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Oldest first. Each restore from a backup adds one.
+	Lineages      []*Lineage `protobuf:"bytes,6,rep,name=lineages,proto3" json:"lineages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Network) Reset() {
@@ -459,6 +532,13 @@ func (x *Network) GetName() string {
 func (x *Network) GetBeaconPublicKey() []byte {
 	if x != nil {
 		return x.BeaconPublicKey
+	}
+	return nil
+}
+
+func (x *Network) GetLineages() []*Lineage {
+	if x != nil {
+		return x.Lineages
 	}
 	return nil
 }
@@ -3038,8 +3118,9 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x10acknowledgements\x18\x01 \x03(\v2\x1e.streamjury.v1.AcknowledgementR\x10acknowledgements\"n\n" +
 	"\x0fAcknowledgement\x128\n" +
 	"\x06result\x18\x01 \x01(\v2 .streamjury.v1.TransactionResultR\x06result\x12!\n" +
-	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndex\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xc4\x02\n" +
+	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndex\"@\n" +
+	"\x14GetNodeStatusRequest\x12(\n" +
+	"\x10max_record_count\x18\x01 \x01(\x04R\x0emaxRecordCount\"\xe6\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
@@ -3053,9 +3134,17 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\rwatcher_count\x18\a \x01(\rR\fwatcherCount\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\b \x01(\fR\tnetworkId\x12C\n" +
-	"\x0enetwork_status\x18\t \x01(\v2\x1c.streamjury.v1.NetworkStatusR\rnetworkStatus\"\x13\n" +
+	"\x0enetwork_status\x18\t \x01(\v2\x1c.streamjury.v1.NetworkStatusR\rnetworkStatus\x120\n" +
+	"\alineage\x18\n" +
+	" \x01(\v2\x16.streamjury.v1.LineageR\alineage\x12.\n" +
+	"\x04head\x18\v \x01(\v2\x1a.streamjury.v1.HistoryHeadR\x04head\x12+\n" +
+	"\x11recovery_obstacle\x18\f \x01(\tR\x10recoveryObstacle\x12*\n" +
+	"\x11max_rules_version\x18\r \x01(\rR\x0fmaxRulesVersion\x12&\n" +
+	"\x0fclock_offset_ms\x18\x0e \x01(\x03R\rclockOffsetMs\x12'\n" +
+	"\x0fhistory_damaged\x18\x0f \x01(\bR\x0ehistoryDamaged\x12\x14\n" +
+	"\x05voter\x18\x10 \x01(\bR\x05voter\"\x13\n" +
 	"\x11GetGenesisRequest\"\x13\n" +
-	"\x11GetNetworkRequest\"\xf1\x01\n" +
+	"\x11GetNetworkRequest\"\xa5\x02\n" +
 	"\aNetwork\x124\n" +
 	"\x06status\x18\x01 \x01(\v2\x1c.streamjury.v1.NetworkStatusR\x06status\x129\n" +
 	"\n" +
@@ -3063,7 +3152,8 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"parameters\x125\n" +
 	"\amembers\x18\x03 \x03(\v2\x1b.streamjury.v1.LedgerMemberR\amembers\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12*\n" +
-	"\x11beacon_public_key\x18\x05 \x01(\fR\x0fbeaconPublicKey\"%\n" +
+	"\x11beacon_public_key\x18\x05 \x01(\fR\x0fbeaconPublicKey\x122\n" +
+	"\blineages\x18\x06 \x03(\v2\x16.streamjury.v1.LineageR\blineages\"%\n" +
 	"\x11GetAccountRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"[\n" +
 	"\x11GetSponsorRequest\x12\x10\n" +
@@ -3345,134 +3435,139 @@ var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(*Transaction)(nil),                // 50: streamjury.v1.Transaction
 	(*TransactionResult)(nil),          // 51: streamjury.v1.TransactionResult
 	(*NetworkStatus)(nil),              // 52: streamjury.v1.NetworkStatus
-	(*Parameters)(nil),                 // 53: streamjury.v1.Parameters
-	(*LedgerMember)(nil),               // 54: streamjury.v1.LedgerMember
-	(*Sponsor)(nil),                    // 55: streamjury.v1.Sponsor
-	(RelayStatus)(0),                   // 56: streamjury.v1.RelayStatus
-	(*Relay)(nil),                      // 57: streamjury.v1.Relay
-	(StreamStatus)(0),                  // 58: streamjury.v1.StreamStatus
-	(*Stream)(nil),                     // 59: streamjury.v1.Stream
-	(Verdict)(0),                       // 60: streamjury.v1.Verdict
-	(CaseStatus)(0),                    // 61: streamjury.v1.CaseStatus
-	(*Case)(nil),                       // 62: streamjury.v1.Case
-	(*Payment)(nil),                    // 63: streamjury.v1.Payment
-	(*StreamCharge)(nil),               // 64: streamjury.v1.StreamCharge
-	(*StreamRoute)(nil),                // 65: streamjury.v1.StreamRoute
-	(*Event)(nil),                      // 66: streamjury.v1.Event
-	(*Genesis)(nil),                    // 67: streamjury.v1.Genesis
-	(*Account)(nil),                    // 68: streamjury.v1.Account
-	(*AuditTarget)(nil),                // 69: streamjury.v1.AuditTarget
-	(*Membership)(nil),                 // 70: streamjury.v1.Membership
-	(*Settlement)(nil),                 // 71: streamjury.v1.Settlement
-	(*LedgerCheckpoint)(nil),           // 72: streamjury.v1.LedgerCheckpoint
-	(*InclusionProof)(nil),             // 73: streamjury.v1.InclusionProof
+	(*Lineage)(nil),                    // 53: streamjury.v1.Lineage
+	(*HistoryHead)(nil),                // 54: streamjury.v1.HistoryHead
+	(*Parameters)(nil),                 // 55: streamjury.v1.Parameters
+	(*LedgerMember)(nil),               // 56: streamjury.v1.LedgerMember
+	(*Sponsor)(nil),                    // 57: streamjury.v1.Sponsor
+	(RelayStatus)(0),                   // 58: streamjury.v1.RelayStatus
+	(*Relay)(nil),                      // 59: streamjury.v1.Relay
+	(StreamStatus)(0),                  // 60: streamjury.v1.StreamStatus
+	(*Stream)(nil),                     // 61: streamjury.v1.Stream
+	(Verdict)(0),                       // 62: streamjury.v1.Verdict
+	(CaseStatus)(0),                    // 63: streamjury.v1.CaseStatus
+	(*Case)(nil),                       // 64: streamjury.v1.Case
+	(*Payment)(nil),                    // 65: streamjury.v1.Payment
+	(*StreamCharge)(nil),               // 66: streamjury.v1.StreamCharge
+	(*StreamRoute)(nil),                // 67: streamjury.v1.StreamRoute
+	(*Event)(nil),                      // 68: streamjury.v1.Event
+	(*Genesis)(nil),                    // 69: streamjury.v1.Genesis
+	(*Account)(nil),                    // 70: streamjury.v1.Account
+	(*AuditTarget)(nil),                // 71: streamjury.v1.AuditTarget
+	(*Membership)(nil),                 // 72: streamjury.v1.Membership
+	(*Settlement)(nil),                 // 73: streamjury.v1.Settlement
+	(*LedgerCheckpoint)(nil),           // 74: streamjury.v1.LedgerCheckpoint
+	(*InclusionProof)(nil),             // 75: streamjury.v1.InclusionProof
 }
 var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
 	50, // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
 	2,  // 1: streamjury.v1.SubmitResponse.acknowledgements:type_name -> streamjury.v1.Acknowledgement
 	51, // 2: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
 	52, // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
-	52, // 4: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
-	53, // 5: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
-	54, // 6: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
-	10, // 7: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
-	55, // 8: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	10, // 9: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
-	56, // 10: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
-	57, // 11: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
-	10, // 12: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
-	58, // 13: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
-	59, // 14: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
-	10, // 15: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
-	60, // 16: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
-	61, // 17: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
-	62, // 18: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
-	57, // 19: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
-	59, // 20: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
-	55, // 21: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	62, // 22: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
-	10, // 23: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
-	27, // 24: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	52, // 25: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
-	29, // 26: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
-	10, // 27: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
-	27, // 28: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
-	63, // 29: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
-	32, // 30: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
-	10, // 31: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
-	27, // 32: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	64, // 33: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
-	35, // 34: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
-	42, // 35: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
-	52, // 36: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
-	54, // 37: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
-	57, // 38: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
-	55, // 39: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
-	65, // 40: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
-	62, // 41: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
-	45, // 42: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
-	66, // 43: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
-	0,  // 44: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
-	3,  // 45: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
-	5,  // 46: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
-	6,  // 47: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
-	8,  // 48: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
-	9,  // 49: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
-	11, // 50: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
-	13, // 51: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
-	14, // 52: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
-	16, // 53: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
-	16, // 54: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
-	17, // 55: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
-	19, // 56: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
-	20, // 57: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
-	21, // 58: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
-	23, // 59: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
-	25, // 60: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
-	26, // 61: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
-	28, // 62: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
-	31, // 63: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
-	34, // 64: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
-	37, // 65: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
-	38, // 66: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
-	39, // 67: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
-	40, // 68: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
-	43, // 69: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
-	46, // 70: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
-	48, // 71: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
-	1,  // 72: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
-	4,  // 73: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
-	67, // 74: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
-	7,  // 75: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
-	68, // 76: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
-	55, // 77: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
-	12, // 78: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
-	57, // 79: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
-	15, // 80: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
-	59, // 81: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
-	65, // 82: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
-	18, // 83: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
-	69, // 84: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
-	62, // 85: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
-	22, // 86: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
-	24, // 87: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
-	70, // 88: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
-	71, // 89: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
-	30, // 90: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
-	33, // 91: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
-	36, // 92: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
-	72, // 93: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
-	73, // 94: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
-	41, // 95: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
-	41, // 96: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
-	44, // 97: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
-	47, // 98: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
-	49, // 99: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
-	72, // [72:100] is the sub-list for method output_type
-	44, // [44:72] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	53, // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
+	54, // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
+	52, // 6: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
+	55, // 7: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
+	56, // 8: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
+	53, // 9: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
+	10, // 10: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
+	57, // 11: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	10, // 12: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
+	58, // 13: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
+	59, // 14: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
+	10, // 15: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
+	60, // 16: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
+	61, // 17: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
+	10, // 18: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
+	62, // 19: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
+	63, // 20: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
+	64, // 21: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
+	59, // 22: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
+	61, // 23: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
+	57, // 24: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	64, // 25: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
+	10, // 26: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
+	27, // 27: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	52, // 28: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
+	29, // 29: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
+	10, // 30: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
+	27, // 31: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
+	65, // 32: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
+	32, // 33: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
+	10, // 34: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
+	27, // 35: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	66, // 36: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
+	35, // 37: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
+	42, // 38: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
+	52, // 39: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
+	56, // 40: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
+	59, // 41: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
+	57, // 42: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
+	67, // 43: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
+	64, // 44: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
+	45, // 45: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
+	68, // 46: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
+	0,  // 47: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
+	3,  // 48: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
+	5,  // 49: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
+	6,  // 50: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
+	8,  // 51: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
+	9,  // 52: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
+	11, // 53: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
+	13, // 54: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
+	14, // 55: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
+	16, // 56: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
+	16, // 57: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
+	17, // 58: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
+	19, // 59: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
+	20, // 60: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
+	21, // 61: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
+	23, // 62: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
+	25, // 63: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
+	26, // 64: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
+	28, // 65: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
+	31, // 66: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
+	34, // 67: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
+	37, // 68: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
+	38, // 69: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
+	39, // 70: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
+	40, // 71: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
+	43, // 72: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
+	46, // 73: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
+	48, // 74: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
+	1,  // 75: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
+	4,  // 76: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
+	69, // 77: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
+	7,  // 78: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
+	70, // 79: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
+	57, // 80: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
+	12, // 81: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
+	59, // 82: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
+	15, // 83: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
+	61, // 84: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
+	67, // 85: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
+	18, // 86: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
+	71, // 87: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
+	64, // 88: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
+	22, // 89: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
+	24, // 90: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
+	72, // 91: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
+	73, // 92: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
+	30, // 93: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
+	33, // 94: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
+	36, // 95: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
+	74, // 96: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
+	75, // 97: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
+	41, // 98: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
+	41, // 99: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
+	44, // 100: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
+	47, // 101: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
+	49, // 102: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
+	75, // [75:103] is the sub-list for method output_type
+	47, // [47:75] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_ledger_service_proto_init() }

@@ -88,6 +88,7 @@ func (m *GetNodeStatusRequest) CloneVT() *GetNodeStatusRequest {
 		return (*GetNodeStatusRequest)(nil)
 	}
 	r := new(GetNodeStatusRequest)
+	r.MaxRecordCount = m.MaxRecordCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -112,6 +113,13 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.BeaconReady = m.BeaconReady
 	r.WatcherCount = m.WatcherCount
 	r.NetworkStatus = m.NetworkStatus.CloneVT()
+	r.Lineage = m.Lineage.CloneVT()
+	r.Head = m.Head.CloneVT()
+	r.RecoveryObstacle = m.RecoveryObstacle
+	r.MaxRulesVersion = m.MaxRulesVersion
+	r.ClockOffsetMs = m.ClockOffsetMs
+	r.HistoryDamaged = m.HistoryDamaged
+	r.Voter = m.Voter
 	if rhs := m.NetworkId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -179,6 +187,13 @@ func (m *Network) CloneVT() *Network {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.BeaconPublicKey = tmpBytes
+	}
+	if rhs := m.Lineages; rhs != nil {
+		tmpContainer := make([]*Lineage, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Lineages = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1302,6 +1317,9 @@ func (this *GetNodeStatusRequest) EqualVT(that *GetNodeStatusRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
+	if this.MaxRecordCount != that.MaxRecordCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1343,6 +1361,27 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if !this.NetworkStatus.EqualVT(that.NetworkStatus) {
+		return false
+	}
+	if !this.Lineage.EqualVT(that.Lineage) {
+		return false
+	}
+	if !this.Head.EqualVT(that.Head) {
+		return false
+	}
+	if this.RecoveryObstacle != that.RecoveryObstacle {
+		return false
+	}
+	if this.MaxRulesVersion != that.MaxRulesVersion {
+		return false
+	}
+	if this.ClockOffsetMs != that.ClockOffsetMs {
+		return false
+	}
+	if this.HistoryDamaged != that.HistoryDamaged {
+		return false
+	}
+	if this.Voter != that.Voter {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1421,6 +1460,23 @@ func (this *Network) EqualVT(that *Network) bool {
 	}
 	if string(this.BeaconPublicKey) != string(that.BeaconPublicKey) {
 		return false
+	}
+	if len(this.Lineages) != len(that.Lineages) {
+		return false
+	}
+	for i, vx := range this.Lineages {
+		vy := that.Lineages[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Lineage{}
+			}
+			if q == nil {
+				q = &Lineage{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3014,6 +3070,11 @@ func (m *GetNodeStatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxRecordCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRecordCount))
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -3046,6 +3107,65 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Voter {
+		i--
+		if m.Voter {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.HistoryDamaged {
+		i--
+		if m.HistoryDamaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.ClockOffsetMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockOffsetMs))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.MaxRulesVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRulesVersion))
+		i--
+		dAtA[i] = 0x68
+	}
+	if len(m.RecoveryObstacle) > 0 {
+		i -= len(m.RecoveryObstacle)
+		copy(dAtA[i:], m.RecoveryObstacle)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RecoveryObstacle)))
+		i--
+		dAtA[i] = 0x62
+	}
+	if m.Head != nil {
+		size, err := m.Head.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
+	}
+	if m.Lineage != nil {
+		size, err := m.Lineage.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
 	}
 	if m.NetworkStatus != nil {
 		size, err := m.NetworkStatus.MarshalToSizedBufferVT(dAtA[:i])
@@ -3212,6 +3332,18 @@ func (m *Network) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Lineages) > 0 {
+		for iNdEx := len(m.Lineages) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Lineages[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if len(m.BeaconPublicKey) > 0 {
 		i -= len(m.BeaconPublicKey)
@@ -5705,6 +5837,9 @@ func (m *GetNodeStatusRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.MaxRecordCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxRecordCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5743,6 +5878,30 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.NetworkStatus != nil {
 		l = m.NetworkStatus.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Lineage != nil {
+		l = m.Lineage.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Head != nil {
+		l = m.Head.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.RecoveryObstacle)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MaxRulesVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxRulesVersion))
+	}
+	if m.ClockOffsetMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockOffsetMs))
+	}
+	if m.HistoryDamaged {
+		n += 2
+	}
+	if m.Voter {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5795,6 +5954,12 @@ func (m *Network) SizeVT() (n int) {
 	l = len(m.BeaconPublicKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Lineages) > 0 {
+		for _, e := range m.Lineages {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7028,6 +7193,25 @@ func (m *GetNodeStatusRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: GetNodeStatusRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRecordCount", wireType)
+			}
+			m.MaxRecordCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxRecordCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7285,6 +7469,188 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Lineage == nil {
+				m.Lineage = &Lineage{}
+			}
+			if err := m.Lineage.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Head", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Head == nil {
+				m.Head = &HistoryHead{}
+			}
+			if err := m.Head.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryObstacle", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecoveryObstacle = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRulesVersion", wireType)
+			}
+			m.MaxRulesVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxRulesVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockOffsetMs", wireType)
+			}
+			m.ClockOffsetMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockOffsetMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryDamaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HistoryDamaged = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Voter", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Voter = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7608,6 +7974,40 @@ func (m *Network) UnmarshalVT(dAtA []byte) error {
 			m.BeaconPublicKey = append(m.BeaconPublicKey[:0], dAtA[iNdEx:postIndex]...)
 			if m.BeaconPublicKey == nil {
 				m.BeaconPublicKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lineages", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Lineages = append(m.Lineages, &Lineage{})
+			if err := m.Lineages[len(m.Lineages)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:

@@ -36,6 +36,13 @@ func SetMembers(state *apiv1.BeaconState, members []*apiv1.LedgerMember) *apiv1.
 	return startSession(state, holders)
 }
 
+// DiscardKey returns the state in which no key is active, and members generate one in a new session.
+func DiscardKey(state *apiv1.BeaconState, members []*apiv1.LedgerMember) *apiv1.BeaconState {
+	discarded := SetMembers(nil, members)
+	discarded.Pending.SessionId = getNewestSharing(state).GetSessionId() + 1
+	return discarded
+}
+
 // ListParticipants returns the holders of the newest sharing, then the holders of the active one that are leaving.
 // A leaving holder must stay connected until the new key is active, because its share of a round may be needed.
 func ListParticipants(state *apiv1.BeaconState) []*apiv1.LedgerMember {

@@ -3,6 +3,8 @@ package cli
 import (
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
@@ -13,6 +15,32 @@ import (
 
 type genesisHashFlag struct {
 	GenesisHash protocol.Hash `placeholder:"HASH" help:"Accept only an export of this network. The default is the hash of --genesis, if that is set."`
+	Extends     string        `type:"path" placeholder:"FILE" xor:"known" help:"An earlier export that you have verified. Fail unless this one continues it."`
+	Checkpoint  string        `placeholder:"COUNT:HASH" xor:"known" help:"A record_count and checkpoint_root_hash that you trust. Fail unless the export contains them."`
+}
+
+// loadKnownCheckpoint returns nil when neither flag is set.
+func (f genesisHashFlag) loadKnownCheckpoint() (*verifier.Checkpoint, error) {
+	if f.Extends != "" {
+		return loadSetting("extends", f.Extends, func(path string) (*verifier.Checkpoint, error) {
+			earlier, err := os.Open(path)
+			if err != nil {
+				return nil, err
+			}
+			defer earlier.Close()
+			return verifier.ReadCheckpoint(earlier)
+		})
+	}
+	if f.Checkpoint == "" {
+		return nil, nil
+	}
+	countText, hashText, _ := strings.Cut(f.Checkpoint, ":")
+	recordCount, countErr := strconv.ParseUint(countText, 10, 64)
+	rootHash, hashErr := protocol.ParseHash(hashText)
+	if countErr != nil || hashErr != nil {
+		return nil, newUsageError("--checkpoint is %q, expected a record count, a colon and 64 hexadecimal digits", f.Checkpoint)
+	}
+	return &verifier.Checkpoint{RecordCount: recordCount, RootHash: rootHash}, nil
 }
 
 // verifyExport also reports whether the export was pinned to a network.
@@ -24,6 +52,10 @@ func (f genesisHashFlag) verifyExport(s *session, path string, onEvent func(uint
 		}
 		f.GenesisHash = genesis.GetNetworkID(initial)
 	}
+	known, err := f.loadKnownCheckpoint()
+	if err != nil {
+		return nil, false, err
+	}
 	export, err := os.Open(path)
 	if err != nil {
 		return nil, false, err
@@ -31,8 +63,9 @@ func (f genesisHashFlag) verifyExport(s *session, path string, onEvent func(uint
 	defer export.Close()
 	reportProgress := s.newProgressReporter()
 	report, err := verifier.Verify(s.ctx, export, verifier.Options{
-		GenesisHash: f.GenesisHash,
-		OnEvent:     onEvent,
+		GenesisHash:     f.GenesisHash,
+		KnownCheckpoint: known,
+		OnEvent:         onEvent,
 		OnProgress: func(progress verifier.Progress) {
 			reportProgress("verified %d of %d records", progress.RecordCount, progress.TotalRecordCount)
 		},
@@ -53,10 +86,15 @@ func (c *verifyCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
+	var lineages []string
+	for _, lineage := range report.Lineages {
+		lineages = append(lineages, fmt.Sprintf("%s from record %d", formatLineage(&apiv1.Lineage{Id: lineage.ID, Name: lineage.Name}), lineage.FirstRecordIndex))
+	}
 	return s.printRecord(output.NewRecord("verified", true).
 		Add("network_name", report.NetworkName).
 		Add("genesis_hash", report.GenesisHash).
 		Add("genesis_pinned", isPinned).
+		Add("lineages", strings.Join(lineages, ", ")).
 		Add("beacon_public_key", report.BeaconPublicKey).
 		Add("checkpoint_round", report.LastCheckpoint.Round).
 		Add("checkpoint_time", report.LastCheckpoint.Time).

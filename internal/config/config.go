@@ -134,13 +134,16 @@ func checkLetterCase(content []byte) error {
 
 // convertValue returns value in a form that kong's mappers accept.
 func convertValue(value any, flag *kong.Flag, directory string) any {
-	switch value := value.(type) {
-	case []string:
-		elements := make([]any, len(value))
-		for index, element := range value {
-			elements[index] = convertValue(element, flag, directory)
+	if list := reflect.ValueOf(value); list.Kind() == reflect.Slice {
+		elements := make([]any, list.Len())
+		for index := range elements {
+			if elements[index] = list.Index(index).Interface(); list.Index(index).Kind() == reflect.String {
+				elements[index] = convertValue(elements[index], flag, directory)
+			}
 		}
 		return elements
+	}
+	switch value := value.(type) {
 	case string:
 		if flag.Tag.Type == "path" && value != "" && !filepath.IsAbs(value) && !strings.HasPrefix(value, "~/") {
 			return filepath.Join(directory, value)
@@ -161,6 +164,13 @@ var expectedForms = map[reflect.Kind]string{
 	reflect.Int64:  `a duration in quotes, such as "30s"`,
 }
 
+func describeExpectedForm(target reflect.Type) string {
+	if target.Kind() == reflect.Slice && target.Elem().Kind() != reflect.String {
+		return "a list of whole numbers, such as [4, 5]"
+	}
+	return expectedForms[target.Kind()]
+}
+
 func describeError(err error, content []byte, settings map[string]*kong.Flag) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
@@ -173,7 +183,7 @@ func describeError(err error, content []byte, settings map[string]*kong.Flag) er
 	line, _ := invalid.Position()
 	cause := strings.TrimPrefix(invalid.Error(), "toml: ")
 	if flag := settings[strings.ToLower(strings.Join(invalid.Key(), "."))]; flag != nil && strings.HasPrefix(cause, "cannot decode") {
-		cause = fmt.Sprintf("%s expects %s", GetKey(flag), expectedForms[flag.Target.Kind()])
+		cause = fmt.Sprintf("%s expects %s", GetKey(flag), describeExpectedForm(flag.Target.Type()))
 	}
 	lines := bytes.Split(content, []byte("\n"))
 	return fmt.Errorf("line %d, %.100q: %s", line, bytes.TrimSpace(lines[min(max(line, 1), len(lines))-1]), cause)

@@ -17,6 +17,7 @@ import (
 	"github.com/streamjury/streamjury/internal/issuer"
 	"github.com/streamjury/streamjury/internal/keyfile"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
+	"github.com/streamjury/streamjury/internal/ledger/node"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -135,7 +136,7 @@ func openFiles(directory string, requested Layout) (*files, error) {
 	if err := f.openKeys(); err != nil {
 		return nil, err
 	}
-	if encoded, err = f.readOrCreate("genesis.json", f.encodeGenesis); err != nil {
+	if encoded, err = f.readOrCreate("genesis.json", f.createNetwork); err != nil {
 		return nil, err
 	}
 	if f.genesis, err = genesis.Decode(encoded); err != nil {
@@ -171,7 +172,8 @@ func getLedgerName(index int) string { return fmt.Sprint("ledger-", index+1) }
 
 func getRelayName(index int) string { return fmt.Sprint("relay-", index+1) }
 
-func (f *files) encodeGenesis() ([]byte, error) {
+// createNetwork returns the encoded genesis of a new network, whose history it has started.
+func (f *files) createNetwork() ([]byte, error) {
 	initial := &apiv1.Genesis{
 		FormatVersion: genesis.FormatVersion,
 		Name:          "devnet",
@@ -185,6 +187,18 @@ func (f *files) encodeGenesis() ([]byte, error) {
 	}
 	for _, key := range []identity.PrivateKey{f.admin, f.sponsor, f.owner} {
 		initial.Accounts = append(initial.Accounts, &apiv1.Account{Key: key.Public().Bytes(), Balance: initialBalance})
+	}
+	// The history starts before genesis.json exists, so a later start on emptied directories never starts another.
+	// Without genesis.json no node has run, and the directory holds at most an interrupted attempt.
+	directory := f.getPath(getLedgerName(0))
+	if _, err := os.Stat(f.getPath(getLedgerName(1))); err == nil {
+		return nil, fmt.Errorf("%s holds a ledger, but no genesis.json", f.directory)
+	}
+	if err := os.RemoveAll(directory); err != nil {
+		return nil, err
+	}
+	if _, err := node.InitializeHistory(initial, directory); err != nil {
+		return nil, err
 	}
 	return genesis.Encode(initial)
 }

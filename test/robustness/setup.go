@@ -47,6 +47,9 @@ func (r *run) startNetwork(ctx context.Context) error {
 		return err
 	}
 	r.history.AdminKey, r.history.SeatFee = genesis.GetAdminKey(), genesis.GetParameters().GetCourt().GetSeatFee()
+	if _, err := r.RunCommand("ledger", "init", "--data-directory", r.listNodes()[0].DataDirectory); err != nil {
+		return err
+	}
 	for _, node := range r.listNodes() {
 		if err := node.Start(); err != nil {
 			return err

@@ -80,6 +80,9 @@ func Start(ctx context.Context, config Config) (_ *Cluster, err error) {
 	if err := os.WriteFile(genesisPath, encoded, 0o600); err != nil {
 		return nil, err
 	}
+	if _, err := node.InitializeHistory(c.Genesis, c.nodes[0].Directory); err != nil {
+		return nil, err
+	}
 	defer func() {
 		if err != nil {
 			c.Stop()

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 // ErrOutOfRange reports a request for records that the store or a checkpoint does not hold yet.
@@ -22,6 +23,27 @@ func (s *Store) GetRecordCount() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.tree.recordCount
+}
+
+// GetRootHash returns the root of the first recordCount records, after checking it against the current root.
+func (s *Store) GetRootHash(recordCount uint64) (protocol.Hash, error) {
+	s.mutex.Lock()
+	totalCount, totalRoot, err := int64(s.tree.recordCount), tlog.Hash(s.tree.GetRootHash()), s.flushLocked()
+	s.mutex.Unlock()
+	switch {
+	case err != nil || recordCount == 0:
+		return protocol.Hash{}, err
+	case recordCount > uint64(totalCount):
+		return protocol.Hash{}, fmt.Errorf("%w: requested the root of %d of %d records", ErrOutOfRange, recordCount, totalCount)
+	case recordCount == uint64(totalCount):
+		return protocol.Hash(totalRoot), nil
+	}
+	root, rootErr := tlog.TreeHash(int64(recordCount), tlog.HashReaderFunc(s.readHashes))
+	proof, proofErr := tlog.ProveTree(totalCount, int64(recordCount), tlog.HashReaderFunc(s.readHashes))
+	if err := errors.Join(rootErr, proofErr, tlog.CheckTree(proof, totalCount, totalRoot, int64(recordCount), root)); err != nil {
+		return protocol.Hash{}, s.markCorrupt(err)
+	}
+	return protocol.Hash(root), nil
 }
 
 // ReadRecord returns the encoded HistoryRecord at index.
@@ -58,6 +80,19 @@ func (s *Store) ScanRecords(startIndex, endIndex uint64, visit func(index uint64
 		}
 	}
 	return nil
+}
+
+// ScanSurplusRecords calls visit for each intact record that an earlier run left beyond the store's length, until it
+// returns false. visit may append that same record.
+func (s *Store) ScanSurplusRecords(visit func(record []byte) bool) {
+	s.mutex.Lock()
+	index, reader := s.tree.recordCount, s.newRecordReader(s.records.getSize())
+	s.mutex.Unlock()
+	for ; ; index++ {
+		if record, err := ReadFrame(reader, index); err != nil || !visit(record) {
+			return
+		}
+	}
 }
 
 // WriteRecords writes the frames of the first recordCount records.

@@ -4,6 +4,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -13,6 +14,10 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
+
+// ErrDiverged reports a node whose history is not the one that a majority holds. Its release computes other results
+// from the same log, or its data directory comes from another run of the ledger.
+var ErrDiverged = errors.New("this node's history differs from the majority's")
 
 // Tree is the right edge of a Merkle tree: enough to append records and compute the root in logarithmic memory.
 // The zero value is the empty tree.

@@ -88,12 +88,14 @@ func Start(t testing.TB, config Config) *Cluster {
 	if config.AdjustGenesis != nil {
 		config.AdjustGenesis(c.Genesis)
 	}
+	_, err := node.InitializeHistory(c.Genesis, c.GetDirectory(1))
+	require.NoError(t, err)
 	for id := range c.nodes {
 		c.StartNode(id)
 	}
 	c.Client = c.NewClient(c.AdminKey)
 	c.WaitUntilServing(c.GetRunningIDs()...)
-	_, err := c.Client.GetCheckpoint(c.NewContext())
+	_, err = c.Client.GetCheckpoint(c.NewContext())
 	require.NoError(t, err)
 	return c
 }

@@ -31,6 +31,7 @@ type Machine struct {
 	beaconState         *apiv1.BeaconState
 	unsignedCheckpoints []*apiv1.LedgerCheckpoint
 	signedCheckpoint    *apiv1.LedgerCheckpoint
+	lineages            []*apiv1.Lineage
 }
 
 // Applied is the effect of one entry.
@@ -75,7 +76,7 @@ func (m *Machine) ApplyDecoded(entry Entry) Applied {
 		return Applied{Outcome: outcome, Ignored: err}
 	}
 	// Direct calls keep both messages on the stack. The generated encoders have no failure path.
-	encodedOutcome, _ := (&apiv1.Outcome{Result: outcome.Result, Events: outcome.Events}).MarshalVT()
+	encodedOutcome, _ := (&apiv1.Outcome{Result: m.state.GetStoredResult(outcome.Result), Events: outcome.Events}).MarshalVT()
 	record, _ := (&apiv1.HistoryRecord{Entry: entry.Encoded, Outcome: encodedOutcome}).MarshalVT()
 	applied := Applied{Outcome: outcome, Record: record, RecordIndex: m.tree.GetRecordCount()}
 	applied.RecordHash = m.tree.Append(applied.Record)
@@ -91,6 +92,8 @@ func (m *Machine) ApplyDecoded(entry Entry) Applied {
 	}
 	if len(m.unsignedCheckpoints) == 0 {
 		m.beaconState = beacon.ActivateKey(m.beaconState)
+	} else if m.beaconState.Active == nil {
+		m.activateReplacementKey()
 	}
 	return applied
 }
@@ -112,6 +115,8 @@ func (m *Machine) executeEntry(entry Entry) (state.Outcome, error) {
 			m.beaconState = beaconState
 		}
 		return state.Outcome{}, err
+	case *apiv1.Entry_StartLineage:
+		return state.Outcome{}, m.startLineage(kind.StartLineage)
 	default:
 		return state.Outcome{}, errors.New("entry has no known kind")
 	}

@@ -33,6 +33,7 @@ func (m *Machine) CaptureSnapshot() Snapshot {
 		SubtreeHashes:       m.tree.GetSubtreeHashes(),
 		UnsignedCheckpoints: m.unsignedCheckpoints,
 		SignedCheckpoint:    m.signedCheckpoint,
+		Lineages:            m.lineages,
 	}}
 }
 
@@ -75,5 +76,6 @@ func ReadSnapshot(genesis *apiv1.Genesis, curve beacon.Curve, reader *bufio.Read
 		beaconState:         snapshot.Beacon,
 		unsignedCheckpoints: snapshot.UnsignedCheckpoints,
 		signedCheckpoint:    snapshot.SignedCheckpoint,
+		lineages:            snapshot.Lineages,
 	}, nil
 }

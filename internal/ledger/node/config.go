@@ -29,6 +29,8 @@ type Config struct {
 	// Members lists the ledger's current members, this one included. Only a node that joins after genesis needs it.
 	Members       []*apiv1.LedgerMember
 	DataDirectory string
+	// LostMemberIDs are members that will not return. The node recovers without an answer from them.
+	LostMemberIDs []protocol.ReplicaID
 
 	// APIAddress and PeerAddress are the addresses to bind. The defaults are the member's advertised addresses.
 	APIAddress  string

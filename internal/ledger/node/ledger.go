@@ -18,7 +18,7 @@ import (
 // sharedLedger is the state machine as the replica sees it. It adds the lock that lets API calls read beside Apply,
 // and passes each change on to the watchers, the archive and the round driver.
 type sharedLedger struct {
-	// Members and Snapshot only read, on the goroutine that writes, so they need no lock.
+	// Verify, GetRequirements and Snapshot only read, on the goroutine that writes, so they need no lock.
 	*durable.Machine
 	mutex    sync.RWMutex
 	hub      *watch.Hub
@@ -37,6 +37,7 @@ type summary struct {
 	view       machine.View
 	status     *apiv1.NetworkStatus
 	checkpoint *apiv1.LedgerCheckpoint
+	lineage    *apiv1.Lineage
 	superseded chan struct{}
 }
 
@@ -109,6 +110,7 @@ func (l *sharedLedger) publishSummary() {
 		view:       current.GetView(),
 		status:     current.GetState().GetStatus(),
 		checkpoint: current.GetCheckpoint(),
+		lineage:    current.GetLineage(),
 		superseded: make(chan struct{}),
 	})
 	if previous != nil {
@@ -130,6 +132,18 @@ func (l *sharedLedger) getRecordCount() uint64 {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	return l.GetMachine().GetRecordCount()
+}
+
+// getHead describes the first maxRecordCount records, or all of them if there are fewer.
+func (l *sharedLedger) getHead(maxRecordCount uint64) (*apiv1.HistoryHead, error) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	recordCount, rootHash := l.GetMachine().GetRecordCount(), l.GetMachine().GetRootHash()
+	var err error
+	if maxRecordCount < recordCount {
+		rootHash, err = l.GetHistory().GetRootHash(maxRecordCount)
+	}
+	return &apiv1.HistoryHead{RecordCount: min(recordCount, maxRecordCount), RootHash: rootHash[:]}, err
 }
 
 // waitForCheckpoint returns the first signed checkpoint that covers at least recordCount records.

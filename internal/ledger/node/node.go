@@ -20,6 +20,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
+	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -47,8 +48,10 @@ func Run(ctx context.Context, config Config) (err error) {
 		Network:               networkID,
 		GenesisMembers:        durable.ConvertMembers(config.Genesis.Members),
 		SeedMembers:           durable.ConvertMembers(config.Members),
+		LostMemberIDs:         config.LostMemberIDs,
 		Listener:              config.PeerListener,
 		Directory:             config.FS.PathJoin(config.DataDirectory, replicaDirectoryName),
+		MachineVersion:        state.MaxRulesVersion,
 		StateMachine:          ledger,
 		OnStatus:              rounds.notifyStatus,
 		OnDirect:              rounds.enqueueReport,

@@ -176,12 +176,16 @@ func TestBackupRestoresALedgerThatLostEveryDisk(t *testing.T) {
 	for _, id := range ids {
 		n.StopNode(id)
 	}
-	require.ErrorContains(t, node.RestoreBackup(n.Genesis, n.GetDirectory(1), bytes.NewReader(backup.Bytes())), "expected it to be empty")
+	restore := func(content []byte) error {
+		_, err := node.RestoreBackup(n.Genesis, n.GetDirectory(1), bytes.NewReader(content), "restored", nil)
+		return err
+	}
+	require.ErrorContains(t, restore(backup.Bytes()), "expected it to be empty")
 	for _, id := range ids {
 		n.WipeNode(id)
-		require.Error(t, node.RestoreBackup(n.Genesis, n.GetDirectory(id), bytes.NewReader(backup.Bytes()[:backup.Len()-1])))
-		require.NoError(t, node.RestoreBackup(n.Genesis, n.GetDirectory(id), bytes.NewReader(backup.Bytes())))
 	}
+	require.Error(t, restore(backup.Bytes()[:backup.Len()-1]))
+	require.NoError(t, restore(backup.Bytes()))
 	for _, id := range ids {
 		n.StartNode(id)
 	}

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"connectrpc.com/connect"
@@ -39,22 +41,29 @@ type service struct {
 
 var _ apiv1connect.LedgerServiceHandler = (*service)(nil)
 
-func (s *service) GetNodeStatus(context.Context, *apiv1.GetNodeStatusRequest) (*apiv1.NodeStatus, error) {
-	return s.getNodeStatus(), nil
+func (s *service) GetNodeStatus(_ context.Context, request *apiv1.GetNodeStatusRequest) (*apiv1.NodeStatus, error) {
+	status := s.getNodeStatus()
+	if head, err := s.ledger.getHead(cmp.Or(request.GetMaxRecordCount(), math.MaxUint64)); err == nil {
+		status.Head = head
+	}
+	return status, nil
 }
 
 func (s *service) getNodeStatus() *apiv1.NodeStatus {
 	status, current := s.replica.Status(), s.ledger.summary.Load()
 	return &apiv1.NodeStatus{
-		Id:            uint64(s.id),
-		LeaderId:      uint64(status.Leader),
-		Recovering:    !status.IsRecovered,
-		Serving:       s.quorum.isInContact(),
-		AppliedIndex:  s.ledger.appliedIndex.Load(),
-		BeaconReady:   current.view.BeaconState.GetActive() != nil,
-		WatcherCount:  uint32(s.watchers.getUsed()),
-		NetworkId:     s.networkID[:],
-		NetworkStatus: current.status,
+		Id:               uint64(s.id),
+		LeaderId:         uint64(status.Leader),
+		Recovering:       !status.IsRecovered,
+		Serving:          s.quorum.isInContact(),
+		AppliedIndex:     s.ledger.appliedIndex.Load(),
+		BeaconReady:      current.view.BeaconState.GetActive() != nil,
+		WatcherCount:     uint32(s.watchers.getUsed()),
+		NetworkId:        s.networkID[:],
+		NetworkStatus:    current.status,
+		Lineage:          current.lineage,
+		RecoveryObstacle: status.Obstacle,
+		Voter:            status.IsVoter,
 	}
 }
 

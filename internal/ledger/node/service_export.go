@@ -10,6 +10,8 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/state"
 )
 
 // chunkBytes is the size of the write buffer behind each FileChunk.
@@ -83,7 +85,9 @@ func (s *service) requireBackupKey(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if slices.Equal(key[:], s.config.Genesis.AdminKey) || findMember(network.Members, key) != nil {
+	var adminKey identity.PublicKey
+	s.ledger.read(func(ledger *state.State) { adminKey = ledger.GetAdminKey() })
+	if key == adminKey || findMember(network.Members, key) != nil {
 		return nil
 	}
 	return newError(connect.CodePermissionDenied, "key %s is neither the admin key nor a ledger member's node key", key)

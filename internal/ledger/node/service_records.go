@@ -23,6 +23,7 @@ func (s *service) GetNetwork(ctx context.Context, _ *apiv1.GetNetworkRequest) (*
 			Members:         ledger.GetLedgerMembers(),
 			Name:            ledger.GetGenesis().Name,
 			BeaconPublicKey: beacon.GetPublicKey(s.ledger.GetMachine().GetBeaconState()),
+			Lineages:        s.ledger.GetMachine().ListLineages(),
 		}, nil
 	})
 }

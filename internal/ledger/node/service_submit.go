@@ -108,7 +108,7 @@ func (s *service) screenOnState(batch *submission, isCurrent bool) (needsCurrent
 			if batch.acknowledgements[index] != nil {
 				continue
 			}
-			if result := ledger.GetRecordedResult(checked.Signer, checked.Body); result != nil {
+			if result := ledger.GetRepeatResult(checked); result != nil {
 				batch.acknowledgements[index] = &apiv1.Acknowledgement{Result: result}
 				continue
 			}

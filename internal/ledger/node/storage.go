@@ -8,11 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/archive"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
-	"github.com/streamjury/streamjury/internal/ledger/replica"
 )
 
 // The entries of a data directory.
@@ -100,29 +98,4 @@ func createDirectory(fileSystem vfs.FS, directory string) error {
 		return err
 	}
 	return errors.Join(parent.Sync(), parent.Close())
-}
-
-// RestoreBackup fills the empty or missing dataDirectory from the output of the Backup call. To recover a ledger that
-// lost a majority of its disks, restore the same backup for every member and then start them all.
-func RestoreBackup(initial *apiv1.Genesis, dataDirectory string, backup io.Reader) error {
-	fileSystem := vfs.Default
-	lock, err := lockDirectory(fileSystem, dataDirectory)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	names, err := fileSystem.List(dataDirectory)
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		if name != lockFileName {
-			return fmt.Errorf("data directory %s holds %q, expected it to be empty", dataDirectory, name)
-		}
-	}
-	replicaDirectory := fileSystem.PathJoin(dataDirectory, replicaDirectoryName)
-	if err := replica.RestoreBackup(fileSystem, replicaDirectory, genesis.GetNetworkID(initial), backup); err != nil {
-		return errors.Join(fmt.Errorf("restore backup: %w", err), fileSystem.RemoveAll(replicaDirectory))
-	}
-	return nil
 }

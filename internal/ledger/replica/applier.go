@@ -58,7 +58,7 @@ func (a *Applier) RunTask(task consensus.Task) error {
 		}
 	}
 	a.applied = task.After
-	return nil
+	return a.machine.Verify()
 }
 
 func (a *Applier) applyBatch(batch consensus.CommittedBatch) ([]any, error) {
@@ -75,10 +75,11 @@ func (a *Applier) applyBatch(batch consensus.CommittedBatch) ([]any, error) {
 
 func (a *Applier) restore(metadata consensus.SnapshotMetadata) error {
 	err := a.store.ReadSnapshot(metadata.Position.Index, func(reader *storage.SnapshotReader) error { return a.machine.Restore(reader) })
-	if err == nil {
-		a.applied = metadata
+	if err != nil {
+		return err
 	}
-	return err
+	a.applied = metadata
+	return a.machine.Verify()
 }
 
 // Capture is a Snapshot with its position in the log.

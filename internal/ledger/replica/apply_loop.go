@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
 )
 
@@ -51,8 +49,8 @@ func (r *Replica) runTask(task consensus.Task) error {
 	if err := r.applier.RunTask(task); err != nil {
 		return err
 	}
-	members := slices.Clone(r.config.StateMachine.Members())
-	r.completions.put(func() { r.core.ReportApplied(members) })
+	requirements := r.config.StateMachine.GetRequirements()
+	r.completions.put(func() { r.core.ReportApplied(requirements) })
 	if task.TakeSnapshot {
 		return r.saveLocalSnapshot()
 	}
@@ -60,8 +58,12 @@ func (r *Replica) runTask(task consensus.Task) error {
 }
 
 func (r *Replica) publishStatus(status Status) {
-	if previous := r.status.Swap(&status); previous.Leader != status.Leader {
+	previous := r.status.Swap(&status)
+	if previous.Leader != status.Leader {
 		r.config.Logger.Info("leader changed", "leader", status.Leader, "term", status.Term)
+	}
+	if previous.IsVoter && !status.IsVoter {
+		r.config.Logger.Warn("this node is no longer a voter")
 	}
 	r.metrics.observeStatus(status)
 	r.config.OnStatus(status)

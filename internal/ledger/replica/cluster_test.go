@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -17,6 +18,8 @@ import (
 
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
+	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
+	"github.com/streamjury/streamjury/internal/ledger/replica/storage"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -70,8 +73,10 @@ func (m *listMachine) Restore(reader io.Reader) error {
 
 func (m *listMachine) Reset() error { return nil }
 
-// Members interprets the commands "add N" and "remove N".
-func (m *listMachine) Members() []replica.Member {
+func (m *listMachine) Verify() error { return nil }
+
+// GetRequirements interprets the commands "add N" and "remove N".
+func (m *listMachine) GetRequirements() replica.Requirements {
 	members := slices.Clone(m.cluster.genesis)
 	for _, command := range m.getCommands() {
 		var id protocol.ReplicaID
@@ -81,7 +86,7 @@ func (m *listMachine) Members() []replica.Member {
 			members = slices.DeleteFunc(members, func(member replica.Member) bool { return member.ID == id })
 		}
 	}
-	return members
+	return replica.Requirements{Members: members}
 }
 
 func newKey(id protocol.ReplicaID) identity.PrivateKey {
@@ -103,6 +108,8 @@ type cluster struct {
 	machines  map[protocol.ReplicaID]*listMachine
 	// configure, if set, adjusts each configuration.
 	configure func(*replica.Config)
+	// initialState, unless nil, starts a lineage on the next replica that starts.
+	initialState *listMachine
 }
 
 func newCluster(t testing.TB, size int) *cluster {
@@ -113,6 +120,7 @@ func newCluster(t testing.TB, size int) *cluster {
 	for id := range protocol.ReplicaID(size) {
 		c.genesis = append(c.genesis, newMember(id+1))
 	}
+	c.initialState = &listMachine{cluster: c}
 	t.Cleanup(func() {
 		for _, running := range c.replicas {
 			require.NoError(t, running.Close())
@@ -158,6 +166,13 @@ func (c *cluster) start(id protocol.ReplicaID) {
 	}
 	if c.configure != nil {
 		c.configure(&config)
+	}
+	if c.initialState != nil {
+		store, err := storage.Open(config.FS, config.Directory, testNetwork)
+		require.NoError(c.t, err)
+		require.NoError(c.t, replica.StartLineage(c.initialState, store, &replicapb.Lineage{Id: rand.Uint64() | 1, StartedAtMs: 1}, c.genesis))
+		require.NoError(c.t, store.Close())
+		c.initialState = nil
 	}
 	c.replicas[id], err = replica.Start(config)
 	require.NoError(c.t, err)

@@ -26,6 +26,10 @@ type Config struct {
 	GenesisMembers []Member
 	// SeedMembers are further members to contact. They are needed only when no genesis member is left.
 	SeedMembers []Member
+	// LostMemberIDs are voters for which recovery does not wait. The default is none.
+	LostMemberIDs []protocol.ReplicaID
+	// MachineVersion is the highest Requirements.MachineVersion that StateMachine implements. The default is 1.
+	MachineVersion uint32
 	// Listener accepts peer connections. The replica closes it, also when Start fails.
 	Listener net.Listener
 	// Directory holds the log and the snapshots, and nothing else.
@@ -56,6 +60,8 @@ type (
 	Member = consensus.Member
 	// Status is a replica's view of its own role.
 	Status = consensus.Status
+	// Requirements is what the state machine asks of consensus.
+	Requirements = consensus.Requirements
 )
 
 const defaultSnapshotIntervalBytes = 64 << 20
@@ -93,6 +99,7 @@ func (c Config) validate() error {
 func (c Config) newCoreConfig() consensus.Config {
 	return consensus.Config{
 		ID: c.ID, GenesisMembers: c.GenesisMembers, SeedMembers: c.SeedMembers, SnapshotIntervalBytes: c.SnapshotIntervalBytes,
+		LostMemberIDs: c.LostMemberIDs, MachineVersion: c.MachineVersion,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: c.Logger,
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// recoveryLogInterval is the time between log lines that name the replicas for which recovery waits.
+// recoveryLogInterval is the time between log lines that say what recovery waits for.
 const recoveryLogInterval = 5 * time.Second
 
 // runCore feeds the core everything that is waiting, and then dispatches its output once. Under load that makes
@@ -34,8 +34,8 @@ func (r *Replica) runCore() (err error) {
 			r.core.Tick()
 			r.metrics.observeIndexes(r.core.GetIndexes())
 		case <-recoveryLogs:
-			if awaited := r.core.ListAwaitedVoters(); len(awaited) > 0 {
-				r.config.Logger.Warn("recovery needs a leader or an answer from every voter", "awaited_voters", awaited)
+			if status.Obstacle != "" {
+				r.config.Logger.Warn("recovery is blocked", "obstacle", status.Obstacle)
 			}
 		case event := <-r.peerEvents:
 			event()
@@ -68,9 +68,13 @@ func (r *Replica) dispatchOutput() {
 	output := r.core.Flush()
 	if output.Peers != nil {
 		r.transport.SetPeers(output.Peers)
+		r.voterIDs.Store(new(output.VoterIDs))
 	}
 	r.writes.put(output.Writes...)
 	for _, envelope := range output.Envelopes {
+		if introduction := envelope.GetIntroduction(); introduction != nil {
+			r.signIntroduction(introduction)
+		}
 		r.transport.Send(envelope)
 	}
 	for _, task := range output.Tasks {
@@ -82,9 +86,15 @@ func (r *Replica) dispatchOutput() {
 }
 
 func (r *Replica) receiveEnvelope(envelope *replicapb.Envelope) {
+	isOwnLineage := envelope.LineageId == r.status.Load().LineageID
 	if body, isDirect := envelope.Body.(*replicapb.Envelope_Direct); isDirect {
-		r.config.OnDirect(protocol.ReplicaID(envelope.From), body.Direct)
+		if isOwnLineage {
+			r.config.OnDirect(protocol.ReplicaID(envelope.From), body.Direct)
+		}
 		return
+	}
+	if introduction := envelope.GetIntroduction(); isOwnLineage && introduction.GetIssuerId() == envelope.From {
+		r.introductions.add(introduction)
 	}
 	r.postPeerEvent(func() {
 		if err := r.core.Step(envelope); errors.Is(err, consensus.ErrDiverged) {

@@ -48,6 +48,8 @@ func (m *metrics) observeStatus(status Status) {
 	m.term.Set(float64(status.Term))
 	if status.IsRecovered {
 		m.isRecovered.Set(1)
+	} else {
+		m.isRecovered.Set(0)
 	}
 }
 

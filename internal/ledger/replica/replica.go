@@ -40,6 +40,9 @@ type Replica struct {
 	transport *peer.Transport
 	metrics   *metrics
 	status    atomic.Pointer[Status]
+	voterIDs  atomic.Pointer[[]protocol.ReplicaID]
+
+	introductions *heldIntroductions
 
 	// proposals and reads are emptied on every turn of runCore; the core enforces their limits.
 	proposals *mailbox[consensus.Proposal]
@@ -85,7 +88,7 @@ func Start(config Config) (*Replica, error) {
 	r.captures.reset(r.ctx)
 	r.dispatchOutput() // This sets the peers before the first connection is accepted.
 	r.transport.Start()
-	for _, run := range []func() error{r.runCore, r.runWriter, r.runApplier} {
+	for _, run := range []func() error{r.runCore, r.runWriter, r.runApplier, r.runIntroductionWriter} {
 		r.goroutines.Go(func() { r.stopOnError(run()) })
 	}
 	go r.shutDown()
@@ -110,10 +113,11 @@ func (r *Replica) open() (err error) {
 	if r.metrics, err = newMetrics(config.Metrics); err != nil {
 		return err
 	}
+	r.introductions = newHeldIntroductions(r.store.ReadIntroductions())
 	r.transport, err = peer.New(peer.Config{
 		ID: config.ID, Key: config.Key, Network: config.Network, Listener: config.Listener, Dial: config.Dial,
 		Logger: config.Logger, DroppedEnvelopes: r.metrics.droppedEnvelopes,
-		OnEnvelope: r.receiveEnvelope, OnSnapshot: r.receiveSnapshot,
+		OnEnvelope: r.receiveEnvelope, OnSnapshot: r.receiveSnapshot, GetIntroduction: r.introductions.find, OnIntroduction: r.checkIntroduction,
 		OnDisconnect: func(id protocol.ReplicaID) { r.postPeerEvent(func() { r.core.ReportDisconnect(id) }) },
 	})
 	return err
@@ -163,9 +167,14 @@ func waitForResult(ctx context.Context, finished <-chan error) error {
 // Status returns the last value passed to Config.OnStatus.
 func (r *Replica) Status() Status { return *r.status.Load() }
 
+// ListVoters returns the voters of the applied membership. Do not modify the result.
+func (r *Replica) ListVoters() []protocol.ReplicaID { return *r.voterIDs.Load() }
+
 // SendDirect sends payload to one peer outside the log, without blocking. It may be lost.
 func (r *Replica) SendDirect(to protocol.ReplicaID, payload []byte) {
-	r.transport.Send(&replicapb.Envelope{From: uint64(r.config.ID), To: uint64(to), Body: &replicapb.Envelope_Direct{Direct: payload}})
+	r.transport.Send(&replicapb.Envelope{
+		From: uint64(r.config.ID), To: uint64(to), LineageId: r.Status().LineageID, Body: &replicapb.Envelope_Direct{Direct: payload},
+	})
 }
 
 // Broadcast is SendDirect to every other member.

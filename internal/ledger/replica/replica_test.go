@@ -160,15 +160,15 @@ func TestBackupRestoresACluster(t *testing.T) {
 	for _, member := range c.genesis {
 		c.cutPower(member.ID)
 	}
-	restore := func(disk vfs.FS, network protocol.NetworkID, data []byte) error {
-		return replica.RestoreBackup(disk, directory, network, bytes.NewReader(data))
+	c.initialState = &listMachine{cluster: c}
+	load := func(network protocol.NetworkID, data []byte) error {
+		return replica.LoadBackup(c.initialState, network, bytes.NewReader(data))
 	}
-	require.ErrorContains(t, restore(c.disks[1], testNetwork, backup.Bytes()), "already holds")
-	require.ErrorContains(t, restore(vfs.NewMem(), protocol.NetworkID{2}, backup.Bytes()), "belongs to network")
-	require.ErrorContains(t, restore(vfs.NewMem(), testNetwork, backup.Bytes()[:backup.Len()-1]), "truncated")
+	require.ErrorContains(t, load(protocol.NetworkID{2}, backup.Bytes()), "belongs to network")
+	require.ErrorContains(t, load(testNetwork, backup.Bytes()[:backup.Len()-1]), "truncated")
 
-	c.disks = map[protocol.ReplicaID]*vfs.MemFS{3: vfs.NewCrashableMem()}
-	require.NoError(t, restore(c.disks[3], testNetwork, backup.Bytes()))
+	clear(c.disks)
+	require.NoError(t, load(testNetwork, backup.Bytes()))
 	c.startAll()
 	c.requireApplied(append(commands, c.propose(1, "after", 3)...))
 }

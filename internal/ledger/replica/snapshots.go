@@ -3,11 +3,8 @@ package replica
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"sync"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
@@ -114,20 +111,4 @@ func (r *Replica) Backup(ctx context.Context, writer io.Writer) error {
 	}})
 	_, err := io.Copy(writer, source)
 	return err
-}
-
-// RestoreBackup creates a replica's directory from a backup. It refuses a directory that holds a log.
-// A nil fs is the default file system.
-func RestoreBackup(fs vfs.FS, directory string, network protocol.NetworkID, backup io.Reader) error {
-	if fs == nil {
-		fs = vfs.Default
-	}
-	store, err := storage.Open(fs, directory, network)
-	if err == nil {
-		err = errors.Join(store.Import(backup), store.Close())
-	}
-	if err != nil {
-		return fmt.Errorf("restore backup: %w", err)
-	}
-	return nil
 }

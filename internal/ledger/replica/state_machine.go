@@ -34,10 +34,11 @@ type StateMachine interface {
 	Restore(snapshot io.Reader) error
 	// Reset replaces the whole state with the genesis state.
 	Reset() error
-	// Members returns the replicas that should take part in consensus. It is called after each batch of entries,
-	// so it must be cheap. The leader converges on it: it adds a new member as a learner, promotes it once it
-	// has caught up, and then removes the members that are no longer listed.
-	Members() []Member
+	// Verify returns an error if the state is known to differ from the other replicas'. The replica calls it before it
+	// reports entries as applied or takes a snapshot of them, and stops on an error.
+	Verify() error
+	// GetRequirements is called after each batch of entries, so it must be cheap.
+	GetRequirements() Requirements
 }
 
 // Snapshot is a point-in-time view of a StateMachine.

@@ -49,7 +49,7 @@ var mutations = []mutation{
 	},
 	{
 		"stale node trusts a majority of reports", "replica/consensus/recovery.go",
-		"if len(c.listMissingVoters(membership)) > 0 {", "if len(c.listMissingVoters(membership)) > len(membership.Members)/2 {", lostDataChecks,
+		"if len(missingIDs) == 0 {", "if len(missingIDs) <= (len(membership.Members)-1)/2 {", lostDataChecks,
 	},
 	{
 		"admission before its entry is committed", "replica/consensus/recovery.go",

@@ -16,6 +16,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/replica"
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
 	"github.com/streamjury/streamjury/internal/ledger/replica/storage"
+	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -54,8 +55,7 @@ func (n *node) String() string {
 		return fmt.Sprintf("\n%d: down, retired %t", n.id, n.isRetired)
 	}
 	last, committed, applied := n.process.core.GetIndexes()
-	return fmt.Sprintf("\n%d: %+v, last %d, committed %d, applied %d, awaits %v",
-		n.id, n.process.status, last, committed, applied, n.process.core.ListAwaitedVoters())
+	return fmt.Sprintf("\n%d: %+v, last %d, committed %d, applied %d", n.id, n.process.status, last, committed, applied)
 }
 
 // start does nothing if the node is running or retired.
@@ -97,7 +97,7 @@ func (p *process) open() (err error) {
 		Genesis: w.genesis, ID: n.id, NodeKey: n.key, Curve: w.curve, Random: rand.NewChaCha8(driverSeed),
 	})
 	config := consensus.Config{
-		ID: n.id, GenesisMembers: durable.ConvertMembers(w.genesis.Members), Logger: logger,
+		ID: n.id, GenesisMembers: durable.ConvertMembers(w.genesis.Members), Logger: logger, MachineVersion: state.MaxRulesVersion,
 		SnapshotIntervalBytes: drawOne(w.scheduler, 32<<10, 128<<10, 1<<20), Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)),
 	}
 	if w.faults.membershipChangeCount > 1 {

@@ -177,7 +177,7 @@ func (p *process) startApplying() {
 		}
 		p.isApplying, p.isDriverStepDue = false, true
 		p.setApplied(task.After)
-		p.core.ReportApplied(p.machine.Members())
+		p.core.ReportApplied(p.machine.GetRequirements())
 		if task.Restore {
 			p.world.record("snapshot installed", "node", p.node.id, "index", task.After.Position.Index)
 			p.world.model.checkWholeState(p)

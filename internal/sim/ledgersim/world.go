@@ -79,6 +79,7 @@ func (w *world) run() {
 	}
 	w.networkID = genesis.GetNetworkID(w.genesis)
 	w.network, w.model, w.faults = newNetwork(w), newModel(w), newFaultInjector(w)
+	w.initializeHistory()
 	for _, n := range w.nodes {
 		w.schedule(w.drawDuration(0, 300*time.Millisecond), n.start)
 	}

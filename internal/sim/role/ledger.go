@@ -2,11 +2,15 @@ package role
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"os/signal"
 	"slices"
 	"syscall"
 
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/node"
 	"github.com/streamjury/streamjury/internal/sim/diskfault"
 	"github.com/streamjury/streamjury/internal/sim/netfault"
@@ -19,6 +23,9 @@ import (
 const PowerLossSignal = syscall.SIGUSR1
 
 func runLedger(ctx context.Context, env *environment) error {
+	if err := initializeHistoryOnce(env); err != nil {
+		return err
+	}
 	config := node.Config{
 		Genesis: env.plan.Genesis, Key: env.plan.GetProcessKey(plan.RoleLedger, env.process.Index), DataDirectory: env.dataDirectory,
 		APIAddress:  env.plan.GetListenAddress(env.process, env.process.Address),
@@ -36,6 +43,19 @@ func runLedger(ctx context.Context, env *environment) error {
 		}()
 	}
 	return node.Run(ctx, config)
+}
+
+// initializeHistoryOnce acts as the administrator before the first node's first start. Its marker is outside the data
+// directory, which faults wipe.
+func initializeHistoryOnce(env *environment) error {
+	markerPath := fmt.Sprintf("%s.initialized-%s", env.dataDirectory, genesis.GetNetworkID(env.plan.Genesis))
+	if _, err := os.Stat(markerPath); env.process.Index != 0 || !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if _, err := node.InitializeHistory(env.plan.Genesis, env.dataDirectory); err != nil {
+		return err
+	}
+	return os.WriteFile(markerPath, nil, 0o600)
 }
 
 func simulatePowerLoss(env *environment, fileSystem *diskfault.FileSystem) {

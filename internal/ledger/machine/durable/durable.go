@@ -38,6 +38,8 @@ type Machine struct {
 	members []replica.Member
 	// membersSource is the beacon state that members was computed from.
 	membersSource *apiv1.BeaconState
+	// verifiedCheckpoint is the last one whose signature Verify has checked.
+	verifiedCheckpoint *apiv1.LedgerCheckpoint
 }
 
 var _ replica.StateMachine = (*Machine)(nil)
@@ -82,12 +84,28 @@ func (m *Machine) Apply(_ uint64, commands [][]byte) ([]any, error) {
 	return results, nil
 }
 
-// Members implements replica.StateMachine. A removed member stays listed until the new key is active.
-func (m *Machine) Members() []replica.Member {
+// Verify implements replica.StateMachine. A revealed round is a majority's signature of its own history, so it is valid
+// here only if this node has computed the same records.
+func (m *Machine) Verify() error {
+	checkpoint, scheme := m.machine.GetCheckpoint(), m.machine.GetScheme()
+	if checkpoint == nil || checkpoint == m.verifiedCheckpoint {
+		return nil
+	}
+	signed := beacon.SignedMessage{Message: scheme.EncodeCheckpointMessage(checkpoint), Signature: checkpoint.Signature}
+	if err := scheme.Verify(checkpoint.PublicKey, signed); err != nil {
+		return fmt.Errorf("%w: the signature of round %d does not cover its %d records with root %x: %w",
+			history.ErrDiverged, checkpoint.Round, checkpoint.RecordCount, checkpoint.RootHash, err)
+	}
+	m.verifiedCheckpoint = checkpoint
+	return nil
+}
+
+// GetRequirements implements replica.StateMachine. A removed member stays listed until the new key is active.
+func (m *Machine) GetRequirements() replica.Requirements {
 	if beaconState := m.machine.GetBeaconState(); beaconState != m.membersSource {
 		m.members, m.membersSource = ConvertMembers(beacon.ListParticipants(beaconState)), beaconState
 	}
-	return m.members
+	return replica.Requirements{Members: m.members, MachineVersion: m.machine.GetState().GetRequiredRulesVersion()}
 }
 
 // ConvertMembers converts validated ledger members to replica members.

@@ -58,7 +58,7 @@ func TestFullSnapshotGivesAWipedNodeTheHistory(t *testing.T) {
 	wiped := openMachine(t, ledger.Genesis, vfs.NewMem())
 	require.NoError(t, wiped.Restore(saveSnapshot(t, ledger, replica.ScopeFull)))
 	require.Equal(t, expected, exportHistory(t, wiped))
-	require.Equal(t, ledger.Members(), wiped.Members())
+	require.Equal(t, ledger.GetRequirements(), wiped.GetRequirements())
 }
 
 func TestLocalSnapshotSurvivesPowerLoss(t *testing.T) {

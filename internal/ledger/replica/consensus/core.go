@@ -12,29 +12,37 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// Config configures a Core. Every field but SeedMembers is required.
+// Config configures a Core. Every field but SeedMembers and LostMemberIDs is required.
 type Config struct {
 	ID             protocol.ReplicaID
 	GenesisMembers []Member
 	// SeedMembers are contacted in addition to the known members, and override their addresses.
-	SeedMembers           []Member
+	SeedMembers []Member
+	// LostMemberIDs are voters for which recovery does not wait. Each counts as a replica that has lost its data.
+	LostMemberIDs []protocol.ReplicaID
+	// MachineVersion is the highest state machine version that this replica implements.
+	MachineVersion        uint32
 	SnapshotIntervalBytes int
 	// Random supplies the incarnation and election timeouts. It must differ on every start.
 	Random *rand.Rand
 	Logger *slog.Logger
 }
 
-// Core is one incarnation of a replica. It is not safe for concurrent use. After any number of inputs the
+// Core is one process of a replica. It is not safe for concurrent use. After any number of inputs the
 // driver calls Flush and performs the Output.
 type Core struct {
-	config      Config
-	id          uint64
-	incarnation uint64
-	node        *raft.RawNode
-	log         *memoryLog
-	peers       map[uint64]*peerState
-	tickCount   uint64
-	output      Output
+	config Config
+	id     uint64
+	claim
+	node      *raft.RawNode
+	log       *memoryLog
+	peers     map[uint64]*peerState
+	tickCount uint64
+	output    Output
+
+	// lineage is nil for a log that format version 1 started. lineageHeardTick dates its last report.
+	lineage          *replicapb.Lineage
+	lineageHeardTick uint64
 
 	// hardState, leader and role are the Raft node's values as of the last drainRaft.
 	hardState HardState
@@ -56,6 +64,9 @@ type peerState struct {
 	// incarnation is the sender of the peer's most recently received message; 0 before the first.
 	incarnation   uint64
 	lastHeardTick uint64
+	// claim is the highest one known. refusal is the peer's last envelope, if that was a Refusal.
+	claim   claim
+	refusal *replicapb.Refusal
 	// admission is the entry that this leader proposed for the peer's recovery.
 	admission           Position
 	isAdmissionReported bool
@@ -80,17 +91,17 @@ func New(config Config, stored StoredState) (*Core, error) {
 		return nil, err
 	}
 	c := &Core{
-		config:      config,
-		id:          uint64(config.ID),
-		incarnation: config.Random.Uint64() | 1,
-		log:         log,
-		peers:       map[uint64]*peerState{},
-		hardState:   stored.HardState,
-		recovery:    recoveryState{round: 1, isProbeDue: true, reports: map[uint64]*replicapb.Report{}},
-		membership:  membershipState{committed: stored.Snapshot.Membership, isPeerSetStale: true},
-		writes:      writeState{hardState: stored.HardState},
-		snapshots:   snapshotState{storedIndexes: []uint64{stored.Snapshot.Position.Index}},
+		config:     config,
+		id:         uint64(config.ID),
+		lineage:    stored.Lineage,
+		log:        log,
+		peers:      map[uint64]*peerState{},
+		hardState:  stored.HardState,
+		membership: membershipState{committed: stored.Snapshot.Membership, isPeerSetStale: true, introductions: map[uint64]*replicapb.Introduction{}},
+		writes:     writeState{hardState: stored.HardState},
+		snapshots:  snapshotState{storedIndexes: []uint64{stored.Snapshot.Position.Index}},
 	}
+	c.startIncarnation(1)
 	c.node, err = raft.NewRawNode(&raft.Config{
 		ID:                        c.id,
 		ElectionTick:              electionTicks,
@@ -124,6 +135,7 @@ func (c *Core) Tick() {
 	c.tickProposals()
 	c.tickReads()
 	c.tickTransfers()
+	c.tickIntroductions()
 	if c.isLeading() {
 		c.node.Tick()
 		c.tickLeader()
@@ -150,6 +162,8 @@ func (c *Core) GetStatus() Status {
 	return Status{
 		Leader:      protocol.ReplicaID(c.leader),
 		Term:        c.hardState.Term,
+		LineageID:   c.lineage.GetId(),
+		Obstacle:    c.recovery.obstacle,
 		IsLeader:    c.isLeading() && c.log.applied.Position.Term == c.hardState.Term,
 		IsRecovered: c.recovery.isRecovered,
 		IsVoter:     isVoter(c.getNewestMembership(), c.id),

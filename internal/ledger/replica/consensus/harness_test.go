@@ -18,9 +18,13 @@ import (
 
 // harness runs cores under a script, for interleavings that are too rare for the seeded simulation.
 type harness struct {
-	t        testing.TB
-	genesis  []Member
-	desired  []Member
+	t       testing.TB
+	genesis []Member
+	desired []Member
+	// requiredVersion is what the state machine requires. adjustConfig, if set, applies to each start.
+	requiredVersion uint32
+	adjustConfig    func(*Config)
+
 	replicas map[uint64]*testReplica
 	random   *rand.Rand
 	// inFlight holds the envelopes that deliver has not passed on.
@@ -56,7 +60,9 @@ func matchType(types ...raftpb.MessageType) filter {
 	}
 }
 
-func isRecovery(e *replicapb.Envelope) bool { return e.GetProbe() != nil || e.GetReport() != nil }
+func isRecovery(e *replicapb.Envelope) bool {
+	return e.GetProbe() != nil || e.GetReport() != nil || e.GetRefusal() != nil
+}
 
 func (f filter) and(other filter) filter {
 	return func(e *replicapb.Envelope) bool { return f(e) && other(e) }
@@ -77,6 +83,8 @@ func newHarness(t testing.TB, size uint64) *harness {
 		h.genesis = append(h.genesis, newTestMember(id+1))
 	}
 	h.desired = h.genesis
+	// The harness transfers no snapshots, so the lineage starts from an entry.
+	h.replicas[1] = &testReplica{disk: newFirstDisk(1)}
 	for id := range size {
 		h.start(id + 1)
 	}
@@ -85,17 +93,32 @@ func newHarness(t testing.TB, size uint64) *harness {
 	return h
 }
 
+func newFirstDisk(lineageID uint64) StoredState {
+	return StoredState{
+		Lineage: &replicapb.Lineage{Id: lineageID, Name: "test", StartedAtMs: int64(lineageID)}, HardState: HardState{Term: 1},
+		Entries: []*raftpb.Entry{{Term: &startPosition.Term, Index: &startPosition.Index}},
+	}
+}
+
 // start starts a new incarnation on the replica's disk.
 func (h *harness) start(id uint64) {
 	r := new(testReplica)
 	if previous := h.replicas[id]; previous != nil {
 		r.disk = previous.disk
 	}
-	var err error
-	r.Core, err = New(Config{
+	config := Config{
 		ID: protocol.ReplicaID(id), GenesisMembers: h.genesis, SnapshotIntervalBytes: 1 << 40, Random: h.random, Logger: slog.New(slog.DiscardHandler),
-	}, r.disk)
+		MachineVersion: 2,
+	}
+	if h.adjustConfig != nil {
+		h.adjustConfig(&config)
+	}
+	var err error
+	r.Core, err = New(config, r.disk)
 	require.NoError(h.t, err)
+	// The scripts decide when reports arrive, so they begin after the wait for introductions.
+	r.tickCount = introductionWaitTicks
+	r.resetElectionTimer()
 	h.replicas[id] = r
 	h.flush(id)
 }
@@ -124,14 +147,14 @@ func (h *harness) flush(id uint64) {
 				}
 				failProposals(batch.Proposals, nil)
 			}
-			r.ReportApplied(h.desired)
+			r.ReportApplied(Requirements{Members: h.desired, MachineVersion: h.requiredVersion})
 		}
 	}
 }
 
 func (r *testReplica) syncWrites() {
 	for _, write := range r.unsynced {
-		r.disk.HardState = write.HardState
+		r.disk.Lineage, r.disk.HardState = write.Lineage, write.HardState
 		if len(write.Entries) > 0 {
 			r.disk.Entries = slices.Concat(r.disk.Entries[:write.Entries[0].GetIndex()-1], write.Entries)
 		}

@@ -23,7 +23,11 @@ const (
 	// transferRetryTicks follows a failed snapshot transfer, because each capture delays the leader's applying.
 	transferRetryTicks = 40
 	// removalGraceTicks is how long a removed member's probes are still answered.
-	removalGraceTicks = 200
+	removalGraceTicks         = 200
+	introductionIntervalTicks = 20
+	// introductionWaitTicks delays an admission without a leader after a start. It is twice the transport's longest
+	// redial delay, so that a reachable member which this replica has forgotten can introduce itself first.
+	introductionWaitTicks = 20
 )
 
 // Size limits.

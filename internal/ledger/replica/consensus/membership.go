@@ -30,8 +30,9 @@ type membershipState struct {
 	// removed member can learn of its removal.
 	previous        *replicapb.Membership
 	previousEndTick uint64
-	// desired is what the state machine asks for.
-	desired        []Member
+	// introductions holds the last one that each member has presented.
+	introductions  map[uint64]*replicapb.Introduction
+	requirements   Requirements
 	isPeerSetStale bool
 }
 
@@ -78,6 +79,15 @@ func findMember(membership *replicapb.Membership, id uint64) *replicapb.Member {
 func isVoter(membership *replicapb.Membership, id uint64) bool {
 	member := findMember(membership, id)
 	return member != nil && !member.IsLearner
+}
+
+func listVoterIDs(membership *replicapb.Membership) (ids []uint64) {
+	for _, member := range membership.Members {
+		if !member.IsLearner {
+			ids = append(ids, member.Id)
+		}
+	}
+	return ids
 }
 
 func validateMembership(membership *replicapb.Membership) error {
@@ -156,6 +166,7 @@ func (c *Core) getNewestMembership() *replicapb.Membership {
 func (c *Core) listPeers() []Member {
 	memberships := []*replicapb.Membership{
 		c.membership.previous, c.membership.committed, c.getNewestMembership(), c.log.getMembershipAt(math.MaxUint64),
+		{Members: c.listIntroducedMembers()},
 	}
 	if c.membership.pending.GetIndex() > c.getNewestMembership().Index {
 		memberships = append(memberships, c.membership.pending)
@@ -180,5 +191,8 @@ func (c *Core) flushPeers() {
 	if c.membership.isPeerSetStale {
 		c.membership.isPeerSetStale = false
 		c.output.Peers = append([]Member{}, c.listPeers()...)
+		for _, id := range listVoterIDs(c.membership.committed) {
+			c.output.VoterIDs = append(c.output.VoterIDs, protocol.ReplicaID(id))
+		}
 	}
 }

@@ -15,7 +15,7 @@ const readContextBytes = 8
 // Step handles an envelope whose From field the transport has authenticated. Any error but ErrDiverged describes
 // a malformed envelope, which is ignored.
 func (c *Core) Step(envelope *replicapb.Envelope) error {
-	if err := c.observeSender(envelope); err != nil {
+	if isAccepted, err := c.acceptSender(envelope); !isAccepted {
 		return err
 	}
 	isForThisIncarnation := envelope.ToIncarnation == c.incarnation
@@ -34,19 +34,6 @@ func (c *Core) Step(envelope *replicapb.Envelope) error {
 		} else if c.recovery.isAdmitted {
 			return c.stepRaft(envelope.From, body.Raft)
 		}
-	}
-	return nil
-}
-
-func (c *Core) observeSender(envelope *replicapb.Envelope) error {
-	if envelope.To != c.id || envelope.From == c.id || !isValidID(envelope.From) || envelope.FromIncarnation == 0 {
-		return fmt.Errorf("replica %d received an envelope from %d (incarnation %x) to %d",
-			c.id, envelope.From, envelope.FromIncarnation, envelope.To)
-	}
-	peer := c.getPeer(envelope.From)
-	peer.lastHeardTick = c.tickCount
-	if peer.incarnation != envelope.FromIncarnation {
-		c.observeIncarnation(envelope.From, envelope.FromIncarnation)
 	}
 	return nil
 }
@@ -147,7 +134,10 @@ func ValidateEntries(previous Position, entries []*raftpb.Entry) error {
 
 // newEnvelope addresses the peer's current incarnation.
 func (c *Core) newEnvelope(to uint64) *replicapb.Envelope {
-	return &replicapb.Envelope{From: c.id, To: to, FromIncarnation: c.incarnation, ToIncarnation: c.getPeer(to).incarnation}
+	return &replicapb.Envelope{
+		From: c.id, To: to, FromIncarnation: c.incarnation, ToIncarnation: c.getPeer(to).incarnation,
+		Generation: c.generation, LineageId: c.lineage.GetId(), IsEmpty: c.isEmpty(), MachineVersion: c.config.MachineVersion,
+	}
 }
 
 func (c *Core) wrapRaftMessage(message *raftpb.Message) *replicapb.Envelope {

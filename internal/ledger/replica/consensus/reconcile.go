@@ -15,7 +15,7 @@ import (
 // only after it has caught up, and a voter is removed only when the rest can form a quorum, so no step makes the
 // ledger unavailable.
 func (c *Core) reconcileMembership() {
-	current, desired := c.membership.committed, c.membership.desired
+	current, desired := c.membership.committed, c.membership.requirements.Members
 	if len(desired) == 0 || c.log.getMembershipAt(math.MaxUint64).Index > c.log.applied.Position.Index {
 		return
 	}

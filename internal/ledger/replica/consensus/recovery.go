@@ -1,12 +1,15 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 // recoveryState makes a replica safe although its disk may be old. After every start the replica ignores Raft
@@ -28,6 +31,11 @@ type recoveryState struct {
 	round      uint64
 	reports    map[uint64]*replicapb.Report
 	isProbeDue bool
+	// witnesses holds the peers whose current incarnation has accepted this one's claim.
+	witnesses map[uint64]bool
+	// resumeTick ends the silence of a superseded process.
+	resumeTick uint64
+	obstacle   string
 }
 
 // mayVoteFor lets a pre-vote of a fenced term pass, because its rejection tells the candidate the current term.
@@ -47,6 +55,7 @@ func (c *Core) observeIncarnation(id, incarnation uint64) {
 	peer := c.getPeer(id)
 	hasRestarted := peer.incarnation != 0
 	peer.incarnation, peer.admission = incarnation, Position{}
+	delete(c.recovery.witnesses, id)
 	c.startRound()
 	c.recovery.isProbeDue = true
 	if c.isLeading() {
@@ -90,6 +99,9 @@ func (c *Core) tickRecovery() {
 
 func (c *Core) flushRecovery() {
 	recovery := &c.recovery
+	if c.tickCount < recovery.resumeTick {
+		return
+	}
 	if !recovery.isRecovered {
 		if !recovery.isAdmitted || c.leader == 0 {
 			c.completeRound()
@@ -105,7 +117,7 @@ func (c *Core) flushRecovery() {
 		for _, member := range c.listPeers() {
 			envelope := c.newEnvelope(uint64(member.ID))
 			envelope.Body = &replicapb.Envelope_Probe{
-				Probe: &replicapb.Probe{Round: recovery.round, NeedsAdmission: !recovery.isAdmitted},
+				Probe: &replicapb.Probe{Round: recovery.round, NeedsAdmission: !recovery.isAdmitted && c.isClaimWitnessed()},
 			}
 			c.send(envelope)
 		}
@@ -157,6 +169,8 @@ func (c *Core) newReport(round uint64) *replicapb.Report {
 		Committed:           c.log.getPosition(c.hardState.Commit).Encode(),
 		CommittedMembership: c.log.getMembershipAt(c.hardState.Commit),
 		LastMembership:      c.log.getMembershipAt(math.MaxUint64),
+		Lineage:             c.lineage,
+		Claims:              c.listClaims(),
 	}
 }
 
@@ -166,9 +180,17 @@ func (c *Core) recordReport(from uint64, report *replicapb.Report) error {
 			return fmt.Errorf("report from replica %d: %w", from, err)
 		}
 	}
+	if !c.followLineage(report) || !c.mergeClaims(report.Claims...) {
+		return nil
+	}
+	wasWitnessed := c.isClaimWitnessed()
+	c.recovery.witnesses[from] = true
 	c.observeReportedMemberships(report)
-	if report.Admission != nil && !c.recovery.isAdmitted {
-		c.admit(report.Admission.Term, NewPosition(report.Admission), "leader")
+	if !c.recovery.isAdmitted && c.isClaimWitnessed() {
+		c.recovery.isProbeDue = c.recovery.isProbeDue || !wasWitnessed
+		if report.Admission != nil {
+			c.admit(report.Admission.Term, NewPosition(report.Admission), "leader")
+		}
 	}
 	if report.Round == c.recovery.round {
 		c.recovery.reports[from] = report
@@ -178,59 +200,93 @@ func (c *Core) recordReport(from uint64, report *replicapb.Report) error {
 
 // completeRound admits this replica if every voter has reported in the current round.
 func (c *Core) completeRound() {
-	c.recovery.reports[c.id] = c.newReport(0)
-	membership := c.getNewestMembership()
-	if len(c.listMissingVoters(membership)) > 0 {
+	if c.tickCount < introductionWaitTicks {
 		return
 	}
-	var term uint64
-	var floor Position
-	for id, report := range c.recovery.reports {
-		term = max(term, report.Term)
-		if !isVoter(membership, id) {
-			continue // It cannot be elected, so no candidate might reach its position.
+	c.recovery.reports[c.id] = c.newReport(0)
+	term, floor, obstacle := c.evaluateRound()
+	switch {
+	case obstacle != "":
+		if !c.recovery.isAdmitted {
+			c.recovery.obstacle = obstacle
 		}
-		if last := NewPosition(report.Last); floor.IsBefore(last) {
-			floor = last
-		}
-		// A member that a pending change promotes may know the change to be committed, and be the leader.
-		if report.LastMembership.Index > membership.Index && len(c.listMissingVoters(report.LastMembership)) > 0 {
-			return
-		}
-	}
-	if !c.recovery.isAdmitted {
+		return
+	case !c.recovery.isAdmitted:
 		c.admit(term, floor, "all voters")
-	} else if floor.IsBefore(c.recovery.floor) {
+	case floor.IsBefore(c.recovery.floor):
 		// The only holder of the earlier floor has lost it. Each round's floor is safe by itself.
 		c.recovery.floor = floor
 	}
 	c.startRound()
 }
 
-func (c *Core) listMissingVoters(membership *replicapb.Membership) []uint64 {
-	var missing []uint64
-	for _, member := range membership.Members {
-		if !member.IsLearner && member.Id != c.id && c.recovery.reports[member.Id] == nil {
-			missing = append(missing, member.Id)
+// evaluateRound returns the bounds that the current round's reports give, or why they give none.
+func (c *Core) evaluateRound() (term uint64, floor Position, obstacle string) {
+	if introduced := c.listIntroducedMembers(); len(introduced) > 0 {
+		return 0, floor, fmt.Sprintf("member %d belongs to a newer membership and has not answered", introduced[0].Id)
+	}
+	membership := c.getNewestMembership()
+	if obstacle := c.describeMissingVoters(membership); obstacle != "" {
+		return 0, floor, obstacle
+	}
+	for _, report := range c.recovery.reports {
+		term = max(term, report.Term)
+	}
+	// A learner's position does not count: it cannot be elected, so no candidate might reach it.
+	voterIDs := listVoterIDs(membership)
+	var emptyIDs []uint64
+	for _, id := range voterIDs {
+		report := c.recovery.reports[id]
+		if report.GetTerm() == 0 {
+			emptyIDs = append(emptyIDs, id)
+			continue
+		}
+		if last := NewPosition(report.Last); floor.IsBefore(last) {
+			floor = last
+		}
+		// A member that a pending change promotes may know the change to be committed, and be the leader.
+		if report.LastMembership.Index > membership.Index {
+			obstacle = cmp.Or(obstacle, c.describeMissingVoters(report.LastMembership))
 		}
 	}
-	return missing
+	if floor.IsBefore(startPosition) {
+		obstacle = "no voter holds a history: run 'ledger init' for a new network, or 'ledger restore'"
+	} else if floor != startPosition && len(emptyIDs) > len(voterIDs)/2 {
+		obstacle = fmt.Sprintf("voters %v, a majority, have lost their data: run 'ledger salvage' and 'ledger restore'", emptyIDs)
+	}
+	return term, floor, obstacle
 }
 
-// ListAwaitedVoters returns the voters whose absence keeps this replica from being admitted without a leader.
-func (c *Core) ListAwaitedVoters() []uint64 {
-	if c.recovery.isAdmitted {
-		return nil
+func (c *Core) isLost(id uint64) bool {
+	return slices.Contains(c.config.LostMemberIDs, protocol.ReplicaID(id))
+}
+
+// describeMissingVoters returns "" if every voter of membership has reported in the current round or is lost.
+func (c *Core) describeMissingVoters(membership *replicapb.Membership) string {
+	missingIDs := slices.DeleteFunc(listVoterIDs(membership), func(id uint64) bool { return c.recovery.reports[id] != nil || c.isLost(id) })
+	if len(missingIDs) == 0 {
+		return ""
 	}
-	return c.listMissingVoters(c.getNewestMembership())
+	for _, id := range missingIDs {
+		if refusal := c.describeRefusal(id); refusal != "" {
+			return refusal
+		}
+	}
+	return fmt.Sprintf("no leader, and no answer from voters %v", missingIDs)
 }
 
 func (c *Core) admit(term uint64, floor Position, source string) {
 	c.recovery.isAdmitted, c.recovery.fenceTerm, c.recovery.floor = true, term, floor
+	c.recovery.obstacle = ""
 	c.config.Logger.Info("replica admitted", "source", source, "fence_term", term, "floor_term", floor.Term, "floor_index", floor.Index)
 	if term > c.hardState.Term {
-		// Any message of a later term makes the library adopt that term, and this one has no other effect.
-		c.stepLocal(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
+		c.adoptTerm(term)
 	}
 	c.scheduleCampaign(0)
+}
+
+func (c *Core) adoptTerm(term uint64) {
+	// Any message of a later term makes the library adopt that term, and this one has no other effect.
+	c.stepLocal(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
+	c.drainRaft()
 }

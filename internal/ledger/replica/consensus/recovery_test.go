@@ -29,7 +29,7 @@ func TestRestartedReplicaDoesNotCompleteAQuorum(t *testing.T) {
 	h.runTicks(requestTimeoutTicks, matchAmong(1, 2))
 	require.ErrorIs(t, *outcome, ErrUnavailable)
 	require.False(t, h.replicas[2].GetStatus().IsRecovered)
-	require.Equal(t, []uint64{3}, h.replicas[2].ListAwaitedVoters())
+	require.Contains(t, h.replicas[2].GetStatus().Obstacle, "voters [3]")
 }
 
 func TestLostAcknowledgementIsNotCounted(t *testing.T) {

@@ -100,7 +100,8 @@ func (c *Core) endTransfer(id uint64, status raft.SnapshotStatus) {
 // StepSnapshot handles a snapshot that a peer sent with offer. If it returns false the snapshot is not needed
 // or not acceptable now, and the driver removes its file.
 func (c *Core) StepSnapshot(offer *replicapb.Envelope, snapshot StagedSnapshot) bool {
-	if c.observeSender(offer) != nil || validateMembership(snapshot.Membership) != nil || offer.GetSnapshotTerm() == 0 ||
+	isAccepted, _ := c.acceptSender(offer)
+	if !isAccepted || !snapshot.Lineage.EqualVT(c.lineage) || validateMembership(snapshot.Membership) != nil || offer.GetSnapshotTerm() == 0 ||
 		offer.ToIncarnation != c.incarnation || !c.recovery.isAdmitted || c.snapshots.isInstalling {
 		return false
 	}

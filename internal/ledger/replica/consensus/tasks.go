@@ -20,12 +20,12 @@ func (t Task) Fail(err error) {
 	}
 }
 
-// ReportApplied confirms the oldest unconfirmed Task. members is the membership that the state machine now asks for.
-func (c *Core) ReportApplied(members []Member) {
+// ReportApplied confirms the oldest unconfirmed Task. requirements are those of the state after it.
+func (c *Core) ReportApplied(requirements Requirements) {
 	task := c.tasks.pending[0]
 	c.tasks.pending = c.tasks.pending[1:]
 	c.log.applied = task.after
-	c.membership.desired = members
+	c.membership.requirements = requirements
 	if task.isRestore {
 		c.snapshots.isInstalling = false
 	}
@@ -48,7 +48,7 @@ func (c *Core) queueApply(message *raftpb.Message) {
 				task.Batches = append(task.Batches, CommittedBatch{Index: entry.GetIndex(), Data: entry.Data, Proposals: proposals})
 			}
 		}
-		task.After = SnapshotMetadata{Position: getEntryPosition(entry), Membership: c.membership.committed}
+		task.After = SnapshotMetadata{Position: getEntryPosition(entry), Membership: c.membership.committed, Lineage: c.lineage}
 	}
 	task.TakeSnapshot = c.startLocalSnapshot()
 	c.queueTask(task, message.Responses)

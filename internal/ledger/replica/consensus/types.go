@@ -32,15 +32,27 @@ type Member struct {
 	Address string
 }
 
+// Requirements is what the state machine asks of consensus.
+type Requirements struct {
+	// Members should take part. The leader adds a new one as a learner, promotes it once it has caught up, and then
+	// removes the members that are no longer listed.
+	Members []Member
+	// MachineVersion is needed to apply the log. Replicas that lack it are ignored.
+	MachineVersion uint32
+}
+
 // Status is a replica's view of its own role.
 type Status struct {
 	// Leader is 0 while no leader is known.
-	Leader protocol.ReplicaID
-	Term   uint64
+	Leader    protocol.ReplicaID
+	Term      uint64
+	LineageID uint64
+	// Obstacle says what keeps this replica from being admitted without a leader. It is empty after the admission.
+	Obstacle string
 	// IsLeader is true once this replica leads and has applied every entry of earlier terms.
 	IsLeader bool
 	// IsRecovered is true once this replica has applied everything that was committed before it started.
-	// Until then it must not sign or answer. It never becomes false again.
+	// Until then it must not sign or answer. It becomes false again only when another process has used its key.
 	IsRecovered bool
 	// IsVoter is false while this replica is joining and after its removal.
 	IsVoter bool
@@ -68,6 +80,7 @@ func (p Position) IsBefore(other Position) bool {
 type SnapshotMetadata struct {
 	Position   Position
 	Membership *replicapb.Membership
+	Lineage    *replicapb.Lineage
 }
 
 // StagedSnapshot is a complete, synced snapshot file that the log does not refer to yet.
@@ -82,6 +95,7 @@ type HardState struct{ Term, Vote, Commit uint64 }
 
 // StoredState is what a replica finds on its disk. The core assumes that it may be arbitrarily old.
 type StoredState struct {
+	Lineage   *replicapb.Lineage
 	Snapshot  SnapshotMetadata
 	HardState HardState
 	// Entries follow Snapshot.Position without a gap.
@@ -90,6 +104,8 @@ type StoredState struct {
 
 // Write is one change to the stored state.
 type Write struct {
+	// Lineage differs from the stored one only in the first Write of an empty replica.
+	Lineage *replicapb.Lineage
 	// Snapshot, if set, replaces the stored snapshot, and Entries is then the whole log after it.
 	Snapshot  *StagedSnapshot
 	HardState HardState
@@ -133,4 +149,6 @@ type Output struct {
 	SnapshotOffers []*replicapb.Envelope
 	// Peers, if not nil, replaces the set of replicas to exchange messages with.
 	Peers []Member
+	// VoterIDs accompanies Peers, and lists the voters of the applied membership.
+	VoterIDs []protocol.ReplicaID
 }

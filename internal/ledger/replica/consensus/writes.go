@@ -57,7 +57,7 @@ func (c *Core) queueWrite(message *raftpb.Message) {
 }
 
 func (c *Core) startWrite(write Write) *pendingWrite {
-	write.HardState, c.writes.hardState = c.hardState, c.hardState
+	write.Lineage, write.HardState, c.writes.hardState = c.lineage, c.hardState, c.hardState
 	c.output.Writes = append(c.output.Writes, write)
 	pending := &pendingWrite{startTick: c.tickCount}
 	c.writes.pending = append(c.writes.pending, pending)

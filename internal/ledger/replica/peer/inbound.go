@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
 	"github.com/streamjury/streamjury/internal/transport"
@@ -106,19 +107,26 @@ func (t *Transport) authenticate(connection *tls.Conn) (*link, error) {
 	if err != nil {
 		return nil, err
 	}
+	if found := t.findLink(key); found != nil {
+		return found, nil
+	}
+	if hello, err := t.readHello(bufio.NewReader(connection)); err == nil && hello.Introduction != nil {
+		t.config.OnIntroduction(key, hello.Introduction)
+	}
+	return nil, fmt.Errorf("key %s does not belong to a member", key)
+}
+
+// findLink returns nil if key is no peer's.
+func (t *Transport) findLink(key identity.PublicKey) (found *link) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	var found *link
 	for _, l := range t.links {
 		// If a replacement has taken over a member's key, the newer ID is the one that runs.
 		if l.member.Key == key && (found == nil || l.member.ID > found.member.ID) {
 			found = l
 		}
 	}
-	if found == nil {
-		return nil, fmt.Errorf("key %s does not belong to a member", key)
-	}
-	return found, nil
+	return found
 }
 
 func (t *Transport) readHello(reader *bufio.Reader) (*replicapb.Hello, error) {

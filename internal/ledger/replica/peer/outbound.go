@@ -137,7 +137,10 @@ func (l *link) dial(ctx context.Context, snapshotOffer *replicapb.Envelope) (*tl
 	if err != nil {
 		return nil, err
 	}
-	hello := &replicapb.Hello{ProtocolVersion: protocolVersion, Network: t.config.Network[:], SnapshotOffer: snapshotOffer}
+	hello := &replicapb.Hello{
+		ProtocolVersion: protocolVersion, Network: t.config.Network[:], SnapshotOffer: snapshotOffer,
+		Introduction: t.config.GetIntroduction(l.member.ID),
+	}
 	if _, err := protodelim.MarshalTo(connection, hello); err != nil {
 		_ = connection.NetConn().Close()
 		return nil, fmt.Errorf("send hello: %w", err)

@@ -199,6 +199,209 @@ func (x *Member) GetIsLearner() bool {
 	return false
 }
 
+// Lineage identifies one log. `ledger init` and each `ledger restore` start one, at position (1, 1). It is absent, and
+// its ID is 0, for a log that format version 1 started.
+type Lineage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	StartedAtMs   int64                  `protobuf:"varint,3,opt,name=started_at_ms,json=startedAtMs,proto3" json:"started_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Lineage) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Lineage) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Lineage) GetStartedAtMs() int64 {
+	if x != nil {
+		return x.StartedAtMs
+	}
+	return 0
+}
+
+// Claim names the process that acts for a member. Of two claims, the higher generation and then incarnation wins.
+type Claim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MemberId      uint64                 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claim) Reset() {
+	*x = Claim{}
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claim) ProtoMessage() {}
+
+func (x *Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
+func (*Claim) Descriptor() ([]byte, []int) {
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Claim) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *Claim) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Claim) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+// Introduction is a replica's signed statement that another one is a member. The holder presents it to the issuer,
+// whose disk may since have lost that membership.
+type Introduction struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	IssuerId  uint64                 `protobuf:"varint,1,opt,name=issuer_id,json=issuerId,proto3" json:"issuer_id,omitempty"`
+	Member    *Member                `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
+	LineageId uint64                 `protobuf:"fixed64,3,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
+	// Index of a committed membership that includes member.
+	MembershipIndex uint64 `protobuf:"varint,4,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
+	// The issuer's signature of the other fields.
+	Signature     []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Introduction) Reset() {
+	*x = Introduction{}
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Introduction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Introduction) ProtoMessage() {}
+
+func (x *Introduction) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Introduction.ProtoReflect.Descriptor instead.
+func (*Introduction) Descriptor() ([]byte, []int) {
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Introduction) GetIssuerId() uint64 {
+	if x != nil {
+		return x.IssuerId
+	}
+	return 0
+}
+
+func (x *Introduction) GetMember() *Member {
+	if x != nil {
+		return x.Member
+	}
+	return nil
+}
+
+func (x *Introduction) GetLineageId() uint64 {
+	if x != nil {
+		return x.LineageId
+	}
+	return 0
+}
+
+func (x *Introduction) GetMembershipIndex() uint64 {
+	if x != nil {
+		return x.MembershipIndex
+	}
+	return 0
+}
+
+func (x *Introduction) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // Hello is the first message of a peer connection.
 type Hello struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -206,13 +409,15 @@ type Hello struct {
 	Network         []byte                 `protobuf:"bytes,2,opt,name=network,proto3" json:"network,omitempty"`
 	// If set, a snapshot file follows. Otherwise a sequence of Envelopes follows.
 	SnapshotOffer *Envelope `protobuf:"bytes,3,opt,name=snapshot_offer,json=snapshotOffer,proto3" json:"snapshot_offer,omitempty"`
+	// The newest one that the acceptor has issued to the dialer.
+	Introduction  *Introduction `protobuf:"bytes,4,opt,name=introduction,proto3" json:"introduction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[3]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +429,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[3]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +442,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{3}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Hello) GetProtocolVersion() uint32 {
@@ -261,6 +466,13 @@ func (x *Hello) GetSnapshotOffer() *Envelope {
 	return nil
 }
 
+func (x *Hello) GetIntroduction() *Introduction {
+	if x != nil {
+		return x.Introduction
+	}
+	return nil
+}
+
 // Envelope is one message between replicas. An incarnation is a random number that identifies one start of a
 // replica. An Envelope without a body only announces from_incarnation.
 type Envelope struct {
@@ -277,14 +489,23 @@ type Envelope struct {
 	//	*Envelope_Forward
 	//	*Envelope_SnapshotTerm
 	//	*Envelope_Direct
-	Body          isEnvelope_Body `protobuf_oneof:"body"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	//	*Envelope_Introduction
+	//	*Envelope_Refusal
+	Body isEnvelope_Body `protobuf_oneof:"body"`
+	// With from_incarnation, the sender's Claim. It is 0 from a release without claims.
+	Generation uint64 `protobuf:"varint,11,opt,name=generation,proto3" json:"generation,omitempty"`
+	LineageId  uint64 `protobuf:"fixed64,12,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
+	// True while the sender has no state, and so belongs to no lineage.
+	IsEmpty bool `protobuf:"varint,13,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
+	// The highest state machine version that the sender implements. 0 means 1.
+	MachineVersion uint32 `protobuf:"varint,14,opt,name=machine_version,json=machineVersion,proto3" json:"machine_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[4]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +517,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[4]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +530,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{4}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Envelope) GetFrom() uint64 {
@@ -401,6 +622,52 @@ func (x *Envelope) GetDirect() []byte {
 	return nil
 }
 
+func (x *Envelope) GetIntroduction() *Introduction {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Introduction); ok {
+			return x.Introduction
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetRefusal() *Refusal {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Refusal); ok {
+			return x.Refusal
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Envelope) GetLineageId() uint64 {
+	if x != nil {
+		return x.LineageId
+	}
+	return 0
+}
+
+func (x *Envelope) GetIsEmpty() bool {
+	if x != nil {
+		return x.IsEmpty
+	}
+	return false
+}
+
+func (x *Envelope) GetMachineVersion() uint32 {
+	if x != nil {
+		return x.MachineVersion
+	}
+	return 0
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -432,6 +699,14 @@ type Envelope_Direct struct {
 	Direct []byte `protobuf:"bytes,10,opt,name=direct,proto3,oneof"`
 }
 
+type Envelope_Introduction struct {
+	Introduction *Introduction `protobuf:"bytes,15,opt,name=introduction,proto3,oneof"`
+}
+
+type Envelope_Refusal struct {
+	Refusal *Refusal `protobuf:"bytes,16,opt,name=refusal,proto3,oneof"`
+}
+
 func (*Envelope_Raft) isEnvelope_Body() {}
 
 func (*Envelope_Probe) isEnvelope_Body() {}
@@ -443,6 +718,110 @@ func (*Envelope_Forward) isEnvelope_Body() {}
 func (*Envelope_SnapshotTerm) isEnvelope_Body() {}
 
 func (*Envelope_Direct) isEnvelope_Body() {}
+
+func (*Envelope_Introduction) isEnvelope_Body() {}
+
+func (*Envelope_Refusal) isEnvelope_Body() {}
+
+// Refusal states why an Envelope was ignored.
+type Refusal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Reason:
+	//
+	//	*Refusal_OtherLineage
+	//	*Refusal_RequiredMachineVersion
+	//	*Refusal_HigherClaim
+	Reason        isRefusal_Reason `protobuf_oneof:"reason"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refusal) Reset() {
+	*x = Refusal{}
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refusal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refusal) ProtoMessage() {}
+
+func (x *Refusal) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
+func (*Refusal) Descriptor() ([]byte, []int) {
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Refusal) GetReason() isRefusal_Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return nil
+}
+
+func (x *Refusal) GetOtherLineage() *Lineage {
+	if x != nil {
+		if x, ok := x.Reason.(*Refusal_OtherLineage); ok {
+			return x.OtherLineage
+		}
+	}
+	return nil
+}
+
+func (x *Refusal) GetRequiredMachineVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Reason.(*Refusal_RequiredMachineVersion); ok {
+			return x.RequiredMachineVersion
+		}
+	}
+	return 0
+}
+
+func (x *Refusal) GetHigherClaim() *Claim {
+	if x != nil {
+		if x, ok := x.Reason.(*Refusal_HigherClaim); ok {
+			return x.HigherClaim
+		}
+	}
+	return nil
+}
+
+type isRefusal_Reason interface {
+	isRefusal_Reason()
+}
+
+type Refusal_OtherLineage struct {
+	// The refusing replica's own lineage.
+	OtherLineage *Lineage `protobuf:"bytes,1,opt,name=other_lineage,json=otherLineage,proto3,oneof"`
+}
+
+type Refusal_RequiredMachineVersion struct {
+	RequiredMachineVersion uint32 `protobuf:"varint,2,opt,name=required_machine_version,json=requiredMachineVersion,proto3,oneof"`
+}
+
+type Refusal_HigherClaim struct {
+	HigherClaim *Claim `protobuf:"bytes,3,opt,name=higher_claim,json=higherClaim,proto3,oneof"`
+}
+
+func (*Refusal_OtherLineage) isRefusal_Reason() {}
+
+func (*Refusal_RequiredMachineVersion) isRefusal_Reason() {}
+
+func (*Refusal_HigherClaim) isRefusal_Reason() {}
 
 // Probe asks for a Report.
 type Probe struct {
@@ -456,7 +835,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[5]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +847,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[5]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +860,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{5}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Probe) GetRound() uint64 {
@@ -509,15 +888,18 @@ type Report struct {
 	// The last membership in the log, committed or not.
 	LastMembership *Membership `protobuf:"bytes,5,opt,name=last_membership,json=lastMembership,proto3" json:"last_membership,omitempty"`
 	// A committed entry that was proposed after the recipient started.
-	Admission     *Position `protobuf:"bytes,6,opt,name=admission,proto3" json:"admission,omitempty"`
-	Committed     *Position `protobuf:"bytes,7,opt,name=committed,proto3" json:"committed,omitempty"`
+	Admission *Position `protobuf:"bytes,6,opt,name=admission,proto3" json:"admission,omitempty"`
+	Committed *Position `protobuf:"bytes,7,opt,name=committed,proto3" json:"committed,omitempty"`
+	Lineage   *Lineage  `protobuf:"bytes,8,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The highest claim known for each other member.
+	Claims        []*Claim `protobuf:"bytes,9,rep,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[6]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +911,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[6]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +924,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Report) GetRound() uint64 {
@@ -594,6 +976,20 @@ func (x *Report) GetCommitted() *Position {
 	return nil
 }
 
+func (x *Report) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *Report) GetClaims() []*Claim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
 // Forward carries a batch of commands to the leader of term.
 type Forward struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -605,7 +1001,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[7]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +1013,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[7]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +1026,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Forward) GetTerm() uint64 {
@@ -655,14 +1051,16 @@ type FileHeader struct {
 	// The last entry that the snapshot includes. In a log file, the snapshot that the log follows.
 	Position *Position `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	// The membership at position. Absent in a log file.
-	Membership    *Membership `protobuf:"bytes,4,opt,name=membership,proto3" json:"membership,omitempty"`
+	Membership *Membership `protobuf:"bytes,4,opt,name=membership,proto3" json:"membership,omitempty"`
+	// Present exactly in format version 2.
+	Lineage       *Lineage `protobuf:"bytes,5,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileHeader) Reset() {
 	*x = FileHeader{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[8]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +1072,7 @@ func (x *FileHeader) String() string {
 func (*FileHeader) ProtoMessage() {}
 
 func (x *FileHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[8]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +1085,7 @@ func (x *FileHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileHeader.ProtoReflect.Descriptor instead.
 func (*FileHeader) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FileHeader) GetFormatVersion() uint32 {
@@ -718,6 +1116,13 @@ func (x *FileHeader) GetMembership() *Membership {
 	return nil
 }
 
+func (x *FileHeader) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 // LogRecord replaces the Raft hard state, and every entry from the index of its first entry on.
 type LogRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -731,7 +1136,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[9]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +1148,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[9]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +1161,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogRecord) GetTerm() uint64 {
@@ -799,7 +1204,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[10]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +1216,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[10]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +1229,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -872,11 +1277,29 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"is_learner\x18\x04 \x01(\bR\tisLearner\"\x94\x01\n" +
+	"is_learner\x18\x04 \x01(\bR\tisLearner\"Q\n" +
+	"\aLineage\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\"\n" +
+	"\rstarted_at_ms\x18\x03 \x01(\x03R\vstartedAtMs\"f\n" +
+	"\x05Claim\x12\x1b\n" +
+	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xca\x01\n" +
+	"\fIntroduction\x12\x1b\n" +
+	"\tissuer_id\x18\x01 \x01(\x04R\bissuerId\x125\n" +
+	"\x06member\x18\x02 \x01(\v2\x1d.streamjury.replica.v1.MemberR\x06member\x12\x1d\n" +
+	"\n" +
+	"lineage_id\x18\x03 \x01(\x06R\tlineageId\x12)\n" +
+	"\x10membership_index\x18\x04 \x01(\x04R\x0fmembershipIndex\x12\x1c\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\"\xdd\x01\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\fR\anetwork\x12F\n" +
-	"\x0esnapshot_offer\x18\x03 \x01(\v2\x1f.streamjury.replica.v1.EnvelopeR\rsnapshotOffer\"\x8a\x03\n" +
+	"\x0esnapshot_offer\x18\x03 \x01(\v2\x1f.streamjury.replica.v1.EnvelopeR\rsnapshotOffer\x12G\n" +
+	"\fintroduction\x18\x04 \x01(\v2#.streamjury.replica.v1.IntroductionR\fintroduction\"\x94\x05\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12)\n" +
@@ -888,11 +1311,25 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"\aforward\x18\b \x01(\v2\x1e.streamjury.replica.v1.ForwardH\x00R\aforward\x12%\n" +
 	"\rsnapshot_term\x18\t \x01(\x04H\x00R\fsnapshotTerm\x12\x18\n" +
 	"\x06direct\x18\n" +
-	" \x01(\fH\x00R\x06directB\x06\n" +
-	"\x04body\"F\n" +
+	" \x01(\fH\x00R\x06direct\x12I\n" +
+	"\fintroduction\x18\x0f \x01(\v2#.streamjury.replica.v1.IntroductionH\x00R\fintroduction\x12:\n" +
+	"\arefusal\x18\x10 \x01(\v2\x1e.streamjury.replica.v1.RefusalH\x00R\arefusal\x12\x1e\n" +
+	"\n" +
+	"generation\x18\v \x01(\x04R\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"lineage_id\x18\f \x01(\x06R\tlineageId\x12\x19\n" +
+	"\bis_empty\x18\r \x01(\bR\aisEmpty\x12'\n" +
+	"\x0fmachine_version\x18\x0e \x01(\rR\x0emachineVersionB\x06\n" +
+	"\x04body\"\xd9\x01\n" +
+	"\aRefusal\x12E\n" +
+	"\rother_lineage\x18\x01 \x01(\v2\x1e.streamjury.replica.v1.LineageH\x00R\fotherLineage\x12:\n" +
+	"\x18required_machine_version\x18\x02 \x01(\rH\x00R\x16requiredMachineVersion\x12A\n" +
+	"\fhigher_claim\x18\x03 \x01(\v2\x1c.streamjury.replica.v1.ClaimH\x00R\vhigherClaimB\b\n" +
+	"\x06reason\"F\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12'\n" +
-	"\x0fneeds_admission\x18\x02 \x01(\bR\x0eneedsAdmission\"\x87\x03\n" +
+	"\x0fneeds_admission\x18\x02 \x01(\bR\x0eneedsAdmission\"\xf7\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x123\n" +
@@ -900,10 +1337,12 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"\x14committed_membership\x18\x04 \x01(\v2!.streamjury.replica.v1.MembershipR\x13committedMembership\x12J\n" +
 	"\x0flast_membership\x18\x05 \x01(\v2!.streamjury.replica.v1.MembershipR\x0elastMembership\x12=\n" +
 	"\tadmission\x18\x06 \x01(\v2\x1f.streamjury.replica.v1.PositionR\tadmission\x12=\n" +
-	"\tcommitted\x18\a \x01(\v2\x1f.streamjury.replica.v1.PositionR\tcommitted\"3\n" +
+	"\tcommitted\x18\a \x01(\v2\x1f.streamjury.replica.v1.PositionR\tcommitted\x128\n" +
+	"\alineage\x18\b \x01(\v2\x1e.streamjury.replica.v1.LineageR\alineage\x124\n" +
+	"\x06claims\x18\t \x03(\v2\x1c.streamjury.replica.v1.ClaimR\x06claims\"3\n" +
 	"\aForward\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05batch\x18\x02 \x01(\fR\x05batch\"\xcd\x01\n" +
+	"\x05batch\x18\x02 \x01(\fR\x05batch\"\x87\x02\n" +
 	"\n" +
 	"FileHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
@@ -911,7 +1350,8 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\v2\x1f.streamjury.replica.v1.PositionR\bposition\x12A\n" +
 	"\n" +
 	"membership\x18\x04 \x01(\v2!.streamjury.replica.v1.MembershipR\n" +
-	"membership\"\x86\x01\n" +
+	"membership\x128\n" +
+	"\alineage\x18\x05 \x01(\v2\x1e.streamjury.replica.v1.LineageR\alineage\"\x86\x01\n" +
 	"\tLogRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -935,39 +1375,52 @@ func file_streamjury_replica_v1_replica_proto_rawDescGZIP() []byte {
 	return file_streamjury_replica_v1_replica_proto_rawDescData
 }
 
-var file_streamjury_replica_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_streamjury_replica_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_streamjury_replica_v1_replica_proto_goTypes = []any{
-	(*Position)(nil),   // 0: streamjury.replica.v1.Position
-	(*Membership)(nil), // 1: streamjury.replica.v1.Membership
-	(*Member)(nil),     // 2: streamjury.replica.v1.Member
-	(*Hello)(nil),      // 3: streamjury.replica.v1.Hello
-	(*Envelope)(nil),   // 4: streamjury.replica.v1.Envelope
-	(*Probe)(nil),      // 5: streamjury.replica.v1.Probe
-	(*Report)(nil),     // 6: streamjury.replica.v1.Report
-	(*Forward)(nil),    // 7: streamjury.replica.v1.Forward
-	(*FileHeader)(nil), // 8: streamjury.replica.v1.FileHeader
-	(*LogRecord)(nil),  // 9: streamjury.replica.v1.LogRecord
-	(*LogEntry)(nil),   // 10: streamjury.replica.v1.LogEntry
+	(*Position)(nil),     // 0: streamjury.replica.v1.Position
+	(*Membership)(nil),   // 1: streamjury.replica.v1.Membership
+	(*Member)(nil),       // 2: streamjury.replica.v1.Member
+	(*Lineage)(nil),      // 3: streamjury.replica.v1.Lineage
+	(*Claim)(nil),        // 4: streamjury.replica.v1.Claim
+	(*Introduction)(nil), // 5: streamjury.replica.v1.Introduction
+	(*Hello)(nil),        // 6: streamjury.replica.v1.Hello
+	(*Envelope)(nil),     // 7: streamjury.replica.v1.Envelope
+	(*Refusal)(nil),      // 8: streamjury.replica.v1.Refusal
+	(*Probe)(nil),        // 9: streamjury.replica.v1.Probe
+	(*Report)(nil),       // 10: streamjury.replica.v1.Report
+	(*Forward)(nil),      // 11: streamjury.replica.v1.Forward
+	(*FileHeader)(nil),   // 12: streamjury.replica.v1.FileHeader
+	(*LogRecord)(nil),    // 13: streamjury.replica.v1.LogRecord
+	(*LogEntry)(nil),     // 14: streamjury.replica.v1.LogEntry
 }
 var file_streamjury_replica_v1_replica_proto_depIdxs = []int32{
 	2,  // 0: streamjury.replica.v1.Membership.members:type_name -> streamjury.replica.v1.Member
-	4,  // 1: streamjury.replica.v1.Hello.snapshot_offer:type_name -> streamjury.replica.v1.Envelope
-	5,  // 2: streamjury.replica.v1.Envelope.probe:type_name -> streamjury.replica.v1.Probe
-	6,  // 3: streamjury.replica.v1.Envelope.report:type_name -> streamjury.replica.v1.Report
-	7,  // 4: streamjury.replica.v1.Envelope.forward:type_name -> streamjury.replica.v1.Forward
-	0,  // 5: streamjury.replica.v1.Report.last:type_name -> streamjury.replica.v1.Position
-	1,  // 6: streamjury.replica.v1.Report.committed_membership:type_name -> streamjury.replica.v1.Membership
-	1,  // 7: streamjury.replica.v1.Report.last_membership:type_name -> streamjury.replica.v1.Membership
-	0,  // 8: streamjury.replica.v1.Report.admission:type_name -> streamjury.replica.v1.Position
-	0,  // 9: streamjury.replica.v1.Report.committed:type_name -> streamjury.replica.v1.Position
-	0,  // 10: streamjury.replica.v1.FileHeader.position:type_name -> streamjury.replica.v1.Position
-	1,  // 11: streamjury.replica.v1.FileHeader.membership:type_name -> streamjury.replica.v1.Membership
-	10, // 12: streamjury.replica.v1.LogRecord.entries:type_name -> streamjury.replica.v1.LogEntry
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	2,  // 1: streamjury.replica.v1.Introduction.member:type_name -> streamjury.replica.v1.Member
+	7,  // 2: streamjury.replica.v1.Hello.snapshot_offer:type_name -> streamjury.replica.v1.Envelope
+	5,  // 3: streamjury.replica.v1.Hello.introduction:type_name -> streamjury.replica.v1.Introduction
+	9,  // 4: streamjury.replica.v1.Envelope.probe:type_name -> streamjury.replica.v1.Probe
+	10, // 5: streamjury.replica.v1.Envelope.report:type_name -> streamjury.replica.v1.Report
+	11, // 6: streamjury.replica.v1.Envelope.forward:type_name -> streamjury.replica.v1.Forward
+	5,  // 7: streamjury.replica.v1.Envelope.introduction:type_name -> streamjury.replica.v1.Introduction
+	8,  // 8: streamjury.replica.v1.Envelope.refusal:type_name -> streamjury.replica.v1.Refusal
+	3,  // 9: streamjury.replica.v1.Refusal.other_lineage:type_name -> streamjury.replica.v1.Lineage
+	4,  // 10: streamjury.replica.v1.Refusal.higher_claim:type_name -> streamjury.replica.v1.Claim
+	0,  // 11: streamjury.replica.v1.Report.last:type_name -> streamjury.replica.v1.Position
+	1,  // 12: streamjury.replica.v1.Report.committed_membership:type_name -> streamjury.replica.v1.Membership
+	1,  // 13: streamjury.replica.v1.Report.last_membership:type_name -> streamjury.replica.v1.Membership
+	0,  // 14: streamjury.replica.v1.Report.admission:type_name -> streamjury.replica.v1.Position
+	0,  // 15: streamjury.replica.v1.Report.committed:type_name -> streamjury.replica.v1.Position
+	3,  // 16: streamjury.replica.v1.Report.lineage:type_name -> streamjury.replica.v1.Lineage
+	4,  // 17: streamjury.replica.v1.Report.claims:type_name -> streamjury.replica.v1.Claim
+	0,  // 18: streamjury.replica.v1.FileHeader.position:type_name -> streamjury.replica.v1.Position
+	1,  // 19: streamjury.replica.v1.FileHeader.membership:type_name -> streamjury.replica.v1.Membership
+	3,  // 20: streamjury.replica.v1.FileHeader.lineage:type_name -> streamjury.replica.v1.Lineage
+	14, // 21: streamjury.replica.v1.LogRecord.entries:type_name -> streamjury.replica.v1.LogEntry
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_replica_v1_replica_proto_init() }
@@ -975,13 +1428,20 @@ func file_streamjury_replica_v1_replica_proto_init() {
 	if File_streamjury_replica_v1_replica_proto != nil {
 		return
 	}
-	file_streamjury_replica_v1_replica_proto_msgTypes[4].OneofWrappers = []any{
+	file_streamjury_replica_v1_replica_proto_msgTypes[7].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
 		(*Envelope_Probe)(nil),
 		(*Envelope_Report)(nil),
 		(*Envelope_Forward)(nil),
 		(*Envelope_SnapshotTerm)(nil),
 		(*Envelope_Direct)(nil),
+		(*Envelope_Introduction)(nil),
+		(*Envelope_Refusal)(nil),
+	}
+	file_streamjury_replica_v1_replica_proto_msgTypes[8].OneofWrappers = []any{
+		(*Refusal_OtherLineage)(nil),
+		(*Refusal_RequiredMachineVersion)(nil),
+		(*Refusal_HigherClaim)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -989,7 +1449,7 @@ func file_streamjury_replica_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_replica_v1_replica_proto_rawDesc), len(file_streamjury_replica_v1_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,6 +37,7 @@ func (e *recordEncoder) appendLogRecords(buffer []byte, state consensus.HardStat
 type logContent struct {
 	// base is the position of the snapshot that entries follow.
 	base      consensus.Position
+	lineage   *replicapb.Lineage
 	hardState consensus.HardState
 	entries   []*raftpb.Entry
 }
@@ -49,7 +50,7 @@ func decodeLog(source io.Reader, network protocol.NetworkID) (*logContent, error
 	if err != nil {
 		return nil, err
 	}
-	content := &logContent{base: header.Position}
+	content := &logContent{base: header.Position, lineage: header.Lineage}
 	for {
 		payload, err := decoder.readRecord()
 		if errors.Is(err, io.EOF) {

@@ -69,11 +69,14 @@ func (s *Store) Load(logger *slog.Logger) (consensus.StoredState, error) {
 		}
 	}
 	if log == nil {
-		log = &logContent{base: snapshot.Position}
+		log = &logContent{base: snapshot.Position, lineage: snapshot.Lineage}
 	}
 	log.hardState.Commit = min(max(log.hardState.Commit, log.base.Index), log.base.Index+uint64(len(log.entries)))
 	log.hardState.Term = max(log.hardState.Term, log.base.Term)
-	return consensus.StoredState{Snapshot: snapshot, HardState: log.hardState, Entries: log.entries}, s.replaceLog(*log)
+	if log.hardState.Term == 0 {
+		log.lineage = nil
+	}
+	return consensus.StoredState{Lineage: log.lineage, Snapshot: snapshot, HardState: log.hardState, Entries: log.entries}, s.replaceLog(*log)
 }
 
 // readLog returns nil if there is no log, or its header is corrupt.
@@ -112,6 +115,9 @@ func (s *Store) verifySnapshot(log *logContent) (metadata consensus.SnapshotMeta
 		if metadata = reader.Metadata; name != getSnapshotName(metadata.Position.Index) {
 			return fmt.Errorf("%w: it has index %d", ErrCorrupt, metadata.Position.Index)
 		}
+		if log != nil && !metadata.Lineage.EqualVT(log.lineage) {
+			return fmt.Errorf("%w: it has lineage %x, and the log %x", ErrCorrupt, metadata.Lineage.GetId(), log.lineage.GetId())
+		}
 		return reader.copyTo(io.Discard)
 	})
 	return metadata, err
@@ -132,8 +138,8 @@ func (s *Store) Quarantine() error {
 	return s.replaceLog(logContent{})
 }
 
-// Import fills an empty directory with the snapshot that EncodeSnapshot wrote to source.
-func (s *Store) Import(source io.Reader) error {
+// Initialize fills an empty directory with the snapshot that save writes.
+func (s *Store) Initialize(metadata consensus.SnapshotMetadata, save func(io.Writer) error) error {
 	names, err := s.listFiles()
 	if err != nil {
 		return err
@@ -141,11 +147,11 @@ func (s *Store) Import(source io.Reader) error {
 	if index := slices.IndexFunc(names, holdsState); index >= 0 {
 		return fmt.Errorf("directory %s already holds the file %q", s.directory, names[index])
 	}
-	staged, err := s.StageReceivedSnapshot(source)
+	staged, err := s.StageSnapshot(metadata, save)
 	if err != nil {
 		return err
 	}
-	return s.storeSnapshot(consensus.Write{Snapshot: &staged})
+	return s.storeSnapshot(consensus.Write{Lineage: metadata.Lineage, Snapshot: &staged})
 }
 
 func holdsState(name string) bool { return name == logName || strings.HasPrefix(name, snapshotPrefix) }

@@ -22,8 +22,9 @@ import (
 const (
 	recordHeaderBytes = 8
 	maxRecordBytes    = consensus.MaxEnvelopeBytes
-	// FormatVersion is the version of the log and snapshot formats.
-	FormatVersion = 1
+	// FormatVersion is the newest version of the log and snapshot formats. It adds the lineage. A file without one is
+	// still written as version 1, which the release before it reads during a rolling upgrade.
+	FormatVersion = 2
 
 	// The checksum of a file's first record starts from the seed of the file's kind.
 	logChecksumSeed      = 0x736a6c67 // "sjlg"
@@ -103,9 +104,11 @@ func (d *recordDecoder) wrapReadError(err error) error {
 }
 
 func newFileHeader(network protocol.NetworkID, metadata consensus.SnapshotMetadata) *replicapb.FileHeader {
-	return &replicapb.FileHeader{
-		FormatVersion: FormatVersion, Network: network[:], Position: metadata.Position.Encode(), Membership: metadata.Membership,
+	header := &replicapb.FileHeader{FormatVersion: 1, Network: network[:], Position: metadata.Position.Encode(), Membership: metadata.Membership}
+	if metadata.Lineage != nil {
+		header.FormatVersion, header.Lineage = FormatVersion, metadata.Lineage
 	}
+	return header
 }
 
 // readFileHeader refuses an intact file of another version or network with an error that is not ErrCorrupt,
@@ -122,10 +125,10 @@ func (d *recordDecoder) readFileHeader(network protocol.NetworkID) (consensus.Sn
 	switch err := header.UnmarshalVT(payload); {
 	case err != nil:
 		return consensus.SnapshotMetadata{}, fmt.Errorf("decode file header: %w", err)
-	case header.FormatVersion != FormatVersion:
-		return consensus.SnapshotMetadata{}, fmt.Errorf("file has format version %d, expected %d", header.FormatVersion, FormatVersion)
+	case header.FormatVersion < 1 || header.FormatVersion > FormatVersion:
+		return consensus.SnapshotMetadata{}, fmt.Errorf("file has format version %d, expected 1 to %d", header.FormatVersion, FormatVersion)
 	case string(header.Network) != string(network[:]):
 		return consensus.SnapshotMetadata{}, fmt.Errorf("file belongs to network %x, expected %s", header.Network, network)
 	}
-	return consensus.SnapshotMetadata{Position: consensus.NewPosition(header.Position), Membership: header.Membership}, nil
+	return consensus.SnapshotMetadata{Position: consensus.NewPosition(header.Position), Membership: header.Membership, Lineage: header.Lineage}, nil
 }

@@ -3,6 +3,7 @@
 //	log           the hard state and the entries after the snapshot that its header names
 //	snapshot-N    the state machine at index N
 //	staged-N      a snapshot or log that is being written; removed on the next start
+//	introductions what the other replicas have issued to this one
 //	quarantine/   the files that the last failed start set aside
 //
 // Storing a snapshot rewrites the log, and renaming the new log is the only commit point. Damage never needs
@@ -20,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
+	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -43,6 +45,7 @@ type Store struct {
 	lock        io.Closer
 	stagedCount atomic.Uint64
 
+	lineage *replicapb.Lineage
 	logFile vfs.File
 	encoder recordEncoder
 	buffer  []byte
@@ -56,6 +59,8 @@ func (s *Store) Write(writes []consensus.Write) error {
 		if write.Snapshot != nil {
 			buffer = buffer[:0] // The new log includes the earlier writes.
 			err = s.storeSnapshot(write)
+		} else if write.Lineage.GetId() != s.lineage.GetId() {
+			err = s.replaceLog(logContent{lineage: write.Lineage, hardState: write.HardState, entries: write.Entries})
 		} else {
 			buffer, err = s.encoder.appendLogRecords(buffer, write.HardState, write.Entries)
 		}
@@ -77,13 +82,13 @@ func (s *Store) storeSnapshot(write consensus.Write) error {
 	if err := s.renameAndSync(write.Snapshot.Name, getSnapshotName(position.Index)); err != nil {
 		return err
 	}
-	return s.replaceLog(logContent{base: position, hardState: write.HardState, entries: write.Entries})
+	return s.replaceLog(logContent{base: position, lineage: write.Lineage, hardState: write.HardState, entries: write.Entries})
 }
 
 // replaceLog atomically replaces the log, and then removes the snapshots that it does not refer to.
 func (s *Store) replaceLog(content logContent) error {
-	s.encoder = recordEncoder{checksum: logChecksumSeed}
-	buffer, err := s.encoder.appendMessage(nil, newFileHeader(s.network, consensus.SnapshotMetadata{Position: content.base}))
+	s.encoder, s.lineage = recordEncoder{checksum: logChecksumSeed}, content.lineage
+	buffer, err := s.encoder.appendMessage(nil, newFileHeader(s.network, consensus.SnapshotMetadata{Position: content.base, Lineage: content.lineage}))
 	if err != nil {
 		return err
 	}

@@ -207,7 +207,7 @@ func TestIntactFilesOfAnotherNetworkOrVersionAreRefusedAndKept(t *testing.T) {
 	header, err := (&recordEncoder{checksum: logChecksumSeed}).appendMessage(nil, &replicapb.FileHeader{FormatVersion: FormatVersion + 1})
 	require.NoError(t, err)
 	_, err = loadSummary(newFixtureDisk(t, logName, header), testDirectory, testNetwork)
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 }
 
 func TestDirectoryIsLocked(t *testing.T) {

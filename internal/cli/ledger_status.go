@@ -1,0 +1,151 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/output"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// nodeStatusTimeout keeps `ledger status` quick when a node is unreachable.
+const nodeStatusTimeout = 3 * time.Second
+
+type nodeAnswer struct {
+	member *apiv1.LedgerMember
+	// status is nil for an unreachable node.
+	status   *apiv1.NodeStatus
+	isForked bool
+}
+
+// askLedgerNodes asks each known member for its status.
+func (s *session) askLedgerNodes() ([]*nodeAnswer, error) {
+	ledger, err := s.connect()
+	if err != nil {
+		return nil, err
+	}
+	var answers []*nodeAnswer
+	var queries sync.WaitGroup
+	for _, member := range ledger.Members() {
+		answer := &nodeAnswer{member: member}
+		answers = append(answers, answer)
+		queries.Go(func() { answer.status = s.askLedgerNode(member, 0) })
+	}
+	queries.Wait()
+	return answers, nil
+}
+
+// askLedgerNode returns nil when the node does not answer.
+func (s *session) askLedgerNode(member *apiv1.LedgerMember, maxRecordCount uint64) *apiv1.NodeStatus {
+	ctx, cancel := context.WithTimeout(s.ctx, min(s.Timeout, nodeStatusTimeout))
+	defer cancel()
+	status, _ := s.ledger.GetNodeStatusAt(ctx, protocol.ReplicaID(member.Id), maxRecordCount)
+	return status
+}
+
+// formatLineage includes the ID, because two restores may have the same name.
+func formatLineage(lineage *apiv1.Lineage) string {
+	if lineage == nil {
+		return "unnamed"
+	}
+	return fmt.Sprintf("%s/%016x", lineage.Name, lineage.Id)
+}
+
+type ledgerStatusCommand struct{ listFlags }
+
+func (c *ledgerStatusCommand) Run(s *session) error {
+	// A successful query makes the client adopt the current members. Without a majority the configured ones serve.
+	s.Timeout = min(s.Timeout, nodeStatusTimeout)
+	_, majorityErr := s.getNetwork()
+	answers, err := s.askLedgerNodes()
+	if err != nil {
+		return err
+	}
+	forkErr := s.markForkedNodes(answers)
+	if err := c.printList(s, output.IterateRecords(describeAll(answers, describeNode))); err != nil {
+		return err
+	}
+	return cmp.Or(forkErr, majorityErr)
+}
+
+// markForkedNodes compares each history with that of a reference node: a serving one, and of the newest lineage.
+func (s *session) markForkedNodes(answers []*nodeAnswer) (err error) {
+	holders := slices.DeleteFunc(slices.Clone(answers), func(answer *nodeAnswer) bool { return answer.status.GetHead().GetRecordCount() == 0 })
+	candidates := slices.DeleteFunc(slices.Clone(holders), func(answer *nodeAnswer) bool { return !answer.status.Serving })
+	if len(candidates) == 0 {
+		candidates = holders
+	}
+	if len(candidates) == 0 {
+		return nil
+	}
+	reference := slices.MaxFunc(candidates, func(a, b *nodeAnswer) int {
+		return cmp.Compare(a.status.Lineage.GetStartedAtMs(), b.status.Lineage.GetStartedAtMs())
+	})
+	for _, answer := range holders {
+		if answer.isForked = s.areHistoriesDifferent(answer, reference); answer.isForked {
+			err = errors.Join(err, fmt.Errorf("nodes %d and %d hold different histories", answer.member.Id, reference.member.Id))
+		}
+	}
+	return err
+}
+
+func (s *session) areHistoriesDifferent(shorter, longer *nodeAnswer) bool {
+	if shorter.status.Lineage.GetId() != longer.status.Lineage.GetId() {
+		return true
+	}
+	if shorter.status.Head.RecordCount > longer.status.Head.RecordCount {
+		shorter, longer = longer, shorter
+	}
+	expected := shorter.status.Head
+	prefix := s.askLedgerNode(longer.member, expected.RecordCount).GetHead()
+	return prefix.GetRecordCount() == expected.RecordCount && !bytes.Equal(prefix.RootHash, expected.RootHash)
+}
+
+func describeNode(answer *nodeAnswer) output.Record {
+	status, lineage, maxRulesVersion := answer.status, "", uint32(0)
+	if status.GetBeaconReady() || status.GetLineage() != nil {
+		lineage = formatLineage(status.Lineage)
+	}
+	if status != nil {
+		maxRulesVersion = max(status.MaxRulesVersion, 1)
+	}
+	problem := status.GetRecoveryObstacle()
+	if problem == "" && status.GetHistoryDamaged() {
+		problem = "a damaged record awaits repair"
+	}
+	return output.NewRecord("id", answer.member.Id).
+		Add("api_address", answer.member.ApiAddress).
+		Add("state", getNodeState(answer)).
+		Add("beacon_ready", status.GetBeaconReady()).
+		Add("voter", status.GetVoter()).
+		Add("applied_index", status.GetAppliedIndex()).
+		Add("revealed_round", status.GetNetworkStatus().GetRevealedRound()).
+		Add("watcher_count", status.GetWatcherCount()).
+		Add("lineage", lineage).
+		Add("max_rules_version", maxRulesVersion).
+		Add("clock_offset_ms", status.GetClockOffsetMs()).
+		Add("problem", problem)
+}
+
+func getNodeState(answer *nodeAnswer) string {
+	switch status := answer.status; {
+	case status == nil:
+		return "unreachable"
+	case answer.isForked:
+		return "forked"
+	case status.Recovering:
+		return "recovering"
+	case !status.Serving:
+		return "no_majority"
+	case status.LeaderId == status.Id:
+		return "leader"
+	}
+	return "follower"
+}

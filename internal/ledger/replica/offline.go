@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
+	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
+	"github.com/streamjury/streamjury/internal/ledger/replica/storage"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// StartLineage fills an empty store with machine's state as the start of lineage. Exactly one replica does that. The
+// lineage runs once all its other members are running without state.
+func StartLineage(machine StateMachine, store *storage.Store, lineage *replicapb.Lineage, members []Member) error {
+	snapshot, err := machine.Snapshot(ScopeLocal)
+	if err != nil {
+		return err
+	}
+	return errors.Join(store.Initialize(consensus.NewLineageStart(lineage, members), snapshot.Save), snapshot.Close())
+}
+
+// LoadBackup brings machine to the state in the output of Replica.Backup.
+func LoadBackup(machine StateMachine, network protocol.NetworkID, backup io.Reader) error {
+	reader, err := storage.NewSnapshotReader(backup, network)
+	if err != nil {
+		return err
+	}
+	if err := machine.Restore(reader); err != nil {
+		return err
+	}
+	if _, err := io.Copy(io.Discard, reader); err != nil {
+		return err
+	}
+	return machine.Verify()
+}
+
+// LoadWholeLog is LoadState followed by every stored entry. The stored commit index lags, so an entry beyond it may
+// have been acknowledged; applying one that was not only completes a request whose outcome was unknown.
+func LoadWholeLog(machine StateMachine, store *storage.Store, logger *slog.Logger) (*Applier, error) {
+	applier, stored, err := LoadState(machine, store, logger)
+	if err != nil {
+		return nil, err
+	}
+	task := consensus.Task{After: stored.Snapshot}
+	task.After.Lineage = stored.Lineage
+	for _, entry := range stored.Entries {
+		if entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 {
+			task.Batches = append(task.Batches, consensus.CommittedBatch{Index: entry.GetIndex(), Data: entry.Data})
+		}
+		task.After.Position = consensus.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+	}
+	if err := applier.RunTask(task); err != nil {
+		return nil, fmt.Errorf("replay log: %w", err)
+	}
+	return applier, nil
+}
