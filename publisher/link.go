@@ -17,30 +17,53 @@ const (
 	minConnectTimeout = 3 * time.Second
 	maxConnectTimeout = 12 * time.Second
 	minRetryDelay     = 100 * time.Millisecond
+	maxRetryDelay     = 2 * time.Second
 )
 
 type linkKey struct {
-	relayID protocol.RelayID
-	address string
+	relayID          protocol.RelayID
+	address, nodeKey string
 }
 
 // link carries all of a publisher's streams to one relay, over successive connections.
 type link struct {
 	publisher *Publisher
-	relay     *apiv1.RelayEndpoint
+	relayID   protocol.RelayID
+	endpoint  *apiv1.RelayEndpoint
 	cancel    context.CancelFunc
 	// wake holds a token while the writer has work.
 	wake chan struct{}
 
-	mutex sync.Mutex
-	feeds map[StreamID]*feed
-	// scheduled lists each feed at most once.
-	scheduled   []*feed
-	hasNewFeeds bool
+	mutex       sync.Mutex
+	streams     map[StreamID]*stream
+	isConnected bool
+	// scheduled is the queue of streams that have frames to write.
+	scheduled []*stream
 }
 
-func newLink(publisher *Publisher, relay *apiv1.RelayEndpoint, cancel context.CancelFunc) *link {
-	return &link{publisher: publisher, relay: relay, cancel: cancel, wake: make(chan struct{}, 1), feeds: map[StreamID]*feed{}}
+func (l *link) addStream(added *stream) (isConnected bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.streams[added.id] = added
+	return l.isConnected
+}
+
+func (l *link) removeStream(removed *stream) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.streams, removed.id)
+}
+
+func (l *link) findStream(id StreamID) *stream {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.streams[id]
+}
+
+func (l *link) isUnused() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.streams) == 0
 }
 
 func (l *link) wakeWriter() {
@@ -50,69 +73,64 @@ func (l *link) wakeWriter() {
 	}
 }
 
-func (l *link) addFeed(added *feed) {
+func (l *link) scheduleStream(writable *stream) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.feeds[added.stream.id], l.hasNewFeeds = added, true
+	l.scheduled = append(l.scheduled, writable)
 	l.wakeWriter()
 }
 
-func (l *link) removeFeed(removed *feed) {
+// takeScheduled returns the queue, and reuses spare for the next one.
+func (l *link) takeScheduled(spare []*stream) (scheduled []*stream) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	delete(l.feeds, removed.stream.id)
+	scheduled, l.scheduled = l.scheduled, spare[:0]
+	return scheduled
 }
 
-func (l *link) getFeed(id StreamID) *feed {
+// applyEvent drops the event if target has left this link meanwhile.
+func (l *link) applyEvent(target *stream, event func(now time.Time)) {
+	target.applyEvent(func(now time.Time) {
+		if target.links[l.relayID] == l {
+			event(now)
+		}
+	})
+}
+
+func (l *link) setConnected(isConnected bool) {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.feeds[id]
+	l.isConnected, l.scheduled = isConnected, nil
+	streams := slices.Collect(maps.Values(l.streams))
+	l.mutex.Unlock()
+	for _, stream := range streams {
+		l.applyEvent(stream, func(now time.Time) {
+			if isConnected {
+				stream.core.HandleConnect(now, l.relayID)
+			} else {
+				stream.core.HandleDisconnect(now, l.relayID)
+			}
+		})
+	}
 }
-
-func (l *link) listFeeds() []*feed {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return slices.Collect(maps.Values(l.feeds))
-}
-
-func (l *link) scheduleFeed(ready *feed) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.scheduled = append(l.scheduled, ready)
-	l.wakeWriter()
-}
-
-// takeWork returns the scheduled feeds, and reuses spare for later ones.
-func (l *link) takeWork(spare []*feed) (scheduled []*feed, hasNewFeeds bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	scheduled, hasNewFeeds = l.scheduled, l.hasNewFeeds
-	l.scheduled, l.hasNewFeeds = spare[:0], false
-	return scheduled, hasNewFeeds
-}
-
-func (l *link) getMaxRetryDelay() time.Duration { return max(l.publisher.epochLength/120, time.Second) }
 
 func (l *link) maintainConnection(ctx context.Context) {
 	config := &l.publisher.config
 	for attempt := 0; ; attempt++ {
 		dialContext, cancel := context.WithTimeout(ctx, retry.GetDelay(attempt, minConnectTimeout, maxConnectTimeout))
-		connection, err := relayclient.Dial(dialContext, config.Dial, l.relay, l.publisher.certificate)
+		connection, err := relayclient.Dial(dialContext, config.Dial, l.endpoint, l.publisher.certificate)
 		cancel()
 		if err == nil {
 			connectedAt := time.Now()
-			err = runSession(ctx, l, connection)
-			if time.Since(connectedAt) > l.getMaxRetryDelay() {
+			l.setConnected(true)
+			if err = runSession(ctx, l, connection); time.Since(connectedAt) > maxRetryDelay {
 				attempt = 0
 			}
 		}
-		for _, feed := range l.listFeeds() {
-			feed.markUnreachable(true)
-		}
+		l.setConnected(false)
 		if ctx.Err() == nil {
-			config.Logger.Debug("relay link failed", "relay", l.relay.GetRelayId(), "error", err)
+			config.Logger.Debug("relay link failed", "relay", l.relayID, "error", err)
 		}
-		if retry.Sleep(ctx, retry.GetDelay(attempt, minRetryDelay, l.getMaxRetryDelay())) != nil {
+		if retry.Sleep(ctx, retry.GetDelay(attempt, minRetryDelay, maxRetryDelay)) != nil {
 			return
 		}
 	}

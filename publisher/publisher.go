@@ -1,22 +1,29 @@
-// Package publisher numbers and signs messages and sends them to every relay of their stream.
+// Package publisher sends messages to every relay of their stream, in signed and encrypted batches.
 //
-// A publisher only dials. It follows relay assignments on the ledger, keeps publishing while the ledger is down,
-// and resends retained messages to a relay that reconnects.
+// Connect opens one stream; Open publishes any number of streams over shared connections. A publisher only dials. It
+// follows relay assignments on the ledger, keeps publishing while the ledger is down, and resends recent batches to a
+// relay that reconnects. A message is confirmed once a majority of its stream's relays has acknowledged it; Flush and
+// Close return an error unless every earlier message is.
+//
+// A stream has one publisher at a time. The one that starts last takes over, and the other gets ErrSuperseded.
 package publisher
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
-	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/publishercore"
 	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/view"
 	"github.com/streamjury/streamjury/internal/wire"
@@ -25,52 +32,94 @@ import (
 // MaxPayloadSize is the largest payload in bytes.
 const MaxPayloadSize = wire.MaxPayloadSize
 
+const (
+	defaultBatchInterval = time.Millisecond
+	maxBatchInterval     = 100 * time.Millisecond
+	defaultBufferSize    = 128 << 20
+	minBufferSize        = 1 << 20
+	// runEndTimeout is how long Close waits for the slowest relay once everything is confirmed.
+	runEndTimeout = time.Second
+)
+
 type (
 	// StreamID identifies a stream on the ledger.
 	StreamID = protocol.StreamID
-	// Sequence numbers a message. It increases by 1 while a publisher runs, and jumps forward at a restart.
+	// Sequence numbers a message. It increases by 1 within a publisher's run, and jumps forward between runs.
 	Sequence = protocol.Sequence
 )
 
 var (
 	// ErrPayloadTooLarge reports a payload above MaxPayloadSize.
 	ErrPayloadTooLarge = errors.New("payload too large")
-	// ErrUnknownStream reports a stream that is closed, or that this publisher does not publish.
+	// ErrInvalidSubject reports a subject that breaks the rules of PublishWithSubject.
+	ErrInvalidSubject = wire.ErrInvalidSubject
+	// ErrUnknownStream reports a stream that is closed, or that this publisher's key does not publish.
 	ErrUnknownStream = errors.New("unknown stream")
+	// ErrSuperseded reports that another publisher has taken over the stream.
+	ErrSuperseded = publishercore.ErrSuperseded
+	// ErrUnconfirmed reports messages that subscribers may or may not receive.
+	ErrUnconfirmed = publishercore.ErrUnconfirmed
 	// ErrClosed reports use of a closed Publisher.
 	ErrClosed = errors.New("publisher closed")
 )
 
-// Config configures a Publisher. Ledger, Key and StateDirectory are required.
+// Config configures a Publisher. Ledger and Key are required.
 type Config struct {
 	Ledger *client.Client
 	// Key is the streams' publisher key.
 	Key client.PrivateKey
-	// StateDirectory keeps sequence numbers and routes across restarts. One process uses it at a time.
+	// StateDirectory lets the publisher start while the ledger is down. One process uses it at a time.
 	StateDirectory string
-	// StreamNames selects the streams to publish. Empty selects every stream of Key.
-	// Only one process may publish a stream at a time.
+	// StreamNames selects the streams to publish. Empty selects, and takes over, every stream of Key.
 	StreamNames []string
+	// BatchInterval is how long a message may wait for others to share its signature, up to 100 ms. A message on an
+	// idle stream is sent at once. The default is 1 ms.
+	BatchInterval time.Duration
+	// BufferSize bounds the bytes kept for resending, over all streams. The default is 128 MiB, the minimum 1 MiB.
+	BufferSize int64
 	// Dial opens every connection to a relay. The default is net.Dialer.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
-	// Now dates messages. The default is time.Now.
+	// Now dates messages until the ledger has stated the network's time. The default is time.Now.
 	Now func() time.Time
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
 
+func (c *Config) applyDefaults() error {
+	if c.Now == nil {
+		c.Now = time.Now
+	}
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.BatchInterval, c.BufferSize = cmp.Or(c.BatchInterval, defaultBatchInterval), cmp.Or(c.BufferSize, defaultBufferSize)
+	switch {
+	case c.Ledger == nil || c.Key.IsZero():
+		return errors.New("publisher: Config.Ledger and Config.Key are required")
+	case c.BatchInterval < 0 || c.BatchInterval > maxBatchInterval:
+		return fmt.Errorf("publisher: Config.BatchInterval is %s, expected 0 to %s", c.BatchInterval, maxBatchInterval)
+	case c.BufferSize < minBufferSize:
+		return fmt.Errorf("publisher: Config.BufferSize is %d, expected at least %d", c.BufferSize, minBufferSize)
+	}
+	return nil
+}
+
 // Publisher is safe for concurrent use.
 type Publisher struct {
 	config      Config
-	network     protocol.NetworkID
 	epochLength time.Duration
 	certificate tls.Certificate
-	sequences   *sequenceStore
+	state       *stateDirectory
+	view        *view.View
+	budget      *publishercore.Budget
 
-	// mutex guards streams and links. It is acquired before any stream's mutex, which is before any link's.
+	// mutex guards the next five fields. It is acquired before any stream's mutex, which is before any link's.
 	mutex   sync.RWMutex
 	streams map[StreamID]*stream
 	links   map[linkKey]*link
+	// scopes holds the stream that each ID first named, and keeps it after the stream is removed.
+	scopes map[StreamID]protocol.StreamScope
+	// removalError reports the first stream that left the ledger with unconfirmed messages.
+	removalError error
+	isClosed     bool
 
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -78,16 +127,11 @@ type Publisher struct {
 	close    func() error
 }
 
-// Open locks the state directory and waits, until ctx ends, for routes from its cache or from the ledger.
+// Open waits, until ctx ends, for routes from the ledger or the state directory. It connects to the relays, and takes
+// over the streams, in the background.
 func Open(ctx context.Context, config Config) (*Publisher, error) {
-	if config.Ledger == nil || config.Key.IsZero() || config.StateDirectory == "" {
-		return nil, errors.New("publisher: Config.Ledger, Config.Key and Config.StateDirectory are required")
-	}
-	if config.Now == nil {
-		config.Now = time.Now
-	}
-	if config.Logger == nil {
-		config.Logger = slog.Default()
+	if err := config.applyDefaults(); err != nil {
+		return nil, err
 	}
 	certificate, err := transport.NewCertificate(config.Key)
 	if err != nil {
@@ -97,126 +141,124 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 	if config.Ledger, err = config.Ledger.CloneWithKey(config.Key); err != nil {
 		return nil, err
 	}
-	sequences, err := openSequenceStore(config.StateDirectory, config.Now())
+	state, err := openStateDirectory(config.StateDirectory, config.Logger)
 	if err != nil {
 		config.Ledger.Close()
 		return nil, err
 	}
-	// Checkpoints announce the first sequence number, so no later run may start below it.
-	if _, err := sequences.reserveSequence(sequences.first); err != nil {
-		config.Ledger.Close()
-		return nil, errors.Join(err, sequences.lock.Unlock())
-	}
-	// A run that numbered ahead of the clock could be overlapped by the next, if that one lost the sequence file.
-	time.Sleep(time.Duration(min(int64(sequences.first)-config.Now().UnixMicro(), reservationSize)) * time.Microsecond)
 	p := &Publisher{
-		config: config, network: config.Ledger.NetworkID(), certificate: certificate, sequences: sequences,
+		config: config, certificate: certificate, state: state, budget: publishercore.NewBudget(config.BufferSize),
 		epochLength: protocol.GetEpochLength(config.Ledger.Genesis().GetParameters()),
-		streams:     map[StreamID]*stream{}, links: map[linkKey]*link{},
+		streams:     map[StreamID]*stream{}, links: map[linkKey]*link{}, scopes: map[StreamID]protocol.StreamScope{},
+		view: view.New(view.Config{
+			Client: config.Ledger, Filter: view.NewPublisherFilter(config.Key.Public()), CachePath: state.routeCachePath, Logger: config.Logger,
+		}),
 	}
 	p.lifetime, p.cancel = context.WithCancel(context.Background())
-	p.close = sync.OnceValue(p.stopAndSave)
-	routes := view.New(view.Config{
-		Client: config.Ledger, Filter: view.NewPublisherFilter(config.Key.Public()),
-		CachePath: filepath.Join(config.StateDirectory, "routes"), Logger: config.Logger,
-	})
+	p.close = sync.OnceValue(p.endStreams)
 	p.tasks.Go(func() {
-		if err := routes.Run(p.lifetime); err != nil {
+		if err := p.view.Run(p.lifetime); err != nil {
 			config.Logger.Error("route updates stopped", "error", err)
 		}
 	})
-	snapshot, err := p.waitForRoutes(ctx, routes)
+	p.tasks.Go(func() { state.saveReservations(p.lifetime) })
+	snapshot, err := p.waitForRoutes(ctx)
 	if err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
 	p.applyRoutes(snapshot, nil)
-	p.tasks.Go(func() { p.followRoutes(routes, snapshot) })
-	p.tasks.Go(p.sendHeartbeats)
+	p.tasks.Go(func() { p.followRoutes(snapshot) })
 	p.tasks.Go(p.reportRates)
 	return p, nil
 }
 
 // FindStream returns the ID of the published stream called name.
 func (p *Publisher) FindStream(name string) (StreamID, error) {
-	var ids []StreamID
-	for _, stream := range p.listStreams() {
-		if stream.name == name {
-			ids = append(ids, stream.id)
-		}
+	streams := slices.DeleteFunc(p.listStreams(), func(stream *stream) bool { return stream.name != name })
+	if len(streams) != 1 {
+		return 0, fmt.Errorf("%w: key %s publishes %d open streams called %q, expected 1", ErrUnknownStream, p.config.Key.Public(), len(streams), name)
 	}
-	if len(ids) != 1 {
-		return 0, fmt.Errorf("%w: key %s publishes %d open streams called %q, expected 1", ErrUnknownStream, p.config.Key.Public(), len(ids), name)
-	}
-	return ids[0], nil
+	return streams[0].id, nil
 }
 
-// Publish signs a copy of payload and queues it for every relay of the stream. It blocks only while the stream's
-// retention buffer is full of messages that have yet to be sent to most of its connected relays.
+// Publish is PublishWithSubject for a message without a subject.
 func (p *Publisher) Publish(ctx context.Context, id StreamID, payload []byte) (Sequence, error) {
+	return p.PublishWithSubject(ctx, id, "", payload)
+}
+
+// PublishWithSubject queues a copy of payload for every relay of the stream. Subscribers can filter by subject, which
+// is empty or has tokens separated by dots, such as "eq.AAPL": at most 255 bytes, without white space, '*' or '>'.
+//
+// It waits, until ctx ends, while the stream has not yet reached its relays and under backpressure. After an error the
+// message is not sent.
+func (p *Publisher) PublishWithSubject(ctx context.Context, id StreamID, subject string, payload []byte) (Sequence, error) {
 	if len(payload) > MaxPayloadSize {
 		return 0, fmt.Errorf("%w: %d bytes, limit is %d", ErrPayloadTooLarge, len(payload), MaxPayloadSize)
+	}
+	if err := wire.ValidateSubject(subject); err != nil {
+		return 0, err
 	}
 	p.mutex.RLock()
 	stream := p.streams[id]
 	p.mutex.RUnlock()
 	if stream == nil {
-		return 0, fmt.Errorf("%w: key %s does not publish an open stream %d", ErrUnknownStream, p.config.Key.Public(), id)
+		return 0, p.newUnknownStreamError(id)
 	}
-	return stream.publishMessage(ctx, payload)
+	return stream.publishMessage(ctx, subject, payload)
 }
 
-// Flush waits until every reachable relay, and at least one, has confirmed each message published before the call.
+func (p *Publisher) newUnknownStreamError(id StreamID) error {
+	return fmt.Errorf("%w: stream %d is not open, or its publisher key is not %s", ErrUnknownStream, id, p.config.Key.Public())
+}
+
+// Flush waits, until ctx ends, for every message published before the call to be confirmed. Its error matches
+// ErrUnconfirmed. Once a message can no longer be confirmed, every later Flush of this Publisher fails.
 func (p *Publisher) Flush(ctx context.Context) error {
 	streams := p.listStreams()
 	heads := make([]Sequence, len(streams))
 	for index, stream := range streams {
-		heads[index] = stream.requestConfirmation()
+		stream.applyEvent(func(now time.Time) { heads[index] = stream.core.RequestConfirmation(now) })
 	}
+	var firstError error
 	for index, stream := range streams {
-		if err := stream.waitForConfirmation(ctx, heads[index]); err != nil {
-			return fmt.Errorf("flush stream %q: %w", stream.name, err)
-		}
+		firstError = cmp.Or(firstError, stream.waitForConfirmation(ctx, heads[index]))
 	}
-	return nil
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return cmp.Or(firstError, p.removalError)
 }
 
-// Close disconnects and saves the sequence numbers. Call Flush first, or the last messages may reach no relay.
+// Close tells subscribers where each stream's run ends, so that the next publisher continues without a gap. It waits up
+// to 5 s for confirmation, and fails as Flush does. Call Flush first to wait longer.
 func (p *Publisher) Close() error { return p.close() }
 
-func (p *Publisher) stopAndSave() error {
+func (p *Publisher) endStreams() error {
+	p.mutex.Lock()
+	p.isClosed = true
+	p.mutex.Unlock()
+	streams := p.listStreams()
+	for _, stream := range streams {
+		stream.applyEvent(func(now time.Time) { stream.core.End(now, ErrClosed) })
+	}
+	ctx, cancel := context.WithTimeout(p.lifetime, publishercore.ProgressTimeout)
+	defer cancel()
+	err := p.Flush(ctx)
+	ctx, cancel = context.WithTimeout(ctx, runEndTimeout)
+	defer cancel()
+	for _, stream := range streams {
+		// A relay that misses the end costs subscribers at most the report of a possible gap.
+		_ = stream.waitUntil(ctx, func(time.Time) bool { return stream.core.HasEnded() })
+		stream.stopPublishing(ErrClosed)
+	}
 	p.cancel()
 	p.tasks.Wait()
 	p.config.Ledger.Close()
-	heads := map[StreamID]Sequence{}
-	for _, stream := range p.listStreams() {
-		heads[stream.id] = stream.stopPublishing(ErrClosed)
-	}
-	return p.sequences.saveAndClose(heads)
+	p.state.close()
+	return err
 }
 
 func (p *Publisher) listStreams() []*stream {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	streams := make([]*stream, 0, len(p.streams))
-	for _, stream := range p.streams {
-		streams = append(streams, stream)
-	}
-	return streams
-}
-
-// sendHeartbeats lets subscribers tell an idle stream from a silent relay.
-func (p *Publisher) sendHeartbeats() {
-	interval := wire.GetHeartbeatInterval(p.epochLength)
-	ticker := time.NewTicker(interval / 8)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-p.lifetime.Done():
-			return
-		case <-ticker.C:
-		}
-		for _, stream := range p.listStreams() {
-			stream.maintainStream(interval)
-		}
-	}
+	return slices.Collect(maps.Values(p.streams))
 }

@@ -2,23 +2,29 @@ package publisher
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/payloadkey"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/publishercore"
 	"github.com/streamjury/streamjury/internal/view"
+	"github.com/streamjury/streamjury/internal/wire"
 )
 
 // waitForRoutes returns the first snapshot that has every stream of Config.StreamNames. A cache or a lagging
 // follower may lack a new stream, so only a linearizable query can show that a stream does not exist.
-func (p *Publisher) waitForRoutes(ctx context.Context, routes *view.View) (*view.Snapshot, error) {
+func (p *Publisher) waitForRoutes(ctx context.Context) (*view.Snapshot, error) {
 	verified := map[string]bool{}
-	for snapshot := range routes.Follow(ctx) {
-		if snapshot.Version == 0 {
-			continue
-		}
+	p.waitForNetworkTime(ctx)
+	for snapshot := range p.view.Follow(ctx) {
 		present := map[string]bool{}
 		for _, route := range snapshot.Routes {
 			present[route.GetName()] = true
@@ -34,7 +40,7 @@ func (p *Publisher) waitForRoutes(ctx context.Context, routes *view.View) (*view
 			verified[name] = true
 		}
 	}
-	return nil, fmt.Errorf("no routes in %s and none from the ledger: %w", p.config.StateDirectory, ctx.Err())
+	return nil, fmt.Errorf("no routes from the ledger, and none in the state directory: %w", ctx.Err())
 }
 
 func (p *Publisher) checkStreamExists(ctx context.Context, name string) error {
@@ -52,8 +58,8 @@ func (p *Publisher) checkStreamExists(ctx context.Context, name string) error {
 	return fmt.Errorf("%w: key %s publishes no open stream called %q", ErrUnknownStream, p.config.Key.Public(), name)
 }
 
-func (p *Publisher) followRoutes(routes *view.View, previous *view.Snapshot) {
-	for snapshot := range routes.Follow(p.lifetime) {
+func (p *Publisher) followRoutes(previous *view.Snapshot) {
+	for snapshot := range p.view.Follow(p.lifetime) {
 		p.applyRoutes(snapshot, previous)
 		previous = snapshot
 	}
@@ -70,44 +76,92 @@ func (p *Publisher) applyRoutes(snapshot, previous *view.Snapshot) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, route := range changed {
-		if len(selected) > 0 && !selected[route.GetName()] {
-			continue
-		}
-		id := StreamID(route.GetStreamId())
-		if p.streams[id] == nil {
-			p.streams[id] = newStream(p, id, route.GetName())
-		}
-		var links []*link
-		for _, relay := range route.GetRelays() {
-			if relay.GetRelayId() != 0 {
-				links = append(links, p.getLinkLocked(relay))
-			}
-		}
-		p.streams[id].setLinks(links)
+	if p.isClosed {
+		return
 	}
 	for _, id := range removed {
-		if stream := p.streams[id]; stream != nil {
-			stream.setLinks(nil)
-			stream.stopPublishing(fmt.Errorf("%w: stream %d was closed", ErrUnknownStream, id))
-			delete(p.streams, id)
+		p.removeStreamLocked(id)
+	}
+	for _, route := range changed {
+		id := StreamID(route.GetStreamId())
+		scope := protocol.NewStreamScope(p.config.Ledger.NetworkID(), protocol.SponsorID(route.GetSponsorId()), id, route.GetName())
+		if first, isKnown := p.scopes[id]; isKnown && first != scope {
+			// The caller may still publish the first stream's messages under this ID.
+			p.config.Logger.Error("a restored ledger reuses a stream ID; restart the publisher to publish the new stream", "stream_id", id, "stream", route.GetName())
+			p.removeStreamLocked(id)
+		} else if len(selected) == 0 || selected[route.GetName()] {
+			p.scopes[id] = scope
+			p.applyRouteLocked(id, route)
 		}
 	}
 	for key, link := range p.links {
-		if len(link.listFeeds()) == 0 {
+		if link.isUnused() {
 			link.cancel()
 			delete(p.links, key)
 		}
 	}
 }
 
-func (p *Publisher) getLinkLocked(relay *apiv1.RelayEndpoint) *link {
-	key := linkKey{relayID: protocol.RelayID(relay.GetRelayId()), address: relay.GetAddress()}
+func (p *Publisher) applyRouteLocked(id StreamID, route *apiv1.StreamRoute) {
+	secret, err := p.deriveSecret(route)
+	if err != nil {
+		p.config.Logger.Error("the sponsor's service key is unusable, so the stream cannot be published", "stream", route.GetName(), "error", err)
+		p.removeStreamLocked(id)
+		return
+	}
+	links := map[protocol.RelayID]*link{}
+	for _, endpoint := range route.GetRelays() {
+		if endpoint.GetRelayId() != 0 {
+			links[protocol.RelayID(endpoint.GetRelayId())] = p.getLinkLocked(endpoint)
+		}
+	}
+	if p.streams[id] == nil {
+		p.streams[id] = p.newStreamLocked(id, route)
+	}
+	p.streams[id].setRoute(publishercore.Route{Relays: slices.Sorted(maps.Keys(links)), Secret: secret, DeclaredRate: route.GetDeclaredMessagesPerS()}, links)
+}
+
+func (p *Publisher) deriveSecret(route *apiv1.StreamRoute) (payloadkey.Secret, error) {
+	serviceKey, err := identity.NewPublicKey(route.GetServiceKey())
+	if err != nil {
+		return payloadkey.Secret{}, err
+	}
+	return payloadkey.NewPublisherSecret(p.config.Key, serviceKey)
+}
+
+func (p *Publisher) newStreamLocked(id StreamID, route *apiv1.StreamRoute) *stream {
+	previousKey, _ := identity.NewPublicKey(route.GetPreviousPublisherKey()) // Zero when the key was never replaced.
+	var runID [8]byte
+	_, _ = rand.Read(runID[:]) // crypto/rand.Read never returns an error.
+	created := &stream{publisher: p, id: id, name: route.GetName()}
+	created.core = publishercore.NewStream(time.Now(), publishercore.Config{
+		Key: p.config.Key, PreviousKey: previousKey, Network: p.config.Ledger.NetworkID(), Scope: p.scopes[id], Stream: id,
+		RunID: max(1, wire.RunID(binary.BigEndian.Uint64(runID[:]))), MinGeneration: p.getMinGeneration(),
+		EpochLength: p.epochLength, BatchInterval: p.config.BatchInterval, Budget: p.budget, GetNetworkTime: p.getNetworkTime,
+	}, publishercore.Route{})
+	created.applyEvent(func(time.Time) { created.timer = time.AfterFunc(0, created.handleTimer) })
+	return created
+}
+
+func (p *Publisher) removeStreamLocked(id StreamID) {
+	removed := p.streams[id]
+	if removed == nil {
+		return
+	}
+	delete(p.streams, id)
+	head := removed.stopPublishing(p.newUnknownStreamError(id))
+	if p.removalError == nil {
+		p.removalError = removed.waitForConfirmation(p.lifetime, head) // A stopped stream answers at once.
+	}
+}
+
+func (p *Publisher) getLinkLocked(endpoint *apiv1.RelayEndpoint) *link {
+	key := linkKey{relayID: protocol.RelayID(endpoint.GetRelayId()), address: endpoint.GetAddress(), nodeKey: string(endpoint.GetNodeKey())}
 	if p.links[key] == nil {
 		ctx, cancel := context.WithCancel(p.lifetime)
-		link := newLink(p, relay, cancel)
-		p.links[key] = link
-		p.tasks.Go(func() { link.maintainConnection(ctx) })
+		created := &link{publisher: p, relayID: key.relayID, endpoint: endpoint, cancel: cancel, wake: make(chan struct{}, 1), streams: map[StreamID]*stream{}}
+		p.links[key] = created
+		p.tasks.Go(func() { created.maintainConnection(ctx) })
 	}
 	return p.links[key]
 }

@@ -2,157 +2,133 @@ package publisher
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"os"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/publishercore"
 	"github.com/streamjury/streamjury/internal/relayclient"
-	"github.com/streamjury/streamjury/internal/retry"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
-const (
-	// maxWriteSize bounds the frames that one write coalesces.
-	maxWriteSize = 64 << 10
-	// pongTimeout is how long a relay may take to answer a Ping.
-	pongTimeout = 5 * time.Second
-	// firstAttachDelay is the wait before a stream that the relay did not resume is attached again.
-	firstAttachDelay = 250 * time.Millisecond
-	// A feed that attachAttemptLimit attempts have not attached no longer delays a Flush.
-	attachAttemptLimit = 4
-)
+// maxWriteSize is the size at which the writer stops collecting frames for one write.
+const maxWriteSize = 64 << 10
 
 // session is one connection of a link.
 type session struct {
 	link       *link
 	connection *relayclient.Connection
+	needsPing  atomic.Bool
 
-	// mutex guards the following fields.
-	mutex sync.Mutex
-	// confirmations holds, for each feed, the head that the Pong with the given nonce confirms.
-	confirmations map[*feed]confirmation
-	lastNonce     uint64
-	isPingPending bool
-}
-
-type confirmation struct {
-	nonce uint64
-	head  Sequence
+	mutex    sync.Mutex
+	liveness publishercore.Liveness
 }
 
 func runSession(ctx context.Context, link *link, connection *relayclient.Connection) error {
-	s := &session{link: link, connection: connection, confirmations: map[*feed]confirmation{}}
+	s := &session{link: link, connection: connection}
 	group, ctx := errgroup.WithContext(ctx)
 	defer connection.Close()
 	defer context.AfterFunc(ctx, connection.Close)()
 	group.Go(s.readFrames)
 	group.Go(func() error { return s.writeFrames(ctx) })
+	group.Go(func() error { return s.watchLiveness(ctx) })
 	return group.Wait()
 }
 
+func (s *session) watchLiveness(ctx context.Context) error {
+	for ticks := time.Tick(publishercore.LivenessInterval); ; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-ticks:
+		}
+		s.mutex.Lock()
+		needsPing, err := s.liveness.Check(time.Now())
+		s.mutex.Unlock()
+		if err != nil {
+			return err
+		}
+		if needsPing {
+			s.needsPing.Store(true)
+			s.link.wakeWriter()
+		}
+	}
+}
+
+// writeFrames gives each scheduled stream one turn in each round.
 func (s *session) writeFrames(ctx context.Context) error {
-	attachTimer := time.NewTimer(0)
-	defer attachTimer.Stop()
 	var (
-		buffer        []byte
-		feeds         []*feed
-		attachAttempt int
+		buffer  []byte
+		streams []*stream
+		attach  apiv1.Attach
 	)
 	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-attachTimer.C:
-			streamCount, err := s.attachStreams(attachAttempt >= attachAttemptLimit)
-			if err != nil {
-				return err
-			}
-			if streamCount > 0 {
-				attachTimer.Reset(retry.GetDelay(attachAttempt, firstAttachDelay, s.link.getMaxRetryDelay()))
-				attachAttempt++
-			}
-			continue
 		case <-s.link.wake:
 		}
-		var hasNewFeeds bool
-		if feeds, hasNewFeeds = s.link.takeWork(feeds); hasNewFeeds {
-			attachAttempt = 0
-			attachTimer.Reset(0)
-		}
-		if buffer = s.collectFrames(buffer[:0], feeds); len(buffer) > 0 {
-			if err := s.connection.WriteFrames(buffer); err != nil {
-				return err
+		streams = s.link.takeScheduled(streams)
+		for _, stream := range streams {
+			var requests publishercore.Requests
+			s.link.applyEvent(stream, func(now time.Time) { buffer, requests = stream.core.AppendFrames(now, s.link.relayID, buffer) })
+			if requests.Attach {
+				attach.StreamIds = append(attach.StreamIds, uint32(stream.id))
+			}
+			if requests.Ping {
+				s.needsPing.Store(true)
+			}
+			if len(buffer) >= maxWriteSize || len(attach.StreamIds) == wire.MaxStreamsPerAttach {
+				if err := s.flushBuffer(&buffer, &attach); err != nil {
+					return err
+				}
 			}
 		}
+		if err := s.flushBuffer(&buffer, &attach); err != nil {
+			return err
+		}
 	}
 }
 
-// attachStreams sends Attach for each stream that the relay has not resumed, and returns their count.
-func (s *session) attachStreams(isOverdue bool) (int, error) {
-	var ids []uint32
-	for _, feed := range s.link.listFeeds() {
-		if isOverdue {
-			feed.markUnreachable(false)
-		}
-		if !feed.isAttached() {
-			ids = append(ids, uint32(feed.stream.id))
-		}
+// flushBuffer writes and empties buffer and attach.
+func (s *session) flushBuffer(buffer *[]byte, attach *apiv1.Attach) error {
+	frames := *buffer
+	if len(attach.StreamIds) > 0 {
+		frames = append(frames, wire.EncodeControl(wire.TypeAttach, attach)...)
 	}
-	for chunk := range slices.Chunk(ids, wire.MaxStreamsPerAttach) {
-		if err := s.connection.WriteControl(wire.TypeAttach, &apiv1.Attach{StreamIds: chunk}); err != nil {
-			return 0, err
-		}
+	if s.needsPing.Swap(false) {
+		frames = append(frames, wire.EncodeControl(wire.TypePing, new(apiv1.Ping))...)
 	}
-	return len(ids), nil
-}
-
-// collectFrames appends the feeds' frames, then a Ping when a Flush waits for any of them.
-func (s *session) collectFrames(buffer []byte, feeds []*feed) []byte {
-	var needsPing bool
-	for _, feed := range feeds {
-		var head Sequence
-		if buffer, head = feed.appendFrames(buffer); head != 0 {
-			s.mutex.Lock()
-			s.confirmations[feed], needsPing = confirmation{nonce: s.lastNonce + 1, head: head}, true
-			s.mutex.Unlock()
-		}
-	}
-	if !needsPing {
-		return buffer
+	if *buffer, attach.StreamIds = frames[:0], nil; len(frames) == 0 {
+		return nil
 	}
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.lastNonce++
-	s.expectPongLocked()
-	return append(buffer, wire.EncodeControl(wire.TypePing, &apiv1.Ping{Nonce: s.lastNonce})...)
-}
-
-func (s *session) expectPongLocked() {
-	if !s.isPingPending {
-		s.isPingPending = true
-		s.connection.SetReadDeadline(time.Now().Add(pongTimeout))
-	}
+	s.liveness.RecordWrite(time.Now())
+	s.mutex.Unlock()
+	return s.connection.WriteFrames(frames)
 }
 
 func (s *session) readFrames() error {
-	idleTimeout := wire.GetHeartbeatInterval(s.link.publisher.epochLength)
 	for {
-		s.mutex.Lock()
-		if !s.isPingPending {
-			s.connection.SetReadDeadline(time.Now().Add(retry.AddJitter(idleTimeout)))
-		}
-		s.mutex.Unlock()
 		frame, err := s.connection.ReadFrame()
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			err = s.handleSilence()
-		} else if err == nil {
-			err = s.handleFrame(frame)
+		if err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		s.liveness.RecordRead()
+		s.mutex.Unlock()
+		switch frame.Type() {
+		case wire.TypeAck:
+			err = s.handleAck(frame)
+		case wire.TypePing:
+			err = s.connection.AnswerPing(frame)
+		case wire.TypePong:
+		default:
+			err = fmt.Errorf("%w: unexpected type %d on a publisher link", wire.ErrMalformedFrame, frame.Type())
 		}
 		if err != nil {
 			return err
@@ -160,61 +136,21 @@ func (s *session) readFrames() error {
 	}
 }
 
-func (s *session) handleSilence() error {
-	s.mutex.Lock()
-	wasPending := s.isPingPending
-	s.expectPongLocked()
-	s.mutex.Unlock()
-	if wasPending {
-		return fmt.Errorf("relay did not answer a ping within %s", pongTimeout)
+func (s *session) handleAck(frame wire.Frame) error {
+	var ack apiv1.Ack
+	if err := frame.DecodeControl(&ack); err != nil {
+		return err
 	}
-	return s.connection.WriteControl(wire.TypePing, &apiv1.Ping{})
-}
-
-func (s *session) handleFrame(frame wire.Frame) error {
-	switch frame.Type() {
-	case wire.TypeResume:
-		var resume apiv1.Resume
-		if err := frame.DecodeControl(&resume); err != nil {
-			return err
+	for _, state := range ack.GetStreams() {
+		stream := s.link.findStream(StreamID(state.GetStreamId()))
+		if stream == nil {
+			continue
 		}
-		if len(resume.GetStreamIds()) != len(resume.GetHeads()) {
-			return fmt.Errorf("%w: Resume has %d streams and %d heads", wire.ErrMalformedFrame, len(resume.GetStreamIds()), len(resume.GetHeads()))
-		}
-		for index, id := range resume.GetStreamIds() {
-			if feed := s.link.getFeed(StreamID(id)); feed != nil {
-				feed.attachAt(Sequence(resume.GetHeads()[index]))
+		s.link.applyEvent(stream, func(now time.Time) {
+			if err := stream.core.HandleAck(now, s.link.relayID, state); err != nil {
+				s.link.publisher.config.Logger.Debug("stream is not attached", "stream", stream.name, "relay", s.link.relayID, "error", err)
 			}
-		}
-		return nil
-	case wire.TypePing:
-		return s.connection.AnswerPing(frame)
-	case wire.TypePong:
-		var pong apiv1.Pong
-		if err := frame.DecodeControl(&pong); err != nil {
-			return err
-		}
-		s.confirmFeeds(pong.GetNonce())
-		return nil
-	default:
-		return fmt.Errorf("%w: unexpected type %d on a publisher link", wire.ErrMalformedFrame, frame.Type())
+		})
 	}
-}
-
-func (s *session) confirmFeeds(nonce uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	pendingCount := len(s.confirmations)
-	for feed, pending := range s.confirmations {
-		if pending.nonce <= nonce {
-			feed.confirmThrough(pending.head)
-			delete(s.confirmations, feed)
-		}
-	}
-	// A Pong that confirms nothing does not extend the deadline of an outstanding confirmation.
-	if len(s.confirmations) == 0 {
-		s.isPingPending = false
-	} else if len(s.confirmations) < pendingCount {
-		s.connection.SetReadDeadline(time.Now().Add(pongTimeout))
-	}
+	return nil
 }

@@ -1,0 +1,96 @@
+package publishercore
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+// confirmation tracks which of this publisher's messages a majority of the relays has acknowledged.
+type confirmation struct {
+	// published is the last message that Publish accepted, and requested the last that a flush waits for.
+	published, requested protocol.Sequence
+	// Every message through confirmed was acknowledged by a majority or, from firstDiscarded on, maybe discarded.
+	confirmed, firstDiscarded protocol.Sequence
+	// received is the last message that any relay has acknowledged.
+	received protocol.Sequence
+	// progressAt is when confirmed last advanced, or was last equal to published.
+	progressAt time.Time
+	hasWarned  bool
+	heads      []protocol.Sequence
+}
+
+func (c *confirmation) isPending() bool { return c.confirmed < c.published }
+
+func (c *confirmation) isStalled(now time.Time) bool {
+	return c.isPending() && now.Sub(c.progressAt) >= ProgressTimeout
+}
+
+func (c *confirmation) recordMessage(now time.Time, sequence protocol.Sequence) {
+	if !c.isPending() {
+		c.progressAt = now
+	}
+	c.published = sequence
+}
+
+func (s *Stream) getMajority() int { return len(s.feeds)/2 + 1 }
+
+func (s *Stream) updateConfirmation(now time.Time) {
+	c := &s.confirmation
+	s.hasBackpressure = s.countFeeds(func(feed *feed) bool { return feed.isAttached() && feed.hasBackpressure }) > 0
+	for s.phase != phaseStopped {
+		c.heads = c.heads[:0]
+		for _, feed := range s.feeds {
+			c.received = max(c.received, feed.acknowledged)
+			// A relay counts only once the others have confirmed the messages of this publisher that it lacks.
+			if feed.gapEnd <= c.confirmed || wire.GetGeneration(feed.gapEnd) < s.election.claimed {
+				c.heads = append(c.heads, feed.acknowledged)
+			}
+		}
+		slices.Sort(c.heads)
+		index := len(c.heads) - s.getMajority()
+		if index < 0 || c.heads[index] <= c.confirmed {
+			return
+		}
+		c.confirmed, c.progressAt = c.heads[index], now
+	}
+}
+
+// RequestConfirmation sends the open batch, asks the relays to acknowledge at once, and returns the last message
+// published, or 0.
+func (s *Stream) RequestConfirmation(now time.Time) protocol.Sequence {
+	s.sealBatch(now)
+	s.confirmation.requested = s.confirmation.published
+	for _, feed := range s.feeds {
+		s.scheduleFeed(feed)
+	}
+	return s.confirmation.published
+}
+
+// CheckConfirmation returns nil when a majority has acknowledged every message through sequence. Otherwise the error
+// matches ErrUnconfirmed, and isFinal tells whether waiting cannot change it.
+func (s *Stream) CheckConfirmation(sequence protocol.Sequence) (isFinal bool, err error) {
+	switch c := &s.confirmation; {
+	case c.firstDiscarded != 0 && c.firstDiscarded <= sequence:
+		return true, fmt.Errorf("%w: the buffer overflowed while only a minority of relays acknowledged, from sequence %d", ErrUnconfirmed, c.firstDiscarded)
+	case sequence <= c.confirmed:
+		return true, nil
+	case s.phase == phaseStopped:
+		return true, fmt.Errorf("%w: %w", ErrUnconfirmed, s.stopCause)
+	default:
+		return false, fmt.Errorf("%w: %d of %d relays have acknowledged sequence %d, and %d must", ErrUnconfirmed,
+			s.countFeeds(func(feed *feed) bool { return feed.acknowledged >= sequence }), len(s.feeds), sequence, s.getMajority())
+	}
+}
+
+// warnOfStall warns once for each period in which calls wait for relays.
+func (s *Stream) warnOfStall(now time.Time) {
+	isStalled := s.confirmation.isStalled(now) || (s.phase < phaseRunning && now.Sub(s.election.startedAt) >= ProgressTimeout)
+	if isStalled && !s.confirmation.hasWarned {
+		s.addWarning("no majority has answered for %s: %d of %d relays are attached", ProgressTimeout, s.countFeeds((*feed).isAttached), len(s.feeds))
+	}
+	s.confirmation.hasWarned = isStalled
+}

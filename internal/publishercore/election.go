@@ -1,0 +1,146 @@
+package publishercore
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+const (
+	// minorityTimeout is how long a start waits for the remaining relays, if a majority has answered.
+	minorityTimeout = 500 * time.Millisecond
+	// maxClaimCount ends a contest between publishers that start at the same moment.
+	maxClaimCount = 3
+)
+
+type phase uint8
+
+const (
+	// phaseReading collects the relays' proofs of earlier runs.
+	phaseReading phase = iota
+	// phaseClaiming waits until a majority follows this run, so that no other run can use its sequence numbers.
+	phaseClaiming
+	phaseRunning
+	phaseEnding
+	phaseStopped
+)
+
+// election is what a publisher knows of other runs. It rests on signed proofs only, so a relay can hide a run but
+// cannot invent one.
+type election struct {
+	verifier  *wire.Verifier
+	startedAt time.Time
+	// lastProof has been verified; most relays show the same one.
+	lastProof wire.HeadProof
+	// latest is the last frame of any other run, and head the last message.
+	latest wire.Header
+	head   wire.Position
+
+	claimCount int
+	// claimed is the generation of the last claim. isCertain means that it named the exact end of the run before.
+	claimed   wire.Generation
+	isCertain bool
+}
+
+// handleProof records which run a relay follows.
+func (s *Stream) handleProof(now time.Time, feed *feed, proof wire.HeadProof) error {
+	e := &s.election
+	header, err := proof.DecodeHeader()
+	if err != nil {
+		return err
+	}
+	generation := header.GetRun().Generation
+	if header.RunID == s.config.RunID {
+		// A forgery gains nothing here, because a relay can acknowledge what it discards anyway.
+		feed.followsRun, feed.hasRunEnd = generation >= e.claimed, header.Type == wire.TypeRunEnd
+		return nil
+	}
+	feed.followsRun = false
+	if !bytes.Equal(proof, e.lastProof) {
+		if _, err := e.verifier.VerifyProof(proof); err != nil {
+			return err
+		}
+		if limit := wire.GetMaxGeneration(s.config.GetNetworkTime()); generation > limit {
+			return fmt.Errorf("%w: generation is %d, limit is %d", wire.ErrMalformedFrame, generation, limit)
+		}
+		e.lastProof = proof
+	}
+	feed.hasShownRun = true
+	isNewHead := header.GetHead().Sequence > e.head.Sequence
+	if isNewHead {
+		e.head = header.GetHead()
+	}
+	if header.IsAfter(e.latest) {
+		e.latest = header
+	}
+	switch {
+	case s.phase == phaseReading:
+	case generation >= s.getGeneration() && s.phase == phaseClaiming && e.claimCount < maxClaimCount:
+		s.claimRun(now)
+	case generation >= s.getGeneration():
+		s.Stop(fmt.Errorf("%w: relay %d follows generation %d, and this publisher has %d", ErrSuperseded, feed.relay, generation, s.getGeneration()))
+		s.addWarning("%w", s.stopCause)
+	case isNewHead && e.isCertain && s.phase != phaseEnding:
+		// The claim named the wrong end. A new run tells subscribers of the possible gap.
+		e.isCertain = false
+		s.startNextRun(now, true)
+	}
+	return nil
+}
+
+func (s *Stream) getGeneration() wire.Generation { return s.signer.GetNextHeader().GetRun().Generation }
+
+// advanceElection starts without a majority after ProgressTimeout, so that a stream flows through any relay that is
+// reachable. Nothing is confirmed then.
+func (s *Stream) advanceElection(now time.Time) {
+	elapsed := now.Sub(s.election.startedAt)
+	requiredCount := s.getMajority()
+	if elapsed >= ProgressTimeout {
+		requiredCount = 1
+	}
+	switch s.phase {
+	case phaseReading:
+		pendingCount := s.countFeeds(func(feed *feed) bool { return feed.state == feedConnecting || feed.state == feedAttaching })
+		if s.countFeeds((*feed).isAttached) >= requiredCount && (pendingCount == 0 || elapsed >= minorityTimeout) {
+			s.claimRun(now)
+		}
+	case phaseClaiming:
+		if s.countFeeds(func(feed *feed) bool { return feed.followsRun }) >= requiredCount {
+			s.phase = phaseRunning
+			// From here on the verifier refuses higher generations under the replaced key.
+			_, _ = s.election.verifier.VerifyFrame(s.getStatement())
+		}
+	}
+}
+
+func (s *Stream) claimRun(now time.Time) {
+	e := &s.election
+	e.claimCount++
+	e.claimed = max(s.config.MinGeneration, wire.MinGeneration, e.latest.GetRun().Generation+1)
+	// A relay without a proof may have restarted and forgotten a later run, so it does not count.
+	e.isCertain = e.latest.Type == wire.TypeRunEnd && !e.latest.IsPreviousUncertain && e.latest.GetHead() == e.head &&
+		s.countFeeds(func(feed *feed) bool { return feed.hasShownRun }) >= s.getMajority()
+	for _, feed := range s.feeds {
+		feed.followsRun = false
+	}
+	s.phase = phaseClaiming
+	s.startRun(now, e.claimed, e.head, !e.isCertain)
+}
+
+// startNextRun continues the stream in the next generation, without a claim.
+func (s *Stream) startNextRun(now time.Time, isPreviousUncertain bool) {
+	s.sealBatch(now)
+	next := s.signer.GetNextHeader()
+	s.startRun(now, s.getGeneration()+1, next.Previous, next.IsPreviousUncertain || isPreviousUncertain)
+}
+
+func (s *Stream) startRun(now time.Time, generation wire.Generation, previous wire.Position, isPreviousUncertain bool) {
+	s.signer = wire.NewSigner(wire.SignerConfig{
+		Key: s.config.Key, Network: s.config.Network, Scope: s.config.Scope, Stream: s.config.Stream,
+		Run: wire.Run{Generation: generation, ID: s.config.RunID}, Previous: previous, IsPreviousUncertain: isPreviousUncertain,
+	})
+	s.actions.StartedGeneration = generation
+	s.broadcastStatement(now, nil)
+}

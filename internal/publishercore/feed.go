@@ -1,0 +1,226 @@
+package publishercore
+
+import (
+	"fmt"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+const (
+	// maxInFlightBytes bounds what one stream queues on a connection ahead of the publisher's other streams.
+	maxInFlightBytes = 1 << 20
+	// maxReplayBytes bounds the confirmed history for a relay that has none of it, because live batches wait behind it.
+	maxReplayBytes = 8 << 20
+)
+
+type feedState uint8
+
+const (
+	// feedConnecting has not finished its first connection attempt.
+	feedConnecting feedState = iota
+	feedDisconnected
+	// feedAttaching has a connection, on which the relay has not accepted the stream.
+	feedAttaching
+	feedAttached
+)
+
+// feed is the stream's position at one relay.
+type feed struct {
+	relay protocol.RelayID
+	state feedState
+	// retryAt is when an attaching feed, or one that awaits an Ack, attaches again.
+	retryAt     time.Time
+	attachCount int
+
+	// The relay has been sent, and has acknowledged, the batches through these messages. It lacks the one at gapEnd.
+	sent, acknowledged, gapEnd protocol.Sequence
+	// resumedAfter is where sending started after the last Attach.
+	resumedAfter protocol.Sequence
+	// pinged is the last message for which the relay has been asked for an immediate Ack.
+	pinged protocol.Sequence
+
+	hasShownRun, followsRun, hasRunEnd, hasBackpressure bool
+	needsAttach, needsStatement, isScheduled            bool
+}
+
+func (f *feed) isAttached() bool { return f.state == feedAttached }
+
+// isAwaitingAttach includes a relay that has accepted the stream and not yet the run.
+func (f *feed) isAwaitingAttach() bool {
+	return f.state == feedAttaching || (f.isAttached() && !f.followsRun)
+}
+
+func (f *feed) isAwaitingAck() bool { return f.isAttached() && f.sent > f.acknowledged }
+
+// Requests are the control frames that the driver must write after the frames of AppendFrames. It may combine
+// those of several streams.
+type Requests struct{ Attach, Ping bool }
+
+func (s *Stream) findFeed(relay protocol.RelayID) *feed {
+	for _, feed := range s.feeds {
+		if feed.relay == relay {
+			return feed
+		}
+	}
+	return nil
+}
+
+func (s *Stream) countFeeds(isCounted func(*feed) bool) (count int) {
+	for _, feed := range s.feeds {
+		if isCounted(feed) {
+			count++
+		}
+	}
+	return count
+}
+
+// HandleConnect reports a new connection to relay. It cancels earlier entries of Actions.Writable.
+func (s *Stream) HandleConnect(now time.Time, relay protocol.RelayID) {
+	if feed := s.findFeed(relay); feed != nil {
+		feed.attachCount, feed.isScheduled = 0, false
+		s.attachFeed(now, feed)
+	}
+}
+
+// HandleDisconnect reports a failed connection, or connection attempt, to relay.
+func (s *Stream) HandleDisconnect(now time.Time, relay protocol.RelayID) {
+	if feed := s.findFeed(relay); feed != nil {
+		feed.state, feed.needsAttach = feedDisconnected, false
+		s.reviewFeeds(now)
+	}
+}
+
+func (s *Stream) attachFeed(now time.Time, feed *feed) {
+	feed.state, feed.needsAttach = feedAttaching, true
+	feed.retryAt = now.Add(min(maintenanceInterval<<min(feed.attachCount, 16), ProgressTimeout))
+	feed.attachCount++
+	s.scheduleFeed(feed)
+}
+
+// retryFeed starts over with a relay that refused the stream, or that discards its frames.
+func (s *Stream) retryFeed(now time.Time, feed *feed) {
+	if (feed.isAwaitingAttach() || feed.isAwaitingAck()) && !now.Before(feed.retryAt) {
+		s.attachFeed(now, feed)
+	}
+}
+
+// HandleAck applies the stream's entry of an Ack from relay. After an error the stream attaches again later.
+func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.StreamState) error {
+	feed := s.findFeed(relay)
+	if s.phase == phaseStopped || feed == nil || feed.state < feedAttaching {
+		return nil
+	}
+	defer s.reviewFeeds(now)
+	var err error
+	if state.GetRefusal() != apiv1.CloseCode_CLOSE_CODE_UNSPECIFIED {
+		err = fmt.Errorf("refused with %s", state.GetRefusal())
+	} else if proof := state.GetHeadProof(); len(proof) > 0 {
+		err = s.handleProof(now, feed, proof)
+	} else if feed.state == feedAttaching {
+		feed.followsRun = false
+	}
+	if err != nil {
+		feed.state = feedAttaching
+		return err
+	}
+	head := min(protocol.Sequence(state.GetHead()), s.history.head)
+	if feed.state == feedAttaching {
+		feed.state, feed.sent, feed.pinged, feed.needsStatement = feedAttached, s.getResumePoint(head), 0, true
+		feed.resumedAfter, feed.acknowledged, feed.retryAt = feed.sent, 0, now.Add(ProgressTimeout)
+	}
+	if feed.followsRun && head > feed.acknowledged {
+		feed.acknowledged, feed.sent, feed.retryAt = head, max(feed.sent, head), now.Add(ProgressTimeout)
+	}
+	feed.gapEnd, feed.hasBackpressure = protocol.Sequence(state.GetGapEnd()), state.GetBackpressure()
+	s.scheduleFeed(feed)
+	return nil
+}
+
+// getResumePoint returns the message after which sending resumes for a relay at head.
+func (s *Stream) getResumePoint(head protocol.Sequence) protocol.Sequence {
+	if head > 0 {
+		return head
+	}
+	for _, batch := range s.history.batches {
+		if batch.last > s.confirmation.confirmed || s.history.endOffset-batch.offset <= maxReplayBytes {
+			break
+		}
+		head = batch.last
+	}
+	return head
+}
+
+func (s *Stream) scheduleFeed(feed *feed) {
+	if !feed.isScheduled && s.hasOutput(feed) {
+		feed.isScheduled = true
+		s.actions.Writable = append(s.actions.Writable, feed.relay)
+	}
+}
+
+func (s *Stream) hasOutput(feed *feed) bool {
+	switch {
+	case s.phase == phaseStopped:
+		return false
+	case feed.needsAttach:
+		return true
+	case !feed.isAttached() || s.phase == phaseReading:
+		return false
+	case feed.sent < s.history.head:
+		return s.hasWindow(feed) || s.needsPing(feed)
+	default:
+		return feed.needsStatement || s.needsPing(feed)
+	}
+}
+
+func (s *Stream) hasWindow(feed *feed) bool {
+	return s.history.getSizeAfter(max(feed.acknowledged, feed.resumedAfter))-s.history.getSizeAfter(feed.sent) < maxInFlightBytes
+}
+
+func (s *Stream) needsPing(feed *feed) bool {
+	requested := s.confirmation.requested
+	return feed.sent >= requested && max(feed.pinged, feed.acknowledged) < requested
+}
+
+// AppendFrames appends the next frames for relay to buffer. It stops after about one full batch and lists the relay in
+// Actions.Writable again, so that the streams of a connection take turns.
+func (s *Stream) AppendFrames(now time.Time, relay protocol.RelayID, buffer []byte) ([]byte, Requests) {
+	feed := s.findFeed(relay)
+	if feed == nil {
+		return buffer, Requests{}
+	}
+	if feed.isScheduled = false; !s.hasOutput(feed) {
+		return buffer, Requests{}
+	}
+	defer s.scheduleFeed(feed)
+	if feed.needsAttach {
+		feed.needsAttach = false
+		return buffer, Requests{Attach: true}
+	}
+	if feed.followsRun && !feed.isAwaitingAck() {
+		feed.retryAt = now.Add(ProgressTimeout)
+	}
+	limit := len(buffer)
+	if s.hasWindow(feed) {
+		limit += wire.MaxBatchSize
+	}
+	for _, batch := range s.history.listAfter(feed.sent) {
+		if len(buffer) >= limit {
+			break
+		}
+		buffer, feed.sent = append(buffer, batch.frame...), batch.last
+	}
+	if len(s.history.batches) == 0 {
+		feed.sent = s.history.head
+	}
+	if feed.sent == s.history.head && feed.needsStatement {
+		buffer, feed.needsStatement = append(buffer, s.getStatement()...), false
+	}
+	if !s.needsPing(feed) {
+		return buffer, Requests{}
+	}
+	feed.pinged = feed.sent
+	return buffer, Requests{Ping: true}
+}

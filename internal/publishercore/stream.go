@@ -1,0 +1,282 @@
+// Package publishercore makes a publisher's decisions: which run to start, when to close a batch, what to send to
+// each relay, what is confirmed, and when Publish must wait. It has no clock, socket, goroutine or randomness.
+//
+// A driver passes each event to a method of Stream, with the time on its monotonic clock. After each call it executes
+// TakeActions, and it calls Tick at GetDeadline.
+package publishercore
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/payloadkey"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+// ProgressTimeout is how long a relay, or a majority, may take to answer before the publisher stops counting on it.
+const ProgressTimeout = 5 * time.Second
+
+// maintenanceInterval is the period of Tick while a stream waits for anything but its next batch or heartbeat.
+const maintenanceInterval = 250 * time.Millisecond
+
+var (
+	// ErrWouldBlock means that the call must be repeated after Actions.HasProgress.
+	ErrWouldBlock = errors.New("would block")
+	// ErrSuperseded reports that another publisher has taken over the stream.
+	ErrSuperseded = errors.New("superseded by another publisher")
+	// ErrUnconfirmed reports messages that a majority of the stream's relays has not acknowledged.
+	ErrUnconfirmed = errors.New("messages not confirmed")
+)
+
+// Config is what stays fixed for the life of a Stream.
+type Config struct {
+	Key identity.PrivateKey
+	// PreviousKey is the publisher key that Key replaced, or zero.
+	PreviousKey identity.PublicKey
+	Network     protocol.NetworkID
+	Scope       protocol.StreamScope
+	Stream      protocol.StreamID
+	// RunID is random and not 0. Every run of this Stream has it, each with a higher generation.
+	RunID wire.RunID
+	// MinGeneration is a lower bound from the ledger's time and the publisher's disk.
+	MinGeneration wire.Generation
+	EpochLength   time.Duration
+	// BatchInterval is the least time between two batches that are not full.
+	BatchInterval time.Duration
+	// Budget is shared by all streams of a publisher.
+	Budget *Budget
+	// GetNetworkTime dates frames and selects payload keys. No timeout depends on it.
+	GetNetworkTime func() time.Time
+}
+
+// Route is what the ledger may change while a Stream runs.
+type Route struct {
+	Relays []protocol.RelayID
+	Secret payloadkey.Secret
+	// DeclaredRate is in messages per second; 0 when the stream declares none.
+	DeclaredRate uint32
+}
+
+// Actions is what the driver must do after an event.
+type Actions struct {
+	// Writable lists the relays for which the driver must call AppendFrames once their connection can take a write.
+	Writable []protocol.RelayID
+	// HasProgress means that a call which returned ErrWouldBlock may now succeed.
+	HasProgress bool
+	// StartedGeneration, when not 0, is to be saved as a lower bound for later runs.
+	StartedGeneration wire.Generation
+	// Warnings are for the log.
+	Warnings []error
+}
+
+// Stream is the publisher's state for one stream. It is not safe for concurrent use.
+type Stream struct {
+	config  Config
+	route   Route
+	feeds   []*feed
+	actions Actions
+
+	phase    phase
+	election election
+	signer   *wire.Signer
+	// statement is the latest Heartbeat or RunEnd; nil once a batch follows it.
+	statement   wire.Frame
+	lastFrameAt time.Time
+	// maxRunLength is wire.MaxRunLength; tests lower it.
+	maxRunLength int
+
+	builder     wire.BatchBuilder
+	nextBatchAt time.Time
+	keyID       payloadkey.ID
+	key         payloadkey.Key
+
+	history      history
+	confirmation confirmation
+	pacer        pacer
+	// hasBackpressure means that an attached relay asks the publisher to slow down.
+	hasBackpressure bool
+
+	maintainedAt time.Time
+	stopCause    error
+}
+
+// NewStream returns a stream whose relays are all connecting.
+func NewStream(now time.Time, config Config, route Route) *Stream {
+	s := &Stream{
+		config: config, history: history{budget: config.Budget}, maintainedAt: now, maxRunLength: wire.MaxRunLength,
+		election: election{
+			startedAt: now,
+			verifier:  wire.NewVerifier(config.Network, config.Scope, config.Stream, config.Key.Public(), config.PreviousKey),
+		},
+	}
+	s.SetRoute(now, route)
+	return s
+}
+
+// SetRoute applies a route. A relay that is new to the stream is connecting.
+func (s *Stream) SetRoute(now time.Time, route Route) {
+	s.route, s.keyID = route, 0
+	feeds := make([]*feed, len(route.Relays))
+	for index, relay := range route.Relays {
+		if feeds[index] = s.findFeed(relay); feeds[index] == nil {
+			feeds[index] = &feed{relay: relay}
+		}
+	}
+	s.feeds = feeds
+	s.reviewFeeds(now)
+}
+
+// TakeActions returns and clears the pending actions. Its slices are valid until the next event.
+func (s *Stream) TakeActions() Actions {
+	actions := s.actions
+	s.actions = Actions{Writable: actions.Writable[:0]}
+	return actions
+}
+
+// Publish copies a valid message into the open batch. It returns ErrWouldBlock until the run has started, and under
+// backpressure.
+func (s *Stream) Publish(now time.Time, subject string, payload []byte) (protocol.Sequence, error) {
+	if s.stopCause != nil {
+		return 0, s.stopCause
+	}
+	size := wire.GetMessageSize(subject, payload)
+	if s.phase != phaseRunning || !s.admitMessage(now, size) {
+		return 0, ErrWouldBlock
+	}
+	if sequence := s.getNextSequence(); sequence-wire.GetGeneration(sequence).GetFirstSequence() == protocol.Sequence(s.maxRunLength) {
+		s.startNextRun(now, false)
+	} else if !s.builder.HasCapacity(size) {
+		s.sealBatch(now)
+	}
+	sequence := s.getNextSequence()
+	s.builder.AddMessage(subject, payload)
+	s.confirmation.recordMessage(now, sequence)
+	s.pacer.recordMessage(now, size, s.route.DeclaredRate)
+	if !now.Before(s.nextBatchAt) {
+		s.sealBatch(now)
+	}
+	return sequence, nil
+}
+
+func (s *Stream) getNextSequence() protocol.Sequence {
+	return s.signer.GetNextHeader().FirstSequence + protocol.Sequence(s.builder.GetMessageCount())
+}
+
+func (s *Stream) sealBatch(now time.Time) {
+	if s.builder.GetMessageCount() == 0 {
+		return
+	}
+	networkTime := s.config.GetNetworkTime()
+	if hour := payloadkey.GetHour(networkTime); s.keyID == 0 || s.keyID.GetHour() != hour {
+		s.keyID, s.key = s.route.Secret.DeriveKey(s.config.Scope, hour)
+	}
+	s.history.appendBatch(now, s.signer.SignBatch(&s.builder, networkTime, s.keyID, s.key), s.confirmation.published)
+	s.statement, s.lastFrameAt, s.nextBatchAt = nil, now, now.Add(s.config.BatchInterval)
+	for _, feed := range s.feeds {
+		s.scheduleFeed(feed)
+	}
+}
+
+// getStatement signs once for all relays.
+func (s *Stream) getStatement() wire.Frame {
+	if s.statement == nil {
+		s.statement = s.signer.SignHeartbeat(s.config.GetNetworkTime())
+	}
+	return s.statement
+}
+
+func (s *Stream) broadcastStatement(now time.Time, statement wire.Frame) {
+	s.statement, s.lastFrameAt = statement, now
+	for _, feed := range s.feeds {
+		feed.needsStatement = true
+		s.scheduleFeed(feed)
+	}
+}
+
+func (s *Stream) getHeartbeatDeadline() time.Time {
+	return s.lastFrameAt.Add(wire.GetHeartbeatInterval(s.config.EpochLength))
+}
+
+// GetDeadline returns when Tick is next due, or the zero time after the stream has stopped.
+func (s *Stream) GetDeadline() time.Time {
+	switch {
+	case s.phase == phaseStopped:
+		return time.Time{}
+	case s.builder.GetMessageCount() > 0:
+		return s.nextBatchAt
+	case s.phase != phaseRunning || s.hasBackpressure || s.history.isFull() || s.history.getSize() > wire.MaxBatchSize || s.countFeeds((*feed).isAwaitingAttach) > 0:
+		return s.maintainedAt.Add(maintenanceInterval)
+	}
+	deadline := s.getHeartbeatDeadline()
+	if timeout := s.maintainedAt.Add(ProgressTimeout); timeout.Before(deadline) && (s.confirmation.isPending() || s.countFeeds((*feed).isAwaitingAck) > 0) {
+		return timeout
+	}
+	return deadline
+}
+
+// Tick handles the timeouts. It may be called early.
+func (s *Stream) Tick(now time.Time) {
+	if s.phase == phaseStopped {
+		return
+	}
+	if !now.Before(s.nextBatchAt) {
+		s.sealBatch(now)
+	}
+	if s.phase == phaseRunning && s.builder.GetMessageCount() == 0 && !now.Before(s.getHeartbeatDeadline()) {
+		s.builder = wire.BatchBuilder{} // An idle stream keeps no buffer.
+		s.broadcastStatement(now, nil)
+	}
+	if now.Sub(s.maintainedAt) < maintenanceInterval {
+		return
+	}
+	s.maintainedAt = now
+	for _, feed := range s.feeds {
+		s.retryFeed(now, feed)
+	}
+	s.reviewFeeds(now)
+	s.trimHistory(now)
+	s.warnOfStall(now)
+}
+
+// reviewFeeds draws the consequences of a change in any feed.
+func (s *Stream) reviewFeeds(now time.Time) {
+	s.advanceElection(now)
+	s.updateConfirmation(now)
+	s.actions.HasProgress = true
+}
+
+// End sends the open batch and a RunEnd. Publish then fails with cause.
+func (s *Stream) End(now time.Time, cause error) {
+	switch s.phase {
+	case phaseReading:
+		s.Stop(cause)
+	case phaseClaiming, phaseRunning:
+		s.sealBatch(now)
+		s.phase, s.stopCause = phaseEnding, cause
+		s.broadcastStatement(now, s.signer.SignRunEnd(s.config.GetNetworkTime()))
+		s.actions.HasProgress = true
+	}
+}
+
+// HasEnded reports whether, after End, every relay that may be reachable has acknowledged the RunEnd.
+func (s *Stream) HasEnded() bool {
+	return s.phase == phaseStopped || s.countFeeds(func(feed *feed) bool { return !feed.hasRunEnd && feed.state != feedDisconnected }) == 0
+}
+
+// Stop frees the stream's memory and sends nothing more. Publish then fails with cause.
+func (s *Stream) Stop(cause error) {
+	if s.phase == phaseStopped {
+		return
+	}
+	s.phase, s.stopCause, s.builder, s.actions.HasProgress = phaseStopped, cause, wire.BatchBuilder{}, true
+	for len(s.history.batches) > 0 {
+		s.history.removeOldest()
+	}
+}
+
+func (s *Stream) addWarning(format string, arguments ...any) {
+	s.actions.Warnings = append(s.actions.Warnings, fmt.Errorf(format, arguments...))
+}
