@@ -2,31 +2,24 @@
 package durable
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-
-	"github.com/google/renameio/v2"
+	"runtime"
 )
 
-// WriteFile atomically replaces path with content and mode 0600. On return both the content and the rename are
-// synced; renameio alone leaves the rename to the file system's own schedule.
+// WriteFile atomically replaces path with content and mode 0600. On return both the content and the rename are synced.
 func WriteFile(path string, content []byte) error {
-	if err := renameio.WriteFile(path, content, 0o600); err != nil {
-		return err
-	}
-	return syncParent(path)
+	return installFile(path, 0o600, newContentWriter(content), os.Rename)
 }
 
 // CreateFile is WriteFile for a path that must not exist yet. The error otherwise matches fs.ErrExist.
 func CreateFile(path string, content []byte) error {
-	return StreamNewFile(path, 0o600, func(writer io.Writer) error {
-		_, err := writer.Write(content)
-		return err
-	})
+	return StreamNewFile(path, 0o600, newContentWriter(content))
 }
 
 // StreamNewFile is CreateFile for content that write produces. After an error path does not exist.
@@ -34,25 +27,41 @@ func StreamNewFile(path string, mode fs.FileMode, write func(io.Writer) error) e
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("refusing to replace %s: %w", path, fs.ErrExist)
 	}
-	pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(mode))
+	// Unlike a rename, a link fails when another process has created path meanwhile.
+	return installFile(path, mode, write, os.Link)
+}
+
+func newContentWriter(content []byte) func(io.Writer) error {
+	return func(writer io.Writer) error {
+		_, err := writer.Write(content)
+		return err
+	}
+}
+
+// installFile writes and syncs a temporary file beside path, and has install give it its name.
+func installFile(path string, mode fs.FileMode, write func(io.Writer) error, install func(temporaryPath, path string) error) error {
+	temporaryPath := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+"."+rand.Text()[:12])
+	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return fmt.Errorf("create %s: %w", path, err)
 	}
-	defer pending.Cleanup() //nolint:errcheck // It only removes the temporary name.
-	if err := write(pending); err != nil {
+	defer os.Remove(temporaryPath)
+	if err = write(file); err == nil {
+		err = file.Sync()
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	if err := pending.Sync(); err != nil {
-		return err
-	}
-	// Unlike a rename, a link fails when another process has created path meanwhile.
-	if err := os.Link(pending.Name(), path); err != nil {
+	if err := install(temporaryPath, path); err != nil {
 		return err
 	}
 	return syncParent(path)
 }
 
 func syncParent(path string) error {
+	if runtime.GOOS == "windows" {
+		return nil // Windows cannot sync a directory.
+	}
 	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err
