@@ -12,6 +12,9 @@ import (
 // ledgerTimeout is how long a publisher with cached routes waits for the ledger before it starts without it.
 const ledgerTimeout = 2 * time.Second
 
+// maxStatusAge exceeds the age of the ledger's last stated time while the view is connected.
+const maxStatusAge = 30 * time.Second
+
 // waitForNetworkTime returns once the ledger has answered, or after ledgerTimeout if there are cached routes.
 func (p *Publisher) waitForNetworkTime(ctx context.Context) {
 	if _, err := p.view.WaitUntilReady(ctx); err != nil {
@@ -24,23 +27,33 @@ func (p *Publisher) waitForNetworkTime(ctx context.Context) {
 	}
 }
 
+// getNetworkTime bounds an unsynchronized clock by what the ledger has said, because subscribers have no payload key
+// for a batch of the wrong hour.
 func (p *Publisher) getNetworkTime() time.Time {
-	if now, isSynchronized := p.view.GetNetworkTime(); isSynchronized {
+	now, isSynchronized := p.view.GetNetworkTime()
+	if isSynchronized {
 		return now
 	}
-	return max(protocol.NewTimestamp(p.config.Now()), p.getCachedTime()).Time()
+	switch earliest := p.getCachedTime(); {
+	case now.Before(earliest):
+		return earliest
+	case p.view.IsConnected() && now.Sub(earliest) > maxStatusAge:
+		return earliest.Add(maxStatusAge)
+	default:
+		return now
+	}
 }
 
 // getCachedTime returns a lower bound of network time.
-func (p *Publisher) getCachedTime() protocol.Timestamp {
-	return protocol.Timestamp(p.view.GetSnapshot().Status.GetTimeMs())
+func (p *Publisher) getCachedTime() time.Time {
+	return protocol.Timestamp(p.view.GetSnapshot().Status.GetTimeMs()).Time()
 }
 
 // getMinGeneration never uses this host's clock, which could put a run above all later ones.
 func (p *Publisher) getMinGeneration() wire.Generation {
 	now, isSynchronized := p.view.GetNetworkTime()
 	if !isSynchronized {
-		now = p.getCachedTime().Time()
+		now = p.getCachedTime()
 	}
 	if stored := p.state.storedGeneration; stored <= wire.GetMaxGeneration(now) {
 		return max(stored, wire.GetMinGeneration(now))

@@ -12,6 +12,22 @@ import (
 
 // Publish one message on the stream "clock" of `streamjury devnet`.
 func Example() {
+	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+	defer cancel()
+	stream, err := publisher.Connect(ctx, "devnet/genesis.json", "devnet/publisher.key", "clock")
+	if err != nil {
+		log.Fatal(err)
+	}
+	if _, err := stream.Publish(ctx, "utc", []byte(time.Now().UTC().String())); err != nil {
+		log.Fatal(err)
+	}
+	if err := stream.Close(); err != nil {
+		log.Fatal(err) // The message is not confirmed.
+	}
+}
+
+// Open takes more options than Connect, and any number of streams.
+func ExampleOpen() {
 	genesis, err := client.LoadGenesis("devnet/genesis.json")
 	if err != nil {
 		log.Fatal(err)

@@ -151,7 +151,8 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 		epochLength: protocol.GetEpochLength(config.Ledger.Genesis().GetParameters()),
 		streams:     map[StreamID]*stream{}, links: map[linkKey]*link{}, scopes: map[StreamID]protocol.StreamScope{},
 		view: view.New(view.Config{
-			Client: config.Ledger, Filter: view.NewPublisherFilter(config.Key.Public()), CachePath: state.routeCachePath, Logger: config.Logger,
+			Client: config.Ledger, Filter: view.NewPublisherFilter(config.Key.Public()), CachePath: state.routeCachePath,
+			Now: config.Now, Logger: config.Logger,
 		}),
 	}
 	p.lifetime, p.cancel = context.WithCancel(context.Background())

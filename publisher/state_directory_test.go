@@ -1,52 +1,68 @@
 package publisher
 
 import (
+	"bytes"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/wire"
 )
 
-func TestSequenceNumbersAreNotReusedAfterCrashAndClockReset(t *testing.T) {
-	directory, now := t.TempDir(), time.Now()
-	store, err := openSequenceStore(directory, now)
+func TestGenerationIsNotReusedAfterRestart(t *testing.T) {
+	path := t.TempDir()
+	state, err := openStateDirectory(path, slog.Default())
 	require.NoError(t, err)
-	lastUsed := store.first + 3*reservationSize
-	_, err = store.reserveSequence(lastUsed)
-	require.NoError(t, err)
+	state.reserveGeneration(wire.MinGeneration + 7)
+	state.reserveGeneration(wire.MinGeneration + 3)
 
-	_, err = openSequenceStore(directory, now)
+	_, err = openStateDirectory(path, slog.Default())
 	require.ErrorContains(t, err, "another publisher")
 
-	require.NoError(t, store.lock.Unlock())
-	restarted, err := openSequenceStore(directory, now.Add(-time.Hour))
+	state.close()
+	restarted, err := openStateDirectory(path, slog.Default())
 	require.NoError(t, err)
-	require.Greater(t, restarted.first, lastUsed)
-	require.NoError(t, restarted.saveAndClose(nil))
+	defer restarted.close()
+	require.Equal(t, wire.MinGeneration+8, restarted.storedGeneration)
 }
 
 func TestVersion1SequenceFileOpens(t *testing.T) {
 	file, err := readSequenceFile("testdata/sequences-v1.json")
 	require.NoError(t, err)
-	require.Equal(t, sequenceFile{FormatVersion: 1, Reserved: 1800000000100000, Heads: map[StreamID]Sequence{7: 1800000000000041}}, file)
+	require.Equal(t, sequenceFile{FormatVersion: 1, Reserved: 1800000000100000}, file)
+	require.Greater(t, wire.MinGeneration.GetFirstSequence(), file.Reserved)
 }
 
-func TestDamagedSequenceFileIsRefusedAndKept(t *testing.T) {
+func TestDamagedSequenceFileIsReportedAndKept(t *testing.T) {
 	for content, expected := range map[string]string{
-		`{"format_version":1,"res`:                          "unexpected end",
-		`{"format_version":2}`:                              "format_version 2",
-		`{"format_version":1,"reserved":5,"heads":{"1":5}}`: "head 5 of stream 1",
+		`{"format_version":1,"res`: "unexpected end",
+		`{"format_version":2}`:     "format_version 2",
 	} {
 		path := filepath.Join(t.TempDir(), sequenceFileName)
 		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-		_, err := openSequenceStore(filepath.Dir(path), time.Now())
-		require.ErrorContains(t, err, expected)
+		var log bytes.Buffer
+		state, err := openStateDirectory(filepath.Dir(path), slog.New(slog.NewTextHandler(&log, nil)))
+		require.NoError(t, err)
+		state.reserveGeneration(wire.MinGeneration)
+		state.close()
+		require.Contains(t, log.String(), expected)
 		kept, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.Equal(t, content, string(kept))
 	}
+}
+
+func TestUnusableStateDirectoryIsOnlyAWarning(t *testing.T) {
+	filePath := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(filePath, nil, 0o600))
+	var log bytes.Buffer
+	state, err := openStateDirectory(filepath.Join(filePath, "state"), slog.New(slog.NewTextHandler(&log, nil)))
+	require.NoError(t, err)
+	state.close()
+	require.Contains(t, log.String(), "continuing without the state directory")
 }
 
 func FuzzReadSequenceFile(f *testing.F) {
@@ -54,9 +70,8 @@ func FuzzReadSequenceFile(f *testing.F) {
 	path := filepath.Join(f.TempDir(), sequenceFileName)
 	f.Fuzz(func(t *testing.T, content []byte) {
 		require.NoError(t, os.WriteFile(path, content, 0o600))
-		file, _ := readSequenceFile(path)
-		for _, head := range file.Heads {
-			require.Less(t, head, file.Reserved)
+		if file, err := readSequenceFile(path); err == nil {
+			require.Equal(t, sequenceFormatVersion, file.FormatVersion)
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,19 +8,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/sortition"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/publisher"
 )
-
-func TestPublishLinesNamesTheLineThatIsTooLong(t *testing.T) {
-	longest := strings.Repeat("x", publisher.MaxPayloadSize)
-	var published []string
-	_, err := publishLines(t.Context(), strings.NewReader("a\r\n\n"+longest+"\r\n"+longest+longest+"\nb"), func(line []byte) error {
-		published = append(published, string(line))
-		return nil
-	})
-	require.ErrorContains(t, err, "line 4 is longer than the limit")
-	require.Equal(t, []string{"a", "", longest}, published)
-}
 
 func TestExplainCaseRefusesAlteredDraw(t *testing.T) {
 	membership := &apiv1.Membership{Epoch: 1, RelayIds: []uint32{1, 2, 3}, Stakes: []uint64{5, 5, 5}}

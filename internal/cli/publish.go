@@ -1,49 +1,90 @@
 package cli
 
 import (
-	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"path/filepath"
-	"slices"
+	"time"
 
 	"github.com/streamjury/streamjury/internal/streamlist"
+	"github.com/streamjury/streamjury/internal/wire"
 	"github.com/streamjury/streamjury/publisher"
 )
-
-const maxQueuedLines = 256
 
 type publishCommand struct {
 	publisherKeyFlag
 	dataDirectoryFlag
-	Stream string `arg:"" help:"Name of the stream."`
+	Subject      string `xor:"subject" placeholder:"SUBJECT" help:"Subject of every message, such as eq.AAPL."`
+	WithSubjects bool   `xor:"subject" help:"Each line is a subject, one space or tab, and the payload."`
+	Stream       string `arg:"" help:"Name of the stream."`
 }
 
-// Run succeeds only after a relay has confirmed every line that it read.
-func (c *publishCommand) Run(s *session) (err error) {
+// Validate is called by kong.
+func (c *publishCommand) Validate() error { return wire.ValidateSubject(c.Subject) }
+
+// Run succeeds only when a majority of the stream's relays has confirmed every line that it read.
+func (c *publishCommand) Run(s *session) error {
 	c.Stream = streamlist.NormalizeName(c.Stream)
 	sender, err := c.openPublisher(s)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, sender.Close()) }()
+	maxLineSize := publisher.MaxPayloadSize
+	if c.WithSubjects {
+		maxLineSize += wire.MaxSubjectSize + len(" ")
+	}
+	input := newLineReader(s.ctx, s.streams.Input, maxLineSize)
+	if err := cmp.Or(c.publishInput(s, sender, input), sender.Close()); err != nil {
+		return err
+	}
+	if input.hasLateInput() {
+		return fmt.Errorf("input after line %d arrived during shutdown and was not published", input.lineCount)
+	}
+	return nil
+}
+
+func (c *publishCommand) publishInput(s *session, sender *publisher.Publisher, input *lineReader) error {
 	streamID, err := sender.FindStream(c.Stream)
 	if err != nil {
 		return err
 	}
-	lineCount, publishErr := publishLines(s.ctx, s.streams.Input, func(line []byte) error {
-		_, err := sender.Publish(s.ctx, streamID, line)
-		return err
-	})
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), s.Timeout)
-	defer cancel()
-	if err := sender.Flush(ctx); err != nil {
-		return errors.Join(publishErr, fmt.Errorf("no relay has confirmed the last of %d messages: %w", lineCount, err))
+	// --timeout bounds the wait for the first line to be accepted, and all waiting after a signal. In between,
+	// backpressure may last as long as an outage, and the publisher logs it.
+	ctx, cancel := context.WithCancelCause(context.WithoutCancel(s.ctx))
+	defer cancel(nil)
+	startTimeout := func() *time.Timer { return time.AfterFunc(s.Timeout, func() { cancel(context.DeadlineExceeded) }) }
+	defer context.AfterFunc(s.ctx, func() { startTimeout() })()
+	for {
+		publishError := input.readLines(func(line []byte) error {
+			if input.lineCount == 0 {
+				defer startTimeout().Stop()
+			}
+			subject, payload := c.splitLine(line)
+			_, err := sender.PublishWithSubject(ctx, streamID, subject, payload)
+			if errors.Is(err, publisher.ErrPayloadTooLarge) || errors.Is(err, publisher.ErrInvalidSubject) {
+				return usageError{err}
+			}
+			return err
+		})
+		timeout := startTimeout()
+		if err := errors.Join(publishError, sender.Flush(ctx)); !timeout.Stop() || err != nil || !input.hasLateInput() {
+			return err
+		}
 	}
-	return publishErr
+}
+
+func (c *publishCommand) splitLine(line []byte) (subject string, payload []byte) {
+	if !c.WithSubjects {
+		return c.Subject, line
+	}
+	if index := bytes.IndexAny(line, " \t"); index >= 0 {
+		return string(line[:index]), line[index+1:]
+	}
+	return string(line), nil
 }
 
 func (c *publishCommand) openPublisher(s *session) (*publisher.Publisher, error) {
@@ -51,55 +92,17 @@ func (c *publishCommand) openPublisher(s *session) (*publisher.Publisher, error)
 	if err != nil {
 		return nil, err
 	}
-	if err := c.checkDataDirectory(); err != nil {
-		return nil, err
-	}
 	ledger, err := s.connect()
 	if err != nil {
 		return nil, err
 	}
-	// Each stream has a directory of its own, so that one configuration serves several publish commands at once.
-	digest := sha256.Sum256(fmt.Append(nil, ledger.NetworkID(), key.Public(), c.Stream))
+	config := publisher.Config{Ledger: ledger, Key: key, StreamNames: []string{c.Stream}, Logger: s.newLogger()}
+	if c.DataDirectory != "" {
+		// Each stream has a directory of its own, so that one configuration serves several publish commands at once.
+		digest := sha256.Sum256(fmt.Append(nil, ledger.NetworkID(), key.Public(), c.Stream))
+		config.StateDirectory = filepath.Join(c.DataDirectory, fmt.Sprintf("stream-%x", digest[:8]))
+	}
 	ctx, cancel := context.WithTimeout(s.ctx, s.Timeout)
 	defer cancel()
-	return publisher.Open(ctx, publisher.Config{
-		Ledger: ledger, Key: key, StreamNames: []string{c.Stream}, Logger: s.newLogger(),
-		StateDirectory: filepath.Join(c.DataDirectory, fmt.Sprintf("stream-%x", digest[:8])),
-	})
-}
-
-// publishLines ends without an error at the end of input or of ctx. It reads on another goroutine, because a
-// signal cannot interrupt a read of standard input.
-func publishLines(ctx context.Context, input io.Reader, publish func([]byte) error) (lineCount int, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	scanner, lines := bufio.NewScanner(input), make(chan []byte, maxQueuedLines)
-	scanner.Buffer(nil, publisher.MaxPayloadSize+len("\r\n"))
-	go func() {
-		for scanner.Scan() {
-			select {
-			case lines <- slices.Clone(scanner.Bytes()):
-			case <-ctx.Done():
-				return
-			}
-		}
-		close(lines)
-	}()
-	for ; ; lineCount++ {
-		select {
-		case <-ctx.Done():
-			return lineCount, nil
-		case line, isOpen := <-lines:
-			if isOpen {
-				err = publish(line)
-			} else if err = scanner.Err(); err == nil {
-				return lineCount, nil
-			}
-		}
-		if errors.Is(err, bufio.ErrTooLong) || errors.Is(err, publisher.ErrPayloadTooLarge) {
-			return lineCount, newUsageError("line %d is longer than the limit of %d bytes", lineCount+1, publisher.MaxPayloadSize)
-		} else if err != nil {
-			return lineCount, fmt.Errorf("line %d: %w", lineCount+1, err)
-		}
-	}
+	return publisher.Open(ctx, config)
 }

@@ -108,7 +108,7 @@ func (s *Stream) retryFeed(now time.Time, feed *feed) {
 }
 
 // HandleAck applies the stream's entry of an Ack from relay. After an error the stream attaches again later.
-func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.StreamState) error {
+func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.StreamAck) error {
 	feed := s.findFeed(relay)
 	if s.phase == phaseStopped || feed == nil || feed.state < feedAttaching {
 		return nil

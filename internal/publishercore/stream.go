@@ -84,12 +84,14 @@ type Stream struct {
 	signer   *wire.Signer
 	// statement is the latest Heartbeat or RunEnd; nil once a batch follows it.
 	statement   wire.Frame
-	lastFrameAt time.Time
+	heartbeatAt time.Time
 	// maxRunLength is wire.MaxRunLength; tests lower it.
 	maxRunLength int
 
 	builder     wire.BatchBuilder
 	nextBatchAt time.Time
+	// burstLength counts the latest batches that followed each other within wire.BurstInterval.
+	burstLength int
 	keyID       payloadkey.ID
 	key         payloadkey.Key
 
@@ -143,7 +145,7 @@ func (s *Stream) Publish(now time.Time, subject string, payload []byte) (protoco
 		return 0, s.stopCause
 	}
 	size := wire.GetMessageSize(subject, payload)
-	if s.phase != phaseRunning || !s.admitMessage(now, size) {
+	if s.phase != phaseRunning || !s.admitMessage(now) {
 		return 0, ErrWouldBlock
 	}
 	if sequence := s.getNextSequence(); sequence-wire.GetGeneration(sequence).GetFirstSequence() == protocol.Sequence(s.maxRunLength) {
@@ -174,7 +176,13 @@ func (s *Stream) sealBatch(now time.Time) {
 		s.keyID, s.key = s.route.Secret.DeriveKey(s.config.Scope, hour)
 	}
 	s.history.appendBatch(now, s.signer.SignBatch(&s.builder, networkTime, s.keyID, s.key), s.confirmation.published)
-	s.statement, s.lastFrameAt, s.nextBatchAt = nil, now, now.Add(s.config.BatchInterval)
+	if s.burstLength++; now.Sub(s.nextBatchAt) > wire.BurstInterval {
+		s.burstLength = 1
+	}
+	s.statement, s.heartbeatAt, s.nextBatchAt = nil, now.Add(wire.GetHeartbeatInterval(s.config.EpochLength)), now.Add(s.config.BatchInterval)
+	if s.burstLength >= wire.BurstBatchCount {
+		s.heartbeatAt = now.Add(wire.BurstInterval)
+	}
 	for _, feed := range s.feeds {
 		s.scheduleFeed(feed)
 	}
@@ -189,15 +197,11 @@ func (s *Stream) getStatement() wire.Frame {
 }
 
 func (s *Stream) broadcastStatement(now time.Time, statement wire.Frame) {
-	s.statement, s.lastFrameAt = statement, now
+	s.statement, s.heartbeatAt = statement, now.Add(wire.GetHeartbeatInterval(s.config.EpochLength))
 	for _, feed := range s.feeds {
 		feed.needsStatement = true
 		s.scheduleFeed(feed)
 	}
-}
-
-func (s *Stream) getHeartbeatDeadline() time.Time {
-	return s.lastFrameAt.Add(wire.GetHeartbeatInterval(s.config.EpochLength))
 }
 
 // GetDeadline returns when Tick is next due, or the zero time after the stream has stopped.
@@ -210,7 +214,7 @@ func (s *Stream) GetDeadline() time.Time {
 	case s.phase != phaseRunning || s.hasBackpressure || s.history.isFull() || s.history.getSize() > wire.MaxBatchSize || s.countFeeds((*feed).isAwaitingAttach) > 0:
 		return s.maintainedAt.Add(maintenanceInterval)
 	}
-	deadline := s.getHeartbeatDeadline()
+	deadline := s.heartbeatAt
 	if timeout := s.maintainedAt.Add(ProgressTimeout); timeout.Before(deadline) && (s.confirmation.isPending() || s.countFeeds((*feed).isAwaitingAck) > 0) {
 		return timeout
 	}
@@ -225,7 +229,7 @@ func (s *Stream) Tick(now time.Time) {
 	if !now.Before(s.nextBatchAt) {
 		s.sealBatch(now)
 	}
-	if s.phase == phaseRunning && s.builder.GetMessageCount() == 0 && !now.Before(s.getHeartbeatDeadline()) {
+	if s.phase == phaseRunning && s.builder.GetMessageCount() == 0 && !now.Before(s.heartbeatAt) {
 		s.builder = wire.BatchBuilder{} // An idle stream keeps no buffer.
 		s.broadcastStatement(now, nil)
 	}
