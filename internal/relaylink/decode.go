@@ -1,0 +1,118 @@
+package relaylink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/relayclient"
+	"github.com/streamjury/streamjury/internal/subscribercore"
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+// readEvents subscribes and passes on every frame. It returns the error that ended the connection.
+func (l *Link) readEvents(ctx context.Context) error {
+	config, subscribe := l.config, relayclient.Subscribe
+	if config.UseWebSocket {
+		subscribe = relayclient.SubscribeWebSocket
+	}
+	connection, ack, err := subscribe(ctx, config.Dial, config.Relay, config.Network, config.Key,
+		&apiv1.Subscribe{Ticket: config.Ticket, Mode: encodeMode(config.Mode)})
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	defer context.AfterFunc(ctx, connection.Close)()
+	l.setConnection(connection)
+	l.emitAck(ack)
+	for {
+		frame, readErr := connection.ReadFrame()
+		if err = readErr; err == nil {
+			err = l.handleFrame(frame)
+		}
+		if errors.Is(err, wire.ErrMalformedFrame) || errors.Is(err, wire.ErrInvalidSignature) {
+			config.HandleEvent(subscribercore.LinkEvent{Kind: subscribercore.LinkInvalid, Err: err})
+		}
+		if readErr != nil {
+			return readErr
+		}
+	}
+}
+
+// emitAck passes on an invalid head proof as an absent one, followed by LinkInvalid.
+func (l *Link) emitAck(ack *apiv1.SubscribeAck) {
+	header, err := l.config.Verifier.VerifyProof(ack.GetHeadProof())
+	l.config.HandleEvent(subscribercore.LinkEvent{
+		Kind: subscribercore.LinkAck, Header: header, After: protocol.Sequence(ack.GetAfterSequence()),
+		IsStalled: ack.GetStalled(), IsUnauthenticated: !l.connection.IsAuthenticated(),
+	})
+	if err != nil {
+		l.config.HandleEvent(subscribercore.LinkEvent{Kind: subscribercore.LinkInvalid, Err: err})
+	}
+}
+
+func (l *Link) handleFrame(frame wire.Frame) error {
+	switch frame.Type() {
+	case wire.TypeSubscribeAck:
+		var ack apiv1.SubscribeAck
+		if err := frame.DecodeControl(&ack); err != nil {
+			return err
+		}
+		l.emitAck(&ack)
+	case wire.TypePing:
+		var ping apiv1.Ping
+		if err := frame.DecodeControl(&ping); err != nil {
+			return err
+		}
+		l.sendControl(wire.TypePong, &apiv1.Pong{Nonce: ping.GetNonce()})
+	case wire.TypeProbe:
+		nonce, err := relayclient.DecodeProbe(frame)
+		if err != nil {
+			return err
+		}
+		if receipt := l.config.AnswerProbe(nonce); receipt != nil {
+			l.sendControl(wire.TypeReceipt, receipt)
+		}
+	default:
+		event, err := decodeEvent(frame, l.config.Verifier)
+		if err != nil {
+			return err
+		}
+		l.config.HandleEvent(event)
+	}
+	return nil
+}
+
+func decodeEvent(frame wire.Frame, verifier Verifier) (event subscribercore.LinkEvent, err error) {
+	switch frame.Type() {
+	case wire.TypeBatch, wire.TypeHeartbeat, wire.TypeRunEnd:
+		event.Kind, event.Frame = subscribercore.LinkFrame, frame
+		event.Header, err = verifier.VerifyFrame(frame)
+	case wire.TypeRepairData:
+		event.Kind = subscribercore.LinkRepairData
+		if _, event.Frame, err = relayclient.DecodeRepairData(frame); err == nil {
+			event.Header, err = verifier.VerifyFrame(event.Frame)
+		}
+	case wire.TypeRepairEnd:
+		var end apiv1.RepairEnd
+		err = frame.DecodeControl(&end)
+		event.Kind, event.Head = subscribercore.LinkRepairEnd, protocol.Sequence(end.GetHead())
+	case wire.TypeGap:
+		var gap apiv1.Gap
+		err = frame.DecodeControl(&gap)
+		event.Kind, event.After, event.Until = subscribercore.LinkGap, protocol.Sequence(gap.GetAfterSequence()), protocol.Sequence(gap.GetUntilSequence())
+	case wire.TypeStatus:
+		var status apiv1.Status
+		err = frame.DecodeControl(&status)
+		event.Kind, event.IsStalled = subscribercore.LinkStatus, status.GetStalled()
+	case wire.TypePong:
+		var pong apiv1.Pong
+		err = frame.DecodeControl(&pong)
+		event.Kind, event.Head = subscribercore.LinkPong, protocol.Sequence(pong.GetHead())
+	default:
+		err = fmt.Errorf("%w: unexpected type %d on a subscription", wire.ErrMalformedFrame, frame.Type())
+	}
+	return event, err
+}

@@ -1,0 +1,71 @@
+package subscribercore
+
+import (
+	"time"
+
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+// GetWakeTime returns when the next LinkTick is due, or the zero time if none is. An early tick is harmless.
+func (l *Link) GetWakeTime() time.Time {
+	switch {
+	case l.isClosed:
+		return time.Time{}
+	case l.isAwaitingPong && l.fault == FaultNone:
+		return getEarliest(l.requestedAt.Add(l.responseTimeout), l.getSilenceTime())
+	case l.isAwaitingResponse():
+		return l.requestedAt.Add(l.config.ConnectTimeout)
+	default:
+		return getEarliest(l.getPingTime(), l.getSilenceTime())
+	}
+}
+
+// getSilenceTime returns when the publisher's next signed frame is overdue.
+func (l *Link) getSilenceTime() time.Time {
+	switch {
+	case !l.hasFeed():
+		return time.Time{}
+	case l.burstLength >= wire.BurstBatchCount:
+		return l.silentSince.Add(wire.BurstInterval + l.responseTimeout)
+	default:
+		return l.silentSince.Add(wire.GetHeartbeatInterval(l.config.EpochLength) + l.config.Deadline)
+	}
+}
+
+func (l *Link) getPingTime() time.Time {
+	if !l.hasFeed() || !l.mayPing {
+		return time.Time{}
+	}
+	return l.silentSince.Add(max(minPingDelay, pingIntervalFactor*l.meanInterval))
+}
+
+func (l *Link) checkTimers(now time.Time) (observation Observation) {
+	switch {
+	case l.isAwaitingResponse() && isDue(now, l.requestedAt.Add(l.config.ConnectTimeout)):
+		return l.raiseFault(FaultDisconnected)
+	case l.isAwaitingPong && l.fault == FaultNone && isDue(now, l.requestedAt.Add(l.responseTimeout)):
+		return l.raiseFault(FaultSilence)
+	case isDue(now, l.getSilenceTime()):
+		if l.fault != FaultStall {
+			l.fault = FaultSilence
+		}
+		observation.Fault, l.silentSince, l.burstLength = l.fault, now, 0
+	case !isDue(now, l.getPingTime()):
+		return Observation{}
+	}
+	if l.mayPing = false; !l.isAwaitingPong {
+		observation.ShouldPing, l.isAwaitingPong, l.requestedAt = true, true, now
+	}
+	return observation
+}
+
+// isDue is false for the zero time, which stands for never.
+func isDue(now, dueAt time.Time) bool { return !dueAt.IsZero() && !now.Before(dueAt) }
+
+// getEarliest treats the zero time as never.
+func getEarliest(first, second time.Time) time.Time {
+	if first.IsZero() || !second.IsZero() && second.Before(first) {
+		return second
+	}
+	return first
+}

@@ -1,0 +1,107 @@
+package subscribercore
+
+import (
+	"math"
+	"time"
+
+	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/ticket"
+)
+
+const (
+	// reportLoss is the share of an epoch's batches that a subscription loses, on average, before it reports. At the
+	// allowed loss a report then takes two epochs, and at the ejected loss a fifth of one.
+	reportLoss = 2 * rules.AllowedLoss
+	// ReportIntervalEpochs is the least time between two loss reports of one subscription.
+	ReportIntervalEpochs = 2
+	// minRateWindowEpochs keeps a new subscription from taking one burst for the stream's rate.
+	minRateWindowEpochs = 0.1
+)
+
+// Service counts the batches that a relay delivered and missed.
+type Service struct {
+	ReceivedCount, MissedCount uint64
+	// IsUnavailable is true when the last missed batch belongs to an outage.
+	IsUnavailable bool
+}
+
+// LossPolicy decides when a subscription reports its primary relay, and what it withholds from it. It takes counts of
+// batches, so a caller may record many at once.
+type LossPolicy struct {
+	epochLength time.Duration
+	random      func() float64
+
+	startedAt, updatedAt, nextReportAt time.Time
+	// recentCount is the count of all batches, decayed with a time constant of one epoch.
+	recentCount float64
+	service     Service
+
+	totalCount, lostCount, currentOutage uint64
+	longestOutages                       [2]uint64
+}
+
+// NewLossPolicy starts the record of a primary relay. random returns uniform numbers in [0, 1).
+func NewLossPolicy(now time.Time, epochLength time.Duration, random func() float64) *LossPolicy {
+	return &LossPolicy{epochLength: epochLength, random: random, startedAt: now, updatedAt: now}
+}
+
+// RecordDelivery counts batches that the primary delivered, which ends an outage.
+func (p *LossPolicy) RecordDelivery(now time.Time, batchCount uint64) {
+	if batchCount == 0 {
+		return
+	}
+	p.countBatches(now, batchCount)
+	p.service.ReceivedCount += batchCount
+	p.endOutage()
+}
+
+// RecordLoss counts batches that the primary lacked, because of fault, and a backup delivered. It returns true when a
+// report is due; a caller that holds a report right then calls TakeReport.
+func (p *LossPolicy) RecordLoss(now time.Time, batchCount uint64, fault Fault) (isReportDue bool) {
+	if batchCount == 0 {
+		return false
+	}
+	p.countBatches(now, batchCount)
+	p.lostCount += batchCount
+	p.service.MissedCount += batchCount
+	if p.service.IsUnavailable = fault.GetClass() != ClassRelay; p.service.IsUnavailable {
+		p.currentOutage += batchCount
+	}
+	if now.Before(p.nextReportAt) {
+		return false
+	}
+	ageEpochs := max(now.Sub(p.startedAt).Seconds()/p.epochLength.Seconds(), minRateWindowEpochs)
+	batchesPerEpoch := p.recentCount / -math.Expm1(-ageEpochs)
+	return p.random() < -math.Expm1(-float64(batchCount)/(reportLoss*batchesPerEpoch))
+}
+
+// GetService returns the counts since the last report.
+func (p *LossPolicy) GetService() Service { return p.service }
+
+// TakeReport returns the content of a loss report, and suppresses further reports for ReportIntervalEpochs.
+func (p *LossPolicy) TakeReport(now time.Time) Service {
+	report := p.service
+	p.service, p.nextReportAt = Service{}, now.Add(ReportIntervalEpochs*p.epochLength)
+	return report
+}
+
+// EndEpoch returns the loss since its last call. ticket.EpochLoss.DrawReceipt turns that into a withholding receipt.
+func (p *LossPolicy) EndEpoch() ticket.EpochLoss {
+	p.endOutage()
+	outageCount := p.longestOutages[0] + p.longestOutages[1]
+	loss := ticket.EpochLoss{TotalCount: p.totalCount, OutageCount: outageCount, LossCount: p.lostCount - outageCount}
+	p.totalCount, p.lostCount, p.longestOutages = 0, 0, [2]uint64{}
+	return loss
+}
+
+func (p *LossPolicy) countBatches(now time.Time, batchCount uint64) {
+	p.recentCount = p.recentCount*math.Exp(-now.Sub(p.updatedAt).Seconds()/p.epochLength.Seconds()) + float64(batchCount)
+	p.updatedAt = now
+	p.totalCount += batchCount
+}
+
+func (p *LossPolicy) endOutage() {
+	longest, second := p.longestOutages[0], p.longestOutages[1]
+	p.longestOutages = [2]uint64{max(longest, p.currentOutage), max(second, min(longest, p.currentOutage))}
+	p.currentOutage = 0
+}
