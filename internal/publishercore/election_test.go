@@ -1,0 +1,152 @@
+package publishercore
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/wire/wiretest"
+)
+
+func TestCleanRestartsLeaveNoGap(t *testing.T) {
+	w := newWorld(t)
+	for _, payloads := range [][]string{{"a", "b"}, nil, {"c"}} {
+		p := w.startPublisher()
+		p.publishAll(payloads...)
+		p.closeCleanly()
+		require.NoError(t, p.flushMessages())
+		require.ErrorIs(t, p.tryPublish("late"), errClosed)
+	}
+	require.Equal(t, []string{"a", "b", "c"}, w.readStream(0, wire.Position{}))
+}
+
+func TestCrashIsAPossibleGapEvenAfterAnEmptyRun(t *testing.T) {
+	w := newWorld(t)
+	crashed := w.startPublisher()
+	crashed.publishConfirmed("a")
+	crashed.Stop(errClosed)
+	w.startPublisher().closeCleanly()
+	w.startPublisher().publishConfirmed("b")
+	require.Equal(t, []string{"a", "<uncertain>", "b"}, w.readStream(0, wire.Position{}))
+}
+
+func TestRestartedRelaysDoNotVouchForAnOldRunEnd(t *testing.T) {
+	w := newWorld(t)
+	first := w.startPublisher()
+	first.publishAll("a")
+	first.closeCleanly()
+	crashed := w.addPublisher(nil, 0, 1, 2)
+	crashed.publishConfirmed("forgotten")
+	crashed.Stop(errClosed)
+	w.restartRelays(0, 1, 2)
+	w.startConfiguredPublisher(func(config *Config, _ *Route) { config.MinGeneration = wire.GetMinGeneration(w.now) }).publishConfirmed("b")
+	require.Equal(t, []string{"a", "<uncertain>", "b"}, w.readStream(4, wire.Position{}))
+}
+
+func TestRunThatALateRelayRevealsBecomesAPossibleGap(t *testing.T) {
+	w := newWorld(t)
+	first := w.startPublisher()
+	first.publishAll("a")
+	first.closeCleanly()
+	hidden := w.addPublisher(nil, 0, 1, 2)
+	hidden.publishConfirmed("hidden")
+	hidden.closeCleanly()
+	w.relays[2] = modelRelay{latest: w.relays[4].latest, proof: w.relays[4].proof, head: w.relays[4].head}
+
+	last := w.addPublisher(func(config *Config, _ *Route) { config.MinGeneration = wire.GetMinGeneration(w.now) }, 2, 3, 4)
+	last.publishConfirmed("b")
+	last.connectRelays(0, 1)
+	w.advanceTime(time.Second)
+	last.publishConfirmed("c")
+	require.Equal(t, []string{"a", "b", "<uncertain>", "c"}, w.readStream(4, wire.Position{}))
+}
+
+func TestStandbySupersedesAPublisherOfAnyGeneration(t *testing.T) {
+	w := newWorld(t)
+	first := w.startConfiguredPublisher(func(config *Config, _ *Route) {
+		config.MinGeneration = wire.GetMinGeneration(w.now.AddDate(10, 0, 0))
+	})
+	first.publishConfirmed("a")
+
+	standby := w.addPublisher(nil, 0, 1, 2, 3, 4)
+	standby.links[0].isSilent = true
+	require.Less(t, w.waitUntil(func() bool { return standby.tryPublish("b") == nil }), time.Second)
+	standby.disconnectRelays(0)
+	standby.closeCleanly()
+
+	require.NoError(t, first.tryPublish("accepted before the news"))
+	err := first.flushMessages()
+	require.ErrorIs(t, err, ErrUnconfirmed)
+	require.ErrorIs(t, err, ErrSuperseded)
+	require.ErrorIs(t, first.tryPublish("refused"), ErrSuperseded)
+	require.ErrorIs(t, errors.Join(first.warnings...), ErrSuperseded)
+	require.Equal(t, []string{"a", "<uncertain>", "b"}, w.readStream(1, wire.Position{}))
+}
+
+func TestSimultaneousStartsNeverShareAGeneration(t *testing.T) {
+	w := newWorld(t)
+	left, right := w.addPublisher(nil, 0, 1, 2), w.addPublisher(nil, 2, 3, 4)
+	w.waitUntil(func() bool { return left.phase == phaseRunning && right.phase == phaseRunning })
+	require.Equal(t, 2, right.election.claimCount)
+	require.Greater(t, right.getGeneration(), left.getGeneration())
+	right.publishConfirmed("a")
+	left.publishAll("b")
+	require.ErrorIs(t, left.flushMessages(), ErrSuperseded)
+}
+
+func TestRelayCannotSupersedeWithAnInvalidProof(t *testing.T) {
+	w, replacedKey := newWorld(t), identity.NewKeyFromSeed([32]byte{9})
+	p := w.startConfiguredPublisher(func(config *Config, _ *Route) { config.PreviousKey = replacedKey.Public() })
+	for name, stream := range map[string]wiretest.Stream{
+		"foreign key":  {Key: serviceKey},
+		"replaced key": {Key: replacedKey},
+		"other stream": {Key: publisherKey, ID: 2},
+		"reused ID":    {Key: publisherKey, Scope: [32]byte{1}},
+	} {
+		frame := stream.StartRun(wire.Run{Generation: p.getGeneration() + 1, ID: 99}, wire.Position{}, true).SignHeartbeat(w.now)
+		require.ErrorIs(t, p.HandleAck(w.now, 1, &apiv1.StreamAck{HeadProof: wire.NewHeadProof(frame)}), wire.ErrInvalidSignature, name)
+	}
+	require.ErrorIs(t, p.HandleAck(w.now, 1, &apiv1.StreamAck{HeadProof: []byte{1}}), wire.ErrMalformedFrame)
+	p.publishConfirmed("a")
+}
+
+func TestNewPublisherKeyContinuesTheRunOfTheReplacedKey(t *testing.T) {
+	w, replacedKey := newWorld(t), identity.NewKeyFromSeed([32]byte{9})
+	first := w.startConfiguredPublisher(func(config *Config, _ *Route) { config.Key = replacedKey })
+	first.publishAll("a")
+	first.closeCleanly()
+	head := w.relays[0].latest.GetHead()
+	w.startConfiguredPublisher(func(config *Config, _ *Route) { config.PreviousKey = replacedKey.Public() }).publishConfirmed("b")
+	require.Equal(t, wire.Contiguous, w.relays[0].latest.Classify(head))
+}
+
+func TestFullRunContinuesInTheNextGeneration(t *testing.T) {
+	w := newWorld(t)
+	p := w.startPublisher()
+	p.maxRunLength = 3
+	payloads := slices.Repeat([]string{"a", "b"}, 4)
+	p.publishConfirmed(payloads...)
+	require.Equal(t, wire.MinGeneration+2, p.getGeneration())
+	require.Equal(t, payloads, w.readStream(0, wire.Position{}))
+}
+
+func TestStartWarnsWithoutRelaysAndProceedsWithOne(t *testing.T) {
+	w := newWorld(t)
+	p := w.addPublisher(nil)
+	w.advanceTime(3 * ProgressTimeout)
+	require.ErrorIs(t, p.tryPublish("a"), ErrWouldBlock)
+	require.Len(t, p.warnings, 1)
+
+	p.connectRelays(0)
+	p.publishAll("a")
+	require.ErrorContains(t, p.flushMessages(), "1 of 5 relays")
+	require.Equal(t, []string{"a"}, w.readStream(0, wire.Position{}))
+	p.connectRelays(1, 2)
+	require.NoError(t, p.flushMessages())
+}
