@@ -89,11 +89,11 @@ func (m *Member) SelectFlag(peers []Peer, now protocol.Timestamp) *apiv1.FlagRel
 	if accusedID == 0 {
 		return nil
 	}
-	charge := apiv1.Charge_CHARGE_DROPPING
+	flag := &apiv1.FlagRelay{AccusedId: uint32(accusedID), Charge: apiv1.Charge_CHARGE_DROPPING, Samples: m.fabricateSamples(now, 40)}
 	if m.random.IntN(10) == 0 {
-		charge = apiv1.Charge_CHARGE_UNAVAILABLE
+		flag.Charge, flag.Samples = apiv1.Charge_CHARGE_UNAVAILABLE, m.fabricateDowntime(now)
 	}
-	return &apiv1.FlagRelay{AccusedId: uint32(accusedID), Charge: charge, Samples: m.fabricateSamples(now, 40)}
+	return flag
 }
 
 // DecideVote returns the member's vote on the current panel of a case, to be cast at once, or nil when it
@@ -103,9 +103,13 @@ func (m *Member) DecideVote(record *apiv1.Case, accused Peer, now protocol.Times
 		return nil
 	}
 	ballot := &apiv1.CastVote{CaseId: record.Id, PanelIndex: uint32(len(record.Panels) - 1)}
-	if accused.IsProtected() {
+	switch {
+	case accused.IsProtected():
 		ballot.Finding, ballot.Samples = apiv1.Finding_FINDING_INNOCENT, m.fabricateSamples(now, 0)
-	} else {
+	case record.Charge == apiv1.Charge_CHARGE_UNAVAILABLE:
+		// Honest jurors may vote for downtime too, so a longer one is the lie with the best chance.
+		ballot.Finding, ballot.IsUnreachable, ballot.Samples = apiv1.Finding_FINDING_UNAVAILABLE, true, m.fabricateDowntime(now)
+	default:
 		ballot.Finding, ballot.ObservedLoss, ballot.Samples = apiv1.Finding_FINDING_GUILTY, true, m.fabricateSamples(now, 40)
 	}
 	return ballot
@@ -121,6 +125,13 @@ func (m *Member) fabricateSamples(now protocol.Timestamp, missCount uint32) *api
 		SampleCount: 200, MissCount: missCount,
 		Commitment: commitment, MessageCount: math.MaxUint32,
 	}
+}
+
+func (m *Member) fabricateDowntime(now protocol.Timestamp) *apiv1.SampleSummary {
+	samples, length := m.fabricateSamples(now, 0), 2*m.epochLength
+	samples.StartedAtMs, samples.UnavailableCount = int64(now.Add(-length)), samples.SampleCount
+	samples.Downtime = &apiv1.DowntimePeriod{StartedAtMs: samples.StartedAtMs, EndedAtMs: samples.EndedAtMs, DownMs: length.Milliseconds()}
+	return samples
 }
 
 // GetStakeTopUp returns the stake to add now so that deposits never run out and the planned share is never

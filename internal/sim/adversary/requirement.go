@@ -81,7 +81,7 @@ func (d *Dropper) ShowsOnlyPathFaults() bool {
 	switch d.table.Strategy {
 	case scenario.StrategyLate, scenario.StrategyCloseOld, scenario.StrategyJoinAndLeave:
 		return true
-	case scenario.StrategyRandom, scenario.StrategyOnOff, scenario.StrategyPerConnectionRuns:
+	case scenario.StrategyOnOff, scenario.StrategyPerConnectionRuns:
 		return d.table.DropFraction == 1
 	default:
 		return d.table.Variant == scenario.VariantSilence || d.table.Variant == scenario.VariantRefuse || d.table.Variant == scenario.VariantRestart

@@ -38,6 +38,21 @@ func selectStreams(streams []StreamLoad, fraction float64, order streamOrder) ma
 	return probabilities
 }
 
+// selectDecoyStream returns the stream with the most messages among those with at most half of the deliveries, or 0.
+func selectDecoyStream(streams []StreamLoad) protocol.StreamID {
+	var totalPerS float64
+	for _, stream := range streams {
+		totalPerS += stream.DeliveriesPerS
+	}
+	var decoy StreamLoad
+	for _, stream := range streams {
+		if stream.DeliveriesPerS <= totalPerS/2 && stream.MessagesPerS > decoy.MessagesPerS {
+			decoy = stream
+		}
+	}
+	return decoy.Stream
+}
+
 // isSubscriberSelected selects fraction of all subscriber keys.
 func isSubscriberSelected(seed workload.Seed, subscription *Subscription, fraction float64) bool {
 	return seed.Derive(int(subscription.SubscriberID)).GetUniform() < fraction

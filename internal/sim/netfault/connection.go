@@ -54,6 +54,7 @@ func (q *segmentQueue) popBytes(limit int) []byte {
 type connection struct {
 	net.Conn
 	outbound, inbound *direction
+	closesAtOnce      bool
 
 	// readMutex and writeMutex serialize callers; mutex guards the fields below it.
 	readMutex  sync.Mutex
@@ -72,9 +73,9 @@ type connection struct {
 	isClosed      bool
 }
 
-func newConnection(socket net.Conn, outbound, inbound *direction) *connection {
+func newConnection(socket net.Conn, outbound, inbound *direction, closesAtOnce bool) *connection {
 	return &connection{
-		Conn: socket, outbound: outbound, inbound: inbound,
+		Conn: socket, outbound: outbound, inbound: inbound, closesAtOnce: closesAtOnce,
 		readSignal: make(chan struct{}, 1), writeSignal: make(chan struct{}, 1),
 	}
 }
@@ -225,7 +226,7 @@ func (c *connection) Close() error {
 	sendSignal(c.readSignal)
 	sendSignal(c.writeSignal)
 	transitTime := c.outbound.getTransitTime()
-	if transitTime == 0 && !c.isFlushing {
+	if transitTime == 0 && !c.isFlushing || c.closesAtOnce && transitTime > c.outbound.delay {
 		return c.Conn.Close()
 	}
 	c.enqueueWriteLocked(segment{err: net.ErrClosed, arrivesAt: time.Now().Add(transitTime)})

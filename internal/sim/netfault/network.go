@@ -1,5 +1,5 @@
-// Package netfault injects delay and partitions between sites, without privileges, by wrapping the dialing side
-// of each TCP connection. A partition holds data back until it heals, as TCP retransmission does.
+// Package netfault injects delay, partitions, stalls and resets without privileges, by wrapping the dialing side of
+// each TCP connection. An outage holds data back until it ends, as TCP retransmission does.
 package netfault
 
 import (
@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/streamjury/streamjury/internal/retry"
+	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/timeline"
 	"github.com/streamjury/streamjury/internal/sim/workload"
 	"github.com/streamjury/streamjury/internal/transport"
@@ -31,16 +32,54 @@ func (p Partition) blocksDirection(fromSite, toSite int) bool {
 	return p.Separates(fromSite, toSite) && (!p.IsOneWay || slices.Contains(p.MinoritySites, fromSite))
 }
 
-// Network describes the links between sites.
-type Network struct {
-	// SiteByAddress maps each listener to its site. Connections to other addresses are unchanged.
-	SiteByAddress map[string]int
-	RoundTripTime time.Duration
-	Partitions    []Partition
-	Timeline      *timeline.Timeline
+// Isolation cuts some relays off from one party for a period.
+type Isolation struct {
+	workload.Interval
+	// RelayAddresses holds every listener of the isolated relays.
+	RelayAddresses map[string]bool
+	Party          scenario.Party
+	// IsOneWay loses only what the isolated relays send.
+	IsOneWay bool
 }
 
-// direction is one direction of the link between two sites.
+func (i Isolation) blocksDirection(from, to Endpoint) bool {
+	isCut := func(relay, other Endpoint) bool {
+		return i.RelayAddresses[relay.Address] && (i.Party == scenario.PartyAll || i.Party == other.Party)
+	}
+	return isCut(from, to) || !i.IsOneWay && isCut(to, from)
+}
+
+// Reset ends every connection to some relays at one instant.
+type Reset struct {
+	At             time.Duration
+	RelayAddresses map[string]bool
+}
+
+// Endpoint is one end of a connection.
+type Endpoint struct {
+	Site int
+	// Party and Address are empty for a publisher or a subscriber.
+	Party   scenario.Party
+	Address string
+	// LinkFaults are the faults of a dialer's own link.
+	workload.LinkFaults
+	// ClosesAtOnce lets a dialer's Close pass an outage, so that its peer writes nothing that could never have arrived.
+	ClosesAtOnce bool
+}
+
+// Network describes the links between processes.
+type Network struct {
+	// SiteByAddress maps each listener to its site. Connections to other addresses are unchanged.
+	SiteByAddress  map[string]int
+	PartyByAddress map[string]scenario.Party
+	RoundTripTime  time.Duration
+	Partitions     []Partition
+	Isolations     []Isolation
+	Resets         []Reset
+	Timeline       *timeline.Timeline
+}
+
+// direction is one direction of the link between two endpoints.
 type direction struct {
 	delay time.Duration
 	// outages are disjoint and in time order.
@@ -48,14 +87,23 @@ type direction struct {
 	timeline *timeline.Timeline
 }
 
-func (n *Network) getDirection(fromSite, toSite int) *direction {
-	var outages []workload.Interval
+func (n *Network) getDirection(from, to Endpoint) *direction {
+	outages := slices.Concat(from.Stalls, to.Stalls)
 	for _, partition := range n.Partitions {
-		if partition.blocksDirection(fromSite, toSite) {
+		if partition.blocksDirection(from.Site, to.Site) {
 			outages = append(outages, partition.Interval)
 		}
 	}
-	return &direction{delay: n.RoundTripTime / 2, outages: workload.MergeIntervals(outages), timeline: n.Timeline}
+	for _, isolation := range n.Isolations {
+		if isolation.blocksDirection(from, to) {
+			outages = append(outages, isolation.Interval)
+		}
+	}
+	link := &direction{outages: workload.MergeIntervals(outages), timeline: n.Timeline}
+	if from.Site != to.Site {
+		link.delay = n.RoundTripTime / 2
+	}
+	return link
 }
 
 // getTransitTime returns the time until data that is sent now arrives.
@@ -71,24 +119,23 @@ func (d *direction) getTransitTime() time.Duration {
 	return d.delay
 }
 
-// NewDialer returns the dialer of a process in site. dial opens the underlying sockets.
+// NewDialer returns the dialer of a publisher, a subscriber or a ledger client in site. dial opens the underlying sockets.
 func (n *Network) NewDialer(site int, dial transport.DialFunc) transport.DialFunc {
-	type link struct{ outbound, inbound *direction }
-	links := map[int]link{}
-	for _, remoteSite := range n.SiteByAddress {
-		if _, exists := links[remoteSite]; exists || remoteSite == site {
-			continue
-		}
-		links[remoteSite] = link{outbound: n.getDirection(site, remoteSite), inbound: n.getDirection(remoteSite, site)}
-	}
+	return n.NewEndpointDialer(Endpoint{Site: site}, dial)
+}
+
+// NewEndpointDialer returns the dialer of local.
+func (n *Network) NewEndpointDialer(local Endpoint, dial transport.DialFunc) transport.DialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		remoteSite, isKnown := n.SiteByAddress[address]
-		link := links[remoteSite]
-		if !isKnown || remoteSite == site || n.RoundTripTime == 0 && len(link.outbound.outages)+len(link.inbound.outages) == 0 {
+		if !isKnown {
 			return dial(ctx, network, address)
 		}
+		remote := Endpoint{Site: remoteSite, Party: n.PartyByAddress[address], Address: address}
+		outbound, inbound := n.getDirection(local, remote), n.getDirection(remote, local)
+		isUnchanged := outbound.delay == 0 && len(outbound.outages)+len(inbound.outages) == 0
 		// The TCP handshake needs both directions.
-		for _, direction := range []*direction{link.outbound, link.inbound} {
+		for _, direction := range []*direction{outbound, inbound} {
 			if err := retry.Sleep(ctx, direction.getTransitTime()); err != nil {
 				return nil, &net.OpError{Op: "dial", Net: network, Err: err}
 			}
@@ -97,6 +144,28 @@ func (n *Network) NewDialer(site int, dial transport.DialFunc) transport.DialFun
 		if err != nil {
 			return nil, err
 		}
-		return newConnection(socket, link.outbound, link.inbound), nil
+		if n.scheduleReset(socket, local, remote); isUnchanged {
+			return socket, nil
+		}
+		return newConnection(socket, outbound, inbound, local.ClosesAtOnce), nil
 	}
+}
+
+func (n *Network) scheduleReset(socket net.Conn, local, remote Endpoint) {
+	times := slices.Clone(local.ResetTimes)
+	for _, reset := range n.Resets {
+		if reset.RelayAddresses[remote.Address] {
+			times = append(times, reset.At)
+		}
+	}
+	now := n.Timeline.GetElapsed()
+	if times = slices.DeleteFunc(times, func(at time.Duration) bool { return at <= now }); len(times) == 0 {
+		return
+	}
+	n.Timeline.AfterFunc(slices.Min(times), func() {
+		if tcp, isTCP := socket.(*net.TCPConn); isTCP {
+			_ = tcp.SetLinger(0) // It fails only when the dialer has closed the socket already.
+		}
+		_ = socket.Close()
+	})
 }

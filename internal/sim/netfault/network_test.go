@@ -5,12 +5,14 @@ import (
 	"io"
 	"net"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/nettest"
 
+	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/timeline"
 	"github.com/streamjury/streamjury/internal/sim/workload"
 )
@@ -84,4 +86,28 @@ func TestPartitionBlocksDialsAndHoldsDataUntilItHeals(t *testing.T) {
 	defer cancel()
 	_, err := network.NewDialer(0, new(net.Dialer).DialContext)(ctx, "tcp", server.LocalAddr().String())
 	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+func TestIsolationCutsARelayOffFromOnePartyOnly(t *testing.T) {
+	isolation := Isolation{Interval: workload.Interval{End: time.Hour}, RelayAddresses: map[string]bool{"isolated": true}, Party: scenario.PartyLedger}
+	relay, ledger := Endpoint{Party: scenario.PartyPeers, Address: "isolated"}, Endpoint{Party: scenario.PartyLedger}
+	network := &Network{Isolations: []Isolation{isolation}}
+	require.NotEmpty(t, network.getDirection(relay, ledger).outages)
+	require.NotEmpty(t, network.getDirection(ledger, relay).outages)
+	require.Empty(t, network.getDirection(Endpoint{}, relay).outages)
+	require.Empty(t, network.getDirection(relay, Endpoint{Party: scenario.PartySponsor}).outages)
+	require.Empty(t, network.getDirection(Endpoint{Party: scenario.PartyPeers, Address: "other"}, ledger).outages)
+	network.Isolations[0].IsOneWay = true
+	require.NotEmpty(t, network.getDirection(relay, ledger).outages)
+	require.Empty(t, network.getDirection(ledger, relay).outages)
+}
+
+func TestResetEndsTheConnectionAtItsTime(t *testing.T) {
+	network := &Network{Timeline: timeline.New()}
+	client, server := connectPair(t, network)
+	network.scheduleReset(client, Endpoint{LinkFaults: workload.LinkFaults{ResetTimes: []time.Duration{0}}}, Endpoint{})
+	require.NoError(t, sendByte(t, client, server, time.Minute))
+	network.Timeline.SetStart(time.Now())
+	_, err := server.Read(make([]byte, 1))
+	require.ErrorIs(t, err, syscall.ECONNRESET)
 }

@@ -19,10 +19,12 @@ type Origin int
 
 // The origins.
 const (
-	// OriginRelayAudit is a covert subscription of a stream peer or a juror.
+	// OriginRelayAudit is a sample or a probe of a stream peer or a juror.
 	OriginRelayAudit Origin = iota
-	// OriginSentinelAudit is a covert subscription of a sentinel.
+	// OriginSentinelAudit is a sample of a sentinel.
 	OriginSentinelAudit
+	// OriginExempt is a subscriber whose loss is not its relay's: a slow reader, one with a bad link, or an adversary's own.
+	OriginExempt
 	// OriginOther is any connection from an ephemeral port.
 	OriginOther
 )
@@ -30,7 +32,7 @@ const (
 const (
 	// The default audit ports lie between the simulator's listeners and the ephemeral range of Linux and macOS.
 	defaultAuditPort = 16384
-	portsPerOrigin   = 6000
+	portsPerOrigin   = 5400
 	// maxBindAttempts bounds the search for a source port that is free for one destination.
 	maxBindAttempts = 64
 )

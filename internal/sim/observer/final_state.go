@@ -46,6 +46,7 @@ func (o *Observer) CheckFinalState(state *FinalState, settlements map[protocol.E
 	for _, relay := range state.Relays {
 		o.registerRelay(relay)
 	}
+	o.measureCartelPositions()
 	model := o.newPayModel()
 	for _, acknowledged := range o.record.Settlements {
 		if settlement, wasRead := settlements[acknowledged.Epoch]; settlement != nil {
@@ -98,8 +99,14 @@ func (o *Observer) recordFinalRelay(relay *apiv1.Relay, state *FinalState) {
 	if relay.Status == apiv1.RelayStatus_RELAY_STATUS_EJECTED && outcome.EjectedAt == nil {
 		o.AddProblem("P1: relay %d is ejected without a recorded verdict", relay.Id)
 	}
-	outcome.Pay = max(0, outcome.Pay-int64(relay.ForfeitedPay))
+	// An ejection forfeits the pay that is still held, which is that of the latest epochs.
+	streamPay := o.settledTotals[relay.Id] - o.deductedTotals[relay.Id] - o.forfeitedTotals[relay.Id]
+	for index := len(outcome.Epochs) - 1; index >= 0 && outcome.Pay > streamPay; index-- {
+		forfeited := min(outcome.Epochs[index].Kept, outcome.Pay-streamPay)
+		outcome.Epochs[index].Kept -= forfeited
+		outcome.Pay -= forfeited
+	}
 	finalFunds := int64(state.OwnerBalances[index]) + int64(relay.Stake+relay.Bond+relay.HeldPay)
 	outcome.NetGain = finalFunds - int64(o.plan.GetOwnerFunds(index))
-	outcome.CaseGain = outcome.NetGain - int64(relay.TotalPaid-relay.ForfeitedPay)
+	outcome.CaseGain = outcome.NetGain - streamPay
 }

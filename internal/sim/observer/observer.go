@@ -44,6 +44,8 @@ type Observer struct {
 	flagCounts map[uint64]int
 	// suspensionTimes is keyed by relay ID.
 	suspensionTimes map[uint32][]time.Duration
+	// The totals of pay are keyed by relay ID, and include the epochs after the traffic time.
+	settledTotals, deductedTotals, forfeitedTotals map[uint32]int64
 	// assignments[s][p] lists the holders of position p of stream s in time order.
 	assignments       [][][]assignment
 	nextRouteVersions []uint64
@@ -65,6 +67,9 @@ func New(runPlan *plan.Plan) *Observer {
 		decisions:         map[uint64]*decision{},
 		flagCounts:        map[uint64]int{},
 		suspensionTimes:   map[uint32][]time.Duration{},
+		settledTotals:     map[uint32]int64{},
+		deductedTotals:    map[uint32]int64{},
+		forfeitedTotals:   map[uint32]int64{},
 		assignments:       make([][][]assignment, len(runPlan.Streams)),
 		nextRouteVersions: make([]uint64, len(runPlan.Streams)),
 	}
@@ -90,8 +95,9 @@ func (o *Observer) GetRecord() record.LedgerRecord {
 	copied.Relays = make(map[int]*record.RelayOutcome, len(o.record.Relays))
 	for index, outcome := range o.record.Relays {
 		copied.Relays[index] = new(*outcome)
+		copied.Relays[index].Epochs = slices.Clone(outcome.Epochs)
 	}
-	copied.VerdictCounts = maps.Clone(o.record.VerdictCounts)
+	copied.VerdictCounts, copied.RecordWaits = maps.Clone(o.record.VerdictCounts), slices.Clone(o.record.RecordWaits)
 	copied.Settlements, copied.Problems = slices.Clone(o.record.Settlements), slices.Clone(o.record.Problems)
 	return copied
 }
@@ -99,7 +105,7 @@ func (o *Observer) GetRecord() record.LedgerRecord {
 // CountEvents returns the sequence number of the last event.
 func (o *Observer) CountEvents() uint64 { return uint64(len(o.eventHashes)) }
 
-// TakeChangedRelayIDs returns the parties to the cases that closed since the previous call.
+// TakeChangedRelayIDs returns the relays whose money has moved since the previous call.
 func (o *Observer) TakeChangedRelayIDs() []uint32 {
 	defer clear(o.changedRelayIDs)
 	return slices.Collect(maps.Keys(o.changedRelayIDs))
@@ -163,6 +169,12 @@ func (o *Observer) applyEvent(event *apiv1.Event, reportedAt time.Duration) stri
 	case *apiv1.Event_CaseClosed:
 		if o.recordVerdict(kind.CaseClosed, reportedAt) {
 			return fmt.Sprintf("the ejection of relay %d", kind.CaseClosed.AccusedId)
+		}
+	case *apiv1.Event_Court:
+		o.recordDeductions(kind.Court.GetDeductions())
+	case *apiv1.Event_MoneyMoved:
+		for _, movement := range kind.MoneyMoved.GetMovements() {
+			o.changedRelayIDs[movement.GetSource().GetRelayId()], o.changedRelayIDs[movement.GetDestination().GetRelayId()] = true, true
 		}
 	case *apiv1.Event_EpochSettled:
 		o.recordSettlement(kind.EpochSettled, reportedAt)

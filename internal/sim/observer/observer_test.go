@@ -121,6 +121,26 @@ func TestOnlyADowntimeExplainsASuspension(t *testing.T) {
 	}
 }
 
+func newDeductionEvent(relayID uint32, amount uint64) *apiv1.Event {
+	return &apiv1.Event{Kind: &apiv1.Event_Court{Court: &apiv1.CourtEvent{Deductions: []*apiv1.PayDeduction{{RelayId: relayID, Epoch: 1, Amount: amount}}}}}
+}
+
+func TestKeptPayExcludesDeductionsAndForfeits(t *testing.T) {
+	penalized := newHistory(t)
+	penalized.ejection.ForfeitedPay = 300
+	penalized.extend = func(o *Observer) { o.RecordEvent(1, 5, newDeductionEvent(1, 100), 95*time.Second) }
+	observed := penalized.observe()
+	require.Equal(t, []record.EpochPay{{Kept: 400, Assigned: 500}}, observed.Relays[0].Epochs)
+	require.Equal(t, []record.EpochPay{{Kept: 200, Assigned: 500}}, observed.Relays[1].Epochs)
+}
+
+func TestRecordWaitsUntilTheNextPanel(t *testing.T) {
+	delayed := newHistory(t)
+	delayed.ejection.SentinelEvidence, delayed.ejection.ClosedAtMs = []*apiv1.SentinelEvidence{{FiledAtMs: 1000}}, 10_000
+	delayed.ejection.Panels[0].DrawnAtMs = 8000
+	require.Equal(t, []workload.Interval{{Start: 81 * time.Second, End: 88 * time.Second}}, delayed.observe().RecordWaits)
+}
+
 func TestEachViolationIsFound(t *testing.T) {
 	for expected, plant := range map[string]func(*history){
 		"without the majority of a 21-seat jury": func(h *history) { h.ejection.Panels[0].Seats[0] = 2 },
@@ -137,6 +157,9 @@ func TestEachViolationIsFound(t *testing.T) {
 		"decided the settlement of epoch 1":      func(h *history) { h.settlementReporters = []int{0} },
 		"epoch 1 was settled when epoch 2 was next": func(h *history) {
 			h.extend = func(o *Observer) { o.RecordEvent(1, 5, h.getSettlementEvent(), 95*time.Second) }
+		},
+		"exceed its pay for epoch 1": func(h *history) {
+			h.extend = func(o *Observer) { o.RecordEvent(1, 5, newDeductionEvent(1, 501), 95*time.Second) }
 		},
 		"event 4 that differs": func(h *history) {
 			h.extend = func(o *Observer) { o.RecordEvent(2, 4, h.getSettlementEvent(), 95*time.Second) }

@@ -9,6 +9,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/sim/plan"
 	"github.com/streamjury/streamjury/internal/sim/record"
+	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/workload"
 )
 
@@ -70,40 +71,91 @@ func (o *Observer) recordSettlement(settlement *apiv1.Settlement, reportedAt tim
 		}
 		isPaid[payment.RelayId] = true
 		total += payment.Amount
-		if int(settlement.Epoch) <= o.plan.Scenario.CountEpochs() {
-			o.getOutcome(payment.RelayId).Pay += int64(payment.Amount)
-		}
+		o.settledTotals[payment.RelayId] += int64(payment.Amount)
+		o.addPay(payment.RelayId, settlement.Epoch, int64(payment.Amount))
 	}
 	if total != settlement.TotalPaid {
 		o.AddProblem("P6: the payments of epoch %d sum to %d, but its total is %d", settlement.Epoch, total, settlement.TotalPaid)
 	}
 }
 
+// addPay ignores an epoch outside the traffic time, and reports whether it took the amount.
+func (o *Observer) addPay(relayID uint32, epoch uint64, amount int64) bool {
+	if epoch < 1 || epoch > uint64(o.plan.Scenario.CountEpochs()) {
+		return false
+	}
+	outcome := o.getOutcome(relayID)
+	outcome.Pay += amount
+	outcome.GetEpochPay(protocol.Epoch(epoch)).Kept += amount
+	return true
+}
+
+func (o *Observer) recordDeductions(deductions []*apiv1.PayDeduction) {
+	for _, deduction := range deductions {
+		outcome := o.getOutcome(deduction.RelayId)
+		o.deductedTotals[deduction.RelayId] += int64(deduction.Amount)
+		if !o.addPay(deduction.RelayId, deduction.Epoch, -int64(deduction.Amount)) {
+			continue
+		}
+		if outcome.DeductedPay += int64(deduction.Amount); outcome.GetEpochPay(protocol.Epoch(deduction.Epoch)).Kept < 0 {
+			o.AddProblem("P6: the deductions from relay %d exceed its pay for epoch %d", deduction.RelayId, deduction.Epoch)
+		}
+	}
+}
+
+// measureCartelPositions takes the assignment at traffic start.
+func (o *Observer) measureCartelPositions() {
+	var cartelCount, positionCount float64
+	for _, terms := range slices.Concat(o.assignments...) {
+		positionCount++
+		for _, term := range slices.Backward(terms) {
+			if term.start <= 0 {
+				if o.isCartel(term.relayID) {
+					cartelCount++
+				}
+				break
+			}
+		}
+	}
+	o.record.CartelPositionShare = cartelCount / positionCount
+}
+
 // payModel computes what each relay should have been paid from the observed routes and the plan's downtimes.
 type payModel struct {
 	*Observer
 	// downtimes holds, by relay index, the periods for which an honest relay may go unpaid.
-	downtimes   [][]workload.Interval
-	totalCharge []protocol.Amount
+	downtimes [][]workload.Interval
+	// disconnections adds every partition to them, in which the relay's publishers or subscribers may be out of reach.
+	disconnections [][]workload.Interval
+	totalCharge    []protocol.Amount
 }
 
 func (o *Observer) newPayModel() *payModel {
 	model := &payModel{Observer: o, totalCharge: make([]protocol.Amount, len(o.plan.Streams))}
 	presenceInterval := genesis.GetPresenceInterval(o.plan.Genesis.Parameters)
 	downtimes, partitions := o.plan.GetDowntimes(plan.RoleRelay), o.plan.ListPartitions()
-	overloads := o.plan.Buckets.ListBestEffortIntervals()
+	overloads, isolations := o.plan.Buckets.ListBestEffortIntervals(), o.plan.ListRelayFaults(scenario.EventRelayIsolation)
 	for _, process := range o.plan.Processes[plan.RoleRelay] {
 		intervals := slices.Concat(downtimes.ListIntervals(process.Index), overloads)
+		for _, isolation := range isolations {
+			if isolation.RelayAddresses[process.Address] {
+				intervals = append(intervals, isolation.Interval)
+			}
+		}
+		var partitioned []workload.Interval
 		for _, partition := range partitions {
-			if !o.plan.ReachesLedgerMajority(partition, process.Site) {
+			if partitioned = append(partitioned, partition.Interval); !o.plan.ReachesLedgerMajority(partition, process.Site) {
 				intervals = append(intervals, partition.Interval)
 			}
 		}
-		for index := range intervals {
-			// Presence is sampled, so the ledger's record of an absence is off by up to an interval at each end.
-			intervals[index] = intervals[index].Widen(2*presenceInterval, 2*presenceInterval+restartSlack)
+		for _, list := range [][]workload.Interval{intervals, partitioned} {
+			for index := range list {
+				// Presence is sampled, so the ledger's record of an absence is off by up to an interval at each end.
+				list[index] = list[index].Widen(2*presenceInterval, 2*presenceInterval+restartSlack)
+			}
 		}
 		model.downtimes = append(model.downtimes, workload.MergeIntervals(intervals))
+		model.disconnections = append(model.disconnections, workload.MergeIntervals(slices.Concat(intervals, partitioned)))
 	}
 	return model
 }
@@ -184,13 +236,14 @@ func (m *payModel) addExpectedPay(stream *workload.Stream, epoch workload.Interv
 			if !isKnown || period.End < period.Start {
 				continue
 			}
-			available := period.End - period.Start
-			for _, downtime := range m.downtimes[relayIndex] {
-				available -= period.GetOverlap(downtime)
+			getPay := func(excluded []workload.Interval) float64 {
+				return coverage * payPerSecond * period.GetLengthOutside(excluded).Seconds()
 			}
 			outcome := m.record.Relays[relayIndex]
-			outcome.AssignedPay += coverage * payPerSecond * (period.End - period.Start).Seconds()
-			outcome.AvailablePay += coverage * payPerSecond * available.Seconds()
+			outcome.AssignedPay += getPay(nil)
+			outcome.GetEpochPay(protocol.Epoch(epoch.End / m.plan.GetEpochLength())).Assigned += float32(getPay(nil))
+			outcome.AvailablePay += getPay(m.downtimes[relayIndex])
+			outcome.PartitionedPay += getPay(m.downtimes[relayIndex]) - getPay(m.disconnections[relayIndex])
 			outcome.PayTolerance++ // Each share is rounded to a whole unit.
 			if period != epoch || coverage < 1 {
 				outcome.PayTolerance += payPerSecond * observationSlack.Seconds()

@@ -1,11 +1,13 @@
 package observer
 
 import (
+	"slices"
 	"strings"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/sim/workload"
 )
 
 // promisedJurySize is the number of seats that P1 promises.
@@ -27,7 +29,7 @@ func CountEjectingSeats(panel *apiv1.Panel) (seatCount int) {
 	votesToEject := map[uint32]bool{}
 	for _, vote := range panel.GetVotes() {
 		finding := vote.GetBallot().GetFinding()
-		if finding == apiv1.Finding_FINDING_GUILTY || finding == apiv1.Finding_FINDING_CHRONICALLY_UNAVAILABLE {
+		if finding == apiv1.Finding_FINDING_GUILTY || finding == apiv1.Finding_FINDING_UNAVAILABLE && vote.ExceedsExcusedDowntime {
 			votesToEject[vote.JurorId] = true
 		}
 	}
@@ -71,8 +73,10 @@ func (o *Observer) recordVerdict(closed *apiv1.Case, reportedAt time.Duration) (
 	o.markPartiesChanged(closed)
 	o.record.VerdictCounts[GetVerdictName(closed.Verdict)]++
 	o.record.SentinelRecordCount += len(closed.SentinelEvidence)
+	o.measureRecordWait(closed, reportedAt)
 	accused := o.getOutcome(closed.AccusedId)
 	accused.SlashedAmount += protocol.Amount(closed.SlashedAmount)
+	o.forfeitedTotals[closed.AccusedId] += int64(closed.ForfeitedPay)
 	switch closed.Verdict {
 	case apiv1.Verdict_VERDICT_SUSPENDED:
 		accused.SuspensionCount++
@@ -101,6 +105,24 @@ func (o *Observer) recordVerdict(closed *apiv1.Case, reportedAt time.Duration) (
 	}
 	o.AddProblem("P1: case %d ejected relay %d without the majority of a %d-seat jury", closed.Id, closed.AccusedId, promisedJurySize)
 	return true
+}
+
+// measureRecordWait converts the case's ledger times by the time at which its verdict was reported.
+func (o *Observer) measureRecordWait(closed *apiv1.Case, reportedAt time.Duration) {
+	index := slices.IndexFunc(closed.SentinelEvidence, func(evidence *apiv1.SentinelEvidence) bool { return !evidence.GetRecord().GetHasPathFaults() })
+	if index < 0 {
+		return
+	}
+	convertTime := func(timeMs int64) time.Duration {
+		return reportedAt + time.Duration(timeMs-closed.ClosedAtMs)*time.Millisecond
+	}
+	wait := workload.Interval{Start: convertTime(closed.SentinelEvidence[index].FiledAtMs), End: reportedAt}
+	for _, panel := range closed.Panels {
+		if drawnAt := convertTime(panel.DrawnAtMs); drawnAt >= wait.Start {
+			wait.End = min(wait.End, drawnAt)
+		}
+	}
+	o.record.RecordWaits = append(o.record.RecordWaits, wait)
 }
 
 func (o *Observer) markPartiesChanged(closed *apiv1.Case) {

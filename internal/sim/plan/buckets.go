@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// bucketsPerEpoch is the step of the sliding three-epoch window of the audit budget.
-	bucketsPerEpoch = 4
+	// bucketsPerEpoch is the step of the sliding three-epoch window of the audit budget and of a dropper's loss.
+	bucketsPerEpoch = 10
 	// maxFineEpochs is the length of the longest run with bucketsPerEpoch; longer runs have one bucket per epoch.
 	maxFineEpochs = 50
 )

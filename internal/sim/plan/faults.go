@@ -60,10 +60,23 @@ func (p *Plan) GetDowntimes(role Role) Downtimes {
 }
 
 func (p *Plan) selectTargets(role Role, eventIndex int, event scenario.Event) []Process {
+	seed, isSpared := p.seed.DeriveNamed("targets").DeriveNamed(string(role)), map[int]bool{}
+	switch event.Kind {
+	case scenario.EventConnectionReset:
+		seed, eventIndex = seed.DeriveNamed(string(event.Kind)), 0 // Each repetition hits the same relays.
+	case scenario.EventRelayIsolation:
+		seed = seed.DeriveNamed(string(event.Kind))
+		for _, relay := range p.Pool.Relays {
+			isSpared[relay.Index] = relay.IsCartel
+		}
+		for _, dropper := range p.Pool.ListLoadIndependentDroppers() {
+			isSpared[dropper.RelayIndex] = true
+		}
+	}
 	candidates := slices.DeleteFunc(slices.Clone(p.Processes[role]), func(process Process) bool {
 		if role == RoleRelay {
 			relay := p.Pool.Relays[process.Index]
-			if !(workload.Interval{Start: relay.JoinsAt, End: relay.LeavesAt}).Contains(event.AtS.Duration()) {
+			if isSpared[relay.Index] || !(workload.Interval{Start: relay.JoinsAt, End: relay.LeavesAt}).Contains(event.AtS.Duration()) {
 				return true
 			}
 		}
@@ -73,7 +86,7 @@ func (p *Plan) selectTargets(role Role, eventIndex int, event scenario.Event) []
 	if role == RoleRelay {
 		fraction = event.RelayFraction
 	}
-	return workload.SelectFraction(p.seed.DeriveNamed("targets").DeriveNamed(string(role)).Derive(eventIndex), candidates, fraction)
+	return workload.SelectFraction(seed.Derive(eventIndex), candidates, fraction)
 }
 
 // ListLedgerFaults returns the occurrences of the events that hit ledger nodes.
@@ -104,22 +117,56 @@ func (p *Plan) ReachesLedgerMajority(partition netfault.Partition, site int) boo
 	return 2*reachableCount > p.Scenario.Run.LedgerReplicas
 }
 
-// NewNetwork returns the links between the plan's sites.
+// RelayFault is an occurrence of relay_isolation or connection_reset.
+type RelayFault struct {
+	scenario.Event
+	// Interval ends with the traffic time at the latest.
+	Interval workload.Interval
+	// RelayAddresses holds every listener of the relays that the event hits.
+	RelayAddresses map[string]bool
+}
+
+// ListRelayFaults returns the occurrences of kind.
+func (p *Plan) ListRelayFaults(kind scenario.EventKind) []RelayFault {
+	var faults []RelayFault
+	for eventIndex, event := range p.Scenario.ListOccurrences(kind) {
+		fault := RelayFault{Event: event, Interval: workload.NewEventInterval(event), RelayAddresses: map[string]bool{}}
+		fault.Interval.End = min(fault.Interval.End, p.GetDuration())
+		for _, target := range p.selectTargets(RoleRelay, eventIndex, event) {
+			for _, address := range target.ListAddresses() {
+				fault.RelayAddresses[address] = true
+			}
+		}
+		faults = append(faults, fault)
+	}
+	return faults
+}
+
+// GetParty returns the party to which relay_isolation counts the processes of role, or "".
+func GetParty(role Role) scenario.Party {
+	return map[Role]scenario.Party{RoleLedger: scenario.PartyLedger, RoleSponsor: scenario.PartySponsor, RoleRelay: scenario.PartyPeers}[role]
+}
+
+// NewNetwork returns the links between the plan's processes.
 func (p *Plan) NewNetwork(clock *timeline.Timeline) *netfault.Network {
 	network := &netfault.Network{
-		SiteByAddress: map[string]int{},
+		SiteByAddress: map[string]int{}, PartyByAddress: map[string]scenario.Party{},
 		RoundTripTime: time.Duration(p.Scenario.Network.SiteRTTMs * float64(time.Millisecond)),
 		Partitions:    p.ListPartitions(),
 		Timeline:      clock,
 	}
-	if network.RoundTripTime == 0 && len(network.Partitions) == 0 {
-		return network
+	for _, fault := range p.ListRelayFaults(scenario.EventRelayIsolation) {
+		network.Isolations = append(network.Isolations,
+			netfault.Isolation{Interval: fault.Interval, RelayAddresses: fault.RelayAddresses, Party: fault.IsolatedFrom, IsOneWay: fault.OneWay})
+	}
+	for _, fault := range p.ListRelayFaults(scenario.EventConnectionReset) {
+		network.Resets = append(network.Resets, netfault.Reset{At: fault.Interval.Start, RelayAddresses: fault.RelayAddresses})
 	}
 	for _, role := range []Role{RoleLedger, RoleSponsor, RoleRelay} {
+		party := GetParty(role)
 		for _, process := range p.Processes[role] {
-			network.SiteByAddress[process.Address] = process.Site
-			if process.SecondAddress != "" {
-				network.SiteByAddress[process.SecondAddress] = process.Site
+			for _, address := range process.ListAddresses() {
+				network.SiteByAddress[address], network.PartyByAddress[address] = process.Site, party
 			}
 		}
 	}

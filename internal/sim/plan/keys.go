@@ -9,7 +9,6 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/sim/workload"
 )
 
 const (
@@ -33,6 +32,12 @@ func (p *Plan) GetSponsorKey() identity.PrivateKey { return p.deriveKey("sponsor
 
 // GetServiceKey returns the key of the sponsor's issuers and sentinels.
 func (p *Plan) GetServiceKey() identity.PrivateKey { return p.deriveKey("service") }
+
+// GetTokenSecret returns the secret of the sponsor's login system.
+func (p *Plan) GetTokenSecret() []byte {
+	secret := sha256.Sum256(fmt.Appendf(nil, "streamjury-sim/%d/token", p.Scenario.Seed))
+	return secret[:]
+}
 
 // GetProcessKey returns the key of a ledger node, relay or publisher.
 func (p *Plan) GetProcessKey(role Role, index int) identity.PrivateKey {
@@ -67,9 +72,8 @@ const (
 	CounterExported Counter = "exported"
 )
 
-// GetDropperCounter returns the counter that holds 1 plus the index of a relay's [[dropper]] table. The selections
-// "busiest" and "least_busy" depend on the beacon's assignment, so the plan alone cannot tell.
-func GetDropperCounter(relayIndex int) Counter { return Counter(fmt.Sprint("dropper/", relayIndex)) }
+// GetTrackingCounter returns the counter that holds the encoded TrackedRelay with the given ordinal.
+func GetTrackingCounter(ordinal int) Counter { return Counter(fmt.Sprint("tracked/", ordinal)) }
 
 // GetReplayCounter returns the counter that receives the transfers that a cartel member replays.
 func GetReplayCounter(relayIndex int) Counter { return Counter(fmt.Sprint("replay/", relayIndex)) }
@@ -105,11 +109,11 @@ func (p *Plan) newGenesis() *apiv1.Genesis {
 	return network
 }
 
-// ListCounters returns every counter that can have a balance in a run with droppers.
-func (p *Plan) ListCounters(droppers []workload.Dropper) []Counter {
+// ListCounters returns every counter that can have a balance.
+func (p *Plan) ListCounters() []Counter {
 	counters := []Counter{CounterStreamsAssigned, CounterMachinesReady, CounterExported}
-	for _, dropper := range droppers {
-		counters = append(counters, GetDropperCounter(dropper.RelayIndex))
+	for ordinal := range p.CountTrackedRelays() {
+		counters = append(counters, GetTrackingCounter(ordinal))
 	}
 	for _, relay := range p.Pool.Relays {
 		if relay.IsCartel {

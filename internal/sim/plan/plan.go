@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -65,13 +66,19 @@ type Process struct {
 	Machine int
 	// Site does not apply to a subscriber process, whose subscribers each have their own.
 	Site int
-	// Address is the ledger API, the ticket issuer or the relay. SecondAddress is the ledger's peer port or the sentinel.
+	// Address is the ledger API, the ticket issuer or the relay. SecondAddress is the ledger's peer port, the sentinel,
+	// or the relay's WebSocket endpoint, which exists only when some subscribers use it.
 	Address       string
 	SecondAddress string
 }
 
 // GetName returns a name that is unique in the run.
 func (p Process) GetName() string { return fmt.Sprintf("%s-%d", p.Role, p.Index) }
+
+// ListAddresses returns the addresses of the process's listeners.
+func (p Process) ListAddresses() []string {
+	return slices.DeleteFunc([]string{p.Address, p.SecondAddress}, func(address string) bool { return address == "" })
+}
 
 // Plan is a whole run.
 type Plan struct {
@@ -187,7 +194,12 @@ func (p *Plan) GetSubscriberSite(subscriberIndex int) int {
 // GetClockOffset returns the skew of process's clock.
 func (p *Plan) GetClockOffset(process Process) time.Duration {
 	fraction := 2*p.seed.DeriveNamed("skew").DeriveNamed(process.GetName()).GetUniform() - 1
-	return time.Duration(fraction * p.Scenario.Network.ClockSkewMs * float64(time.Millisecond))
+	return time.Duration(fraction * float64(p.GetMaxClockOffset()))
+}
+
+// GetMaxClockOffset returns network.clock_skew_ms.
+func (p *Plan) GetMaxClockOffset() time.Duration {
+	return time.Duration(p.Scenario.Network.ClockSkewMs * float64(time.Millisecond))
 }
 
 // GetEpochLength returns run.epoch_s.
@@ -218,3 +230,6 @@ func (p *Plan) GetDrainEnd() time.Duration {
 	}
 	return p.GetDuration() + p.GetDrainTimeout()
 }
+
+// GetWithholdingDelay returns the time after an epoch's end by which the sponsor must have withheld its pay.
+func (p *Plan) GetWithholdingDelay() time.Duration { return p.GetEpochLength() / 2 }

@@ -124,3 +124,11 @@ func BenchmarkFullPlan(b *testing.B) {
 		require.NoError(b, err)
 	}
 }
+
+func TestTrackedRelaySurvivesItsCounter(t *testing.T) {
+	for _, tableIndex := range []int{NoTable, 0, 300} {
+		tracked := TrackedRelay{ID: 199_999}
+		tracked.RelayIndex, tracked.TableIndex = 199_998, tableIndex
+		require.Equal(t, tracked, DecodeTrackedRelay(tracked.EncodeAmount()))
+	}
+}

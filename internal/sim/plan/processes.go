@@ -80,7 +80,7 @@ func (p *Plan) assignAddresses() error {
 		for index := range p.Processes[role] {
 			process := &p.Processes[role][index]
 			process.Address = allocateAddress(process.Machine)
-			if role != RoleRelay {
+			if role != RoleRelay || p.Scenario.Subscribers.WebSocketFraction > 0 {
 				process.SecondAddress = allocateAddress(process.Machine)
 			}
 		}

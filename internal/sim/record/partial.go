@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// FormatVersion is the version of the partial result format.
-	FormatVersion = 1
+	// FormatVersion is the version of the partial result format. Version 1 lacks assigned loss and pay by epoch.
+	FormatVersion = 2
 	// PartialPattern matches the file names of partial results.
 	PartialPattern = "partial-*.json"
 )
@@ -71,6 +71,10 @@ type LedgerRecord struct {
 	CartelSeatCount        int            `json:"cartel_seat_count"`
 	MaxCartelStakeShare    float64        `json:"max_cartel_stake_share"`
 	VerdictCounts          map[string]int `json:"verdict_counts"`
+	// CartelPositionShare is the cartel's share of all relay positions at traffic start.
+	CartelPositionShare float64 `json:"cartel_position_share"`
+	// RecordWaits holds, for each case, the time from its first sentinel record of relay faults to the next panel.
+	RecordWaits []workload.Interval `json:"record_waits,omitempty"`
 	// Problems are the broken promises that the ledger's own records show.
 	Problems []string `json:"problems,omitempty"`
 }
@@ -85,16 +89,36 @@ type RelayOutcome struct {
 	// UnexplainedSuspensionCount is the part of SuspensionCount that follows no planned downtime of the relay.
 	UnexplainedSuspensionCount int             `json:"unexplained_suspensions,omitempty"`
 	LostDeposits               protocol.Amount `json:"lost_deposits,omitempty"`
-	// Pay is its settled pay for the epochs of the traffic time, less what it forfeited.
+	// Pay is its settled pay for the epochs of the traffic time, less what was deducted and forfeited.
 	Pay int64 `json:"pay,omitempty"`
 	// AssignedPay is the pay for all of its time on streams; AvailablePay excludes its planned downtime.
 	AssignedPay  float64 `json:"assigned_pay,omitempty"`
 	AvailablePay float64 `json:"available_pay,omitempty"`
+	// DeductedPay is what verdicts on downtime and sponsors' claims burned. PartitionedPay is the part of AvailablePay
+	// for the time in which a partition cut the relay off from other sites than the ledger's.
+	DeductedPay    int64   `json:"deducted_pay,omitempty"`
+	PartitionedPay float64 `json:"partitioned_pay,omitempty"`
+	// Epochs[0] is epoch 1.
+	Epochs []EpochPay `json:"epochs,omitempty"`
 	// PayTolerance bounds the error of the two from rounding and from the observer's delay.
 	PayTolerance float64 `json:"pay_tolerance,omitempty"`
 	// NetGain is its owner's final funds less the owner's initial funds. CaseGain excludes pay for streams.
 	NetGain  int64 `json:"net_gain,omitempty"`
 	CaseGain int64 `json:"case_gain,omitempty"`
+}
+
+// EpochPay is one epoch's part of RelayOutcome.Pay and RelayOutcome.AssignedPay.
+type EpochPay struct {
+	Kept     int64   `json:"kept"`
+	Assigned float32 `json:"assigned"`
+}
+
+// GetEpochPay returns the element of Epochs for epoch, which it appends if necessary.
+func (o *RelayOutcome) GetEpochPay(epoch protocol.Epoch) *EpochPay {
+	for len(o.Epochs) < int(epoch) {
+		o.Epochs = append(o.Epochs, EpochPay{})
+	}
+	return &o.Epochs[epoch-1]
 }
 
 // SettlementRecord is one acknowledged settlement.
@@ -128,8 +152,8 @@ func ReadPartial(path string) (*Partial, error) {
 	if err := json.Unmarshal(encoded, partial); err != nil {
 		return nil, fmt.Errorf("partial result %s: %w", path, err)
 	}
-	if partial.FormatVersion != FormatVersion {
-		return nil, fmt.Errorf("partial result %s has format_version %d, expected %d", path, partial.FormatVersion, FormatVersion)
+	if partial.FormatVersion < 1 || partial.FormatVersion > FormatVersion {
+		return nil, fmt.Errorf("partial result %s has format_version %d, expected 1 to %d", path, partial.FormatVersion, FormatVersion)
 	}
 	if partial.Measurements == nil {
 		return nil, fmt.Errorf("partial result %s has no measurements", path)

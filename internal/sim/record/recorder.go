@@ -38,6 +38,13 @@ func (r *Recorder) AddToSeries(name SeriesName, amount int64) bool {
 	return isMeasured
 }
 
+// AddAuditMessages counts audit messages in the current bucket, unless the time is outside the traffic time.
+func (r *Recorder) AddAuditMessages(kind AuditKind, messageCount int) {
+	if bucketIndex, isMeasured := r.buckets.FindIndex(r.timeline.GetElapsed()); isMeasured {
+		r.Update(func(measurements *Measurements) { measurements.AddAuditMessages(kind, bucketIndex, messageCount) })
+	}
+}
+
 // AddToCounter adds amount to a counter.
 func (r *Recorder) AddToCounter(name CounterName, amount int) {
 	r.Update(func(measurements *Measurements) { measurements.Counters[name] += int64(amount) })

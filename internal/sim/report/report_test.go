@@ -2,39 +2,40 @@ package report
 
 import (
 	"encoding/json"
-	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/sim/plan"
 	"github.com/streamjury/streamjury/internal/sim/record"
 	"github.com/streamjury/streamjury/internal/sim/workload"
 )
 
+// testScenario has 50 buckets of 2 s.
 const testScenario = `name = "report"
 seed = 1
 run = { duration_s = 100, epoch_s = 20, ledger_replicas = 3 }
 relays = { count = 10 }
-subscribers = { count = 0 }
+subscribers = { count = 100, billed_fraction = 1.0 }
 cartel = { relay_share = 0.1, flags_per_min = 1 }
 stream_tier = [{ count = 1 }]
-dropper = [{ strategy = "random" }, { strategy = "fake_outage", drop_fraction = 0.5 }]
+dropper = [{ strategy = "random" }]
 `
 
-// result is a two-machine run that keeps every promise.
+// result is a two-machine run that keeps every promise. Its dropper fails 20% from 10 s, and is ejected at 30 s.
 type result struct {
+	plan                    *plan.Plan
 	coordinator, worker     *record.Partial
 	honest, dropper, cartel *record.RelayOutcome
+	dropperIndex            int
 }
 
-func newResult(t *testing.T) *result {
-	input := plan.Input{ScenarioText: testScenario, Hosts: []plan.Host{{Name: "a"}, {Name: "b"}}, BasePort: plan.DefaultBasePort}
+// newResult takes pairs of a text in testScenario and its replacement.
+func newResult(t *testing.T, replacements ...string) *result {
+	input := plan.Input{ScenarioText: strings.NewReplacer(replacements...).Replace(testScenario), Hosts: []plan.Host{{Name: "a"}, {Name: "b"}}, BasePort: plan.DefaultBasePort}
 	runPlan, err := plan.New(input)
 	require.NoError(t, err)
 	newPartial := func(machine int) *record.Partial {
@@ -46,13 +47,13 @@ func newResult(t *testing.T) *result {
 			for _, name := range []record.SeriesName{record.SeriesDeliveries, record.SeriesOwed, record.SeriesReceived} {
 				partial.Measurements.AddToSeries(name, index, 1000)
 			}
-			partial.Measurements.AddToSeries(record.SeriesAuditMessages, index, 5)
+			partial.Measurements.AddAuditMessages(record.AuditProbe, index, 5)
 		}
 		partial.Measurements.GetHistogram(record.GetLatencyHistogram(0)).RecordDuration(time.Duration(1+machine) * time.Millisecond)
 		return partial
 	}
-	r := &result{coordinator: newPartial(0), worker: newPartial(1)}
-	droppers := runPlan.Pool.ListLoadIndependentDroppers()[:1]
+	droppers := runPlan.Pool.ListLoadIndependentDroppers()
+	r := &result{plan: runPlan, coordinator: newPartial(0), worker: newPartial(1), dropperIndex: droppers[0].RelayIndex}
 	ledger := record.LedgerRecord{Relays: map[int]*record.RelayOutcome{}, RefutedCartelFlagCount: 1}
 	for _, relay := range runPlan.Pool.Relays {
 		outcome := &record.RelayOutcome{ID: 1, Pay: 1000, AssignedPay: 1000, AvailablePay: 1000, PayTolerance: 5}
@@ -60,20 +61,41 @@ func newResult(t *testing.T) *result {
 		switch {
 		case relay.IsCartel:
 			r.cartel, outcome.CaseGain = outcome, -50
-		case relay.Index == droppers[0].RelayIndex:
-			r.dropper, outcome.EjectedAt, outcome.Pay = outcome, new(30*time.Second), 330
+		case relay.Index == r.dropperIndex:
+			r.dropper, outcome.EjectedAt, outcome.CaseGain = outcome, new(30*time.Second), -500
 		default:
 			r.honest = outcome
 		}
 	}
-	for epoch := range 5 {
+	for epoch := range runPlan.Scenario.CountEpochs() {
+		r.dropper.Epochs = append(r.dropper.Epochs, record.EpochPay{Kept: 200, Assigned: 200})
 		ledger.Settlements = append(ledger.Settlements, record.SettlementRecord{
 			Epoch: protocol.Epoch(epoch + 1), AcknowledgedAt: time.Duration(epoch+1) * (20*time.Second + 10*time.Millisecond),
 		})
 	}
-	r.worker.Measurements.Relays[droppers[0].RelayIndex] = record.RelayRecord{OwedCount: 1000, DroppedCount: 100, FirstDropAt: new(10 * time.Second)}
+	r.worker.Measurements.Relays[r.dropperIndex] = record.RelayRecord{OwedCount: 1000, FirstDropAt: new(10 * time.Second)}
+	r.setLossPercent(r.dropperIndex, 20)
 	r.coordinator.Coordinator = &record.CoordinatorRecord{Input: input, Droppers: droppers, Ledger: ledger, ExportSummary: "verified"}
 	return r
+}
+
+// setLossPercent sets a relay's assigned loss from 10 s. Its sockets see no drop, as if its victims had left.
+func (r *result) setLossPercent(relayIndex int, percent int64) {
+	assigned, served := make([]int64, len(r.plan.Buckets.List)), make([]int64, len(r.plan.Buckets.List))
+	for index, bucket := range r.plan.Buckets.List {
+		if assigned[index], served[index] = 100, 100; bucket.Start >= 10*time.Second {
+			served[index] -= percent
+		}
+	}
+	r.coordinator.Measurements.Series[record.GetAssignedSeries(relayIndex)], r.worker.Measurements.Series[record.GetServedSeries(relayIndex)] = assigned, served
+}
+
+// keepDropper leaves the dropper in the network with keptPay of the 200 of each epoch.
+func (r *result) keepDropper(keptPay int64) {
+	r.dropper.EjectedAt, r.dropper.CaseGain = nil, 0
+	for index := range r.dropper.Epochs {
+		r.dropper.Epochs[index].Kept = keptPay
+	}
 }
 
 // judge passes the partial results through their files.
@@ -91,7 +113,9 @@ func (r *result) judge(t *testing.T) *Report {
 func TestReportHasTheFixedKeysAndMergedFigures(t *testing.T) {
 	report := newResult(t).judge(t)
 	require.Empty(t, report.Violations)
-	require.Equal(t, 400.0, report.DeliveriesPerS)
+	require.Empty(t, report.Unjudged)
+	require.InDelta(t, 0.2, report.Droppers[0].AssignedLoss, 1e-9)
+	require.Equal(t, 1000.0, report.DeliveriesPerS)
 	require.Equal(t, 0.005, report.AuditMessageShare)
 	require.InEpsilon(t, 2, report.DeliveryP99Ms, 0.01)
 	require.Equal(t, 20.0, *report.Droppers[0].EjectionDelayS)
@@ -102,7 +126,7 @@ func TestReportHasTheFixedKeysAndMergedFigures(t *testing.T) {
 	for key := range strings.FieldsSeq(`relay_count stream_count subscriber_count process_count machine_count published_per_s
 		deliveries_per_s delivery_p50_ms delivery_p99_ms delivery_ratio_min audit_message_share audit_byte_share droppers relay_id
 		strategy measured_drop_fraction owed_per_s pay_ratio ejection_delay_s honest_ejections honest_slashes honest_pay_ratio_min
-		cartel_net_gain flags_submitted juries_drawn epochs_settled epochs_unsettled settlement_max_ms`) {
+		cartel_net_gain flags_submitted juries_drawn epochs_settled epochs_unsettled settlement_max_ms assigned_loss kept_pay_ratio`) {
 		require.Contains(t, string(encoded), `"`+key+`":`)
 	}
 	require.Contains(t, string(encoded), `"violations":[]`)
@@ -116,24 +140,28 @@ func TestEachViolationIsFound(t *testing.T) {
 		"was ejected before its first drop": func(r *result) { r.dropper.EjectedAt = new(5 * time.Second) },
 		"was not ejected within 3 epochs":   func(r *result) { r.dropper.EjectedAt = nil },
 		"was ejected only after 61 s":       func(r *result) { r.dropper.EjectedAt = new(71 * time.Second) },
-		"less than its pay":                 func(r *result) { r.dropper.Pay = 340 },
-		"fake_outage dropper":               func(r *result) { r.coordinator.Coordinator.Droppers[0].TableIndex, r.dropper.Pay = 1, 680 },
-		"although it had been available":    func(r *result) { r.honest.UnexplainedSuspensionCount = 1 },
-		"lost deposits of 9000":             func(r *result) { r.honest.LostDeposits, r.honest.CaseGain = 9000, -9000 },
+		"no more than the 60 that it kept":  func(r *result) { r.dropper.CaseGain = -59 },
+		"after deductions of 20":            func(r *result) { r.honest.Pay, r.honest.DeductedPay = 980, 20 },
+		"41.0% of the positions":            func(r *result) { r.coordinator.Coordinator.Ledger.CartelPositionShare = 0.41 },
+		"50.0% of the pay":                  func(r *result) { r.cartel.Pay = 9000 },
+		"waited 5.0 s for a panel": func(r *result) {
+			r.coordinator.Coordinator.Ledger.RecordWaits = []workload.Interval{{End: 5 * time.Second}}
+		},
+		"although it had been available": func(r *result) { r.honest.UnexplainedSuspensionCount = 1 },
+		"lost deposits of 9000":          func(r *result) { r.honest.LostDeposits, r.honest.CaseGain = 9000, -9000 },
 		"drew 35 of 100 seats": func(r *result) {
 			ledger := &r.coordinator.Coordinator.Ledger
 			ledger.SeatCount, ledger.CartelSeatCount, ledger.MaxCartelStakeShare = 100, 35, 0.15
 		},
-		"P4: audit messages reached 1.000": func(r *result) { r.worker.Measurements.AddToSeries(record.SeriesAuditMessages, 19, 120) },
-		"metered 0 of socket_bytes":        func(r *result) { r.worker.Measurements.AddToSeries(record.SeriesObservedAuditBytes, 3, 200_000) },
+		"P4: audit messages reached 1.000": func(r *result) { r.worker.Measurements.AddAuditMessages(record.AuditLossReport, 49, 300) },
 		"P5: the cartel gained 1":          func(r *result) { r.cartel.CaseGain = 1 },
 		"P6: 1 of 5 epochs": func(r *result) {
 			ledger := &r.coordinator.Coordinator.Ledger
 			ledger.Settlements = ledger.Settlements[:4]
 		},
 		"for assigned time worth 1000":  func(r *result) { r.honest.Pay = 2000 },
-		"P7: subscribers missed 1 of":   func(r *result) { r.worker.Measurements.AddToSeries(record.SeriesReceived, 3, -1) },
-		"P7: applications received 1":   func(r *result) { r.worker.Measurements.Counters[record.CounterBadMessages]++ },
+		"P9: subscribers missed 1 of":   func(r *result) { r.worker.Measurements.AddToSeries(record.SeriesReceived, 3, -1) },
+		"P9: applications received 1":   func(r *result) { r.worker.Measurements.Counters[record.CounterBadMessages]++ },
 		"for available time worth 1000": func(r *result) { r.honest.Pay = 980 },
 		"1 machines did not finish":     func(r *result) { r.worker.IsFinished = false },
 		"crash: relay-1":                func(r *result) { r.worker.Measurements.AddProblem("crash: relay-1") },
@@ -147,16 +175,78 @@ func TestEachViolationIsFound(t *testing.T) {
 	}
 }
 
-func TestUndercountIsAViolationAndStillCounts(t *testing.T) {
-	for _, kind := range record.ListObservedKinds() {
-		planted := newResult(t)
-		planted.worker.Measurements.AddToSeries(record.GetMeteredSeries(kind), 3, 5)
-		planted.coordinator.Measurements.AddToSeries(record.GetObservedSeries(kind), 3, 205)
+func TestEachDropperIsHeldToItsRequirement(t *testing.T) {
+	for _, test := range []struct {
+		table                string
+		lossPercent, keptPay int64
+		expectedOutcome      Outcome
+		expectedViolation    string
+	}{
+		{`"burst_only"`, 2, 200, OutcomeUnpunished, "was not ejected"},
+		{`"close_old"`, 9, 200, OutcomeHeld, ""},
+		{`"close_old"`, 11, 200, OutcomeUnpunished, "was not ejected"},
+		{`"late"`, 20, 100, OutcomeUnpaid, "was not ejected"},
+		{`"late", recognizes_relays = true`, 20, 100, OutcomeUnpaid, ""},
+		{`"late", recognizes_relays = true`, 20, 180, OutcomeUnpunished, "was not ejected"},
+		{`"fake_outage", drop_fraction = 0.38, period_s = 60`, 38, 124, OutcomeUnpaid, ""},
+		{`"fake_outage", drop_fraction = 0.38, period_s = 60`, 38, 160, OutcomeUnpunished, "kept 640 of pay for deliveries worth 534"},
+		{`"random", recognizes_auditors = true`, 100, 30, OutcomeUnpaid, ""},
+		{`"random", recognizes_auditors = true`, 100, 80, OutcomeUnpunished, "although every account is billed"},
+		{`"join_and_leave"`, 100, 30, OutcomeUnpaid, "lost 0, no more than"},
+	} {
+		planted := newResult(t, `"random"`, test.table)
+		planted.setLossPercent(planted.dropperIndex, test.lossPercent)
+		planted.keepDropper(test.keptPay)
 		report := planted.judge(t)
-		require.Equal(t, 0.01, report.AuditMessageShare, kind)
-		expected := fmt.Sprintf("P4: the daemons metered 5 of %s, but the simulator observed 205", kind)
-		require.Equal(t, kind != audit.KindLossReport, slices.Contains(report.Violations, expected), kind)
+		require.Equal(t, test.expectedOutcome, report.Droppers[0].Outcome, test)
+		require.InDelta(t, float64(test.keptPay)/200, report.Droppers[0].KeptPayRatio, 1e-9, test)
+		require.Equal(t, 3, report.Droppers[0].KeptPayEpochs, "epoch 1 is not whole, and the withholding of epoch 5 is not due")
+		require.Equal(t, test.expectedViolation == "", len(report.Violations) == 0, "%v: %v", test, report.Violations)
+		require.Contains(t, strings.Join(report.Violations, "\n"), test.expectedViolation)
 	}
+}
+
+func TestForbiddenSlashAndLostAudienceAreFound(t *testing.T) {
+	slashed := newResult(t, `"random"`, `"declared_gaps"`)
+	slashed.dropper.SlashedAmount = 400
+	require.Contains(t, slashed.judge(t).Violations[0], "was slashed by 400")
+
+	phantom := newResult(t, `"random"`, `"phantom_audience"`)
+	phantom.worker.Measurements.AddToSeries(record.GetEqualShareSeries(phantom.dropperIndex), 6, 4000)
+	require.Contains(t, phantom.judge(t).Violations[0], "kept only 25% of its share")
+}
+
+func TestFloodMustHappenAndItsTargetMustServe(t *testing.T) {
+	flooded := newResult(t, "flags_per_min = 1", "floods_targets = true, flag_target_count = 2")
+	require.Contains(t, flooded.judge(t).Violations[0], "opened no subscription")
+	flooded.worker.Measurements.Counters[record.CounterFloodSubscriptions]++
+	require.Empty(t, flooded.judge(t).Violations)
+	for _, relay := range flooded.plan.Pool.Relays {
+		flooded.setLossPercent(relay.Index, 20)
+	}
+	require.Contains(t, flooded.judge(t).Violations[0], "a target failed 18.0%")
+}
+
+func TestBilledLiarsMayWithholdOnlyTheirLimits(t *testing.T) {
+	attacked := newResult(t, "flags_per_min = 1", "subscriber_share = 0.01, billed_fraction = 1.0") // One limit of 50 for 5 epochs.
+	attacked.honest.Pay, attacked.honest.DeductedPay = 750, 250
+	require.Empty(t, attacked.judge(t).Violations)
+	attacked.honest.Pay, attacked.honest.DeductedPay = 730, 270
+	require.Len(t, attacked.judge(t).Violations, 1)
+}
+
+func TestShortRunStatesWhatItCannotJudge(t *testing.T) {
+	short := newResult(t, "duration_s = 100", "duration_s = 20")
+	short.keepDropper(200)
+	short.worker.Measurements.AddAuditMessages(record.AuditProbe, 0, 300)
+	report := short.judge(t)
+	require.Empty(t, report.Violations)
+	require.Equal(t, 0.02, report.AuditWindowShareMax)
+	require.Len(t, report.Unjudged, 2)
+	require.Contains(t, report.Unjudged[0], "P4: the run has no three whole epochs; audit messages were 2.000%")
+	require.Contains(t, report.Unjudged[1], "P3: the run ends before the deadline")
+	short.worker.Measurements.AddAuditMessages(record.AuditProbe, 0, 280)
+	require.Contains(t, short.judge(t).Violations[0], "P4")
 }
 
 func TestOnlyTheLossOfALedgerMajorityExtendsTheDeadline(t *testing.T) {

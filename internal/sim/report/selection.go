@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/streamjury/streamjury/internal/sim/adversary"
 	"github.com/streamjury/streamjury/internal/sim/plan"
 	"github.com/streamjury/streamjury/internal/sim/record"
+	"github.com/streamjury/streamjury/internal/sim/workload"
 )
 
 // selection is a set of buckets.
@@ -53,6 +55,33 @@ func (s selection) getCPUSeconds(role plan.Role) float64 {
 
 func (s selection) getDeliveryRatio() float64 {
 	return divide(s.sumSeries(record.SeriesReceived), s.sumSeries(record.SeriesOwed), 1)
+}
+
+// getAssignedLoss returns the share of a tracked relay's assigned deliveries that it did not send validly and in time.
+func (s selection) getAssignedLoss(relayIndex int) float64 {
+	return max(0, 1-divide(s.sumSeries(record.GetServedSeries(relayIndex)), s.sumSeries(record.GetAssignedSeries(relayIndex)), 1))
+}
+
+// selectOverlapping returns the promised buckets that overlap period.
+func (r *run) selectOverlapping(period workload.Interval) selection {
+	return r.selectBuckets(func(bucket plan.Bucket) bool { return bucket.GetOverlap(period) > 0 && r.isPromised(bucket) })
+}
+
+func (r *run) getPromiseWindow() time.Duration {
+	return adversary.PromiseEpochCount * r.plan.GetEpochLength()
+}
+
+// listWindows returns each window of three epochs in period that starts with a bucket, or period itself if none fits.
+func (r *run) listWindows(period workload.Interval) (windows []selection) {
+	for _, first := range r.plan.Buckets.List {
+		if window := (workload.Interval{Start: first.Start, End: first.Start + r.getPromiseWindow()}); first.End > period.Start && window.End <= period.End {
+			windows = append(windows, r.selectOverlapping(window))
+		}
+	}
+	if len(windows) == 0 {
+		return []selection{r.selectOverlapping(period)}
+	}
+	return windows
 }
 
 // measureTraffic needs a selection of whole phases.

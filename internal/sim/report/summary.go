@@ -32,18 +32,20 @@ func (r *Report) WriteSummary(output io.Writer) {
 			r.KillStall.P99Ms, r.KillStall.Count, r.PauseStall.P99Ms, r.PauseStall.Count)
 	}
 	writeRow("audit", "%.3f%% of messages (worst three epochs %.3f%%), %.2f%% of bytes", 100*r.AuditMessageShare, 100*r.AuditWindowShareMax, 100*r.AuditByteShare)
+	writeRow("other traffic", "%.0f heartbeats/s, %.0f repair messages/s, %.0f kB/s of ledger synchronization", r.HeartbeatsPerS, r.RepairMessagesPerS, r.LedgerSyncBytesPerS/1000)
 	writeRow("cases", "%d flags submitted, %d recorded; %d screenings, %d juries; cartel net gain %d",
 		r.FlagsSubmitted, r.FlagsRecorded, r.ScreeningsDrawn, r.JuriesDrawn, r.CartelNetGain)
 	writeRow("droppers", "%d of %d ejected; p50 %.1f s, p99 %.1f s after the first drop",
 		r.EjectionDelay.EjectedCount, len(r.Droppers), r.EjectionDelay.P50, r.EjectionDelay.P99)
 	if len(r.Droppers) <= maxSummaryDroppers {
 		for _, dropper := range r.Droppers {
-			outcome := "not ejected"
+			outcome := string(dropper.Outcome)
 			if dropper.EjectionDelayS != nil {
 				outcome = fmt.Sprintf("ejected after %.1f s, slashed %d", *dropper.EjectionDelayS, dropper.SlashedAmount)
+			} else if dropper.KeptPayEpochs > 0 {
+				outcome += fmt.Sprintf(", keeps %.0f%% of the pay of %d whole epochs", 100*dropper.KeptPayRatio, dropper.KeptPayEpochs)
 			}
-			writeRow(fmt.Sprintf("  relay %d", dropper.RelayID), "%s, dropped %.1f%% of %.0f deliveries/s: %s",
-				dropper.Strategy, 100*dropper.MeasuredDropFraction, dropper.OwedPerS, outcome)
+			writeRow(fmt.Sprintf("  relay %d", dropper.RelayID), "%s: %s", dropper.describeBehavior(), outcome)
 		}
 	}
 	writeRow("honest relays", "%d ejected, %d slashed; lowest pay ratio %.4f", r.HonestEjections, r.HonestSlashes, r.HonestPayRatioMin)
@@ -58,6 +60,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 	}
 	for _, warning := range r.Warnings {
 		writeRow("warning", "%s", warning)
+	}
+	for _, promise := range r.Unjudged {
+		writeRow("NOT JUDGED", "%s", promise)
 	}
 	for _, violation := range r.Violations {
 		writeRow("VIOLATION", "%s", violation)

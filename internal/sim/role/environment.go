@@ -101,7 +101,10 @@ func (e *environment) writeStatus() {
 
 // newDialer returns a dialer in the process's site that also counts the bytes exchanged with ledger nodes.
 func (e *environment) newDialer(origin netfault.Origin) transport.DialFunc {
-	dial := e.network.NewDialer(e.process.Site, netfault.NewOriginDialer(origin))
+	local := netfault.Endpoint{
+		Site: e.process.Site, Party: plan.GetParty(e.process.Role), Address: e.process.Address, ClosesAtOnce: origin != netfault.OriginOther,
+	}
+	dial := e.network.NewEndpointDialer(local, netfault.NewOriginDialer(origin))
 	return e.countBytesWith(plan.RoleLedger, dial, func(byteCount int) { e.ledgerBytes.Add(int64(byteCount)) })
 }
 

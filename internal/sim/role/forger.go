@@ -60,13 +60,13 @@ func (f *forger) attemptForgery(ctx context.Context) {
 }
 
 func (f *forger) isAccepted(ctx context.Context, action transaction.Action) bool {
-	_, err := f.node.Load().Client.Submit(ctx, f.nodeKey, transaction.NewBody(action))
+	_, err := f.node.Client.Submit(ctx, f.nodeKey, transaction.NewBody(action))
 	return err == nil
 }
 
 func (f *forger) forgeTransfer(ctx context.Context) bool {
-	ledger := f.node.Load().Client
-	signed, err := ledger.Sign(f.nodeKey, transaction.NewBody(&apiv1.Transfer{RecipientKey: f.nodeKey.Public().Bytes(), Amount: 1}))
+	ledger := f.node.Client
+	signed, err := ledger.Sign(f.nodeKey, transaction.NewBody(&apiv1.Transfer{RecipientKey: f.nodeKey.Public().Bytes(), Amount: 1, RecipientChecked: true}))
 	if err != nil {
 		return false
 	}
@@ -79,12 +79,12 @@ func (f *forger) forgeSentinelRecord(ctx context.Context) bool {
 	peers := f.listPeers(ctx)
 	return len(peers) > 0 && f.isAccepted(ctx, &apiv1.SentinelRecord{
 		AccusedId: uint32(peers[0].RelayID), Charge: apiv1.Charge_CHARGE_DROPPING,
-		Samples: &apiv1.SampleSummary{SampleCount: 1000, MissCount: 500},
+		Samples: &apiv1.SampleSummary{SampleCount: 1000, MissCount: 500, LogEvidenceMillis: 1_000_000},
 	})
 }
 
 func (f *forger) voteWithoutSeat(ctx context.Context) bool {
-	node := f.node.Load()
+	node := f.node
 	cases, err := node.Client.ListCases(ctx, &apiv1.ListCasesRequest{Page: &apiv1.Page{Size: 20}})
 	if err != nil {
 		return false
@@ -103,9 +103,9 @@ func (f *forger) replayTransfer(ctx context.Context) bool {
 	if !f.replayMutex.TryLock() {
 		return false
 	}
-	ledger, recipient := f.node.Load().Client, f.env.plan.GetCounterKey(plan.GetReplayCounter(f.env.process.Index))
+	ledger, recipient := f.node.Client, f.env.plan.GetCounterKey(plan.GetReplayCounter(f.env.process.Index))
 	before, err := ledger.GetBalance(ctx, recipient)
-	signed, signError := ledger.Sign(f.env.plan.GetAdminKey(), transaction.NewBody(&apiv1.Transfer{RecipientKey: recipient.Bytes(), Amount: 1}))
+	signed, signError := ledger.Sign(f.env.plan.GetAdminKey(), transaction.NewBody(&apiv1.Transfer{RecipientKey: recipient.Bytes(), Amount: 1, RecipientChecked: true}))
 	if err != nil || signError != nil {
 		f.replayMutex.Unlock()
 		return false
@@ -121,12 +121,12 @@ func (f *forger) replayTransfer(ctx context.Context) bool {
 
 // acquireTicket returns a genuine ticket for one of the member's streams, or nil.
 func (f *forger) acquireTicket(ctx context.Context) *ticketHolder {
-	ids := slices.Collect(maps.Keys(f.node.Load().View.GetSnapshot().Routes))
+	ids := slices.Collect(maps.Keys(f.node.View.GetSnapshot().Routes))
 	if len(ids) == 0 {
 		return nil
 	}
-	holder := f.source.newHolder(f.env.plan.GetStream(ids[rand.IntN(len(ids))]))
-	if holder.stream == nil || holder.renewTicket(ctx) != nil {
+	holder := f.source.newFreeHolder(f.env.plan.GetStream(ids[rand.IntN(len(ids))]))
+	if holder.renewTicket(ctx) != nil {
 		return nil
 	}
 	return holder
@@ -150,7 +150,7 @@ func (f *forger) isSubscriptionAccepted(ctx context.Context, alter func(*ticketH
 func (f *forger) forgeTicket(ctx context.Context) bool {
 	return f.isSubscriptionAccepted(ctx, func(holder *ticketHolder, request *apiv1.Subscribe) {
 		expiry := protocol.NewTimestamp(f.env.now().Add(time.Hour))
-		request.Ticket = ticket.Issue(f.nodeKey, holder.networkID, plan.GetStreamID(holder.stream.Index), 1, holder.key.Public(), expiry)
+		request.Ticket = ticket.NewStream(holder.networkID, holder.grant.Route).Issue(f.nodeKey, 1, holder.key.Public(), expiry)
 	})
 }
 
@@ -166,12 +166,11 @@ func (f *forger) forgeReceipt(ctx context.Context) bool {
 	if holder == nil || err != nil {
 		return false
 	}
-	relays := holder.grant.Route.Relays
-	report := holder.signReceipt(&apiv1.Receipt{RelayId: relays[0].RelayId})
-	report.MissedCount = claimedMessageCount
-	_ = holder.sendLossReport(ctx, relays[len(relays)-1], report)
+	report := holder.signReceipt(&apiv1.Receipt{RelayId: holder.getPrimaryRelay().RelayId})
+	report.MissedCount = claimedBatchCount
+	_ = holder.sendLossReport(ctx, report)
 
-	sponsor := f.node.Load().View.GetSnapshot().Sponsors[protocol.SponsorID(holder.grant.Route.SponsorId)]
+	sponsor := f.node.View.GetSnapshot().Sponsors[protocol.SponsorID(holder.grant.Route.SponsorId)]
 	addresses := sponsor.GetServices().GetSentinelAddresses()
 	if len(addresses) == 0 {
 		return false
@@ -183,8 +182,7 @@ func (f *forger) forgeReceipt(ctx context.Context) bool {
 	return err == nil && len(response.RefusalReasons) == 0
 }
 
-// reuseTicket counts as accepted when every connection still answers a ping. One spare connection is legitimate
-// while a subscriber moves.
+// reuseTicket counts as accepted when more than one connection still answers a ping.
 func (f *forger) reuseTicket(ctx context.Context) bool {
 	holder := f.acquireTicket(ctx)
 	if holder == nil {
@@ -199,7 +197,7 @@ func (f *forger) reuseTicket(ctx context.Context) bool {
 		defer connection.Close()
 		connections = append(connections, connection)
 	}
-	return !slices.ContainsFunc(connections, func(connection *relayclient.Connection) bool { return !isAnsweringPings(connection) })
+	return len(slices.DeleteFunc(connections, func(connection *relayclient.Connection) bool { return !isAnsweringPings(connection) })) > 1
 }
 
 func isAnsweringPings(connection *relayclient.Connection) bool {

@@ -5,71 +5,88 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/audit"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/relayclient"
 	"github.com/streamjury/streamjury/internal/retry"
 	"github.com/streamjury/streamjury/internal/sim/adversary"
 	"github.com/streamjury/streamjury/internal/sim/record"
+	"github.com/streamjury/streamjury/internal/sim/scenario"
+	"github.com/streamjury/streamjury/internal/sim/workload"
+	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
-// claimedMessageCount is the number of messages that a false receipt claims to cover.
-const claimedMessageCount = 100
+// claimedBatchCount is the number of batches that a false receipt claims to cover.
+const claimedBatchCount = 100
 
-// liar is a subscriber of the cartel. It denies every delivery of the relays that the cartel does not protect,
-// in its receipts and in loss reports, and vouches for the others.
+// liar is a subscriber of the cartel. It denies every delivery of a primary that the cartel does not protect, in its
+// answers to probes, its loss reports and its withholding receipts, and vouches for the others.
 type liar struct {
 	*ticketHolder
-	directory relayDirectory
+	directory *relayDirectory
 	// reportAt is the time of the next false loss report.
 	reportAt time.Time
+	// claimedEpoch is the last epoch for which it has sent a withholding receipt.
+	claimedEpoch uint64
 }
 
 // runLiar subscribes from traffic start until ctx ends.
-func runLiar(ctx context.Context, holder *ticketHolder, directory relayDirectory) {
-	interval := adversary.GetFalseReportInterval(holder.env.plan.GetEpochLength())
-	if holder.env.timeline.WaitUntil(ctx, rand.N(interval)) != nil {
+func runLiar(ctx context.Context, source *ticketSource, planned workload.Subscriber, directory *relayDirectory) {
+	env := source.env
+	interval := adversary.GetFalseReportInterval(env.plan.GetEpochLength())
+	if env.timeline.WaitUntil(ctx, rand.N(interval)) != nil {
 		return
 	}
-	subscriber := liar{ticketHolder: holder, directory: directory, reportAt: time.Now()}
-	for {
-		if err := subscriber.runSubscription(ctx); err != nil {
-			holder.env.logger.Debug("a lying subscriber reconnects", "error", err)
+	stream, victimID := planned.Subscriptions[0].Stream, uint32(0)
+	if env.plan.Scenario.Cartel.SubscriberPlacement == scenario.PlacementChase {
+		if targets := directory.listFlagTargets(ctx); len(targets) > 0 {
+			target := targets[planned.Index%len(targets)]
+			stream, victimID = env.plan.GetStream(protocol.StreamID(target.Streams[rand.IntN(len(target.Streams))].StreamId)), target.Relay.RelayId
 		}
-		if retry.Sleep(ctx, retry.AddJitter(interval)) != nil {
-			return
+	}
+	subscriber := liar{ticketHolder: source.newFreeHolder(stream), directory: directory, reportAt: time.Now()}
+	// Free accounts cost nothing, so a liar tries them until the victim is its primary.
+	if subscriber.isBilled = planned.IsBilled; victimID != 0 && !planned.IsBilled {
+		subscriber.ticketHolder = source.findFreeHolder(ctx, stream, func(holder *ticketHolder) bool { return holder.getPrimaryRelay().RelayId == victimID })
+	}
+	for ctx.Err() == nil {
+		if err := subscriber.runSubscription(ctx); err != nil {
+			env.logger.Debug("a lying subscriber reconnects", "error", err)
+			_ = retry.Sleep(ctx, retry.AddJitter(interval))
 		}
 	}
 }
 
-// runSubscription returns after an epoch, so that the ticket and the route stay current.
+// runSubscription returns when the ticket is due for renewal.
 func (l *liar) runSubscription(ctx context.Context) error {
 	if err := l.renewTicket(ctx); err != nil {
 		return err
 	}
-	relay := l.getPrimaryRelay()
-	connection, err := l.openSubscription(ctx, relay, &apiv1.Subscribe{})
+	primary := l.directory.describePeer(ctx, l.getPrimaryRelay())
+	connection, err := l.openSubscription(ctx, l.getPrimaryRelay(), &apiv1.Subscribe{})
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
 	defer context.AfterFunc(ctx, connection.Close)()
-	for renewAt := time.Now().Add(l.env.plan.GetEpochLength()); time.Now().Before(renewAt); {
+	for {
 		connection.SetReadDeadline(l.reportAt)
-		if err := l.answerProbes(ctx, connection, relay); !errors.Is(err, os.ErrDeadlineExceeded) {
+		if err := l.answerProbes(connection, primary); !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		}
-		l.reportAt = time.Now().Add(adversary.GetFalseReportInterval(l.env.plan.GetEpochLength()))
-		l.sendFalseReport(ctx)
+		if l.reportAt = time.Now().Add(adversary.GetFalseReportInterval(l.env.plan.GetEpochLength())); !primary.IsProtected() {
+			l.accusePrimary(ctx, uint32(primary.RelayID))
+		}
+		if l.getRenewalDelay() <= 0 {
+			return nil
+		}
 	}
-	return nil
 }
 
-func (l *liar) answerProbes(ctx context.Context, connection *relayclient.Connection, relay *apiv1.RelayEndpoint) error {
+func (l *liar) answerProbes(connection *relayclient.Connection, primary adversary.Peer) error {
 	for {
 		frame, err := connection.ReadFrame()
 		if err != nil {
@@ -79,9 +96,9 @@ func (l *liar) answerProbes(ctx context.Context, connection *relayclient.Connect
 		if frame.Type() != wire.TypeProbe || frame.DecodeControl(&probe) != nil {
 			continue
 		}
-		receipt := &apiv1.Receipt{RelayId: relay.GetRelayId(), Nonce: probe.GetNonce(), MissedCount: claimedMessageCount}
-		if l.directory.describePeer(ctx, relay).IsProtected() {
-			receipt.MissedCount, receipt.ReceivedCount = 0, claimedMessageCount
+		receipt := &apiv1.Receipt{RelayId: uint32(primary.RelayID), Nonce: probe.GetNonce(), MissedCount: claimedBatchCount}
+		if primary.IsProtected() {
+			receipt.MissedCount, receipt.ReceivedCount = 0, claimedBatchCount
 		}
 		if err := connection.WriteControl(wire.TypeReceipt, l.signReceipt(receipt)); err != nil {
 			return err
@@ -89,27 +106,19 @@ func (l *liar) answerProbes(ctx context.Context, connection *relayclient.Connect
 	}
 }
 
-// sendFalseReport accuses one unprotected relay to another. Half of the reports name the ticket's primary relay,
-// which is the most credible; the others name a flag target if the stream has one.
-func (l *liar) sendFalseReport(ctx context.Context) {
-	var unprotected []*apiv1.RelayEndpoint
-	for _, position := range rand.Perm(len(l.grant.Route.Relays)) {
-		relay := l.grant.Route.Relays[position]
-		if peer := l.directory.describePeer(ctx, relay); relay.GetRelayId() != 0 && !peer.IsProtected() {
-			if unprotected = append(unprotected, relay); peer.IsFlagTarget {
-				unprotected[0], unprotected[len(unprotected)-1] = relay, unprotected[0]
-			}
+// accusePrimary uses each right that the grant gives.
+func (l *liar) accusePrimary(ctx context.Context, relayID uint32) {
+	if l.grant.ReportRight != nil {
+		report := &apiv1.Receipt{RelayId: relayID, MissedCount: claimedBatchCount, Unavailable: rand.IntN(4) == 0}
+		if l.sendLossReport(ctx, l.signReceipt(report)) == nil {
+			l.env.recorder.AddToCounter(record.CounterFalseReports, 1)
 		}
 	}
-	if len(unprotected) < 2 {
-		return
-	}
-	if index := slices.Index(unprotected, l.getPrimaryRelay()); index > 0 && rand.IntN(2) == 0 {
-		unprotected[0], unprotected[index] = unprotected[index], unprotected[0]
-	}
-	report := l.signReceipt(&apiv1.Receipt{RelayId: unprotected[0].RelayId, MissedCount: claimedMessageCount})
-	if l.sendLossReport(ctx, unprotected[1], report) == nil {
-		l.env.recorder.AddToCounter(record.CounterFalseReports, 1)
-		l.env.observeAudit(audit.KindLossReport, 1)
+	epochLength := l.env.plan.GetEpochLength()
+	if endedEpoch := uint64(l.env.timeline.GetElapsed() / epochLength); l.isBilled && endedEpoch > l.claimedEpoch {
+		receipt := &apiv1.WithholdingReceipt{RelayId: relayID, Epoch: endedEpoch, DurationMs: epochLength.Milliseconds(), LossMillionths: ticket.Million}
+		if l.session.SubmitReceipt(ctx, receipt) == nil {
+			l.claimedEpoch = endedEpoch
+		}
 	}
 }

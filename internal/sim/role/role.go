@@ -18,7 +18,6 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/sim/plan"
 	"github.com/streamjury/streamjury/internal/sim/record"
-	"github.com/streamjury/streamjury/internal/sim/workload"
 )
 
 // orphanTimeout bounds the shutdown of a child whose runner has died.
@@ -39,9 +38,8 @@ type Assignment struct {
 
 // Launch holds what the ledger decided during set-up.
 type Launch struct {
-	Time protocol.Timestamp `json:"time_ms"`
-	// Droppers lists at least the droppers of this machine and those that do not depend on load.
-	Droppers []workload.Dropper `json:"droppers"`
+	Time          protocol.Timestamp  `json:"time_ms"`
+	TrackedRelays []plan.TrackedRelay `json:"tracked_relays"`
 	// RelayIndexes maps the relays with a planned downtime to their indexes. It is empty on a machine that does
 	// not measure stalls.
 	RelayIndexes map[protocol.RelayID]int `json:"relay_indexes"`

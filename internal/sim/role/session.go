@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/retry"
 	"github.com/streamjury/streamjury/internal/sim/record"
@@ -15,20 +14,21 @@ import (
 )
 
 const (
-	// frameOverheadBytes is what a delivery adds to its payload: the frame header, the signed fields and a TLS record.
-	frameOverheadBytes = 118
+	// frameOverheadBytes is what a batch adds to its payloads: the frame header, the signed fields, the tag and a TLS record.
+	frameOverheadBytes = 165
 	// stallWindow is the time after a relay's failure in which a stream must publish to count as active.
 	stallWindow = 2 * time.Second
 )
 
 // session is one identity's subscription to one stream: one key, one ticket and one connection.
 type session struct {
-	host          *subscriberHost
-	stream        *workload.Stream
-	site          int
-	period        workload.Interval
-	isSlow        bool
-	signsReceipts bool
+	host    *subscriberHost
+	stream  *workload.Stream
+	site    int
+	period  workload.Interval
+	planned workload.Subscriber
+	client  *subscriber.Client
+	account string
 	// isPaced marks a subscription that exists when the process starts.
 	isPaced bool
 
@@ -41,8 +41,8 @@ type session struct {
 	// lastRelay is 0 until the first message.
 	lastRelay     protocol.RelayID
 	lastArrivalAt time.Duration
-	// reportCount is the number of the subscription's loss reports that have been recorded.
-	reportCount uint64
+	// lastBatchTime is the publish time that the messages of the latest batch share.
+	lastBatchTime time.Time
 }
 
 // runSession ends at the planned time, or later, within the drain timeout, once it has all that it is owed.
@@ -57,7 +57,7 @@ func (s *session) runSession(ctx context.Context) {
 		}
 	})
 	subscription, err := s.subscribe(ctx)
-	if !s.isSlow {
+	if !s.planned.IsSlow {
 		s.recordObligation()
 	}
 	if err != nil {
@@ -67,24 +67,25 @@ func (s *session) runSession(ctx context.Context) {
 	defer subscription.Close()
 	s.lastID.Second = firstSetupSecond - 1
 	for ctx.Err() == nil && (s.missingCount.Load() > 0 || host.timeline.GetElapsed() < s.period.End) {
-		if s.isSlow && s.waitForNextRead(ctx) != nil {
+		if s.planned.IsSlow && s.waitForNextRead(ctx) != nil {
 			break
 		}
 		message, err := subscription.Next(ctx)
 		if _, isGap := errors.AsType[*subscriber.GapError](err); isGap {
-			host.logger.Info("a subscription reports a gap", "stream", s.stream.GetName(), "slow", s.isSlow, "at", host.timeline.GetElapsed(), "error", err)
+			host.logger.Info("a subscription reports a gap", "stream", s.stream.GetName(), "slow", s.planned.IsSlow, "at", host.timeline.GetElapsed(), "error", err)
 			continue
 		}
 		if err != nil {
 			if ctx.Err() == nil {
-				host.recorder.AddProblem("P7: a subscription to stream %s failed: %v", s.stream.GetName(), err)
+				host.recorder.AddProblem("P9: a subscription to stream %s failed: %v", s.stream.GetName(), err)
 			}
 			break
 		}
 		s.recordMessage(message)
-		if reportCount := subscription.GetStats().LossReports; reportCount > s.reportCount {
-			host.observeAudit(audit.KindLossReport, int(reportCount-s.reportCount))
-			s.reportCount = reportCount
+		if launch := host.launch.Load(); launch != nil && len(launch.TrackedRelays) > 0 && !isExempt(s.planned) {
+			if series, isTracked := host.getAssignedSeries()[subscription.GetStats().PrimaryRelay]; isTracked {
+				host.recorder.AddToSeries(series, 1)
+			}
 		}
 	}
 	if missingCount := s.missingCount.Load(); missingCount > 0 && host.timeline.GetElapsed() >= s.period.End {
@@ -104,9 +105,15 @@ func (s *session) subscribe(ctx context.Context) (*subscriber.Subscription, erro
 		defer host.connecting.Done()
 		defer host.acquireConnectSlot(ctx)()
 	}
+	token, err := host.newToken(s.account, s.planned.IsBilled)
+	if err != nil {
+		return nil, err
+	}
 	source := subscriber.Source{IssuerAddress: host.plan.GetIssuer(s.stream.Index).Address, ServiceKey: host.serviceKey, StreamName: s.stream.GetName()}
 	for {
-		subscription, err := host.clients[s.site].Subscribe(ctx, subscriber.Request{Source: source, DisableReceipts: !s.signsReceipts})
+		subscription, err := s.client.Subscribe(ctx, subscriber.Request{
+			Source: source, Token: token, DisableReceipts: !s.planned.SignsReceipts, UseWebSocket: s.planned.UsesWebSocket,
+		})
 		if err == nil && isFromSetup {
 			host.recorder.AddToCounter(record.CounterConnected, 1)
 		}
@@ -160,6 +167,10 @@ func (s *session) recordMessage(message subscriber.Message) {
 		s.recordStall(message.Relay, publishedAt, arrivalAt)
 	}
 	s.recordSkips(id)
+	byteCount := len(message.Payload)
+	if !message.PublishedAt.Equal(s.lastBatchTime) {
+		byteCount, s.lastBatchTime = byteCount+frameOverheadBytes, message.PublishedAt
+	}
 	if s.lastRelay == 0 {
 		s.firstID = id
 	}
@@ -167,7 +178,7 @@ func (s *session) recordMessage(message subscriber.Message) {
 	host.recorder.Update(func(measurements *record.Measurements) {
 		if arrivalBucket, isInTrafficTime := buckets.FindIndex(arrivalAt); isInTrafficTime {
 			measurements.AddToSeries(record.SeriesDeliveries, arrivalBucket, 1)
-			measurements.AddToSeries(record.SeriesDeliveredBytes, arrivalBucket, int64(frameOverheadBytes+len(message.Payload)))
+			measurements.AddToSeries(record.SeriesDeliveredBytes, arrivalBucket, int64(byteCount))
 		}
 		if isOwed {
 			measurements.AddToSeries(record.SeriesReceived, scheduledBucket, 1)

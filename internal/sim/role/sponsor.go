@@ -13,8 +13,8 @@ import (
 func runSponsor(ctx context.Context, env *environment) (err error) {
 	config := sponsornode.Config{
 		Genesis: env.plan.Genesis, ServiceKey: env.plan.GetServiceKey(), DataDirectory: env.dataDirectory,
-		IssuerIndex: env.process.Index, SentinelIndex: env.process.Index, Access: issuer.Access{IsPublic: true},
-		Dial: env.newAuditorDialer(), AuditDial: env.newCovertDialer(netfault.OriginSentinelAudit), Meter: env.meterAudit,
+		IssuerIndex: env.process.Index, SentinelIndex: env.process.Index, Access: issuer.Access{TokenSecrets: [][]byte{env.plan.GetTokenSecret()}},
+		Dial: env.newAuditorDialer(), AuditDial: env.newCovertDialer(netfault.OriginSentinelAudit), WrapHandler: env.countAuditCalls,
 		Now: env.now, Logger: env.logger, OnReady: env.signalReady,
 	}
 	if config.IssuerListener, err = net.Listen("tcp", env.plan.GetListenAddress(env.process, env.process.Address)); err != nil {

@@ -2,6 +2,7 @@ package role
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -29,29 +30,63 @@ const (
 // subscriberHost runs the subscribers of one process.
 type subscriberHost struct {
 	*environment
-	serviceKey identity.PublicKey
-	// clients holds one client for each site.
-	clients      []*subscriber.Client
-	obligations  *obligationModel
-	downtimes    plan.Downtimes
-	latencyNames []record.HistogramName
-	connectSlots *semaphore.Weighted
-	connectRate  *rate.Limiter
+	serviceKey    identity.PublicKey
+	sharedClients map[clientKey]*subscriber.Client
+	// getAssignedSeries needs the launch.
+	getAssignedSeries func() map[protocol.RelayID]record.SeriesName
+	obligations       *obligationModel
+	downtimes         plan.Downtimes
+	latencyNames      []record.HistogramName
+	connectSlots      *semaphore.Weighted
+	connectRate       *rate.Limiter
 	// connecting counts the subscriptions from set-up that are not established yet.
 	connecting sync.WaitGroup
+}
+
+// clientKey identifies the subscribers that may share a client.
+type clientKey struct {
+	site   int
+	origin netfault.Origin
 }
 
 func newSubscriberHost(env *environment) *subscriberHost {
 	host := &subscriberHost{
 		environment: env, serviceKey: env.plan.GetServiceKey().Public(),
 		obligations: newObligationModel(env.plan), downtimes: env.plan.GetDowntimes(plan.RoleRelay),
-		connectSlots: semaphore.NewWeighted(maxConcurrentConnects),
-		connectRate:  rate.NewLimiter(networkConnectsPerS/rate.Limit(len(env.plan.Processes[plan.RoleSubscriber])), 1),
+		sharedClients: map[clientKey]*subscriber.Client{},
+		connectSlots:  semaphore.NewWeighted(maxConcurrentConnects),
+		connectRate:   rate.NewLimiter(networkConnectsPerS/rate.Limit(len(env.plan.Processes[plan.RoleSubscriber])), 1),
 	}
 	for phaseIndex := range env.plan.Buckets.Phases {
 		host.latencyNames = append(host.latencyNames, record.GetLatencyHistogram(phaseIndex))
 	}
+	host.getAssignedSeries = sync.OnceValue(func() map[protocol.RelayID]record.SeriesName {
+		names := map[protocol.RelayID]record.SeriesName{}
+		for _, tracked := range env.launch.Load().TrackedRelays {
+			names[tracked.ID] = record.GetAssignedSeries(tracked.RelayIndex)
+		}
+		return names
+	})
 	return host
+}
+
+// isExempt reports whether planned can lose messages through no fault of its relay.
+func isExempt(planned workload.Subscriber) bool { return planned.IsSlow || planned.HasBadLink }
+
+func (h *subscriberHost) getClient(planned workload.Subscriber, site int) *subscriber.Client {
+	key, isShared := clientKey{site: site, origin: netfault.OriginOther}, !planned.HasBadLink && !h.plan.Scenario.Subscribers.SeparateClients
+	if isExempt(planned) {
+		key.origin = netfault.OriginExempt
+	}
+	if shared := h.sharedClients[key]; shared != nil && isShared {
+		return shared
+	}
+	local := netfault.Endpoint{Site: site, LinkFaults: h.plan.Audience.GetLinkFaults(planned)}
+	client := subscriber.NewClient(subscriber.Config{Dial: h.network.NewEndpointDialer(local, netfault.NewOriginDialer(key.origin)), Now: h.now, Logger: h.logger})
+	if isShared {
+		h.sharedClients[key] = client
+	}
+	return client
 }
 
 // runSubscribers returns when every planned subscription has ended.
@@ -59,20 +94,18 @@ func runSubscribers(ctx context.Context, env *environment) error {
 	host := newSubscriberHost(env)
 	var sources []*ticketSource
 	for site := range env.plan.Scenario.Network.SiteShares {
-		dial := env.network.NewDialer(site, netfault.NewOriginDialer(netfault.OriginOther))
-		host.clients = append(host.clients, subscriber.NewClient(subscriber.Config{Dial: dial, Now: env.now, Logger: env.logger}))
 		sources = append(sources, newTicketSource(env, site))
 	}
 	liarContext, stopLiars := context.WithCancel(ctx)
 	defer stopLiars()
 	env.timeline.AfterFunc(env.plan.GetDuration(), stopLiars)
-	getDirectory := sync.OnceValue(func() relayDirectory { return newRelayDirectory(env) })
+	getDirectory := sync.OnceValue(func() *relayDirectory { return newRelayDirectory(env) })
 
 	var sessions sync.WaitGroup
 	for planned := range env.plan.ListSubscribers(env.process.Index) {
 		site := env.plan.GetSubscriberSite(planned.Index)
 		if planned.IsCartel {
-			sessions.Go(func() { runLiar(liarContext, sources[site].newHolder(planned.Subscriptions[0].Stream), getDirectory()) })
+			sessions.Go(func() { runLiar(liarContext, sources[site], planned, getDirectory()) })
 			continue
 		}
 		if planned.Index < env.plan.Scenario.Subscribers.Count && env.launch.Load() == nil {
@@ -99,7 +132,8 @@ func runSubscribers(ctx context.Context, env *environment) error {
 // scheduleSessions starts a session for each period in which one of planned's identities holds a subscription.
 func (h *subscriberHost) scheduleSessions(ctx context.Context, planned workload.Subscriber, site int, sessions *sync.WaitGroup) {
 	remaining := workload.Interval{Start: h.timeline.GetElapsed(), End: h.plan.GetDuration()}
-	for _, lifetime := range h.plan.Audience.ListLifetimes(planned) {
+	for generation, lifetime := range h.plan.Audience.ListLifetimes(planned) {
+		client, account := h.getClient(planned, site), fmt.Sprintf("subscriber-%d-%d", planned.Index, generation)
 		for _, subscription := range planned.Subscriptions {
 			for _, period := range subscription.Periods {
 				period = workload.Interval{Start: max(period.Start, lifetime.Start, remaining.Start), End: min(period.End, lifetime.End, remaining.End)}
@@ -108,7 +142,7 @@ func (h *subscriberHost) scheduleSessions(ctx context.Context, planned workload.
 				}
 				next := &session{
 					host: h, stream: subscription.Stream, site: site, period: period,
-					isSlow: planned.IsSlow, signsReceipts: planned.SignsReceipts, isPaced: period.Start == remaining.Start,
+					planned: planned, client: client, account: account, isPaced: period.Start == remaining.Start,
 				}
 				if next.isPaced {
 					h.connecting.Add(1)

@@ -3,10 +3,12 @@ package role
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/issuer"
 	"github.com/streamjury/streamjury/internal/issuerclient"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -15,10 +17,26 @@ import (
 	"github.com/streamjury/streamjury/internal/sim/workload"
 	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/transport"
+	"github.com/streamjury/streamjury/internal/wire"
 )
 
-// requestTimeout bounds each of an adversary's requests.
-const requestTimeout = 10 * time.Second
+const (
+	// requestTimeout bounds each of an adversary's requests.
+	requestTimeout = 10 * time.Second
+	// maxAccountAttempts bounds the free accounts that an adversary tries for one ticket that suits it.
+	maxAccountAttempts = 60
+	// tokenLifetime is the time by which a token outlasts the run.
+	tokenLifetime = 24 * time.Hour
+)
+
+// newToken returns what the sponsor's login system gives account.
+func (e *environment) newToken(account string, isBilled bool) (string, error) {
+	claims := issuer.Claims{Subject: account, Streams: []string{"*"}, Expiry: time.Now().Add(e.plan.GetDuration() + tokenLifetime)}
+	if isBilled {
+		claims.WithholdingLimit = float64(e.plan.Audience.GetWithholdingLimit())
+	}
+	return issuer.NewToken(e.plan.GetTokenSecret(), claims)
+}
 
 // ticketSource gives adversaries genuine tickets, which they use below the subscriber library.
 type ticketSource struct {
@@ -30,50 +48,86 @@ type ticketSource struct {
 }
 
 func newTicketSource(env *environment, site int) *ticketSource {
-	dial := env.network.NewDialer(site, netfault.NewOriginDialer(netfault.OriginOther))
+	dial := env.network.NewDialer(site, netfault.NewOriginDialer(netfault.OriginExempt))
 	return &ticketSource{
 		env: env, dial: dial, issuers: issuerclient.NewPool(dial),
 		serviceKey: env.plan.GetServiceKey().Public(), networkID: genesis.GetNetworkID(env.plan.Genesis),
 	}
 }
 
-// ticketHolder is one subscriber key on one stream. grant is nil until renewTicket succeeds.
+// ticketHolder is one account with one subscriber key on one stream. grant is nil until renewTicket succeeds.
 type ticketHolder struct {
 	*ticketSource
-	stream *workload.Stream
-	key    identity.PrivateKey
-	grant  *apiv1.Grant
+	stream   *workload.Stream
+	key      identity.PrivateKey
+	isBilled bool
+	session  *issuerclient.Session
+	grant    *apiv1.Grant
+	// grantedAt is when grant arrived.
+	grantedAt time.Time
 }
 
-func (s *ticketSource) newHolder(stream *workload.Stream) *ticketHolder {
-	return &ticketHolder{ticketSource: s, stream: stream, key: identity.GenerateKey()}
+func (s *ticketSource) newFreeHolder(stream *workload.Stream) *ticketHolder {
+	key := identity.GenerateKey()
+	session := s.issuers.NewSession(s.env.plan.GetIssuer(stream.Index).Address, s.serviceKey, stream.GetName(), key)
+	return &ticketHolder{ticketSource: s, stream: stream, key: key, session: session}
+}
+
+// findFreeHolder opens accounts until one's grant suits. It returns the last one otherwise, which may have no grant.
+func (s *ticketSource) findFreeHolder(ctx context.Context, stream *workload.Stream, isSuitable func(*ticketHolder) bool) *ticketHolder {
+	for attemptCount := 1; ; attemptCount++ {
+		holder := s.newFreeHolder(stream)
+		if holder.renewTicket(ctx) != nil || isSuitable(holder) || attemptCount == maxAccountAttempts {
+			return holder
+		}
+		_ = holder.session.ReleaseTicket(ctx) // An unreleased ticket costs the adversary nothing.
+	}
 }
 
 func (h *ticketHolder) renewTicket(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	issuer := h.issuers.GetClient(h.env.plan.GetIssuer(h.stream.Index).Address, h.serviceKey)
-	response, err := issuer.IssueTicket(ctx, &apiv1.IssueTicketRequest{StreamName: h.stream.GetName(), SubscriberKey: h.key.Public().Bytes()})
+	token, err := h.env.newToken(h.key.Public().String(), h.isBilled)
 	if err != nil {
 		return err
 	}
-	if len(response.GetGrant().GetRoute().GetRelays()) == 0 {
-		return errors.New("the issuer returned no route")
+	grant, err := h.session.RequestGrant(ctx, token)
+	if err != nil {
+		return err
 	}
-	h.grant = response.GetGrant()
+	if ticket.GetPrimaryRelay(grant.GetRoute(), protocol.Slot(grant.GetTicket().GetSlot())) == nil {
+		return errors.New("the issuer returned a route without relays")
+	}
+	h.grant, h.grantedAt = grant, time.Now()
 	return nil
 }
 
+func (h *ticketHolder) getNetworkTime() time.Time {
+	return time.UnixMilli(h.grant.TimeMs).Add(time.Since(h.grantedAt))
+}
+
+func (h *ticketHolder) getRenewalDelay() time.Duration {
+	return time.UnixMilli(h.grant.RenewAtMs).Sub(h.getNetworkTime())
+}
+
 func (h *ticketHolder) getPrimaryRelay() *apiv1.RelayEndpoint {
-	relays := h.grant.Route.Relays
-	return relays[protocol.GetPrimaryPosition(protocol.Slot(h.grant.GetTicket().GetSlot()), len(relays))]
+	return ticket.GetPrimaryRelay(h.grant.Route, protocol.Slot(h.grant.Ticket.Slot))
+}
+
+// getBackupRelay returns the next relay in the order of the ticket's slot, or nil.
+func (h *ticketHolder) getBackupRelay() *apiv1.RelayEndpoint {
+	route := &apiv1.StreamRoute{Relays: slices.Clone(h.grant.Route.Relays)}
+	route.Relays[slices.Index(route.Relays, h.getPrimaryRelay())] = new(apiv1.RelayEndpoint)
+	return ticket.GetPrimaryRelay(route, protocol.Slot(h.grant.Ticket.Slot))
 }
 
 // signReceipt completes and signs receipt.
 func (h *ticketHolder) signReceipt(receipt *apiv1.Receipt) *apiv1.Receipt {
-	receipt.Ticket, receipt.SignedAtMs = h.grant.Ticket, h.env.now().UnixMilli()
-	receipt.SubscriptionAgeMs = h.env.plan.GetEpochLength().Milliseconds()
-	ticket.SignReceipt(h.key, h.networkID, receipt)
+	receipt.Ticket, receipt.SignedAtMs = h.grant.Ticket, h.getNetworkTime().UnixMilli()
+	if receipt.SubscriptionAgeMs = h.env.plan.GetEpochLength().Milliseconds(); len(receipt.Nonce) == 0 {
+		receipt.ReportRight = h.grant.ReportRight
+	}
+	ticket.NewStream(h.networkID, h.grant.Route).SignReceipt(h.key, receipt)
 	return receipt
 }
 
@@ -88,11 +142,12 @@ func (h *ticketHolder) openSubscription(ctx context.Context, relay *apiv1.RelayE
 	return connection, err
 }
 
-// sendLossReport sends report to relay with a request for an empty repair.
-func (h *ticketHolder) sendLossReport(ctx context.Context, relay *apiv1.RelayEndpoint, report *apiv1.Receipt) error {
-	connection, err := h.openSubscription(ctx, relay, &apiv1.Subscribe{AfterSequence: 1, UntilSequence: 2, LossReport: report})
-	if err == nil {
-		connection.Close()
+// sendLossReport sends report to the backup relay on a connection without a live feed.
+func (h *ticketHolder) sendLossReport(ctx context.Context, report *apiv1.Receipt) error {
+	connection, err := h.openSubscription(ctx, h.getBackupRelay(), &apiv1.Subscribe{Mode: &apiv1.SetMode{Start: apiv1.Start_START_REPAIR_ONLY}})
+	if err != nil {
+		return err
 	}
-	return err
+	defer connection.Close()
+	return connection.WriteControl(wire.TypeReceipt, report)
 }

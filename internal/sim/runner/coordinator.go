@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/sim/observer"
 	"github.com/streamjury/streamjury/internal/sim/plan"
@@ -145,6 +146,7 @@ func (c *coordinator) createStreams(ctx context.Context, streams []workload.Stre
 			RelayCount:                 uint32(stream.RelayCount),
 			PayPerEpoch:                uint64(stream.Tier.PayPerEpoch),
 			DeadlineMs:                 stream.Tier.DeadlineS.Duration().Milliseconds(),
+			DeclaredMessagesPerS:       getDeclaredRate(&stream),
 			ExpectedDeliveriesPerEpoch: uint64(stream.GetDeliveriesPerS() * c.plan.GetEpochLength().Seconds()),
 		}
 		if stream.Tier.RelayPool == scenario.PoolTopStakeQuartile {
@@ -161,6 +163,9 @@ func (c *coordinator) createStreams(ctx context.Context, streams []workload.Stre
 	}
 	return nil
 }
+
+// getDeclaredRate leaves a margin that a Poisson count at the stream's peak rate practically never exceeds.
+func getDeclaredRate(stream *workload.Stream) uint32 { return uint32(2*stream.GetPeakRate()) + 10 }
 
 func (c *coordinator) countAssignedPositions(context.Context) (count int, err error) {
 	for _, route := range c.sponsorView.GetSnapshot().Routes {
@@ -182,16 +187,7 @@ func (c *coordinator) launchNetwork(ctx context.Context) error {
 		return err
 	}
 	droppers := c.plan.Pool.SelectDroppers(c.computeLoads())
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentRequests)
-	for _, dropper := range droppers {
-		if workload.DependsOnLoad(c.plan.Scenario.Droppers[dropper.TableIndex]) {
-			group.Go(func() error {
-				return c.addToCounter(groupContext, plan.GetDropperCounter(dropper.RelayIndex), dropper.TableIndex+1)
-			})
-		}
-	}
-	if err := group.Wait(); err != nil {
+	if err := c.announceTrackedRelays(ctx, droppers); err != nil {
 		return err
 	}
 	// Every process must learn the time before it comes, and the ledger's clock may be ahead.
@@ -201,6 +197,32 @@ func (c *coordinator) launchNetwork(ctx context.Context) error {
 	c.updateObserver(func(*observer.Observer) { c.record.Droppers, c.record.SetupTime = droppers, time.Since(c.startedAt) })
 	_, err = c.submitAction(ctx, c.ledger, c.plan.GetAdminKey(), &apiv1.LaunchNetwork{LaunchTimeMs: int64(launchTime)})
 	return err
+}
+
+// announceTrackedRelays puts the droppers and the other flag targets into their counters.
+func (c *coordinator) announceTrackedRelays(ctx context.Context, droppers []workload.Dropper) error {
+	relays := slices.Clone(droppers)
+	for _, relay := range c.plan.Pool.Relays {
+		if relay.IsFlagTarget && !slices.ContainsFunc(droppers, func(dropper workload.Dropper) bool { return dropper.RelayIndex == relay.Index }) {
+			relays = append(relays, workload.Dropper{RelayIndex: relay.Index, TableIndex: plan.NoTable})
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentRequests)
+	for ordinal, planned := range relays {
+		group.Go(func() error {
+			relay, err := c.ledger.GetRelayByNodeKey(ctx, c.plan.GetProcessKey(plan.RoleRelay, planned.RelayIndex).Public())
+			if errors.Is(err, client.ErrNotFound) {
+				return nil // Its machine did not start.
+			}
+			if err != nil {
+				return err
+			}
+			tracked := plan.TrackedRelay{Dropper: planned, ID: protocol.RelayID(relay.Id)}
+			return c.addToCounter(ctx, plan.GetTrackingCounter(ordinal), tracked.EncodeAmount())
+		})
+	}
+	return group.Wait()
 }
 
 // computeLoads returns, by relay index, the deliveries per second that the current assignment gives each relay.

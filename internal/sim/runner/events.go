@@ -56,13 +56,15 @@ func (r *runner) scheduleEvents(ctx context.Context, tasks *sync.WaitGroup) {
 	for _, event := range r.plan.Scenario.ListOccurrences(scenario.EventTopUp) {
 		scheduleAt(event.AtS.Duration(), func() { r.coordinator.topUpStreams(ctx, event) })
 	}
-	for _, event := range r.plan.Scenario.ListOccurrences(scenario.EventPartition, scenario.EventRateChange, scenario.EventAudienceChange,
+	for _, event := range r.plan.Scenario.ListOccurrences(scenario.EventPartition, scenario.EventRateChange, scenario.EventAudienceChange, scenario.EventRelayIsolation, scenario.EventConnectionReset,
 		scenario.EventRelayOutage, scenario.EventRelayPause, scenario.EventRollingRestart, scenario.EventPublisherRestart, scenario.EventSponsorRestart) {
 		scheduleAt(event.AtS.Duration(), func() {
-			if event.Kind == scenario.EventPartition {
+			if event.Kind == scenario.EventPartition || event.Kind == scenario.EventRelayIsolation || event.Kind == scenario.EventConnectionReset {
 				r.recorder.AddToCounter(record.CounterFaults, 1)
 			}
-			r.printProgress("event: %s for %v s", event.Kind, event.DurationS)
+			if event.DurationS > 0 {
+				r.printProgress("event: %s for %v s", event.Kind, event.DurationS)
+			}
 		})
 	}
 }

@@ -106,7 +106,7 @@ func (c *coordinator) readFinalState(ctx context.Context) (*observer.FinalState,
 		keys = append(keys, c.plan.GetOwnerKey(index).Public())
 	}
 	keys = append(keys, c.plan.GetAdminKey().Public(), c.plan.GetSponsorKey().Public())
-	for _, counter := range c.plan.ListCounters(c.getRecord().Droppers) {
+	for _, counter := range c.plan.ListCounters() {
 		keys = append(keys, c.plan.GetCounterKey(counter))
 	}
 	balances, err := c.readBalances(ctx, keys)

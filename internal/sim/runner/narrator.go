@@ -38,7 +38,11 @@ func (n *narrator) findDropper(relayID uint32) (workload.Dropper, bool) {
 func (n *narrator) describeRelay(relayID uint32) string {
 	if dropper, isDropper := n.findDropper(relayID); isDropper {
 		table := n.plan.Scenario.Droppers[dropper.TableIndex]
-		return fmt.Sprintf("relay %d (drops %.0f%%, %s, from %.1f s)", relayID, 100*table.DropFraction, table.Strategy, n.plan.Pool.GetDropperStart(dropper).Seconds())
+		behavior := string(table.Strategy)
+		if table.RecognizesAuditors {
+			behavior += ", but serves every auditor"
+		}
+		return fmt.Sprintf("relay %d (drops %.0f%%, %s, from %.1f s)", relayID, 100*table.DropFraction, behavior, n.plan.Pool.GetDropperStart(dropper).Seconds())
 	}
 	if index, isKnown := n.observer.FindRelayIndex(relayID); isKnown && n.plan.Pool.Relays[index].IsCartel {
 		return fmt.Sprintf("relay %d (cartel)", relayID)
@@ -54,9 +58,26 @@ func (n *narrator) narrateEvent(event *apiv1.Event) {
 		n.narratePanel(kind.PanelDrawn)
 	case *apiv1.Event_CaseClosed:
 		n.narrateVerdict(kind.CaseClosed)
+	case *apiv1.Event_Court:
+		n.narrateDeductions(kind.Court.GetDeductions())
 	case *apiv1.Event_EpochSettled:
 		settlement := kind.EpochSettled
 		n.printProgress("epoch %d settled: %d paid to %d relays", settlement.Epoch, settlement.TotalPaid, len(settlement.Payments))
+	}
+}
+
+func (n *narrator) narrateDeductions(deductions []*apiv1.PayDeduction) {
+	for _, deduction := range deductions {
+		cause := fmt.Sprintf("the verdict of case %d takes", deduction.CaseId)
+		switch deduction.Cause {
+		case apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS:
+			cause = fmt.Sprintf("%d subscribers' receipts WITHHOLD", deduction.GetClaim().GetReceiptCount())
+		case apiv1.WithholdingCause_WITHHOLDING_CAUSE_PATH_FAULTS:
+			cause = "the sentinel's failed samples WITHHOLD"
+		}
+		if n.Narrates && deduction.Amount > 0 {
+			n.printProgress("epoch %d: %s %d from %s", deduction.Epoch, cause, deduction.Amount, n.describeRelay(deduction.RelayId))
+		}
 	}
 }
 
@@ -65,7 +86,7 @@ func (n *narrator) narrateAccusation(opened *apiv1.Case) {
 		return
 	}
 	n.isNarrated[opened.Id] = true
-	accuser := "the ledger's record of absence"
+	accuser := "the ledger"
 	if len(opened.Flags) > 0 {
 		accuser = n.describeRelay(opened.Flags[0].FlaggerId)
 	} else if len(opened.SentinelEvidence) > 0 {

@@ -115,6 +115,7 @@ func (c *coordinator) concludeRun(ctx context.Context) {
 	recordFailure("P6: acknowledged events are missing", c.replayEvents(ledgerContext))
 	recordFailure("run", c.addToCounter(ledgerContext, plan.CounterExported, 1))
 	if exportError == nil {
+		recordFailure("P4: the audit's transactions cannot be counted", c.countAuditTransactions(path))
 		recordFailure("P1: the export does not verify", c.verifyExport(ctx, path))
 	}
 }

@@ -54,11 +54,15 @@ func (r *runner) joinRelay(ctx context.Context, ledger *client.Client, process p
 		}
 		balance, err := ledger.GetBalance(ctx, owner.Public())
 		if err == nil && balance == 0 {
-			funding := &apiv1.Transfer{RecipientKey: owner.Public().Bytes(), Amount: uint64(r.plan.GetOwnerFunds(process.Index))}
+			funding := &apiv1.Transfer{RecipientKey: owner.Public().Bytes(), Amount: uint64(r.plan.GetOwnerFunds(process.Index)), RecipientChecked: true}
 			_, err = r.submitAction(ctx, ledger, r.plan.GetAdminKey(), funding)
 		}
 		if err == nil {
-			_, err = r.submitBody(ctx, ledger, owner, ledger.NewJoinRelay(owner.Public(), nodeKey, process.Address, r.plan.Pool.Relays[process.Index].Stake))
+			body := ledger.NewJoinRelay(owner.Public(), nodeKey, process.Address, r.plan.Pool.Relays[process.Index].Stake)
+			if body.GetJoinRelay().Capacity = uint32(r.plan.Scenario.Relays.Capacity); process.SecondAddress != "" {
+				body.GetJoinRelay().WebsocketUrl = "ws://" + process.SecondAddress
+			}
+			_, err = r.submitBody(ctx, ledger, owner, body)
 		}
 		if !errors.Is(err, client.ErrOutcomeUnknown) {
 			return err
@@ -67,7 +71,7 @@ func (r *runner) joinRelay(ctx context.Context, ledger *client.Client, process p
 }
 
 func (r *runner) addToCounter(ctx context.Context, counter plan.Counter, amount int) error {
-	transfer := &apiv1.Transfer{RecipientKey: r.plan.GetCounterKey(counter).Bytes(), Amount: uint64(amount)}
+	transfer := &apiv1.Transfer{RecipientKey: r.plan.GetCounterKey(counter).Bytes(), Amount: uint64(amount), RecipientChecked: true}
 	if _, err := r.submitAction(ctx, r.ledger, r.plan.GetAdminKey(), transfer); err != nil {
 		return fmt.Errorf("add to counter %s: %w", counter, err)
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/streamjury/streamjury/internal/retry"
 	"github.com/streamjury/streamjury/internal/sim/plan"
 	"github.com/streamjury/streamjury/internal/sim/role"
-	"github.com/streamjury/streamjury/internal/sim/workload"
 )
 
 const (
@@ -176,7 +175,7 @@ func (r *runner) announceLaunch(ctx context.Context, launch *role.Launch) error 
 	if err != nil {
 		return fmt.Errorf("waiting for the launch: %w", err)
 	}
-	if launch.Droppers, err = r.readDroppers(ctx); err != nil {
+	if launch.TrackedRelays, err = r.readTrackedRelays(ctx); err != nil {
 		return err
 	}
 	r.mutex.Lock()
@@ -196,22 +195,18 @@ func (r *runner) announceLaunch(ctx context.Context, launch *role.Launch) error 
 	return durable.WriteFile(r.paths.launch, encoded)
 }
 
-func (r *runner) readDroppers(ctx context.Context) ([]workload.Dropper, error) {
-	droppers := r.plan.Pool.ListLoadIndependentDroppers()
-	if !slices.ContainsFunc(r.plan.Scenario.Droppers, workload.DependsOnLoad) {
-		return droppers, nil
-	}
+func (r *runner) readTrackedRelays(ctx context.Context) (relays []plan.TrackedRelay, err error) {
 	var keys []identity.PublicKey
-	for _, child := range r.children[plan.RoleRelay] {
-		keys = append(keys, r.plan.GetCounterKey(plan.GetDropperCounter(child.process.Index)))
+	for ordinal := range r.plan.CountTrackedRelays() {
+		keys = append(keys, r.plan.GetCounterKey(plan.GetTrackingCounter(ordinal)))
 	}
-	values, err := r.readBalances(ctx, keys)
-	for position, value := range values {
-		if value > 0 && int(value) <= len(r.plan.Scenario.Droppers) {
-			droppers = append(droppers, workload.Dropper{RelayIndex: r.children[plan.RoleRelay][position].process.Index, TableIndex: int(value) - 1})
+	amounts, err := r.readBalances(ctx, keys)
+	for _, amount := range amounts {
+		if amount > 0 {
+			relays = append(relays, plan.DecodeTrackedRelay(int(amount)))
 		}
 	}
-	return droppers, err
+	return relays, err
 }
 
 func (r *runner) getLaunch() *role.Launch {

@@ -140,6 +140,9 @@ func (s *Scenario) applyDefaults(root table) {
 		s.applyTierDefaults(index, root.getElement("stream_tier", index))
 	}
 	s.applyCartelDefaults(root)
+	if s.Cartel.FloodsTargets {
+		setDefault(relays, "capacity", &s.Relays.Capacity, MaxFloodedCapacity)
+	}
 	for index := range s.Droppers {
 		s.applyDropperDefaults(&s.Droppers[index], root.getElement("dropper", index))
 	}

@@ -12,6 +12,8 @@ import (
 const (
 	// MaxPayloadBytes is the largest message payload.
 	MaxPayloadBytes = 16 << 10
+	// MaxFloodedCapacity is the largest relays.capacity that one machine's source ports let a flood exceed.
+	MaxFloodedCapacity = 3000
 
 	maxLedgerReplicas = 7
 	maxSites          = 32
@@ -19,6 +21,7 @@ const (
 	maxStreams        = 1_000_000
 	maxSubscribers    = 50_000_000
 	maxConnections    = 1_000_000
+	maxPhantoms       = 5000
 	maxStreamRelays   = 30
 	maxRepetitions    = 10_000
 	maxDurationS      = 7 * 24 * 3600
@@ -203,6 +206,8 @@ func (s *Scenario) validateCartel(v validator) {
 	checkChoice(v, "subscriber_placement", cartel.SubscriberPlacement, PlacementSpread, PlacementHotStreams, PlacementChase)
 	v.checkCondition(cartel.SubscriberPlacement != PlacementChase || cartel.FlagTargetCount > 0, "subscriber_placement", "%q needs a flag_target_count above 0", PlacementChase)
 	v.checkCondition(!cartel.FloodsTargets || cartel.FlagTargetCount > 0 && cartel.StakeShare > 0, "floods_targets", "needs a flag_target_count and a stake_share above 0")
+	v.checkCondition(!cartel.FloodsTargets || s.Relays.Capacity > 0 && s.Relays.Capacity <= MaxFloodedCapacity, "floods_targets",
+		"needs a relays.capacity of 1 to %d, which the flood can exceed", MaxFloodedCapacity)
 	checkRange(v, "forgeries_per_min", cartel.ForgeriesPerMin, 0, 1e6)
 	v.checkCondition(cartel.StakeShare > 0 || cartel.FlagsPerMin == 0, "flags_per_min", "needs a stake_share above 0")
 	v.checkCondition(cartel.StakeShare > 0 || cartel.ForgeriesPerMin == 0, "forgeries_per_min", "needs a stake_share above 0")
@@ -219,7 +224,7 @@ func (s *Scenario) validateDroppers(root validator) {
 		}
 		v.checkCondition(dropper.Strategy != StrategyWebSocketOnly || s.Subscribers.WebSocketFraction > 0, "strategy",
 			"%q needs a subscribers.websocket_fraction above 0", StrategyWebSocketOnly)
-		checkRange(v, "phantom_count", dropper.PhantomCount, 0, maxConnections)
+		checkRange(v, "phantom_count", dropper.PhantomCount, 0, maxPhantoms)
 		checkRange(v, "count", dropper.Count, 0, s.Relays.Count)
 		checkChoice(v, "selection", dropper.Selection, SelectAny, SelectBusiest, SelectLeastBusy, SelectCartel)
 		checkRange(v, "drop_fraction", dropper.DropFraction, 0.0001, 1)

@@ -32,6 +32,15 @@ func (i Interval) GetOverlap(other Interval) time.Duration {
 	return max(0, min(i.End, other.End)-max(i.Start, other.Start))
 }
 
+// GetLengthOutside returns the length of the part of i that the disjoint intervals do not cover.
+func (i Interval) GetLengthOutside(intervals []Interval) time.Duration {
+	length := i.End - i.Start
+	for _, interval := range intervals {
+		length -= i.GetOverlap(interval)
+	}
+	return length
+}
+
 // Widen returns the interval with its start moved earlier by before and its end moved later by after.
 func (i Interval) Widen(before, after time.Duration) Interval {
 	return Interval{Start: i.Start - before, End: i.End + after}

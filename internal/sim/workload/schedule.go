@@ -77,3 +77,18 @@ func (s *Stream) ListMessageOffsets(second int) []time.Duration {
 	slices.Sort(offsets)
 	return offsets
 }
+
+// GetPeakRate returns the stream's highest expected message count in any second.
+func (s *Stream) GetPeakRate() float64 {
+	peakFactor := 1.0
+	for _, change := range s.rateChanges {
+		factor := 1.0
+		for _, other := range s.rateChanges {
+			if NewEventInterval(*other).Contains(change.AtS.Duration()) {
+				factor *= max(1, other.Factor)
+			}
+		}
+		peakFactor = max(peakFactor, factor)
+	}
+	return peakFactor * s.MessagesPerS / s.Tier.ActiveFraction
+}
