@@ -3,7 +3,7 @@ package audit
 // MessageKind classifies audit traffic.
 type MessageKind string
 
-// A request and its response count as one message; a forwarded probe or receipt counts once for each hop.
+// A request and its reply are two messages, and a forwarded probe or receipt counts once for each hop.
 const (
 	KindTicketRequest   MessageKind = "ticket_request"
 	KindSubscription    MessageKind = "covert_subscription"

@@ -1,0 +1,181 @@
+// Package audit holds every decision of the three auditors: a relay as a stream Peer, a relay as a Juror, and a
+// sponsor's Sentinel. It reads no clock and opens no socket. Package auditnode executes its actions on a real network,
+// and the trials execute them in virtual time.
+//
+// The three share one suspicion score (suspect.go), one sampler (sampler.go, sample.go), one e-process (evidence.go)
+// and one budget (budget.go). They differ in the parameters of policy.go, and in what they submit to the ledger.
+//
+// A driver runs one loop for each Core. It calls Step with each Event, and with Tick at GetWakeTime, and executes the
+// returned actions concurrently. All times are network time and never decrease.
+package audit
+
+import (
+	"math/rand/v2"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// Core is a Peer, a Juror or a Sentinel. It is not safe for concurrent use, and never modifies an event's messages.
+type Core interface {
+	// Step applies one event. The returned slice is valid until the next call.
+	Step(now time.Time, event Event) []Action
+	// GetWakeTime returns when the next Tick is due, or the zero time if none is. Every Step may change it.
+	GetWakeTime() time.Time
+}
+
+// Config holds what every Core needs.
+type Config struct {
+	EpochLength time.Duration
+	// Self is the relay of a Peer or a Juror.
+	Self protocol.RelayID
+	// Random must be unpredictable to relays, such as ChaCha8 with a secret seed. Only the Core may use it.
+	Random *rand.Rand
+}
+
+// Event is an input of a Core. A Core ignores the events of other roles.
+type Event interface{ isEvent() }
+
+// Tick advances time. An early Tick is harmless.
+type Tick struct{}
+
+// NetworkUpdated gives a Peer or Sentinel its budget. It is due at the start and then about every twentieth of an epoch.
+type NetworkUpdated struct {
+	Status *apiv1.NetworkStatus
+	// WatchedDeliveries and UnwatchedDeliveries are the reported deliveries per epoch on streams with and without a
+	// sentinel. A Peer counts its own. A Sentinel counts its sponsor's, at the relays of its shard, as watched.
+	WatchedDeliveries, UnwatchedDeliveries uint64
+	// Positions are the candidates for background audits. A Peer lists the other relays of each of its streams. A
+	// Sentinel lists each relay of its shard that serves the sponsor, once, with any Stream.
+	Positions []Position
+}
+
+// Position is one relay of one stream.
+type Position struct {
+	Relay  protocol.RelayID
+	Stream protocol.StreamID
+}
+
+// LossReported gives a Peer or Sentinel a loss report. The driver has verified its signature and its report right, and
+// that it names the primary relay of its ticket. The Core discards duplicates.
+type LossReported struct {
+	Receipt *apiv1.Receipt
+	// HasSentinel tells a Peer that the stream's sponsor runs a sentinel.
+	HasSentinel bool
+}
+
+// CaseUpdated gives a Juror the current state of a case. It is due for every change of a case on any of whose panels
+// the relay has a seat, the closing included, and for each such open case after a restart. Repeats are harmless.
+type CaseUpdated struct {
+	Case *apiv1.Case
+	// Deadline is the expected time at which the last panel's deadline_round is sealed.
+	Deadline time.Time
+}
+
+// TargetFetched answers FetchTarget.
+type TargetFetched struct {
+	Relay protocol.RelayID
+	// Target is nil when the ledger did not answer. It has no streams when the relay is unknown or carries none.
+	Target *apiv1.AuditTarget
+	// IsAbsent is the ledger's Relay.absent.
+	IsAbsent bool
+}
+
+// TicketsFetched answers FetchTickets.
+type TicketsFetched struct {
+	Request FetchTickets
+	// Tickets is parallel to Request.Orders. An order that failed has the zero Ticket, or lies beyond the slice's end.
+	Tickets []Ticket
+}
+
+// Ticket admits one Sample.
+type Ticket struct {
+	// Credential is opaque to the Core and not nil: the driver's subscriber key, signed ticket and route.
+	Credential any
+	// Controls are up to three other relays of the stream.
+	Controls []protocol.RelayID
+}
+
+// SampleEnded answers RunSample, once Sample.IsDone.
+type SampleEnded struct{ Sample *Sample }
+
+// ProbeEnded answers SendProbe.
+type ProbeEnded struct {
+	Relay protocol.RelayID
+	// Receipt is verified, or nil when the relay returned no valid one.
+	Receipt *apiv1.Receipt
+}
+
+// HandshakeEnded answers AttemptHandshake.
+type HandshakeEnded struct {
+	Relay protocol.RelayID
+	// IsReachable is true when the handshake with Relay completed, and IsControlReachable when that with a control did.
+	IsReachable, IsControlReachable bool
+}
+
+// Action is an output of a Core. The driver sends the event that answers an action exactly once, after a failure or a
+// timeout too.
+type Action interface{ isAction() }
+
+// FetchTarget reads a relay's AuditTarget, with the streams of all sponsors, from the ledger and not from a cache.
+type FetchTarget struct{ Relay protocol.RelayID }
+
+// FetchTickets requests one audit ticket for each order, each for a fresh subscriber key, with one request to each
+// sponsor's issuer.
+type FetchTickets struct {
+	Relay protocol.RelayID
+	// Case is the Juror's case, and otherwise 0.
+	Case   protocol.CaseID
+	Orders []TicketOrder
+
+	sampler *sampler
+}
+
+// TicketOrder describes one ticket.
+type TicketOrder struct {
+	Stream *apiv1.AuditStream
+	// IsBackup asks for a slot whose first backup is the relay. Otherwise the relay is its primary.
+	IsBackup bool
+
+	window window
+}
+
+// RunSample runs a Sample, which is a core of its own and may have its own goroutine.
+type RunSample struct{ Sample *Sample }
+
+// SendProbe sends a Probe, with a random slot and nonce, through a stream peer.
+type SendProbe struct{ Position }
+
+// AttemptHandshake completes a TLS handshake pinned to Relay's node key, and closes the connection. If that fails, the
+// driver does the same with each of Controls until one succeeds.
+type AttemptHandshake struct {
+	Relay    protocol.RelayID
+	Controls []protocol.RelayID
+}
+
+// ForwardReport sends a loss report to the sentinel of its stream. No event answers it.
+type ForwardReport struct{ Receipt *apiv1.Receipt }
+
+// Submit signs and submits a transaction, and retries through a ledger outage. No event answers it, and a rejection
+// needs only a log line. Body has only its action set: FlagRelay, CastVote, SentinelRecord, WithholdPay or
+// ReportDeliveryQuality.
+type Submit struct{ Body *apiv1.TransactionBody }
+
+func (Tick) isEvent()           {}
+func (NetworkUpdated) isEvent() {}
+func (LossReported) isEvent()   {}
+func (CaseUpdated) isEvent()    {}
+func (TargetFetched) isEvent()  {}
+func (TicketsFetched) isEvent() {}
+func (SampleEnded) isEvent()    {}
+func (ProbeEnded) isEvent()     {}
+func (HandshakeEnded) isEvent() {}
+
+func (FetchTarget) isAction()      {}
+func (FetchTickets) isAction()     {}
+func (RunSample) isAction()        {}
+func (SendProbe) isAction()        {}
+func (AttemptHandshake) isAction() {}
+func (ForwardReport) isAction()    {}
+func (Submit) isAction()           {}

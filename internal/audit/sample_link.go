@@ -1,0 +1,98 @@
+package audit
+
+import (
+	"time"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/subscribercore"
+)
+
+// LinkID identifies one connection of a Sample. IDs start at 1 and are never reused.
+type LinkID int
+
+// LinkActionKind selects what a LinkAction does.
+type LinkActionKind uint8
+
+const (
+	// OpenLink dials Relay and subscribes in Mode, with the sample's ticket and transport. The driver reports any
+	// failure as subscribercore.LinkClosed, also that of a control without a WebSocket URL.
+	OpenLink LinkActionKind = iota
+	// SetLinkMode sends SetMode with Mode.
+	SetLinkMode
+	// PingLink sends a Ping.
+	PingLink
+	// CloseLink closes the connection. The Sample ignores its later events.
+	CloseLink
+)
+
+// LinkAction is an output of a Sample.
+type LinkAction struct {
+	Kind LinkActionKind
+	Link LinkID
+	// Relay is the sample's target or one of its ticket's controls.
+	Relay protocol.RelayID
+	Mode  subscribercore.Mode
+}
+
+// link is one connection of a Sample. The zero value is no connection.
+type link struct {
+	*subscribercore.Link
+	id                LinkID
+	relay             protocol.RelayID
+	dialedAt          time.Time
+	handshakeDuration time.Duration
+	// fedAt is the time of the last SubscribeAck, and received the batches since then.
+	fedAt    time.Time
+	received cost
+}
+
+func (l *link) getWakeTime() time.Time {
+	if l.Link == nil {
+		return time.Time{}
+	}
+	return l.GetWakeTime()
+}
+
+func (s *Sample) openLink(now time.Time, relay protocol.RelayID, mode subscribercore.Mode) link {
+	s.lastLinkID++
+	opened := link{Link: subscribercore.NewLink(now, subscribercore.LinkConfig{Timing: s.timing, Mode: mode}), id: s.lastLinkID, relay: relay, dialedAt: now}
+	s.sendRequest(&opened, OpenLink, mode)
+	return opened
+}
+
+func (s *Sample) sendRequest(l *link, kind LinkActionKind, mode subscribercore.Mode) {
+	s.actions = append(s.actions, LinkAction{Kind: kind, Link: l.id, Relay: l.relay, Mode: mode})
+	s.cost.add(newCost(exchangeMessages), 1)
+}
+
+// closeLink also charges the batches that the relay sends until the close reaches it. That takes one round trip, and
+// a handshake takes at least two.
+func (s *Sample) closeLink(now time.Time, l *link) {
+	if l.Link == nil {
+		return
+	}
+	if l.received.frames > 0 {
+		s.cost.add(l.received, l.handshakeDuration.Seconds()/2/max(now.Sub(l.fedAt), s.window.duration).Seconds())
+	}
+	s.actions = append(s.actions, LinkAction{Kind: CloseLink, Link: l.id, Relay: l.relay})
+	*l = link{}
+}
+
+// classifyEvent runs the subscriber's classifier, and pings when a subscriber would.
+func (s *Sample) classifyEvent(now time.Time, l *link, event subscribercore.LinkEvent) subscribercore.Observation {
+	wasOpen := l.IsOpen()
+	observation := l.Step(now, event)
+	switch {
+	case event.Kind == subscribercore.LinkAck:
+		if l.fedAt = now; !wasOpen {
+			l.handshakeDuration = now.Sub(l.dialedAt)
+		}
+	case event.Kind == subscribercore.LinkFrame && event.Header.MessageCount > 0:
+		batch := cost{messages: float64(observation.Delivered.Messages + observation.Late.Messages), frames: float64(observation.Delivered.Batches + observation.Late.Batches)}
+		l.received.add(batch, 1)
+		s.cost.add(batch, 1)
+	case observation.ShouldPing:
+		s.sendRequest(l, PingLink, subscribercore.Mode{})
+	}
+	return observation
+}
