@@ -6,12 +6,11 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"net"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
-	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/wire"
 )
@@ -23,78 +22,50 @@ const writeTimeout = 10 * time.Second
 type CloseError struct {
 	Code   apiv1.CloseCode
 	Reason string
+	// HeadProof is not verified.
+	HeadProof wire.HeadProof
 }
 
 func (e *CloseError) Error() string {
-	return fmt.Sprintf("relay closed the connection with %s: %q", e.Code, e.Reason)
+	return fmt.Sprintf("relay closed the connection with %s: %.300q", e.Code, e.Reason)
 }
 
-// Connection is a TLS connection to a relay. One goroutine may read while others write or close.
+// Connection is a TLS or WebSocket connection to a relay. One goroutine may read while others write or close.
 type Connection struct {
-	tls      *tls.Conn
-	reader   *wire.Reader
-	relayKey identity.PublicKey
+	// plaintext carries the frames, and socket is the TCP connection under it.
+	plaintext, socket net.Conn
+	reader            *wire.Reader
+	isAuthenticated   bool
 }
 
-// Dial connects to relay. A publisher or stream peer passes its certificate; a subscriber passes none.
+// Dial connects to relay over TLS. A publisher or stream peer passes its certificate; a subscriber passes none.
 func Dial(ctx context.Context, dial transport.DialFunc, relay *apiv1.RelayEndpoint, certificate ...tls.Certificate) (*Connection, error) {
-	relayKey, err := identity.NewPublicKey(relay.GetNodeKey())
+	relayKey, err := decodeNodeKey(relay)
 	if err != nil {
-		return nil, fmt.Errorf("node_key of relay %d: %w", relay.GetRelayId(), err)
+		return nil, err
 	}
 	config := transport.NewClientConfig(relayKey, certificate...)
 	config.NextProtos = wire.ListOfferedProtocols(len(certificate) > 0)
-	connection, err := transport.DialTLS(ctx, dial, relay.GetAddress(), config)
+	secured, err := transport.DialTLS(ctx, dial, relay.GetAddress(), config)
 	if err != nil {
 		return nil, fmt.Errorf("connect to relay %d: %w", relay.GetRelayId(), err)
 	}
-	return &Connection{tls: connection, reader: wire.NewReader(connection), relayKey: relayKey}, nil
+	return &Connection{plaintext: secured, socket: secured.NetConn(), reader: wire.NewReader(secured), isAuthenticated: true}, nil
 }
 
-// Subscribe dials relay, adds the possession proof to request, sends it and waits for the acknowledgement.
-// ctx bounds only this exchange. A refusal is a *CloseError.
-func Subscribe(ctx context.Context, dial transport.DialFunc, relay *apiv1.RelayEndpoint, network protocol.NetworkID,
-	subscriberKey identity.PrivateKey, request *apiv1.Subscribe,
-) (*Connection, *apiv1.SubscribeAck, error) {
-	connection, err := Dial(ctx, wrapCoalescing(dial), relay)
+func decodeNodeKey(relay *apiv1.RelayEndpoint) (identity.PublicKey, error) {
+	key, err := identity.NewPublicKey(relay.GetNodeKey())
 	if err != nil {
-		return nil, nil, err
+		return key, fmt.Errorf("node_key of relay %d: %w", relay.GetRelayId(), err)
 	}
-	stop := context.AfterFunc(ctx, connection.Close)
-	ack, err := connection.requestSubscription(network, subscriberKey, request)
-	if !stop() {
-		err = ctx.Err()
-	}
-	if err != nil {
-		connection.Close()
-		return nil, nil, fmt.Errorf("subscribe at relay %d: %w", relay.GetRelayId(), err)
-	}
-	connection.tls.NetConn().(*coalescingConn).isHolding = false
-	return connection, ack, nil
+	return key, nil
 }
 
-func (c *Connection) requestSubscription(network protocol.NetworkID, subscriberKey identity.PrivateKey, request *apiv1.Subscribe) (*apiv1.SubscribeAck, error) {
-	binding, err := transport.GetBinding(c.tls.ConnectionState())
-	if err != nil {
-		return nil, err
-	}
-	request.Proof = ticket.SignProof(subscriberKey, network, c.relayKey, binding)
-	if err := c.WriteControl(wire.TypeSubscribe, request); err != nil {
-		return nil, err
-	}
-	frame, err := c.ReadFrame()
-	if err != nil {
-		return nil, err
-	}
-	if frame.Type() != wire.TypeSubscribeAck {
-		return nil, fmt.Errorf("%w: got type %d, expected SubscribeAck", wire.ErrMalformedFrame, frame.Type())
-	}
-	ack := new(apiv1.SubscribeAck)
-	return ack, frame.DecodeControl(ack)
-}
+// IsAuthenticated reports whether only the relay's operator can have written the frames that arrive. It is false for
+// a ws:// URL on another host, where anyone on the path can alter them.
+func (c *Connection) IsAuthenticated() bool { return c.isAuthenticated }
 
 // ReadFrame returns the next frame, valid until the next call. A Close frame is returned as a *CloseError.
-// After os.ErrDeadlineExceeded the connection remains usable.
 func (c *Connection) ReadFrame() (wire.Frame, error) {
 	frame, err := c.reader.ReadFrame()
 	if err != nil || frame.Type() != wire.TypeClose {
@@ -104,23 +75,36 @@ func (c *Connection) ReadFrame() (wire.Frame, error) {
 	if err := frame.DecodeControl(&closeFrame); err != nil {
 		return nil, err
 	}
-	return nil, &CloseError{Code: closeFrame.GetCode(), Reason: closeFrame.GetReason()}
+	return nil, &CloseError{Code: closeFrame.GetCode(), Reason: closeFrame.GetReason(), HeadProof: closeFrame.GetHeadProof()}
+}
+
+// readControl decodes the next frame, which must have expectedType, into body.
+func (c *Connection) readControl(expectedType wire.FrameType, body wire.Control) error {
+	frame, err := c.ReadFrame()
+	if err != nil {
+		return err
+	}
+	if frame.Type() != expectedType {
+		return fmt.Errorf("%w: got type %d, expected type %d", wire.ErrMalformedFrame, frame.Type(), expectedType)
+	}
+	return frame.DecodeControl(body)
 }
 
 // HasFrame reports whether ReadFrame will return without blocking.
 func (c *Connection) HasFrame() bool { return c.reader.HasFrame() }
 
-// SetReadDeadline bounds current and later reads. The deadline is on the system clock.
+// SetReadDeadline bounds current and later reads. The deadline is on the system clock. A TLS connection remains usable
+// after os.ErrDeadlineExceeded; a WebSocket connection does not.
 func (c *Connection) SetReadDeadline(deadline time.Time) {
-	_ = c.tls.SetReadDeadline(deadline) // It fails only on a closed connection, which the next read reports.
+	_ = c.socket.SetReadDeadline(deadline) // It fails only on a closed connection, which the next read reports.
 }
 
 // WriteFrames writes one or more whole encoded frames.
 func (c *Connection) WriteFrames(frames []byte) error {
-	if err := c.tls.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+	if err := c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return err
 	}
-	_, err := c.tls.Write(frames)
+	_, err := c.plaintext.Write(frames)
 	return err
 }
 
@@ -129,11 +113,11 @@ func (c *Connection) WriteControl(frameType wire.FrameType, body wire.Control) e
 	return c.WriteFrames(wire.EncodeControl(frameType, body))
 }
 
-// CloseWrite ends the client's side with a TLS close_notify. The relay handles the frames before it and then closes.
-func (c *Connection) CloseWrite() error { return c.tls.CloseWrite() }
-
-// Close closes the socket without a TLS close_notify, which could block on a frozen relay; frames delimit themselves.
-func (c *Connection) Close() { _ = c.tls.NetConn().Close() }
+// Close closes the socket without a closing handshake, which could block on a frozen relay; frames delimit themselves.
+func (c *Connection) Close() {
+	_ = c.socket.Close()
+	_ = c.plaintext.Close() // It only releases resources, now that it cannot write.
+}
 
 // AnswerPing writes the Pong for a Ping frame.
 func (c *Connection) AnswerPing(frame wire.Frame) error {
@@ -142,17 +126,4 @@ func (c *Connection) AnswerPing(frame wire.Frame) error {
 		return err
 	}
 	return c.WriteControl(wire.TypePong, &apiv1.Pong{Nonce: ping.GetNonce()})
-}
-
-// DecodeProbe returns the nonce of a Probe frame. It refuses an empty nonce, because a receipt without a nonce is a
-// loss report, which a relay must not be able to request.
-func DecodeProbe(frame wire.Frame) (nonce []byte, err error) {
-	var probe apiv1.Probe
-	if err := frame.DecodeControl(&probe); err != nil {
-		return nil, err
-	}
-	if size := len(probe.GetNonce()); size == 0 || size > ticket.MaxNonceSize {
-		return nil, fmt.Errorf("%w: probe nonce has %d bytes, expected 1 to %d", wire.ErrMalformedFrame, size, ticket.MaxNonceSize)
-	}
-	return probe.GetNonce(), nil
 }
