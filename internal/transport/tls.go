@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"net/url"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/identity"
@@ -21,12 +22,14 @@ var ErrNoPeerKey = errors.New("peer presented no Ed25519 certificate")
 
 // NewCertificate wraps key in a minimal self-signed certificate. Peers check only its public key. It has a name and
 // a validity period because RFC 5280 requires them, and Java does not parse a certificate without an issuer name.
-func NewCertificate(key identity.PrivateKey) (tls.Certificate, error) {
+// The uris become subject alternative names.
+func NewCertificate(key identity.PrivateKey, uris ...*url.URL) (tls.Certificate, error) {
 	seed := key.Seed()
 	signer := ed25519.NewKeyFromSeed(seed[:])
 	template := &x509.Certificate{
 		SerialNumber: big.NewInt(1),
 		Subject:      pkix.Name{CommonName: "streamjury"},
+		URIs:         uris,
 		NotBefore:    time.Unix(0, 0),
 		NotAfter:     time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC), // RFC 5280's value for no expiry.
 	}

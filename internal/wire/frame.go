@@ -35,6 +35,8 @@ const (
 	MaxBodySize = MaxBatchSize + 64
 	// MaxStreamsPerAttach keeps Attach within MaxBodySize.
 	MaxStreamsPerAttach = 1000
+	// MaxPendingRepairs bounds the unanswered Repair frames of one connection.
+	MaxPendingRepairs = 64
 )
 
 // FrameType selects the encoding of a frame's body.
