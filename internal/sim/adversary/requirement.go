@@ -81,6 +81,8 @@ func (d *Dropper) ShowsOnlyPathFaults() bool {
 	switch d.table.Strategy {
 	case scenario.StrategyLate, scenario.StrategyCloseOld, scenario.StrategyJoinAndLeave:
 		return true
+	case scenario.StrategyRandom:
+		return d.table.DropFraction == 1 && d.table.Variant == scenario.VariantAllFrames
 	case scenario.StrategyOnOff, scenario.StrategyPerConnectionRuns:
 		return d.table.DropFraction == 1
 	default:

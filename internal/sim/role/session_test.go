@@ -31,17 +31,17 @@ event = [
 phase = [{ name = "overload", at_s = 280, best_effort = true }]
 `
 
-func newTestHost(t *testing.T) *subscriberHost {
+func newTestEnvironment(t *testing.T, untilLaunch time.Duration) *environment {
 	env, err := newEnvironment(Assignment{
 		Input: plan.Input{ScenarioText: testScenario, Hosts: []plan.Host{{Name: "127.0.0.1"}}, BasePort: plan.DefaultBasePort},
-		Role:  plan.RoleSubscriber, LogLevel: slog.LevelError + 1, Launch: &Launch{Time: protocol.NewTimestamp(time.Now().Add(time.Hour))},
+		Role:  plan.RoleSubscriber, LogLevel: slog.LevelError + 1, Launch: &Launch{Time: protocol.NewTimestamp(time.Now().Add(untilLaunch))},
 	}, io.Discard)
 	require.NoError(t, err)
-	return newSubscriberHost(env)
+	return env
 }
 
 func TestObligationFollowsThePlan(t *testing.T) {
-	host := newTestHost(t)
+	host := newSubscriberHost(newTestEnvironment(t, time.Hour))
 	listGaps := func(site int, start, establishedAt time.Duration) (gaps []workload.Interval) {
 		owed := host.obligations.getObligation(&host.plan.Streams[0], site, workload.Interval{Start: start, End: 300 * time.Second}, establishedAt)
 		for second := range 300 {
@@ -73,7 +73,7 @@ func TestSessionCountsMissingAndBadMessages(t *testing.T) {
 		"reordered": {change: func(all [][]byte) [][]byte { all[5], all[6] = all[6], all[5]; return all }, missingCount: 1, skipped: 1, badCount: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			host := newTestHost(t)
+			host := newSubscriberHost(newTestEnvironment(t, time.Hour))
 			stream := &host.plan.Streams[0]
 			tested := &session{host: host, stream: stream, period: workload.Interval{Start: -workload.Never, End: 10 * time.Second}, lastID: workload.MessageID{Second: -1}}
 			tested.recordObligation()

@@ -46,6 +46,8 @@ type Variant string
 const (
 	// VariantSkip omits batches and forwards the heartbeats, which prove the omission.
 	VariantSkip Variant = "skip"
+	// VariantAllFrames omits heartbeats and probes as often as batches.
+	VariantAllFrames Variant = "all_frames"
 	// VariantSilence sends its victims nothing that proves an omission.
 	VariantSilence Variant = "silence"
 	VariantRefuse  Variant = "refuse"
@@ -69,6 +71,8 @@ func (s Strategy) ListVariants() []Variant {
 	switch s {
 	case StrategyStreamSelective, StrategyHotStreams, StrategySubscriberSelective, StrategyOldSubscriptions:
 		return []Variant{VariantSkip, VariantSilence}
+	case StrategyRandom:
+		return []Variant{VariantSkip, VariantAllFrames}
 	case StrategyWebSocketOnly:
 		return []Variant{VariantSkip, VariantSilence, VariantRefuse}
 	case StrategyFakeOutage:
