@@ -42,6 +42,10 @@ type feed struct {
 	// pinged is the last message for which the relay has been asked for an immediate Ack.
 	pinged protocol.Sequence
 
+	// isServing means that the next Ack extends the last period of service.
+	isServing bool
+	service   []ServicePeriod
+
 	hasShownRun, followsRun, hasRunEnd, hasBackpressure bool
 	needsAttach, needsStatement, isScheduled            bool
 }
@@ -129,7 +133,10 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 	head := min(protocol.Sequence(state.GetHead()), s.history.head)
 	if feed.state == feedAttaching {
 		feed.state, feed.sent, feed.pinged, feed.needsStatement = feedAttached, s.getResumePoint(head), 0, true
-		feed.resumedAfter, feed.acknowledged, feed.retryAt = feed.sent, 0, now.Add(ProgressTimeout)
+		feed.resumedAfter, feed.acknowledged, feed.isServing, feed.retryAt = feed.sent, 0, false, now.Add(ProgressTimeout)
+	}
+	if feed.followsRun {
+		feed.recordService(now)
 	}
 	if feed.followsRun && head > feed.acknowledged {
 		feed.acknowledged, feed.sent, feed.retryAt = head, max(feed.sent, head), now.Add(ProgressTimeout)

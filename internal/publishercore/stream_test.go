@@ -227,6 +227,23 @@ func TestRefusingRelayIsAttachedAgain(t *testing.T) {
 	require.Equal(t, []string{"a"}, w.readStream(0, wire.Position{}))
 }
 
+func TestServiceLeavesOutTheTimeOfASilentRelay(t *testing.T) {
+	w := newWorld(t)
+	p := w.startPublisher()
+	start := w.now
+	p.links[0].isSilent = true
+	w.advanceTime(time.Minute)
+	p.connectRelays(0)
+	w.advanceTime(time.Minute + time.Second)
+	served := map[protocol.RelayID]time.Duration{}
+	for _, period := range p.ListService() {
+		require.False(t, period.Start.Before(start))
+		served[period.Relay] += period.End.Sub(period.Start).Round(time.Second)
+	}
+	require.Equal(t, time.Minute, served[1])
+	require.Equal(t, 2*time.Minute, served[2])
+}
+
 func TestPayloadKeyFollowsTheHourAndTheServiceKey(t *testing.T) {
 	w := newWorld(t)
 	p := w.startPublisher()

@@ -1,0 +1,34 @@
+package publishercore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// maxServicePeriods bounds the periods kept for a relay that keeps reconnecting.
+const maxServicePeriods = 16
+
+// ServicePeriod is the time from a relay's first to its last acknowledgement of the run, with no failure between.
+// The ledger pays relays for its own outages on this evidence.
+type ServicePeriod struct {
+	Relay      protocol.RelayID
+	Start, End time.Time
+}
+
+func (f *feed) recordService(now time.Time) {
+	if !f.isServing {
+		f.isServing, f.service = true, append(f.service, ServicePeriod{Relay: f.relay, Start: now})
+		f.service = slices.Delete(f.service, 0, max(0, len(f.service)-maxServicePeriods))
+	}
+	f.service[len(f.service)-1].End = now
+}
+
+// ListService returns the recent periods of the stream's relays, on the driver's clock.
+func (s *Stream) ListService() (periods []ServicePeriod) {
+	for _, feed := range s.feeds {
+		periods = append(periods, feed.service...)
+	}
+	return periods
+}
