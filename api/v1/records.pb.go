@@ -147,9 +147,11 @@ type Sponsor struct {
 	// The service key before its last replacement; empty if there was none.
 	PreviousServiceKey []byte `protobuf:"bytes,5,opt,name=previous_service_key,json=previousServiceKey,proto3" json:"previous_service_key,omitempty"`
 	// True when the sponsor may neither file sentinel records nor withhold pay.
-	Restricted    bool `protobuf:"varint,6,opt,name=restricted,proto3" json:"restricted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Restricted bool `protobuf:"varint,6,opt,name=restricted,proto3" json:"restricted,omitempty"`
+	// For each issuer, the time of its last empty ReportAudiences. Empty until the first.
+	IssuerHeartbeatsMs []int64 `protobuf:"varint,7,rep,packed,name=issuer_heartbeats_ms,json=issuerHeartbeatsMs,proto3" json:"issuer_heartbeats_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Sponsor) Reset() {
@@ -222,6 +224,13 @@ func (x *Sponsor) GetRestricted() bool {
 		return x.Restricted
 	}
 	return false
+}
+
+func (x *Sponsor) GetIssuerHeartbeatsMs() []int64 {
+	if x != nil {
+		return x.IssuerHeartbeatsMs
+	}
+	return nil
 }
 
 // SponsorServices locates a sponsor's daemons. One service key signs tickets, audience reports and sentinel
@@ -734,11 +743,15 @@ type Stream struct {
 	// Settings that take effect when the epoch ends; 0 for no change.
 	NextPayPerEpoch uint64 `protobuf:"varint,15,opt,name=next_pay_per_epoch,json=nextPayPerEpoch,proto3" json:"next_pay_per_epoch,omitempty"`
 	NextRelayCount  uint32 `protobuf:"varint,16,opt,name=next_relay_count,json=nextRelayCount,proto3" json:"next_relay_count,omitempty"`
-	// Times of the reports in messages_per_epoch and subscriber_counts; 0 under rules 1.
+	// When messages_per_epoch and subscriber_counts were last reported or confirmed; 0 under rules 1.
 	RateReportedAtMs     int64 `protobuf:"varint,17,opt,name=rate_reported_at_ms,json=rateReportedAtMs,proto3" json:"rate_reported_at_ms,omitempty"`
 	AudienceReportedAtMs int64 `protobuf:"varint,18,opt,name=audience_reported_at_ms,json=audienceReportedAtMs,proto3" json:"audience_reported_at_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Free subscribers that a billing sponsor leaves out of subscriber_counts. It affects no decision.
+	UnweightedSubscriberCount uint32 `protobuf:"varint,19,opt,name=unweighted_subscriber_count,json=unweightedSubscriberCount,proto3" json:"unweighted_subscriber_count,omitempty"`
+	// The share of subscriber_counts that connects over WebSocket.
+	WebsocketPercent uint32 `protobuf:"varint,20,opt,name=websocket_percent,json=websocketPercent,proto3" json:"websocket_percent,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Stream) Reset() {
@@ -893,6 +906,20 @@ func (x *Stream) GetRateReportedAtMs() int64 {
 func (x *Stream) GetAudienceReportedAtMs() int64 {
 	if x != nil {
 		return x.AudienceReportedAtMs
+	}
+	return 0
+}
+
+func (x *Stream) GetUnweightedSubscriberCount() uint32 {
+	if x != nil {
+		return x.UnweightedSubscriberCount
+	}
+	return 0
+}
+
+func (x *Stream) GetWebsocketPercent() uint32 {
+	if x != nil {
+		return x.WebsocketPercent
 	}
 	return 0
 }
@@ -1132,8 +1159,12 @@ type AuditStream struct {
 	DeadlineMs       int64                  `protobuf:"varint,6,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	ServiceKey       []byte                 `protobuf:"bytes,7,opt,name=service_key,json=serviceKey,proto3" json:"service_key,omitempty"`
 	IssuerAddress    string                 `protobuf:"bytes,8,opt,name=issuer_address,json=issuerAddress,proto3" json:"issuer_address,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The pay of this position, rounded up.
+	PayPerEpoch          uint64 `protobuf:"varint,9,opt,name=pay_per_epoch,json=payPerEpoch,proto3" json:"pay_per_epoch,omitempty"`
+	DeclaredMessagesPerS uint32 `protobuf:"varint,10,opt,name=declared_messages_per_s,json=declaredMessagesPerS,proto3" json:"declared_messages_per_s,omitempty"`
+	WebsocketPercent     uint32 `protobuf:"varint,11,opt,name=websocket_percent,json=websocketPercent,proto3" json:"websocket_percent,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *AuditStream) Reset() {
@@ -1220,6 +1251,27 @@ func (x *AuditStream) GetIssuerAddress() string {
 		return x.IssuerAddress
 	}
 	return ""
+}
+
+func (x *AuditStream) GetPayPerEpoch() uint64 {
+	if x != nil {
+		return x.PayPerEpoch
+	}
+	return 0
+}
+
+func (x *AuditStream) GetDeclaredMessagesPerS() uint32 {
+	if x != nil {
+		return x.DeclaredMessagesPerS
+	}
+	return 0
+}
+
+func (x *AuditStream) GetWebsocketPercent() uint32 {
+	if x != nil {
+		return x.WebsocketPercent
+	}
+	return 0
 }
 
 // NetworkStatus summarizes the ledger state.
@@ -1783,7 +1835,7 @@ var File_streamjury_v1_records_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1bstreamjury/v1/records.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\"\xcd\x01\n" +
+	"\x1bstreamjury/v1/records.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\"\xff\x01\n" +
 	"\aSponsor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
@@ -1792,7 +1844,8 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x14previous_service_key\x18\x05 \x01(\fR\x12previousServiceKey\x12\x1e\n" +
 	"\n" +
 	"restricted\x18\x06 \x01(\bR\n" +
-	"restricted\"\xae\x01\n" +
+	"restricted\x120\n" +
+	"\x14issuer_heartbeats_ms\x18\a \x03(\x03R\x12issuerHeartbeatsMs\"\xae\x01\n" +
 	"\x0fSponsorServices\x12\x1f\n" +
 	"\vservice_key\x18\x01 \x01(\fR\n" +
 	"serviceKey\x12)\n" +
@@ -1842,7 +1895,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\x06 \x01(\x03R\n" +
 	"deadlineMs\x12A\n" +
 	"\x1dexpected_deliveries_per_epoch\x18\a \x01(\x04R\x1aexpectedDeliveriesPerEpoch\x125\n" +
-	"\x17declared_messages_per_s\x18\b \x01(\rR\x14declaredMessagesPerS\"\xd4\x05\n" +
+	"\x17declared_messages_per_s\x18\b \x01(\rR\x14declaredMessagesPerS\"\xc1\x06\n" +
 	"\x06Stream\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
 	"\n" +
@@ -1864,7 +1917,9 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x12next_pay_per_epoch\x18\x0f \x01(\x04R\x0fnextPayPerEpoch\x12(\n" +
 	"\x10next_relay_count\x18\x10 \x01(\rR\x0enextRelayCount\x12-\n" +
 	"\x13rate_reported_at_ms\x18\x11 \x01(\x03R\x10rateReportedAtMs\x125\n" +
-	"\x17audience_reported_at_ms\x18\x12 \x01(\x03R\x14audienceReportedAtMs\"\x8d\x05\n" +
+	"\x17audience_reported_at_ms\x18\x12 \x01(\x03R\x14audienceReportedAtMs\x12>\n" +
+	"\x1bunweighted_subscriber_count\x18\x13 \x01(\rR\x19unweightedSubscriberCount\x12+\n" +
+	"\x11websocket_percent\x18\x14 \x01(\rR\x10websocketPercent\"\x8d\x05\n" +
 	"\vStreamRoute\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1d\n" +
 	"\n" +
@@ -1889,7 +1944,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x17declared_messages_per_s\x18\x10 \x01(\rR\x14declaredMessagesPerS\"w\n" +
 	"\vAuditTarget\x122\n" +
 	"\x05relay\x18\x01 \x01(\v2\x1c.streamjury.v1.RelayEndpointR\x05relay\x124\n" +
-	"\astreams\x18\x02 \x03(\v2\x1a.streamjury.v1.AuditStreamR\astreams\"\xa7\x02\n" +
+	"\astreams\x18\x02 \x03(\v2\x1a.streamjury.v1.AuditStreamR\astreams\"\xaf\x03\n" +
 	"\vAuditStream\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1d\n" +
 	"\n" +
@@ -1901,7 +1956,11 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"deadlineMs\x12\x1f\n" +
 	"\vservice_key\x18\a \x01(\fR\n" +
 	"serviceKey\x12%\n" +
-	"\x0eissuer_address\x18\b \x01(\tR\rissuerAddress\"\xc9\x06\n" +
+	"\x0eissuer_address\x18\b \x01(\tR\rissuerAddress\x12\"\n" +
+	"\rpay_per_epoch\x18\t \x01(\x04R\vpayPerEpoch\x125\n" +
+	"\x17declared_messages_per_s\x18\n" +
+	" \x01(\rR\x14declaredMessagesPerS\x12+\n" +
+	"\x11websocket_percent\x18\v \x01(\rR\x10websocketPercent\"\xc9\x06\n" +
 	"\rNetworkStatus\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12$\n" +

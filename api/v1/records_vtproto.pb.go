@@ -38,6 +38,11 @@ func (m *Sponsor) CloneVT() *Sponsor {
 		copy(tmpBytes, rhs)
 		r.PreviousServiceKey = tmpBytes
 	}
+	if rhs := m.IssuerHeartbeatsMs; rhs != nil {
+		tmpContainer := make([]int64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.IssuerHeartbeatsMs = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -204,6 +209,8 @@ func (m *Stream) CloneVT() *Stream {
 	r.NextRelayCount = m.NextRelayCount
 	r.RateReportedAtMs = m.RateReportedAtMs
 	r.AudienceReportedAtMs = m.AudienceReportedAtMs
+	r.UnweightedSubscriberCount = m.UnweightedSubscriberCount
+	r.WebsocketPercent = m.WebsocketPercent
 	if rhs := m.RelayIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -332,6 +339,9 @@ func (m *AuditStream) CloneVT() *AuditStream {
 	r.SubscriberCount = m.SubscriberCount
 	r.DeadlineMs = m.DeadlineMs
 	r.IssuerAddress = m.IssuerAddress
+	r.PayPerEpoch = m.PayPerEpoch
+	r.DeclaredMessagesPerS = m.DeclaredMessagesPerS
+	r.WebsocketPercent = m.WebsocketPercent
 	if rhs := m.ServiceKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -525,6 +535,15 @@ func (this *Sponsor) EqualVT(that *Sponsor) bool {
 	}
 	if this.Restricted != that.Restricted {
 		return false
+	}
+	if len(this.IssuerHeartbeatsMs) != len(that.IssuerHeartbeatsMs) {
+		return false
+	}
+	for i, vx := range this.IssuerHeartbeatsMs {
+		vy := that.IssuerHeartbeatsMs[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -801,6 +820,12 @@ func (this *Stream) EqualVT(that *Stream) bool {
 	if this.AudienceReportedAtMs != that.AudienceReportedAtMs {
 		return false
 	}
+	if this.UnweightedSubscriberCount != that.UnweightedSubscriberCount {
+		return false
+	}
+	if this.WebsocketPercent != that.WebsocketPercent {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -959,6 +984,15 @@ func (this *AuditStream) EqualVT(that *AuditStream) bool {
 		return false
 	}
 	if this.IssuerAddress != that.IssuerAddress {
+		return false
+	}
+	if this.PayPerEpoch != that.PayPerEpoch {
+		return false
+	}
+	if this.DeclaredMessagesPerS != that.DeclaredMessagesPerS {
+		return false
+	}
+	if this.WebsocketPercent != that.WebsocketPercent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1266,6 +1300,27 @@ func (m *Sponsor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.IssuerHeartbeatsMs) > 0 {
+		var pksize2 int
+		for _, num := range m.IssuerHeartbeatsMs {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.IssuerHeartbeatsMs {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.Restricted {
 		i--
@@ -1727,6 +1782,20 @@ func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WebsocketPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WebsocketPercent))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.UnweightedSubscriberCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnweightedSubscriberCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.AudienceReportedAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AudienceReportedAtMs))
 		i--
@@ -2089,6 +2158,21 @@ func (m *AuditStream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WebsocketPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WebsocketPercent))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.DeclaredMessagesPerS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeclaredMessagesPerS))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.PayPerEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PayPerEpoch))
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.IssuerAddress) > 0 {
 		i -= len(m.IssuerAddress)
@@ -2635,6 +2719,13 @@ func (m *Sponsor) SizeVT() (n int) {
 	if m.Restricted {
 		n += 2
 	}
+	if len(m.IssuerHeartbeatsMs) > 0 {
+		l = 0
+		for _, e := range m.IssuerHeartbeatsMs {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2884,6 +2975,12 @@ func (m *Stream) SizeVT() (n int) {
 	if m.AudienceReportedAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AudienceReportedAtMs))
 	}
+	if m.UnweightedSubscriberCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnweightedSubscriberCount))
+	}
+	if m.WebsocketPercent != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WebsocketPercent))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3011,6 +3108,15 @@ func (m *AuditStream) SizeVT() (n int) {
 	l = len(m.IssuerAddress)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PayPerEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PayPerEpoch))
+	}
+	if m.DeclaredMessagesPerS != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeclaredMessagesPerS))
+	}
+	if m.WebsocketPercent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WebsocketPercent))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3421,6 +3527,82 @@ func (m *Sponsor) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Restricted = bool(v != 0)
+		case 7:
+			if wireType == 0 {
+				var v int64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.IssuerHeartbeatsMs = append(m.IssuerHeartbeatsMs, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.IssuerHeartbeatsMs) == 0 {
+					m.IssuerHeartbeatsMs = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.IssuerHeartbeatsMs = append(m.IssuerHeartbeatsMs, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field IssuerHeartbeatsMs", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5104,6 +5286,44 @@ func (m *Stream) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnweightedSubscriberCount", wireType)
+			}
+			m.UnweightedSubscriberCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnweightedSubscriberCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WebsocketPercent", wireType)
+			}
+			m.WebsocketPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WebsocketPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5955,6 +6175,63 @@ func (m *AuditStream) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IssuerAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PayPerEpoch", wireType)
+			}
+			m.PayPerEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PayPerEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclaredMessagesPerS", wireType)
+			}
+			m.DeclaredMessagesPerS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeclaredMessagesPerS |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WebsocketPercent", wireType)
+			}
+			m.WebsocketPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WebsocketPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

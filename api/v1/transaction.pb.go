@@ -1477,7 +1477,8 @@ func (x *ServiceRecord) GetStreamIds() []uint32 {
 	return nil
 }
 
-// ReportPublishRates is signed by the streams' publisher key. The lists are parallel.
+// ReportPublishRates is signed by the streams' publisher key. The lists are parallel. Under rules 2, empty lists
+// state that all of the key's earlier reports still hold.
 type ReportPublishRates struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	StreamIds        []uint32               `protobuf:"varint,1,rep,packed,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty"`
@@ -1530,10 +1531,13 @@ func (x *ReportPublishRates) GetMessagesPerEpoch() []uint64 {
 	return nil
 }
 
-// ReportAudiences is signed by the sponsor's service key.
+// ReportAudiences is signed by the sponsor's service key. Under rules 2, an empty list states that the earlier reports
+// still hold for the streams of one issuer.
 type ReportAudiences struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Audiences     []*Audience            `protobuf:"bytes,1,rep,name=audiences,proto3" json:"audiences,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Audiences []*Audience            `protobuf:"bytes,1,rep,name=audiences,proto3" json:"audiences,omitempty"`
+	// The sender's index in SponsorServices.issuer_addresses.
+	IssuerIndex   uint32 `protobuf:"varint,2,opt,name=issuer_index,json=issuerIndex,proto3" json:"issuer_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1575,10 +1579,20 @@ func (x *ReportAudiences) GetAudiences() []*Audience {
 	return nil
 }
 
+func (x *ReportAudiences) GetIssuerIndex() uint32 {
+	if x != nil {
+		return x.IssuerIndex
+	}
+	return 0
+}
+
 type Audience struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	StreamId         uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	SubscriberCounts []uint32               `protobuf:"varint,2,rep,packed,name=subscriber_counts,json=subscriberCounts,proto3" json:"subscriber_counts,omitempty"`
+	// See Stream.unweighted_subscriber_count and Stream.websocket_percent.
+	UnweightedCount  uint32 `protobuf:"varint,3,opt,name=unweighted_count,json=unweightedCount,proto3" json:"unweighted_count,omitempty"`
+	WebsocketPercent uint32 `protobuf:"varint,4,opt,name=websocket_percent,json=websocketPercent,proto3" json:"websocket_percent,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1625,6 +1639,20 @@ func (x *Audience) GetSubscriberCounts() []uint32 {
 		return x.SubscriberCounts
 	}
 	return nil
+}
+
+func (x *Audience) GetUnweightedCount() uint32 {
+	if x != nil {
+		return x.UnweightedCount
+	}
+	return 0
+}
+
+func (x *Audience) GetWebsocketPercent() uint32 {
+	if x != nil {
+		return x.WebsocketPercent
+	}
+	return 0
 }
 
 // JoinRelay bonds stake from the signer, who becomes the owner.
@@ -2261,12 +2289,15 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\x12ReportPublishRates\x12\x1d\n" +
 	"\n" +
 	"stream_ids\x18\x01 \x03(\rR\tstreamIds\x12,\n" +
-	"\x12messages_per_epoch\x18\x02 \x03(\x04R\x10messagesPerEpoch\"H\n" +
+	"\x12messages_per_epoch\x18\x02 \x03(\x04R\x10messagesPerEpoch\"k\n" +
 	"\x0fReportAudiences\x125\n" +
-	"\taudiences\x18\x01 \x03(\v2\x17.streamjury.v1.AudienceR\taudiences\"T\n" +
+	"\taudiences\x18\x01 \x03(\v2\x17.streamjury.v1.AudienceR\taudiences\x12!\n" +
+	"\fissuer_index\x18\x02 \x01(\rR\vissuerIndex\"\xac\x01\n" +
 	"\bAudience\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12+\n" +
-	"\x11subscriber_counts\x18\x02 \x03(\rR\x10subscriberCounts\"\xbe\x01\n" +
+	"\x11subscriber_counts\x18\x02 \x03(\rR\x10subscriberCounts\x12)\n" +
+	"\x10unweighted_count\x18\x03 \x01(\rR\x0funweightedCount\x12+\n" +
+	"\x11websocket_percent\x18\x04 \x01(\rR\x10websocketPercent\"\xbe\x01\n" +
 	"\tJoinRelay\x12\x19\n" +
 	"\bnode_key\x18\x01 \x01(\fR\anodeKey\x12%\n" +
 	"\x0enode_signature\x18\x02 \x01(\fR\rnodeSignature\x12\x18\n" +

@@ -688,6 +688,7 @@ func (m *ReportAudiences) CloneVT() *ReportAudiences {
 		return (*ReportAudiences)(nil)
 	}
 	r := new(ReportAudiences)
+	r.IssuerIndex = m.IssuerIndex
 	if rhs := m.Audiences; rhs != nil {
 		tmpContainer := make([]*Audience, len(rhs))
 		for k, v := range rhs {
@@ -712,6 +713,8 @@ func (m *Audience) CloneVT() *Audience {
 	}
 	r := new(Audience)
 	r.StreamId = m.StreamId
+	r.UnweightedCount = m.UnweightedCount
+	r.WebsocketPercent = m.WebsocketPercent
 	if rhs := m.SubscriberCounts; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2116,6 +2119,9 @@ func (this *ReportAudiences) EqualVT(that *ReportAudiences) bool {
 			}
 		}
 	}
+	if this.IssuerIndex != that.IssuerIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2143,6 +2149,12 @@ func (this *Audience) EqualVT(that *Audience) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.UnweightedCount != that.UnweightedCount {
+		return false
+	}
+	if this.WebsocketPercent != that.WebsocketPercent {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3896,6 +3908,11 @@ func (m *ReportAudiences) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IssuerIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IssuerIndex))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Audiences) > 0 {
 		for iNdEx := len(m.Audiences) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Audiences[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3940,6 +3957,16 @@ func (m *Audience) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WebsocketPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WebsocketPercent))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.UnweightedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnweightedCount))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.SubscriberCounts) > 0 {
 		var pksize2 int
@@ -5104,6 +5131,9 @@ func (m *ReportAudiences) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IssuerIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IssuerIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5123,6 +5153,12 @@ func (m *Audience) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.UnweightedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnweightedCount))
+	}
+	if m.WebsocketPercent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WebsocketPercent))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8613,6 +8649,25 @@ func (m *ReportAudiences) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IssuerIndex", wireType)
+			}
+			m.IssuerIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IssuerIndex |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8758,6 +8813,44 @@ func (m *Audience) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SubscriberCounts", wireType)
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnweightedCount", wireType)
+			}
+			m.UnweightedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnweightedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WebsocketPercent", wireType)
+			}
+			m.WebsocketPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WebsocketPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

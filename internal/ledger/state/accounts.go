@@ -11,10 +11,15 @@ func (s *State) transferMoney(signer identity.PublicKey, transfer *apiv1.Transfe
 	if err != nil {
 		return err
 	}
+	if s.rules.checksRecipients && !transfer.RecipientChecked && !s.IsKnownSigner(recipient) {
+		return transaction.Reject(transaction.NotFound,
+			"recipient %s has no account and no role, and may be mistyped: give its checksummed form, or set recipient_checked", recipient)
+	}
 	if err := s.debitAccount(signer, transfer.Amount); err != nil {
 		return err
 	}
 	s.balances[recipient] += transfer.Amount
+	s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_TRANSFER, transfer.Amount, newBalanceHolding(signer[:]), newBalanceHolding(recipient[:]))
 	return nil
 }
 
@@ -30,6 +35,15 @@ func (s *State) debitAccount(key identity.PublicKey, amount uint64) error {
 	}
 	s.balances[key] = balance - amount
 	return nil
+}
+
+// burnFee takes a fee that the caller has checked against the balance.
+func (s *State) burnFee(kind apiv1.MovementKind, payer identity.PublicKey, fee uint64) {
+	if fee > 0 {
+		s.balances[payer] -= fee
+		s.header.Burned += fee
+		s.recordMovement(kind, fee, newBalanceHolding(payer[:]), newBurnedHolding())
+	}
 }
 
 func (s *State) creditAccount(key []byte, amount uint64) {

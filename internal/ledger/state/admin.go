@@ -1,17 +1,15 @@
 package state
 
 import (
-	"bytes"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
-	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// maxLaunchDelayMs catches a launch time in the wrong unit, which could never be corrected.
+// maxLaunchDelayMs catches a launch time in the wrong unit.
 const maxLaunchDelayMs = 366 * 24 * 3600 * 1000
 
 // GetAdminKey returns the current admin key, which need not be that of the genesis.
@@ -35,7 +33,7 @@ func (s *State) launchNetwork(signer identity.PublicKey, launch *apiv1.LaunchNet
 	if err := s.checkAdmin(signer); err != nil {
 		return err
 	}
-	if s.header.LaunchTimeMs != 0 {
+	if s.header.LaunchTimeMs != 0 && (s.header.Epoch > 0 || !s.rules.allowsCorrections) {
 		return transaction.Reject(transaction.WrongState, "launch_time_ms is already set to %d", s.header.LaunchTimeMs)
 	}
 	launchTimeMs := launch.GetLaunchTimeMs()
@@ -47,30 +45,19 @@ func (s *State) launchNetwork(signer identity.PublicKey, launch *apiv1.LaunchNet
 	return nil
 }
 
-// admitSponsor returns the existing ID when the key was already admitted under the same name.
-func (s *State) admitSponsor(signer identity.PublicKey, admission *apiv1.AdmitSponsor) ([]uint64, error) {
+func (s *State) replaceAdminKey(signer identity.PublicKey, replacement *apiv1.ReplaceAdminKey) error {
 	if err := s.checkAdmin(signer); err != nil {
-		return nil, err
+		return err
 	}
-	key, err := parseKey("sponsor_key", admission.GetSponsorKey())
+	key, err := parseKey("admin_key", replacement.GetAdminKey())
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if err := protocol.ValidateName(admission.Name); err != nil {
-		return nil, err
+	if !transaction.VerifyAdminProof(key, s.networkID, signer, replacement.AdminSignature) {
+		return transaction.Reject(transaction.BadSignature, "admin_signature is not key %s's proof for admin %s", key, signer)
 	}
-	if existing := s.sponsorsByKey[key]; existing != nil {
-		if existing.Name != admission.Name || !bytes.Equal(existing.Key, key[:]) {
-			return nil, transaction.Reject(transaction.Conflict, "key %s belongs to sponsor %d (%q)", key, existing.Id, existing.Name)
-		}
-		return []uint64{uint64(existing.Id)}, nil
-	}
-	if slices.ContainsFunc(s.sponsors, func(other *sponsor) bool { return other.Name == admission.Name }) {
-		return nil, transaction.Reject(transaction.Conflict, "name %q belongs to another sponsor", admission.Name)
-	}
-	admitted := s.addSponsor(&apiv1.Sponsor{Id: uint32(len(s.sponsors) + 1), Key: key.Bytes(), Name: admission.Name})
-	s.markSponsorChanged(admitted)
-	return []uint64{uint64(admitted.Id)}, nil
+	s.header.AdminKey = key.Bytes()
+	return nil
 }
 
 func (s *State) changeLedgerMembers(signer identity.PublicKey, change *apiv1.ChangeLedgerMembers) error {

@@ -2,144 +2,158 @@ package state
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"math/bits"
-	"math/rand/v2"
 	"slices"
-	"sort"
 
+	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
+// An assignment has three steps: a seal copies its inputs into a PendingDraw, planAssignments computes the result from
+// that copy and the round's randomness, and the reveal applies it. Whoever learns the randomness before the reveal
+// therefore cannot change who wins a position.
 const (
-	// candidateCount relays are drawn for a position and the least loaded one wins. See journal/assignment.md.
-	candidateCount = 8
-
-	// Rebalancing tries one pair of relays for each relaysPerAttempt assignable relays in a round, within limits
-	// that keep a round's work constant.
-	relaysPerAttempt     = 16
-	maxAttemptsPerRound  = 64
-	imbalanceFactor      = 3  // A source has over this many times the recipient's load.
-	positionsPerMove     = 50 // An epoch moves at most 2% of positions, because each move reconnects subscribers.
-	minMovesPerEpoch     = 8
-	donorPositionSamples = 8
+	// A review is a draw that also replaces absent relays, retries starved streams and rebalances.
+	reviewsPerEpoch = 10
+	// Each move reconnects subscribers. An eighth of the positions in each epoch evens out, within six epochs, a pool
+	// that has grown fourfold.
+	positionsPerEpochMove = 8
+	minMovesPerReview     = 4
+	// maxPayFractionBits is the precision of a position's pay, where the supply leaves that many bits.
+	maxPayFractionBits = 16
 )
 
-// assignmentDraw is the random sequence of one beacon round: ChaCha8Rand, as specified by C2SP, seeded with
-// SHA-256("streamjury/v1/assignment" || randomness).
-type assignmentDraw struct{ source *rand.ChaCha8 }
-
-func newAssignmentDraw(randomness protocol.Hash) assignmentDraw {
-	return assignmentDraw{rand.NewChaCha8(sha256.Sum256(append([]byte("streamjury/v1/assignment"), randomness[:]...)))}
-}
-
-// drawIndex returns a number in [0, count). It does not use rand.Rand, whose algorithms may change with Go.
-func (d assignmentDraw) drawIndex(count int) int {
-	index, _ := bits.Mul64(d.source.Uint64(), uint64(count))
-	return int(index)
-}
-
-// fillVacancies draws a relay for each vacant position, heaviest streams first, which evens out the load best.
-func (s *State) fillVacancies(draw assignmentDraw) {
-	streamIDs := s.vacantStreams.getSorted()
-	if s.header.PoolGrew {
-		streamIDs = append(streamIDs, s.starvedStreams.getSorted()...)
-		s.header.PoolGrew = false
-	}
-	if len(streamIDs) == 0 {
+// prepareDraw runs at the end of a seal.
+func (s *State) prepareDraw() {
+	isReview := s.header.Epoch > 0 && s.header.SealedRound >= s.header.NextReviewRound
+	retriesStarved := s.header.PoolGrew && len(s.starvedStreams) > 0
+	if s.header.PendingDraw != nil || !isReview && !retriesStarved && len(s.vacantStreams) == 0 {
 		return
 	}
-	// A new set, because iterating a cleared map still costs its former size.
-	s.vacantStreams = make(idSet[protocol.StreamID])
-	slices.SortStableFunc(streamIDs, func(left, right protocol.StreamID) int {
-		return cmp.Compare(lookUp(s.streams, right).Weight, lookUp(s.streams, left).Weight)
-	})
-	for _, streamID := range streamIDs {
-		s.fillStream(lookUp(s.streams, streamID), draw)
+	draw := &statepb.PendingDraw{Round: s.header.SealedRound, Candidates: s.listCandidates(), PositionCount: s.totals.positionCount}
+	s.header.PendingDraw, s.header.PoolGrew = draw, false
+	isReplaced := map[uint32]bool{}
+	if isReview {
+		s.header.NextReviewRound = s.header.SealedRound + s.countRounds(s.parameters.EpochMs/reviewsPerEpoch)
+		for _, relayID := range append(s.absentRelays.getSorted(), s.leavingRelays.getSorted()...) {
+			if s.needsSubstitute(lookUp(s.relays, relayID)) {
+				isReplaced[uint32(relayID)] = true
+			}
+		}
+		if !s.awaitsServiceReports() {
+			draw.MoveLimit = max(s.totals.positionCount/(positionsPerEpochMove*reviewsPerEpoch), minMovesPerReview)
+		}
+	}
+	s.addDrawStreams(draw, isReplaced, isReview || retriesStarved)
+}
+
+// needsSubstitute lets a restart pass without moving any subscriber.
+func (s *State) needsSubstitute(r *relay) bool {
+	return r.Record.Absent && s.header.SealedRound-r.HeardRound > s.countRounds(s.parameters.EpochMs/4+s.getGraceMs())
+}
+
+func (s *State) listCandidates() []*statepb.DrawCandidate {
+	candidates := make([]*statepb.DrawCandidate, len(s.pool))
+	for index, r := range s.pool {
+		candidates[index] = &statepb.DrawCandidate{
+			RelayId:    r.Record.Id,
+			Stake:      r.getQualifyingStake(),
+			Capacity:   uint64(protocol.GetRelayCapacity(r.Record.Capacity)),
+			UnderAudit: s.isUnderAudit(r),
+		}
+	}
+	slices.SortStableFunc(candidates, func(left, right *statepb.DrawCandidate) int { return cmp.Compare(right.Stake, left.Stake) })
+	return candidates
+}
+
+// addDrawStreams sums the load of each candidate, and lists the streams that the draw may change.
+func (s *State) addDrawStreams(draw *statepb.PendingDraw, isReplaced map[uint32]bool, includesStarved bool) {
+	var totalCapacity, totalPay uint64
+	candidatesByID := make([]*statepb.DrawCandidate, len(s.relays)+1)
+	for _, candidate := range draw.Candidates {
+		candidatesByID[candidate.RelayId] = candidate
+		totalCapacity += candidate.Capacity
+	}
+	// Deposits add up to at most the supply, so no sum of pay overflows.
+	fractionBits := min(maxPayFractionBits, bits.LeadingZeros64(s.supply)-1)
+	for _, current := range s.liveStreams {
+		totalPay += current.getPositionPay(fractionBits) * uint64(len(current.Record.RelayIds))
+	}
+	for _, current := range s.liveStreams {
+		record, pay, subscriptionCount := current.Record, current.getPositionPay(fractionBits), current.getPositionSubscriptionCount()
+		// A stream reserves no more of the pool's capacity than its share of the pay. Otherwise a sponsor could take a
+		// relay's income, at no cost, by reporting an audience that fills it.
+		reservedCount := min(subscriptionCount, scaleSaturating(totalCapacity, pay, totalPay))
+		var openPositions uint64
+		for position, relayID := range record.RelayIds {
+			if holder := candidatesByID[relayID]; holder != nil {
+				holder.Pay += pay
+				holder.SubscriptionCount += subscriptionCount
+				holder.ReservedSubscriptionCount += reservedCount
+				holder.PositionCount++
+			} else if isReplaced[relayID] || relayID == 0 && (includesStarved || !current.Starved) {
+				openPositions |= 1 << position
+			}
+		}
+		if openPositions != 0 || draw.MoveLimit > 0 && current.isOpen() {
+			draw.Streams = append(draw.Streams, &statepb.DrawStream{
+				StreamId: record.Id, MinRelayStake: record.Settings.MinRelayStake,
+				RelayIds: slices.Clone(record.RelayIds), OpenPositions: openPositions,
+				Pay: pay, SubscriptionCount: subscriptionCount, ReservedSubscriptionCount: reservedCount,
+			})
+		}
 	}
 }
 
-func (s *State) fillStream(vacant *stream, draw assignmentDraw) {
-	minStake := vacant.Record.Settings.MinRelayStake
-	eligible := s.pool[:sort.Search(len(s.pool), func(index int) bool { return s.pool[index].Record.Stake < minStake })]
-	for position, relayID := range vacant.Record.RelayIds {
-		if relayID != 0 {
-			continue
-		}
-		chosen := chooseRelay(vacant, eligible, draw)
-		if chosen == nil {
-			vacant.Starved = true
-			s.starvedStreams.add(vacant.getID())
-			return
-		}
-		s.assignPosition(vacant, position, chosen)
-	}
+// getPositionPay returns, in fixed point, the pay of one position for one epoch that the deposit covers.
+func (t *stream) getPositionPay(fractionBits int) uint64 {
+	return min(t.Record.Settings.PayPerEpoch, t.Record.Deposit) << fractionBits / uint64(t.Record.Settings.RelayCount)
 }
 
-// chooseRelay returns nil only when every eligible relay already serves the stream.
-func chooseRelay(vacant *stream, eligible []*relay, draw assignmentDraw) *relay {
-	if len(eligible) == 0 {
-		return nil
+// getPositionSubscriptionCount takes the largest audience, because a vacant or full position understates the demand.
+func (t *stream) getPositionSubscriptionCount() uint64 {
+	if len(t.Record.SubscriberCounts) == 0 {
+		return 0
 	}
-	if chosen := drawLeastLoaded(eligible, draw, vacant.hasRelay); chosen != nil {
-		return chosen
-	}
-	// Every candidate already serves the stream. This scan passes at most relay_count relays.
-	start := draw.drawIndex(len(eligible))
-	for offset := range eligible {
-		if candidate := eligible[(start+offset)%len(eligible)]; !vacant.hasRelay(candidate) {
-			return candidate
-		}
-	}
-	return nil
+	return uint64(slices.Max(t.Record.SubscriberCounts))
 }
 
-// drawLeastLoaded returns the least loaded of candidateCount draws from relays, or nil when all are excluded.
-func drawLeastLoaded(relays []*relay, draw assignmentDraw, isExcluded func(*relay) bool) (chosen *relay) {
-	for range candidateCount {
-		candidate := relays[draw.drawIndex(len(relays))]
-		if (chosen == nil || candidate.load < chosen.load) && !isExcluded(candidate) {
-			chosen = candidate
-		}
-	}
-	return chosen
-}
-
-// rebalanceLoad moves positions from busy relays to new or idle ones, so that every relay has traffic to audit.
-// It leaves relays under audit alone, because the samples are weighted by the streams that they hold.
-func (s *State) rebalanceLoad(draw assignmentDraw) {
-	if s.header.Epoch == 0 || len(s.pool) < 2 {
+// completeDraw runs in each reveal.
+func (s *State) completeDraw(source drawSource) {
+	draw := s.header.PendingDraw
+	if draw.GetRound() != s.header.RevealedRound {
 		return
 	}
-	moveLimit := max(s.totals.positionCount/positionsPerMove, minMovesPerEpoch)
-	for range min(len(s.pool)/relaysPerAttempt+1, maxAttemptsPerRound) {
-		if uint64(s.header.MoveCount) >= moveLimit {
-			return
-		}
-		source := s.pool[draw.drawIndex(len(s.pool))]
-		recipient := drawLeastLoaded(s.pool, draw, func(*relay) bool { return false })
-		isImbalanced := len(source.assignments) > 1 && (source.load-1)/imbalanceFactor >= recipient.load
-		if !isImbalanced || s.isUnderAudit(source) || s.isUnderAudit(recipient) {
-			continue
-		}
-		if moved, position := s.chooseMove(source, recipient, draw); moved != nil {
-			s.assignPosition(moved, position, recipient)
-			s.header.MoveCount++
-		}
+	s.header.PendingDraw = nil
+	for _, planned := range planAssignments(draw, source) {
+		s.applyAssignment(planned)
 	}
 }
 
-// chooseMove returns the heaviest of a sample of source's positions that leaves source at least as loaded as
-// recipient, so that no move is ever undone. It skips positions that would add under an eighth to recipient's load.
-func (s *State) chooseMove(source, recipient *relay, draw assignmentDraw) (moved *stream, position int) {
-	for range donorPositionSamples {
-		assigned := source.assignments[draw.drawIndex(len(source.assignments))]
-		candidate := lookUp(s.streams, assigned.streamID)
-		isUseful := candidate.Weight <= (source.load-recipient.load)/2 && candidate.Weight >= recipient.load/8
-		isEligible := recipient.Record.Stake >= candidate.Record.Settings.MinRelayStake && !candidate.hasRelay(recipient)
-		if isUseful && isEligible && (moved == nil || candidate.Weight > moved.Weight) {
-			moved, position = candidate, int(assigned.position)
-		}
+// applyAssignment skips an assignment that an entry since the seal has made impossible or needless.
+func (s *State) applyAssignment(planned plannedAssignment) {
+	assigned := lookUp(s.streams, planned.streamID)
+	if relayIDs := assigned.Record.RelayIds; planned.position >= len(relayIDs) || relayIDs[planned.position] != planned.holderID {
+		return
 	}
-	return moved, position
+	holder, recipient := lookUp(s.relays, planned.holderID), lookUp(s.relays, planned.recipientID)
+	if recipient == nil {
+		if holder == nil {
+			assigned.Starved = true
+			s.indexVacancies(assigned)
+		}
+		return
+	}
+	isEligible := s.isAssignable(recipient) && recipient.getQualifyingStake() >= assigned.Record.Settings.MinRelayStake
+	if !isEligible || assigned.hasRelay(recipient) {
+		return
+	}
+	if holder != nil && !planned.isMove {
+		if !holder.Record.Absent {
+			return
+		}
+		reservePosition(assigned, uint32(planned.position), holder)
+		holder.addFormerPosition(assignment{assigned.getID(), uint32(planned.position)})
+	}
+	s.assignPosition(assigned, planned.position, recipient)
 }

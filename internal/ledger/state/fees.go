@@ -10,19 +10,19 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// Every transaction that enters the history is paid for, in units of transaction.BytesPerFeeUnit: from the allowance
+// Every transaction that enters the history is paid for, in units of transaction.BytesPerFeeUnit: from the free units
 // that a role has for each epoch length, or else with a fee that is burned. journal/transaction-fees.md has the
-// measurements behind the allowances.
+// measurements behind their numbers.
 const (
-	// A relay's node key has nodeAllowanceUnits and its owner key ownerAllowanceUnits, until the relay is withdrawn.
-	nodeAllowanceUnits  = 128
-	ownerAllowanceUnits = 32
-	// sponsorAllowanceUnits, for a sponsor's own key and for its service key, covers the largest CreateStreams.
-	sponsorAllowanceUnits = 4096
-	// publisherAllowanceUnits is for a key that publishes at least one stream.
-	publisherAllowanceUnits = 256
-	// Those three keys have streamAllowanceUnits more for each stream: enough for a separate report on every tick.
-	streamAllowanceUnits = 32
+	// A relay's node key has nodeFreeUnits and its owner key ownerFreeUnits, until the relay is withdrawn.
+	nodeFreeUnits  = 128
+	ownerFreeUnits = 32
+	// sponsorFreeUnits, for a sponsor's own key and for its service key, covers the largest CreateStreams.
+	sponsorFreeUnits = 4096
+	// publisherFreeUnits is for a key that publishes at least one stream.
+	publisherFreeUnits = 256
+	// Those three keys have streamFreeUnits more for each stream: enough for a separate report on every tick.
+	streamFreeUnits = 32
 	// maxExemptUnits fits any vote, flag or join without padding.
 	maxExemptUnits = 4
 )
@@ -34,40 +34,39 @@ func (s *State) CheckFee(checked transaction.Checked) error {
 	if err != nil {
 		return err
 	}
-	if s.isExemptIfAccepted(checked) {
+	// Only a staked relay's vote or flag can succeed without the means for a fee: a join needs its stake.
+	r := s.relaysByNodeKey[checked.Signer]
+	isJoin := checked.Body.GetJoinRelay() != nil
+	if s.isExemptIfAccepted(checked) && (isJoin && s.balances[checked.Signer] >= s.parameters.MinStake || !isJoin && r != nil && r.Record.Status != statusWithdrawn) {
 		return nil
 	}
 	_, _, err = s.selectPayment(checked)
-	if err != nil {
-		if _, isRepeat := s.requests.find(getRequestKey(checked.Signer, checked.Body.RequestId)); isRepeat {
-			return nil
-		}
+	if err != nil && s.GetRepeatResult(checked) != nil {
+		return nil
 	}
 	return err
 }
 
 // chargeFee changes nothing when it returns an error.
 func (s *State) chargeFee(checked transaction.Checked) error {
-	allowanceUnits, fee, err := s.selectPayment(checked)
-	if allowanceUnits > 0 {
-		s.usedAllowances[checked.Signer] += allowanceUnits
-	} else if fee > 0 {
-		s.balances[checked.Signer] -= fee
-		s.header.Burned += fee
+	freeUnits, fee, err := s.selectPayment(checked)
+	if freeUnits > 0 {
+		s.usedFreeUnits[checked.Signer] += freeUnits
 	}
+	s.burnFee(apiv1.MovementKind_MOVEMENT_KIND_TRANSACTION_FEE, checked.Signer, fee)
 	return err
 }
 
-// selectPayment returns what checked costs its signer: either units of the allowance or a fee. The admin, who grants
-// the allowances by admitting sponsors, pays neither.
-func (s *State) selectPayment(checked transaction.Checked) (allowanceUnits, fee uint64, err error) {
+// selectPayment returns what checked costs its signer: either free units or a fee. The admin, who grants
+// free units by admitting sponsors, pays neither.
+func (s *State) selectPayment(checked transaction.Checked) (freeUnits, fee uint64, err error) {
 	signer, unitCount := checked.Signer, checked.CountFeeUnits()
 	if s.isAdminKey(signer) {
 		return 0, 0, nil
 	}
 	// A transfer can create an account, so a free one would let the account table grow with every epoch.
 	isPayment := checked.Body.GetTransfer() != nil || checked.Body.GetTopUpStream() != nil
-	if !isPayment && s.usedAllowances[signer]+unitCount <= s.getAllowanceUnits(signer) {
+	if !isPayment && s.usedFreeUnits[signer]+unitCount <= s.getFreeUnits(signer) {
 		return unitCount, 0, nil
 	}
 	fee = unitCount * transaction.GetUnitFee(s.parameters)
@@ -77,24 +76,38 @@ func (s *State) selectPayment(checked transaction.Checked) (allowanceUnits, fee 
 	return 0, fee, nil
 }
 
-func (s *State) getAllowanceUnits(key identity.PublicKey) (unitCount uint64) {
+func (s *State) getFreeUnits(key identity.PublicKey) (unitCount uint64) {
 	if r := s.relaysByNodeKey[key]; r != nil && r.Record.Status != statusWithdrawn {
-		unitCount += nodeAllowanceUnits
+		unitCount += nodeFreeUnits
 	}
-	if slices.ContainsFunc(s.relaysByOwner[key], func(id protocol.RelayID) bool { return lookUp(s.relays, id).Record.Status != statusWithdrawn }) {
-		unitCount += ownerAllowanceUnits
+	if s.stakedRelayCounts[key] > 0 {
+		unitCount += ownerFreeUnits
 	}
 	if owner := s.sponsorsByKey[key]; owner != nil {
-		unitCount += sponsorAllowanceUnits + streamAllowanceUnits*uint64(len(owner.streamIDs))
+		unitCount += sponsorFreeUnits + s.getStreamFreeUnits(len(owner.streamIDs), owner.liveStreamCount)
 	}
-	if streamIDs := s.streamsByPublisher[key]; len(streamIDs) > 0 {
-		unitCount += publisherAllowanceUnits + streamAllowanceUnits*uint64(len(streamIDs))
+	if streamIDs := s.streamsByPublisher[key]; len(streamIDs) > 0 && (s.liveStreamCounts[key] > 0 || !s.rules.releasesClosedStreams) {
+		unitCount += publisherFreeUnits + s.getStreamFreeUnits(len(streamIDs), s.liveStreamCounts[key])
 	}
 	return unitCount
 }
 
+func (s *State) getStreamFreeUnits(lifetimeCount, liveCount int) uint64 {
+	if s.rules.releasesClosedStreams {
+		return streamFreeUnits * uint64(liveCount)
+	}
+	return streamFreeUnits * uint64(lifetimeCount)
+}
+
+// inheritUsedFreeUnits keeps the replacement of a key from renewing its free units.
+func (s *State) inheritUsedFreeUnits(previous, next identity.PublicKey) {
+	if usedCount := s.usedFreeUnits[previous]; usedCount > s.usedFreeUnits[next] {
+		s.usedFreeUnits[next] = usedCount
+	}
+}
+
 // isExemptIfAccepted selects the transactions whose number other rules bound: a seat's vote, a flag with its deposit,
-// and a join with its stake. They use no allowance, so a flag storm cannot use up a juror's.
+// and a join with its stake. They use no free units, so a flag storm cannot use up a juror's.
 func (s *State) isExemptIfAccepted(checked transaction.Checked) bool {
 	if checked.CountFeeUnits() > maxExemptUnits {
 		return false
@@ -114,9 +127,9 @@ func (s *State) isExemptIfAccepted(checked transaction.Checked) bool {
 	return false
 }
 
-// renewAllowances runs in each seal. Periods are aligned to the Unix epoch, so they also pass before the launch.
-func (s *State) renewAllowances(previousTimeMs int64) {
+// renewFreeUnits runs in each seal. Periods are aligned to the Unix epoch, so they also pass before the launch.
+func (s *State) renewFreeUnits(previousTimeMs int64) {
 	if previousTimeMs/s.parameters.EpochMs != s.header.TimeMs/s.parameters.EpochMs {
-		clear(s.usedAllowances)
+		clear(s.usedFreeUnits)
 	}
 }

@@ -20,6 +20,11 @@ func (s *State) CheckInvariants() error {
 			return fmt.Errorf("stream %d: %w", checked.Record.Id, err)
 		}
 	}
+	for _, drawn := range s.header.PendingDraw.GetStreams() {
+		if lookUp(s.streams, drawn.StreamId) == nil {
+			return fmt.Errorf("the pending draw has the unknown stream %d", drawn.StreamId)
+		}
+	}
 	lockedDeposits := make(map[uint32]uint64)
 	for _, openCase := range s.court.ListCases() {
 		if accused := lookUp(s.relays, openCase.AccusedId); accused == nil || accused.Record.OpenCaseId != openCase.Id {
@@ -38,10 +43,6 @@ func (s *State) CheckInvariants() error {
 }
 
 func (s *State) checkConservation() error {
-	var supply uint64
-	for _, account := range s.genesis.Accounts {
-		supply += account.Balance
-	}
 	total := addSaturating(s.header.Burned, uint64(s.court.GetTreasury()))
 	for _, balance := range s.balances {
 		total = addSaturating(total, balance)
@@ -52,8 +53,8 @@ func (s *State) checkConservation() error {
 	for _, funded := range s.streams {
 		total = addSaturating(total, funded.Record.Deposit)
 	}
-	if total != supply {
-		return fmt.Errorf("balances, stakes, bonds, held pay, deposits, treasury and burned money add up to %d, genesis supply is %d", total, supply)
+	if total != s.supply {
+		return fmt.Errorf("balances, stakes, bonds, held pay, deposits, treasury and burned money add up to %d, genesis supply is %d", total, s.supply)
 	}
 	return nil
 }
@@ -75,12 +76,12 @@ func (s *State) checkStream(checked *stream) error {
 		}
 	}
 	for _, reservation := range checked.Reservations {
-		if holder := lookUp(s.relays, reservation.RelayId); holder == nil || !holder.isBonded() || !checked.isOpen() {
-			return fmt.Errorf("relay %d has a reservation, but it is not bonded or the stream is closed", reservation.RelayId)
+		if holder := lookUp(s.relays, reservation.RelayId); holder == nil || !holder.isTracked() || int(reservation.Position) >= len(record.RelayIds) {
+			return fmt.Errorf("relay %d has a reservation, but it has departed or the position does not exist", reservation.RelayId)
 		}
 	}
 	for _, ended := range checked.EndedPeriods {
-		if lookUp(s.relays, ended.RelayId) == nil || ended.PaidMs <= 0 || ended.PaidMs > s.parameters.EpochMs {
+		if lookUp(s.relays, ended.RelayId) == nil || ended.PaidMs <= 0 || ended.PaidMs > s.parameters.EpochMs+checked.ReportedServiceMs {
 			return fmt.Errorf("ended service period of relay %d has paid_ms %d or an unknown relay", ended.RelayId, ended.PaidMs)
 		}
 	}
@@ -96,8 +97,8 @@ func (s *State) checkRelay(r *relay, expectedLocked uint64) error {
 		return fmt.Errorf("open_case_id %d is not an open case", record.OpenCaseId)
 	}
 	for _, former := range r.FormerPositions {
-		if found := lookUp(s.streams, former.StreamId); found == nil || former.Position >= found.Record.Settings.RelayCount {
-			return errors.New("a former position does not exist")
+		if lookUp(s.streams, former.StreamId) == nil {
+			return errors.New("the stream of a former position does not exist")
 		}
 	}
 	return nil

@@ -43,31 +43,71 @@ func (s *State) assignPosition(assigned *stream, position int, r *relay) {
 	r.addAssignment(assigned, position)
 	s.markRelayChanged(r)
 	s.markRouteChanged(assigned)
-	if !slices.Contains(assigned.Record.RelayIds, 0) {
-		assigned.Starved = false
-		delete(s.starvedStreams, assigned.getID())
-		delete(s.vacantStreams, assigned.getID())
+	if endMs := s.getUnobservedEndMs(); endMs != 0 {
+		assigned.setCreditedUntil(position, endMs)
 	}
+	if !slices.Contains(assigned.Record.RelayIds, 0) {
+		s.indexVacancies(assigned)
+	}
+}
+
+// indexVacancies enters the stream in the set of vacant streams, in that of starved streams, or in neither.
+func (s *State) indexVacancies(indexed *stream) {
+	delete(s.starvedStreams, indexed.getID())
+	delete(s.vacantStreams, indexed.getID())
+	switch {
+	case !slices.Contains(indexed.Record.RelayIds, 0):
+		indexed.Starved = false
+	case indexed.Starved:
+		s.starvedStreams.add(indexed.getID())
+	default:
+		s.vacantStreams.add(indexed.getID())
+	}
+}
+
+// setPositionCount appends vacant positions, or removes the last ones with their holders and reservations.
+func (s *State) setPositionCount(resized *stream, count int) {
+	record := resized.Record
+	for position := count; position < len(record.RelayIds); position++ {
+		s.vacatePosition(resized, position)
+	}
+	s.totals.positionCount += uint64(count - len(record.RelayIds))
+	record.RelayIds, resized.PeriodStarts = resizeList(record.RelayIds, count), resizeList(resized.PeriodStarts, count)
+	resized.Reservations = slices.DeleteFunc(resized.Reservations, func(reservation *statepb.Reservation) bool { return int(reservation.Position) >= count })
+	s.indexVacancies(resized)
+}
+
+// resizeList truncates values or pads it with zeros.
+func resizeList[Value any](values []Value, length int) []Value {
+	if len(values) == length {
+		return values
+	}
+	resized := make([]Value, length)
+	copy(resized, values)
+	return resized
 }
 
 // vacatePosition leaves the position to the next draw.
 func (s *State) vacatePosition(vacated *stream, position int) {
 	s.endServicePeriod(vacated, position)
 	vacated.Starved = false
-	delete(s.starvedStreams, vacated.getID())
-	s.vacantStreams.add(vacated.getID())
+	s.indexVacancies(vacated)
 	s.markRouteChanged(vacated)
 }
 
 // vacateAllPositions moves the relay's positions to its former positions.
 func (s *State) vacateAllPositions(r *relay) {
 	for _, assigned := range r.assignments {
-		r.FormerPositions = append(r.FormerPositions, &statepb.StreamPosition{StreamId: uint32(assigned.streamID), Position: assigned.position})
+		r.addFormerPosition(assigned)
 	}
 	for len(r.assignments) > 0 {
 		last := r.assignments[len(r.assignments)-1]
 		s.vacatePosition(lookUp(s.streams, last.streamID), int(last.position))
 	}
+}
+
+func (r *relay) addFormerPosition(former assignment) {
+	r.FormerPositions = append(r.FormerPositions, &statepb.StreamPosition{StreamId: uint32(former.streamID), Position: former.position})
 }
 
 // endServicePeriod removes the position's holder, if any, and records its paid time for the settlement.

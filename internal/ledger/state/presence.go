@@ -45,6 +45,7 @@ func (s *State) IsPresenceOverdue(relayID protocol.RelayID) bool {
 
 func (s *State) recordContact(r *relay) {
 	r.HeardRound, r.ContactRound, r.HeardAtMs = s.header.SealedRound, s.header.SealedRound, s.header.TimeMs
+	r.AwaitsContact = false
 	if r.presence == nil {
 		r.presence = s.presentRelays.PushBack(r)
 	} else {
@@ -83,6 +84,11 @@ func (s *State) RecordInterruption() {
 	})
 	median, graceRounds := present[len(present)/2], s.countRounds(s.getGraceMs())
 	for _, r := range present {
+		if s.rules.excludesUnobservedTime && s.header.TimeMs-r.HeardAtMs > s.getGraceMs() {
+			// Repeated interruptions keep a dead relay from becoming absent, but must not keep it paid.
+			r.advanceClock(min(s.getMissedKeepaliveMs(r), s.header.TimeMs))
+			r.AwaitsContact = true
+		}
 		if median.HeardAtMs-r.HeardAtMs <= s.parameters.EpochMs || median.ContactRound <= r.ContactRound+graceRounds {
 			r.HeardRound = s.header.SealedRound
 			s.presentRelays.MoveToBack(r.presence)
@@ -108,10 +114,15 @@ func (s *State) markAbsentRelays() {
 		r := lookUp(s.relays, relayID)
 		// The unpaid time starts when the next keepalive was certainly missed, so it never exceeds the downtime.
 		// The second bound keeps a ledger outage within the silence from counting.
-		missedAtMs := max(r.HeardAtMs+s.getPresenceIntervalMs()+s.parameters.RoundMs, s.header.TimeMs-graceMs)
+		missedAtMs := max(s.getMissedKeepaliveMs(r), s.header.TimeMs-graceMs)
 		s.mutateRelayAt(min(missedAtMs, s.header.TimeMs), r, func() { r.Record.Absent = true })
 		s.startOutage(r)
 	}
+}
+
+// getMissedKeepaliveMs returns the time by which a running relay would have been heard again.
+func (s *State) getMissedKeepaliveMs(r *relay) int64 {
+	return r.HeardAtMs + s.getPresenceIntervalMs() + s.parameters.RoundMs
 }
 
 func (s *State) getGraceMs() int64 { return missedIntervalLimit*s.getPresenceIntervalMs() + failoverMs }

@@ -145,12 +145,12 @@ func (s *State) GetStreamCount() int { return len(s.streams) }
 // GetStream returns nil for an unknown ID.
 func (s *State) GetStream(id protocol.StreamID) *apiv1.Stream {
 	if found := lookUp(s.streams, id); found != nil {
-		return found.Record.CloneVT()
+		return s.addHeartbeats(found.Record.CloneVT())
 	}
 	return nil
 }
 
-// GetStreamIDByName returns 0 when the sponsor has no stream of that name.
+// GetStreamIDByName returns the sponsor's newest stream of that name, or 0.
 func (s *State) GetStreamIDByName(sponsorID protocol.SponsorID, name string) protocol.StreamID {
 	if owner := lookUp(s.sponsors, sponsorID); owner != nil && owner.streamsByName[name] != nil {
 		return owner.streamsByName[name].getID()
@@ -249,6 +249,10 @@ func (s *State) GetAuditTarget(id protocol.RelayID) *apiv1.AuditTarget {
 			DeadlineMs:       record.Settings.DeadlineMs,
 			ServiceKey:       slices.Clone(owner.Services.GetServiceKey()),
 			IssuerAddress:    owner.getIssuerAddress(record.Id),
+
+			PayPerEpoch:          (record.Settings.PayPerEpoch-1)/uint64(record.Settings.RelayCount) + 1,
+			DeclaredMessagesPerS: record.Settings.DeclaredMessagesPerS,
+			WebsocketPercent:     record.WebsocketPercent,
 		}
 	}
 	return target

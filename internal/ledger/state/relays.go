@@ -23,7 +23,7 @@ const (
 type relay struct {
 	*statepb.RelayState
 	assignments []assignment // By ascending stream ID.
-	load        uint64       // Sum of the weights of the assigned streams.
+	load        uint64       // Sum of the weights of the assigned streams, which rules 1 balance.
 	presence    *list.Element
 }
 
@@ -51,7 +51,7 @@ func (r *relay) isTracked() bool { return r.isBonded() || r.isServing() }
 
 // isAssignable disregards presence before the launch, so that a network can be set up before its relays start.
 func (s *State) isAssignable(r *relay) bool {
-	return r.Record.Status == statusActive && r.Record.Stake >= s.parameters.MinStake &&
+	return r.Record.Status == statusActive && r.getQualifyingStake() >= s.parameters.MinStake &&
 		(!r.Record.Absent || s.header.Epoch == 0)
 }
 
@@ -90,7 +90,7 @@ func (s *State) emitRelayEvent(r *relay) {
 }
 
 func (s *State) indexRelay(r *relay) {
-	s.totals.add(r, 1)
+	s.countRelay(r, 1)
 	if s.isAssignable(r) {
 		index, _ := slices.BinarySearchFunc(s.pool, r, comparePoolOrder)
 		s.pool = slices.Insert(s.pool, index, r)
@@ -104,7 +104,7 @@ func (s *State) indexRelay(r *relay) {
 }
 
 func (s *State) unindexRelay(r *relay) {
-	s.totals.add(r, -1)
+	s.countRelay(r, -1)
 	if index, found := slices.BinarySearchFunc(s.pool, r, comparePoolOrder); found {
 		s.pool = slices.Delete(s.pool, index, index+1)
 	}
@@ -112,8 +112,13 @@ func (s *State) unindexRelay(r *relay) {
 	delete(s.absentRelays, r.getID())
 }
 
-// add counts the relay once for sign 1, and reverses that for sign -1 through two's complement arithmetic.
-func (t *totals) add(r *relay, sign int) {
+// countRelay counts the relay once for sign 1, and reverses that for sign -1 through two's complement arithmetic.
+func (s *State) countRelay(r *relay, sign int) {
+	t := &s.totals
+	if status := r.Record.Status; status != apiv1.RelayStatus_RELAY_STATUS_UNSPECIFIED && status != statusWithdrawn {
+		t.stakedRelayCount += sign
+		s.stakedRelayCounts[identity.PublicKey(r.Record.OwnerKey)] += sign
+	}
 	if r.Record.Status == statusActive {
 		t.activeRelayCount += uint32(sign)
 	}
@@ -137,9 +142,10 @@ func (r *relay) advanceClock(timeMs int64) {
 		return
 	}
 	r.ClockAtMs = timeMs
-	if r.isServing() && !r.Record.Absent {
+	switch isPresumedServing := r.isServing() && !r.Record.Absent; {
+	case isPresumedServing && !r.AwaitsContact:
 		r.PaidMs += elapsedMs
-	} else if r.isTracked() {
+	case !isPresumedServing && r.isTracked():
 		r.UnpaidMs += elapsedMs
 	}
 }

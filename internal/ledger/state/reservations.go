@@ -10,15 +10,18 @@ import (
 // away, and leaves a dishonest one no way to redraw its streams.
 func (s *State) reservePositions(r *relay) {
 	for _, assigned := range r.assignments {
-		reserved := lookUp(s.streams, assigned.streamID)
-		reserved.Reservations = append(reserved.Reservations, &statepb.Reservation{RelayId: r.Record.Id, Position: assigned.position})
+		reservePosition(lookUp(s.streams, assigned.streamID), assigned.position, r)
 	}
+}
+
+func reservePosition(reserved *stream, position uint32, r *relay) {
+	reserved.Reservations = append(reserved.Reservations, &statepb.Reservation{RelayId: r.Record.Id, Position: position})
 }
 
 // reclaimPositions waits until the relay is both active and present, so that no working substitute is displaced by
 // a relay that is down.
 func (s *State) reclaimPositions(r *relay) {
-	if r.Record.Status != statusActive || r.Record.Absent {
+	if mayReclaim := r.Record.Status == statusActive || s.rules.reclaimsDuringNotice && r.isServing(); !mayReclaim || r.Record.Absent {
 		return
 	}
 	for _, former := range r.FormerPositions {

@@ -68,7 +68,11 @@ func (s *State) restoreRecord(index int, record *statepb.SnapshotRecord) (err er
 		return err
 	case *statepb.SnapshotRecord_UsedAllowance:
 		key, err := identity.NewPublicKey(kind.UsedAllowance.GetKey())
-		s.usedAllowances[key] = kind.UsedAllowance.GetUnitCount()
+		s.usedFreeUnits[key] = kind.UsedAllowance.GetUnitCount()
+		return err
+	case *statepb.SnapshotRecord_Publisher:
+		key, err := identity.NewPublicKey(kind.Publisher.GetKey())
+		s.publishers[key] = kind.Publisher
 		return err
 	case *statepb.SnapshotRecord_Sponsor:
 		return s.restoreSponsor(kind.Sponsor)
@@ -109,6 +113,9 @@ func (s *State) restoreHeader(header *statepb.StateHeader) error {
 	}
 	if len(header.AdminKey) > 0 && !isKey(header.AdminKey) {
 		return errors.New("header has a malformed admin_key")
+	}
+	if slices.ContainsFunc(header.UnobservedPeriods, func(unobserved *statepb.UnobservedPeriod) bool { return unobserved.Period == nil }) {
+		return errors.New("header has an unobserved period without times")
 	}
 	s.header, s.rules = header, getRuleSet(max(header.RulesVersion, 1))
 	return nil

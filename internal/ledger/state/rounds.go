@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -23,24 +24,31 @@ func (s *State) SealRound(now protocol.Timestamp) Outcome {
 	}
 	previousTimeMs := s.header.TimeMs
 	for endedCount := 0; ; endedCount++ {
+		if s.rules.excludesUnobservedTime {
+			s.recordUnobservedTime(int64(now))
+		}
 		epochEnd := s.GetNextEpochEnd()
 		if epochEnd == 0 || now < epochEnd {
-			s.header.TimeMs = max(s.header.TimeMs, int64(now))
+			s.advanceTime(int64(now))
 			break
 		}
-		if endedCount == maxEpochsPerSeal {
+		if endedCount == maxEpochsPerSeal || len(s.pendingMovements) > maxMovementsPerSeal {
 			break
 		}
-		s.header.TimeMs = int64(epochEnd)
+		s.advanceTime(int64(epochEnd))
 		s.endEpoch(now)
 	}
-	s.renewAllowances(previousTimeMs)
+	s.renewFreeUnits(previousTimeMs)
+	s.expireUnobservedPeriods()
 	s.requests.removeExpired(s.header.TimeMs)
 	s.markAbsentRelays()
 	s.watchAbsences()
 	s.endNotices()
 	s.court.SealRound(s.GetSealedRound(), s.GetTime())
-	return s.takeOutcome()
+	s.rules.prepareAssignment(s)
+	outcome := s.takeOutcome()
+	abridgeSettlements(outcome.Events, s.rules.maxEventBytes)
+	return outcome
 }
 
 // RevealRound applies the randomness of a sealed round: it seats the panels that wait for that round, fills vacant
@@ -52,9 +60,7 @@ func (s *State) RevealRound(round protocol.Round, randomness protocol.Hash) (Out
 	}
 	s.header.RevealedRound++
 	s.court.RevealRound(round, randomness)
-	draw := newAssignmentDraw(randomness)
-	s.fillVacancies(draw)
-	s.rebalanceLoad(draw)
+	s.rules.completeAssignment(s, newDrawSource(randomness))
 	return s.takeOutcome(), nil
 }
 
@@ -73,15 +79,27 @@ func (s *State) endEpoch(settledAt protocol.Timestamp) {
 	for _, r := range s.relays {
 		r.PaidMs, r.UnpaidMs, r.ClockAtMs, r.load = 0, 0, s.header.TimeMs, 0
 	}
-	for _, current := range s.streams {
+	// Nobody could see a change during an outage of the ledger, and service in it keeps its price.
+	isObserved := s.getUnobservedEndMs() < s.header.TimeMs
+	for _, current := range s.liveStreams {
 		clear(current.PeriodStarts)
-		current.EndedPeriods = nil
+		current.EndedPeriods, current.ReportedServiceMs = nil, 0
+		if len(s.header.UnobservedPeriods) == 0 || !current.isOpen() {
+			current.CreditedUntilMs = nil
+		}
 		current.updateWeight()
 		for _, relayID := range current.Record.RelayIds {
 			if relayID != 0 {
 				s.relays[relayID-1].load += current.Weight
 			}
 		}
+		if isObserved {
+			s.applyDeferredSettings(current)
+		}
+	}
+	s.liveStreams = slices.DeleteFunc(s.liveStreams, func(current *stream) bool { return !current.isLive() })
+	if isObserved {
+		s.returnDueStakes()
 	}
 	if s.header.Epoch == 1 {
 		s.startAbsenceRules()
@@ -104,9 +122,9 @@ func (s *State) startAbsenceRules() {
 func (s *State) freezeMembership() {
 	membership := &apiv1.Membership{Epoch: s.header.Epoch}
 	for _, r := range s.relays {
-		if r.isMember() && r.Record.Stake > 0 {
+		if r.isMember() && r.getBondedStake() > 0 {
 			membership.RelayIds = append(membership.RelayIds, r.Record.Id)
-			membership.Stakes = append(membership.Stakes, r.Record.Stake)
+			membership.Stakes = append(membership.Stakes, r.getBondedStake())
 		}
 	}
 	s.header.Membership = membership

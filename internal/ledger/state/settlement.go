@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -15,8 +16,10 @@ type settlementBuilder struct {
 	paidMs    []int64
 	isSlashed []bool
 	earnings  []uint64
-	// roundingLosses is what rounding has cost each relay in this settlement so far, in 1/fractionScale units.
+	// roundingLosses is what rounding has cost each relay so far, in 1/fractionScale units.
 	roundingLosses []int64
+
+	carriesRounding bool
 
 	charges        []apiv1.StreamCharge
 	relayIDs       []uint32
@@ -40,36 +43,45 @@ const fractionScale = 1 << 20
 // settleEpoch charges every stream and makes at most one payment to each relay. No record can make it fail.
 func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 	builder := settlementBuilder{
-		paidMs:         make([]int64, len(s.relays)+1),
-		isSlashed:      make([]bool, len(s.relays)+1),
-		earnings:       make([]uint64, len(s.relays)+1),
-		roundingLosses: make([]int64, len(s.relays)+1),
-		charges:        make([]apiv1.StreamCharge, 0, len(s.streams)),
-		relayIDs:       make([]uint32, 0, s.totals.positionCount*9/8),
-		relayAmounts:   make([]uint64, 0, s.totals.positionCount*9/8),
+		carriesRounding: s.rules.carriesRounding,
+		paidMs:          make([]int64, len(s.relays)+1),
+		isSlashed:       make([]bool, len(s.relays)+1),
+		earnings:        make([]uint64, len(s.relays)+1),
+		roundingLosses:  make([]int64, len(s.relays)+1),
+		charges:         make([]apiv1.StreamCharge, 0, len(s.liveStreams)),
+		relayIDs:        make([]uint32, 0, s.totals.positionCount*9/8),
+		relayAmounts:    make([]uint64, 0, s.totals.positionCount*9/8),
 	}
 	for _, r := range s.relays {
 		r.advanceClock(s.header.TimeMs)
 		builder.paidMs[r.Record.Id], builder.isSlashed[r.Record.Id] = r.PaidMs, r.Slashed
+		builder.roundingLosses[r.Record.Id] = r.RoundingLoss
 	}
-	for _, charged := range s.streams {
+	for _, charged := range s.liveStreams {
 		builder.chargeStream(charged, s.header.Epoch, s.parameters.EpochMs)
+	}
+	s.recordCharges(builder.charges)
+	for _, charged := range s.liveStreams {
 		if charged.Record.Status == apiv1.StreamStatus_STREAM_STATUS_CLOSING {
 			s.refundDeposit(charged)
 		}
 	}
 
 	settlement := &apiv1.Settlement{
-		Epoch:       s.header.Epoch,
-		EpochEndMs:  s.header.TimeMs,
-		SettledAtMs: int64(settledAt),
-		Charges:     make([]*apiv1.StreamCharge, len(builder.charges)),
+		Epoch:        s.header.Epoch,
+		EpochEndMs:   s.header.TimeMs,
+		SettledAtMs:  int64(settledAt),
+		UnobservedMs: s.countUnobservedMs(s.header.TimeMs-s.parameters.EpochMs, s.header.TimeMs),
+		Charges:      make([]*apiv1.StreamCharge, len(builder.charges)),
 	}
 	for index := range builder.charges {
 		settlement.Charges[index] = &builder.charges[index]
 	}
 	for _, r := range s.relays {
 		amount := builder.earnings[r.Record.Id]
+		if builder.carriesRounding {
+			r.RoundingLoss = builder.roundingLosses[r.Record.Id]
+		}
 		s.payRelay(r, amount)
 		if amount > 0 || r.UnpaidMs > 0 && r.Record.Status != statusEjected {
 			settlement.TotalPaid += amount
@@ -80,8 +92,37 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 	return settlement
 }
 
+// recordCharges records one movement for each sponsor, however many streams it has.
+func (s *State) recordCharges(charges []apiv1.StreamCharge) {
+	amounts := make([]uint64, len(s.sponsors))
+	for index := range charges {
+		amounts[charges[index].SponsorId-1] += charges[index].Amount
+	}
+	for index, amount := range amounts {
+		s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_CHARGE, amount, newDepositHolding(s.sponsors[index], 0), newSettlementHolding())
+	}
+}
+
+// roundEarnedPay returns the stream's pay for totalMs of service, to the nearest unit. With a carry, the error does not
+// add up over epochs of equal service.
+func (b *settlementBuilder) roundEarnedPay(charged *stream, totalMs uint64, epochMs int64) protocol.Amount {
+	settings := charged.Record.Settings
+	fullMs := uint64(settings.RelayCount) * uint64(epochMs)
+	totalMs = min(totalMs, fullMs+uint64(charged.ReportedServiceMs))
+	earned := min(scaleSaturating(settings.PayPerEpoch, totalMs, fullMs), uint64(genesis.MaxSupply))
+	high, low := bits.Mul64(settings.PayPerEpoch, totalMs)
+	gain := charged.RoundingGain + int64(scaleSaturating(fractionScale, bits.Rem64(high, low, fullMs), fullMs))
+	if gain >= fractionScale/2 {
+		earned, gain = earned+1, gain-fractionScale
+	}
+	if b.carriesRounding {
+		charged.RoundingGain = gain
+	}
+	return protocol.Amount(earned)
+}
+
 // collectServicePeriods fills b.servicePeriods with one element for each relay that earned time on the stream, and returns
-// their sum, which is at most relay_count epochs.
+// their sum, which is at most relay_count epochs and the reported service.
 func (b *settlementBuilder) collectServicePeriods(charged *stream) (totalMs int64) {
 	b.servicePeriods = b.servicePeriods[:0]
 	for position, relayID := range charged.Record.RelayIds {
@@ -141,9 +182,7 @@ func (b *settlementBuilder) chargeStream(charged *stream, epoch uint64, epochMs 
 		return
 	}
 	record := charged.Record
-	fullMs := uint64(record.Settings.RelayCount) * uint64(epochMs)
-	// Rounding to the nearest unit costs the relays of a small stream nothing on average.
-	earned := (protocol.Amount(2*record.Settings.PayPerEpoch).Scale(min(totalMs, fullMs), fullMs) + 1) / 2
+	earned := b.roundEarnedPay(charged, totalMs, epochMs)
 	payable := min(earned, protocol.Amount(record.Deposit))
 
 	b.divideShares(payable, totalMs, epoch)
@@ -172,5 +211,7 @@ func (b *settlementBuilder) chargeStream(charged *stream, epoch uint64, epochMs 
 		DepositAfter: record.Deposit,
 		RelayIds:     slices.Clip(b.relayIDs[first:]),
 		RelayAmounts: slices.Clip(b.relayAmounts[first:]),
+
+		ReportedServiceMs: charged.ReportedServiceMs,
 	})
 }

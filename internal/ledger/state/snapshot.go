@@ -106,8 +106,12 @@ func (s *State) iterateRecords() iter.Seq[*statepb.SnapshotRecord] {
 			record.Kind = &statepb.SnapshotRecord_Account{Account: &apiv1.Account{Key: key[:], Balance: s.balances[key]}}
 			emit()
 		}
-		for _, key := range slices.SortedFunc(maps.Keys(s.usedAllowances), compareKeys) {
-			record.Kind = &statepb.SnapshotRecord_UsedAllowance{UsedAllowance: &statepb.UsedAllowance{Key: key[:], UnitCount: s.usedAllowances[key]}}
+		for _, key := range slices.SortedFunc(maps.Keys(s.usedFreeUnits), compareKeys) {
+			record.Kind = &statepb.SnapshotRecord_UsedAllowance{UsedAllowance: &statepb.UsedAllowance{Key: key[:], UnitCount: s.usedFreeUnits[key]}}
+			emit()
+		}
+		for _, key := range slices.SortedFunc(maps.Keys(s.publishers), compareKeys) {
+			record.Kind = &statepb.SnapshotRecord_Publisher{Publisher: s.publishers[key]}
 			emit()
 		}
 		for _, stored := range s.sponsors {

@@ -77,9 +77,9 @@ func alterSnapshot(t *testing.T, snapshot []byte, alter func(*statepb.SnapshotRe
 func TestInvalidSnapshotIsRefused(t *testing.T) {
 	initial, snapshot := readFixtures(t)
 	for expected, alter := range map[string]func(*statepb.SnapshotRecord){
-		"format_version is 2": func(r *statepb.SnapshotRecord) {
+		"format_version is 3": func(r *statepb.SnapshotRecord) {
 			if preamble := r.GetPreamble(); preamble != nil {
-				preamble.FormatVersion = 2
+				preamble.FormatVersion = 3
 			}
 		},
 		"genesis supply is": func(r *statepb.SnapshotRecord) {

@@ -13,10 +13,13 @@ import (
 // maxServiceAddresses allows one issuer and one sentinel on each machine of the largest supported network.
 const maxServiceAddresses = 1000
 
+const maxEndorsementSize = 256
+
 type sponsor struct {
 	*apiv1.Sponsor
 	streamIDs          []protocol.StreamID
 	streamsByName      map[string]*stream
+	liveStreamCount    int
 	deliveriesPerEpoch uint64
 }
 
@@ -73,6 +76,9 @@ func (s *State) setSponsorServices(signer identity.PublicKey, services *apiv1.Sp
 
 	if owner.Services != nil {
 		delete(s.sponsorsByKey, identity.PublicKey(owner.Services.ServiceKey))
+		if !bytes.Equal(owner.Services.ServiceKey, services.ServiceKey) && s.rules.keepsPreviousKeys {
+			owner.PreviousServiceKey = owner.Services.ServiceKey
+		}
 	}
 	deliveries := owner.deliveriesPerEpoch
 	s.addDeliveries(owner, -deliveries)
@@ -101,6 +107,9 @@ func validateServiceAddresses(services *apiv1.SponsorServices) error {
 		if err := protocol.ValidateAddress(address); err != nil {
 			return err
 		}
+	}
+	if size := len(services.Endorsement); size > maxEndorsementSize {
+		return transaction.Reject(transaction.LimitExceeded, "endorsement has %d bytes, limit is %d", size, maxEndorsementSize)
 	}
 	return checkNoUnknownFields(services)
 }

@@ -12,9 +12,6 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// MaxRelayIDs bounds the relays that ever join a network, and with it the size of a presence bitmap.
-const MaxRelayIDs = 1 << 20
-
 var websocketURLPattern = regexp.MustCompile(`^wss?://[0-9A-Za-z._:\[\]-]+(/[0-9A-Za-z._~/%-]*)?$`)
 
 func validateEndpoint(address, websocketURL string) error {
@@ -40,6 +37,8 @@ func (s *State) joinRelay(signer identity.PublicKey, join *apiv1.JoinRelay) ([]u
 		return nil, transaction.Reject(transaction.Malformed, "stake is %d, min_stake is %d", join.Stake, s.parameters.MinStake)
 	case len(s.relays) >= MaxRelayIDs:
 		return nil, transaction.Reject(transaction.LimitExceeded, "network has used all %d relay IDs", MaxRelayIDs)
+	case s.totals.stakedRelayCount >= s.rules.maxStakedRelayCount:
+		return nil, transaction.Reject(transaction.LimitExceeded, "network has %d staked relays, the limit", s.totals.stakedRelayCount)
 	case !transaction.VerifyJoinProof(nodeKey, s.networkID, signer, join.NodeSignature):
 		return nil, transaction.Reject(transaction.BadSignature, "node_signature is not node key %s's proof for owner %s", nodeKey, signer)
 	}
@@ -48,6 +47,12 @@ func (s *State) joinRelay(signer identity.PublicKey, join *apiv1.JoinRelay) ([]u
 		return nil, transaction.Reject(transaction.InsufficientFunds,
 			"account %s has balance %d, needs the stake of %d and a bond of %d", signer, balance, join.Stake, bond)
 	}
+	fee := s.getRegistrationFee(s.rules.relayIDPrice, len(s.relays), 1)
+	if remainder := s.balances[signer] - join.Stake - bond; remainder < fee {
+		return nil, transaction.Reject(transaction.InsufficientFunds,
+			"account %s has balance %d after the stake and the bond, needs a registration fee of %d", signer, remainder, fee)
+	}
+	s.burnFee(apiv1.MovementKind_MOVEMENT_KIND_REGISTRATION_FEE, signer, fee)
 	s.balances[signer] -= join.Stake + bond
 
 	// After the launch a relay gets no streams, seats or absence case until its process has been heard.
@@ -59,6 +64,7 @@ func (s *State) joinRelay(signer identity.PublicKey, join *apiv1.JoinRelay) ([]u
 			NodeKey:      nodeKey.Bytes(),
 			Address:      join.Address,
 			WebsocketUrl: join.WebsocketUrl,
+			Capacity:     join.Capacity,
 			Stake:        join.Stake,
 			Bond:         bond,
 			JoinedAtMs:   s.header.TimeMs,
@@ -69,6 +75,8 @@ func (s *State) joinRelay(signer identity.PublicKey, join *apiv1.JoinRelay) ([]u
 		RecentPay: make([]uint64, collateralEpochs),
 	})
 	s.mutateRelay(joined, func() { joined.Record.Status = statusActive })
+	s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_STAKING, join.Stake, newBalanceHolding(signer[:]), newStakeHolding(joined))
+	s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_STAKING, bond, newBalanceHolding(signer[:]), newBondHolding(joined))
 	if !neverSeen {
 		s.recordContact(joined)
 	}
@@ -102,6 +110,7 @@ func (s *State) addStake(signer identity.PublicKey, request *apiv1.AddStake) err
 		return err
 	}
 	s.mutateRelay(r, func() { r.Record.Stake += request.Amount })
+	s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_STAKING, request.Amount, newBalanceHolding(signer[:]), newStakeHolding(r))
 	return nil
 }
 
@@ -116,12 +125,51 @@ func (s *State) updateRelay(signer identity.PublicKey, update *apiv1.UpdateRelay
 	if err := validateEndpoint(update.Address, update.WebsocketUrl); err != nil {
 		return err
 	}
-	r.Record.Address, r.Record.WebsocketUrl = update.Address, update.WebsocketUrl
+	r.Record.Address, r.Record.WebsocketUrl, r.Record.Capacity = update.Address, update.WebsocketUrl, update.Capacity
+	s.markEndpointChanged(r)
+	return nil
+}
+
+// replaceNodeKey is allowed during a case, because a leaked key cannot wait. Seats, flags and cases name the relay's ID.
+func (s *State) replaceNodeKey(signer identity.PublicKey, replacement *apiv1.ReplaceNodeKey) error {
+	r, err := s.authorizeOwner(signer, replacement.GetRelayId())
+	if err != nil {
+		return err
+	}
+	nodeKey, err := parseKey("node_key", replacement.NodeKey)
+	if err != nil {
+		return err
+	}
+	switch existing := s.relaysByNodeKey[nodeKey]; {
+	case r.Record.Status == statusWithdrawn:
+		return rejectStatus(r)
+	case existing == r:
+		return nil
+	case existing != nil:
+		return transaction.Reject(transaction.Conflict, "node_key %s belongs to relay %d", nodeKey, existing.Record.Id)
+	case !transaction.VerifyJoinProof(nodeKey, s.networkID, signer, replacement.NodeSignature):
+		return transaction.Reject(transaction.BadSignature, "node_signature is not node key %s's proof for owner %s", nodeKey, signer)
+	}
+	previousKey := identity.PublicKey(r.Record.NodeKey)
+	delete(s.relaysByNodeKey, previousKey)
+	r.Record.NodeKey, s.relaysByNodeKey[nodeKey] = nodeKey.Bytes(), r
+	s.inheritUsedFreeUnits(previousKey, nodeKey)
+	s.markEndpointChanged(r)
+	s.emitRelayEvent(r)
+	return nil
+}
+
+func (s *State) markEndpointChanged(r *relay) {
 	s.markRelayChanged(r)
 	for _, assigned := range r.assignments {
 		s.markRouteChanged(lookUp(s.streams, assigned.streamID))
 	}
-	return nil
+}
+
+// withdrawHolding credits the owner with an amount that the caller takes from source.
+func (s *State) withdrawHolding(r *relay, amount uint64, source *apiv1.Holding) {
+	s.creditAccount(r.Record.OwnerKey, amount)
+	s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_WITHDRAWAL, amount, source, newBalanceHolding(r.Record.OwnerKey))
 }
 
 func (s *State) withdrawStake(signer identity.PublicKey, request *apiv1.WithdrawStake) error {
@@ -140,8 +188,10 @@ func (s *State) withdrawStake(signer identity.PublicKey, request *apiv1.Withdraw
 	case record.LockedDeposits != 0:
 		return transaction.Reject(transaction.WrongState, "relay %d has %d locked in flag deposits", record.Id, record.LockedDeposits)
 	}
-	s.creditAccount(r.Record.OwnerKey, r.Record.Stake+r.Record.Bond+r.Record.HeldPay)
-	r.FormerPositions = nil
+	s.withdrawHolding(r, r.Record.Stake, newStakeHolding(r))
+	s.withdrawHolding(r, r.Record.Bond, newBondHolding(r))
+	s.withdrawHolding(r, r.Record.HeldPay, newHeldPayHolding(r))
+	r.FormerPositions, r.Record.UnbondingStake, r.Record.UnbondingStakeEpoch = nil, 0, 0
 	s.mutateRelay(r, func() { r.Record.Status, r.Record.Stake, r.Record.Bond, r.Record.HeldPay = statusWithdrawn, 0, 0, 0 })
 	return nil
 }

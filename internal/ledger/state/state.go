@@ -25,17 +25,19 @@ type State struct {
 	genesis    *apiv1.Genesis
 	parameters *apiv1.Parameters
 	networkID  protocol.NetworkID
+	supply     uint64
 
 	// A snapshot stores these fields. Element i of a slice has ID i+1.
 	header   *statepb.StateHeader
 	balances map[identity.PublicKey]uint64
-	// usedAllowances holds the fee units that each key has taken from its allowance in the current period.
-	usedAllowances map[identity.PublicKey]uint64
-	sponsors       []*sponsor
-	relays         []*relay
-	streams        []*stream
-	requests       requestWindow
-	court          *court.Court
+	// usedFreeUnits holds the free fee units that each key has used in the current period.
+	usedFreeUnits map[identity.PublicKey]uint64
+	sponsors      []*sponsor
+	relays        []*relay
+	streams       []*stream
+	publishers    map[identity.PublicKey]*statepb.PublisherRecord
+	requests      requestWindow
+	court         *court.Court
 
 	// These fields derive from the stored ones; ReadSnapshot rebuilds them.
 	rules              *ruleSet
@@ -43,8 +45,11 @@ type State struct {
 	relaysByNodeKey    map[identity.PublicKey]*relay
 	relaysByOwner      map[identity.PublicKey][]protocol.RelayID
 	streamsByPublisher map[identity.PublicKey][]protocol.StreamID
-	pool               []*relay  // Assignable relays by descending stake, then ascending ID.
-	presentRelays      list.List // Of *relay, by ascending heard_round.
+	liveStreamCounts   map[identity.PublicKey]int // By publisher key.
+	stakedRelayCounts  map[identity.PublicKey]int // Relays that have not withdrawn, by owner key.
+	liveStreams        []*stream                  // By ascending ID. A refunded stream stays until the epoch ends.
+	pool               []*relay                   // Assignable relays by descending stake, then ascending ID.
+	presentRelays      list.List                  // Of *relay, by ascending heard_round.
 	absentRelays       idSet[protocol.RelayID]
 	leavingRelays      idSet[protocol.RelayID]
 	vacantStreams      idSet[protocol.StreamID] // Streams that wait for the next draw.
@@ -62,6 +67,8 @@ type totals struct {
 	absentRelayCount   uint32
 	memberStake        uint64
 	absentStake        uint64
+	stakedRelayCount   int
+	liveStreamCount    int
 	openStreamCount    uint32
 	positionCount      uint64
 	deliveriesPerEpoch uint64
@@ -99,12 +106,20 @@ func newEmptyState(initial *apiv1.Genesis) (*State, error) {
 		return nil, err
 	}
 	initial = initial.CloneVT()
+	var supply uint64
+	for _, account := range initial.Accounts {
+		supply += account.Balance
+	}
 	return &State{
 		genesis:            initial,
 		parameters:         initial.Parameters,
 		networkID:          genesis.GetNetworkID(initial),
 		balances:           make(map[identity.PublicKey]uint64),
-		usedAllowances:     make(map[identity.PublicKey]uint64),
+		usedFreeUnits:      make(map[identity.PublicKey]uint64),
+		supply:             supply,
+		publishers:         make(map[identity.PublicKey]*statepb.PublisherRecord),
+		liveStreamCounts:   make(map[identity.PublicKey]int),
+		stakedRelayCounts:  make(map[identity.PublicKey]int),
 		requests:           newRequestWindow(),
 		sponsorsByKey:      make(map[identity.PublicKey]*sponsor),
 		relaysByNodeKey:    make(map[identity.PublicKey]*relay),

@@ -34,76 +34,87 @@ func (s *State) createStreams(signer identity.PublicKey, orders []*apiv1.StreamO
 	if err != nil {
 		return nil, err
 	}
-	cost, err := s.validateOrders(owner, orders)
+	cost, addedCount, err := s.validateOrders(owner, orders)
 	if err != nil {
 		return nil, err
+	}
+	fee := s.getRegistrationFee(s.rules.streamIDPrice, len(owner.streamIDs), addedCount)
+	if balance := s.balances[signer]; fee > 0 && balance < addSaturating(uint64(cost), fee) {
+		return nil, transaction.Reject(transaction.InsufficientFunds,
+			"account %s has balance %d, needs funding of %d and a registration fee of %d", signer, balance, cost, fee)
 	}
 	if cost > 0 {
 		if err := s.debitAccount(signer, uint64(cost)); err != nil {
 			return nil, err
 		}
 	}
+	s.burnFee(apiv1.MovementKind_MOVEMENT_KIND_REGISTRATION_FEE, signer, fee)
 
 	ids := make([]uint64, len(orders))
 	for index, order := range orders {
-		funded := owner.streamsByName[order.Settings.Name]
+		funded := s.findNameHolder(owner, order.Settings.Name)
 		if funded == nil {
 			funded = s.openStream(owner, order.Settings)
 		}
-		funded.addFunding(funded.getMissingFunding(order))
+		s.addFunding(funded, funded.getMissingFunding(order))
 		ids[index] = uint64(funded.Record.Id)
 	}
 	return ids, nil
 }
 
-// validateOrders returns the funding that orders add.
-func (s *State) validateOrders(owner *sponsor, orders []*apiv1.StreamOrder) (cost protocol.Amount, err error) {
-	if err := checkBatchSize("streams", len(orders)); err != nil {
-		return 0, err
-	}
-	streamCount, names := len(s.streams), make(map[string]bool, len(orders))
-	for index, order := range orders {
-		if err := ValidateStreamSettings(order.GetSettings()); err != nil {
-			return 0, fmt.Errorf("streams[%d]: %w", index, err)
-		}
-		name, funding := order.Settings.Name, order.TotalFunding
-		if names[name] {
-			return 0, fmt.Errorf("streams[%d]: name %q is listed twice", index, name)
-		}
-		names[name] = true
-		if err := s.checkPublisherKey(owner, identity.PublicKey(order.Settings.PublisherKey)); err != nil {
-			return 0, err
-		}
-		if existing := owner.streamsByName[name]; existing == nil {
-			streamCount++
-		} else if err := CheckRepeatedOrder(existing.Record, order); err != nil {
-			return 0, err
-		} else {
-			funding = existing.getMissingFunding(order)
-		}
-		if cost, err = cost.Add(protocol.Amount(funding)); err != nil {
-			return 0, transaction.Reject(transaction.InsufficientFunds, "sum of total_funding: %v", err)
-		}
-	}
-	if streamCount > MaxStreamCount {
-		return 0, transaction.Reject(transaction.LimitExceeded, "network would have %d streams, limit is %d", streamCount, MaxStreamCount)
-	}
-	return cost, nil
-}
-
-// checkPublisherKey keeps a key to one sponsor. A publisher selects streams by its key and their names, so another
-// sponsor could otherwise make it publish to that sponsor's stream.
-func (s *State) checkPublisherKey(owner *sponsor, key identity.PublicKey) error {
-	if streamIDs := s.streamsByPublisher[key]; len(streamIDs) > 0 {
-		if sponsorID := lookUp(s.streams, streamIDs[0]).Record.SponsorId; sponsorID != owner.Id {
-			return transaction.Reject(transaction.Conflict, "publisher_key %s belongs to sponsor %d", key, sponsorID)
-		}
+// findNameHolder returns nil when a new stream may take the name.
+func (s *State) findNameHolder(owner *sponsor, name string) *stream {
+	if holder := owner.streamsByName[name]; holder != nil && (holder.isOpen() || !s.rules.releasesClosedStreams) {
+		return holder
 	}
 	return nil
 }
 
-// CheckRepeatedOrder returns the rejection, if any, of an order that names an existing stream.
+// validateOrders returns the funding and the number of streams that orders add.
+func (s *State) validateOrders(owner *sponsor, orders []*apiv1.StreamOrder) (cost protocol.Amount, addedCount int, err error) {
+	if err := checkBatchSize("streams", len(orders)); err != nil {
+		return 0, 0, err
+	}
+	names := make(map[string]bool, len(orders))
+	for index, order := range orders {
+		if err := ValidateStreamSettings(order.GetSettings()); err != nil {
+			return 0, 0, fmt.Errorf("streams[%d]: %w", index, err)
+		}
+		name, funding := order.Settings.Name, order.TotalFunding
+		if names[name] {
+			return 0, 0, fmt.Errorf("streams[%d]: name %q is listed twice", index, name)
+		}
+		names[name] = true
+		if err := s.checkPublisherKey(owner, identity.PublicKey(order.Settings.PublisherKey)); err != nil {
+			return 0, 0, err
+		}
+		if existing := s.findNameHolder(owner, name); existing == nil {
+			addedCount++
+		} else if err := s.rules.checkRepeatedOrder(existing.Record, order); err != nil {
+			return 0, 0, err
+		} else {
+			funding = existing.getMissingFunding(order)
+		}
+		if cost, err = cost.Add(protocol.Amount(funding)); err != nil {
+			return 0, 0, transaction.Reject(transaction.InsufficientFunds, "sum of total_funding: %v", err)
+		}
+	}
+	return cost, addedCount, s.rules.checkStreamLimit(s, owner, addedCount)
+}
+
+// CheckRepeatedOrder returns the rejection, if any, of an order that names an open stream. The order may have the
+// settings of this epoch or those of the next.
 func CheckRepeatedOrder(existing *apiv1.Stream, order *apiv1.StreamOrder) error {
+	current, ordered := existing.Settings, order.Settings
+	if current.EqualVT(ordered) || getUpdatedSettings(existing, new(apiv1.StreamUpdate)).EqualVT(ordered) {
+		return nil
+	}
+	return transaction.Reject(transaction.Conflict,
+		"stream %q exists with different settings, which only an update changes: it has %s, declared_messages_per_s %d; the order has %s, declared_messages_per_s %d",
+		current.Name, formatSettings(current), current.DeclaredMessagesPerS, formatSettings(ordered), ordered.DeclaredMessagesPerS)
+}
+
+func checkVersion1RepeatedOrder(existing *apiv1.Stream, order *apiv1.StreamOrder) error {
 	current, ordered := existing.Settings, order.Settings
 	if existing.Status != apiv1.StreamStatus_STREAM_STATUS_OPEN {
 		return transaction.Reject(transaction.WrongState, "stream %q is closed and its name cannot be reused", current.Name)

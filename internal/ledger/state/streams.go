@@ -1,9 +1,6 @@
 package state
 
 import (
-	"math"
-	"slices"
-
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
@@ -14,8 +11,6 @@ import (
 const (
 	// MaxRelayCount is the most relay positions that one stream may have.
 	MaxRelayCount = 64
-	// MaxStreamCount bounds the streams of a network, closed ones included.
-	MaxStreamCount = 1 << 20
 	// MinDeadlineMs keeps a sponsor from making ordinary network latency count as lateness.
 	MinDeadlineMs = 100
 	// MaxDeadlineMs is one hour.
@@ -28,13 +23,16 @@ func (t *stream) getID() protocol.StreamID { return protocol.StreamID(t.Record.I
 
 func (t *stream) isOpen() bool { return t.Record.Status == apiv1.StreamStatus_STREAM_STATUS_OPEN }
 
-func (t *stream) addFunding(amount uint64) {
-	t.Record.Deposit += amount
-	t.Record.TotalFunded = addSaturating(t.Record.TotalFunded, amount)
-}
+// isLive reports whether the stream is open, or closed and waiting for its refund.
+func (t *stream) isLive() bool { return t.Record.Status != apiv1.StreamStatus_STREAM_STATUS_CLOSED }
 
-// addSaturating adds to a lifetime total, which can outgrow the supply because money circulates.
-func addSaturating(total, addend uint64) uint64 { return total + min(addend, math.MaxUint64-total) }
+// addFunding takes an amount that the caller has debited from the sponsor's account.
+func (s *State) addFunding(funded *stream, amount uint64) {
+	record, owner := funded.Record, lookUp(s.sponsors, funded.Record.SponsorId)
+	record.Deposit += amount
+	record.TotalFunded = addSaturating(record.TotalFunded, amount)
+	s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_FUNDING, amount, newBalanceHolding(owner.Key), newDepositHolding(owner, record.Id))
+}
 
 func (s *State) openStream(owner *sponsor, settings *apiv1.StreamSettings) *stream {
 	opened := s.addStream(&statepb.StreamState{
@@ -59,8 +57,12 @@ func (s *State) addStream(stored *statepb.StreamState) *stream {
 	owner, settings := lookUp(s.sponsors, added.Record.SponsorId), added.Record.Settings
 	owner.streamIDs = append(owner.streamIDs, added.getID())
 	owner.streamsByName[settings.Name] = added
-	publisher := identity.PublicKey(settings.PublisherKey)
-	s.streamsByPublisher[publisher] = append(s.streamsByPublisher[publisher], added.getID())
+	s.indexPublisher(added)
+	if added.isLive() {
+		s.liveStreams = append(s.liveStreams, added)
+		s.totals.liveStreamCount++
+		owner.liveStreamCount++
+	}
 	if !added.isOpen() {
 		return added
 	}
@@ -73,11 +75,7 @@ func (s *State) addStream(stored *statepb.StreamState) *stream {
 			holder.addAssignment(added, position)
 		}
 	}
-	if added.Starved {
-		s.starvedStreams.add(added.getID())
-	} else if slices.Contains(added.Record.RelayIds, 0) {
-		s.vacantStreams.add(added.getID())
-	}
+	s.indexVacancies(added)
 	return added
 }
 
@@ -117,36 +115,61 @@ func (s *State) topUpStream(signer identity.PublicKey, topUp *apiv1.TopUpStream)
 	if err := s.debitAccount(signer, topUp.Amount); err != nil {
 		return err
 	}
-	funded.addFunding(topUp.Amount)
+	s.addFunding(funded, topUp.Amount)
 	return nil
 }
 
-// closeStream stops the stream at once. Its deposit stays until the settlement has paid for the time served.
 func (s *State) closeStream(signer identity.PublicKey, request *apiv1.CloseStream) error {
 	closed, err := s.authorizeOpenStream(signer, request.GetStreamId())
 	if err != nil {
 		return err
 	}
-	for position := range closed.Record.RelayIds {
-		s.vacatePosition(closed, position)
+	s.stopStream(closed)
+	return nil
+}
+
+// closeStreams returns the IDs of the streams that were still open.
+func (s *State) closeStreams(signer identity.PublicKey, streamIDs []uint32) (closedIDs []uint64, err error) {
+	owner, err := s.authorizeSponsor(signer)
+	if err != nil {
+		return nil, err
 	}
+	if err := checkBatchSize("stream_ids", len(streamIDs)); err != nil {
+		return nil, err
+	}
+	for _, streamID := range streamIDs {
+		if _, err := s.findSponsorStream(owner, streamID); err != nil {
+			return nil, err
+		}
+	}
+	for _, streamID := range streamIDs {
+		if closed := lookUp(s.streams, streamID); closed.isOpen() {
+			s.stopStream(closed)
+			closedIDs = append(closedIDs, uint64(streamID))
+		}
+	}
+	return closedIDs, nil
+}
+
+// stopStream takes effect at once. The deposit stays until the settlement has paid for the time served.
+func (s *State) stopStream(closed *stream) {
+	record := closed.Record
+	s.setPositionCount(closed, 0)
 	s.totals.openStreamCount--
-	s.totals.positionCount -= uint64(len(closed.Record.RelayIds))
-	s.addDeliveries(lookUp(s.sponsors, closed.Record.SponsorId), -closed.getDeliveries())
-	delete(s.vacantStreams, closed.getID())
-	delete(s.starvedStreams, closed.getID())
-	closed.Record.Status = apiv1.StreamStatus_STREAM_STATUS_CLOSING
-	closed.Record.RelayIds, closed.Record.SubscriberCounts, closed.PeriodStarts, closed.Starved = nil, nil, nil, false
-	closed.Reservations = nil
+	s.setTraffic(closed, record.MessagesPerEpoch, nil)
+	record.Status, record.NextPayPerEpoch, record.NextRelayCount = apiv1.StreamStatus_STREAM_STATUS_CLOSING, 0, 0
 	s.markRouteChanged(closed)
 	if s.header.Epoch == 0 {
 		s.refundDeposit(closed)
 	}
-	return nil
 }
 
 func (s *State) refundDeposit(closed *stream) {
-	record := closed.Record
-	s.creditAccount(lookUp(s.sponsors, record.SponsorId).Key, record.Deposit)
+	record, owner := closed.Record, lookUp(s.sponsors, closed.Record.SponsorId)
+	s.creditAccount(owner.Key, record.Deposit)
+	s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_REFUND, record.Deposit, newDepositHolding(owner, record.Id), newBalanceHolding(owner.Key))
 	record.Status, record.Refund, record.Deposit = apiv1.StreamStatus_STREAM_STATUS_CLOSED, record.Deposit, 0
+	s.totals.liveStreamCount--
+	s.liveStreamCounts[closed.getPublisherKey()]--
+	owner.liveStreamCount--
 }

@@ -16,6 +16,9 @@ const maxPositionDeliveries = 1<<37 - 2
 
 // reportPublishRates ignores closed streams, because a report may race with CloseStream.
 func (s *State) reportPublishRates(signer identity.PublicKey, report *apiv1.ReportPublishRates) error {
+	if s.rules.recordsReportTimes && len(report.GetStreamIds())+len(report.GetMessagesPerEpoch()) == 0 {
+		return s.recordPublisherHeartbeat(signer)
+	}
 	if err := checkBatchSize("stream_ids", len(report.GetStreamIds())); err != nil {
 		return err
 	}
@@ -34,7 +37,7 @@ func (s *State) reportPublishRates(signer identity.PublicKey, report *apiv1.Repo
 	}
 	for index, streamID := range report.StreamIds {
 		if reported := lookUp(s.streams, streamID); reported.isOpen() {
-			reported.RateReported = true
+			reported.RateReported, reported.Record.RateReportedAtMs = true, s.getReportTimeMs()
 			s.setTraffic(reported, report.MessagesPerEpoch[index], reported.Record.SubscriberCounts)
 		}
 	}
@@ -42,10 +45,14 @@ func (s *State) reportPublishRates(signer identity.PublicKey, report *apiv1.Repo
 }
 
 // reportAudiences ignores closed streams, because a report may race with CloseStream.
-func (s *State) reportAudiences(signer identity.PublicKey, audiences []*apiv1.Audience) error {
+func (s *State) reportAudiences(signer identity.PublicKey, report *apiv1.ReportAudiences) error {
 	owner, err := s.authorizeService(signer)
 	if err != nil {
 		return err
+	}
+	audiences := report.GetAudiences()
+	if s.rules.recordsReportTimes && len(audiences) == 0 {
+		return s.recordIssuerHeartbeat(owner, report.GetIssuerIndex())
 	}
 	if err := checkBatchSize("audiences", len(audiences)); err != nil {
 		return err
@@ -59,13 +66,45 @@ func (s *State) reportAudiences(signer identity.PublicKey, audiences []*apiv1.Au
 			return transaction.Reject(transaction.Malformed, "subscriber_counts of stream %d has %d elements, expected %d",
 				audience.StreamId, len(audience.SubscriberCounts), relayCount)
 		}
+		if audience.WebsocketPercent > 100 {
+			return transaction.Reject(transaction.Malformed, "websocket_percent of stream %d is %d, expected at most 100", audience.StreamId, audience.WebsocketPercent)
+		}
 	}
 	for _, audience := range audiences {
 		if reported := lookUp(s.streams, audience.StreamId); reported.isOpen() {
+			reported.Record.AudienceReportedAtMs = s.getReportTimeMs()
+			reported.Record.UnweightedSubscriberCount, reported.Record.WebsocketPercent = audience.UnweightedCount, audience.WebsocketPercent
 			s.setTraffic(reported, reported.Record.MessagesPerEpoch, slices.Clone(audience.SubscriberCounts))
 		}
 	}
 	return nil
+}
+
+func (s *State) recordIssuerHeartbeat(owner *sponsor, issuerIndex uint32) error {
+	issuerCount := len(owner.Services.IssuerAddresses)
+	if issuerIndex >= uint32(issuerCount) {
+		return transaction.Reject(transaction.Malformed, "issuer_index is %d, sponsor %d has %d issuers", issuerIndex, owner.Id, issuerCount)
+	}
+	owner.IssuerHeartbeatsMs = resizeList(owner.IssuerHeartbeatsMs, issuerCount)
+	owner.IssuerHeartbeatsMs[issuerIndex] = s.header.TimeMs
+	return nil
+}
+
+// addHeartbeats completes the report times in a copy of a stream's record. A heartbeat itself touches no stream, so
+// that it takes constant time.
+func (s *State) addHeartbeats(record *apiv1.Stream) *apiv1.Stream {
+	record.RateReportedAtMs = max(record.RateReportedAtMs, s.publishers[identity.PublicKey(record.Settings.PublisherKey)].GetHeartbeatMs())
+	if heartbeats := lookUp(s.sponsors, record.SponsorId).IssuerHeartbeatsMs; len(heartbeats) > 0 {
+		record.AudienceReportedAtMs = max(record.AudienceReportedAtMs, heartbeats[int(record.Id)%len(heartbeats)])
+	}
+	return record
+}
+
+func (s *State) getReportTimeMs() int64 {
+	if !s.rules.recordsReportTimes {
+		return 0
+	}
+	return s.header.TimeMs
 }
 
 func (s *State) setTraffic(reported *stream, messagesPerEpoch uint64, subscriberCounts []uint32) {

@@ -77,16 +77,6 @@ func (s *State) chargeAndApply(checked transaction.Checked) (result *apiv1.Trans
 	return nil, nil
 }
 
-// GetRecordedResult returns what ApplyChecked would for a request ID that the ledger remembers. It returns nil
-// when body must go through the log: it is new, or it expires later than every earlier copy.
-func (s *State) GetRecordedResult(signer identity.PublicKey, body *apiv1.TransactionBody) *apiv1.TransactionResult {
-	first, exists := s.requests.find(getRequestKey(signer, body.GetRequestId()))
-	if !exists || len(body.RequestId) != transaction.RequestIDSize || getExpirySecond(body.ExpiresAtMs) > first.expirySecond {
-		return nil
-	}
-	return first.getRepeatResult(body, hashAction(body))
-}
-
 // GetRepeatResult returns what ApplyChecked would for a request ID that the ledger remembers. It returns nil when
 // checked must go through the log: it is new, or it expires later than every earlier copy and can pay for that.
 func (s *State) GetRepeatResult(checked transaction.Checked) *apiv1.TransactionResult {
@@ -135,6 +125,8 @@ func (s *State) applyAction(signer identity.PublicKey, body *apiv1.TransactionBo
 	case *apiv1.TransactionBody_ActivateRules:
 		s.scheduleRules(action.ActivateRules)
 		return nil, nil
+	case *apiv1.TransactionBody_ReplaceAdminKey:
+		return nil, s.replaceAdminKey(signer, action.ReplaceAdminKey)
 	case *apiv1.TransactionBody_SetSponsorServices:
 		return nil, s.setSponsorServices(signer, action.SetSponsorServices)
 	case *apiv1.TransactionBody_CreateStreams:
@@ -143,14 +135,24 @@ func (s *State) applyAction(signer identity.PublicKey, body *apiv1.TransactionBo
 		return nil, s.topUpStream(signer, action.TopUpStream)
 	case *apiv1.TransactionBody_CloseStream:
 		return nil, s.closeStream(signer, action.CloseStream)
+	case *apiv1.TransactionBody_CloseStreams:
+		return s.closeStreams(signer, action.CloseStreams.GetStreamIds())
+	case *apiv1.TransactionBody_UpdateStreams:
+		return nil, s.updateStreams(signer, action.UpdateStreams.GetUpdates())
+	case *apiv1.TransactionBody_ReportService:
+		return nil, s.reportService(signer, action.ReportService.GetRecords())
 	case *apiv1.TransactionBody_ReportPublishRates:
 		return nil, s.reportPublishRates(signer, action.ReportPublishRates)
 	case *apiv1.TransactionBody_ReportAudiences:
-		return nil, s.reportAudiences(signer, action.ReportAudiences.GetAudiences())
+		return nil, s.reportAudiences(signer, action.ReportAudiences)
 	case *apiv1.TransactionBody_JoinRelay:
 		return s.joinRelay(signer, action.JoinRelay)
 	case *apiv1.TransactionBody_AddStake:
 		return nil, s.addStake(signer, action.AddStake)
+	case *apiv1.TransactionBody_ReduceStake:
+		return nil, s.reduceStake(signer, action.ReduceStake)
+	case *apiv1.TransactionBody_ReplaceNodeKey:
+		return nil, s.replaceNodeKey(signer, action.ReplaceNodeKey)
 	case *apiv1.TransactionBody_UpdateRelay:
 		return nil, s.updateRelay(signer, action.UpdateRelay)
 	case *apiv1.TransactionBody_SetMaintenance:

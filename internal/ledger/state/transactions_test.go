@@ -87,7 +87,7 @@ func TestRequestIsAppliedAtMostOnce(t *testing.T) {
 	require.Zero(t, repeat.Result.RejectionCode, "the retry must succeed although the balance is spent")
 	require.Equal(t, hash, network.GetHash())
 
-	require.NotNil(t, network.GetRecordedResult(admin.Public(), body))
+	require.NotNil(t, network.GetRepeatResult(transaction.NewChecked(admin.Public(), body)))
 	conflicting := body.CloneVT()
 	conflicting.GetTransfer().Amount = 1
 	require.Equal(t, transaction.Conflict, apply(conflicting).Result.RejectionCode)
@@ -96,13 +96,13 @@ func TestRequestIsAppliedAtMostOnce(t *testing.T) {
 	network.MustSubmit(owner, &apiv1.Transfer{RecipientKey: admin.Public().Bytes(), Amount: 1})
 	resigned := body.CloneVT()
 	resigned.ExpiresAtMs += 60_000
-	require.Nil(t, network.GetRecordedResult(admin.Public(), resigned))
+	require.Nil(t, network.GetRepeatResult(transaction.NewChecked(admin.Public(), resigned)))
 	require.Zero(t, apply(resigned).Result.RejectionCode)
 	network.AdvanceTime(transaction.DefaultLifetime + 30*time.Second)
 	require.True(t, apply(resigned).Unchanged, "the later expiry must keep the request in the window")
 
 	network.AdvanceTime(time.Minute)
-	require.Nil(t, network.GetRecordedResult(admin.Public(), body))
+	require.Nil(t, network.GetRepeatResult(transaction.NewChecked(admin.Public(), body)))
 	require.Equal(t, transaction.Expired, apply(resigned).Result.RejectionCode)
 	require.EqualValues(t, statetest.InitialBalance, network.GetBalance(unknownSigner.Public()))
 }

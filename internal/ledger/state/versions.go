@@ -16,7 +16,31 @@ type ruleSet struct {
 	version uint32
 	// parseTransaction returns the transaction as the version sees it. An error is a refusal that nothing records.
 	parseTransaction func(transaction.Checked) (transaction.Checked, error)
+	// prepareAssignment runs at the end of each seal, and completeAssignment in each reveal.
+	prepareAssignment  func(*State)
+	completeAssignment func(*State, drawSource)
+	checkStreamLimit   func(s *State, owner *sponsor, addedCount int) error
+	checkRepeatedOrder func(*apiv1.Stream, *apiv1.StreamOrder) error
 
+	relayIDPrice, streamIDPrice idPrice
+	maxStakedRelayCount         int
+	maxEventBytes               int
+
+	// excludesUnobservedTime pays for an outage of the ledger only on evidence of service.
+	excludesUnobservedTime bool
+	// carriesRounding takes each relay's and stream's rounding error into the next settlement.
+	carriesRounding bool
+	// reclaimsDuringNotice returns reserved positions to a leaving relay too.
+	reclaimsDuringNotice bool
+	// releasesClosedStreams frees a closed stream's name, and ends the free fee units that it gave.
+	releasesClosedStreams bool
+	// checksRecipients rejects a transfer to an unknown key unless the sender has checked it.
+	checksRecipients bool
+	// allowsCorrections lets the admin change a launch time, or an admission, that has had no effect yet.
+	allowsCorrections  bool
+	foldsSponsorNames  bool
+	keepsPreviousKeys  bool
+	recordsReportTimes bool
 	// omitsRejectionReasons keeps only a rejection's code in the history and in snapshots.
 	omitsRejectionReasons bool
 	// recordsMovements adds a money_moved event to each entry that moves money.
@@ -28,16 +52,41 @@ func getRuleSet(version uint32) *ruleSet {
 	switch version {
 	case 1:
 		return &ruleSet{
-			version:          1,
-			parseTransaction: parseVersion1Transaction,
+			version:             1,
+			parseTransaction:    parseVersion1Transaction,
+			prepareAssignment:   func(*State) {},
+			completeAssignment:  (*State).assignByLoad,
+			checkStreamLimit:    (*State).checkLifetimeStreamLimit,
+			checkRepeatedOrder:  checkVersion1RepeatedOrder,
+			relayIDPrice:        freeIDs,
+			streamIDPrice:       freeIDs,
+			maxStakedRelayCount: MaxRelayIDs,
+			maxEventBytes:       maxVersion1EventBytes,
 		}
 	case 2:
 		return &ruleSet{
-			version:          2,
-			parseTransaction: transaction.ParseStrictly,
+			version:             2,
+			parseTransaction:    transaction.ParseStrictly,
+			prepareAssignment:   (*State).prepareDraw,
+			completeAssignment:  (*State).completeDraw,
+			checkStreamLimit:    (*State).checkLiveStreamLimit,
+			checkRepeatedOrder:  CheckRepeatedOrder,
+			relayIDPrice:        relayIDPrice,
+			streamIDPrice:       streamIDPrice,
+			maxStakedRelayCount: MaxStakedRelayCount,
+			maxEventBytes:       maxEventBytes,
 
-			omitsRejectionReasons: true,
-			recordsMovements:      true,
+			excludesUnobservedTime: true,
+			carriesRounding:        true,
+			reclaimsDuringNotice:   true,
+			releasesClosedStreams:  true,
+			checksRecipients:       true,
+			allowsCorrections:      true,
+			foldsSponsorNames:      true,
+			keepsPreviousKeys:      true,
+			recordsReportTimes:     true,
+			omitsRejectionReasons:  true,
+			recordsMovements:       true,
 		}
 	}
 	return nil

@@ -39,7 +39,7 @@ type StateHeader struct {
 	LastOutageAtMs  int64  `protobuf:"varint,11,opt,name=last_outage_at_ms,json=lastOutageAtMs,proto3" json:"last_outage_at_ms,omitempty"`
 	// True when a relay became assignable since the last draw, so that starved streams are worth another try.
 	PoolGrew bool `protobuf:"varint,12,opt,name=pool_grew,json=poolGrew,proto3" json:"pool_grew,omitempty"`
-	// Positions that rebalancing moved in this epoch.
+	// Under rules 1, the positions that rebalancing moved in this epoch.
 	MoveCount uint32 `protobuf:"varint,13,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
 	// 0 for rules 1.
 	RulesVersion     uint32 `protobuf:"varint,14,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
@@ -48,8 +48,10 @@ type StateHeader struct {
 	AdminKey          []byte              `protobuf:"bytes,16,opt,name=admin_key,json=adminKey,proto3" json:"admin_key,omitempty"`
 	UnobservedPeriods []*UnobservedPeriod `protobuf:"bytes,17,rep,name=unobserved_periods,json=unobservedPeriods,proto3" json:"unobserved_periods,omitempty"`
 	PendingDraw       *PendingDraw        `protobuf:"bytes,18,opt,name=pending_draw,json=pendingDraw,proto3" json:"pending_draw,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The first round whose draw also replaces absent relays and rebalances.
+	NextReviewRound uint64 `protobuf:"varint,19,opt,name=next_review_round,json=nextReviewRound,proto3" json:"next_review_round,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StateHeader) Reset() {
@@ -208,6 +210,13 @@ func (x *StateHeader) GetPendingDraw() *PendingDraw {
 	return nil
 }
 
+func (x *StateHeader) GetNextReviewRound() uint64 {
+	if x != nil {
+		return x.NextReviewRound
+	}
+	return 0
+}
+
 // UnobservedPeriod is an outage of the ledger. Evidence of service in it is accepted up to last_round.
 type UnobservedPeriod struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -270,7 +279,9 @@ type PendingDraw struct {
 	// The streams with a position to fill, or every open stream when move_limit is not 0.
 	Streams []*DrawStream `protobuf:"bytes,3,rep,name=streams,proto3" json:"streams,omitempty"`
 	// The positions that rebalancing may move.
-	MoveLimit     uint64 `protobuf:"varint,4,opt,name=move_limit,json=moveLimit,proto3" json:"move_limit,omitempty"`
+	MoveLimit uint64 `protobuf:"varint,4,opt,name=move_limit,json=moveLimit,proto3" json:"move_limit,omitempty"`
+	// The positions of all open streams.
+	PositionCount uint64 `protobuf:"varint,5,opt,name=position_count,json=positionCount,proto3" json:"position_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,6 +344,13 @@ func (x *PendingDraw) GetMoveLimit() uint64 {
 	return 0
 }
 
+func (x *PendingDraw) GetPositionCount() uint64 {
+	if x != nil {
+		return x.PositionCount
+	}
+	return 0
+}
+
 type DrawCandidate struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	RelayId    uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
@@ -343,6 +361,7 @@ type DrawCandidate struct {
 	Pay                       uint64 `protobuf:"varint,5,opt,name=pay,proto3" json:"pay,omitempty"`
 	ReservedSubscriptionCount uint64 `protobuf:"varint,6,opt,name=reserved_subscription_count,json=reservedSubscriptionCount,proto3" json:"reserved_subscription_count,omitempty"`
 	PositionCount             uint64 `protobuf:"varint,7,opt,name=position_count,json=positionCount,proto3" json:"position_count,omitempty"`
+	SubscriptionCount         uint64 `protobuf:"varint,8,opt,name=subscription_count,json=subscriptionCount,proto3" json:"subscription_count,omitempty"`
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
 }
@@ -422,6 +441,13 @@ func (x *DrawCandidate) GetReservedSubscriptionCount() uint64 {
 func (x *DrawCandidate) GetPositionCount() uint64 {
 	if x != nil {
 		return x.PositionCount
+	}
+	return 0
+}
+
+func (x *DrawCandidate) GetSubscriptionCount() uint64 {
+	if x != nil {
+		return x.SubscriptionCount
 	}
 	return 0
 }
@@ -548,8 +574,10 @@ type RelayState struct {
 	// True when the relay was ejected and slashed.
 	Slashed bool `protobuf:"varint,14,opt,name=slashed,proto3" json:"slashed,omitempty"`
 	// What rounding has cost the relay so far, in units of 2^-20.
-	RoundingLoss  int64               `protobuf:"zigzag64,16,opt,name=rounding_loss,json=roundingLoss,proto3" json:"rounding_loss,omitempty"`
-	Court         *v1.RelayCourtState `protobuf:"bytes,17,opt,name=court,proto3" json:"court,omitempty"`
+	RoundingLoss int64               `protobuf:"zigzag64,16,opt,name=rounding_loss,json=roundingLoss,proto3" json:"rounding_loss,omitempty"`
+	Court        *v1.RelayCourtState `protobuf:"bytes,17,opt,name=court,proto3" json:"court,omitempty"`
+	// True while an interruption of the ledger leaves open whether the relay runs. Its pay clock waits for a keepalive.
+	AwaitsContact bool `protobuf:"varint,18,opt,name=awaits_contact,json=awaitsContact,proto3" json:"awaits_contact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -703,6 +731,13 @@ func (x *RelayState) GetCourt() *v1.RelayCourtState {
 	return nil
 }
 
+func (x *RelayState) GetAwaitsContact() bool {
+	if x != nil {
+		return x.AwaitsContact
+	}
+	return false
+}
+
 type Outage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StartRound    uint64                 `protobuf:"varint,1,opt,name=start_round,json=startRound,proto3" json:"start_round,omitempty"`
@@ -818,7 +853,7 @@ func (x *StreamPosition) GetPosition() uint32 {
 type StreamState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record *v1.Stream             `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
-	// Smoothed deliveries per epoch of one position, plus one. Assignment balances the sum for each relay.
+	// Smoothed deliveries per epoch of one position, plus one. Rules 1 balance the sum for each relay.
 	Weight uint64 `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
 	// For each position, its relay's paid_ms when that relay's service period in this epoch began.
 	PeriodStarts []int64        `protobuf:"varint,3,rep,packed,name=period_starts,json=periodStarts,proto3" json:"period_starts,omitempty"`
@@ -1114,7 +1149,69 @@ func (x *RequestRecord) GetResult() *v1.TransactionResult {
 	return nil
 }
 
-// UsedAllowance is the part of a key's allowance of free transactions that it has used in the current period.
+// PublisherRecord exists for a publisher key that has sent a heartbeat or was replaced. It stays its sponsor's.
+type PublisherRecord struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Key       []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	SponsorId uint32                 `protobuf:"varint,2,opt,name=sponsor_id,json=sponsorId,proto3" json:"sponsor_id,omitempty"`
+	// Time of the last empty ReportPublishRates.
+	HeartbeatMs   int64 `protobuf:"varint,3,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PublisherRecord) Reset() {
+	*x = PublisherRecord{}
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublisherRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublisherRecord) ProtoMessage() {}
+
+func (x *PublisherRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublisherRecord.ProtoReflect.Descriptor instead.
+func (*PublisherRecord) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PublisherRecord) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *PublisherRecord) GetSponsorId() uint32 {
+	if x != nil {
+		return x.SponsorId
+	}
+	return 0
+}
+
+func (x *PublisherRecord) GetHeartbeatMs() int64 {
+	if x != nil {
+		return x.HeartbeatMs
+	}
+	return 0
+}
+
+// UsedAllowance counts the free fee units that a key has used in the current period.
 type UsedAllowance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1125,7 +1222,7 @@ type UsedAllowance struct {
 
 func (x *UsedAllowance) Reset() {
 	*x = UsedAllowance{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1234,7 @@ func (x *UsedAllowance) String() string {
 func (*UsedAllowance) ProtoMessage() {}
 
 func (x *UsedAllowance) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1247,7 @@ func (x *UsedAllowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedAllowance.ProtoReflect.Descriptor instead.
 func (*UsedAllowance) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UsedAllowance) GetKey() []byte {
@@ -1176,6 +1273,7 @@ type SnapshotRecord struct {
 	//	*SnapshotRecord_Header
 	//	*SnapshotRecord_Account
 	//	*SnapshotRecord_UsedAllowance
+	//	*SnapshotRecord_Publisher
 	//	*SnapshotRecord_Sponsor
 	//	*SnapshotRecord_Relay
 	//	*SnapshotRecord_Stream
@@ -1188,7 +1286,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1298,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1311,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotRecord) GetKind() isSnapshotRecord_Kind {
@@ -1254,6 +1352,15 @@ func (x *SnapshotRecord) GetUsedAllowance() *UsedAllowance {
 	if x != nil {
 		if x, ok := x.Kind.(*SnapshotRecord_UsedAllowance); ok {
 			return x.UsedAllowance
+		}
+	}
+	return nil
+}
+
+func (x *SnapshotRecord) GetPublisher() *PublisherRecord {
+	if x != nil {
+		if x, ok := x.Kind.(*SnapshotRecord_Publisher); ok {
+			return x.Publisher
 		}
 	}
 	return nil
@@ -1324,6 +1431,10 @@ type SnapshotRecord_UsedAllowance struct {
 	UsedAllowance *UsedAllowance `protobuf:"bytes,9,opt,name=used_allowance,json=usedAllowance,proto3,oneof"`
 }
 
+type SnapshotRecord_Publisher struct {
+	Publisher *PublisherRecord `protobuf:"bytes,10,opt,name=publisher,proto3,oneof"`
+}
+
 type SnapshotRecord_Sponsor struct {
 	Sponsor *v1.Sponsor `protobuf:"bytes,4,opt,name=sponsor,proto3,oneof"`
 }
@@ -1353,6 +1464,8 @@ func (*SnapshotRecord_Account) isSnapshotRecord_Kind() {}
 
 func (*SnapshotRecord_UsedAllowance) isSnapshotRecord_Kind() {}
 
+func (*SnapshotRecord_Publisher) isSnapshotRecord_Kind() {}
+
 func (*SnapshotRecord_Sponsor) isSnapshotRecord_Kind() {}
 
 func (*SnapshotRecord_Relay) isSnapshotRecord_Kind() {}
@@ -1373,7 +1486,7 @@ type SnapshotPreamble struct {
 
 func (x *SnapshotPreamble) Reset() {
 	*x = SnapshotPreamble{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1498,7 @@ func (x *SnapshotPreamble) String() string {
 func (*SnapshotPreamble) ProtoMessage() {}
 
 func (x *SnapshotPreamble) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1511,7 @@ func (x *SnapshotPreamble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPreamble.ProtoReflect.Descriptor instead.
 func (*SnapshotPreamble) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotPreamble) GetFormatVersion() uint32 {
@@ -1419,7 +1532,7 @@ var File_streamjury_v1_state_snapshot_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xee\x05\n" +
+	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\x9a\x06\n" +
 	"\vStateHeader\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12$\n" +
 	"\x0elaunch_time_ms\x18\x02 \x01(\x03R\flaunchTimeMs\x12\x14\n" +
@@ -1442,11 +1555,12 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x12next_rules_version\x18\x0f \x01(\rR\x10nextRulesVersion\x12\x1b\n" +
 	"\tadmin_key\x18\x10 \x01(\fR\badminKey\x12N\n" +
 	"\x12unobserved_periods\x18\x11 \x03(\v2\x1f.streamjury.v1.UnobservedPeriodR\x11unobservedPeriods\x12=\n" +
-	"\fpending_draw\x18\x12 \x01(\v2\x1a.streamjury.v1.PendingDrawR\vpendingDraw\"`\n" +
+	"\fpending_draw\x18\x12 \x01(\v2\x1a.streamjury.v1.PendingDrawR\vpendingDraw\x12*\n" +
+	"\x11next_review_round\x18\x13 \x01(\x04R\x0fnextReviewRound\"`\n" +
 	"\x10UnobservedPeriod\x12-\n" +
 	"\x06period\x18\x01 \x01(\v2\x15.streamjury.v1.PeriodR\x06period\x12\x1d\n" +
 	"\n" +
-	"last_round\x18\x02 \x01(\x04R\tlastRound\"\xb5\x01\n" +
+	"last_round\x18\x02 \x01(\x04R\tlastRound\"\xdc\x01\n" +
 	"\vPendingDraw\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12<\n" +
 	"\n" +
@@ -1454,7 +1568,8 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"candidates\x123\n" +
 	"\astreams\x18\x03 \x03(\v2\x19.streamjury.v1.DrawStreamR\astreams\x12\x1d\n" +
 	"\n" +
-	"move_limit\x18\x04 \x01(\x04R\tmoveLimit\"\xf6\x01\n" +
+	"move_limit\x18\x04 \x01(\x04R\tmoveLimit\x12%\n" +
+	"\x0eposition_count\x18\x05 \x01(\x04R\rpositionCount\"\xa5\x02\n" +
 	"\rDrawCandidate\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x14\n" +
 	"\x05stake\x18\x02 \x01(\x04R\x05stake\x12\x1a\n" +
@@ -1463,7 +1578,8 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"underAudit\x12\x10\n" +
 	"\x03pay\x18\x05 \x01(\x04R\x03pay\x12>\n" +
 	"\x1breserved_subscription_count\x18\x06 \x01(\x04R\x19reservedSubscriptionCount\x12%\n" +
-	"\x0eposition_count\x18\a \x01(\x04R\rpositionCount\"\x96\x02\n" +
+	"\x0eposition_count\x18\a \x01(\x04R\rpositionCount\x12-\n" +
+	"\x12subscription_count\x18\b \x01(\x04R\x11subscriptionCount\"\x96\x02\n" +
 	"\n" +
 	"DrawStream\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12&\n" +
@@ -1472,7 +1588,7 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x0eopen_positions\x18\x04 \x01(\x04R\ropenPositions\x12\x10\n" +
 	"\x03pay\x18\x05 \x01(\x04R\x03pay\x12-\n" +
 	"\x12subscription_count\x18\x06 \x01(\x04R\x11subscriptionCount\x12>\n" +
-	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\x9a\x05\n" +
+	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\xc1\x05\n" +
 	"\n" +
 	"RelayState\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.streamjury.v1.RelayR\x06record\x12\x1d\n" +
@@ -1495,7 +1611,8 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\fcourt_income\x18\r \x01(\x04R\vcourtIncome\x12\x18\n" +
 	"\aslashed\x18\x0e \x01(\bR\aslashed\x12#\n" +
 	"\rrounding_loss\x18\x10 \x01(\x12R\froundingLoss\x124\n" +
-	"\x05court\x18\x11 \x01(\v2\x1e.streamjury.v1.RelayCourtStateR\x05court\"j\n" +
+	"\x05court\x18\x11 \x01(\v2\x1e.streamjury.v1.RelayCourtStateR\x05court\x12%\n" +
+	"\x0eawaits_contact\x18\x12 \x01(\bR\rawaitsContact\"j\n" +
 	"\x06Outage\x12\x1f\n" +
 	"\vstart_round\x18\x01 \x01(\x04R\n" +
 	"startRound\x12\x1b\n" +
@@ -1527,16 +1644,23 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\vaction_hash\x18\x02 \x01(\x06R\n" +
 	"actionHash\x12#\n" +
 	"\rexpiry_second\x18\x03 \x01(\x03R\fexpirySecond\x128\n" +
-	"\x06result\x18\x04 \x01(\v2 .streamjury.v1.TransactionResultR\x06result\"@\n" +
+	"\x06result\x18\x04 \x01(\v2 .streamjury.v1.TransactionResultR\x06result\"e\n" +
+	"\x0fPublisherRecord\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
+	"\n" +
+	"sponsor_id\x18\x02 \x01(\rR\tsponsorId\x12!\n" +
+	"\fheartbeat_ms\x18\x03 \x01(\x03R\vheartbeatMs\"@\n" +
 	"\rUsedAllowance\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
-	"unit_count\x18\x02 \x01(\x04R\tunitCount\"\x95\x04\n" +
+	"unit_count\x18\x02 \x01(\x04R\tunitCount\"\xd5\x04\n" +
 	"\x0eSnapshotRecord\x12=\n" +
 	"\bpreamble\x18\x01 \x01(\v2\x1f.streamjury.v1.SnapshotPreambleH\x00R\bpreamble\x124\n" +
 	"\x06header\x18\x02 \x01(\v2\x1a.streamjury.v1.StateHeaderH\x00R\x06header\x122\n" +
 	"\aaccount\x18\x03 \x01(\v2\x16.streamjury.v1.AccountH\x00R\aaccount\x12E\n" +
-	"\x0eused_allowance\x18\t \x01(\v2\x1c.streamjury.v1.UsedAllowanceH\x00R\rusedAllowance\x122\n" +
+	"\x0eused_allowance\x18\t \x01(\v2\x1c.streamjury.v1.UsedAllowanceH\x00R\rusedAllowance\x12>\n" +
+	"\tpublisher\x18\n" +
+	" \x01(\v2\x1e.streamjury.v1.PublisherRecordH\x00R\tpublisher\x122\n" +
 	"\asponsor\x18\x04 \x01(\v2\x16.streamjury.v1.SponsorH\x00R\asponsor\x121\n" +
 	"\x05relay\x18\x05 \x01(\v2\x19.streamjury.v1.RelayStateH\x00R\x05relay\x124\n" +
 	"\x06stream\x18\x06 \x01(\v2\x1a.streamjury.v1.StreamStateH\x00R\x06stream\x128\n" +
@@ -1560,7 +1684,7 @@ func file_streamjury_v1_state_snapshot_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_state_snapshot_proto_rawDescData
 }
 
-var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_streamjury_v1_state_snapshot_proto_goTypes = []any{
 	(*StateHeader)(nil),          // 0: streamjury.v1.StateHeader
 	(*UnobservedPeriod)(nil),     // 1: streamjury.v1.UnobservedPeriod
@@ -1574,50 +1698,52 @@ var file_streamjury_v1_state_snapshot_proto_goTypes = []any{
 	(*Reservation)(nil),          // 9: streamjury.v1.Reservation
 	(*EndedPeriod)(nil),          // 10: streamjury.v1.EndedPeriod
 	(*RequestRecord)(nil),        // 11: streamjury.v1.RequestRecord
-	(*UsedAllowance)(nil),        // 12: streamjury.v1.UsedAllowance
-	(*SnapshotRecord)(nil),       // 13: streamjury.v1.SnapshotRecord
-	(*SnapshotPreamble)(nil),     // 14: streamjury.v1.SnapshotPreamble
-	(*v1.LedgerMember)(nil),      // 15: streamjury.v1.LedgerMember
-	(*v1.Membership)(nil),        // 16: streamjury.v1.Membership
-	(*v1.Period)(nil),            // 17: streamjury.v1.Period
-	(*v1.Relay)(nil),             // 18: streamjury.v1.Relay
-	(*v1.RelayCourtState)(nil),   // 19: streamjury.v1.RelayCourtState
-	(*v1.Stream)(nil),            // 20: streamjury.v1.Stream
-	(*v1.TransactionResult)(nil), // 21: streamjury.v1.TransactionResult
-	(*v1.Account)(nil),           // 22: streamjury.v1.Account
-	(*v1.Sponsor)(nil),           // 23: streamjury.v1.Sponsor
-	(*v1.CourtSnapshot)(nil),     // 24: streamjury.v1.CourtSnapshot
+	(*PublisherRecord)(nil),      // 12: streamjury.v1.PublisherRecord
+	(*UsedAllowance)(nil),        // 13: streamjury.v1.UsedAllowance
+	(*SnapshotRecord)(nil),       // 14: streamjury.v1.SnapshotRecord
+	(*SnapshotPreamble)(nil),     // 15: streamjury.v1.SnapshotPreamble
+	(*v1.LedgerMember)(nil),      // 16: streamjury.v1.LedgerMember
+	(*v1.Membership)(nil),        // 17: streamjury.v1.Membership
+	(*v1.Period)(nil),            // 18: streamjury.v1.Period
+	(*v1.Relay)(nil),             // 19: streamjury.v1.Relay
+	(*v1.RelayCourtState)(nil),   // 20: streamjury.v1.RelayCourtState
+	(*v1.Stream)(nil),            // 21: streamjury.v1.Stream
+	(*v1.TransactionResult)(nil), // 22: streamjury.v1.TransactionResult
+	(*v1.Account)(nil),           // 23: streamjury.v1.Account
+	(*v1.Sponsor)(nil),           // 24: streamjury.v1.Sponsor
+	(*v1.CourtSnapshot)(nil),     // 25: streamjury.v1.CourtSnapshot
 }
 var file_streamjury_v1_state_snapshot_proto_depIdxs = []int32{
-	15, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
-	16, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
+	16, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
+	17, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
 	1,  // 2: streamjury.v1.StateHeader.unobserved_periods:type_name -> streamjury.v1.UnobservedPeriod
 	2,  // 3: streamjury.v1.StateHeader.pending_draw:type_name -> streamjury.v1.PendingDraw
-	17, // 4: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
+	18, // 4: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
 	3,  // 5: streamjury.v1.PendingDraw.candidates:type_name -> streamjury.v1.DrawCandidate
 	4,  // 6: streamjury.v1.PendingDraw.streams:type_name -> streamjury.v1.DrawStream
-	18, // 7: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
+	19, // 7: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
 	7,  // 8: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
 	6,  // 9: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
-	19, // 10: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
-	20, // 11: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
+	20, // 10: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
+	21, // 11: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
 	10, // 12: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
 	9,  // 13: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
-	21, // 14: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
-	14, // 15: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
+	22, // 14: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
+	15, // 15: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
 	0,  // 16: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
-	22, // 17: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
-	12, // 18: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
-	23, // 19: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
-	5,  // 20: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
-	8,  // 21: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
-	11, // 22: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
-	24, // 23: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	23, // 17: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
+	13, // 18: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
+	12, // 19: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
+	24, // 20: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
+	5,  // 21: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
+	8,  // 22: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
+	11, // 23: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
+	25, // 24: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_state_snapshot_proto_init() }
@@ -1625,11 +1751,12 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 	if File_streamjury_v1_state_snapshot_proto != nil {
 		return
 	}
-	file_streamjury_v1_state_snapshot_proto_msgTypes[13].OneofWrappers = []any{
+	file_streamjury_v1_state_snapshot_proto_msgTypes[14].OneofWrappers = []any{
 		(*SnapshotRecord_Preamble)(nil),
 		(*SnapshotRecord_Header)(nil),
 		(*SnapshotRecord_Account)(nil),
 		(*SnapshotRecord_UsedAllowance)(nil),
+		(*SnapshotRecord_Publisher)(nil),
 		(*SnapshotRecord_Sponsor)(nil),
 		(*SnapshotRecord_Relay)(nil),
 		(*SnapshotRecord_Stream)(nil),
@@ -1642,7 +1769,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_state_snapshot_proto_rawDesc), len(file_streamjury_v1_state_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

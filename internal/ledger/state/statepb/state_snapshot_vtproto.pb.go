@@ -41,6 +41,7 @@ func (m *StateHeader) CloneVT() *StateHeader {
 	r.RulesVersion = m.RulesVersion
 	r.NextRulesVersion = m.NextRulesVersion
 	r.PendingDraw = m.PendingDraw.CloneVT()
+	r.NextReviewRound = m.NextReviewRound
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*v1.LedgerMember, len(rhs))
 		for k, v := range rhs {
@@ -96,6 +97,7 @@ func (m *PendingDraw) CloneVT() *PendingDraw {
 	r := new(PendingDraw)
 	r.Round = m.Round
 	r.MoveLimit = m.MoveLimit
+	r.PositionCount = m.PositionCount
 	if rhs := m.Candidates; rhs != nil {
 		tmpContainer := make([]*DrawCandidate, len(rhs))
 		for k, v := range rhs {
@@ -133,6 +135,7 @@ func (m *DrawCandidate) CloneVT() *DrawCandidate {
 	r.Pay = m.Pay
 	r.ReservedSubscriptionCount = m.ReservedSubscriptionCount
 	r.PositionCount = m.PositionCount
+	r.SubscriptionCount = m.SubscriptionCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -190,6 +193,7 @@ func (m *RelayState) CloneVT() *RelayState {
 	r.Slashed = m.Slashed
 	r.RoundingLoss = m.RoundingLoss
 	r.Court = m.Court.CloneVT()
+	r.AwaitsContact = m.AwaitsContact
 	if rhs := m.RecentPay; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -363,6 +367,29 @@ func (m *RequestRecord) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *PublisherRecord) CloneVT() *PublisherRecord {
+	if m == nil {
+		return (*PublisherRecord)(nil)
+	}
+	r := new(PublisherRecord)
+	r.SponsorId = m.SponsorId
+	r.HeartbeatMs = m.HeartbeatMs
+	if rhs := m.Key; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Key = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *PublisherRecord) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *UsedAllowance) CloneVT() *UsedAllowance {
 	if m == nil {
 		return (*UsedAllowance)(nil)
@@ -437,6 +464,15 @@ func (m *SnapshotRecord_UsedAllowance) CloneVT() isSnapshotRecord_Kind {
 	}
 	r := new(SnapshotRecord_UsedAllowance)
 	r.UsedAllowance = m.UsedAllowance.CloneVT()
+	return r
+}
+
+func (m *SnapshotRecord_Publisher) CloneVT() isSnapshotRecord_Kind {
+	if m == nil {
+		return (*SnapshotRecord_Publisher)(nil)
+	}
+	r := new(SnapshotRecord_Publisher)
+	r.Publisher = m.Publisher.CloneVT()
 	return r
 }
 
@@ -595,6 +631,9 @@ func (this *StateHeader) EqualVT(that *StateHeader) bool {
 	if !this.PendingDraw.EqualVT(that.PendingDraw) {
 		return false
 	}
+	if this.NextReviewRound != that.NextReviewRound {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -673,6 +712,9 @@ func (this *PendingDraw) EqualVT(that *PendingDraw) bool {
 	if this.MoveLimit != that.MoveLimit {
 		return false
 	}
+	if this.PositionCount != that.PositionCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -708,6 +750,9 @@ func (this *DrawCandidate) EqualVT(that *DrawCandidate) bool {
 		return false
 	}
 	if this.PositionCount != that.PositionCount {
+		return false
+	}
+	if this.SubscriptionCount != that.SubscriptionCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -852,6 +897,9 @@ func (this *RelayState) EqualVT(that *RelayState) bool {
 		return false
 	}
 	if !this.Court.EqualVT(that.Court) {
+		return false
+	}
+	if this.AwaitsContact != that.AwaitsContact {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1064,6 +1112,31 @@ func (this *RequestRecord) EqualVT(that *RequestRecord) bool {
 
 func (this *RequestRecord) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*RequestRecord)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *PublisherRecord) EqualVT(that *PublisherRecord) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if string(this.Key) != string(that.Key) {
+		return false
+	}
+	if this.SponsorId != that.SponsorId {
+		return false
+	}
+	if this.HeartbeatMs != that.HeartbeatMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *PublisherRecord) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*PublisherRecord)
 	if !ok {
 		return false
 	}
@@ -1344,6 +1417,31 @@ func (this *SnapshotRecord_UsedAllowance) EqualVT(thatIface isSnapshotRecord_Kin
 	return true
 }
 
+func (this *SnapshotRecord_Publisher) EqualVT(thatIface isSnapshotRecord_Kind) bool {
+	that, ok := thatIface.(*SnapshotRecord_Publisher)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Publisher, that.Publisher; p != q {
+		if p == nil {
+			p = &PublisherRecord{}
+		}
+		if q == nil {
+			q = &PublisherRecord{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *SnapshotPreamble) EqualVT(that *SnapshotPreamble) bool {
 	if this == that {
 		return true
@@ -1395,6 +1493,13 @@ func (m *StateHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextReviewRound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextReviewRound))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.PendingDraw != nil {
 		size, err := m.PendingDraw.MarshalToSizedBufferVT(dAtA[:i])
@@ -1604,6 +1709,11 @@ func (m *PendingDraw) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PositionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PositionCount))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.MoveLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MoveLimit))
 		i--
@@ -1670,6 +1780,11 @@ func (m *DrawCandidate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SubscriptionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubscriptionCount))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.PositionCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PositionCount))
@@ -1826,6 +1941,18 @@ func (m *RelayState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AwaitsContact {
+		i--
+		if m.AwaitsContact {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Court != nil {
 		size, err := m.Court.MarshalToSizedBufferVT(dAtA[:i])
@@ -2350,6 +2477,56 @@ func (m *RequestRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *PublisherRecord) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *PublisherRecord) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PublisherRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeartbeatMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeartbeatMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.SponsorId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SponsorId))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Key) > 0 {
+		i -= len(m.Key)
+		copy(dAtA[i:], m.Key)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Key)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *UsedAllowance) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2608,6 +2785,25 @@ func (m *SnapshotRecord_UsedAllowance) MarshalToSizedBufferVT(dAtA []byte) (int,
 	}
 	return len(dAtA) - i, nil
 }
+func (m *SnapshotRecord_Publisher) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SnapshotRecord_Publisher) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Publisher != nil {
+		size, err := m.Publisher.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
+	}
+	return len(dAtA) - i, nil
+}
 func (m *SnapshotPreamble) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2722,6 +2918,9 @@ func (m *StateHeader) SizeVT() (n int) {
 		l = m.PendingDraw.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.NextReviewRound != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextReviewRound))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2767,6 +2966,9 @@ func (m *PendingDraw) SizeVT() (n int) {
 	if m.MoveLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MoveLimit))
 	}
+	if m.PositionCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PositionCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2797,6 +2999,9 @@ func (m *DrawCandidate) SizeVT() (n int) {
 	}
 	if m.PositionCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PositionCount))
+	}
+	if m.SubscriptionCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SubscriptionCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2905,6 +3110,9 @@ func (m *RelayState) SizeVT() (n int) {
 	if m.Court != nil {
 		l = m.Court.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AwaitsContact {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3056,6 +3264,26 @@ func (m *RequestRecord) SizeVT() (n int) {
 	return n
 }
 
+func (m *PublisherRecord) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Key)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SponsorId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SponsorId))
+	}
+	if m.HeartbeatMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeartbeatMs))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *UsedAllowance) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3190,6 +3418,18 @@ func (m *SnapshotRecord_UsedAllowance) SizeVT() (n int) {
 	_ = l
 	if m.UsedAllowance != nil {
 		l = m.UsedAllowance.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *SnapshotRecord_Publisher) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Publisher != nil {
+		l = m.Publisher.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -3662,6 +3902,25 @@ func (m *StateHeader) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextReviewRound", wireType)
+			}
+			m.NextReviewRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextReviewRound |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3925,6 +4184,25 @@ func (m *PendingDraw) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PositionCount", wireType)
+			}
+			m.PositionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PositionCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4106,6 +4384,25 @@ func (m *DrawCandidate) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PositionCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubscriptionCount", wireType)
+			}
+			m.SubscriptionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SubscriptionCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4850,6 +5147,26 @@ func (m *RelayState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsContact", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsContact = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5803,6 +6120,129 @@ func (m *RequestRecord) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
+func (m *PublisherRecord) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: PublisherRecord: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: PublisherRecord: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Key", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Key = append(m.Key[:0], dAtA[iNdEx:postIndex]...)
+			if m.Key == nil {
+				m.Key = []byte{}
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SponsorId", wireType)
+			}
+			m.SponsorId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SponsorId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeartbeatMs", wireType)
+			}
+			m.HeartbeatMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeartbeatMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *UsedAllowance) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -6303,6 +6743,47 @@ func (m *SnapshotRecord) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &SnapshotRecord_UsedAllowance{UsedAllowance: v}
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Publisher", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*SnapshotRecord_Publisher); ok {
+				if err := oneof.Publisher.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PublisherRecord{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &SnapshotRecord_Publisher{Publisher: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -71,7 +71,14 @@ type Network struct {
 
 // NewNetwork returns a network in epoch 0.
 func NewNetwork(t require.TestingT, epochLength time.Duration) *Network {
-	created, err := state.New(NewGenesis(epochLength))
+	return NewNetworkWithRules(t, epochLength, genesis.FormatVersion)
+}
+
+// NewNetworkWithRules is NewNetwork for a genesis of the given version.
+func NewNetworkWithRules(t require.TestingT, epochLength time.Duration, version uint32) *Network {
+	initial := NewGenesis(epochLength)
+	initial.FormatVersion = version
+	created, err := state.New(initial)
 	require.NoError(t, err)
 	n := &Network{State: created, Silent: map[protocol.RelayID]bool{}, t: t}
 	n.MustSubmit(Admin, &apiv1.AdmitSponsor{SponsorKey: Sponsor.Public().Bytes(), Name: "sponsor"})

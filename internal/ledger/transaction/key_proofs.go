@@ -5,7 +5,10 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-const joinProofDomain identity.Domain = "join-proof"
+const (
+	joinProofDomain  identity.Domain = "join-proof"
+	adminProofDomain identity.Domain = "admin-proof"
+)
 
 // SignJoinProof returns JoinRelay.node_signature: nodeKey's consent to be bonded by owner. Without it anyone
 // could register another operator's node key first and collect that node's pay.
@@ -16,4 +19,14 @@ func SignJoinProof(nodeKey identity.PrivateKey, network protocol.NetworkID, owne
 // VerifyJoinProof reports whether proof is the result of SignJoinProof for nodeKey and owner.
 func VerifyJoinProof(nodeKey identity.PublicKey, network protocol.NetworkID, owner identity.PublicKey, proof []byte) bool {
 	return nodeKey.Verify(joinProofDomain, network, owner[:], proof)
+}
+
+// SignAdminProof returns ReplaceAdminKey.admin_signature. Without it a mistyped key would leave the network with no admin.
+func SignAdminProof(nextKey identity.PrivateKey, network protocol.NetworkID, currentKey identity.PublicKey) []byte {
+	return nextKey.Sign(adminProofDomain, network, currentKey[:])
+}
+
+// VerifyAdminProof reports whether proof is the result of SignAdminProof for nextKey and currentKey.
+func VerifyAdminProof(nextKey identity.PublicKey, network protocol.NetworkID, currentKey identity.PublicKey, proof []byte) bool {
+	return nextKey.Verify(adminProofDomain, network, currentKey[:], proof)
 }

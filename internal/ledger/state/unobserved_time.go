@@ -1,0 +1,114 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
+)
+
+// A gap between two seals that is longer than the presence grace is unobserved: the ledger was down, or was restored
+// from a backup, or its clock jumped. That time is neither paid nor counted as a relay's absence. A stream's publisher
+// knows which relays took its traffic, and its ReportService adds that time to the current epoch's pay.
+
+// getUnobservedEndMs returns 0 when there is no recent unobserved period. The result is after the ledger time while
+// seals catch up with a long outage.
+func (s *State) getUnobservedEndMs() int64 {
+	if periods := s.header.UnobservedPeriods; len(periods) > 0 {
+		return periods[len(periods)-1].GetPeriod().GetEndMs()
+	}
+	return 0
+}
+
+// recordUnobservedTime runs before the ledger time advances towards nowMs.
+func (s *State) recordUnobservedTime(nowMs int64) {
+	header := s.header
+	if s.getUnobservedEndMs() <= header.TimeMs {
+		if nowMs-header.TimeMs <= s.parameters.RoundMs+s.getGraceMs() || header.LaunchTimeMs == 0 || nowMs <= header.LaunchTimeMs {
+			return
+		}
+		period := &apiv1.Period{StartMs: max(header.TimeMs, header.LaunchTimeMs)}
+		header.UnobservedPeriods = append(header.UnobservedPeriods, &statepb.UnobservedPeriod{Period: period})
+	}
+	last := header.UnobservedPeriods[len(header.UnobservedPeriods)-1]
+	last.Period.EndMs, last.LastRound = max(last.Period.EndMs, nowMs), header.SealedRound+s.countRounds(2*s.getServiceReportDelayMs()+s.parameters.EpochMs)
+}
+
+// advanceTime moves the ledger time forward to timeMs. Pay clocks skip unobserved time, and stay stopped until the
+// relay's next keepalive shows that it outlived the outage.
+func (s *State) advanceTime(timeMs int64) {
+	if endMs := min(timeMs, s.getUnobservedEndMs()); endMs > s.header.TimeMs {
+		for _, r := range s.relays {
+			r.advanceClock(s.header.TimeMs)
+			r.ClockAtMs, r.AwaitsContact = endMs, r.isTracked()
+		}
+	}
+	s.header.TimeMs = max(s.header.TimeMs, timeMs)
+}
+
+// getServiceReportDelayMs is ample time for a publisher to reconnect and report.
+func (s *State) getServiceReportDelayMs() int64 { return s.parameters.EpochMs/4 + s.getGraceMs() }
+
+// awaitsServiceReports holds rebalancing back, because a report counts only for a position's present holder.
+func (s *State) awaitsServiceReports() bool {
+	endMs := s.getUnobservedEndMs()
+	return endMs != 0 && s.header.TimeMs < endMs+s.getServiceReportDelayMs()
+}
+
+func (s *State) expireUnobservedPeriods() {
+	s.header.UnobservedPeriods = slices.DeleteFunc(s.header.UnobservedPeriods, func(unobserved *statepb.UnobservedPeriod) bool {
+		return s.header.SealedRound > unobserved.LastRound && s.header.TimeMs-unobserved.Period.EndMs > s.parameters.EpochMs
+	})
+}
+
+// countUnobservedMs returns the unobserved time from startMs up to endMs.
+func (s *State) countUnobservedMs(startMs, endMs int64) (unobservedMs int64) {
+	for _, unobserved := range s.header.UnobservedPeriods {
+		if overlapStartMs, overlapEndMs := max(startMs, unobserved.Period.StartMs), min(endMs, unobserved.Period.EndMs); overlapStartMs < overlapEndMs {
+			unobservedMs += overlapEndMs - overlapStartMs
+		}
+	}
+	return unobservedMs
+}
+
+// reportService ignores a stream that the signer or the relay is not on, because the publisher's routes may be older
+// than the ledger's, or, after a restore, newer.
+func (s *State) reportService(signer identity.PublicKey, records []*apiv1.ServiceRecord) error {
+	if err := s.checkPublisher(signer); err != nil {
+		return err
+	}
+	if err := checkBatchSize("records", len(records)); err != nil {
+		return err
+	}
+	for _, record := range records {
+		for _, streamID := range record.StreamIds {
+			if served := lookUp(s.streams, streamID); served != nil && bytes.Equal(served.Record.Settings.PublisherKey, signer[:]) {
+				s.creditService(served, record)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *State) creditService(served *stream, record *apiv1.ServiceRecord) {
+	position := slices.Index(served.Record.RelayIds, record.RelayId)
+	if position < 0 || record.RelayId == 0 {
+		return
+	}
+	startMs, endMs := record.Period.GetStartMs(), min(record.Period.GetEndMs(), s.getUnobservedEndMs())
+	if position < len(served.CreditedUntilMs) {
+		startMs = max(startMs, served.CreditedUntilMs[position])
+	}
+	if servedMs := s.countUnobservedMs(startMs, endMs); servedMs > 0 {
+		served.setCreditedUntil(position, endMs)
+		served.addEndedPeriod(record.RelayId, servedMs)
+		served.ReportedServiceMs += servedMs
+	}
+}
+
+func (t *stream) setCreditedUntil(position int, timeMs int64) {
+	t.CreditedUntilMs = resizeList(t.CreditedUntilMs, len(t.Record.RelayIds))
+	t.CreditedUntilMs[position] = timeMs
+}
