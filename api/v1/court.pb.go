@@ -257,9 +257,9 @@ const (
 	AdmissionClass_ADMISSION_CLASS_BACKED AdmissionClass = 3
 	// Any other flag.
 	AdmissionClass_ADMISSION_CLASS_UNBACKED AdmissionClass = 4
-	// Rules 2. A sentinel saw path faults. It ranks after ADMISSION_CLASS_CONFIRMED.
+	// Rules 2. A sentinel saw path faults. It ranks after ADMISSION_CLASS_BACKED.
 	AdmissionClass_ADMISSION_CLASS_SUSPECTED AdmissionClass = 5
-	// Rules 2. The ledger opened the case, and no panel has found a fault. It ranks after ADMISSION_CLASS_BACKED.
+	// Rules 2. The ledger opened the case, and no panel has found a fault. It ranks before ADMISSION_CLASS_UNBACKED.
 	AdmissionClass_ADMISSION_CLASS_REVIEW AdmissionClass = 6
 )
 
@@ -509,7 +509,7 @@ type CourtParameters struct {
 	// Share of the deliveries of any three epochs that panels may spend on audit messages. It is 70% less for
 	// the deliveries of sponsors that run a sentinel.
 	BudgetBasisPoints uint32 `protobuf:"varint,10,opt,name=budget_basis_points,json=budgetBasisPoints,proto3" json:"budget_basis_points,omitempty"`
-	// Audit messages for each seat of a screening panel, of a jury, and of a jury that confirms sentinel evidence.
+	// Rules 1 only. Audit messages for each seat of a screening panel, of a jury, and of a jury that confirms sentinel evidence.
 	ScreeningSeatMessages    uint32 `protobuf:"varint,11,opt,name=screening_seat_messages,json=screeningSeatMessages,proto3" json:"screening_seat_messages,omitempty"`
 	JurySeatMessages         uint32 `protobuf:"varint,12,opt,name=jury_seat_messages,json=jurySeatMessages,proto3" json:"jury_seat_messages,omitempty"`
 	ConfirmationSeatMessages uint32 `protobuf:"varint,13,opt,name=confirmation_seat_messages,json=confirmationSeatMessages,proto3" json:"confirmation_seat_messages,omitempty"`
@@ -969,8 +969,12 @@ type CastVote struct {
 	Samples      *SampleSummary `protobuf:"bytes,5,opt,name=samples,proto3" json:"samples,omitempty"`
 	// Rules 2, with FINDING_UNAVAILABLE. The juror's last attempts completed no handshake with the accused.
 	IsUnreachable bool `protobuf:"varint,6,opt,name=is_unreachable,json=isUnreachable,proto3" json:"is_unreachable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Rules 2, with is_unreachable. Distinct other relays, drawn by stake and by this juror alone, with which it attempted
+	// a handshake, and those that completed none. They show an outage that is shared but invisible to the ledger.
+	ControlCount            uint32 `protobuf:"varint,7,opt,name=control_count,json=controlCount,proto3" json:"control_count,omitempty"`
+	UnreachableControlCount uint32 `protobuf:"varint,8,opt,name=unreachable_control_count,json=unreachableControlCount,proto3" json:"unreachable_control_count,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *CastVote) Reset() {
@@ -1045,6 +1049,20 @@ func (x *CastVote) GetIsUnreachable() bool {
 	return false
 }
 
+func (x *CastVote) GetControlCount() uint32 {
+	if x != nil {
+		return x.ControlCount
+	}
+	return 0
+}
+
+func (x *CastVote) GetUnreachableControlCount() uint32 {
+	if x != nil {
+		return x.UnreachableControlCount
+	}
+	return 0
+}
+
 // Panel is one draw of seats for a case.
 type Panel struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1071,9 +1089,11 @@ type Panel struct {
 	// True when the accused was absent or off its streams during PANEL_TASK_SAMPLE. The panel can convict but not acquit.
 	IsInterrupted bool `protobuf:"varint,14,opt,name=is_interrupted,json=isInterrupted,proto3" json:"is_interrupted,omitempty"`
 	// The downtime that a majority of the seats proved; set when the panel ends.
-	Downtime      *DowntimePeriod `protobuf:"bytes,15,opt,name=downtime,proto3" json:"downtime,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Downtime *DowntimePeriod `protobuf:"bytes,15,opt,name=downtime,proto3" json:"downtime,omitempty"`
+	// What the panel reserved of the PanelBudget.
+	ReservedBillionths uint64 `protobuf:"varint,16,opt,name=reserved_billionths,json=reservedBillionths,proto3" json:"reserved_billionths,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Panel) Reset() {
@@ -1209,6 +1229,13 @@ func (x *Panel) GetDowntime() *DowntimePeriod {
 		return x.Downtime
 	}
 	return nil
+}
+
+func (x *Panel) GetReservedBillionths() uint64 {
+	if x != nil {
+		return x.ReservedBillionths
+	}
+	return 0
 }
 
 // Vote is a recorded CastVote.
@@ -1369,12 +1396,10 @@ func (x *Flag) GetWeight() uint64 {
 
 // SentinelEvidence is a recorded SentinelRecord.
 type SentinelEvidence struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	SponsorId uint32                 `protobuf:"varint,1,opt,name=sponsor_id,json=sponsorId,proto3" json:"sponsor_id,omitempty"`
-	FiledAtMs int64                  `protobuf:"varint,2,opt,name=filed_at_ms,json=filedAtMs,proto3" json:"filed_at_ms,omitempty"`
-	Record    *SentinelRecord        `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
-	// Rules 2. True once a jury has ended on this record.
-	IsHeard       bool `protobuf:"varint,4,opt,name=is_heard,json=isHeard,proto3" json:"is_heard,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SponsorId     uint32                 `protobuf:"varint,1,opt,name=sponsor_id,json=sponsorId,proto3" json:"sponsor_id,omitempty"`
+	FiledAtMs     int64                  `protobuf:"varint,2,opt,name=filed_at_ms,json=filedAtMs,proto3" json:"filed_at_ms,omitempty"`
+	Record        *SentinelRecord        `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1430,13 +1455,6 @@ func (x *SentinelEvidence) GetRecord() *SentinelRecord {
 	return nil
 }
 
-func (x *SentinelEvidence) GetIsHeard() bool {
-	if x != nil {
-		return x.IsHeard
-	}
-	return false
-}
-
 // Case is one proceeding against one relay.
 type Case struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1472,13 +1490,18 @@ type Case struct {
 	// The downtime that earlier juries proved in the last three epochs, oldest first.
 	PriorDowntime []*DowntimePeriod `protobuf:"bytes,22,rep,name=prior_downtime,json=priorDowntime,proto3" json:"prior_downtime,omitempty"`
 	// Set when the ledger opened this case to continue another: after downtime, or with an accusation left unheard.
-	PreviousCaseId uint64 `protobuf:"varint,23,opt,name=previous_case_id,json=previousCaseId,proto3" json:"previous_case_id,omitempty"`
-	// The held pay that the ejection burned.
-	ForfeitedPay uint64 `protobuf:"varint,24,opt,name=forfeited_pay,json=forfeitedPay,proto3" json:"forfeited_pay,omitempty"`
+	PreviousCaseId  uint64  `protobuf:"varint,23,opt,name=previous_case_id,json=previousCaseId,proto3" json:"previous_case_id,omitempty"`
+	PreviousVerdict Verdict `protobuf:"varint,24,opt,name=previous_verdict,json=previousVerdict,proto3,enum=streamjury.v1.Verdict" json:"previous_verdict,omitempty"`
 	// The round since which the case has waited. Waiting counts rounds, so a ledger outage expires no case.
-	QueuedRound   uint64 `protobuf:"varint,25,opt,name=queued_round,json=queuedRound,proto3" json:"queued_round,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	QueuedRound uint64 `protobuf:"varint,25,opt,name=queued_round,json=queuedRound,proto3" json:"queued_round,omitempty"`
+	// A panel of this case or of the previous one saw a fault in its own samples.
+	IsConfirmed bool `protobuf:"varint,26,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	// The accused was absent or off its streams after a flag, so no flagger loses money.
+	IsInterrupted bool `protobuf:"varint,27,opt,name=is_interrupted,json=isInterrupted,proto3" json:"is_interrupted,omitempty"`
+	// The case gets a jury with PANEL_TASK_CONNECT while the accused is absent or suspended.
+	NeedsConnectionTest bool `protobuf:"varint,28,opt,name=needs_connection_test,json=needsConnectionTest,proto3" json:"needs_connection_test,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Case) Reset() {
@@ -1672,11 +1695,11 @@ func (x *Case) GetPreviousCaseId() uint64 {
 	return 0
 }
 
-func (x *Case) GetForfeitedPay() uint64 {
+func (x *Case) GetPreviousVerdict() Verdict {
 	if x != nil {
-		return x.ForfeitedPay
+		return x.PreviousVerdict
 	}
-	return 0
+	return Verdict_VERDICT_UNSPECIFIED
 }
 
 func (x *Case) GetQueuedRound() uint64 {
@@ -1684,6 +1707,27 @@ func (x *Case) GetQueuedRound() uint64 {
 		return x.QueuedRound
 	}
 	return 0
+}
+
+func (x *Case) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
+}
+
+func (x *Case) GetIsInterrupted() bool {
+	if x != nil {
+		return x.IsInterrupted
+	}
+	return false
+}
+
+func (x *Case) GetNeedsConnectionTest() bool {
+	if x != nil {
+		return x.NeedsConnectionTest
+	}
+	return false
 }
 
 // AbsenceEvidence states the absence that the ledger recorded, shared outages excluded.
@@ -1761,9 +1805,11 @@ type CourtSnapshot struct {
 	// Rules 1 only.
 	Spending []*AuditSpending `protobuf:"bytes,8,rep,name=spending,proto3" json:"spending,omitempty"`
 	// Rules 2 only.
-	PanelBudget   *PanelBudget `protobuf:"bytes,9,opt,name=panel_budget,json=panelBudget,proto3" json:"panel_budget,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PanelBudget *PanelBudget `protobuf:"bytes,9,opt,name=panel_budget,json=panelBudget,proto3" json:"panel_budget,omitempty"`
+	// Rules 2 only. Before this round the relays of two releases may be unable to connect, and no downtime is heard.
+	UpgradeEndRound uint64 `protobuf:"varint,10,opt,name=upgrade_end_round,json=upgradeEndRound,proto3" json:"upgrade_end_round,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CourtSnapshot) Reset() {
@@ -1857,6 +1903,13 @@ func (x *CourtSnapshot) GetPanelBudget() *PanelBudget {
 		return x.PanelBudget
 	}
 	return nil
+}
+
+func (x *CourtSnapshot) GetUpgradeEndRound() uint64 {
+	if x != nil {
+		return x.UpgradeEndRound
+	}
+	return 0
 }
 
 // CourtRecord is one relay's recent history as a flagger and as an accused.
@@ -2266,7 +2319,8 @@ type PayDeduction struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	RelayId uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
 	// The epoch in which the pay was earned.
-	Epoch  uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// It is 0 in the event of a claim that the deductible covers.
 	Amount uint64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
 	TimeMs int64  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// Set for a claim. The claim is the sum of the sponsor's batches with this cause so far.
@@ -2627,9 +2681,21 @@ func (x *RelayPenalties) GetForfeitedDeposits() uint64 {
 
 // RelayCourtState is the part of a relay's state that the court maintains under rules 2. It is no API.
 type RelayCourtState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Settled epochs in which the relay served less than half of the time. They do not count toward the age of held pay.
+	UnservedEpochCount uint64 `protobuf:"varint,1,opt,name=unserved_epoch_count,json=unservedEpochCount,proto3" json:"unserved_epoch_count,omitempty"`
+	// The service that a leaving relay still owes before its notice can end.
+	NoticeOwedMs int64 `protobuf:"varint,2,opt,name=notice_owed_ms,json=noticeOwedMs,proto3" json:"notice_owed_ms,omitempty"`
+	// The last settled epochs and, once it has downtime or pay, the current one; oldest first.
+	Epochs []*EpochPay `protobuf:"bytes,3,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	// Recent time that is unpaid already, so that no verdict takes its pay again; oldest first.
+	UnpaidPeriods []*DowntimePeriod `protobuf:"bytes,4,rep,name=unpaid_periods,json=unpaidPeriods,proto3" json:"unpaid_periods,omitempty"`
+	// The start of the present unpaid time; 0 while the relay earns pay.
+	UnpaidSinceMs int64 `protobuf:"varint,5,opt,name=unpaid_since_ms,json=unpaidSinceMs,proto3" json:"unpaid_since_ms,omitempty"`
+	// The end of the last period whose pay a verdict took.
+	DeductedUntilMs int64 `protobuf:"varint,6,opt,name=deducted_until_ms,json=deductedUntilMs,proto3" json:"deducted_until_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RelayCourtState) Reset() {
@@ -2660,6 +2726,222 @@ func (x *RelayCourtState) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RelayCourtState.ProtoReflect.Descriptor instead.
 func (*RelayCourtState) Descriptor() ([]byte, []int) {
 	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *RelayCourtState) GetUnservedEpochCount() uint64 {
+	if x != nil {
+		return x.UnservedEpochCount
+	}
+	return 0
+}
+
+func (x *RelayCourtState) GetNoticeOwedMs() int64 {
+	if x != nil {
+		return x.NoticeOwedMs
+	}
+	return 0
+}
+
+func (x *RelayCourtState) GetEpochs() []*EpochPay {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+func (x *RelayCourtState) GetUnpaidPeriods() []*DowntimePeriod {
+	if x != nil {
+		return x.UnpaidPeriods
+	}
+	return nil
+}
+
+func (x *RelayCourtState) GetUnpaidSinceMs() int64 {
+	if x != nil {
+		return x.UnpaidSinceMs
+	}
+	return 0
+}
+
+func (x *RelayCourtState) GetDeductedUntilMs() int64 {
+	if x != nil {
+		return x.DeductedUntilMs
+	}
+	return 0
+}
+
+// EpochPay is what one relay earned in one epoch, and what has been deducted from it.
+type EpochPay struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	PaidMs   int64                  `protobuf:"varint,2,opt,name=paid_ms,json=paidMs,proto3" json:"paid_ms,omitempty"`
+	UnpaidMs int64                  `protobuf:"varint,3,opt,name=unpaid_ms,json=unpaidMs,proto3" json:"unpaid_ms,omitempty"`
+	// The part of paid_ms that verdicts found to be downtime.
+	DownMs int64 `protobuf:"varint,4,opt,name=down_ms,json=downMs,proto3" json:"down_ms,omitempty"`
+	// The last of those verdicts.
+	CaseId        uint64        `protobuf:"varint,5,opt,name=case_id,json=caseId,proto3" json:"case_id,omitempty"`
+	Sponsors      []*SponsorPay `protobuf:"bytes,6,rep,name=sponsors,proto3" json:"sponsors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochPay) Reset() {
+	*x = EpochPay{}
+	mi := &file_streamjury_v1_court_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochPay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochPay) ProtoMessage() {}
+
+func (x *EpochPay) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_court_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochPay.ProtoReflect.Descriptor instead.
+func (*EpochPay) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *EpochPay) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *EpochPay) GetPaidMs() int64 {
+	if x != nil {
+		return x.PaidMs
+	}
+	return 0
+}
+
+func (x *EpochPay) GetUnpaidMs() int64 {
+	if x != nil {
+		return x.UnpaidMs
+	}
+	return 0
+}
+
+func (x *EpochPay) GetDownMs() int64 {
+	if x != nil {
+		return x.DownMs
+	}
+	return 0
+}
+
+func (x *EpochPay) GetCaseId() uint64 {
+	if x != nil {
+		return x.CaseId
+	}
+	return 0
+}
+
+func (x *EpochPay) GetSponsors() []*SponsorPay {
+	if x != nil {
+		return x.Sponsors
+	}
+	return nil
+}
+
+// SponsorPay is one sponsor's part of an EpochPay.
+type SponsorPay struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	SponsorId      uint32                 `protobuf:"varint,1,opt,name=sponsor_id,json=sponsorId,proto3" json:"sponsor_id,omitempty"`
+	Amount         uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	DeductedAmount uint64                 `protobuf:"varint,3,opt,name=deducted_amount,json=deductedAmount,proto3" json:"deducted_amount,omitempty"`
+	// The sums of the claims with each cause.
+	Receipts   *WithholdingClaim `protobuf:"bytes,4,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	PathFaults *WithholdingClaim `protobuf:"bytes,5,opt,name=path_faults,json=pathFaults,proto3" json:"path_faults,omitempty"`
+	// The batches in which this was the first relay with pay.
+	BatchIds      []uint64 `protobuf:"fixed64,6,rep,packed,name=batch_ids,json=batchIds,proto3" json:"batch_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SponsorPay) Reset() {
+	*x = SponsorPay{}
+	mi := &file_streamjury_v1_court_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SponsorPay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SponsorPay) ProtoMessage() {}
+
+func (x *SponsorPay) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_court_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SponsorPay.ProtoReflect.Descriptor instead.
+func (*SponsorPay) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *SponsorPay) GetSponsorId() uint32 {
+	if x != nil {
+		return x.SponsorId
+	}
+	return 0
+}
+
+func (x *SponsorPay) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *SponsorPay) GetDeductedAmount() uint64 {
+	if x != nil {
+		return x.DeductedAmount
+	}
+	return 0
+}
+
+func (x *SponsorPay) GetReceipts() *WithholdingClaim {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+func (x *SponsorPay) GetPathFaults() *WithholdingClaim {
+	if x != nil {
+		return x.PathFaults
+	}
+	return nil
+}
+
+func (x *SponsorPay) GetBatchIds() []uint64 {
+	if x != nil {
+		return x.BatchIds
+	}
+	return nil
 }
 
 var File_streamjury_v1_court_proto protoreflect.FileDescriptor
@@ -2711,7 +2993,7 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x0eDowntimePeriod\x12\"\n" +
 	"\rstarted_at_ms\x18\x01 \x01(\x03R\vstartedAtMs\x12\x1e\n" +
 	"\vended_at_ms\x18\x02 \x01(\x03R\tendedAtMs\x12\x17\n" +
-	"\adown_ms\x18\x03 \x01(\x03R\x06downMs\"\xfa\x01\n" +
+	"\adown_ms\x18\x03 \x01(\x03R\x06downMs\"\xdb\x02\n" +
 	"\bCastVote\x12\x17\n" +
 	"\acase_id\x18\x01 \x01(\x04R\x06caseId\x12\x1f\n" +
 	"\vpanel_index\x18\x02 \x01(\rR\n" +
@@ -2719,7 +3001,9 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\afinding\x18\x03 \x01(\x0e2\x16.streamjury.v1.FindingR\afinding\x12#\n" +
 	"\robserved_loss\x18\x04 \x01(\bR\fobservedLoss\x126\n" +
 	"\asamples\x18\x05 \x01(\v2\x1c.streamjury.v1.SampleSummaryR\asamples\x12%\n" +
-	"\x0eis_unreachable\x18\x06 \x01(\bR\risUnreachable\"\x95\x05\n" +
+	"\x0eis_unreachable\x18\x06 \x01(\bR\risUnreachable\x12#\n" +
+	"\rcontrol_count\x18\a \x01(\rR\fcontrolCount\x12:\n" +
+	"\x19unreachable_control_count\x18\b \x01(\rR\x17unreachableControlCount\"\xc6\x05\n" +
 	"\x05Panel\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.streamjury.v1.PanelKindR\x04kind\x12!\n" +
 	"\fbeacon_round\x18\x02 \x01(\x04R\vbeaconRound\x12\x1e\n" +
@@ -2738,7 +3022,8 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x04task\x18\f \x01(\x0e2\x18.streamjury.v1.PanelTaskR\x04task\x127\n" +
 	"\x06record\x18\r \x01(\v2\x1f.streamjury.v1.SentinelEvidenceR\x06record\x12%\n" +
 	"\x0eis_interrupted\x18\x0e \x01(\bR\risInterrupted\x129\n" +
-	"\bdowntime\x18\x0f \x01(\v2\x1d.streamjury.v1.DowntimePeriodR\bdowntime\"\xc9\x01\n" +
+	"\bdowntime\x18\x0f \x01(\v2\x1d.streamjury.v1.DowntimePeriodR\bdowntime\x12/\n" +
+	"\x13reserved_billionths\x18\x10 \x01(\x04R\x12reservedBillionths\"\xc9\x01\n" +
 	"\x04Vote\x12\x19\n" +
 	"\bjuror_id\x18\x01 \x01(\rR\ajurorId\x12\x1d\n" +
 	"\n" +
@@ -2755,13 +3040,13 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\n" +
 	"accusation\x18\x04 \x01(\v2\x18.streamjury.v1.FlagRelayR\n" +
 	"accusation\x12\x16\n" +
-	"\x06weight\x18\x05 \x01(\x04R\x06weight\"\xa3\x01\n" +
+	"\x06weight\x18\x05 \x01(\x04R\x06weight\"\x88\x01\n" +
 	"\x10SentinelEvidence\x12\x1d\n" +
 	"\n" +
 	"sponsor_id\x18\x01 \x01(\rR\tsponsorId\x12\x1e\n" +
 	"\vfiled_at_ms\x18\x02 \x01(\x03R\tfiledAtMs\x125\n" +
-	"\x06record\x18\x03 \x01(\v2\x1d.streamjury.v1.SentinelRecordR\x06record\x12\x19\n" +
-	"\bis_heard\x18\x04 \x01(\bR\aisHeard\"\xeb\b\n" +
+	"\x06record\x18\x03 \x01(\v2\x1d.streamjury.v1.SentinelRecordR\x06record\"\x87\n" +
+	"\n" +
 	"\x04Case\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -2790,13 +3075,16 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x0eforfeited_bond\x18\x14 \x01(\x04R\rforfeitedBond\x12#\n" +
 	"\rrules_version\x18\x15 \x01(\rR\frulesVersion\x12D\n" +
 	"\x0eprior_downtime\x18\x16 \x03(\v2\x1d.streamjury.v1.DowntimePeriodR\rpriorDowntime\x12(\n" +
-	"\x10previous_case_id\x18\x17 \x01(\x04R\x0epreviousCaseId\x12#\n" +
-	"\rforfeited_pay\x18\x18 \x01(\x04R\fforfeitedPay\x12!\n" +
-	"\fqueued_round\x18\x19 \x01(\x04R\vqueuedRound\"\x86\x01\n" +
+	"\x10previous_case_id\x18\x17 \x01(\x04R\x0epreviousCaseId\x12A\n" +
+	"\x10previous_verdict\x18\x18 \x01(\x0e2\x16.streamjury.v1.VerdictR\x0fpreviousVerdict\x12!\n" +
+	"\fqueued_round\x18\x19 \x01(\x04R\vqueuedRound\x12!\n" +
+	"\fis_confirmed\x18\x1a \x01(\bR\visConfirmed\x12%\n" +
+	"\x0eis_interrupted\x18\x1b \x01(\bR\risInterrupted\x122\n" +
+	"\x15needs_connection_test\x18\x1c \x01(\bR\x13needsConnectionTest\"\x86\x01\n" +
 	"\x0fAbsenceEvidence\x12+\n" +
 	"\x12first_absent_at_ms\x18\x01 \x01(\x03R\x0ffirstAbsentAtMs\x12)\n" +
 	"\x11last_absent_at_ms\x18\x02 \x01(\x03R\x0elastAbsentAtMs\x12\x1b\n" +
-	"\tabsent_ms\x18\x03 \x01(\x03R\babsentMs\"\xa9\x03\n" +
+	"\tabsent_ms\x18\x03 \x01(\x03R\babsentMs\"\xd5\x03\n" +
 	"\rCourtSnapshot\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12!\n" +
 	"\fsealed_round\x18\x02 \x01(\x04R\vsealedRound\x12 \n" +
@@ -2808,7 +3096,9 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\vmemberships\x18\x06 \x03(\v2\x19.streamjury.v1.MembershipR\vmemberships\x124\n" +
 	"\arecords\x18\a \x03(\v2\x1a.streamjury.v1.CourtRecordR\arecords\x128\n" +
 	"\bspending\x18\b \x03(\v2\x1c.streamjury.v1.AuditSpendingR\bspending\x12=\n" +
-	"\fpanel_budget\x18\t \x01(\v2\x1a.streamjury.v1.PanelBudgetR\vpanelBudget\"\x89\x02\n" +
+	"\fpanel_budget\x18\t \x01(\v2\x1a.streamjury.v1.PanelBudgetR\vpanelBudget\x12*\n" +
+	"\x11upgrade_end_round\x18\n" +
+	" \x01(\x04R\x0fupgradeEndRound\"\x89\x02\n" +
 	"\vCourtRecord\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12#\n" +
 	"\rpenalty_count\x18\x02 \x01(\rR\fpenaltyCount\x12+\n" +
@@ -2870,8 +3160,31 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"deductions\x18\x01 \x03(\v2\x1b.streamjury.v1.PayDeductionR\n" +
 	"deductions\x12!\n" +
 	"\fdeducted_pay\x18\x02 \x01(\x04R\vdeductedPay\x12-\n" +
-	"\x12forfeited_deposits\x18\x03 \x01(\x04R\x11forfeitedDeposits\"\x11\n" +
-	"\x0fRelayCourtState*M\n" +
+	"\x12forfeited_deposits\x18\x03 \x01(\x04R\x11forfeitedDeposits\"\xb4\x02\n" +
+	"\x0fRelayCourtState\x120\n" +
+	"\x14unserved_epoch_count\x18\x01 \x01(\x04R\x12unservedEpochCount\x12$\n" +
+	"\x0enotice_owed_ms\x18\x02 \x01(\x03R\fnoticeOwedMs\x12/\n" +
+	"\x06epochs\x18\x03 \x03(\v2\x17.streamjury.v1.EpochPayR\x06epochs\x12D\n" +
+	"\x0eunpaid_periods\x18\x04 \x03(\v2\x1d.streamjury.v1.DowntimePeriodR\runpaidPeriods\x12&\n" +
+	"\x0funpaid_since_ms\x18\x05 \x01(\x03R\runpaidSinceMs\x12*\n" +
+	"\x11deducted_until_ms\x18\x06 \x01(\x03R\x0fdeductedUntilMs\"\xbf\x01\n" +
+	"\bEpochPay\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
+	"\apaid_ms\x18\x02 \x01(\x03R\x06paidMs\x12\x1b\n" +
+	"\tunpaid_ms\x18\x03 \x01(\x03R\bunpaidMs\x12\x17\n" +
+	"\adown_ms\x18\x04 \x01(\x03R\x06downMs\x12\x17\n" +
+	"\acase_id\x18\x05 \x01(\x04R\x06caseId\x125\n" +
+	"\bsponsors\x18\x06 \x03(\v2\x19.streamjury.v1.SponsorPayR\bsponsors\"\x88\x02\n" +
+	"\n" +
+	"SponsorPay\x12\x1d\n" +
+	"\n" +
+	"sponsor_id\x18\x01 \x01(\rR\tsponsorId\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12'\n" +
+	"\x0fdeducted_amount\x18\x03 \x01(\x04R\x0edeductedAmount\x12;\n" +
+	"\breceipts\x18\x04 \x01(\v2\x1f.streamjury.v1.WithholdingClaimR\breceipts\x12@\n" +
+	"\vpath_faults\x18\x05 \x01(\v2\x1f.streamjury.v1.WithholdingClaimR\n" +
+	"pathFaults\x12\x1b\n" +
+	"\tbatch_ids\x18\x06 \x03(\x06R\bbatchIds*M\n" +
 	"\x06Charge\x12\x16\n" +
 	"\x12CHARGE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCHARGE_DROPPING\x10\x01\x12\x16\n" +
@@ -2935,7 +3248,7 @@ func file_streamjury_v1_court_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_court_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_streamjury_v1_court_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_streamjury_v1_court_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_streamjury_v1_court_proto_goTypes = []any{
 	(Charge)(0),                   // 0: streamjury.v1.Charge
 	(Finding)(0),                  // 1: streamjury.v1.Finding
@@ -2970,6 +3283,8 @@ var file_streamjury_v1_court_proto_goTypes = []any{
 	(*CourtEvent)(nil),            // 30: streamjury.v1.CourtEvent
 	(*RelayPenalties)(nil),        // 31: streamjury.v1.RelayPenalties
 	(*RelayCourtState)(nil),       // 32: streamjury.v1.RelayCourtState
+	(*EpochPay)(nil),              // 33: streamjury.v1.EpochPay
+	(*SponsorPay)(nil),            // 34: streamjury.v1.SponsorPay
 }
 var file_streamjury_v1_court_proto_depIdxs = []int32{
 	0,  // 0: streamjury.v1.FlagRelay.charge:type_name -> streamjury.v1.Charge
@@ -2997,25 +3312,31 @@ var file_streamjury_v1_court_proto_depIdxs = []int32{
 	19, // 22: streamjury.v1.Case.absence_evidence:type_name -> streamjury.v1.AbsenceEvidence
 	3,  // 23: streamjury.v1.Case.next_panel_kind:type_name -> streamjury.v1.PanelKind
 	12, // 24: streamjury.v1.Case.prior_downtime:type_name -> streamjury.v1.DowntimePeriod
-	18, // 25: streamjury.v1.CourtSnapshot.open_cases:type_name -> streamjury.v1.Case
-	24, // 26: streamjury.v1.CourtSnapshot.memberships:type_name -> streamjury.v1.Membership
-	21, // 27: streamjury.v1.CourtSnapshot.records:type_name -> streamjury.v1.CourtRecord
-	23, // 28: streamjury.v1.CourtSnapshot.spending:type_name -> streamjury.v1.AuditSpending
-	22, // 29: streamjury.v1.CourtSnapshot.panel_budget:type_name -> streamjury.v1.PanelBudget
-	12, // 30: streamjury.v1.CourtRecord.downtime:type_name -> streamjury.v1.DowntimePeriod
-	7,  // 31: streamjury.v1.WithholdPay.cause:type_name -> streamjury.v1.WithholdingCause
-	26, // 32: streamjury.v1.WithholdPay.claims:type_name -> streamjury.v1.WithholdingClaim
-	7,  // 33: streamjury.v1.PayDeduction.cause:type_name -> streamjury.v1.WithholdingCause
-	26, // 34: streamjury.v1.PayDeduction.claim:type_name -> streamjury.v1.WithholdingClaim
-	29, // 35: streamjury.v1.ReportDeliveryQuality.relays:type_name -> streamjury.v1.DeliveryQuality
-	27, // 36: streamjury.v1.CourtEvent.deductions:type_name -> streamjury.v1.PayDeduction
-	28, // 37: streamjury.v1.CourtEvent.delivery_quality:type_name -> streamjury.v1.ReportDeliveryQuality
-	27, // 38: streamjury.v1.RelayPenalties.deductions:type_name -> streamjury.v1.PayDeduction
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	6,  // 25: streamjury.v1.Case.previous_verdict:type_name -> streamjury.v1.Verdict
+	18, // 26: streamjury.v1.CourtSnapshot.open_cases:type_name -> streamjury.v1.Case
+	24, // 27: streamjury.v1.CourtSnapshot.memberships:type_name -> streamjury.v1.Membership
+	21, // 28: streamjury.v1.CourtSnapshot.records:type_name -> streamjury.v1.CourtRecord
+	23, // 29: streamjury.v1.CourtSnapshot.spending:type_name -> streamjury.v1.AuditSpending
+	22, // 30: streamjury.v1.CourtSnapshot.panel_budget:type_name -> streamjury.v1.PanelBudget
+	12, // 31: streamjury.v1.CourtRecord.downtime:type_name -> streamjury.v1.DowntimePeriod
+	7,  // 32: streamjury.v1.WithholdPay.cause:type_name -> streamjury.v1.WithholdingCause
+	26, // 33: streamjury.v1.WithholdPay.claims:type_name -> streamjury.v1.WithholdingClaim
+	7,  // 34: streamjury.v1.PayDeduction.cause:type_name -> streamjury.v1.WithholdingCause
+	26, // 35: streamjury.v1.PayDeduction.claim:type_name -> streamjury.v1.WithholdingClaim
+	29, // 36: streamjury.v1.ReportDeliveryQuality.relays:type_name -> streamjury.v1.DeliveryQuality
+	27, // 37: streamjury.v1.CourtEvent.deductions:type_name -> streamjury.v1.PayDeduction
+	28, // 38: streamjury.v1.CourtEvent.delivery_quality:type_name -> streamjury.v1.ReportDeliveryQuality
+	27, // 39: streamjury.v1.RelayPenalties.deductions:type_name -> streamjury.v1.PayDeduction
+	33, // 40: streamjury.v1.RelayCourtState.epochs:type_name -> streamjury.v1.EpochPay
+	12, // 41: streamjury.v1.RelayCourtState.unpaid_periods:type_name -> streamjury.v1.DowntimePeriod
+	34, // 42: streamjury.v1.EpochPay.sponsors:type_name -> streamjury.v1.SponsorPay
+	26, // 43: streamjury.v1.SponsorPay.receipts:type_name -> streamjury.v1.WithholdingClaim
+	26, // 44: streamjury.v1.SponsorPay.path_faults:type_name -> streamjury.v1.WithholdingClaim
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_court_proto_init() }
@@ -3029,7 +3350,7 @@ func file_streamjury_v1_court_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_court_proto_rawDesc), len(file_streamjury_v1_court_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -148,6 +148,8 @@ func (m *CastVote) CloneVT() *CastVote {
 	r.ObservedLoss = m.ObservedLoss
 	r.Samples = m.Samples.CloneVT()
 	r.IsUnreachable = m.IsUnreachable
+	r.ControlCount = m.ControlCount
+	r.UnreachableControlCount = m.UnreachableControlCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -175,6 +177,7 @@ func (m *Panel) CloneVT() *Panel {
 	r.Record = m.Record.CloneVT()
 	r.IsInterrupted = m.IsInterrupted
 	r.Downtime = m.Downtime.CloneVT()
+	r.ReservedBillionths = m.ReservedBillionths
 	if rhs := m.Randomness; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -258,7 +261,6 @@ func (m *SentinelEvidence) CloneVT() *SentinelEvidence {
 	r.SponsorId = m.SponsorId
 	r.FiledAtMs = m.FiledAtMs
 	r.Record = m.Record.CloneVT()
-	r.IsHeard = m.IsHeard
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -294,8 +296,11 @@ func (m *Case) CloneVT() *Case {
 	r.ForfeitedBond = m.ForfeitedBond
 	r.RulesVersion = m.RulesVersion
 	r.PreviousCaseId = m.PreviousCaseId
-	r.ForfeitedPay = m.ForfeitedPay
+	r.PreviousVerdict = m.PreviousVerdict
 	r.QueuedRound = m.QueuedRound
+	r.IsConfirmed = m.IsConfirmed
+	r.IsInterrupted = m.IsInterrupted
+	r.NeedsConnectionTest = m.NeedsConnectionTest
 	if rhs := m.Flags; rhs != nil {
 		tmpContainer := make([]*Flag, len(rhs))
 		for k, v := range rhs {
@@ -364,6 +369,7 @@ func (m *CourtSnapshot) CloneVT() *CourtSnapshot {
 	r.LastCaseId = m.LastCaseId
 	r.Treasury = m.Treasury
 	r.PanelBudget = m.PanelBudget.CloneVT()
+	r.UpgradeEndRound = m.UpgradeEndRound
 	if rhs := m.OpenCases; rhs != nil {
 		tmpContainer := make([]*Case, len(rhs))
 		for k, v := range rhs {
@@ -676,6 +682,24 @@ func (m *RelayCourtState) CloneVT() *RelayCourtState {
 		return (*RelayCourtState)(nil)
 	}
 	r := new(RelayCourtState)
+	r.UnservedEpochCount = m.UnservedEpochCount
+	r.NoticeOwedMs = m.NoticeOwedMs
+	r.UnpaidSinceMs = m.UnpaidSinceMs
+	r.DeductedUntilMs = m.DeductedUntilMs
+	if rhs := m.Epochs; rhs != nil {
+		tmpContainer := make([]*EpochPay, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Epochs = tmpContainer
+	}
+	if rhs := m.UnpaidPeriods; rhs != nil {
+		tmpContainer := make([]*DowntimePeriod, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.UnpaidPeriods = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -684,6 +708,60 @@ func (m *RelayCourtState) CloneVT() *RelayCourtState {
 }
 
 func (m *RelayCourtState) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *EpochPay) CloneVT() *EpochPay {
+	if m == nil {
+		return (*EpochPay)(nil)
+	}
+	r := new(EpochPay)
+	r.Epoch = m.Epoch
+	r.PaidMs = m.PaidMs
+	r.UnpaidMs = m.UnpaidMs
+	r.DownMs = m.DownMs
+	r.CaseId = m.CaseId
+	if rhs := m.Sponsors; rhs != nil {
+		tmpContainer := make([]*SponsorPay, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Sponsors = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *EpochPay) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *SponsorPay) CloneVT() *SponsorPay {
+	if m == nil {
+		return (*SponsorPay)(nil)
+	}
+	r := new(SponsorPay)
+	r.SponsorId = m.SponsorId
+	r.Amount = m.Amount
+	r.DeductedAmount = m.DeductedAmount
+	r.Receipts = m.Receipts.CloneVT()
+	r.PathFaults = m.PathFaults.CloneVT()
+	if rhs := m.BatchIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.BatchIds = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SponsorPay) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -890,6 +968,12 @@ func (this *CastVote) EqualVT(that *CastVote) bool {
 	if this.IsUnreachable != that.IsUnreachable {
 		return false
 	}
+	if this.ControlCount != that.ControlCount {
+		return false
+	}
+	if this.UnreachableControlCount != that.UnreachableControlCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -969,6 +1053,9 @@ func (this *Panel) EqualVT(that *Panel) bool {
 		return false
 	}
 	if !this.Downtime.EqualVT(that.Downtime) {
+		return false
+	}
+	if this.ReservedBillionths != that.ReservedBillionths {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1056,9 +1143,6 @@ func (this *SentinelEvidence) EqualVT(that *SentinelEvidence) bool {
 		return false
 	}
 	if !this.Record.EqualVT(that.Record) {
-		return false
-	}
-	if this.IsHeard != that.IsHeard {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1202,10 +1286,19 @@ func (this *Case) EqualVT(that *Case) bool {
 	if this.PreviousCaseId != that.PreviousCaseId {
 		return false
 	}
-	if this.ForfeitedPay != that.ForfeitedPay {
+	if this.PreviousVerdict != that.PreviousVerdict {
 		return false
 	}
 	if this.QueuedRound != that.QueuedRound {
+		return false
+	}
+	if this.IsConfirmed != that.IsConfirmed {
+		return false
+	}
+	if this.IsInterrupted != that.IsInterrupted {
+		return false
+	}
+	if this.NeedsConnectionTest != that.NeedsConnectionTest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1330,6 +1423,9 @@ func (this *CourtSnapshot) EqualVT(that *CourtSnapshot) bool {
 		}
 	}
 	if !this.PanelBudget.EqualVT(that.PanelBudget) {
+		return false
+	}
+	if this.UpgradeEndRound != that.UpgradeEndRound {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1750,11 +1846,145 @@ func (this *RelayCourtState) EqualVT(that *RelayCourtState) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
+	if this.UnservedEpochCount != that.UnservedEpochCount {
+		return false
+	}
+	if this.NoticeOwedMs != that.NoticeOwedMs {
+		return false
+	}
+	if len(this.Epochs) != len(that.Epochs) {
+		return false
+	}
+	for i, vx := range this.Epochs {
+		vy := that.Epochs[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &EpochPay{}
+			}
+			if q == nil {
+				q = &EpochPay{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.UnpaidPeriods) != len(that.UnpaidPeriods) {
+		return false
+	}
+	for i, vx := range this.UnpaidPeriods {
+		vy := that.UnpaidPeriods[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &DowntimePeriod{}
+			}
+			if q == nil {
+				q = &DowntimePeriod{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.UnpaidSinceMs != that.UnpaidSinceMs {
+		return false
+	}
+	if this.DeductedUntilMs != that.DeductedUntilMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *RelayCourtState) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*RelayCourtState)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *EpochPay) EqualVT(that *EpochPay) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Epoch != that.Epoch {
+		return false
+	}
+	if this.PaidMs != that.PaidMs {
+		return false
+	}
+	if this.UnpaidMs != that.UnpaidMs {
+		return false
+	}
+	if this.DownMs != that.DownMs {
+		return false
+	}
+	if this.CaseId != that.CaseId {
+		return false
+	}
+	if len(this.Sponsors) != len(that.Sponsors) {
+		return false
+	}
+	for i, vx := range this.Sponsors {
+		vy := that.Sponsors[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &SponsorPay{}
+			}
+			if q == nil {
+				q = &SponsorPay{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *EpochPay) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*EpochPay)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SponsorPay) EqualVT(that *SponsorPay) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.SponsorId != that.SponsorId {
+		return false
+	}
+	if this.Amount != that.Amount {
+		return false
+	}
+	if this.DeductedAmount != that.DeductedAmount {
+		return false
+	}
+	if !this.Receipts.EqualVT(that.Receipts) {
+		return false
+	}
+	if !this.PathFaults.EqualVT(that.PathFaults) {
+		return false
+	}
+	if len(this.BatchIds) != len(that.BatchIds) {
+		return false
+	}
+	for i, vx := range this.BatchIds {
+		vy := that.BatchIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SponsorPay) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SponsorPay)
 	if !ok {
 		return false
 	}
@@ -2148,6 +2378,16 @@ func (m *CastVote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnreachableControlCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreachableControlCount))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.ControlCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ControlCount))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsUnreachable {
 		i--
 		if m.IsUnreachable {
@@ -2225,6 +2465,13 @@ func (m *Panel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReservedBillionths != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedBillionths))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Downtime != nil {
 		size, err := m.Downtime.MarshalToSizedBufferVT(dAtA[:i])
@@ -2506,16 +2753,6 @@ func (m *SentinelEvidence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsHeard {
-		i--
-		if m.IsHeard {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.Record != nil {
 		size, err := m.Record.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2569,6 +2806,42 @@ func (m *Case) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsConnectionTest {
+		i--
+		if m.NeedsConnectionTest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.IsInterrupted {
+		i--
+		if m.IsInterrupted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.IsConfirmed {
+		i--
+		if m.IsConfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.QueuedRound != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedRound))
 		i--
@@ -2576,8 +2849,8 @@ func (m *Case) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc8
 	}
-	if m.ForfeitedPay != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForfeitedPay))
+	if m.PreviousVerdict != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousVerdict))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -2832,6 +3105,11 @@ func (m *CourtSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UpgradeEndRound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UpgradeEndRound))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.PanelBudget != nil {
 		size, err := m.PanelBudget.MarshalToSizedBufferVT(dAtA[:i])
@@ -3640,6 +3918,197 @@ func (m *RelayCourtState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeductedUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeductedUntilMs))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.UnpaidSinceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnpaidSinceMs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if len(m.UnpaidPeriods) > 0 {
+		for iNdEx := len(m.UnpaidPeriods) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UnpaidPeriods[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
+	if len(m.Epochs) > 0 {
+		for iNdEx := len(m.Epochs) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Epochs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
+	if m.NoticeOwedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NoticeOwedMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.UnservedEpochCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnservedEpochCount))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *EpochPay) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *EpochPay) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *EpochPay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Sponsors) > 0 {
+		for iNdEx := len(m.Sponsors) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Sponsors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
+	if m.CaseId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CaseId))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.DownMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DownMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.UnpaidMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnpaidMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.PaidMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PaidMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SponsorPay) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SponsorPay) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SponsorPay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.BatchIds) > 0 {
+		for iNdEx := len(m.BatchIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BatchIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BatchIds)*8))
+		i--
+		dAtA[i] = 0x32
+	}
+	if m.PathFaults != nil {
+		size, err := m.PathFaults.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if m.Receipts != nil {
+		size, err := m.Receipts.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.DeductedAmount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeductedAmount))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Amount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Amount))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.SponsorId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SponsorId))
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -3821,6 +4290,12 @@ func (m *CastVote) SizeVT() (n int) {
 	if m.IsUnreachable {
 		n += 2
 	}
+	if m.ControlCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ControlCount))
+	}
+	if m.UnreachableControlCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreachableControlCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3886,6 +4361,9 @@ func (m *Panel) SizeVT() (n int) {
 	if m.Downtime != nil {
 		l = m.Downtime.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReservedBillionths != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReservedBillionths))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3958,9 +4436,6 @@ func (m *SentinelEvidence) SizeVT() (n int) {
 	if m.Record != nil {
 		l = m.Record.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.IsHeard {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4054,11 +4529,20 @@ func (m *Case) SizeVT() (n int) {
 	if m.PreviousCaseId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreviousCaseId))
 	}
-	if m.ForfeitedPay != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForfeitedPay))
+	if m.PreviousVerdict != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreviousVerdict))
 	}
 	if m.QueuedRound != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueuedRound))
+	}
+	if m.IsConfirmed {
+		n += 3
+	}
+	if m.IsInterrupted {
+		n += 3
+	}
+	if m.NeedsConnectionTest {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4128,6 +4612,9 @@ func (m *CourtSnapshot) SizeVT() (n int) {
 	if m.PanelBudget != nil {
 		l = m.PanelBudget.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UpgradeEndRound != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UpgradeEndRound))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4412,6 +4899,91 @@ func (m *RelayCourtState) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.UnservedEpochCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnservedEpochCount))
+	}
+	if m.NoticeOwedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NoticeOwedMs))
+	}
+	if len(m.Epochs) > 0 {
+		for _, e := range m.Epochs {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.UnpaidPeriods) > 0 {
+		for _, e := range m.UnpaidPeriods {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.UnpaidSinceMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnpaidSinceMs))
+	}
+	if m.DeductedUntilMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeductedUntilMs))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *EpochPay) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if m.PaidMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PaidMs))
+	}
+	if m.UnpaidMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnpaidMs))
+	}
+	if m.DownMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DownMs))
+	}
+	if m.CaseId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CaseId))
+	}
+	if len(m.Sponsors) > 0 {
+		for _, e := range m.Sponsors {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SponsorPay) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SponsorId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SponsorId))
+	}
+	if m.Amount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Amount))
+	}
+	if m.DeductedAmount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeductedAmount))
+	}
+	if m.Receipts != nil {
+		l = m.Receipts.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PathFaults != nil {
+		l = m.PathFaults.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.BatchIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.BatchIds)*8)) + len(m.BatchIds)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5527,6 +6099,44 @@ func (m *CastVote) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnreachable = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ControlCount", wireType)
+			}
+			m.ControlCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ControlCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableControlCount", wireType)
+			}
+			m.UnreachableControlCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreachableControlCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6000,6 +6610,25 @@ func (m *Panel) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedBillionths", wireType)
+			}
+			m.ReservedBillionths = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservedBillionths |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6452,26 +7081,6 @@ func (m *SentinelEvidence) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsHeard", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsHeard = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7040,9 +7649,9 @@ func (m *Case) UnmarshalVT(dAtA []byte) error {
 			}
 		case 24:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ForfeitedPay", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousVerdict", wireType)
 			}
-			m.ForfeitedPay = 0
+			m.PreviousVerdict = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7052,7 +7661,7 @@ func (m *Case) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ForfeitedPay |= uint64(b&0x7F) << shift
+				m.PreviousVerdict |= Verdict(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7076,6 +7685,66 @@ func (m *Case) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsConfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsConfirmed = bool(v != 0)
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInterrupted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsInterrupted = bool(v != 0)
+		case 28:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsConnectionTest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsConnectionTest = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7483,6 +8152,25 @@ func (m *CourtSnapshot) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpgradeEndRound", wireType)
+			}
+			m.UpgradeEndRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UpgradeEndRound |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9278,6 +9966,562 @@ func (m *RelayCourtState) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: RelayCourtState: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnservedEpochCount", wireType)
+			}
+			m.UnservedEpochCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnservedEpochCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoticeOwedMs", wireType)
+			}
+			m.NoticeOwedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NoticeOwedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epochs", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Epochs = append(m.Epochs, &EpochPay{})
+			if err := m.Epochs[len(m.Epochs)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnpaidPeriods", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnpaidPeriods = append(m.UnpaidPeriods, &DowntimePeriod{})
+			if err := m.UnpaidPeriods[len(m.UnpaidPeriods)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnpaidSinceMs", wireType)
+			}
+			m.UnpaidSinceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnpaidSinceMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeductedUntilMs", wireType)
+			}
+			m.DeductedUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeductedUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *EpochPay) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: EpochPay: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: EpochPay: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PaidMs", wireType)
+			}
+			m.PaidMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PaidMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnpaidMs", wireType)
+			}
+			m.UnpaidMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnpaidMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DownMs", wireType)
+			}
+			m.DownMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DownMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CaseId", wireType)
+			}
+			m.CaseId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CaseId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sponsors", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Sponsors = append(m.Sponsors, &SponsorPay{})
+			if err := m.Sponsors[len(m.Sponsors)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SponsorPay) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SponsorPay: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SponsorPay: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SponsorId", wireType)
+			}
+			m.SponsorId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SponsorId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Amount", wireType)
+			}
+			m.Amount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Amount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeductedAmount", wireType)
+			}
+			m.DeductedAmount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeductedAmount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Receipts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Receipts == nil {
+				m.Receipts = &WithholdingClaim{}
+			}
+			if err := m.Receipts.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PathFaults", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.PathFaults == nil {
+				m.PathFaults = &WithholdingClaim{}
+			}
+			if err := m.PathFaults.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.BatchIds = append(m.BatchIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.BatchIds) == 0 {
+					m.BatchIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.BatchIds = append(m.BatchIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field BatchIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

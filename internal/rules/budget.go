@@ -13,7 +13,7 @@ const (
 	// of samples and not a share of the traffic, and whatever is spent beyond that would break P4 when the load falls.
 	MaxBudgetedDeliveriesPerRelay = 37_500
 	// MinBudgetedRelayCount is the least pool size that the cap assumes: a jury costs as much in a small network as in
-	// a large one, and the cap of this many relays pays for two.
+	// a large one, and the cap of this many relays pays for three.
 	MinBudgetedRelayCount = 200
 )
 
@@ -21,3 +21,13 @@ const (
 func CapBudgetedDeliveries(deliveriesPerEpoch uint64, relayCount int) uint64 {
 	return min(deliveriesPerEpoch, MaxBudgetedDeliveriesPerRelay*uint64(max(relayCount, MinBudgetedRelayCount)))
 }
+
+// The audit messages that one seat may spend when the budget is ample. A panel waits until it can have half.
+const (
+	ScreeningSeatMessages = 120
+	JurySeatMessages      = 600
+	// RecordSeatMessages lets a juror see the loss of a record first-hand, which a slash needs.
+	RecordSeatMessages = 60
+	// ConnectionSeatMessages pays for the control relays, and for as many attempts to reach the accused.
+	ConnectionSeatMessages = 4 * ControlRelayCount
+)

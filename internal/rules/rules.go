@@ -40,6 +40,19 @@ const (
 	MaxReportedRelays = 1000
 )
 
+// Downtime.
+const (
+	// ControlRelayCount is the number of other relays that a juror tries before it votes that a relay is unreachable.
+	// With 16% of stake unreachable, a juror finds UnreachableControlPercent of them so with probability 0.88.
+	ControlRelayCount = 30
+	// UnreachableControlPercent of a juror's control relays show a shared outage. It is midway between the 5% of the
+	// pool that may drop at once (P3) and ColludingStakePercent.
+	UnreachableControlPercent = 10
+	// UpgradeEpochs is the time, from the activation of rules 2 on a running network, in which relays change their
+	// release. The two releases cannot connect to each other, so the ledger hears no charge of downtime in it.
+	UpgradeEpochs = 12
+)
+
 // reconnectionTime is the part of any outage that does not scale with the epoch: process start and reconnection.
 const reconnectionTime = 5 * time.Second
 

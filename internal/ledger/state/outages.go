@@ -97,3 +97,10 @@ func (s *State) isSharedOutage() bool {
 	lastRound := s.header.LastOutageRound
 	return lastRound != 0 && s.header.SealedRound-lastRound <= s.countRounds(s.parameters.EpochMs/4)
 }
+
+// sealCourtRound runs in each seal, after the settlements and after silent relays became absent.
+func (s *State) sealCourtRound() {
+	s.watchAbsences()
+	s.endNotices()
+	s.court.SealRound(s.GetSealedRound(), s.GetTime())
+}
