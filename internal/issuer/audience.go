@@ -1,159 +1,155 @@
 package issuer
 
 import (
-	"fmt"
-	"math"
-	"math/rand/v2"
+	"maps"
 	"slices"
-	"sync"
+
+	"golang.org/x/time/rate"
 
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// releasesPerLease bounds a subject's released, unexpired tickets as a multiple of its lease limit. Relays still accept
-// a released ticket, so releasing without a bound would evade that limit.
-const releasesPerLease = 16
+// accountID is a keyed hash of a token's subject, or of the subscriber key for public access.
+type accountID uint64
 
-// lease counts one subscriber in an audience until it releases its ticket or stops renewing.
+// lease counts one subscriber in an audience until it releases its ticket or stops renewing. Relays accept a released
+// ticket until it expires, so a released lease counts toward their capacity until then.
 type lease struct {
-	slot      protocol.Slot
-	expiresAt protocol.Timestamp
-	subject   string
+	slot                 protocol.Slot
+	account              accountID
+	withholdingLimit     float64
+	startedAt, expiresAt protocol.Timestamp
+	isReleased           bool
+	// claims is indexed by the epoch's parity, because receipts of two epochs are accepted at once.
+	claims [2]claimedTime
 }
 
+type claimedTime struct {
+	epoch        protocol.Epoch
+	durationMs   int64
+	receiptCount uint8
+}
+
+func (l *lease) isBilled() bool { return l.withholdingLimit > 0 }
+
+type account struct {
+	// leases holds the unreleased leases, least recently renewed first.
+	leases    []*lease
+	newLeases *rate.Limiter
+}
+
+// positionCounts counts the leases whose primary is one relay position.
+type positionCounts struct {
+	billed, free, released uint32
+	// inherited counts the subscribers from before the issuer's start that have neither renewed nor left.
+	inherited uint32
+}
+
+// audience holds one stream's leases.
 type audience struct {
-	leases          map[identity.PublicKey]lease
-	positionCounts  []uint32
-	countsBySubject map[string]int
-	// releasesBySubject holds the expiry of each released ticket.
-	releasesBySubject map[string][]protocol.Timestamp
+	leases    map[identity.PublicKey]*lease
+	accounts  map[accountID]*account
+	positions []positionCounts
+	// freeWeight is the share of the free leases that counts toward the audit's weights.
+	freeWeight float64
 }
 
-// audienceTable holds the live leases of one shard. It is safe for concurrent use.
-type audienceTable struct {
-	maxLeases, maxLeasesPerSubject int
-
-	mutex      sync.Mutex
-	audiences  map[protocol.StreamID]*audience
-	leaseCount int
+func newAudience() *audience {
+	return &audience{leases: map[identity.PublicKey]*lease{}, accounts: map[accountID]*account{}, freeWeight: 1}
 }
 
-func newAudienceTable(maxLeases, maxLeasesPerSubject int) *audienceTable {
-	return &audienceTable{maxLeases: maxLeases, maxLeasesPerSubject: maxLeasesPerSubject, audiences: map[protocol.StreamID]*audience{}}
+func (a *audience) getPosition(slot protocol.Slot) *positionCounts {
+	return &a.positions[protocol.GetPrimaryPosition(slot, len(a.positions))]
 }
 
-// drawSlot returns a uniformly random slot whose primary is position. Subscribers and auditors get slots from this
-// one distribution, and the runtime's generator (ChaCha8, seeded by the operating system) is unpredictable.
-func drawSlot(position, positionCount int) protocol.Slot {
-	return protocol.Slot(rand.Uint64N(math.MaxUint64/uint64(positionCount))*uint64(positionCount) + uint64(position))
-}
-
-// renewLease keeps the subscriber's slot, or gives a new subscriber the position with the fewest subscribers.
-func (t *audienceTable) renewLease(stream protocol.StreamID, positionCount int, subscriber identity.PublicKey, subject string,
-	expiresAt protocol.Timestamp,
-) (protocol.Slot, error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	a := t.audiences[stream]
-	if a == nil {
-		a = &audience{
-			leases: map[identity.PublicKey]lease{}, positionCounts: make([]uint32, positionCount),
-			countsBySubject: map[string]int{}, releasesBySubject: map[string][]protocol.Timestamp{},
-		}
-		t.audiences[stream] = a
+func (a *audience) getCounter(counted *lease) *uint32 {
+	switch position := a.getPosition(counted.slot); {
+	case counted.isReleased:
+		return &position.released
+	case counted.isBilled():
+		return &position.billed
+	default:
+		return &position.free
 	}
-	current, exists := a.leases[subscriber]
-	if !exists {
-		if t.leaseCount >= t.maxLeases {
-			return 0, fmt.Errorf("the issuer holds its limit of %d tickets", t.maxLeases)
-		}
-		if subject != "" && a.countsBySubject[subject] >= t.maxLeasesPerSubject {
-			return 0, fmt.Errorf("subject %q holds its limit of %d tickets on stream %d", subject, t.maxLeasesPerSubject, stream)
-		}
-		position := a.choosePosition()
-		current = lease{slot: drawSlot(position, positionCount), subject: subject}
-		a.positionCounts[position]++
-		a.countsBySubject[subject]++
-		t.leaseCount++
-	}
-	current.expiresAt = expiresAt
-	a.leases[subscriber] = current
-	return current.slot, nil
 }
 
-// choosePosition breaks ties from a random start, so that small audiences do not all use position 0.
-func (a *audience) choosePosition() int {
-	start := rand.IntN(len(a.positionCounts))
-	best := start
-	for offset := range a.positionCounts {
-		if position := (start + offset) % len(a.positionCounts); a.positionCounts[position] < a.positionCounts[best] {
-			best = position
-		}
-	}
-	return best
-}
-
-// releaseLease leaves the lease to expire when its subject is past the bound of releasesPerLease.
-func (t *audienceTable) releaseLease(stream protocol.StreamID, subscriber identity.PublicKey, ticketExpiry protocol.Timestamp) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	a := t.audiences[stream]
-	if a == nil {
+// setPositionCount recounts the leases when the stream's number of relays has changed.
+func (a *audience) setPositionCount(positionCount int) {
+	if len(a.positions) == positionCount {
 		return
 	}
-	if subject := a.leases[subscriber].subject; subject != "" {
-		if len(a.releasesBySubject[subject]) >= releasesPerLease*t.maxLeasesPerSubject {
-			return
-		}
-		a.releasesBySubject[subject] = append(a.releasesBySubject[subject], ticketExpiry)
+	a.positions = make([]positionCounts, positionCount)
+	for _, held := range a.leases {
+		*a.getCounter(held)++
 	}
-	t.removeLeaseLocked(a, subscriber)
 }
 
-func (t *audienceTable) removeLeaseLocked(a *audience, subscriber identity.PublicKey) {
-	removed, exists := a.leases[subscriber]
-	if !exists {
+// addLease counts added, whose account must exist. Past maxAccountLeases it releases the account's stalest lease: a
+// killed subscriber releases nothing, and must not lock its account out.
+func (a *audience) addLease(subscriber identity.PublicKey, added *lease, maxAccountLeases int) {
+	a.removeLease(subscriber)
+	holder := a.accounts[added.account]
+	if len(holder.leases) >= maxAccountLeases {
+		a.releaseLease(holder.leases[0])
+	}
+	holder.leases, a.leases[subscriber] = append(holder.leases, added), added
+	*a.getCounter(added)++
+}
+
+func (a *audience) releaseLease(released *lease) {
+	if released.isReleased {
 		return
 	}
-	delete(a.leases, subscriber)
-	a.positionCounts[protocol.GetPrimaryPosition(removed.slot, len(a.positionCounts))]--
-	if a.countsBySubject[removed.subject]--; a.countsBySubject[removed.subject] == 0 {
-		delete(a.countsBySubject, removed.subject)
-	}
-	t.leaseCount--
+	holder := a.accounts[released.account]
+	holder.leases = slices.DeleteFunc(holder.leases, func(held *lease) bool { return held == released })
+	*a.getCounter(released)--
+	released.isReleased = true
+	*a.getCounter(released)++
 }
 
-// countSubscribers drops the stream's expired leases and releases, and returns the subscribers at each position.
-func (t *audienceTable) countSubscribers(stream protocol.StreamID, positionCount int, now protocol.Timestamp) []uint32 {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	a := t.audiences[stream]
-	if a == nil {
-		return make([]uint32, positionCount)
+func (a *audience) removeLease(subscriber identity.PublicKey) {
+	if removed := a.leases[subscriber]; removed != nil {
+		a.releaseLease(removed)
+		*a.getCounter(removed)--
+		delete(a.leases, subscriber)
 	}
-	for subscriber, current := range a.leases {
-		if current.expiresAt <= now {
-			t.removeLeaseLocked(a, subscriber)
-		}
-	}
-	for subject, expiries := range a.releasesBySubject {
-		a.releasesBySubject[subject] = slices.DeleteFunc(expiries, func(expiry protocol.Timestamp) bool { return expiry <= now })
-		if len(a.releasesBySubject[subject]) == 0 {
-			delete(a.releasesBySubject, subject)
-		}
-	}
-	return slices.Clone(a.positionCounts)
 }
 
-// retainStreams discards the audiences of the streams for which isOpen is false.
-func (t *audienceTable) retainStreams(isOpen func(protocol.StreamID) bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for stream, a := range t.audiences {
-		if !isOpen(stream) {
-			t.leaseCount -= len(a.leases)
-			delete(t.audiences, stream)
+// removeInherited accounts for a subscriber that shows a ticket from before the issuer's start.
+func (a *audience) removeInherited(slot protocol.Slot) {
+	if position := a.getPosition(slot); position.inherited > 0 {
+		position.inherited--
+	}
+}
+
+func (a *audience) removeExpired(now protocol.Timestamp) {
+	for subscriber, held := range a.leases {
+		if held.expiresAt <= now {
+			a.removeLease(subscriber)
 		}
 	}
+	maps.DeleteFunc(a.accounts, func(_ accountID, holder *account) bool {
+		return len(holder.leases) == 0 && holder.newLeases.TokensAt(now.Time()) >= float64(holder.newLeases.Burst())
+	})
+}
+
+func (a *audience) sumPositions() (sum positionCounts) {
+	for _, position := range a.positions {
+		sum.billed, sum.free, sum.inherited = sum.billed+position.billed, sum.free+position.free, sum.inherited+position.inherited
+	}
+	return sum
+}
+
+// getWeightedCounts returns the subscribers at each position that count toward the audit's weights, and the number of
+// those that do not.
+func (a *audience) getWeightedCounts() (counts []uint32, unweightedCount uint32) {
+	counts = make([]uint32, len(a.positions))
+	for index, position := range a.positions {
+		// One is always counted, so that no position with a subscriber escapes the audit.
+		weighted := min(position.free, max(1, uint32(a.freeWeight*float64(position.free))))
+		counts[index] = position.billed + position.inherited + weighted
+		unweightedCount += position.free - weighted
+	}
+	return counts, unweightedCount
 }

@@ -2,7 +2,6 @@ package issuer
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -13,88 +12,128 @@ import (
 	"github.com/streamjury/streamjury/internal/traffic"
 )
 
-// ReportAudiences keeps the ledger's subscriber counts, from which it derives relay loads and audit weights, close
-// to this shard's leases until ctx ends.
-func (i *Issuer) ReportAudiences(ctx context.Context) {
-	// Leases are not stored. Until every subscriber has had time to renew, the counts on the ledger are a floor.
-	floorUntil := time.Now().Add(i.getLeaseDuration())
-	var floor, reported map[protocol.StreamID][]uint32
+// trafficReadTicks is the interval at which an issuer reads the streams' rates and the other issuers' counts.
+const trafficReadTicks = traffic.TicksPerEpoch / 4
+
+// reportAudiences keeps the ledger's subscriber counts, from which it derives relay loads and audit weights, close
+// to this issuer's leases until ctx ends.
+func (i *Issuer) reportAudiences(ctx context.Context) {
+	// Leases are not stored. Until every subscriber has had time to renew, the ledger's counts stand in for them.
+	inheritUntil := time.Now().Add(getMaxLeaseDuration(i.epochLength))
+	if _, err := i.config.View.WaitUntil(ctx, hasSponsor); err != nil {
+		return
+	}
+	isRead := i.readTraffic(ctx, inheritUntil)
 	for tick := range traffic.IterateTicks(ctx, i.epochLength) {
-		tickContext, cancel := context.WithTimeout(ctx, max(traffic.GetTickInterval(i.epochLength), ledgerTimeout))
-		if reported == nil {
-			floor = i.readReportedCounts(tickContext)
-			reported = maps.Clone(floor)
+		if !isRead || tick%trafficReadTicks == 0 {
+			isRead = i.readTraffic(ctx, inheritUntil) || isRead
 		}
-		if time.Now().After(floorUntil) {
-			floor = nil
+		if time.Now().After(inheritUntil) {
+			i.audiences.clearInherited()
 		}
-		if due := i.collectDueAudiences(tick, reported, floor); reported != nil {
-			i.submitAudiences(tickContext, due, reported)
+		if isRead {
+			i.submitAudiences(ctx, i.audiences.collectDueAudiences(tick, i.getRoutes().isHome))
 		}
-		cancel()
 	}
 }
 
-// readReportedCounts returns nil when the ledger does not answer or does not know the sponsor yet.
-func (i *Issuer) readReportedCounts(ctx context.Context) map[protocol.StreamID][]uint32 {
-	sponsor := i.getSnapshot().GetOwnSponsor()
-	if sponsor == nil {
-		return nil
+// readTraffic reports whether the ledger answered.
+func (i *Issuer) readTraffic(ctx context.Context, inheritUntil time.Time) bool {
+	ctx, cancel := context.WithTimeout(ctx, i.getTickTimeout())
+	defer cancel()
+	routes, reported := i.getRoutes(), map[protocol.StreamID]reportedTraffic{}
+	if routes.GetOwnSponsor() == nil {
+		return false
 	}
-	counts := map[protocol.StreamID][]uint32{}
-	request := &apiv1.ListStreamsRequest{SponsorId: sponsor.GetId(), Status: apiv1.StreamStatus_STREAM_STATUS_OPEN, Page: &apiv1.Page{Size: rpc.MaxPageSize}}
+	request := &apiv1.ListStreamsRequest{SponsorId: routes.GetOwnSponsor().GetId(), Status: apiv1.StreamStatus_STREAM_STATUS_OPEN, Page: &apiv1.Page{Size: rpc.MaxPageSize}}
 	for page, err := range client.IteratePages(ctx, i.config.Ledger.ListStreams, request) {
 		if err != nil {
-			i.config.Logger.Debug("cannot read the reported audiences; the next tick retries", "error", err)
-			return nil
+			i.config.Logger.Debug("cannot read the reported traffic; a later tick retries", "error", err)
+			return false
 		}
 		for _, stream := range page.GetStreams() {
-			if id := protocol.StreamID(stream.GetId()); i.isServing(id) {
-				counts[id] = stream.GetSubscriberCounts()
+			reported[protocol.StreamID(stream.GetId())] = reportedTraffic{stream.GetMessagesPerEpoch(), stream.GetSubscriberCounts(), stream.GetUnweightedSubscriberCount()}
+		}
+	}
+	i.audiences.setReported(reported, func(stream protocol.StreamID) *apiv1.StreamRoute {
+		if routes.isHome(stream) && time.Now().Before(inheritUntil) {
+			return routes.Routes[stream]
+		}
+		return nil
+	})
+	return true
+}
+
+func (i *Issuer) submitAudiences(ctx context.Context, due []*apiv1.Audience) {
+	ctx, cancel := context.WithTimeout(ctx, i.getTickTimeout())
+	defer cancel()
+	for batch := range slices.Chunk(due, traffic.MaxReportSize) {
+		report := (&apiv1.ReportAudiences{Audiences: batch}).CloneVT()
+		if i.getRoutes().Status.GetRulesVersion() < 2 {
+			for _, audience := range report.Audiences {
+				audience.UnweightedCount = 0
+			}
+		}
+		body := &apiv1.TransactionBody{Action: &apiv1.TransactionBody_ReportAudiences{ReportAudiences: report}}
+		if _, err := i.config.Ledger.Submit(ctx, i.config.ServiceKey, body); err != nil {
+			i.config.Logger.Debug("audience report failed; a later tick repeats it", "error", err)
+			return
+		}
+		i.audiences.markReported(batch)
+	}
+}
+
+// setReported replaces the ledger's figures. The first call makes each stream for which getInheritingRoute returns a
+// route inherit the subscribers that the ledger counts beyond its leases.
+func (t *audienceTable) setReported(reported map[protocol.StreamID]reportedTraffic, getInheritingRoute func(protocol.StreamID) *apiv1.StreamRoute) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	isFirst := t.reported == nil
+	if t.reported = reported; !isFirst {
+		return
+	}
+	for stream, figures := range reported {
+		if route := getInheritingRoute(stream); route != nil {
+			a := t.openAudienceLocked(route)
+			for index := range a.positions {
+				position, count := &a.positions[index], getCount(figures.subscriberCounts, index)
+				position.inherited = count - min(count, position.billed+position.free)
 			}
 		}
 	}
-	return counts
 }
 
-func (i *Issuer) collectDueAudiences(tick int, reported, floor map[protocol.StreamID][]uint32) []*apiv1.Audience {
-	routes, now := i.getSnapshot().Routes, protocol.NewTimestamp(i.config.Now())
-	i.audiences.retainStreams(func(id protocol.StreamID) bool { return routes[id] != nil })
-	maps.DeleteFunc(reported, func(id protocol.StreamID, _ []uint32) bool { return routes[id] == nil })
-	var due []*apiv1.Audience
-	for id, route := range routes {
-		if !i.isServing(id) {
-			continue
+func (t *audienceTable) clearInherited() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, a := range t.audiences {
+		for index := range a.positions {
+			a.positions[index].inherited = 0
 		}
-		counts := i.audiences.countSubscribers(id, len(route.GetRelays()), now)
-		isDue := false
-		for position := range counts {
-			counts[position] = max(counts[position], getCount(floor[id], position))
-			isDue = isDue || traffic.IsReportDue(tick, uint64(getCount(reported[id], position)), uint64(counts[position]))
+	}
+}
+
+func (t *audienceTable) collectDueAudiences(tick int, isHome func(protocol.StreamID) bool) (due []*apiv1.Audience) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for stream, a := range t.audiences {
+		counts, unweightedCount := a.getWeightedCounts()
+		isDue := traffic.IsReportDue(tick, uint64(t.reported[stream].unweightedCount), uint64(unweightedCount))
+		for position, count := range counts {
+			isDue = isDue || traffic.IsReportDue(tick, uint64(getCount(t.reported[stream].subscriberCounts, position)), uint64(count))
 		}
-		if isDue {
-			due = append(due, &apiv1.Audience{StreamId: uint32(id), SubscriberCounts: counts})
+		if isDue && isHome(stream) {
+			due = append(due, &apiv1.Audience{StreamId: uint32(stream), SubscriberCounts: counts, UnweightedCount: unweightedCount})
 		}
 	}
 	return due
 }
 
-func getCount(counts []uint32, position int) uint32 {
-	if position >= len(counts) {
-		return 0
-	}
-	return counts[position]
-}
-
-func (i *Issuer) submitAudiences(ctx context.Context, due []*apiv1.Audience, reported map[protocol.StreamID][]uint32) {
-	for batch := range slices.Chunk(due, traffic.MaxReportSize) {
-		body := &apiv1.TransactionBody{Action: &apiv1.TransactionBody_ReportAudiences{ReportAudiences: &apiv1.ReportAudiences{Audiences: batch}}}
-		if _, err := i.config.Ledger.Submit(ctx, i.config.ServiceKey, body); err != nil {
-			i.config.Logger.Debug("audience report failed; a later tick repeats it", "error", err)
-			return
-		}
-		for _, audience := range batch {
-			reported[protocol.StreamID(audience.GetStreamId())] = audience.GetSubscriberCounts()
-		}
+func (t *audienceTable) markReported(audiences []*apiv1.Audience) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, audience := range audiences {
+		stream := protocol.StreamID(audience.GetStreamId())
+		t.reported[stream] = reportedTraffic{t.reported[stream].messagesPerEpoch, audience.GetSubscriberCounts(), audience.GetUnweightedCount()}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,34 +16,36 @@ import (
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 const (
-	ledgerTimeout = 5 * time.Second
 	// maxAuditorCount exceeds the relay pool at ten times the full scale.
 	maxAuditorCount = 100_000
-	// auditTicketsPerEpoch is one relay's allowance at one shard. It covers a holder of a tenth of the stake, which
-	// sits on nearly every jury, while 300 cases are heard in one epoch.
-	auditTicketsPerEpoch = 100_000
-	// maxLedgerQueryRate bounds, per second, the ledger queries that callers can cause.
+	// seatRequestsPerEpoch bounds one relay's requests at one issuer, each of which is a ledger query. It covers a holder
+	// of a tenth of the stake, which sits on nearly every jury, while 300 cases are heard in one epoch.
+	seatRequestsPerEpoch = 10_000
+	// maxLedgerQueryRate bounds, per second, the ledger queries that callers without stake can cause.
 	maxLedgerQueryRate = 500
 )
 
 type auditor struct {
-	allowance *rate.Limiter
+	relay    protocol.RelayID
+	requests *rate.Limiter
+	// checkedAt ages the entry, because a relay can replace its node key.
 	checkedAt time.Time
 }
 
-// auditorTable admits the audit ticket requests of staked relays.
+// auditorTable admits the audit ticket requests of jurors.
 type auditorTable struct {
 	ledger        *client.Client
 	epochLength   time.Duration
 	ledgerQueries *rate.Limiter
 	auditors      *lru.Cache[identity.PublicKey, auditor]
 
-	listMutex  sync.Mutex
-	stakedKeys map[identity.PublicKey]bool
-	listedAt   time.Time
+	listMutex   sync.Mutex
+	relaysByKey map[identity.PublicKey]protocol.RelayID
+	listedAt    time.Time
 }
 
 func newAuditorTable(ledger *client.Client, epochLength time.Duration) *auditorTable {
@@ -50,75 +53,77 @@ func newAuditorTable(ledger *client.Client, epochLength time.Duration) *auditorT
 	return &auditorTable{ledger: ledger, epochLength: epochLength, auditors: auditors, ledgerQueries: rate.NewLimiter(maxLedgerQueryRate, 4*maxLedgerQueryRate)}
 }
 
-func (t *auditorTable) admitRequest(ctx context.Context, nodeKey identity.PublicKey, ticketCount int) error {
-	entry, exists := t.auditors.Get(nodeKey)
-	if !exists {
-		entry.allowance = rate.NewLimiter(rate.Limit(auditTicketsPerEpoch/t.epochLength.Seconds()), auditTicketsPerEpoch/2)
-	}
-	if time.Since(entry.checkedAt) > t.epochLength {
-		if err := t.checkStake(ctx, nodeKey); err != nil {
-			return err
-		}
-		entry.checkedAt = time.Now()
-		t.auditors.Add(nodeKey, entry)
-	}
-	if !entry.allowance.AllowN(time.Now(), ticketCount) {
-		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("node key %s is past its %d audit tickets an epoch", nodeKey, auditTicketsPerEpoch))
-	}
-	return nil
-}
-
-func (t *auditorTable) checkStake(ctx context.Context, nodeKey identity.PublicKey) error {
-	// The list is shared, so a caller must not be able to abort it by disconnecting.
+// checkSeat returns nil when nodeKey sits on the current panel of an open case against accused.
+func (t *auditorTable) checkSeat(ctx context.Context, nodeKey identity.PublicKey, id protocol.CaseID, accused protocol.RelayID) error {
+	// The list of relays is shared, so a caller must not be able to abort it by disconnecting.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), ledgerTimeout)
 	defer cancel()
-	isStaked, err := t.lookUpStake(ctx, nodeKey)
+	juror, err := t.identifyAuditor(ctx, nodeKey)
 	if err != nil {
+		return err
+	}
+	if !juror.requests.Allow() {
+		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("relay %d is past its %d requests an epoch", juror.relay, seatRequestsPerEpoch))
+	}
+	record, err := t.ledger.GetCase(ctx, id)
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return connect.NewError(connect.CodeUnavailable, err)
 	}
-	if !isStaked {
-		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("key %s is not the node key of a staked relay", nodeKey))
+	if panels := record.GetPanels(); len(panels) == 0 || record.GetAccusedId() != uint32(accused) ||
+		record.GetStatus() == apiv1.CaseStatus_CASE_STATUS_CLOSED || !slices.Contains(panels[len(panels)-1].GetSeats(), uint32(juror.relay)) {
+		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("relay %d has no seat in an open case %d against relay %d", juror.relay, id, accused))
 	}
 	return nil
 }
 
-// lookUpStake uses the list of all relays once callers exceed maxLedgerQueryRate. Anyone can exceed it with fresh
-// keys, so a refusal would let a dropper keep its jurors from getting tickets.
-func (t *auditorTable) lookUpStake(ctx context.Context, nodeKey identity.PublicKey) (isStaked bool, err error) {
+func (t *auditorTable) identifyAuditor(ctx context.Context, nodeKey identity.PublicKey) (auditor, error) {
+	if known, exists := t.auditors.Get(nodeKey); exists && time.Since(known.checkedAt) < t.epochLength {
+		return known, nil
+	}
+	relay, err := t.findRelay(ctx, nodeKey)
+	if err != nil {
+		return auditor{}, connect.NewError(connect.CodeUnavailable, err)
+	}
+	if relay == 0 {
+		return auditor{}, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("key %s is not the node key of a relay", nodeKey))
+	}
+	found := auditor{relay: relay, checkedAt: time.Now(), requests: rate.NewLimiter(0, seatRequestsPerEpoch)}
+	t.auditors.Add(nodeKey, found)
+	return found, nil
+}
+
+// findRelay returns 0 for an unknown key. It uses the list of all relays once callers exceed maxLedgerQueryRate. Anyone
+// can exceed that with fresh keys, so a refusal would let a dropper keep its jurors from getting tickets.
+func (t *auditorTable) findRelay(ctx context.Context, nodeKey identity.PublicKey) (protocol.RelayID, error) {
 	if !t.ledgerQueries.Allow() {
-		stakedKeys, err := t.getStakedKeys(ctx)
-		return stakedKeys[nodeKey], err
+		relaysByKey, err := t.listRelays(ctx)
+		return relaysByKey[nodeKey], err
 	}
 	relay, err := t.ledger.GetRelayByNodeKey(ctx, nodeKey)
 	if errors.Is(err, client.ErrNotFound) {
-		return false, nil
+		return 0, nil
 	}
-	return err == nil && hasStake(relay), err
+	return protocol.RelayID(relay.GetId()), err
 }
 
-// getStakedKeys lists the relays at most ten times an epoch. The caller must not modify the result.
-func (t *auditorTable) getStakedKeys(ctx context.Context) (map[identity.PublicKey]bool, error) {
+// listRelays queries the ledger at most ten times an epoch. The caller must not modify the result.
+func (t *auditorTable) listRelays(ctx context.Context) (map[identity.PublicKey]protocol.RelayID, error) {
 	t.listMutex.Lock()
 	defer t.listMutex.Unlock()
 	if time.Since(t.listedAt) < t.epochLength/10 {
-		return t.stakedKeys, nil
+		return t.relaysByKey, nil
 	}
-	stakedKeys := map[identity.PublicKey]bool{}
+	relaysByKey := map[identity.PublicKey]protocol.RelayID{}
 	for page, err := range client.IteratePages(ctx, t.ledger.ListRelays, &apiv1.ListRelaysRequest{Page: &apiv1.Page{Size: rpc.MaxPageSize}}) {
 		if err != nil {
 			return nil, fmt.Errorf("list relays: %w", err)
 		}
 		for _, relay := range page.GetRelays() {
-			if key, err := identity.NewPublicKey(relay.GetNodeKey()); err == nil && hasStake(relay) {
-				stakedKeys[key] = true
+			if key, err := identity.NewPublicKey(relay.GetNodeKey()); err == nil {
+				relaysByKey[key] = protocol.RelayID(relay.GetId())
 			}
 		}
 	}
-	t.stakedKeys, t.listedAt = stakedKeys, time.Now()
-	return stakedKeys, nil
-}
-
-// hasStake accepts a relay that is leaving or suspended too, because the epoch's frozen membership can seat it.
-func hasStake(relay *apiv1.Relay) bool {
-	return relay.GetStatus() != apiv1.RelayStatus_RELAY_STATUS_EJECTED && relay.GetStatus() != apiv1.RelayStatus_RELAY_STATUS_WITHDRAWN
+	t.relaysByKey, t.listedAt = relaysByKey, time.Now()
+	return relaysByKey, nil
 }

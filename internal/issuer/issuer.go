@@ -1,138 +1,126 @@
-// Package issuer is a sponsor's ticket issuer: it admits subscribers, spreads them evenly over a stream's relays,
-// issues audit tickets and reports audiences to the ledger. It keeps working from its cached view while the ledger
-// is down.
+// Package issuer is a sponsor's ticket issuer: it admits subscribers and assigns their primary relays, issues audit
+// tickets, reports audiences to the ledger, and turns billed subscribers' receipts into withheld pay. It keeps working
+// from its cached view while the ledger is down.
 package issuer
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/issuerclient"
+	"github.com/streamjury/streamjury/internal/payloadkey"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/traffic"
 	"github.com/streamjury/streamjury/internal/view"
 )
 
 const (
-	// DefaultTicketLifetime is how long streams outlast an unreachable issuer, and how long a revocation can take.
-	DefaultTicketLifetime = 2 * time.Hour
-	// DefaultMaxTicketsPerSubject bounds one login's live tickets on one stream.
+	// MaxTicketLifetime is the default and the largest Config.TicketLifetime.
+	MaxTicketLifetime = 24 * time.Hour
+	// DefaultMaxTicketsPerSubject bounds one account's subscriptions that count on one stream.
 	DefaultMaxTicketsPerSubject = 64
-	// DefaultMaxTickets bounds one shard's live tickets, which take about 150 bytes each.
+	// DefaultMaxTickets bounds one issuer's leases, which take about 300 bytes each.
 	DefaultMaxTickets = 4_000_000
+
+	// ledgerTimeout is below a subscriber's request timeout, so that the subscriber learns the cause.
+	ledgerTimeout = 3 * time.Second
+	// maxCachedSecrets exceeds the number of publisher keys that a sponsor is likely to have; a miss costs 0.1 ms.
+	maxCachedSecrets = 4096
 )
 
 // Config configures an Issuer. Zero limits select the defaults.
 type Config struct {
 	Ledger *client.Client
-	// View follows the sponsor whose service key is ServiceKey.
+	// View follows the sponsor whose service key is ServiceKey, and supplies network time.
 	View       *view.View
 	ServiceKey identity.PrivateKey
+	// Peers connects to the sponsor's other issuers with the certificate of ServiceKey.
+	Peers *issuerclient.Pool
 	// ShardIndex is this issuer's index in the sponsor's issuer_addresses.
 	ShardIndex int
 	Access     Access
 
+	// TicketLifetime bounds the access that a token gives without a renewal.
 	TicketLifetime       time.Duration
 	MaxTicketsPerSubject int
 	MaxTickets           int
 
-	Now     func() time.Time
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
 
 // Issuer implements apiv1connect.IssuerServiceHandler.
 type Issuer struct {
-	config      Config
-	network     protocol.NetworkID
-	epochLength time.Duration
-	audiences   *audienceTable
-	auditors    *auditorTable
-	tickets     *prometheus.CounterVec
+	config       Config
+	network      protocol.NetworkID
+	epochLength  time.Duration
+	hasher       keyedHasher
+	audiences    *audienceTable
+	auditors     *auditorTable
+	auditTickets *auditTicketTable
+	receipts     *receiptTable
+	secrets      *lru.Cache[identity.PublicKey, payloadkey.Secret]
+	tickets      *prometheus.CounterVec
+	// latestLifetime is that of the latest subscriber's ticket, which audit tickets imitate.
+	latestLifetime atomic.Int64
 
-	mutex sync.RWMutex
-	// snapshot is the view from which routesByName was built.
-	snapshot     *view.Snapshot
-	routesByName map[string]*apiv1.StreamRoute
+	routesMutex sync.Mutex
+	routes      atomic.Pointer[routeTable]
 }
 
-// New validates config. The caller runs config.View and ReportAudiences.
+// New validates config. The caller runs config.View and Run.
 func New(config Config) (*Issuer, error) {
 	if err := config.Access.validate(); err != nil {
 		return nil, err
 	}
-	config.TicketLifetime = cmp.Or(config.TicketLifetime, DefaultTicketLifetime)
+	config.TicketLifetime = cmp.Or(config.TicketLifetime, MaxTicketLifetime)
 	config.MaxTicketsPerSubject = cmp.Or(config.MaxTicketsPerSubject, DefaultMaxTicketsPerSubject)
 	config.MaxTickets = cmp.Or(config.MaxTickets, DefaultMaxTickets)
-	epochLength := protocol.GetEpochLength(config.Ledger.Genesis().GetParameters())
-	// A subscriber presents a renewed ticket to its relay on a timer of about half an epoch.
-	if config.TicketLifetime < 3*epochLength {
-		return nil, fmt.Errorf("ticket lifetime %s is below three epochs (%s)", config.TicketLifetime, 3*epochLength)
+	if config.TicketLifetime < minTicketLifetime || config.TicketLifetime > MaxTicketLifetime {
+		return nil, fmt.Errorf("ticket lifetime is %s, expected %s to %s", config.TicketLifetime, minTicketLifetime, MaxTicketLifetime)
 	}
-	return &Issuer{
-		config: config, network: config.Ledger.NetworkID(), epochLength: epochLength,
-		audiences: newAudienceTable(config.MaxTickets, config.MaxTicketsPerSubject), auditors: newAuditorTable(config.Ledger, epochLength),
-		routesByName: map[string]*apiv1.StreamRoute{},
+	epochLength := protocol.GetEpochLength(config.Ledger.Genesis().GetParameters())
+	secrets, _ := lru.New[identity.PublicKey, payloadkey.Secret](maxCachedSecrets) // It fails only for a size below 1.
+	issuer := &Issuer{
+		config: config, network: config.Ledger.NetworkID(), epochLength: epochLength, hasher: newKeyedHasher(config.ServiceKey),
+		audiences: newAudienceTable(config.MaxTickets, config.MaxTicketsPerSubject, getMaxLeaseDuration(epochLength)),
+		auditors:  newAuditorTable(config.Ledger, epochLength), auditTickets: newAuditTicketTable(),
+		receipts: newReceiptTable(config.MaxTickets), secrets: secrets,
 		tickets: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "streamjury_issuer_tickets_total", Help: "Tickets by outcome: issued, audit or refused.",
 		}, []string{"outcome"}),
-	}, nil
+	}
+	issuer.routes.Store(&routeTable{streamsByName: map[string]protocol.StreamID{}})
+	issuer.latestLifetime.Store(int64(getMaxLeaseDuration(epochLength)))
+	return issuer, nil
 }
 
-// getSnapshot returns the view's latest snapshot, with routesByName brought up to date.
-func (i *Issuer) getSnapshot() *view.Snapshot {
-	i.mutex.RLock()
-	snapshot := i.snapshot
-	i.mutex.RUnlock()
-	if snapshot == i.config.View.GetSnapshot() {
-		return snapshot
+// Run expires tickets, reports audiences and submits withheld pay until ctx ends.
+func (i *Issuer) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { i.reportAudiences(ctx) })
+	for range traffic.IterateTicks(ctx, i.epochLength) {
+		routes, now := i.getRoutes(), i.getTime()
+		i.audiences.refreshLoads(routes.Routes, routes.isHome, now)
+		i.auditTickets.removeExpired(now)
+		i.advanceWithholding(ctx, &tasks, routes, now)
 	}
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	snapshot = i.config.View.GetSnapshot()
-	changed, removed := snapshot.DiffRoutes(i.snapshot)
-	for _, id := range removed {
-		delete(i.routesByName, i.snapshot.Routes[id].GetName())
-	}
-	for _, route := range changed {
-		i.routesByName[route.GetName()] = route
-	}
-	i.snapshot = snapshot
-	return snapshot
 }
 
-// findRoute distinguishes a stream that does not exist from one that the view has yet to receive.
-func (i *Issuer) findRoute(ctx context.Context, name string) (*apiv1.StreamRoute, error) {
-	snapshot := i.getSnapshot()
-	i.mutex.RLock()
-	route := i.routesByName[name]
-	i.mutex.RUnlock()
-	if route != nil {
-		return route, nil
-	}
-	if sponsor := snapshot.GetOwnSponsor(); sponsor != nil && i.auditors.ledgerQueries.Allow() {
-		ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
-		defer cancel()
-		stream, err := i.config.Ledger.GetStreamByName(ctx, protocol.SponsorID(sponsor.GetId()), name)
-		if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrInvalidRequest) ||
-			(err == nil && stream.GetStatus() != apiv1.StreamStatus_STREAM_STATUS_OPEN) {
-			return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("sponsor %q has no open stream %q", sponsor.GetName(), name))
-		}
-	}
-	return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("stream %q is not in this issuer's view of the ledger", name))
-}
+func (i *Issuer) getTime() protocol.Timestamp { return protocol.NewTimestamp(i.config.View.Now()) }
 
-func (i *Issuer) isServing(id protocol.StreamID) bool {
-	shardCount := len(i.getSnapshot().GetOwnSponsor().GetServices().GetIssuerAddresses())
-	return shardCount > 0 && int(id)%shardCount == i.config.ShardIndex
+func (i *Issuer) getTickTimeout() time.Duration {
+	return max(traffic.GetTickInterval(i.epochLength), 2*ledgerTimeout)
 }

@@ -3,6 +3,7 @@ package issuer
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -10,20 +11,28 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/payloadkey"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/ticket"
+	"github.com/streamjury/streamjury/internal/wire"
 )
 
-func (i *Issuer) getLeaseDuration() time.Duration {
-	return 2 * ticket.GetRenewalInterval(i.epochLength)
+const (
+	// minTicketLifetime lets the holder of a token that is about to expire reach a relay whose clock is a round ahead.
+	minTicketLifetime = 5 * time.Second
+	// publisherClockTolerance widens the hours of a grant's payload keys.
+	publisherClockTolerance = 5 * time.Minute
+)
+
+// getMaxLeaseDuration returns the longest lifetime of a grant's first ticket. Subscribers renew after about two epochs.
+func getMaxLeaseDuration(epochLength time.Duration) time.Duration {
+	return max(3*epochLength, 90*time.Second)
 }
 
-// signTicket draws the lifetime from the top quarter of its range, so that a relay cannot tell from the expiry how
-// long the holder has kept the ticket unused.
-func (i *Issuer) signTicket(stream protocol.StreamID, slot protocol.Slot, subscriber identity.PublicKey) (*apiv1.Ticket, time.Duration) {
-	lifetime := i.config.TicketLifetime - rand.N(i.config.TicketLifetime/4)
-	expiry := protocol.NewTimestamp(i.config.Now()).Add(lifetime)
-	return ticket.Issue(i.config.ServiceKey, i.network, stream, slot, subscriber, expiry), lifetime
+// drawLeaseDuration draws from the top third of its range, which spreads renewals, and keeps a relay from telling by the
+// expiry how long the holder has kept a ticket unused.
+func drawLeaseDuration(epochLength time.Duration) time.Duration {
+	return getMaxLeaseDuration(epochLength) - rand.N(getMaxLeaseDuration(epochLength)/3)
 }
 
 // IssueTicket implements the RPC of that name.
@@ -33,43 +42,129 @@ func (i *Issuer) IssueTicket(ctx context.Context, request *apiv1.IssueTicketRequ
 			i.tickets.WithLabelValues("refused").Inc()
 		}
 	}()
-	subject, err := i.config.Access.authorizeStream(request.GetToken(), request.GetStreamName(), i.config.Now)
+	if request.GetWireVersion() != ticket.WireVersion {
+		// A client of version 1 retries silently after most codes, and reports this one.
+		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf(
+			"the client speaks wire version %d and this network speaks %d: upgrade the client", max(1, request.GetWireVersion()), ticket.WireVersion))
+	}
+	routes, now := i.getRoutes(), i.getTime()
+	claims, err := i.config.Access.authorizeStream(ctx, request.GetToken(), request.GetStreamName(), now.Time())
 	if err != nil {
 		return nil, err
 	}
+	route, err := i.findRoute(ctx, routes, request.GetStreamName())
+	if err != nil {
+		return nil, err
+	}
+	isHome := routes.isHome(protocol.StreamID(route.GetStreamId()))
+	if !isHome && !request.GetRefusesRedirect() {
+		return &apiv1.IssueTicketResponse{Outcome: &apiv1.IssueTicketResponse_RedirectAddress{RedirectAddress: route.GetIssuerAddress()}}, nil
+	}
+	grant, err := i.issueGrant(request, claims, route, now)
+	if err != nil {
+		return nil, err
+	}
+	grant.LaunchTimeMs = routes.Status.GetLaunchTimeMs()
+	if !isHome || (grant.MinReceiptMillionths > 0 && grant.LaunchTimeMs == 0) {
+		// Only the home issuer counts the subscriber, and receipts need the epochs.
+		grant.RenewAtMs = min(grant.RenewAtMs, int64(now.Add(drawLeaseDuration(i.epochLength)/10)))
+	}
+	i.tickets.WithLabelValues("issued").Inc()
+	return &apiv1.IssueTicketResponse{Outcome: &apiv1.IssueTicketResponse_Grant{Grant: grant}}, nil
+}
+
+func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, route *apiv1.StreamRoute, now protocol.Timestamp) (*apiv1.Grant, error) {
 	subscriber, err := identity.NewPublicKey(request.GetSubscriberKey())
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("subscriber_key: %w", err))
 	}
-	route, err := i.findRoute(ctx, request.GetStreamName())
-	if err != nil {
-		return nil, err
+	stream, account := ticket.NewStream(i.network, route), i.hasher.getAccountID(claims.Subject, subscriber)
+	accessDuration := min(max(claims.Expiry.Sub(now.Time()), minTicketLifetime), i.config.TicketLifetime)
+	leaseDuration := min(accessDuration, drawLeaseDuration(i.epochLength))
+	keyedSlot, reportDraw := i.hasher.drawForAccount(account, stream.Scope, now)
+	renewal := leaseRequest{
+		route: route, subscriber: subscriber, account: account, withholdingLimit: claims.WithholdingLimit,
+		keyedSlot: keyedSlot, now: now, expiresAt: now.Add(leaseDuration),
 	}
-	stream := protocol.StreamID(route.GetStreamId())
-	if !i.isServing(stream) {
-		return &apiv1.IssueTicketResponse{Outcome: &apiv1.IssueTicketResponse_RedirectAddress{RedirectAddress: route.GetIssuerAddress()}}, nil
+	if previous := request.GetPreviousTicket(); previous != nil {
+		if holder, err := i.withPreviousKey(stream, route).Authenticate(previous); err == nil && holder == subscriber {
+			renewal.previous = previous
+		}
 	}
-	leaseExpiry := protocol.NewTimestamp(i.config.Now()).Add(i.getLeaseDuration())
-	slot, err := i.audiences.renewLease(stream, len(route.GetRelays()), subscriber, subject, leaseExpiry)
+	terms, err := i.audiences.renewLease(renewal)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeResourceExhausted, err)
 	}
-	signed, lifetime := i.signTicket(stream, slot, subscriber)
-	i.tickets.WithLabelValues("issued").Inc()
-	return &apiv1.IssueTicketResponse{Outcome: &apiv1.IssueTicketResponse_Grant{Grant: &apiv1.Grant{
-		NetworkId: i.network[:], EpochMs: i.epochLength.Milliseconds(), Ticket: signed, Route: route, LifetimeMs: lifetime.Milliseconds(),
-	}}}, nil
+	i.latestLifetime.Store(int64(accessDuration))
+	grant := &apiv1.Grant{
+		NetworkId: i.network[:], EpochMs: i.epochLength.Milliseconds(), Route: route,
+		Ticket: stream.Issue(i.config.ServiceKey, terms.slot, subscriber, renewal.expiresAt),
+		TimeMs: int64(now), RenewAtMs: int64(now.Add(leaseDuration * 3 / 4)),
+		PayloadKeys:          i.derivePayloadKeys(route, stream.Scope, now, accessDuration),
+		MinReceiptMillionths: uint32(math.Ceil(terms.minReceiptProbability * ticket.Million)),
+	}
+	if accessDuration > leaseDuration {
+		grant.ReserveTicket = stream.Issue(i.config.ServiceKey, terms.slot, subscriber, now.Add(accessDuration))
+	}
+	if reportDraw < terms.reportProbability {
+		grant.ReportRight = &apiv1.ReportRight{ExpiresAtMs: int64(renewal.expiresAt), ShareMillionths: uint32(terms.reportShare * ticket.Million)}
+		stream.SignReportRight(i.config.ServiceKey, grant.Ticket, grant.ReportRight)
+	}
+	return grant, nil
+}
+
+// withPreviousKey lets a subscriber keep its slot across a replacement of the service key. That admits nobody.
+func (i *Issuer) withPreviousKey(stream ticket.Stream, route *apiv1.StreamRoute) ticket.Stream {
+	if previousKey, err := identity.NewPublicKey(route.GetPreviousServiceKey()); err == nil {
+		stream.ServiceKeys = []identity.PublicKey{i.config.ServiceKey.Public(), previousKey}
+	}
+	return stream
+}
+
+func (i *Issuer) derivePayloadKeys(route *apiv1.StreamRoute, scope protocol.StreamScope, now protocol.Timestamp, accessDuration time.Duration) (keys []*apiv1.PayloadKey) {
+	firstHour := payloadkey.GetHour(now.Add(-wire.GetRetentionTime(i.epochLength) - publisherClockTolerance).Time())
+	lastHour := payloadkey.GetHour(now.Add(accessDuration + publisherClockTolerance).Time())
+	for _, publisherKey := range [][]byte{route.GetPublisherKey(), route.GetPreviousPublisherKey()} {
+		secret, err := i.getSecret(publisherKey)
+		if err != nil { // The key is absent, or cannot sign a batch either.
+			continue
+		}
+		for hour := firstHour; hour <= lastHour; hour++ {
+			id, key := secret.DeriveKey(scope, hour)
+			keys = append(keys, &apiv1.PayloadKey{Id: uint64(id), Key: key[:]})
+		}
+		lastHour = payloadkey.GetHour(now.Add(publisherClockTolerance).Time()) // The previous key publishes no more.
+	}
+	return keys
+}
+
+func (i *Issuer) getSecret(encodedPublisherKey []byte) (payloadkey.Secret, error) {
+	publisherKey, err := identity.NewPublicKey(encodedPublisherKey)
+	if err != nil {
+		return payloadkey.Secret{}, err
+	}
+	secret, isCached := i.secrets.Get(publisherKey)
+	if !isCached {
+		if secret, err = payloadkey.NewIssuerSecret(i.config.ServiceKey, publisherKey); err == nil {
+			i.secrets.Add(publisherKey, secret)
+		}
+	}
+	return secret, err
 }
 
 // ReleaseTicket implements the RPC of that name.
 func (i *Issuer) ReleaseTicket(_ context.Context, request *apiv1.ReleaseTicketRequest) (*apiv1.ReleaseTicketResponse, error) {
-	subscriber, err := ticket.Verify(request.GetTicket(), i.config.ServiceKey.Public(), i.network, protocol.NewTimestamp(i.config.Now()))
+	route, err := i.findTicketRoute(request.GetTicket())
+	if err != nil {
+		return nil, err
+	}
+	subscriber, err := ticket.NewStream(i.network, route).Verify(request.GetTicket(), i.getTime())
 	if err == nil {
 		err = ticket.VerifyRelease(request.GetSignature(), subscriber, i.network, request.GetTicket())
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnauthenticated, err)
 	}
-	i.audiences.releaseLease(protocol.StreamID(request.GetTicket().GetStreamId()), subscriber, protocol.Timestamp(request.GetTicket().GetExpiresAtMs()))
+	i.audiences.releaseLease(route, subscriber, request.GetTicket())
 	return &apiv1.ReleaseTicketResponse{}, nil
 }

@@ -25,3 +25,23 @@ func (t Timestamp) Sub(earlier Timestamp) time.Duration {
 func GetEpochLength(message interface{ GetEpochMs() int64 }) time.Duration {
 	return time.Duration(message.GetEpochMs()) * time.Millisecond
 }
+
+// EpochSchedule maps network time to epochs.
+type EpochSchedule struct {
+	// LaunchTime is the start of epoch 1, or 0 while the network is not launched.
+	LaunchTime Timestamp
+	Length     time.Duration
+}
+
+// GetEpoch returns the epoch that contains instant.
+func (s EpochSchedule) GetEpoch(instant Timestamp) Epoch {
+	if s.LaunchTime == 0 || instant < s.LaunchTime {
+		return 0
+	}
+	return Epoch(instant.Sub(s.LaunchTime)/s.Length) + 1
+}
+
+// GetEnd returns the instant at which epoch ends.
+func (s EpochSchedule) GetEnd(epoch Epoch) Timestamp {
+	return s.LaunchTime + Timestamp(epoch)*Timestamp(s.Length.Milliseconds())
+}

@@ -1,0 +1,154 @@
+package issuer
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+const (
+	// newLeasesPerLease bounds an account's new leases on a stream in one lease duration, as a multiple of its limit.
+	newLeasesPerLease = 16
+	// The shares of a relay's declared capacity. Audit tickets have the last quarter, and where the sponsor bills, free
+	// accounts leave a quarter to billed ones.
+	subscriberCapacityShare = 0.75
+	freeCapacityShare       = 0.5
+	auditCapacityShare      = 1 - subscriberCapacityShare
+)
+
+// audienceTable holds the leases of one issuer. It is safe for concurrent use, and reads no clock.
+type audienceTable struct {
+	maxLeases, maxAccountLeases int
+	leaseDuration               time.Duration
+
+	mutex      sync.Mutex
+	audiences  map[protocol.StreamID]*audience
+	leaseCount int
+	loads      map[protocol.RelayID]*relayLoad
+	isBilling  bool
+	// reported holds the ledger's figures for each of the sponsor's streams; nil until they are first read.
+	reported map[protocol.StreamID]reportedTraffic
+}
+
+// leaseRequest asks for a new lease, or renews one.
+type leaseRequest struct {
+	route            *apiv1.StreamRoute
+	subscriber       identity.PublicKey
+	account          accountID
+	withholdingLimit float64
+	// keyedSlot orders the positions for a new subscriber.
+	keyedSlot protocol.Slot
+	// previous is a genuine ticket of the subscriber, or nil.
+	previous       *apiv1.Ticket
+	now, expiresAt protocol.Timestamp
+}
+
+func newAudienceTable(maxLeases, maxAccountLeases int, leaseDuration time.Duration) *audienceTable {
+	return &audienceTable{
+		maxLeases: maxLeases, maxAccountLeases: maxAccountLeases, leaseDuration: leaseDuration,
+		audiences: map[protocol.StreamID]*audience{}, loads: map[protocol.RelayID]*relayLoad{},
+	}
+}
+
+// drawSlot returns a uniformly random slot whose primary is position. Subscribers and auditors get slots from this
+// one distribution, and the runtime's generator (ChaCha8, seeded by the operating system) is unpredictable.
+func drawSlot(position, positionCount int) protocol.Slot {
+	return protocol.Slot(rand.Uint64N(math.MaxUint64/uint64(positionCount))*uint64(positionCount) + uint64(position))
+}
+
+func (t *audienceTable) openAudienceLocked(route *apiv1.StreamRoute) *audience {
+	stream := protocol.StreamID(route.GetStreamId())
+	if t.audiences[stream] == nil {
+		t.audiences[stream] = newAudience()
+	}
+	t.audiences[stream].setPositionCount(len(route.GetRelays()))
+	return t.audiences[stream]
+}
+
+func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	a := t.openAudienceLocked(request.route)
+	held := a.leases[request.subscriber]
+	if held == nil && t.leaseCount >= t.maxLeases {
+		return leaseTerms{}, fmt.Errorf("the issuer holds its limit of %d tickets", t.maxLeases)
+	}
+	if held != nil && held.account != request.account {
+		// A relay sees its subscribers' keys, and could otherwise void their right to withhold with a free account.
+		return leaseTerms{}, fmt.Errorf("subscriber key %s belongs to another account", request.subscriber)
+	}
+	if a.accounts[request.account] == nil {
+		burst := newLeasesPerLease * t.maxAccountLeases
+		a.accounts[request.account] = &account{newLeases: rate.NewLimiter(rate.Limit(float64(burst)/t.leaseDuration.Seconds()), burst)}
+	}
+	renewed := &lease{account: request.account, withholdingLimit: request.withholdingLimit, startedAt: request.now, expiresAt: request.expiresAt}
+	t.isBilling = t.isBilling || renewed.isBilled()
+	if held != nil {
+		renewed.slot, renewed.startedAt, renewed.claims = held.slot, held.startedAt, held.claims
+	} else if err := t.assignSlotLocked(a, request, renewed); err != nil {
+		return leaseTerms{}, err
+	}
+	a.addLease(request.subscriber, renewed, t.maxAccountLeases)
+	return t.getTermsLocked(a, request.route, renewed), nil
+}
+
+func (t *audienceTable) assignSlotLocked(a *audience, request leaseRequest, assigned *lease) error {
+	if newLeases := a.accounts[request.account].newLeases; !newLeases.AllowN(request.now.Time(), 1) {
+		return fmt.Errorf("the account has started %d subscriptions of stream %q within %s", newLeases.Burst(), request.route.GetName(), t.leaseDuration)
+	}
+	if request.previous != nil {
+		assigned.slot = protocol.Slot(request.previous.GetSlot())
+		a.removeInherited(assigned.slot)
+	} else {
+		position, err := t.choosePositionLocked(request.route, request.keyedSlot, assigned.isBilled())
+		if err != nil {
+			return err
+		}
+		assigned.slot = drawSlot(position, len(a.positions))
+	}
+	t.leaseCount++
+	weight := a.freeWeight
+	if assigned.isBilled() {
+		weight = 1
+	}
+	t.openPrimaryLoadLocked(request.route, assigned.slot).addSubscribers(1, weight, t.reported[protocol.StreamID(request.route.GetStreamId())].messagesPerEpoch)
+	return nil
+}
+
+// choosePositionLocked returns the first position in the order of keyedSlot that is vacant or has room.
+func (t *audienceTable) choosePositionLocked(route *apiv1.StreamRoute, keyedSlot protocol.Slot, isBilled bool) (int, error) {
+	share := subscriberCapacityShare
+	if t.isBilling && !isBilled {
+		share = freeCapacityShare
+	}
+	for _, position := range protocol.GetPositionOrder(keyedSlot, len(route.GetRelays())) {
+		relay := route.GetRelays()[position]
+		if relay.GetRelayId() == 0 || float64(t.openLoadLocked(relay).ticketCount) < share*float64(protocol.GetRelayCapacity(relay)) {
+			return position, nil
+		}
+	}
+	return 0, fmt.Errorf("all %d relays of stream %q are at their declared capacity", len(route.GetRelays()), route.GetName())
+}
+
+// releaseLease stops counting the holder of a genuine ticket.
+func (t *audienceTable) releaseLease(route *apiv1.StreamRoute, subscriber identity.PublicKey, released *apiv1.Ticket) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	a, slot := t.openAudienceLocked(route), protocol.Slot(released.GetSlot())
+	if held := a.leases[subscriber]; held != nil {
+		a.releaseLease(held)
+	} else if a.getPosition(slot).inherited > 0 {
+		// The released lease makes a repeated release harmless.
+		a.removeInherited(slot)
+		a.leases[subscriber] = &lease{slot: slot, expiresAt: protocol.Timestamp(released.GetExpiresAtMs()), isReleased: true}
+		a.getPosition(slot).released++
+	}
+}

@@ -1,0 +1,159 @@
+package issuer
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/ticket"
+)
+
+// streamEpoch is what prices the receipts of one stream in one epoch.
+type streamEpoch struct {
+	// routes holds each version of the route that the epoch had.
+	routes []*apiv1.StreamRoute
+	// billedSum adds up the billed subscribers of tickCount ticks.
+	billedSum, tickCount uint64
+	// receipts holds the accepted receipts, with amounts in units of one subscription's part for a whole epoch.
+	receipts []*apiv1.AccountClaim
+}
+
+// receiptTable turns receipts into withheld pay in two stages. A stream's home issuer prices an epoch's receipts once
+// it knows the epoch's audience. An account's home issuer then applies the account's limit to its claims on all
+// streams. The table is safe for concurrent use, and reads no clock.
+type receiptTable struct {
+	maxClaims int
+
+	mutex   sync.Mutex
+	streams map[protocol.Epoch]map[protocol.StreamID]*streamEpoch
+	claims  map[protocol.Epoch][]*apiv1.AccountClaim
+	// Each stage has closed the epochs up to these.
+	pricedEpoch, limitedEpoch protocol.Epoch
+	claimCount                int
+}
+
+func newReceiptTable(maxClaims int) *receiptTable {
+	return &receiptTable{maxClaims: maxClaims, streams: map[protocol.Epoch]map[protocol.StreamID]*streamEpoch{}, claims: map[protocol.Epoch][]*apiv1.AccountClaim{}}
+}
+
+// recordAudience takes one tick's count of a stream's billed subscribers.
+func (t *receiptTable) recordAudience(epoch protocol.Epoch, route *apiv1.StreamRoute, billedCount uint32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if epoch <= t.pricedEpoch {
+		return
+	}
+	if t.streams[epoch] == nil {
+		t.streams[epoch] = map[protocol.StreamID]*streamEpoch{}
+	}
+	stream := protocol.StreamID(route.GetStreamId())
+	record := cmp.Or(t.streams[epoch][stream], new(streamEpoch))
+	if !slices.Contains(record.routes, route) {
+		record.routes = append(record.routes, route)
+	}
+	record.billedSum, record.tickCount, t.streams[epoch][stream] = record.billedSum+uint64(billedCount), record.tickCount+1, record
+}
+
+// addReceipt takes a verified receipt of holder that covers epochShare of its epoch.
+func (t *receiptTable) addReceipt(receipt *apiv1.WithholdingReceipt, holder lease, epochShare float64) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	record := t.streams[protocol.Epoch(receipt.GetEpoch())][protocol.StreamID(receipt.GetTicket().GetStreamId())]
+	switch {
+	case record == nil:
+		return fmt.Errorf("this issuer takes no receipts of stream %d for epoch %d", receipt.GetTicket().GetStreamId(), receipt.GetEpoch())
+	case t.claimCount >= t.maxClaims:
+		return fmt.Errorf("the issuer holds its limit of %d receipts", t.maxClaims)
+	case !slices.ContainsFunc(record.routes, func(route *apiv1.StreamRoute) bool {
+		return receipt.GetRelayId() != 0 && ticket.GetPrimaryRelay(route, holder.slot).GetRelayId() == receipt.GetRelayId()
+	}):
+		return fmt.Errorf("relay %d was not the subscription's primary in epoch %d", receipt.GetRelayId(), receipt.GetEpoch())
+	}
+	t.claimCount++
+	record.receipts = append(record.receipts, &apiv1.AccountClaim{
+		Account: uint64(holder.account), AccountLimit: holder.withholdingLimit, RelayId: receipt.GetRelayId(),
+		LossAmount:   epochShare * float64(receipt.GetLossMillionths()) / ticket.Million,
+		OutageAmount: epochShare * float64(receipt.GetOutageMillionths()) / ticket.Million,
+	})
+	return nil
+}
+
+// priceReceipts closes the epochs up to last to receipts, and returns their claims. A stream's pay is divided equally
+// among its billed subscriptions.
+func (t *receiptTable) priceReceipts(last protocol.Epoch) map[protocol.Epoch][]*apiv1.AccountClaim {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.pricedEpoch = max(t.pricedEpoch, last)
+	priced := map[protocol.Epoch][]*apiv1.AccountClaim{}
+	for epoch, streams := range t.streams {
+		if epoch > last {
+			continue
+		}
+		for _, record := range streams {
+			// The pay changes only between epochs, and the first tick's route can be older than that.
+			pay := float64(record.routes[len(record.routes)-1].GetPayPerEpoch())
+			part := pay / max(1, float64(record.billedSum)/float64(record.tickCount))
+			for _, claim := range record.receipts {
+				claim.LossAmount *= min(part, claim.AccountLimit)
+				claim.OutageAmount *= min(part, claim.AccountLimit)
+				priced[epoch] = append(priced[epoch], claim)
+			}
+		}
+		t.claimCount -= len(priced[epoch])
+		delete(t.streams, epoch)
+	}
+	return priced
+}
+
+func (t *receiptTable) addClaims(epoch protocol.Epoch, claims []*apiv1.AccountClaim) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if epoch <= t.limitedEpoch {
+		return fmt.Errorf("the claims of epoch %d are already submitted", epoch)
+	}
+	if t.claimCount+len(claims) > t.maxClaims {
+		return fmt.Errorf("the issuer holds its limit of %d claims", t.maxClaims)
+	}
+	t.claims[epoch], t.claimCount = append(t.claims[epoch], claims...), t.claimCount+len(claims)
+	return nil
+}
+
+// limitClaims closes the epochs up to last to claims, and returns each relay's sum by ascending relay ID.
+func (t *receiptTable) limitClaims(last protocol.Epoch) map[protocol.Epoch][]*apiv1.WithholdingClaim {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.limitedEpoch = max(t.limitedEpoch, last)
+	sums := map[protocol.Epoch][]*apiv1.WithholdingClaim{}
+	for epoch, claims := range t.claims {
+		if epoch <= last {
+			sums[epoch], t.claimCount = sumClaims(claims), t.claimCount-len(claims)
+			delete(t.claims, epoch)
+		}
+	}
+	return sums
+}
+
+func sumClaims(claims []*apiv1.AccountClaim) (sums []*apiv1.WithholdingClaim) {
+	accountTotals := map[uint64]float64{}
+	for _, claim := range claims {
+		accountTotals[claim.Account] += claim.LossAmount + claim.OutageAmount
+	}
+	type relayTotal struct {
+		loss, outage float64
+		receiptCount uint32
+	}
+	relayTotals := map[uint32]relayTotal{}
+	for _, claim := range claims {
+		scale, total := min(1, claim.AccountLimit/accountTotals[claim.Account]), relayTotals[claim.RelayId]
+		relayTotals[claim.RelayId] = relayTotal{total.loss + scale*claim.LossAmount, total.outage + scale*claim.OutageAmount, total.receiptCount + 1}
+	}
+	for _, relay := range slices.Sorted(maps.Keys(relayTotals)) {
+		total := relayTotals[relay]
+		sums = append(sums, &apiv1.WithholdingClaim{RelayId: relay, LossAmount: uint64(total.loss), OutageAmount: uint64(total.outage), ReceiptCount: total.receiptCount})
+	}
+	return sums
+}

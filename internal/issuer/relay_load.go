@@ -1,0 +1,147 @@
+package issuer
+
+import (
+	"maps"
+	"slices"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/ticket"
+)
+
+// receiptsPerRelay is the expected number of withholding receipts for a relay all of whose billed subscribers lost a
+// little. Each then withholds 0.2% of the pay of a relay at the allowed loss, and together they cost a sixth of the
+// audit budget at the lowest supported load.
+const receiptsPerRelay = 25
+
+// reportedTraffic is what the ledger holds about one stream.
+type reportedTraffic struct {
+	messagesPerEpoch uint64
+	subscriberCounts []uint32
+	unweightedCount  uint32
+}
+
+// relayLoad sums the sponsor's streams on one relay.
+type relayLoad struct {
+	ticketCount                      int
+	subscriberWeight, deliveryWeight float64
+	payPerEpoch                      float64
+}
+
+func (l *relayLoad) addSubscribers(ticketCount int, weight float64, messagesPerEpoch uint64) {
+	l.ticketCount += ticketCount
+	l.subscriberWeight += weight
+	l.deliveryWeight += weight * float64(max(1, messagesPerEpoch))
+}
+
+// leaseTerms is what a grant says about a lease.
+type leaseTerms struct {
+	slot protocol.Slot
+	// reportShare and reportProbability are those of ticket.GetReportShare.
+	reportShare, reportProbability float64
+	// minReceiptProbability is 0 for a free account.
+	minReceiptProbability float64
+}
+
+func (t *audienceTable) openLoadLocked(relay *apiv1.RelayEndpoint) *relayLoad {
+	id := protocol.RelayID(relay.GetRelayId())
+	if t.loads[id] == nil {
+		t.loads[id] = new(relayLoad)
+	}
+	return t.loads[id]
+}
+
+func (t *audienceTable) openPrimaryLoadLocked(route *apiv1.StreamRoute, slot protocol.Slot) *relayLoad {
+	return t.openLoadLocked(route.GetRelays()[protocol.GetPrimaryPosition(slot, len(route.GetRelays()))])
+}
+
+func (t *audienceTable) getTermsLocked(a *audience, route *apiv1.StreamRoute, held *lease) leaseTerms {
+	load, terms := t.openPrimaryLoadLocked(route, held.slot), leaseTerms{slot: held.slot}
+	messagesPerEpoch := float64(max(1, t.reported[protocol.StreamID(route.GetStreamId())].messagesPerEpoch))
+	terms.reportShare, terms.reportProbability = ticket.GetReportShare(messagesPerEpoch/max(messagesPerEpoch, load.deliveryWeight), 1/max(1, load.subscriberWeight))
+	if !held.isBilled() {
+		terms.reportProbability *= a.freeWeight
+		return terms
+	}
+	sum := a.sumPositions()
+	part := min(held.withholdingLimit, float64(route.GetPayPerEpoch())/float64(sum.billed+sum.inherited))
+	terms.minReceiptProbability = min(1, receiptsPerRelay*part/max(1, load.payPerEpoch))
+	return terms
+}
+
+// refreshLoads drops the expired leases and the closed streams, and recomputes the weights and the relays' loads.
+// The counts of a stream for which isHome is false come from the ledger.
+func (t *audienceTable) refreshLoads(routes map[protocol.StreamID]*apiv1.StreamRoute, isHome func(protocol.StreamID) bool, now protocol.Timestamp) {
+	for stream, route := range routes { // The mutex is free between streams, since there are millions of leases.
+		t.mutex.Lock()
+		if isHome(stream) || t.audiences[stream] != nil {
+			t.openAudienceLocked(route).removeExpired(now)
+		}
+		t.mutex.Unlock()
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.audiences, func(stream protocol.StreamID, a *audience) bool {
+		if routes[stream] == nil { // The stream is closed, or newer than routes.
+			a.removeExpired(now)
+		}
+		return routes[stream] == nil && len(a.leases) == 0
+	})
+	t.leaseCount = 0
+	for _, a := range t.audiences {
+		t.leaseCount += len(a.leases)
+	}
+	t.weighFreeAccountsLocked()
+	clear(t.loads)
+	for stream, route := range routes {
+		traffic := t.reported[stream]
+		if isHome(stream) {
+			traffic.subscriberCounts, _ = t.openAudienceLocked(route).getWeightedCounts()
+		}
+		for position, relay := range route.GetRelays() {
+			weightedCount := getCount(traffic.subscriberCounts, position)
+			ticketCount := weightedCount + traffic.unweightedCount/uint32(len(route.GetRelays()))
+			if isHome(stream) {
+				counts := t.audiences[stream].positions[position]
+				ticketCount = counts.billed + counts.free + counts.released + counts.inherited
+			}
+			load := t.openLoadLocked(relay)
+			load.addSubscribers(int(ticketCount), float64(weightedCount), traffic.messagesPerEpoch)
+			load.payPerEpoch += float64(route.GetPayPerEpoch()) / float64(len(route.GetRelays()))
+		}
+	}
+}
+
+// weighFreeAccountsLocked caps, where the sponsor bills, the free subscribers that count on each stream, so that nobody
+// can dilute a relay's loss or crowd out its reporters with accounts that cost nothing. The cap is twice what the median
+// stream's ratio of free to billed subscribers predicts, with the median billed audience added for chance. Moving a
+// median takes free accounts on half of all billed streams, which changes their weights alike.
+func (t *audienceTable) weighFreeAccountsLocked() {
+	var billedCounts, freeRatios []float64
+	for _, a := range t.audiences {
+		if sum := a.sumPositions(); sum.billed > 0 {
+			billedCounts, freeRatios = append(billedCounts, float64(sum.billed)), append(freeRatios, float64(sum.free)/float64(sum.billed))
+		}
+		a.freeWeight = 1
+	}
+	if t.isBilling = len(billedCounts) > 0; !t.isBilling {
+		return
+	}
+	medianBilledCount, maxRatio := findMedian(billedCounts), max(1, 2*findMedian(freeRatios))
+	for _, a := range t.audiences {
+		sum := a.sumPositions()
+		a.freeWeight = min(1, maxRatio*(float64(sum.billed)+medianBilledCount)/float64(max(1, sum.free)))
+	}
+}
+
+func findMedian(values []float64) float64 {
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
+func getCount(counts []uint32, position int) uint32 {
+	if position >= len(counts) {
+		return 0
+	}
+	return counts[position]
+}
