@@ -21,27 +21,27 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type ForwardReportsRequest struct {
+type ForwardReportRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Receipts      []*Receipt             `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Report        *Receipt               `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ForwardReportsRequest) Reset() {
-	*x = ForwardReportsRequest{}
+func (x *ForwardReportRequest) Reset() {
+	*x = ForwardReportRequest{}
 	mi := &file_streamjury_v1_audit_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ForwardReportsRequest) String() string {
+func (x *ForwardReportRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ForwardReportsRequest) ProtoMessage() {}
+func (*ForwardReportRequest) ProtoMessage() {}
 
-func (x *ForwardReportsRequest) ProtoReflect() protoreflect.Message {
+func (x *ForwardReportRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_streamjury_v1_audit_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -53,40 +53,38 @@ func (x *ForwardReportsRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ForwardReportsRequest.ProtoReflect.Descriptor instead.
-func (*ForwardReportsRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ForwardReportRequest.ProtoReflect.Descriptor instead.
+func (*ForwardReportRequest) Descriptor() ([]byte, []int) {
 	return file_streamjury_v1_audit_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *ForwardReportsRequest) GetReceipts() []*Receipt {
+func (x *ForwardReportRequest) GetReport() *Receipt {
 	if x != nil {
-		return x.Receipts
+		return x.Report
 	}
 	return nil
 }
 
-type ForwardReportsResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each receipt that the sentinel refused.
-	RefusalReasons []string `protobuf:"bytes,1,rep,name=refusal_reasons,json=refusalReasons,proto3" json:"refusal_reasons,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+type ForwardReportResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ForwardReportsResponse) Reset() {
-	*x = ForwardReportsResponse{}
+func (x *ForwardReportResponse) Reset() {
+	*x = ForwardReportResponse{}
 	mi := &file_streamjury_v1_audit_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ForwardReportsResponse) String() string {
+func (x *ForwardReportResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ForwardReportsResponse) ProtoMessage() {}
+func (*ForwardReportResponse) ProtoMessage() {}
 
-func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
+func (x *ForwardReportResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_streamjury_v1_audit_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -98,29 +96,21 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
-func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use ForwardReportResponse.ProtoReflect.Descriptor instead.
+func (*ForwardReportResponse) Descriptor() ([]byte, []int) {
 	return file_streamjury_v1_audit_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *ForwardReportsResponse) GetRefusalReasons() []string {
-	if x != nil {
-		return x.RefusalReasons
-	}
-	return nil
 }
 
 var File_streamjury_v1_audit_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_audit_proto_rawDesc = "" +
 	"\n" +
-	"\x19streamjury/v1/audit.proto\x12\rstreamjury.v1\x1a\x1astreamjury/v1/ticket.proto\"K\n" +
-	"\x15ForwardReportsRequest\x122\n" +
-	"\breceipts\x18\x01 \x03(\v2\x16.streamjury.v1.ReceiptR\breceipts\"A\n" +
-	"\x16ForwardReportsResponse\x12'\n" +
-	"\x0frefusal_reasons\x18\x01 \x03(\tR\x0erefusalReasons2p\n" +
-	"\x0fSentinelService\x12]\n" +
-	"\x0eForwardReports\x12$.streamjury.v1.ForwardReportsRequest\x1a%.streamjury.v1.ForwardReportsResponseB/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
+	"\x19streamjury/v1/audit.proto\x12\rstreamjury.v1\x1a\x1astreamjury/v1/ticket.proto\"F\n" +
+	"\x14ForwardReportRequest\x12.\n" +
+	"\x06report\x18\x01 \x01(\v2\x16.streamjury.v1.ReceiptR\x06report\"\x17\n" +
+	"\x15ForwardReportResponse2m\n" +
+	"\x0fSentinelService\x12Z\n" +
+	"\rForwardReport\x12#.streamjury.v1.ForwardReportRequest\x1a$.streamjury.v1.ForwardReportResponseB/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
 
 var (
 	file_streamjury_v1_audit_proto_rawDescOnce sync.Once
@@ -136,14 +126,14 @@ func file_streamjury_v1_audit_proto_rawDescGZIP() []byte {
 
 var file_streamjury_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_streamjury_v1_audit_proto_goTypes = []any{
-	(*ForwardReportsRequest)(nil),  // 0: streamjury.v1.ForwardReportsRequest
-	(*ForwardReportsResponse)(nil), // 1: streamjury.v1.ForwardReportsResponse
-	(*Receipt)(nil),                // 2: streamjury.v1.Receipt
+	(*ForwardReportRequest)(nil),  // 0: streamjury.v1.ForwardReportRequest
+	(*ForwardReportResponse)(nil), // 1: streamjury.v1.ForwardReportResponse
+	(*Receipt)(nil),               // 2: streamjury.v1.Receipt
 }
 var file_streamjury_v1_audit_proto_depIdxs = []int32{
-	2, // 0: streamjury.v1.ForwardReportsRequest.receipts:type_name -> streamjury.v1.Receipt
-	0, // 1: streamjury.v1.SentinelService.ForwardReports:input_type -> streamjury.v1.ForwardReportsRequest
-	1, // 2: streamjury.v1.SentinelService.ForwardReports:output_type -> streamjury.v1.ForwardReportsResponse
+	2, // 0: streamjury.v1.ForwardReportRequest.report:type_name -> streamjury.v1.Receipt
+	0, // 1: streamjury.v1.SentinelService.ForwardReport:input_type -> streamjury.v1.ForwardReportRequest
+	1, // 2: streamjury.v1.SentinelService.ForwardReport:output_type -> streamjury.v1.ForwardReportResponse
 	2, // [2:3] is the sub-list for method output_type
 	1, // [1:2] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name

@@ -19,18 +19,12 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-func (m *ForwardReportsRequest) CloneVT() *ForwardReportsRequest {
+func (m *ForwardReportRequest) CloneVT() *ForwardReportRequest {
 	if m == nil {
-		return (*ForwardReportsRequest)(nil)
+		return (*ForwardReportRequest)(nil)
 	}
-	r := new(ForwardReportsRequest)
-	if rhs := m.Receipts; rhs != nil {
-		tmpContainer := make([]*Receipt, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Receipts = tmpContainer
-	}
+	r := new(ForwardReportRequest)
+	r.Report = m.Report.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -38,20 +32,15 @@ func (m *ForwardReportsRequest) CloneVT() *ForwardReportsRequest {
 	return r
 }
 
-func (m *ForwardReportsRequest) CloneMessageVT() proto.Message {
+func (m *ForwardReportRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ForwardReportsResponse) CloneVT() *ForwardReportsResponse {
+func (m *ForwardReportResponse) CloneVT() *ForwardReportResponse {
 	if m == nil {
-		return (*ForwardReportsResponse)(nil)
+		return (*ForwardReportResponse)(nil)
 	}
-	r := new(ForwardReportsResponse)
-	if rhs := m.RefusalReasons; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.RefusalReasons = tmpContainer
-	}
+	r := new(ForwardReportResponse)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -59,69 +48,46 @@ func (m *ForwardReportsResponse) CloneVT() *ForwardReportsResponse {
 	return r
 }
 
-func (m *ForwardReportsResponse) CloneMessageVT() proto.Message {
+func (m *ForwardReportResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (this *ForwardReportsRequest) EqualVT(that *ForwardReportsRequest) bool {
+func (this *ForwardReportRequest) EqualVT(that *ForwardReportRequest) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
 		return false
 	}
-	if len(this.Receipts) != len(that.Receipts) {
+	if !this.Report.EqualVT(that.Report) {
 		return false
-	}
-	for i, vx := range this.Receipts {
-		vy := that.Receipts[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Receipt{}
-			}
-			if q == nil {
-				q = &Receipt{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *ForwardReportsRequest) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*ForwardReportsRequest)
+func (this *ForwardReportRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ForwardReportRequest)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *ForwardReportsResponse) EqualVT(that *ForwardReportsResponse) bool {
+func (this *ForwardReportResponse) EqualVT(that *ForwardReportResponse) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
 		return false
 	}
-	if len(this.RefusalReasons) != len(that.RefusalReasons) {
-		return false
-	}
-	for i, vx := range this.RefusalReasons {
-		vy := that.RefusalReasons[i]
-		if vx != vy {
-			return false
-		}
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *ForwardReportsResponse) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*ForwardReportsResponse)
+func (this *ForwardReportResponse) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ForwardReportResponse)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (m *ForwardReportsRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *ForwardReportRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -134,12 +100,12 @@ func (m *ForwardReportsRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ForwardReportsRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ForwardReportRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ForwardReportsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ForwardReportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -151,22 +117,20 @@ func (m *ForwardReportsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Receipts) > 0 {
-		for iNdEx := len(m.Receipts) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Receipts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0xa
+	if m.Report != nil {
+		size, err := m.Report.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
 
-func (m *ForwardReportsResponse) MarshalVT() (dAtA []byte, err error) {
+func (m *ForwardReportResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -179,12 +143,12 @@ func (m *ForwardReportsResponse) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ForwardReportsResponse) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ForwardReportResponse) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ForwardReportsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ForwardReportResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -196,51 +160,34 @@ func (m *ForwardReportsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.RefusalReasons) > 0 {
-		for iNdEx := len(m.RefusalReasons) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.RefusalReasons[iNdEx])
-			copy(dAtA[i:], m.RefusalReasons[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusalReasons[iNdEx])))
-			i--
-			dAtA[i] = 0xa
-		}
-	}
 	return len(dAtA) - i, nil
 }
 
-func (m *ForwardReportsRequest) SizeVT() (n int) {
+func (m *ForwardReportRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if len(m.Receipts) > 0 {
-		for _, e := range m.Receipts {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	if m.Report != nil {
+		l = m.Report.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *ForwardReportsResponse) SizeVT() (n int) {
+func (m *ForwardReportResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if len(m.RefusalReasons) > 0 {
-		for _, s := range m.RefusalReasons {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *ForwardReportsRequest) UnmarshalVT(dAtA []byte) error {
+func (m *ForwardReportRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -263,15 +210,15 @@ func (m *ForwardReportsRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ForwardReportsRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: ForwardReportRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ForwardReportsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ForwardReportRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Receipts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Report", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -298,8 +245,10 @@ func (m *ForwardReportsRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Receipts = append(m.Receipts, &Receipt{})
-			if err := m.Receipts[len(m.Receipts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if m.Report == nil {
+				m.Report = &Receipt{}
+			}
+			if err := m.Report.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -325,7 +274,7 @@ func (m *ForwardReportsRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ForwardReportsResponse) UnmarshalVT(dAtA []byte) error {
+func (m *ForwardReportResponse) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -348,44 +297,12 @@ func (m *ForwardReportsResponse) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ForwardReportsResponse: wiretype end group for non-group")
+			return fmt.Errorf("proto: ForwardReportResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ForwardReportsResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ForwardReportResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RefusalReasons", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RefusalReasons = append(m.RefusalReasons, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

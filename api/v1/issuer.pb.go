@@ -33,8 +33,10 @@ type IssueTicketRequest struct {
 	RefusesRedirect bool `protobuf:"varint,5,opt,name=refuses_redirect,json=refusesRedirect,proto3" json:"refuses_redirect,omitempty"`
 	// In a renewal, a ticket of the previous grant.
 	PreviousTicket *Ticket `protobuf:"bytes,6,opt,name=previous_ticket,json=previousTicket,proto3" json:"previous_ticket,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// True when the subscriber connects to relays by WebSocket. Auditors use each transport as often as subscribers do.
+	Websocket     bool `protobuf:"varint,7,opt,name=websocket,proto3" json:"websocket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IssueTicketRequest) Reset() {
@@ -107,6 +109,13 @@ func (x *IssueTicketRequest) GetPreviousTicket() *Ticket {
 		return x.PreviousTicket
 	}
 	return nil
+}
+
+func (x *IssueTicketRequest) GetWebsocket() bool {
+	if x != nil {
+		return x.Websocket
+	}
+	return false
 }
 
 type IssueTicketResponse struct {
@@ -614,8 +623,6 @@ type AuditTicketOrder struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	StreamId       uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	SubscriberKeys [][]byte               `protobuf:"bytes,2,rep,name=subscriber_keys,json=subscriberKeys,proto3" json:"subscriber_keys,omitempty"`
-	// True when the caller already holds the route; the batch's route then has only its stream_id.
-	OmitRoute bool `protobuf:"varint,3,opt,name=omit_route,json=omitRoute,proto3" json:"omit_route,omitempty"`
 	// True for slots whose first backup is the target. Otherwise the target is their primary.
 	Backup        bool `protobuf:"varint,4,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -664,13 +671,6 @@ func (x *AuditTicketOrder) GetSubscriberKeys() [][]byte {
 		return x.SubscriberKeys
 	}
 	return nil
-}
-
-func (x *AuditTicketOrder) GetOmitRoute() bool {
-	if x != nil {
-		return x.OmitRoute
-	}
-	return false
 }
 
 func (x *AuditTicketOrder) GetBackup() bool {
@@ -949,7 +949,7 @@ var File_streamjury_v1_issuer_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\n" +
-	"\x1astreamjury/v1/issuer.proto\x12\rstreamjury.v1\x1a\x1bstreamjury/v1/records.proto\x1a\x1astreamjury/v1/ticket.proto\"\x80\x02\n" +
+	"\x1astreamjury/v1/issuer.proto\x12\rstreamjury.v1\x1a\x1bstreamjury/v1/records.proto\x1a\x1astreamjury/v1/ticket.proto\"\x9e\x02\n" +
 	"\x12IssueTicketRequest\x12\x1f\n" +
 	"\vstream_name\x18\x01 \x01(\tR\n" +
 	"streamName\x12%\n" +
@@ -957,7 +957,8 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x05token\x18\x03 \x01(\tR\x05token\x12!\n" +
 	"\fwire_version\x18\x04 \x01(\rR\vwireVersion\x12)\n" +
 	"\x10refuses_redirect\x18\x05 \x01(\bR\x0frefusesRedirect\x12>\n" +
-	"\x0fprevious_ticket\x18\x06 \x01(\v2\x15.streamjury.v1.TicketR\x0epreviousTicket\"{\n" +
+	"\x0fprevious_ticket\x18\x06 \x01(\v2\x15.streamjury.v1.TicketR\x0epreviousTicket\x12\x1c\n" +
+	"\twebsocket\x18\a \x01(\bR\twebsocket\"{\n" +
 	"\x13IssueTicketResponse\x12,\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.streamjury.v1.GrantH\x00R\x05grant\x12+\n" +
 	"\x10redirect_address\x18\x02 \x01(\tH\x00R\x0fredirectAddressB\t\n" +
@@ -990,13 +991,11 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x18IssueAuditTicketsRequest\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x127\n" +
 	"\x06orders\x18\x02 \x03(\v2\x1f.streamjury.v1.AuditTicketOrderR\x06orders\x12\x17\n" +
-	"\acase_id\x18\x03 \x01(\x04R\x06caseId\"\x8f\x01\n" +
+	"\acase_id\x18\x03 \x01(\x04R\x06caseId\"v\n" +
 	"\x10AuditTicketOrder\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12'\n" +
-	"\x0fsubscriber_keys\x18\x02 \x03(\fR\x0esubscriberKeys\x12\x1d\n" +
-	"\n" +
-	"omit_route\x18\x03 \x01(\bR\tomitRoute\x12\x16\n" +
-	"\x06backup\x18\x04 \x01(\bR\x06backup\"V\n" +
+	"\x0fsubscriber_keys\x18\x02 \x03(\fR\x0esubscriberKeys\x12\x16\n" +
+	"\x06backup\x18\x04 \x01(\bR\x06backupJ\x04\b\x03\x10\x04\"V\n" +
 	"\x19IssueAuditTicketsResponse\x129\n" +
 	"\abatches\x18\x01 \x03(\v2\x1f.streamjury.v1.AuditTicketBatchR\abatches\"u\n" +
 	"\x10AuditTicketBatch\x120\n" +

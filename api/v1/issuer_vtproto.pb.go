@@ -31,6 +31,7 @@ func (m *IssueTicketRequest) CloneVT() *IssueTicketRequest {
 	r.WireVersion = m.WireVersion
 	r.RefusesRedirect = m.RefusesRedirect
 	r.PreviousTicket = m.PreviousTicket.CloneVT()
+	r.Websocket = m.Websocket
 	if rhs := m.SubscriberKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -247,7 +248,6 @@ func (m *AuditTicketOrder) CloneVT() *AuditTicketOrder {
 	}
 	r := new(AuditTicketOrder)
 	r.StreamId = m.StreamId
-	r.OmitRoute = m.OmitRoute
 	r.Backup = m.Backup
 	if rhs := m.SubscriberKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
@@ -399,6 +399,9 @@ func (this *IssueTicketRequest) EqualVT(that *IssueTicketRequest) bool {
 		return false
 	}
 	if !this.PreviousTicket.EqualVT(that.PreviousTicket) {
+		return false
+	}
+	if this.Websocket != that.Websocket {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -696,9 +699,6 @@ func (this *AuditTicketOrder) EqualVT(that *AuditTicketOrder) bool {
 			return false
 		}
 	}
-	if this.OmitRoute != that.OmitRoute {
-		return false
-	}
 	if this.Backup != that.Backup {
 		return false
 	}
@@ -893,6 +893,16 @@ func (m *IssueTicketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Websocket {
+		i--
+		if m.Websocket {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.PreviousTicket != nil {
 		size, err := m.PreviousTicket.MarshalToSizedBufferVT(dAtA[:i])
@@ -1435,16 +1445,6 @@ func (m *AuditTicketOrder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.OmitRoute {
-		i--
-		if m.OmitRoute {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
 	if len(m.SubscriberKeys) > 0 {
 		for iNdEx := len(m.SubscriberKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.SubscriberKeys[iNdEx])
@@ -1735,6 +1735,9 @@ func (m *IssueTicketRequest) SizeVT() (n int) {
 		l = m.PreviousTicket.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Websocket {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1930,9 +1933,6 @@ func (m *AuditTicketOrder) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.OmitRoute {
-		n += 2
 	}
 	if m.Backup {
 		n += 2
@@ -2233,6 +2233,26 @@ func (m *IssueTicketRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Websocket", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Websocket = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3345,26 +3365,6 @@ func (m *AuditTicketOrder) UnmarshalVT(dAtA []byte) error {
 			m.SubscriberKeys = append(m.SubscriberKeys, make([]byte, postIndex-iNdEx))
 			copy(m.SubscriberKeys[len(m.SubscriberKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OmitRoute", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.OmitRoute = bool(v != 0)
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Backup", wireType)

@@ -2,20 +2,14 @@ package cli
 
 import (
 	"context"
-	"log/slog"
 	"strings"
-	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/identity"
-	"github.com/streamjury/streamjury/internal/issuer"
-	"github.com/streamjury/streamjury/internal/keyfile"
-	"github.com/streamjury/streamjury/internal/monitor"
 	"github.com/streamjury/streamjury/internal/output"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/sponsornode"
-	"github.com/streamjury/streamjury/internal/streamlist"
+	"github.com/streamjury/streamjury/internal/ticket"
 )
 
 type sponsorCommands struct {
@@ -60,7 +54,11 @@ func (c *sponsorRegisterCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	if _, err := s.submit(key, &apiv1.SponsorServices{ServiceKey: c.Service.Bytes(), IssuerAddresses: c.Issuer, SentinelAddresses: c.Sentinel}); err != nil {
+	services, err := query(s, c.describeServices, key)
+	if err != nil {
+		return err
+	}
+	if _, err := s.submit(key, services); err != nil {
 		return err
 	}
 	registered, err := query(s, (*client.Client).GetSponsorByKey, key.Public())
@@ -70,109 +68,22 @@ func (c *sponsorRegisterCommand) Run(s *session) error {
 	return s.printRecord(describeSponsor(registered).Add("service_key", c.Service))
 }
 
+// describeServices endorses the service key, with the ledger's time as the serial, unless rules 1 are in force.
+func (c *sponsorRegisterCommand) describeServices(ledger *client.Client, ctx context.Context, sponsorKey identity.PrivateKey) (*apiv1.SponsorServices, error) {
+	services := &apiv1.SponsorServices{ServiceKey: c.Service.Bytes(), IssuerAddresses: c.Issuer, SentinelAddresses: c.Sentinel}
+	network, err := ledger.GetNetwork(ctx)
+	if status := network.GetStatus(); status.GetRulesVersion() >= 2 {
+		services.Endorsement = ticket.EndorseServiceKey(sponsorKey, ledger.NetworkID(), c.Service, uint64(status.GetTimeMs()))
+	}
+	return services, err
+}
+
 func describeSponsor(sponsor *apiv1.Sponsor) output.Record {
 	return output.NewRecord("id", sponsor.Id).
 		Add("name", sponsor.Name).
 		Add("key", sponsor.Key).
 		Add("issuers", strings.Join(sponsor.Services.GetIssuerAddresses(), " ")).
 		Add("sentinels", strings.Join(sponsor.Services.GetSentinelAddresses(), " "))
-}
-
-type sponsorRunCommand struct {
-	ServiceKey string `type:"path" env:"STREAMJURY_SERVICE_KEY" placeholder:"FILE" help:"Key file that signs tickets, audience reports and sentinel records."`
-	dataDirectoryFlag
-	monitorFlag
-	tokenSecretFlag
-	Public                bool          `env:"STREAMJURY_PUBLIC" help:"Give a ticket to anyone. By default a subscriber needs a token."`
-	IssuerListenAddress   string        `env:"STREAMJURY_ISSUER_LISTEN_ADDRESS" placeholder:"HOST:PORT" help:"Address to bind for the ticket issuer."`
-	IssuerIndex           uint32        `env:"STREAMJURY_ISSUER_INDEX" placeholder:"INDEX" help:"Index of this issuer in the registered list, from 0."`
-	SentinelListenAddress string        `env:"STREAMJURY_SENTINEL_LISTEN_ADDRESS" placeholder:"HOST:PORT" help:"Address to bind for the sentinel."`
-	SentinelIndex         uint32        `env:"STREAMJURY_SENTINEL_INDEX" placeholder:"INDEX" help:"Index of this sentinel in the registered list, from 0."`
-	BrowserListenAddress  string        `env:"STREAMJURY_BROWSER_LISTEN_ADDRESS" placeholder:"HOST:PORT" help:"Address to bind for browsers: the issuer's API, or a relay's WebSocket endpoint."`
-	TicketLifetime        time.Duration `env:"STREAMJURY_TICKET_LIFETIME" placeholder:"DURATION" help:"Validity of a ticket, and so the longest access after a token expires. The default is 2h; the minimum is three epochs."`
-	MaxTicketsPerSubject  uint32        `env:"STREAMJURY_MAX_TICKETS_PER_SUBJECT" placeholder:"COUNT" help:"Limit of live tickets for one token subject on one stream. The default is 64."`
-	browserTLSFlags
-	auditEgressFlags
-}
-
-func (c *sponsorRunCommand) Run(s *session) (err error) {
-	config := sponsornode.Config{
-		DataDirectory: c.DataDirectory, IssuerIndex: int(c.IssuerIndex), SentinelIndex: int(c.SentinelIndex),
-		TicketLifetime: c.TicketLifetime, MaxTicketsPerSubject: int(c.MaxTicketsPerSubject),
-	}
-	if c.IssuerListenAddress == "" && c.SentinelListenAddress == "" {
-		return newUsageError("neither issuer_listen_address nor sentinel_listen_address is set")
-	}
-	if err := c.checkDataDirectory(); err != nil {
-		return err
-	}
-	if config.Genesis, config.LedgerMembers, err = s.loadNetwork(); err != nil {
-		return err
-	}
-	if config.ServiceKey, err = loadKey("service-key", c.ServiceKey); err != nil {
-		return err
-	}
-	if config.Access, err = c.loadAccess(); err != nil {
-		return err
-	}
-	if config.BrowserTLS, err = c.loadBrowserTLS(c.BrowserListenAddress); err != nil {
-		return err
-	}
-	if config.AuditDial, err = c.newAuditDial(); err != nil {
-		return err
-	}
-	return c.runDaemon(s, sponsorMonitorAddress, func(ctx context.Context, logger *slog.Logger, health *monitor.Monitor) (err error) {
-		if config.IssuerListener, err = listenOn("issuer-listen-address", c.IssuerListenAddress); err != nil {
-			return err
-		}
-		if config.SentinelListener, err = listenOn("sentinel-listen-address", c.SentinelListenAddress); err != nil {
-			return err
-		}
-		if config.BrowserListener, err = listenOn("browser-listen-address", c.BrowserListenAddress); err != nil {
-			return err
-		}
-		config.Logger, config.Metrics, config.OnReady = logger, health.Registry, func() { health.SetReady(true) }
-		return sponsornode.Run(ctx, config)
-	})
-}
-
-func (c *sponsorRunCommand) loadAccess() (issuer.Access, error) {
-	switch {
-	case c.Public && c.TokenSecret != "":
-		return issuer.Access{}, newUsageError("public and token_secret exclude each other: a public issuer checks no token")
-	case c.Public || c.IssuerListenAddress == "":
-		return issuer.Access{IsPublic: c.Public}, nil
-	}
-	secret, err := c.loadTokenSecret()
-	return issuer.Access{TokenSecret: secret}, err
-}
-
-type sponsorSecretCommand struct {
-	File string `arg:"" help:"File to create, with mode 0600. Its text, without the newline, is the HS256 key."`
-}
-
-func (c *sponsorSecretCommand) Run(*session) error { return keyfile.GenerateSecret(c.File) }
-
-type sponsorTokenCommand struct {
-	tokenSecretFlag
-	Subject  string        `arg:"" help:"The subscriber's name in the sponsor's login system."`
-	Streams  []string      `arg:"" help:"Stream names. A name that ends in * matches every stream with that prefix."`
-	Lifetime time.Duration `default:"24h" help:"Validity of the token."`
-}
-
-func (c *sponsorTokenCommand) Run(s *session) error {
-	secret, err := c.loadTokenSecret()
-	if err != nil {
-		return err
-	}
-	for index, name := range c.Streams {
-		c.Streams[index] = streamlist.NormalizeName(name)
-	}
-	token, err := issuer.NewToken(secret, c.Subject, c.Streams, time.Now().Add(c.Lifetime))
-	if err != nil {
-		return err
-	}
-	return s.printValue("token", token)
 }
 
 type sponsorStatementCommand struct {

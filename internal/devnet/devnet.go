@@ -112,10 +112,14 @@ func (r *runner) startNetwork(ctx context.Context) error {
 	for index, key := range r.relayKeys {
 		name, port := getRelayName(index), firstRelayPort+2*index
 		r.group.Go(func() error {
+			logger := r.logger.With("daemon", name)
+			listener, err := relay.Listen(relay.ListenerConfig{Key: key, Address: r.getAddress(port), WebSocketAddress: r.getAddress(port + 1), Logger: logger})
+			if err != nil {
+				return err
+			}
 			return relaynode.Run(ctx, relaynode.Config{
-				Genesis: r.genesis, Key: key, DataDirectory: r.getPath(name),
-				ListenAddress: r.getAddress(port), WebSocketAddress: r.getAddress(port + 1),
-				Logger: r.logger.With("daemon", name), Metrics: prometheus.NewRegistry(),
+				Genesis: r.genesis, Key: key, DataDirectory: r.getPath(name), Listener: listener,
+				Logger: logger, Metrics: prometheus.NewRegistry(),
 				OnReady: func(*relaynode.Node) { r.ready <- struct{}{} },
 			})
 		})
@@ -145,7 +149,7 @@ func (r *runner) runDashboard(ctx context.Context) error {
 
 func (r *runner) runSponsor(ctx context.Context) (err error) {
 	config := sponsornode.Config{
-		Genesis: r.genesis, ServiceKey: r.service, DataDirectory: r.getPath("sponsor"), Access: issuer.Access{TokenSecret: r.tokenSecret},
+		Genesis: r.genesis, ServiceKey: r.service, DataDirectory: r.getPath("sponsor"), Access: issuer.Access{TokenSecrets: [][]byte{r.tokenSecret}},
 		Logger: r.logger.With("daemon", "sponsor"), Metrics: prometheus.NewRegistry(), OnReady: func() { r.ready <- struct{}{} },
 	}
 	for port, listener := range map[int]*net.Listener{

@@ -212,7 +212,7 @@ func (f *files) writeToken() (err error) {
 	if f.tokenSecret, err = keyfile.LoadSecret(secretPath); err != nil {
 		return err
 	}
-	token, err := issuer.NewToken(f.tokenSecret, "developer", []string{"*"}, time.Now().Add(tokenLifetime))
+	token, err := issuer.NewToken(f.tokenSecret, issuer.Claims{Subject: "developer", Streams: []string{"*"}, Expiry: time.Now().Add(tokenLifetime)})
 	if err != nil {
 		return err
 	}

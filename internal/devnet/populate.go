@@ -11,6 +11,7 @@ import (
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/retry"
+	"github.com/streamjury/streamjury/internal/ticket"
 )
 
 const (
@@ -58,6 +59,7 @@ func (f *files) launchNetwork(ctx context.Context, ledger *client.Client) error 
 	}
 	if err := submit(f.sponsor, &apiv1.SponsorServices{
 		ServiceKey:        f.service.Public().Bytes(),
+		Endorsement:       ticket.EndorseServiceKey(f.sponsor, ledger.NetworkID(), f.service.Public(), 1),
 		IssuerAddresses:   []string{f.getAddress(issuerPort)},
 		SentinelAddresses: []string{f.getAddress(sentinelPort)},
 	}); err != nil {

@@ -16,11 +16,11 @@ type accountID uint64
 // lease counts one subscriber in an audience until it releases its ticket or stops renewing. Relays accept a released
 // ticket until it expires, so a released lease counts toward their capacity until then.
 type lease struct {
-	slot                 protocol.Slot
-	account              accountID
-	withholdingLimit     float64
-	startedAt, expiresAt protocol.Timestamp
-	isReleased           bool
+	slot                      protocol.Slot
+	account                   accountID
+	withholdingLimit          float64
+	startedAt, expiresAt      protocol.Timestamp
+	isReleased, usesWebSocket bool
 	// claims is indexed by the epoch's parity, because receipts of two epochs are accepted at once.
 	claims [2]claimedTime
 }
@@ -51,6 +51,8 @@ type audience struct {
 	leases    map[identity.PublicKey]*lease
 	accounts  map[accountID]*account
 	positions []positionCounts
+	// webSocketPercent is the weighted share of the leases that use WebSocket, as of the last removeExpired.
+	webSocketPercent uint32
 	// freeWeight is the share of the free leases that counts toward the audit's weights.
 	freeWeight float64
 }
@@ -71,6 +73,18 @@ func (a *audience) getCounter(counted *lease) *uint32 {
 		return &position.billed
 	default:
 		return &position.free
+	}
+}
+
+// getWeight returns how much a lease counts toward the audit's weights.
+func (a *audience) getWeight(held *lease) float64 {
+	switch {
+	case held.isReleased:
+		return 0
+	case held.isBilled():
+		return 1
+	default:
+		return a.freeWeight
 	}
 }
 
@@ -124,11 +138,16 @@ func (a *audience) removeInherited(slot protocol.Slot) {
 }
 
 func (a *audience) removeExpired(now protocol.Timestamp) {
+	var totalWeight, webSocketWeight float64
 	for subscriber, held := range a.leases {
 		if held.expiresAt <= now {
 			a.removeLease(subscriber)
 		}
+		if totalWeight += a.getWeight(held); held.usesWebSocket {
+			webSocketWeight += a.getWeight(held)
+		}
 	}
+	a.webSocketPercent = uint32(100 * webSocketWeight / max(1, totalWeight))
 	maps.DeleteFunc(a.accounts, func(_ accountID, holder *account) bool {
 		return len(holder.leases) == 0 && holder.newLeases.TokensAt(now.Time()) >= float64(holder.newLeases.Burst())
 	})

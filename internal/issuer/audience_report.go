@@ -32,7 +32,7 @@ func (i *Issuer) reportAudiences(ctx context.Context) {
 			i.audiences.clearInherited()
 		}
 		if isRead {
-			i.submitAudiences(ctx, i.audiences.collectDueAudiences(tick, i.getRoutes().isHome))
+			i.submitAudiences(ctx, tick)
 		}
 	}
 }
@@ -52,7 +52,9 @@ func (i *Issuer) readTraffic(ctx context.Context, inheritUntil time.Time) bool {
 			return false
 		}
 		for _, stream := range page.GetStreams() {
-			reported[protocol.StreamID(stream.GetId())] = reportedTraffic{stream.GetMessagesPerEpoch(), stream.GetSubscriberCounts(), stream.GetUnweightedSubscriberCount()}
+			reported[protocol.StreamID(stream.GetId())] = reportedTraffic{
+				stream.GetMessagesPerEpoch(), stream.GetSubscriberCounts(), stream.GetUnweightedSubscriberCount(), stream.GetWebsocketPercent(),
+			}
 		}
 	}
 	i.audiences.setReported(reported, func(stream protocol.StreamID) *apiv1.StreamRoute {
@@ -64,14 +66,20 @@ func (i *Issuer) readTraffic(ctx context.Context, inheritUntil time.Time) bool {
 	return true
 }
 
-func (i *Issuer) submitAudiences(ctx context.Context, due []*apiv1.Audience) {
+func (i *Issuer) submitAudiences(ctx context.Context, tick int) {
+	due := i.audiences.collectDueAudiences(tick, i.getRoutes().isHome)
 	ctx, cancel := context.WithTimeout(ctx, i.getTickTimeout())
 	defer cancel()
-	for batch := range slices.Chunk(due, traffic.MaxReportSize) {
-		report := (&apiv1.ReportAudiences{Audiences: batch}).CloneVT()
-		if i.getRoutes().Status.GetRulesVersion() < 2 {
-			for _, audience := range report.Audiences {
-				audience.UnweightedCount = 0
+	batches, hasRules2 := slices.Collect(slices.Chunk(due, traffic.MaxReportSize)), i.getRoutes().Status.GetRulesVersion() >= 2
+	if len(batches) == 0 && hasRules2 && tick%trafficReadTicks == 0 {
+		batches = append(batches, nil) // An empty report states that the earlier counts still hold.
+	}
+	for _, batch := range batches {
+		report := &apiv1.ReportAudiences{Audiences: batch, IssuerIndex: uint32(i.config.ShardIndex)}
+		if !hasRules2 {
+			report = new(apiv1.ReportAudiences)
+			for _, audience := range batch {
+				report.Audiences = append(report.Audiences, &apiv1.Audience{StreamId: audience.StreamId, SubscriberCounts: audience.SubscriberCounts})
 			}
 		}
 		body := &apiv1.TransactionBody{Action: &apiv1.TransactionBody_ReportAudiences{ReportAudiences: report}}
@@ -118,12 +126,13 @@ func (t *audienceTable) collectDueAudiences(tick int, isHome func(protocol.Strea
 	defer t.mutex.Unlock()
 	for stream, a := range t.audiences {
 		counts, unweightedCount := a.getWeightedCounts()
-		isDue := traffic.IsReportDue(tick, uint64(t.reported[stream].unweightedCount), uint64(unweightedCount))
+		isDue := traffic.IsReportDue(tick, uint64(t.reported[stream].unweightedCount), uint64(unweightedCount)) ||
+			traffic.IsReportDue(tick, uint64(t.reported[stream].webSocketPercent), uint64(a.webSocketPercent))
 		for position, count := range counts {
 			isDue = isDue || traffic.IsReportDue(tick, uint64(getCount(t.reported[stream].subscriberCounts, position)), uint64(count))
 		}
 		if isDue && isHome(stream) {
-			due = append(due, &apiv1.Audience{StreamId: uint32(stream), SubscriberCounts: counts, UnweightedCount: unweightedCount})
+			due = append(due, &apiv1.Audience{StreamId: uint32(stream), SubscriberCounts: counts, UnweightedCount: unweightedCount, WebsocketPercent: a.webSocketPercent})
 		}
 	}
 	return due
@@ -134,6 +143,6 @@ func (t *audienceTable) markReported(audiences []*apiv1.Audience) {
 	defer t.mutex.Unlock()
 	for _, audience := range audiences {
 		stream := protocol.StreamID(audience.GetStreamId())
-		t.reported[stream] = reportedTraffic{t.reported[stream].messagesPerEpoch, audience.GetSubscriberCounts(), audience.GetUnweightedCount()}
+		t.reported[stream] = reportedTraffic{t.reported[stream].messagesPerEpoch, audience.GetSubscriberCounts(), audience.GetUnweightedCount(), audience.GetWebsocketPercent()}
 	}
 }

@@ -44,6 +44,7 @@ type leaseRequest struct {
 	subscriber       identity.PublicKey
 	account          accountID
 	withholdingLimit float64
+	usesWebSocket    bool
 	// keyedSlot orders the positions for a new subscriber.
 	keyedSlot protocol.Slot
 	// previous is a genuine ticket of the subscriber, or nil.
@@ -89,7 +90,10 @@ func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
 		burst := newLeasesPerLease * t.maxAccountLeases
 		a.accounts[request.account] = &account{newLeases: rate.NewLimiter(rate.Limit(float64(burst)/t.leaseDuration.Seconds()), burst)}
 	}
-	renewed := &lease{account: request.account, withholdingLimit: request.withholdingLimit, startedAt: request.now, expiresAt: request.expiresAt}
+	renewed := &lease{
+		account: request.account, withholdingLimit: request.withholdingLimit, usesWebSocket: request.usesWebSocket,
+		startedAt: request.now, expiresAt: request.expiresAt,
+	}
 	t.isBilling = t.isBilling || renewed.isBilled()
 	if held != nil {
 		renewed.slot, renewed.startedAt, renewed.claims = held.slot, held.startedAt, held.claims
@@ -115,11 +119,7 @@ func (t *audienceTable) assignSlotLocked(a *audience, request leaseRequest, assi
 		assigned.slot = drawSlot(position, len(a.positions))
 	}
 	t.leaseCount++
-	weight := a.freeWeight
-	if assigned.isBilled() {
-		weight = 1
-	}
-	t.openPrimaryLoadLocked(request.route, assigned.slot).addSubscribers(1, weight, t.reported[protocol.StreamID(request.route.GetStreamId())].messagesPerEpoch)
+	t.openPrimaryLoadLocked(request.route, assigned.slot).addSubscribers(1, a.getWeight(assigned), t.reported[protocol.StreamID(request.route.GetStreamId())].messagesPerEpoch)
 	return nil
 }
 
@@ -131,7 +131,7 @@ func (t *audienceTable) choosePositionLocked(route *apiv1.StreamRoute, keyedSlot
 	}
 	for _, position := range protocol.GetPositionOrder(keyedSlot, len(route.GetRelays())) {
 		relay := route.GetRelays()[position]
-		if relay.GetRelayId() == 0 || float64(t.openLoadLocked(relay).ticketCount) < share*float64(protocol.GetRelayCapacity(relay)) {
+		if relay.GetRelayId() == 0 || float64(t.openLoadLocked(relay).ticketCount) < share*float64(protocol.GetRelayCapacity(relay.GetCapacity())) {
 			return position, nil
 		}
 	}

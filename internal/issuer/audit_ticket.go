@@ -62,10 +62,7 @@ func (i *Issuer) issueAuditTickets(ctx context.Context, caller identity.PublicKe
 		if isAuditor := isPeer || isSeated || caller == i.config.ServiceKey.Public(); position < 0 || !isAuditor {
 			continue
 		}
-		batch.Route = &apiv1.StreamRoute{StreamId: order.GetStreamId()}
-		if !order.GetOmitRoute() {
-			batch.Route = newAuditRoute(route, target)
-		}
+		batch.Route = newAuditRoute(route, target)
 		var err error
 		if batch.Tickets, err = i.signAuditTickets(caller, order, route, position, len(routes.getIssuerAddresses())); err != nil {
 			return nil, connect.NewError(connect.CodeInvalidArgument, err)
@@ -76,14 +73,14 @@ func (i *Issuer) issueAuditTickets(ctx context.Context, caller identity.PublicKe
 
 func (i *Issuer) signAuditTickets(caller identity.PublicKey, order *apiv1.AuditTicketOrder, route *apiv1.StreamRoute, position, issuerCount int) (tickets []*apiv1.Ticket, err error) {
 	stream, target, now := ticket.NewStream(i.network, route), route.GetRelays()[position], i.getTime()
-	limit := int(auditCapacityShare*float64(protocol.GetRelayCapacity(target))) / max(1, issuerCount)
+	limit := int(auditCapacityShare*float64(protocol.GetRelayCapacity(target.GetCapacity()))) / max(1, issuerCount)
 	for _, key := range order.GetSubscriberKeys() {
 		subscriber, err := identity.NewPublicKey(key)
 		if err != nil {
 			return nil, fmt.Errorf("subscriber_keys of stream %d: %w", stream.ID, err)
 		}
-		// Where tokens are short, so are subscribers' tickets. Half an epoch outlasts any sample.
-		accessDuration := max(time.Duration(i.latestLifetime.Load()), i.epochLength/2+minTicketLifetime)
+		// Where tokens are short, so are subscribers' tickets. A sample needs a ticket for up to an epoch.
+		accessDuration := max(time.Duration(i.latestLifetime.Load()), i.epochLength*3/2+minTicketLifetime)
 		expiry := now.Add(min(accessDuration, drawLeaseDuration(i.epochLength)))
 		if caller != i.config.ServiceKey.Public() &&
 			!i.auditTickets.admitTicket(protocol.RelayID(target.GetRelayId()), limit, auditTicket{auditorStream{caller, stream.ID}, expiry}) {

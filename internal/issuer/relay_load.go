@@ -16,9 +16,9 @@ const receiptsPerRelay = 25
 
 // reportedTraffic is what the ledger holds about one stream.
 type reportedTraffic struct {
-	messagesPerEpoch uint64
-	subscriberCounts []uint32
-	unweightedCount  uint32
+	messagesPerEpoch                  uint64
+	subscriberCounts                  []uint32
+	unweightedCount, webSocketPercent uint32
 }
 
 // relayLoad sums the sponsor's streams on one relay.

@@ -84,7 +84,7 @@ func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, ro
 	keyedSlot, reportDraw := i.hasher.drawForAccount(account, stream.Scope, now)
 	renewal := leaseRequest{
 		route: route, subscriber: subscriber, account: account, withholdingLimit: claims.WithholdingLimit,
-		keyedSlot: keyedSlot, now: now, expiresAt: now.Add(leaseDuration),
+		usesWebSocket: request.GetWebsocket(), keyedSlot: keyedSlot, now: now, expiresAt: now.Add(leaseDuration),
 	}
 	if previous := request.GetPreviousTicket(); previous != nil {
 		if holder, err := i.withPreviousKey(stream, route).Authenticate(previous); err == nil && holder == subscriber {

@@ -26,6 +26,9 @@ var (
 // Session is one subscription's side of the exchange with its sponsor's issuers. It fails over among them, and follows
 // a replaced service key. It is safe for concurrent use.
 type Session struct {
+	// UsesWebSocket states the subscription's transport. Set it before the first RequestGrant.
+	UsesWebSocket bool
+
 	pool          *Pool
 	firstAddress  string
 	streamName    string
@@ -56,7 +59,7 @@ func (s *Session) RequestGrant(ctx context.Context, token string) (*apiv1.Grant,
 	addresses := slices.Concat([]string{route.GetIssuerAddress(), s.firstAddress}, route.GetIssuerAddresses())
 	exchange := grantExchange{pool: s.pool, trust: state.issuer.Trust, isTried: map[string]bool{"": true}, request: &apiv1.IssueTicketRequest{
 		StreamName: s.streamName, SubscriberKey: s.subscriberKey.Public().Bytes(), Token: token,
-		WireVersion: ticket.WireVersion, PreviousTicket: state.grant.GetTicket(),
+		WireVersion: ticket.WireVersion, PreviousTicket: state.grant.GetTicket(), Websocket: s.UsesWebSocket,
 	}}
 	var failures []error
 	for _, address := range addresses {

@@ -4,7 +4,7 @@ package relaynode
 
 import (
 	"cmp"
-	"crypto/tls"
+	"context"
 	"errors"
 	"log/slog"
 	"time"
@@ -12,15 +12,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/audit"
-	"github.com/streamjury/streamjury/internal/audit/juror"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/relay"
 	"github.com/streamjury/streamjury/internal/transport"
 )
 
-// Config configures a relay daemon. Genesis, Key and ListenAddress are required. The daemon may start before the
+// Config configures a relay daemon. Genesis, Key and Listener are required. The daemon may start before the
 // relay's owner has joined it to the network.
 type Config struct {
 	Genesis *apiv1.Genesis
@@ -29,12 +27,9 @@ type Config struct {
 	// DataDirectory holds the cached ledger view, with which a restart works while the ledger is down. It holds
 	// nothing that cannot be rebuilt. Empty disables the cache.
 	DataDirectory string
-	// ListenAddress is the TLS endpoint for publishers, stream peers and subscribers.
-	ListenAddress string
-	// WebSocketAddress and WebSocketTLS are as in relay.Config.
-	WebSocketAddress string
-	WebSocketTLS     *tls.Config
-	Limits           relay.Limits
+	// Listener supplies the clients. Run closes it.
+	Listener relay.Listener
+	Limits   relay.Limits
 	// LedgerMembers replaces the genesis members as the first ledger nodes to contact.
 	LedgerMembers []*apiv1.LedgerMember
 	// PreferredLedgerNode is tried first; 0 selects a random one.
@@ -44,18 +39,8 @@ type Config struct {
 	AuditDial transport.DialFunc
 	// OnReady is called once the relay listens and has its routes, from the ledger or the cache.
 	OnReady func(*Node)
-
-	// The following fields serve measurement and fault injection, and are zero in production.
-
-	// Meter receives every audit message that this relay sends, and the loss reports that it receives.
-	Meter       audit.Meter
-	Interceptor relay.Interceptor
-	// VotingPolicy replaces the juror's first-hand audit.
-	VotingPolicy juror.VotingPolicy
-	// DisablePeerAudit ignores loss reports and sends no probes or flags.
-	DisablePeerAudit bool
-	// IsAvailable is asked before each keepalive to the ledger; false withholds it.
-	IsAvailable func() bool
+	// RunAuditor audits other relays until ctx ends. The default is auditnode.Relay.
+	RunAuditor func(ctx context.Context, node *Node) error
 
 	Dial    transport.DialFunc
 	Now     func() time.Time
@@ -69,6 +54,8 @@ func (c *Config) applyDefaults() error {
 		return errors.New("relay configuration has no Genesis")
 	case c.Key.IsZero():
 		return errors.New("relay configuration has no Key")
+	case c.Listener == nil:
+		return errors.New("relay configuration has no Listener")
 	}
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	if c.Now == nil {

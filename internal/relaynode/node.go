@@ -11,10 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/streamjury/streamjury/client"
-	"github.com/streamjury/streamjury/internal/audit/covert"
-	"github.com/streamjury/streamjury/internal/audit/juror"
+	"github.com/streamjury/streamjury/internal/auditnode"
 	"github.com/streamjury/streamjury/internal/relay"
-	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/view"
 )
 
@@ -32,28 +30,25 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.applyDefaults(); err != nil {
 		return err
 	}
-	certificate, err := transport.NewCertificate(config.Key)
-	if err != nil {
-		return err
-	}
+	defer config.Listener.Close()
 	node := &Node{}
 	if err := node.connectLedger(config); err != nil {
 		return err
 	}
 	defer node.Client.Close()
-	sampler := covert.NewSampler(covert.Config{
-		Network: node.Client.NetworkID(), EpochLength: config.getEpochLength(), Certificate: certificate,
-		Ledger: covert.NewLedger(node.Client, node.View), Dial: config.Dial, AuditDial: config.AuditDial,
-		Meter: config.Meter, Now: config.Now, Logger: config.Logger, Metrics: config.Metrics,
+	auditor, err := auditnode.NewRelay(auditnode.Config{
+		Key: config.Key, Client: node.Client, View: node.View, Dial: config.Dial, AuditDial: config.AuditDial, Logger: config.Logger, Metrics: config.Metrics,
 	})
-	defer sampler.Close()
-	peers := newPeerAuditor(config, node, sampler, certificate)
-	defer peers.forwarder.Close()
+	if err != nil {
+		return err
+	}
+	if config.RunAuditor == nil {
+		config.RunAuditor = func(ctx context.Context, node *Node) error { auditor.Run(ctx, node.Server.SendProbe); return nil }
+	}
 	node.Server, err = relay.Start(relay.Config{
-		Network: node.Client.NetworkID(), Key: config.Key, EpochLength: config.getEpochLength(), ListenAddress: config.ListenAddress,
-		WebSocketAddress: config.WebSocketAddress, WebSocketTLS: config.WebSocketTLS, Limits: config.Limits,
-		OnLossReport: peers.handleLossReport, Interceptor: config.Interceptor,
-		Dial: config.Dial, Now: config.Now, Logger: config.Logger, Metrics: config.Metrics,
+		Network: node.Client.NetworkID(), Key: config.Key, EpochLength: config.getEpochLength(), Listener: config.Listener, Limits: config.Limits,
+		OnLossReport: func(report relay.LossReport) { auditor.AddReport(report.Route, report.Receipt) },
+		Dial:         config.Dial, Now: node.View.Now, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	if err != nil {
 		return err
@@ -62,18 +57,9 @@ func Run(ctx context.Context, config Config) error {
 	registerStandingMetrics(config.Metrics, node.View)
 
 	tasks, ctx := errgroup.WithContext(ctx)
-	start := func(task func()) { tasks.Go(func() error { task(); return nil }) }
 	tasks.Go(func() error { return node.View.Run(ctx) })
-	start(func() { node.followLedger(ctx, config) })
-	start(func() {
-		juror.Run(ctx, juror.Config{
-			Key: config.Key, Client: node.Client, View: node.View, Sampler: sampler, VotingPolicy: config.VotingPolicy, Logger: config.Logger,
-		})
-	})
-	if !config.DisablePeerAudit {
-		start(func() { peers.watcher.Run(ctx) })
-		start(func() { peers.sendProbes(ctx) })
-	}
+	tasks.Go(func() error { node.followLedger(ctx, config); return nil })
+	tasks.Go(func() error { return config.RunAuditor(ctx, node) })
 	return tasks.Wait()
 }
 
@@ -95,7 +81,7 @@ func (n *Node) connectLedger(config Config) error {
 	}
 	n.View = view.New(view.Config{
 		Client: n.Client, Filter: view.NewRelayFilter(config.Key.Public()), CachePath: cachePath,
-		IsAvailable: config.IsAvailable, Logger: config.Logger,
+		Now: config.Now, Logger: config.Logger,
 	})
 	return nil
 }

@@ -24,10 +24,11 @@ type standingLog struct {
 	// queries holds the calls of getCase in progress, at most one for each case against this relay.
 	queries sync.WaitGroup
 
-	hasLogged bool
-	status    apiv1.RelayStatus
-	isAbsent  bool
-	progress  caseProgress
+	hasLogged  bool
+	status     apiv1.RelayStatus
+	isAbsent   bool
+	progress   caseProgress
+	deductions []*apiv1.PayDeduction
 }
 
 // caseProgress changes whenever a case gains something that the accused should see.
@@ -79,6 +80,7 @@ func (s *standingLog) logVerdict(ctx context.Context, caseID protocol.CaseID) {
 func (s *standingLog) logChanges(ctx context.Context, snapshot *view.Snapshot) {
 	s.logCaseProgress(ctx, snapshot)
 	record := snapshot.Relay
+	s.logDeductions(record.GetPenalties().GetDeductions())
 	if s.hasLogged && record.GetStatus() == s.status && record.GetAbsent() == s.isAbsent {
 		return
 	}
@@ -89,6 +91,21 @@ func (s *standingLog) logChanges(ctx context.Context, snapshot *view.Snapshot) {
 	}
 	s.logger.Info("relay status", "relay_id", record.GetId(), "status", s.status, "absent", s.isAbsent,
 		"stake", record.GetStake(), "stream_count", len(snapshot.Routes))
+}
+
+func (s *standingLog) logDeductions(deductions []*apiv1.PayDeduction) {
+	for _, deduction := range deductions {
+		logger := s.logger.With("epoch", deduction.GetEpoch(), "amount", deduction.GetAmount())
+		switch {
+		case slices.ContainsFunc(s.deductions, deduction.EqualVT):
+		case deduction.GetCaseId() != 0:
+			logger.Warn("a jury took this relay's pay for downtime", "case_id", deduction.GetCaseId(), "down_ms", deduction.GetDownMs())
+		default:
+			logger.Warn("a sponsor withheld this relay's pay", "sponsor_id", deduction.GetSponsorId(), "cause", deduction.GetCause(),
+				"receipt_count", deduction.GetClaim().GetReceiptCount())
+		}
+	}
+	s.deductions = deductions
 }
 
 func (s *standingLog) logCase(ownCase *apiv1.Case) {
@@ -110,7 +127,7 @@ func (s *standingLog) logCase(ownCase *apiv1.Case) {
 		"case_id", ownCase.GetId(), "charge", ownCase.GetCharge(), "flag_count", len(ownCase.GetFlags()),
 		"sentinel_record_count", len(ownCase.GetSentinelEvidence()), "panel_count", len(ownCase.GetPanels()),
 		slog.Group("claimed", "sample_count", sampleCount, "miss_count", missCount, "unavailable_count", unavailableCount),
-		slog.Group("own", "delivery_count", own.DeliveryCount, "undelivered_count", own.UndeliveredCount, "stalled_stream_count", own.StalledStreamCount))
+		slog.Group("own", "delivery_count", own.DeliveryCount, "skipped_gap_count", own.SkippedGapCount, "stalled_stream_count", own.StalledStreamCount))
 	if ownCase.GetStatus() == apiv1.CaseStatus_CASE_STATUS_CLOSED {
 		logger.Warn("the case against this relay is closed", "verdict", ownCase.GetVerdict(), "slashed_amount", ownCase.GetSlashedAmount())
 	} else {
@@ -133,6 +150,9 @@ func registerStandingMetrics(registerer prometheus.Registerer, ledgerView *view.
 	}
 	addGauge("stake", "Bonded stake.", (*apiv1.Relay).GetStake)
 	addGauge("held_pay", "Settled pay that is not yet released.", (*apiv1.Relay).GetHeldPay)
+	addGauge("deducted_pay", "Pay that sponsors withheld and that juries took for downtime.", func(record *apiv1.Relay) uint64 {
+		return record.GetPenalties().GetDeductedPay()
+	})
 	addGauge("open_case_id", "ID of the open case against this relay; 0 for none.", (*apiv1.Relay).GetOpenCaseId)
 	addFlag("active", "1 while the relay's status is active.", func(record *apiv1.Relay) bool {
 		return record.GetStatus() == apiv1.RelayStatus_RELAY_STATUS_ACTIVE

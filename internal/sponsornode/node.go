@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,17 +20,16 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
-	"github.com/streamjury/streamjury/internal/audit"
-	"github.com/streamjury/streamjury/internal/audit/covert"
-	"github.com/streamjury/streamjury/internal/audit/sentinel"
+	"github.com/streamjury/streamjury/internal/auditnode"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/issuer"
+	"github.com/streamjury/streamjury/internal/issuerclient"
 	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/view"
 )
 
-// maxConnections bounds each issuer listener.
-const maxConnections = 16_000
+// maxIssuerConnections bounds each issuer listener.
+const maxIssuerConnections = 16_000
 
 // Config configures a sponsor's daemon. Genesis, ServiceKey, DataDirectory and one listener are required.
 // Run closes the listeners.
@@ -58,7 +59,8 @@ type Config struct {
 	SentinelListener net.Listener
 	// AuditDial opens the sentinel's covert subscriptions, and defaults to Dial.
 	AuditDial transport.DialFunc
-	Meter     audit.Meter
+	// WrapHandler, when set, is middleware for the APIs of the issuer and the sentinel.
+	WrapHandler func(http.Handler) http.Handler
 
 	// OnReady is called once the daemon knows its sponsor, from the ledger or from its data directory.
 	OnReady func()
@@ -96,62 +98,111 @@ func Run(ctx context.Context, config Config) error {
 	defer ledger.Close()
 	sponsorView := view.New(view.Config{
 		Client: ledger, Filter: view.NewSponsorFilter(config.ServiceKey.Public()),
-		CachePath: filepath.Join(config.DataDirectory, "view"), Logger: config.Logger,
+		CachePath: filepath.Join(config.DataDirectory, "view"), Now: config.Now, Logger: config.Logger,
 	})
 
-	group, ctx := errgroup.WithContext(ctx)
-	var localIssuer covert.LocalIssuer
-	if config.IssuerListener != nil {
-		service, err := issuer.New(issuer.Config{
-			Ledger: ledger, View: sponsorView, ServiceKey: config.ServiceKey, ShardIndex: config.IssuerIndex, Access: config.Access,
-			TicketLifetime: config.TicketLifetime, MaxTicketsPerSubject: config.MaxTicketsPerSubject,
-			Now: config.Now, Logger: config.Logger, Metrics: config.Metrics,
-		})
-		if err != nil {
-			return err
-		}
-		localIssuer = service
-		group.Go(func() error { return runIssuer(ctx, config, service) })
-	}
-	group.Go(func() error { return sponsorView.Run(ctx) })
-	group.Go(func() error { signalReadiness(ctx, config, sponsorView); return nil })
-	if config.SentinelListener != nil {
-		group.Go(func() error {
-			return sentinel.Run(ctx, sentinel.Config{
-				ServiceKey: config.ServiceKey, Client: ledger, View: sponsorView, Listener: config.SentinelListener, ShardIndex: config.SentinelIndex, LocalIssuer: localIssuer,
-				AuditDial: config.AuditDial, Meter: config.Meter, Dial: config.Dial, Now: config.Now, Logger: config.Logger, Metrics: config.Metrics,
-			})
-		})
-	}
-	return group.Wait()
-}
-
-func signalReadiness(ctx context.Context, config Config, sponsorView *view.View) {
-	for snapshot := range sponsorView.Follow(ctx) {
-		if len(snapshot.Sponsors) > 0 {
-			if config.OnReady != nil {
-				config.OnReady()
-			}
-			return
-		}
-	}
-}
-
-func runIssuer(ctx context.Context, config Config, service *issuer.Issuer) error {
 	certificate, err := transport.NewCertificate(config.ServiceKey)
 	if err != nil {
 		return err
 	}
-	server := transport.HTTPServer{Handler: service.NewHandler(), TLS: transport.NewServerConfig(certificate), MaxConnections: maxConnections, Logger: config.Logger}
+	peers := issuerclient.NewPool(config.Dial, certificate)
+	defer peers.Close()
+	daemon := &daemon{config: config, view: sponsorView}
+	daemon.certificate.Store(&certificate)
+	if err := daemon.createServices(ledger, peers); err != nil {
+		return err
+	}
+	return daemon.runServices(ctx)
+}
+
+type daemon struct {
+	config Config
+	view   *view.View
+	// certificate carries the endorsement of the service key, once the view has it.
+	certificate atomic.Pointer[tls.Certificate]
+	// Each service is nil without its listener.
+	issuer   *issuer.Issuer
+	sentinel *auditnode.Sentinel
+}
+
+func (d *daemon) createServices(ledger *client.Client, peers *issuerclient.Pool) (err error) {
+	config := d.config
+	sentinelConfig := auditnode.SentinelConfig{ShardIndex: config.SentinelIndex, Config: auditnode.Config{
+		Key: config.ServiceKey, Client: ledger, View: d.view, Dial: config.Dial, AuditDial: config.AuditDial, Logger: config.Logger, Metrics: config.Metrics,
+	}}
+	if config.IssuerListener != nil {
+		d.issuer, err = issuer.New(issuer.Config{
+			Ledger: ledger, View: d.view, ServiceKey: config.ServiceKey, Peers: peers, ShardIndex: config.IssuerIndex, Access: config.Access,
+			TicketLifetime: config.TicketLifetime, MaxTicketsPerSubject: config.MaxTicketsPerSubject, Logger: config.Logger, Metrics: config.Metrics,
+		})
+		sentinelConfig.LocalIssuer = d.issuer.IssueSentinelTickets
+	}
+	if err == nil && config.SentinelListener != nil {
+		d.sentinel, err = auditnode.NewSentinel(sentinelConfig)
+	}
+	return err
+}
+
+func (d *daemon) runServices(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { service.ReportAudiences(ctx); return nil })
-	group.Go(func() error { return server.Serve(ctx, config.IssuerListener) })
-	if config.BrowserListener != nil {
-		// Any origin may call: access rests on the token in the request body, never on cookies.
-		anyOrigin := cors.New(cors.Options{AllowedMethods: []string{http.MethodPost}, AllowedHeaders: []string{"*"}, MaxAge: 7200})
-		browserServer := server
-		browserServer.Handler, browserServer.TLS = anyOrigin.Handler(server.Handler), config.BrowserTLS
-		group.Go(func() error { return browserServer.Serve(ctx, config.BrowserListener) })
+	ready := make(chan struct{})
+	group.Go(func() error { return d.view.Run(ctx) })
+	group.Go(func() error { return d.followSponsor(ctx, ready) })
+	select {
+	case <-ready: // Until then clients wait in the accept queue: one that pins the sponsor key needs the endorsement.
+	case <-ctx.Done():
+		return group.Wait()
+	}
+	pinnedTLS := transport.NewServerConfig(tls.Certificate{})
+	pinnedTLS.Certificates = nil
+	pinnedTLS.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return d.certificate.Load(), nil }
+	startServer := func(listener net.Listener, handler http.Handler, tlsConfig *tls.Config, maxConnections int) {
+		if d.config.WrapHandler != nil {
+			handler = d.config.WrapHandler(handler)
+		}
+		server := transport.HTTPServer{Handler: handler, TLS: tlsConfig, MaxConnections: maxConnections, Logger: d.config.Logger}
+		group.Go(func() error { return server.Serve(ctx, listener) })
+	}
+	if d.issuer != nil {
+		handler := d.issuer.NewHandler()
+		group.Go(func() error { d.issuer.Run(ctx); return nil })
+		startServer(d.config.IssuerListener, handler, pinnedTLS, maxIssuerConnections)
+		if d.config.BrowserListener != nil {
+			// Any origin may call: access rests on the token in the request body, never on cookies.
+			anyOrigin := cors.New(cors.Options{AllowedMethods: []string{http.MethodPost}, AllowedHeaders: []string{"*"}, MaxAge: 7200})
+			startServer(d.config.BrowserListener, anyOrigin.Handler(handler), d.config.BrowserTLS, maxIssuerConnections)
+		}
+	}
+	if d.sentinel != nil {
+		group.Go(func() error { d.sentinel.Run(ctx); return nil })
+		startServer(d.config.SentinelListener, d.sentinel.NewHandler(), pinnedTLS, auditnode.MaxSentinelConnections)
+	}
+	if d.config.OnReady != nil {
+		d.config.OnReady()
 	}
 	return group.Wait()
+}
+
+// followSponsor keeps the certificate's endorsement current, and closes ready once the sponsor is known.
+func (d *daemon) followSponsor(ctx context.Context, ready chan<- struct{}) error {
+	signalReady := sync.OnceFunc(func() { close(ready) })
+	var known *apiv1.Sponsor
+	hasWarned := false
+	for snapshot := range d.view.Follow(ctx) {
+		sponsor := snapshot.GetOwnSponsor()
+		if sponsor == nil && !hasWarned {
+			d.config.Logger.Warn("no sponsor has registered this service key, so the daemon issues no tickets", "service_key", d.config.ServiceKey.Public())
+		}
+		if hasWarned = sponsor == nil; sponsor == nil || sponsor == known {
+			continue
+		}
+		certificate, err := transport.NewCertificate(d.config.ServiceKey, issuerclient.NewEndorsementURI(sponsor.GetServices().GetEndorsement()))
+		if err != nil {
+			return err
+		}
+		d.certificate.Store(&certificate)
+		known = sponsor
+		signalReady()
+	}
+	return nil
 }

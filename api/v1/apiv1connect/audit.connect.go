@@ -33,16 +33,16 @@ const (
 // reflection-formatted method names, remove the leading slash and convert the remaining slash to a
 // period.
 const (
-	// SentinelServiceForwardReportsProcedure is the fully-qualified name of the SentinelService's
-	// ForwardReports RPC.
-	SentinelServiceForwardReportsProcedure = "/streamjury.v1.SentinelService/ForwardReports"
+	// SentinelServiceForwardReportProcedure is the fully-qualified name of the SentinelService's
+	// ForwardReport RPC.
+	SentinelServiceForwardReportProcedure = "/streamjury.v1.SentinelService/ForwardReport"
 )
 
 // SentinelServiceClient is a client for the streamjury.v1.SentinelService service.
 type SentinelServiceClient interface {
-	// ForwardReports passes on subscribers' receipts that claim loss. The client certificate must be the node key of a
-	// relay of each receipt's stream. Reports steer the sentinel's audits and are never evidence.
-	ForwardReports(context.Context, *v1.ForwardReportsRequest) (*v1.ForwardReportsResponse, error)
+	// ForwardReport passes on a subscriber's loss report. The client certificate must be the node key of a relay of the
+	// report's stream. Reports direct the sentinel's samples and are never evidence.
+	ForwardReport(context.Context, *v1.ForwardReportRequest) (*v1.ForwardReportResponse, error)
 }
 
 // NewSentinelServiceClient constructs a client for the streamjury.v1.SentinelService service. By
@@ -56,10 +56,10 @@ func NewSentinelServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 	baseURL = strings.TrimRight(baseURL, "/")
 	sentinelServiceMethods := v1.File_streamjury_v1_audit_proto.Services().ByName("SentinelService").Methods()
 	return &sentinelServiceClient{
-		forwardReports: connect.NewClient[v1.ForwardReportsRequest, v1.ForwardReportsResponse](
+		forwardReport: connect.NewClient[v1.ForwardReportRequest, v1.ForwardReportResponse](
 			httpClient,
-			baseURL+SentinelServiceForwardReportsProcedure,
-			connect.WithSchema(sentinelServiceMethods.ByName("ForwardReports")),
+			baseURL+SentinelServiceForwardReportProcedure,
+			connect.WithSchema(sentinelServiceMethods.ByName("ForwardReport")),
 			connect.WithClientOptions(opts...),
 		),
 	}
@@ -67,12 +67,12 @@ func NewSentinelServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // sentinelServiceClient implements SentinelServiceClient.
 type sentinelServiceClient struct {
-	forwardReports *connect.Client[v1.ForwardReportsRequest, v1.ForwardReportsResponse]
+	forwardReport *connect.Client[v1.ForwardReportRequest, v1.ForwardReportResponse]
 }
 
-// ForwardReports calls streamjury.v1.SentinelService.ForwardReports.
-func (c *sentinelServiceClient) ForwardReports(ctx context.Context, req *v1.ForwardReportsRequest) (*v1.ForwardReportsResponse, error) {
-	response, err := c.forwardReports.CallUnary(ctx, connect.NewRequest(req))
+// ForwardReport calls streamjury.v1.SentinelService.ForwardReport.
+func (c *sentinelServiceClient) ForwardReport(ctx context.Context, req *v1.ForwardReportRequest) (*v1.ForwardReportResponse, error) {
+	response, err := c.forwardReport.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -81,9 +81,9 @@ func (c *sentinelServiceClient) ForwardReports(ctx context.Context, req *v1.Forw
 
 // SentinelServiceHandler is an implementation of the streamjury.v1.SentinelService service.
 type SentinelServiceHandler interface {
-	// ForwardReports passes on subscribers' receipts that claim loss. The client certificate must be the node key of a
-	// relay of each receipt's stream. Reports steer the sentinel's audits and are never evidence.
-	ForwardReports(context.Context, *v1.ForwardReportsRequest) (*v1.ForwardReportsResponse, error)
+	// ForwardReport passes on a subscriber's loss report. The client certificate must be the node key of a relay of the
+	// report's stream. Reports direct the sentinel's samples and are never evidence.
+	ForwardReport(context.Context, *v1.ForwardReportRequest) (*v1.ForwardReportResponse, error)
 }
 
 // NewSentinelServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -93,16 +93,16 @@ type SentinelServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewSentinelServiceHandler(svc SentinelServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	sentinelServiceMethods := v1.File_streamjury_v1_audit_proto.Services().ByName("SentinelService").Methods()
-	sentinelServiceForwardReportsHandler := connect.NewUnaryHandlerSimple(
-		SentinelServiceForwardReportsProcedure,
-		svc.ForwardReports,
-		connect.WithSchema(sentinelServiceMethods.ByName("ForwardReports")),
+	sentinelServiceForwardReportHandler := connect.NewUnaryHandlerSimple(
+		SentinelServiceForwardReportProcedure,
+		svc.ForwardReport,
+		connect.WithSchema(sentinelServiceMethods.ByName("ForwardReport")),
 		connect.WithHandlerOptions(opts...),
 	)
 	return "/streamjury.v1.SentinelService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
-		case SentinelServiceForwardReportsProcedure:
-			sentinelServiceForwardReportsHandler.ServeHTTP(w, r)
+		case SentinelServiceForwardReportProcedure:
+			sentinelServiceForwardReportHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -112,6 +112,6 @@ func NewSentinelServiceHandler(svc SentinelServiceHandler, opts ...connect.Handl
 // UnimplementedSentinelServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedSentinelServiceHandler struct{}
 
-func (UnimplementedSentinelServiceHandler) ForwardReports(context.Context, *v1.ForwardReportsRequest) (*v1.ForwardReportsResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.SentinelService.ForwardReports is not implemented"))
+func (UnimplementedSentinelServiceHandler) ForwardReport(context.Context, *v1.ForwardReportRequest) (*v1.ForwardReportResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.SentinelService.ForwardReport is not implemented"))
 }

@@ -1,0 +1,128 @@
+package auditnode
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/audit"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/ticket"
+	"github.com/streamjury/streamjury/internal/view"
+)
+
+// probeMessageCount is two hops each for a probe and its receipt.
+const probeMessageCount = 4
+
+// ProbeSender sends a probe through a stream peer, and returns the verified receipt of the subscriber nearest to a slot.
+type ProbeSender func(context.Context, protocol.StreamID, protocol.RelayID, protocol.Slot) (*apiv1.Receipt, error)
+
+// Relay audits a relay's stream peers, and serves its seats on panels.
+type Relay struct {
+	auditor     *auditor
+	peer, juror *coreLoop
+}
+
+// NewRelay opens no connection.
+func NewRelay(config Config) (*Relay, error) {
+	auditor, err := newAuditor(config)
+	if err != nil {
+		return nil, err
+	}
+	auditor.forwarder = newReportForwarder(auditor)
+	return &Relay{auditor: auditor, peer: newCoreLoop(auditor), juror: newCoreLoop(auditor)}, nil
+}
+
+// AddReport takes a verified loss report about a relay of route.
+func (r *Relay) AddReport(route *apiv1.StreamRoute, report *apiv1.Receipt) {
+	r.auditor.meter.addMessages(kindLossReport, 1)
+	r.auditor.meter.addBytes(kindLossReport, report.SizeVT())
+	if isAboutPrimary(route, report) {
+		r.peer.sendReport(audit.LossReported{Receipt: report, HasSentinel: hasSentinel(r.auditor.View.GetSnapshot(), route.GetSponsorId())})
+	}
+}
+
+func isAboutPrimary(route *apiv1.StreamRoute, report *apiv1.Receipt) bool {
+	primary := ticket.GetPrimaryRelay(route, protocol.Slot(report.GetTicket().GetSlot()))
+	return primary != nil && primary.GetRelayId() == report.GetRelayId()
+}
+
+func hasSentinel(snapshot *view.Snapshot, sponsorID uint32) bool {
+	sponsor := snapshot.Sponsors[protocol.SponsorID(sponsorID)]
+	return len(sponsor.GetServices().GetSentinelAddresses()) > 0 && !sponsor.GetRestricted()
+}
+
+// Run audits until ctx ends.
+func (r *Relay) Run(ctx context.Context, sendProbe ProbeSender) {
+	a := r.auditor
+	a.sendProbe = sendProbe
+	defer a.tickets.issuers.Close()
+	defer a.forwarder.sentinels.Purge()
+	snapshot, isAuditable := a.waitUntilAuditable(ctx, func(snapshot *view.Snapshot) bool { return snapshot.Relay != nil })
+	if !isAuditable {
+		return
+	}
+	self := protocol.RelayID(snapshot.Relay.GetId())
+	var tasks sync.WaitGroup
+	tasks.Go(func() { r.peer.runCore(ctx, audit.NewPeer(a.newCoreConfig(self))) })
+	tasks.Go(func() { r.juror.runCore(ctx, audit.NewJuror(a.newCoreConfig(self))) })
+	tasks.Go(func() { r.followPeers(ctx, self) })
+	tasks.Go(func() { r.followCases(ctx, self) })
+	tasks.Wait()
+}
+
+func (r *Relay) followPeers(ctx context.Context, self protocol.RelayID) {
+	readDeliveries := func(ctx context.Context, snapshot *view.Snapshot) (watched, unwatched uint64, err error) {
+		own, err := r.auditor.Client.GetAuditTarget(ctx, self)
+		for _, stream := range own.GetStreams() {
+			if deliveries := stream.GetMessagesPerEpoch() * uint64(stream.GetSubscriberCount()); hasSentinel(snapshot, stream.GetSponsorId()) {
+				watched += deliveries
+			} else {
+				unwatched += deliveries
+			}
+		}
+		return watched, unwatched, err
+	}
+	r.peer.followNetwork(ctx, readDeliveries, func(snapshot *view.Snapshot) []audit.Position {
+		return listPositions(snapshot, func(relay protocol.RelayID) bool { return relay != self })
+	})
+}
+
+// followCases repeats every case with each snapshot, because a ledger outage moves the deadlines.
+func (r *Relay) followCases(ctx context.Context, self protocol.RelayID) {
+	var previous map[protocol.CaseID]*apiv1.Case
+	for snapshot := range r.auditor.View.Follow(ctx) {
+		for id, known := range previous {
+			if snapshot.Cases[id] == nil { // It is closed, or has a later panel without this relay.
+				ended := known.CloneVT()
+				ended.Status = apiv1.CaseStatus_CASE_STATUS_CLOSED
+				r.juror.sendEvent(ctx, audit.CaseUpdated{Case: ended})
+			}
+		}
+		previous = map[protocol.CaseID]*apiv1.Case{}
+		for id, current := range snapshot.Cases {
+			panels := current.GetPanels()
+			if !slices.ContainsFunc(panels, func(panel *apiv1.Panel) bool { return slices.Contains(panel.GetSeats(), uint32(self)) }) {
+				continue
+			}
+			previous[id] = current
+			roundCount := int64(panels[len(panels)-1].GetDeadlineRound()) - int64(snapshot.Status.GetSealedRound())
+			r.juror.sendEvent(ctx, audit.CaseUpdated{Case: current, Deadline: time.UnixMilli(snapshot.Status.GetTimeMs() + roundCount*snapshot.Parameters.GetRoundMs())})
+		}
+	}
+}
+
+func (a *auditor) probePeer(ctx context.Context, position audit.Position) audit.ProbeEnded {
+	ctx, cancel := context.WithTimeout(ctx, 2*requestTimeout)
+	defer cancel()
+	receipt, err := a.sendProbe(ctx, position.Stream, position.Relay, protocol.Slot(rand.Uint64()))
+	a.meter.addMessages(kindProbe, probeMessageCount)
+	a.meter.addBytes(kindProbe, 2*receipt.SizeVT())
+	if err != nil {
+		return audit.ProbeEnded{Relay: position.Relay}
+	}
+	return audit.ProbeEnded{Relay: position.Relay, Receipt: receipt}
+}

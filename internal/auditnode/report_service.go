@@ -1,0 +1,87 @@
+package auditnode
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/ticket"
+	"github.com/streamjury/streamjury/internal/transport"
+	"github.com/streamjury/streamjury/internal/view"
+)
+
+const (
+	// MaxSentinelConnections leaves one for each relay of a full-scale network.
+	MaxSentinelConnections = 10_000
+	// maxReportRequestSize holds one report, or an error.
+	maxReportRequestSize = 4 << 10
+	// reportsPerSecond bounds the signatures that one relay makes the sentinel verify.
+	reportsPerSecond = 50
+)
+
+// reportService implements SentinelService.
+type reportService struct {
+	network     protocol.NetworkID
+	getSnapshot func() *view.Snapshot
+	getTime     func() time.Time
+	addReport   func(*apiv1.Receipt)
+	limiters    *lru.Cache[identity.PublicKey, *rate.Limiter]
+}
+
+func newReportService(network protocol.NetworkID, getSnapshot func() *view.Snapshot, getTime func() time.Time, addReport func(*apiv1.Receipt)) *reportService {
+	limiters, _ := lru.New[identity.PublicKey, *rate.Limiter](MaxSentinelConnections) // It fails only for a size below 1.
+	return &reportService{network: network, getSnapshot: getSnapshot, getTime: getTime, addReport: addReport, limiters: limiters}
+}
+
+func (s *reportService) ForwardReport(ctx context.Context, request *apiv1.ForwardReportRequest) (*apiv1.ForwardReportResponse, error) {
+	caller, err := transport.GetCallerKey(ctx)
+	if err == nil {
+		err = s.acceptReport(caller, request.GetReport())
+	}
+	if err != nil {
+		return nil, connect.NewError(connect.CodePermissionDenied, err)
+	}
+	return &apiv1.ForwardReportResponse{}, nil
+}
+
+func (s *reportService) acceptReport(caller identity.PublicKey, report *apiv1.Receipt) error {
+	snapshot, now := s.getSnapshot(), protocol.NewTimestamp(s.getTime())
+	stream := protocol.StreamID(report.GetTicket().GetStreamId())
+	route := snapshot.Routes[stream]
+	// A relay that saved reports for later could make an honest relay's scattered losses look like one burst.
+	maxAge := protocol.GetEpochLength(snapshot.Parameters)/4 + requestTimeout
+	switch age := now.Sub(protocol.Timestamp(report.GetSignedAtMs())); {
+	case !slices.ContainsFunc(route.GetRelays(), func(relay *apiv1.RelayEndpoint) bool { return bytes.Equal(relay.GetNodeKey(), caller[:]) }):
+		return fmt.Errorf("caller %s is not a relay of stream %d", caller, stream)
+	case !isAboutPrimary(route, report):
+		return fmt.Errorf("relay %d is not the subscriber's primary on stream %d", report.GetRelayId(), stream)
+	case len(report.GetNonce()) > 0 || (report.GetMissedCount() == 0 && !report.GetUnavailable()):
+		return fmt.Errorf("receipt reports no loss at relay %d", report.GetRelayId())
+	case age.Abs() > maxAge:
+		return fmt.Errorf("report was signed %s ago, limit is %s", age, maxAge)
+	case !s.allowReport(caller):
+		return fmt.Errorf("caller %s exceeds %d reports per second", caller, reportsPerSecond)
+	}
+	_, err := ticket.NewStream(s.network, route).VerifyReceipt(report, now)
+	if err == nil {
+		s.addReport(report)
+	}
+	return err
+}
+
+func (s *reportService) allowReport(caller identity.PublicKey) bool {
+	limiter := rate.NewLimiter(reportsPerSecond, 2*reportsPerSecond)
+	if existing, exists, _ := s.limiters.PeekOrAdd(caller, limiter); exists {
+		limiter = existing
+	}
+	return limiter.AllowN(s.getTime(), 1)
+}

@@ -1,0 +1,114 @@
+package auditnode
+
+import (
+	"context"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/audit"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/relaylink"
+	"github.com/streamjury/streamjury/internal/subscribercore"
+	"github.com/streamjury/streamjury/internal/ticket"
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+// sampleRun holds the connections of one audit.Sample.
+type sampleRun struct {
+	auditor    *auditor
+	sample     *audit.Sample
+	credential *credential
+	verifier   *wire.Verifier
+	// The sample's clock is monotonic from startTime, so that no correction of network time looks like lateness.
+	startTime, startedAt time.Time
+	links                map[audit.LinkID]*relaylink.Link
+	events               chan linkEvent
+}
+
+type linkEvent struct {
+	subscribercore.LinkEvent
+	link audit.LinkID
+}
+
+// runSample returns when sample is done or ctx ends.
+func (a *auditor) runSample(ctx context.Context, now time.Time, sample *audit.Sample) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	held := sample.Ticket.Credential.(*credential)
+	defer a.tickets.returnCredential(held)
+	a.meter.samples.Inc()
+	a.meter.runningSamples.Inc()
+	defer a.meter.runningSamples.Dec()
+	// An absent or malformed key is the zero key, which verifies nothing, at the controls too.
+	publisherKey, _ := identity.NewPublicKey(held.route.GetPublisherKey())
+	previousKey, _ := identity.NewPublicKey(held.route.GetPreviousPublisherKey())
+	network := a.Client.NetworkID()
+	run := &sampleRun{
+		auditor: a, sample: sample, credential: held, startTime: now, startedAt: time.Now(),
+		verifier: wire.NewVerifier(network, protocol.GetStreamScope(network, held.route), held.use.stream, publisherKey, previousKey),
+		links:    map[audit.LinkID]*relaylink.Link{}, events: make(chan linkEvent),
+	}
+	for run.executeActions(ctx, sample.Tick(now)); !sample.IsDone(); {
+		select {
+		case event := <-run.events:
+			run.executeActions(ctx, sample.Step(run.getTime(), event.link, event.LinkEvent))
+		case <-newWakeTimer(run.getTime(), sample.GetWakeTime()):
+			run.executeActions(ctx, sample.Tick(run.getTime()))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *sampleRun) getTime() time.Time { return r.startTime.Add(time.Since(r.startedAt)) }
+
+func (r *sampleRun) executeActions(ctx context.Context, actions []audit.LinkAction) {
+	for _, action := range actions {
+		switch action.Kind {
+		case audit.OpenLink:
+			r.links[action.Link] = r.openLink(ctx, action)
+		case audit.SetLinkMode:
+			r.links[action.Link].SetMode(action.Mode)
+		case audit.PingLink:
+			r.links[action.Link].SendPing()
+		case audit.CloseLink:
+			r.links[action.Link].Close()
+			delete(r.links, action.Link)
+			continue
+		}
+		r.auditor.meter.addMessages(kindSubscription, 2)
+	}
+}
+
+func (r *sampleRun) openLink(ctx context.Context, action audit.LinkAction) *relaylink.Link {
+	relay, network := r.sample.Target, r.auditor.Client.NetworkID()
+	for _, control := range r.credential.route.GetRelays() {
+		if control.GetRelayId() == uint32(action.Relay) {
+			relay = control
+		}
+	}
+	// Only the link's goroutine uses receipt. An auditor that left probes unanswered would reveal itself.
+	receipt, openedAt := &apiv1.Receipt{Ticket: r.credential.ticket, RelayId: relay.GetRelayId(), Websocket: r.sample.UseWebSocket}, time.Now()
+	return relaylink.Open(ctx, relaylink.Config{
+		Dial: r.auditor.AuditDial, Relay: relay, UseWebSocket: r.sample.UseWebSocket, Network: network,
+		Key: r.credential.key, Ticket: r.credential.ticket, Mode: action.Mode, Verifier: r.verifier,
+		HandleEvent: func(event subscribercore.LinkEvent) {
+			receipt.Head = max(receipt.Head, uint64(event.Header.GetHead().Sequence))
+			if event.Kind == subscribercore.LinkFrame && event.Header.MessageCount > 0 {
+				receipt.ReceivedCount++
+				r.auditor.meter.addMessages(kindDelivery, event.Header.MessageCount)
+			}
+			event.Frame = nil
+			select {
+			case r.events <- linkEvent{event, action.Link}:
+			case <-ctx.Done():
+			}
+		},
+		AnswerProbe: func(nonce []byte) *apiv1.Receipt {
+			receipt.Nonce, receipt.SignedAtMs, receipt.SubscriptionAgeMs = nonce, r.getTime().UnixMilli(), time.Since(openedAt).Milliseconds()
+			ticket.NewStream(network, r.credential.route).SignReceipt(r.credential.key, receipt)
+			return receipt
+		},
+	})
+}

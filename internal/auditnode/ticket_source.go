@@ -1,0 +1,151 @@
+package auditnode
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/internal/audit"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/issuerclient"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// maxUsedCredentials bounds the memory of used tickets, at about 1 KB each.
+const maxUsedCredentials = 512
+
+// TicketIssuer answers a request for audit tickets in the caller's process.
+type TicketIssuer func(context.Context, *apiv1.IssueAuditTicketsRequest) (*apiv1.IssueAuditTicketsResponse, error)
+
+// credential is the audit.Ticket.Credential of this driver.
+type credential struct {
+	use    credentialUse
+	key    identity.PrivateKey
+	ticket *apiv1.Ticket
+	// route has the control relays.
+	route *apiv1.StreamRoute
+}
+
+type credentialUse struct {
+	target   protocol.RelayID
+	stream   protocol.StreamID
+	isBackup bool
+}
+
+// ticketSource gets audit tickets from issuers. It is safe for concurrent use.
+type ticketSource struct {
+	auditor *auditor
+	issuers *issuerclient.Pool
+	// localIssuer, when set, replaces the issuers.
+	localIssuer TicketIssuer
+	// used holds the credentials of finished samples. One serves again when the target's limit of audit tickets is
+	// reached, which a cartel can arrange: the target then recognizes the auditor, but cannot stop it.
+	used *lru.Cache[*credential, struct{}]
+}
+
+func newTicketSource(auditor *auditor) *ticketSource {
+	used, _ := lru.New[*credential, struct{}](maxUsedCredentials) // It fails only for a size below 1.
+	return &ticketSource{auditor: auditor, used: used, issuers: issuerclient.NewPool(auditor.meter.newCountingDial(auditor.Dial, kindTicketRequest), auditor.certificate)}
+}
+
+func (s *ticketSource) fetchTickets(ctx context.Context, fetch audit.FetchTickets) []audit.Ticket {
+	credentials := make([]*credential, len(fetch.Orders))
+	credentialsBySponsor, streamsBySponsor := map[uint32][]*credential{}, map[uint32]*apiv1.AuditStream{}
+	for index, order := range fetch.Orders {
+		credentials[index] = &credential{use: credentialUse{fetch.Relay, protocol.StreamID(order.Stream.GetStreamId()), order.IsBackup}, key: identity.GenerateKey()}
+		sponsor := order.Stream.GetSponsorId()
+		credentialsBySponsor[sponsor], streamsBySponsor[sponsor] = append(credentialsBySponsor[sponsor], credentials[index]), order.Stream
+	}
+	var requests sync.WaitGroup
+	for sponsor, unsigned := range credentialsBySponsor {
+		requests.Go(func() { s.fillCredentials(ctx, fetch, streamsBySponsor[sponsor], unsigned) })
+	}
+	requests.Wait()
+	tickets := make([]audit.Ticket, len(credentials))
+	for index, filled := range credentials {
+		if filled.ticket != nil {
+			tickets[index].Credential = filled
+			for _, control := range filled.route.GetRelays() {
+				tickets[index].Controls = append(tickets[index].Controls, protocol.RelayID(control.GetRelayId()))
+			}
+		}
+	}
+	return tickets
+}
+
+// fillCredentials gives a ticket and a route to as many credentials as it can. All belong to the sponsor of stream.
+func (s *ticketSource) fillCredentials(ctx context.Context, fetch audit.FetchTickets, stream *apiv1.AuditStream, credentials []*credential) {
+	request := &apiv1.IssueAuditTicketsRequest{RelayId: uint32(fetch.Relay), CaseId: uint64(fetch.Case)}
+	var groups [][]*credential // Parallel to request.Orders.
+	for _, unsigned := range credentials {
+		index := slices.IndexFunc(groups, func(group []*credential) bool { return group[0].use == unsigned.use })
+		if index < 0 {
+			index, groups = len(groups), append(groups, nil)
+			request.Orders = append(request.Orders, &apiv1.AuditTicketOrder{StreamId: uint32(unsigned.use.stream), Backup: unsigned.use.isBackup})
+		}
+		groups[index] = append(groups[index], unsigned)
+		request.Orders[index].SubscriberKeys = append(request.Orders[index].SubscriberKeys, unsigned.key.Public().Bytes())
+	}
+	response, err := s.requestTickets(ctx, stream, request)
+	if err != nil || len(response.GetBatches()) != len(groups) {
+		s.auditor.Logger.Debug("no audit tickets", "sponsor_id", stream.GetSponsorId(), "relay_id", fetch.Relay, "error", err)
+		return
+	}
+	for groupIndex, batch := range response.GetBatches() {
+		for index, unsigned := range groups[groupIndex] {
+			if unsigned.route = batch.GetRoute(); index < len(batch.GetTickets()) {
+				unsigned.ticket = batch.GetTickets()[index]
+			} else if unsigned.route != nil {
+				s.reuseTicket(unsigned)
+			}
+		}
+	}
+}
+
+// requestTickets asks the issuer of stream, and then one of the sponsor's others.
+func (s *ticketSource) requestTickets(ctx context.Context, stream *apiv1.AuditStream, request *apiv1.IssueAuditTicketsRequest) (*apiv1.IssueAuditTicketsResponse, error) {
+	if s.localIssuer != nil {
+		return s.localIssuer(ctx, request)
+	}
+	serviceKey, err := identity.NewPublicKey(stream.GetServiceKey())
+	if err != nil {
+		return nil, err
+	}
+	callIssuer := func(address string) (*apiv1.IssueAuditTicketsResponse, error) {
+		s.auditor.meter.addMessages(kindTicketRequest, 2)
+		issuer := issuerclient.Issuer{Address: address, Trust: issuerclient.Trust{ServiceKey: serviceKey}}
+		return issuerclient.Call(ctx, s.issuers, issuer, apiv1connect.IssuerServiceClient.IssueAuditTickets, request)
+	}
+	response, err := callIssuer(stream.GetIssuerAddress())
+	if err == nil || connect.CodeOf(err) == connect.CodePermissionDenied {
+		return response, err
+	}
+	queryContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	sponsor, queryErr := s.auditor.Client.GetSponsor(queryContext, protocol.SponsorID(stream.GetSponsorId()))
+	others := slices.DeleteFunc(sponsor.GetServices().GetIssuerAddresses(), func(address string) bool { return address == stream.GetIssuerAddress() })
+	if len(others) == 0 {
+		return nil, errors.Join(err, queryErr)
+	}
+	return callIssuer(others[rand.IntN(len(others))])
+}
+
+func (s *ticketSource) reuseTicket(unsigned *credential) {
+	// A ticket that expires during a sample fails at the controls too, so that sample counts for nothing.
+	minExpiry := s.auditor.View.Now().Add(s.auditor.epochLength / 4).UnixMilli()
+	for _, used := range s.used.Keys() {
+		if used.use == unsigned.use && s.used.Remove(used) && used.ticket.GetExpiresAtMs() > minExpiry {
+			unsigned.key, unsigned.ticket = used.key, used.ticket
+			return
+		}
+	}
+}
+
+func (s *ticketSource) returnCredential(used *credential) { s.used.Add(used, struct{}{}) }
