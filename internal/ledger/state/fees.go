@@ -28,7 +28,7 @@ const (
 )
 
 // CheckFee returns a *transaction.Rejection when ApplyChecked would refuse checked because its signer cannot pay,
-// or because the rules in force do not admit it.
+// or because the rules in force do not admit it. Ask GetRepeatResult first: a repeat needs no fee.
 func (s *State) CheckFee(checked transaction.Checked) error {
 	checked, err := s.parseTransaction(checked)
 	if err != nil {
@@ -41,9 +41,6 @@ func (s *State) CheckFee(checked transaction.Checked) error {
 		return nil
 	}
 	_, _, err = s.selectPayment(checked)
-	if err != nil && s.GetRepeatResult(checked) != nil {
-		return nil
-	}
 	return err
 }
 

@@ -1,0 +1,103 @@
+package state_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// launchMeteredStream gives five of relayCount relays a stream that pays each one unit a second.
+func launchMeteredStream(network *statetest.Network, relayCount int) *statetest.Network {
+	return populateAndLaunch(network, relayCount, newOrder("quotes", 5, 5*600, 1<<30))
+}
+
+// runLedgerOutage advances the time as an outage of the ledger, or a restore from a backup, does.
+func runLedgerOutage(network *statetest.Network, duration time.Duration) {
+	for end := network.GetTime().Add(duration); network.GetTime() < end; {
+		network.SealAndReveal(end)
+	}
+}
+
+func newServiceReport(relayID protocol.RelayID, start, end protocol.Timestamp) *apiv1.ReportService {
+	return &apiv1.ReportService{Records: []*apiv1.ServiceRecord{
+		{RelayId: uint32(relayID), StreamIds: []uint32{1, 1, 99}, Period: &apiv1.Period{StartMs: int64(start), EndMs: int64(end)}},
+	}}
+}
+
+func TestUnobservedTimeCostsTheSponsorNothingWithoutEvidence(t *testing.T) {
+	requireFixedByRules2(t, func(t *testing.T, network *statetest.Network) bool {
+		launchMeteredStream(network, 5).AdvanceTime(100 * time.Second)
+		// The relays never return, and the ledger does so just before an epoch ends.
+		runLedgerOutage(network, 20*epochLength-110*time.Second)
+		runOutage(network, epochLength+10*time.Second, 1, 2, 3, 4, 5)
+		t.Logf("sponsor pays %d for 500 s of service", network.GetStream(1).TotalPaid)
+		return network.GetStream(1).TotalPaid == 500
+	})
+}
+
+func TestLedgerOutageIsNotARelaysAbsence(t *testing.T) {
+	requireFixedByRules2(t, func(_ *testing.T, network *statetest.Network) bool {
+		runOutage(launchMeteredStream(network, 5), time.Minute, 1)
+		runLedgerOutage(network, 6*epochLength)
+		network.AdvanceEpochs(1)
+		var unpaidMs int64
+		for _, settlement := range network.ListSettlements() {
+			unpaidMs += getPayment(settlement, 1).GetUnpaidMs()
+		}
+		return unpaidMs <= time.Minute.Milliseconds()
+	})
+}
+
+func TestRepeatedInterruptionsKeepNoDeadRelayPaid(t *testing.T) {
+	requireFixedByRules2(t, func(_ *testing.T, network *statetest.Network) bool {
+		launchMeteredStream(network, 5)
+		for network.GetEpoch() < 4 {
+			runOutage(network, 20*time.Second, 1, 2, 3, 4)
+			network.RecordInterruption()
+		}
+		return network.GetRelay(1).TotalPaid < 33 && network.GetRelay(5).TotalPaid == 3*600
+	})
+}
+
+func TestReportedServiceIsPaidOnceAndOnlyForUnobservedTime(t *testing.T) {
+	network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, 2), 5)
+	network.AdvanceTime(100 * time.Second)
+	start := network.GetTime()
+	runLedgerOutage(network, 10*epochLength)
+	require.Len(t, network.GetStatus().UnobservedPeriods, 1)
+	require.Equal(t, epochLength.Milliseconds(), getLastSettlement(network).UnobservedMs)
+
+	for range 2 {
+		network.MustSubmit(publisher, newServiceReport(1, math.MinInt64, math.MaxInt64))
+		network.MustSubmit(publisher, newServiceReport(2, start, start.Add(50*time.Second)))
+		network.MustSubmit(publisher, newServiceReport(2, start.Add(40*time.Second), start.Add(70*time.Second)))
+		network.MustSubmit(publisher, newServiceReport(3, start.Add(time.Minute), start))
+		require.Equal(t, transaction.Unauthorized, network.Submit(statetest.DeriveNodeKey(4), newServiceReport(4, 0, math.MaxInt64)).RejectionCode)
+		network = forkNetwork(t, network)
+		network.AdvanceEpochs(1)
+	}
+	require.Empty(t, network.GetStatus().UnobservedPeriods)
+	network.MustSubmit(publisher, newServiceReport(5, 0, math.MaxInt64))
+	network.AdvanceEpochs(1)
+	for index, reportedSeconds := range []int{6000, 70, 0, 0, 0} {
+		require.Equal(t, 3*600+reportedSeconds, int(network.GetRelay(protocol.RelayID(index+1)).TotalPaid), "relay %d", index+1)
+	}
+}
+
+func TestServiceCannotBeReportedForALaterHolder(t *testing.T) {
+	network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, 2), 6)
+	runLedgerOutage(network, 3*epochLength)
+	network.MustSubmit(owner, &apiv1.SetMaintenance{RelayId: uint32(getHolder(network, 1, 0)), Enabled: true})
+	network.AdvanceRound()
+	substituteID := getHolder(network, 1, 0)
+	network.MustSubmit(publisher, newServiceReport(substituteID, 0, math.MaxInt64))
+	network.AdvanceEpochs(1)
+	require.EqualValues(t, 598, network.GetRelay(substituteID).TotalPaid)
+}
