@@ -1,56 +1,46 @@
 // Package subscriber receives a stream's messages verified, in order and once each, whatever single relays do.
 //
-// A subscription repairs gaps from other relays and leaves a relay that fails, stalls or keeps dropping.
-// It contacts only the sponsor's ticket issuer and the stream's relays, never the ledger.
+// A subscription stays connected to its primary relay. When that relay fails or omits messages, it adds a backup relay
+// and takes the first valid copy. It contacts only the sponsor's ticket issuers and the stream's relays, never the ledger.
 package subscriber
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
-	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/issuerclient"
+	"github.com/streamjury/streamjury/internal/subscribercore"
+	"github.com/streamjury/streamjury/internal/wire"
 )
 
 // Config holds a Client's options. The zero value is valid.
 type Config struct {
 	// Dial opens every connection. The default is net.Dialer.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
-	// Now dates receipts. The default is time.Now.
+	// Now has no effect: a subscription takes the time from the issuer, and advances it on the monotonic clock.
 	Now func() time.Time
-	// Logger receives failovers and repairs at debug level. The default discards them.
+	// Logger receives a lasting change of Status as a warning, and faults of relays at debug level. The default discards them.
 	Logger *slog.Logger
 }
 
 // Client shares issuer connections and signature checks among subscriptions. It is safe for concurrent use.
 type Client struct {
-	config        Config
-	issuers       *issuerclient.Pool
-	signatures    *signatureCache
-	dials         *dialGate
-	runEnds       *runEndCache
-	latenessTests *semaphore.Weighted
-	// The allowances are separate, so that an outage cannot suppress the reports about a late relay.
-	outageReports, latenessReports reportAllowance
+	config     Config
+	issuers    *issuerclient.Pool
+	signatures *signatureCache
+	dials      dialGate
 }
 
 // NewClient returns a Client. It opens no connection.
 func NewClient(config Config) *Client {
-	if config.Now == nil {
-		config.Now = time.Now
-	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	return &Client{
-		config: config, issuers: issuerclient.NewPool(config.Dial), signatures: newSignatureCache(),
-		dials: newDialGate(), runEnds: newRunEndCache(), latenessTests: semaphore.NewWeighted(maxLatenessTests),
-		outageReports: newReportAllowance(), latenessReports: newReportAllowance(),
-	}
+	return &Client{config: config, issuers: issuerclient.NewPool(config.Dial), signatures: newSignatureCache(), dials: newDialGate()}
 }
 
 // Request describes one subscription.
@@ -60,25 +50,57 @@ type Request struct {
 	Token string
 	// RefreshToken, when set, replaces Token: it is called before each ticket request.
 	RefreshToken func(ctx context.Context) (string, error)
+	// Subjects, when set, selects the messages whose subject matches one of these patterns. A pattern has tokens separated
+	// by dots; "*" matches any one token, and a last token ">" one or more. The whole stream is still received.
+	Subjects []string
 	// AfterSequence resumes after a message received earlier. With 0 the subscription starts at the next message.
 	AfterSequence Sequence
+	// StartAtLatest starts with the stream's latest message, if a relay retains it.
+	StartAtLatest bool
+	// LiveBackup receives the stream from two relays at all times, so that the failure of one causes no stall. It is off
+	// by default because it doubles the traffic; turn it on where a stall of a second matters. See journal/primary-and-backup.md.
+	LiveBackup bool
+	// UseWebSocket connects to the relays' WebSocket endpoints, as a browser does.
+	UseWebSocket bool
 	// DisableReceipts withholds receipts and loss reports, which help the network find dropping relays.
 	DisableReceipts bool
 }
 
-// Subscribe obtains a ticket for a fresh key and connects to a relay. It retries until ctx ends, except after a
-// refusal that matches ErrDenied or ErrUnknownStream. Every message published after it returns reaches Next,
-// or is covered by a *GapError.
-func (c *Client) Subscribe(ctx context.Context, request Request) (*Subscription, error) {
-	key := identity.GenerateKey()
-	keeper, err := startGrantKeeper(ctx, c.issuers, key, request)
-	if err != nil {
-		return nil, err
+func (r Request) getMode() (subscribercore.Mode, error) {
+	switch {
+	case r.StartAtLatest && r.AfterSequence != 0:
+		return subscribercore.Mode{}, fmt.Errorf("StartAtLatest excludes AfterSequence, which is %d", r.AfterSequence)
+	case r.StartAtLatest:
+		return subscribercore.Mode{Start: subscribercore.StartLatest}, nil
+	case r.AfterSequence != 0:
+		return subscribercore.Mode{Start: subscribercore.StartAfter, After: r.AfterSequence}, nil
 	}
-	subscription := newSubscription(c, key, keeper, request)
-	if err := subscription.connect(ctx, request.AfterSequence == 0); err != nil {
+	return subscribercore.Mode{Start: subscribercore.StartNew}, nil
+}
+
+func (r Request) parsePatterns() (patterns []wire.Pattern, err error) {
+	patterns = make([]wire.Pattern, max(len(r.Subjects), 1)) // The zero Pattern matches every message.
+	for index, text := range r.Subjects {
+		if patterns[index], err = wire.ParsePattern(text); err != nil {
+			return nil, err
+		}
+	}
+	return patterns, nil
+}
+
+// Subscribe obtains a ticket for a fresh key and connects to a relay. It retries until ctx ends, except after a
+// refusal that matches ErrDenied, ErrUnknownStream or ErrUntrusted. Every message published after it returns reaches
+// Next, or is covered by a *GapError.
+func (c *Client) Subscribe(ctx context.Context, request Request) (*Subscription, error) {
+	mode, modeErr := request.getMode()
+	patterns, patternErr := request.parsePatterns()
+	if err := errors.Join(modeErr, patternErr); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	subscription := newSubscription(c, request, mode, patterns)
+	if err := subscription.start(ctx); err != nil {
 		subscription.Close()
-		return nil, err
+		return nil, fmt.Errorf("subscribe to %q: %w", request.Source.StreamName, err)
 	}
 	return subscription, nil
 }

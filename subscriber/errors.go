@@ -3,24 +3,41 @@ package subscriber
 import (
 	"errors"
 	"fmt"
+
+	"github.com/streamjury/streamjury/internal/issuerclient"
 )
 
 var (
 	// ErrDenied reports that the issuer refused the token.
-	ErrDenied = errors.New("access denied")
-	// ErrUnknownStream reports that the sponsor has no open stream of that name.
-	ErrUnknownStream = errors.New("unknown stream")
+	ErrDenied = issuerclient.ErrDenied
+	// ErrUnknownStream reports that the sponsor has no open stream of that name. Next returns it after the last message
+	// of a stream that was closed.
+	ErrUnknownStream = issuerclient.ErrUnknownStream
+	// ErrUntrusted reports an issuer that does not hold the Source's key, or a key that it endorsed.
+	ErrUntrusted = issuerclient.ErrUntrusted
+	// ErrInvalidRequest reports a malformed subject pattern, or options that exclude each other.
+	ErrInvalidRequest = errors.New("invalid request")
 	// ErrClosed reports use of a closed Subscription.
 	ErrClosed = errors.New("subscription closed")
 )
 
-// GapError reports messages that no reachable relay retains. The subscription continues after them. After a
-// publisher's restart it also reports that no second relay could be asked for the messages just before it.
+// GapError reports messages that no reachable relay retains, or that no key from the issuer decrypts. The subscription
+// continues after them.
 type GapError struct {
 	// The lost messages have sequence numbers above After and up to Through.
 	After, Through Sequence
+	// IsUncertain is true when the range may have had no message, as after a publisher's crash.
+	IsUncertain bool
+	// cause is set when the messages arrived but could not be decrypted.
+	cause error
 }
 
 func (e *GapError) Error() string {
+	switch {
+	case e.cause != nil:
+		return fmt.Sprintf("cannot decrypt the messages after sequence %d through %d: %v", e.After, e.Through, e.cause)
+	case e.IsUncertain:
+		return fmt.Sprintf("messages after sequence %d through %d may be lost: the end of a publisher's run is unknown", e.After, e.Through)
+	}
 	return fmt.Sprintf("no reachable relay retains the messages after sequence %d through %d", e.After, e.Through)
 }

@@ -1,58 +1,106 @@
 package subscriber
 
 import (
-	"errors"
-	"fmt"
+	"cmp"
+	"slices"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/payloadkey"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/subscribercore"
+	"github.com/streamjury/streamjury/internal/ticket"
 )
 
-// grant is a validated, immutable apiv1.Grant.
+// grant is an issuer's Grant, which package issuerclient has validated.
 type grant struct {
-	network     protocol.NetworkID
+	*apiv1.Grant
+	stream      ticket.Stream
+	keys        streamKeys
 	epochLength time.Duration
-	ticket      *apiv1.Ticket
-	stream      protocol.StreamID
-	publisher   identity.PublicKey
-	deadline    time.Duration
-	// relays are the stream's relays in this ticket's order, without vacant positions.
-	relays []*apiv1.RelayEndpoint
-	// issuedAt and expiresAt are on the local clock.
-	issuedAt, expiresAt time.Time
+	// receivedAt is on the subscription's clock, and clockOffset is network time minus that clock.
+	receivedAt  time.Time
+	clockOffset time.Duration
 }
 
-func newGrant(encoded *apiv1.Grant) (*grant, error) {
-	route := encoded.GetRoute()
-	network, networkErr := protocol.NewHash(encoded.GetNetworkId())
-	publisher, publisherErr := identity.NewPublicKey(route.GetPublisherKey())
-	if err := errors.Join(networkErr, publisherErr); err != nil {
-		return nil, fmt.Errorf("malformed grant: %w", err)
+func newGrant(message *apiv1.Grant, now time.Time) *grant {
+	network, _ := protocol.NewHash(message.GetNetworkId())
+	g := &grant{
+		Grant: message, stream: ticket.NewStream(network, message.GetRoute()), epochLength: protocol.GetEpochLength(message),
+		receivedAt: now, clockOffset: time.UnixMilli(message.GetTimeMs()).Sub(now),
 	}
-	if encoded.GetTicket() == nil || len(route.GetRelays()) == 0 || encoded.GetEpochMs() <= 0 || encoded.GetLifetimeMs() <= 0 {
-		return nil, fmt.Errorf("malformed grant: it needs a ticket, relays (%d), epoch_ms (%d) and lifetime_ms (%d)",
-			len(route.GetRelays()), encoded.GetEpochMs(), encoded.GetLifetimeMs())
-	}
-	now := time.Now()
-	result := &grant{
-		network: network, publisher: publisher, ticket: encoded.GetTicket(), stream: protocol.StreamID(route.GetStreamId()),
-		epochLength: protocol.GetEpochLength(encoded),
-		deadline:    time.Duration(route.GetDeadlineMs()) * time.Millisecond,
-		issuedAt:    now, expiresAt: now.Add(time.Duration(encoded.GetLifetimeMs()) * time.Millisecond),
-	}
-	for _, position := range protocol.GetPositionOrder(protocol.Slot(result.ticket.GetSlot()), len(route.GetRelays())) {
-		if relay := route.GetRelays()[position]; relay.GetRelayId() != 0 {
-			result.relays = append(result.relays, relay)
+	g.keys.scope = g.stream.Scope
+	g.keys.publisher, _ = identity.NewPublicKey(message.GetRoute().GetPublisherKey())
+	g.keys.previousPublisher, _ = identity.NewPublicKey(message.GetRoute().GetPreviousPublisherKey()) // It may be absent.
+	return g
+}
+
+// convertTime converts network time to the subscription's clock.
+func (g *grant) convertTime(networkTimeMs int64) time.Time {
+	return time.UnixMilli(networkTimeMs).Add(-g.clockOffset)
+}
+
+// getExpiry returns when the last of the grant's tickets expires.
+func (g *grant) getExpiry() time.Time {
+	return g.convertTime(cmp.Or(g.GetReserveTicket(), g.GetTicket()).GetExpiresAtMs())
+}
+
+// getReserveTime returns when to show the reserve ticket: half way from the due renewal to the short ticket's expiry.
+func (g *grant) getReserveTime() time.Time {
+	return g.convertTime((g.GetRenewAtMs() + g.GetTicket().GetExpiresAtMs()) / 2)
+}
+
+func (g *grant) findRelay(id RelayID) *apiv1.RelayEndpoint {
+	for _, relay := range g.GetRoute().GetRelays() {
+		if RelayID(relay.GetRelayId()) == id {
+			return relay
 		}
 	}
-	return result, nil
+	return nil
 }
 
-// getHalfLife returns the time after which a connection moves to a newer ticket.
-func (g *grant) getHalfLife() time.Time { return g.issuedAt.Add(g.expiresAt.Sub(g.issuedAt) / 2) }
+func (g *grant) findPayloadKey(id payloadkey.ID) (payloadkey.Key, bool) {
+	for _, key := range g.GetPayloadKeys() {
+		if payloadkey.ID(key.GetId()) == id && len(key.GetKey()) == payloadkey.KeySize {
+			return payloadkey.Key(key.GetKey()), true
+		}
+	}
+	return payloadkey.Key{}, false
+}
 
-// getPromptDialTime returns the longest dial that shows a working network. A dial takes three round trips, so a path
-// that is this fast cannot explain a delivery after the deadline.
-func (g *grant) getPromptDialTime() time.Duration { return max(g.deadline, time.Second) }
+// inheritPayloadKeys adds the keys of a replaced secret, which the issuer may no longer have, for the hours that g covers.
+func (g *grant) inheritPayloadKeys(previous *grant) {
+	granted := g.GetPayloadKeys()
+	for _, old := range previous.GetPayloadKeys() {
+		id := payloadkey.ID(old.GetId())
+		coversHour := slices.ContainsFunc(granted, func(key *apiv1.PayloadKey) bool { return payloadkey.ID(key.GetId()).GetHour() == id.GetHour() })
+		if _, exists := g.findPayloadKey(id); coversHour && !exists {
+			g.PayloadKeys = append(g.PayloadKeys, old)
+		}
+	}
+}
+
+func (g *grant) hasSameKeys(other *grant) bool {
+	return g.keys == other.keys && slices.Equal(g.stream.ServiceKeys, other.stream.ServiceKeys)
+}
+
+// newCoreRoute takes the grant that g replaces, or nil.
+func (g *grant) newCoreRoute(previous *grant, request Request) *subscribercore.Route {
+	endpoints := g.GetRoute().GetRelays()
+	route := &subscribercore.Route{
+		Timing: subscribercore.Timing{
+			EpochLength: g.epochLength, Deadline: time.Duration(g.GetRoute().GetDeadlineMs()) * time.Millisecond,
+			DeclaredRate: g.GetRoute().GetDeclaredMessagesPerS(), ClockOffset: g.clockOffset,
+		},
+		LaunchTime: protocol.Timestamp(g.GetLaunchTimeMs()),
+		MayReport:  g.GetReportRight() != nil && !request.DisableReceipts,
+		HasNewKeys: previous != nil && !g.hasSameKeys(previous),
+	}
+	for _, position := range protocol.GetPositionOrder(protocol.Slot(g.GetTicket().GetSlot()), len(endpoints)) {
+		if id := endpoints[position].GetRelayId(); id != 0 {
+			route.Relays = append(route.Relays, RelayID(id))
+		}
+	}
+	return route
+}

@@ -1,167 +1,165 @@
 package subscriber
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/api/v1/apiv1connect"
-	"github.com/streamjury/streamjury/internal/identity"
-	"github.com/streamjury/streamjury/internal/issuerclient"
 	"github.com/streamjury/streamjury/internal/retry"
-	"github.com/streamjury/streamjury/internal/ticket"
+	"github.com/streamjury/streamjury/internal/subscribercore"
 )
 
 const (
-	issuerTimeout  = 15 * time.Second
-	releaseTimeout = 2 * time.Second
-	// minRefreshInterval bounds the ticket requests that relay failures can cause.
-	minRefreshInterval = 2 * time.Second
+	// minGrantInterval is the first delay between two ticket requests. It doubles while they change nothing.
+	minGrantInterval = 250 * time.Millisecond
+	// maxUrgentGrantInterval bounds that delay while delivery depends on a new grant. Otherwise the bound is T/4.
+	maxUrgentGrantInterval = 5 * time.Second
 )
 
-// grantKeeper renews a subscription's grant on a timer, so that an unreachable issuer never delays messages.
-type grantKeeper struct {
-	issuers *issuerclient.Pool
-	key     identity.PrivateKey
-	request Request
-
-	mutex         sync.Mutex
-	issuerAddress string
-	current       *grant
-	// refusal is the issuer's answer to the last renewal, when that was ErrDenied or ErrUnknownStream.
-	refusal      error
-	timer        *time.Timer
-	renewAt      time.Time
-	failureCount int
-	isStopped    bool
+// renewalState paces the requests for grants.
+type renewalState struct {
+	// requestedAt is the end of the last request, and err its result.
+	requestedAt time.Time
+	err         error
+	// attemptCount counts consecutive requests that failed, or came early and changed nothing.
+	attemptCount int
+	// isRefreshDue is true after a fault that a changed route or key would explain.
+	isRefreshDue, isUrgent bool
+	wake                   signal
+	reserveTimer           *time.Timer
 }
 
-func startGrantKeeper(ctx context.Context, issuers *issuerclient.Pool, key identity.PrivateKey, request Request) (*grantKeeper, error) {
-	keeper := &grantKeeper{issuers: issuers, key: key, request: request, issuerAddress: request.Source.IssuerAddress}
-	for attempt := 0; ; attempt++ {
-		first, err := keeper.requestGrant(ctx)
-		if err == nil {
-			keeper.recordRenewal(first, nil)
-			return keeper, nil
-		}
-		if isRefusal(err) {
-			return nil, err
-		}
-		if sleepErr := retry.Sleep(ctx, retry.GetDelay(attempt, 200*time.Millisecond, 10*time.Second)); sleepErr != nil {
-			return nil, errors.Join(sleepErr, err)
-		}
-	}
-}
-
-func isRefusal(err error) bool { return errors.Is(err, ErrDenied) || errors.Is(err, ErrUnknownStream) }
-
-// requestGrant asks the last known shard, and follows one redirect.
-func (k *grantKeeper) requestGrant(ctx context.Context) (*grant, error) {
-	source := k.request.Source
-	request := &apiv1.IssueTicketRequest{StreamName: source.StreamName, SubscriberKey: k.key.Public().Bytes(), Token: k.request.Token}
-	if k.request.RefreshToken != nil {
+func (s *Subscription) requestGrant(ctx context.Context) (*apiv1.Grant, error) {
+	token := s.request.Token
+	if s.request.RefreshToken != nil {
 		var err error
-		if request.Token, err = k.request.RefreshToken(ctx); err != nil {
+		if token, err = s.request.RefreshToken(ctx); err != nil {
 			return nil, fmt.Errorf("refresh token: %w", err)
 		}
 	}
-	address := k.getIssuerAddress()
-	var response *apiv1.IssueTicketResponse
-	issueTicket := func(ctx context.Context, issuer apiv1connect.IssuerServiceClient) (err error) {
-		response, err = issuer.IssueTicket(ctx, request)
-		return err
-	}
-	err := k.issuers.RunPaced(ctx, address, source.ServiceKey, issuerTimeout, issueTicket)
-	if err == nil && response.GetRedirectAddress() != "" {
-		address = response.GetRedirectAddress()
-		err = k.issuers.RunPaced(ctx, address, source.ServiceKey, issuerTimeout, issueTicket)
-	}
-	if err != nil {
-		k.setIssuerAddress(source.IssuerAddress)
-		return nil, fmt.Errorf("ticket for stream %q from issuer %s: %w", source.StreamName, address, classifyIssuerError(err))
-	}
-	k.setIssuerAddress(address)
-	return newGrant(response.GetGrant())
+	return s.issuer.RequestGrant(ctx, token)
 }
 
-func classifyIssuerError(err error) error {
-	switch connect.CodeOf(err) {
-	case connect.CodeUnauthenticated, connect.CodePermissionDenied:
-		return fmt.Errorf("%w: %w", ErrDenied, err)
-	case connect.CodeNotFound:
-		return fmt.Errorf("%w: %w", ErrUnknownStream, err)
-	default:
-		return err
+func (s *Subscription) requestFirstGrant(ctx context.Context) (*apiv1.Grant, error) {
+	var lastErr error
+	for attempt := 0; ; attempt++ {
+		message, err := s.requestGrant(ctx)
+		if err == nil || errors.Is(err, ErrDenied) || errors.Is(err, ErrUnknownStream) || errors.Is(err, ErrUntrusted) {
+			return message, err
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+		if err := retry.Sleep(ctx, retry.GetDelay(attempt, minGrantInterval, maxUrgentGrantInterval)); err != nil {
+			return nil, fmt.Errorf("%w: no ticket: %w", err, lastErr)
+		}
+		s.logger.Warn("ticket request failed; retrying", "error", lastErr)
 	}
 }
 
-func (k *grantKeeper) getIssuerAddress() string {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	return k.issuerAddress
+// keepGrant renews the grant until the subscription ends.
+func (s *Subscription) keepGrant() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		s.mutex.Lock()
+		timer.Reset(s.getRenewalTimeLocked().Sub(s.getTime()))
+		s.mutex.Unlock()
+		select {
+		case <-s.lifetime.Done():
+			return
+		case <-s.renewal.wake:
+		case <-timer.C:
+			s.applyGrant(s.requestGrant(s.lifetime))
+		}
+	}
 }
 
-func (k *grantKeeper) setIssuerAddress(address string) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	k.issuerAddress = address
+func (s *Subscription) getRenewalTimeLocked() time.Time {
+	renewal, limit := &s.renewal, max(s.grant.epochLength/4, time.Second)
+	if renewal.isUrgent {
+		limit = min(limit, maxUrgentGrantInterval)
+	}
+	earliest := renewal.requestedAt.Add(retry.GetDelay(renewal.attemptCount, minGrantInterval, limit))
+	if dueAt := s.grant.convertTime(s.grant.GetRenewAtMs()); !renewal.isRefreshDue && dueAt.After(earliest) {
+		return dueAt
+	}
+	return earliest
 }
 
-func (k *grantKeeper) renewGrant() { k.recordRenewal(k.requestGrant(context.Background())) }
+// refreshGrantLocked asks for a grant before its renewal is due.
+func (s *Subscription) refreshGrantLocked(isUrgent bool) {
+	if renewal := &s.renewal; !renewal.isRefreshDue || isUrgent && !renewal.isUrgent {
+		renewal.isRefreshDue, renewal.isUrgent = true, isUrgent
+		renewal.wake.notify()
+	}
+}
 
-func (k *grantKeeper) recordRenewal(renewed *grant, err error) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	if k.isStopped {
+// applyGrant takes the result of a request. After a refusal of the token the present tickets serve until they expire.
+func (s *Subscription) applyGrant(message *apiv1.Grant, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.lifetime.Err() != nil {
 		return
 	}
-	k.refusal = nil
-	var delay time.Duration
-	if err == nil {
-		k.current, k.failureCount = renewed, 0
-		delay = retry.AddJitter(min(ticket.GetRenewalInterval(renewed.epochLength), time.Until(renewed.expiresAt)/3))
+	now := s.getTime()
+	s.renewal.requestedAt, s.renewal.err = now, err
+	s.renewal.attemptCount++
+	s.queue.wake.notify()
+	switch {
+	case err == nil:
+		s.replaceGrantLocked(newGrant(message, now))
+	case errors.Is(err, ErrUnknownStream):
+		s.endErr = cmp.Or(s.endErr, err)
+		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventStreamClosed})
+	case errors.Is(err, ErrDenied) && now.After(s.grant.getExpiry()):
+		s.endErr = cmp.Or(s.endErr, err)
+		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventClose})
+	default:
+		s.logger.Warn("ticket renewal failed; retrying", "error", err, "access_ends_in", max(s.grant.getExpiry().Sub(now), 0).Round(time.Second))
+	}
+}
+
+func (s *Subscription) replaceGrantLocked(next *grant) {
+	previous, renewal := s.grant, &s.renewal
+	if previous != nil {
+		next.inheritPayloadKeys(previous)
+	}
+	if !renewal.isRefreshDue || next.GetRoute().GetRouteVersion() != previous.GetRoute().GetRouteVersion() {
+		renewal.attemptCount = 0
+	}
+	s.grant, s.endErr, renewal.isRefreshDue, renewal.isUrgent = next, nil, false, false
+	s.stats.Grants++
+	s.showTicketLocked(next.GetTicket())
+	renewal.reserveTimer.Reset(next.getReserveTime().Sub(next.receivedAt))
+	route := next.newCoreRoute(previous, s.request)
+	if s.stats.PrimaryRelay = 0; len(route.Relays) > 0 {
+		s.stats.PrimaryRelay = route.Relays[0]
 	} else {
-		if isRefusal(err) {
-			k.refusal = err
-		}
-		delay = retry.GetDelay(k.failureCount, minRefreshInterval, k.current.epochLength/4)
-		k.failureCount++
+		s.linkErr = errors.New("no relay is assigned to the stream")
+		s.refreshGrantLocked(true)
 	}
-	k.renewAt, k.timer = time.Now().Add(delay), time.AfterFunc(delay, k.renewGrant)
+	s.stepLocked(subscribercore.Event{Kind: subscribercore.EventRoute, Route: route})
 }
 
-// refreshRoute brings the next renewal forward, because the route appears to be out of date.
-func (k *grantKeeper) refreshRoute() {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	renewAt := k.current.issuedAt.Add(minRefreshInterval)
-	if k.failureCount == 0 && renewAt.Before(k.renewAt) && k.timer.Stop() {
-		k.renewAt = renewAt
-		k.timer.Reset(time.Until(renewAt))
+func (s *Subscription) showDueReserveTicket() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.getTime().Before(s.grant.getReserveTime()) {
+		s.showTicketLocked(s.grant.GetReserveTicket())
 	}
 }
 
-// getGrant returns the newest grant, and the issuer's refusal to renew it, if any.
-func (k *grantKeeper) getGrant() (*grant, error) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	return k.current, k.refusal
-}
-
-// releaseTicket stops renewal and tells the issuer. If the issuer is unreachable, its audience count expires.
-func (k *grantKeeper) releaseTicket() {
-	k.mutex.Lock()
-	k.isStopped = true
-	k.timer.Stop()
-	current, address := k.current, k.issuerAddress
-	k.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
-	defer cancel()
-	request := &apiv1.ReleaseTicketRequest{Ticket: current.ticket, Signature: ticket.SignRelease(k.key, current.network, current.ticket)}
-	_, _ = k.issuers.GetClient(address, k.request.Source.ServiceKey).ReleaseTicket(ctx, request)
+// showTicketLocked makes shown, unless it is nil, the ticket of present and future links.
+func (s *Subscription) showTicketLocked(shown *apiv1.Ticket) {
+	if shown == nil || shown.EqualVT(s.ticket) {
+		return
+	}
+	s.ticket = shown
+	for _, link := range s.links {
+		link.RenewTicket(shown)
+	}
 }

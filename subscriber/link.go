@@ -1,45 +1,105 @@
 package subscriber
 
 import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/relayclient"
-	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/relaylink"
+	"github.com/streamjury/streamjury/internal/subscribercore"
 )
 
-// link is an accepted subscription at one relay.
+// link is the connection that the core has asked for at one relay.
 type link struct {
-	// The first four fields, which every message uses, share a cache line.
-	connection *relayclient.Connection
-	record     *relayRecord
-	relayID    RelayID
-	// hasSentMessage is false while the relay may still be skipping messages that it no longer retains.
-	hasSentMessage bool
-
-	relay *apiv1.RelayEndpoint
-	// grant holds the ticket that the relay accepted.
-	grant      *grant
-	openedAt   time.Time
-	backlogEnd Sequence
-	isStalled  bool
-	// isPrompt is false after a slow dial. The subscriber's own host or network may then be why another relay failed.
-	isPrompt  bool
-	headProof wire.HeadProof
-	// provenHead and proofError are the result of verifying headProof. A repair's link leaves them unset.
-	provenHead wire.ProvenHead
-	proofError error
+	*relaylink.Link
+	relay    RelayID
+	dialedAt time.Time
+	// err explains the link's next fault, unless that is a timeout.
+	err error
 }
 
-// isRecentBacklog reports whether a message may be late because it preceded the link. That holds for one heartbeat
-// interval only: the relay states backlogEnd, and could otherwise deliver as slowly as it likes.
-func (l *link) isRecentBacklog(sequence Sequence, now time.Time) bool {
-	return sequence <= l.backlogEnd && now.Sub(l.openedAt) < wire.GetHeartbeatInterval(l.grant.epochLength)
-}
-
-// closeConnection accepts a nil link.
-func (l *link) closeConnection() {
-	if l != nil {
-		l.connection.Close()
+func (s *Subscription) executeOnLinkLocked(action *subscribercore.Action) {
+	switch target := s.links[action.Relay]; action.Kind {
+	case subscribercore.ActionDial:
+		s.stats.Dials++
+		s.links[action.Relay] = s.openLinkLocked(action.Relay, action.Mode)
+	case subscribercore.ActionClose:
+		target.Close()
+		delete(s.links, action.Relay)
+		s.queue.resumed.Broadcast()
+	case subscribercore.ActionSetMode:
+		target.SetMode(action.Mode)
+	case subscribercore.ActionPing:
+		s.stats.Pings++
+		target.SendPing()
+	case subscribercore.ActionRepair:
+		s.stats.RepairRequests++
+		target.RequestRepair(action.After, action.Until)
+	case subscribercore.ActionReport:
+		target.SendReport(s.newLossReportLocked(action.Service))
+	case subscribercore.ActionFault:
+		s.handleFaultLocked(target, action.Fault)
 	}
+}
+
+func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode) *link {
+	opened := &link{relay: relay, dialedAt: s.getTime()}
+	handshake, endHandshake := context.WithCancel(s.lifetime)
+	opened.Link = relaylink.Open(s.lifetime, relaylink.Config{
+		Dial: s.client.dials.wrapDial(handshake, s.client.config.Dial), Relay: s.grant.findRelay(relay), UseWebSocket: s.request.UseWebSocket,
+		Network: s.grant.stream.Network, Key: s.key, Ticket: s.ticket, Mode: mode, Verifier: s.client.signatures.getVerifier(s.grant.stream, s.grant.keys),
+		AnswerProbe: func(nonce []byte) *apiv1.Receipt { return s.answerProbe(relay, nonce) },
+		HandleEvent: func(event subscribercore.LinkEvent) {
+			if event.Frame == nil {
+				endHandshake()
+			}
+			s.handleLinkEvent(opened, event)
+		},
+	})
+	return opened
+}
+
+// handleLinkEvent blocks while the queue is full, which passes the backpressure on to the relay.
+func (s *Subscription) handleLinkEvent(source *link, event subscribercore.LinkEvent) {
+	event.Frame = bytes.Clone(event.Frame)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.queue.isPaused && s.links[source.relay] == source {
+		s.queue.resumed.Wait()
+	}
+	if s.links[source.relay] != source {
+		return
+	}
+	if event.Kind == subscribercore.LinkFrame && event.Header.MessageCount == 0 {
+		s.stats.Checkpoints++
+	} else if event.Kind == subscribercore.LinkInvalid {
+		s.stats.InvalidFrames++
+	}
+	source.err = event.Err
+	s.stepLocked(subscribercore.Event{Kind: subscribercore.EventLink, Relay: source.relay, Link: event})
+}
+
+func (s *Subscription) handleFaultLocked(source *link, fault subscribercore.Fault) {
+	cause := source.err
+	source.err = nil
+	s.logger.Debug("relay fault", "relay_id", source.relay, "fault", fault.String(), "error", cause)
+	switch {
+	case cause != nil:
+		s.linkErr = fmt.Errorf("relay %d: %w", source.relay, cause)
+	case fault == subscribercore.FaultDisconnected:
+		s.linkErr = fmt.Errorf("relay %d did not answer in time", source.relay)
+	default:
+		return
+	}
+	refusal, isRefusal := errors.AsType[*relayclient.CloseError](cause)
+	if isRefusal && refusal.Code == apiv1.CloseCode_CLOSE_CODE_TICKET_EXPIRED {
+		s.showTicketLocked(s.grant.GetReserveTicket())
+	}
+	// When no relay serves the subscription, the likely cause is a new route, ticket key or publisher key.
+	isBackupInvalid := fault != subscribercore.FaultDisconnected && (source.relay != s.stats.PrimaryRelay || len(s.grant.GetRoute().GetRelays()) == 1)
+	s.refreshGrantLocked(isBackupInvalid || s.core.GetStatus() == subscribercore.StatusUnreachable)
 }

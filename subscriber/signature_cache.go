@@ -8,47 +8,75 @@ import (
 
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
-// signatureCacheSize covers the spread in arrival time of one message over a client's subscriptions. The widest is
-// the backlog after a frozen relay: 3 s of up to 20,000 messages a second.
-const signatureCacheSize = 1 << 16
+const (
+	// signatureCacheSize covers the spread in arrival time of one batch over a client's subscriptions. The widest is
+	// the backlog after a frozen relay: 3 s of up to 20,000 batches a second.
+	signatureCacheSize = 1 << 16
+	// verifierCacheSize bounds the streams for which later subscriptions share the checks of earlier ones.
+	verifierCacheSize = 1 << 16
+)
 
-type signedFrameKey struct {
-	frame     protocol.Hash
-	publisher identity.PublicKey
-	network   protocol.NetworkID
+// streamKeys is everything that decides whether a frame verifies.
+type streamKeys struct {
+	scope                        protocol.StreamScope
+	publisher, previousPublisher identity.PublicKey
+}
+
+type checkKey struct {
+	verifier *wire.Verifier
+	frame    protocol.Hash
 }
 
 type signatureCheck struct {
 	// pending releases all waiters at once. A sync.Once would pass its mutex from one to the next.
 	pending sync.WaitGroup
-	isValid bool
+	err     error
 }
 
-// signatureCache verifies a frame once for all of a client's subscriptions to the same stream.
+// signatureCache verifies a frame once for all links of a client's subscriptions to the same stream.
 type signatureCache struct {
-	checks *lru.Cache[signedFrameKey, *signatureCheck]
+	verifiers *lru.Cache[streamKeys, *wire.Verifier]
+	checks    *lru.Cache[checkKey, *signatureCheck]
 }
 
 func newSignatureCache() *signatureCache {
-	checks, _ := lru.New[signedFrameKey, *signatureCheck](signatureCacheSize) // It fails only for a size below 1.
-	return &signatureCache{checks: checks}
+	// New fails only for a size below 1.
+	verifiers, _ := lru.New[streamKeys, *wire.Verifier](verifierCacheSize)
+	checks, _ := lru.New[checkKey, *signatureCheck](signatureCacheSize)
+	return &signatureCache{verifiers: verifiers, checks: checks}
 }
 
-func (c *signatureCache) verifyFrame(frame wire.Frame, publisher identity.PublicKey, network protocol.NetworkID) bool {
-	key := signedFrameKey{frame: sha256.Sum256(frame), publisher: publisher, network: network}
-	check, exists := c.checks.Peek(key)
+func (c *signatureCache) getVerifier(stream ticket.Stream, keys streamKeys) cachingVerifier {
+	verifier := wire.NewVerifier(stream.Network, stream.Scope, stream.ID, keys.publisher, keys.previousPublisher)
+	if existing, exists, _ := c.verifiers.PeekOrAdd(keys, verifier); exists {
+		verifier = existing
+	}
+	return cachingVerifier{Verifier: verifier, checks: c.checks}
+}
+
+type cachingVerifier struct {
+	*wire.Verifier
+	checks *lru.Cache[checkKey, *signatureCheck]
+}
+
+func (v cachingVerifier) VerifyFrame(frame wire.Frame) (header wire.Header, err error) {
+	key := checkKey{verifier: v.Verifier, frame: sha256.Sum256(frame)}
+	check, exists := v.checks.Peek(key)
 	if !exists {
 		created := new(signatureCheck)
 		created.pending.Add(1)
-		if check, exists, _ = c.checks.PeekOrAdd(key, created); !exists {
+		if check, exists, _ = v.checks.PeekOrAdd(key, created); !exists {
 			defer created.pending.Done()
-			created.isValid = frame.VerifySignature(publisher, network)
-			return created.isValid
+			header, created.err = v.Verifier.VerifyFrame(frame)
+			return header, created.err
 		}
 	}
-	check.pending.Wait()
-	return check.isValid
+	if check.pending.Wait(); check.err != nil {
+		return wire.Header{}, check.err
+	}
+	return frame.DecodeHeader()
 }

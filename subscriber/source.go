@@ -17,7 +17,8 @@ type PublicKey = identity.PublicKey
 type Source struct {
 	// IssuerAddress is the host and port of any of the sponsor's ticket issuers.
 	IssuerAddress string
-	// ServiceKey is the sponsor's service key; all trust in the stream derives from it.
+	// ServiceKey is the sponsor key or the sponsor's service key; all trust in the stream derives from it. With the
+	// sponsor key the Source stays valid when the service key is replaced.
 	ServiceKey PublicKey
 	StreamName string
 }

@@ -1,301 +1,171 @@
 package subscriber
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"os"
+	"log/slog"
+	"math"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/failover"
 	"github.com/streamjury/streamjury/internal/identity"
-	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/relayclient"
+	"github.com/streamjury/streamjury/internal/issuerclient"
+	"github.com/streamjury/streamjury/internal/subscribercore"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
-type (
-	// Sequence numbers a message. It increases by 1 while the publisher runs, and jumps forward at a restart.
-	Sequence = protocol.Sequence
-	// RelayID identifies a relay on the ledger.
-	RelayID = protocol.RelayID
-)
+// releaseTimeout bounds the requests to the issuer in Close.
+const releaseTimeout = 2 * time.Second
 
-// Message is one verified message.
-type Message struct {
-	Sequence Sequence
-	// PublishedAt is the publisher's clock.
-	PublishedAt time.Time
-	// Payload belongs to the caller.
-	Payload []byte
-	// Relay delivered this copy.
-	Relay RelayID
-}
-
-// Stats counts a subscription's recovery work and audit traffic.
-type Stats struct {
-	RepairedMessages, Failovers, Receipts, LossReports, Pings, Checkpoints uint64
-}
-
-// Subscription is one ticket and one relay connection. Close and GetStats may be called from any goroutine;
-// Next from one at a time.
+// Subscription receives one stream. It reads, repairs and reconnects in the background, whether or not Next is being
+// called, until its queue is full. Next may be called from one goroutine at a time, and the other methods from any.
 type Subscription struct {
-	client          *Client
-	key             identity.PrivateKey
-	keeper          *grantKeeper
-	disableReceipts bool
-
-	// The goroutine in Next owns the following fields.
-	grant *grant
-	// head is the sequence number up to which nothing more is due. It is 0 only while no relay has proved a start.
-	head Sequence
-	// ready holds accepted messages and gaps that Next has not returned; repairs bound it by maxRepairMessages.
-	ready   []delivery
-	link    *link
-	records map[RelayID]*relayRecord
-	report  *apiv1.Receipt
-	// outageReportedAt is the time of the last report of an unavailable relay.
-	outageReportedAt time.Time
-	liveness         liveness
-	lateness         lateness
-	standby          standby
-	// watchedDone is the Done channel whose closing interrupts reads, until stopWatching is called.
-	watchedDone <-chan struct{}
-
-	// mutex guards the following fields, which other goroutines use to interrupt a read.
-	mutex        sync.Mutex
-	connection   *relayclient.Connection
-	stopWatching func() bool
-	stats        Stats
-
+	client    *Client
+	request   Request
+	key       identity.PrivateKey
+	issuer    *issuerclient.Session
+	logger    *slog.Logger
+	createdAt time.Time
+	// lifetime ends with the core, and started is closed when the core has fixed its start.
 	lifetime context.Context
 	cancel   context.CancelFunc
+	started  chan struct{}
 	isClosed atomic.Bool
+	receipts *receiptSender
+	// The goroutine in Next owns reader.
+	reader batchReader
+
+	// mutex guards the following fields. Whichever goroutine has an event steps the core and executes its actions.
+	mutex   sync.Mutex
+	core    *subscribercore.Subscription
+	timer   *time.Timer
+	timerAt time.Time
+	grant   *grant
+	ticket  *apiv1.Ticket
+	renewal renewalState
+	links   map[RelayID]*link
+	// linkErr is the latest failure of a link, and endErr what Next returns after the last message.
+	linkErr, endErr error
+	queue           deliveryQueue
+	statusLog       statusLog
+	stats           Stats
 }
 
-type delivery struct {
-	message Message
-	gap     *GapError
-}
+// signal wakes one waiting goroutine, or the next one to wait.
+type signal chan struct{}
 
-func newSubscription(client *Client, key identity.PrivateKey, keeper *grantKeeper, request Request) *Subscription {
-	s := &Subscription{
-		client: client, key: key, keeper: keeper, disableReceipts: request.DisableReceipts,
-		head: request.AfterSequence, records: map[RelayID]*relayRecord{}, stopWatching: func() bool { return false },
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
 	}
-	s.grant, _ = keeper.getGrant()
+}
+
+func newIdleTimer(callback func()) *time.Timer { return time.AfterFunc(math.MaxInt64, callback) }
+
+func newSubscription(client *Client, request Request, mode subscribercore.Mode, patterns []wire.Pattern) *Subscription {
+	s := &Subscription{
+		client: client, request: request, key: identity.GenerateKey(), logger: client.config.Logger.With("stream", request.Source.StreamName),
+		createdAt: time.Now(), started: make(chan struct{}), reader: batchReader{patterns: patterns}, links: map[RelayID]*link{},
+		core: subscribercore.NewSubscription(subscribercore.Config{Mode: mode, HasLiveBackup: request.LiveBackup, Random: rand.Float64}),
+	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
+	s.issuer = client.issuers.NewSession(request.Source.IssuerAddress, request.Source.ServiceKey, request.Source.StreamName, s.key)
+	s.issuer.UsesWebSocket = request.UseWebSocket
+	s.receipts = newReceiptSender(s.submitReceipt)
+	s.queue.wake, s.queue.resumed.L, s.renewal.wake = make(signal, 1), &s.mutex, make(signal, 1)
+	s.timer, s.renewal.reserveTimer, s.statusLog.timer = newIdleTimer(s.handleTimer), newIdleTimer(s.showDueReserveTicket), newIdleTimer(s.logStatus)
 	return s
 }
 
-// Next returns the next message. Failover and repair happen inside it, so call it continually.
-// After a *GapError or an error of ctx, the subscription remains usable and has skipped nothing else.
-func (s *Subscription) Next(ctx context.Context) (Message, error) {
-	s.watchContext(ctx)
-	for len(s.ready) == 0 {
-		err := s.advance(ctx)
-		if s.isClosed.Load() {
-			return Message{}, ErrClosed
-		}
-		if err != nil && len(s.ready) == 0 {
-			return Message{}, err
-		}
-	}
-	next := s.ready[0]
-	if len(s.ready) == 1 {
-		s.ready = s.ready[:0]
-	} else {
-		s.ready = s.ready[1:]
-	}
-	if next.gap != nil {
-		return Message{}, next.gap
-	}
-	return next.message, nil
-}
+// getTime reads the subscription's clock, which no step of the wall clock affects.
+func (s *Subscription) getTime() time.Time { return time.Unix(0, 0).Add(time.Since(s.createdAt)) }
 
-// advance handles one frame, timeout or reconnection.
-func (s *Subscription) advance(ctx context.Context) error {
-	if s.link == nil {
-		return s.connect(ctx, false)
-	}
-	connection := s.link.connection
-	isLive := !connection.HasFrame()
-	var readStart time.Time
-	if isLive {
-		readStart = time.Now()
-		if s.maintainLink(readStart); s.link == nil || s.link.connection != connection {
-			return nil
-		}
-		// A deadline in the past would fail the read even with data waiting, as after a slow caller.
-		connection.SetReadDeadline(getLatest(s.getReadDeadline(), readStart.Add(minReadTimeout)))
-		// An interruption that came before the new deadline would otherwise be lost.
-		if err := ctx.Err(); err != nil || len(s.standby.outcome) > 0 {
-			return err
-		}
-	}
-	frame, err := connection.ReadFrame()
-	switch {
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		err = s.handleSilence()
-	case err == nil:
-		now := time.Now()
-		s.liveness.recordFrame(now)
-		err = s.handleFrame(ctx, frame, isLive && now.Sub(readStart) > minReadTimeout)
-		// Frames that bring nothing new could otherwise keep every read from timing out.
-		if l := &s.liveness; err == nil && l.progressAt.Before(l.lastFrameAt) {
-			s.startDueComparison(l.lastFrameAt)
-		}
-	}
-	if err != nil && s.link != nil {
-		s.leaveRelay(err)
-	}
-	return ctx.Err()
-}
-
-// handleFrame returns an error when the subscription must leave the relay. hasWaited is true when the frame was
-// not already queued, so that any lateness is not the caller's.
-func (s *Subscription) handleFrame(ctx context.Context, frame wire.Frame, hasWaited bool) error {
-	switch frame.Type() {
-	case wire.TypeMessage, wire.TypeCheckpoint:
-		return s.handleSignedFrame(ctx, frame, hasWaited)
-	case wire.TypeStatus:
-		var status apiv1.Status
-		if err := frame.DecodeControl(&status); err != nil {
-			return err
-		}
-		s.liveness.setStalled(status.GetStalled(), time.Now())
-		return nil
-	case wire.TypePong:
-		var pong apiv1.Pong
-		if err := frame.DecodeControl(&pong); err != nil {
-			return err
-		}
-		return s.repairClaimedGap(ctx, Sequence(pong.GetHead()))
-	case wire.TypePing:
-		return s.link.connection.AnswerPing(frame)
-	case wire.TypeProbe:
-		return s.answerProbe(frame)
-	default:
-		return fmt.Errorf("%w: unexpected type %d on a subscription", wire.ErrMalformedFrame, frame.Type())
-	}
-}
-
-func (s *Subscription) handleSignedFrame(ctx context.Context, frame wire.Frame, hasWaited bool) error {
-	message, err := s.verifyFrame(frame)
+func (s *Subscription) start(ctx context.Context) error {
+	message, err := s.requestFirstGrant(ctx)
 	if err != nil {
 		return err
 	}
-	isMessage := frame.Type() == wire.TypeMessage
-	precedingPosition := message.Sequence
-	if isMessage {
-		precedingPosition--
-	}
-	if precedingPosition > s.head {
-		s.recordGap(message.Previous)
-		if err := s.repairBefore(ctx, message.Previous, precedingPosition); err != nil {
-			return err
-		}
-	}
-	s.link.hasSentMessage = s.link.hasSentMessage || isMessage
-	if isMessage && message.Sequence <= s.head {
+	s.applyGrant(message, nil)
+	go s.keepGrant()
+	select {
+	case <-s.started:
 		return nil
+	case <-s.lifetime.Done():
+		return s.GetStatus().Cause
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %s", ctx.Err(), s.GetStatus())
 	}
-	now := time.Now()
-	s.liveness.recordProgress(message, isMessage, now)
-	record := s.link.record
-	if !isMessage {
-		s.updateStats(func(stats *Stats) { stats.Checkpoints++ })
-	} else {
-		s.acceptMessage(message, s.link.relayID)
-		record.recordDelivery()
-		if s.liveness.getLateness(message, now) <= s.grant.deadline {
-			s.lateness.recordTimelyDelivery(now)
-		} else if hasWaited && !s.link.isRecentBacklog(message.Sequence, now) {
-			if record.lateCount++; record.lateCount >= failover.MaxLateCount {
-				s.startLatenessTest(now)
-			}
+}
+
+func (s *Subscription) handleTimer() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.timerAt = time.Time{}
+	s.stepLocked(subscribercore.Event{Kind: subscribercore.EventTick})
+}
+
+func (s *Subscription) stepLocked(event subscribercore.Event) {
+	now := s.getTime()
+	actions := s.core.Step(now, event)
+	for index := range actions {
+		s.executeLocked(&actions[index])
+	}
+	if s.queue.size >= maxQueuedBytes && !s.queue.isPaused {
+		s.queue.isPaused = true
+		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventPause})
+	}
+	// Most events postpone the wake time. An early tick is cheaper than a timer operation for each.
+	if wakeAt := s.core.GetWakeTime(); !wakeAt.IsZero() && (s.timerAt.IsZero() || wakeAt.Before(s.timerAt)) {
+		s.timerAt = wakeAt
+		s.timer.Reset(wakeAt.Sub(now))
+	}
+	s.watchStateLocked()
+}
+
+func (s *Subscription) executeLocked(action *subscribercore.Action) {
+	switch action.Kind {
+	case subscribercore.ActionDeliver:
+		s.stats.Batches++
+		s.stats.Messages += uint64(action.Header.MessageCount)
+		s.stats.Bytes += uint64(len(action.Frame))
+		key, hasKey := s.grant.findPayloadKey(action.Header.KeyID)
+		s.queue.push(delivery{header: action.Header, frame: action.Frame, after: action.After, relay: action.Relay, key: key, hasKey: hasKey})
+	case subscribercore.ActionGap:
+		s.queue.push(delivery{gap: &GapError{After: action.After, Through: action.Until, IsUncertain: action.IsUncertain}})
+	case subscribercore.ActionStart:
+		close(s.started)
+	case subscribercore.ActionClaim:
+		s.drawReceiptLocked(action.Relay, action.Claim)
+	case subscribercore.ActionEnd:
+		s.endErr = cmp.Or(s.endErr, ErrClosed)
+		s.cancel()
+		for _, timer := range []*time.Timer{s.timer, s.renewal.reserveTimer, s.statusLog.timer} {
+			timer.Stop()
 		}
-	}
-	return record.checkService()
-}
-
-// verifyFrame authenticates a Message or Checkpoint frame of this stream.
-func (s *Subscription) verifyFrame(frame wire.Frame) (wire.Message, error) {
-	message, err := frame.DecodeMessage()
-	if err != nil {
-		return wire.Message{}, err
-	}
-	if message.Stream != s.grant.stream || !s.client.signatures.verifyFrame(frame, s.grant.publisher, s.grant.network) {
-		return wire.Message{}, fmt.Errorf("%w: stream %d, sequence %d", errForgedMessage, message.Stream, message.Sequence)
-	}
-	return message, nil
-}
-
-func (s *Subscription) acceptMessage(message wire.Message, relay RelayID) {
-	s.head = message.Sequence
-	s.ready = append(s.ready, delivery{message: Message{
-		Sequence: message.Sequence, PublishedAt: message.GetPublishTime(), Payload: bytes.Clone(message.Payload), Relay: relay,
-	}})
-}
-
-// watchContext makes the end of ctx interrupt reads. It registers once for a context that the caller reuses.
-func (s *Subscription) watchContext(ctx context.Context) {
-	if ctx.Done() == s.watchedDone {
-		return
-	}
-	s.watchedDone = ctx.Done()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.stopWatching()
-	s.stopWatching = context.AfterFunc(ctx, s.interruptRead)
-}
-
-func (s *Subscription) interruptRead() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.connection != nil {
-		s.connection.SetReadDeadline(time.Now())
+		s.queue.wake.notify()
+	default:
+		s.executeOnLinkLocked(action)
 	}
 }
 
-// bindContext returns a context that also ends at Close.
-func (s *Subscription) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
-	stop := context.AfterFunc(s.lifetime, cancel)
-	return ctx, func() { stop(); cancel() }
-}
-
-func (s *Subscription) updateStats(update func(*Stats)) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	update(&s.stats)
-}
-
-// GetStats returns the counts so far.
-func (s *Subscription) GetStats() Stats {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.stats
-}
-
-// Close ends the subscription, makes a blocked Next return ErrClosed, and releases the ticket.
+// Close ends the subscription and makes Next return ErrClosed. It sends the last receipts and releases the ticket, and
+// waits at most two seconds for the issuer.
 func (s *Subscription) Close() {
 	if s.isClosed.Swap(true) {
 		return
 	}
-	s.cancel()
 	s.mutex.Lock()
-	s.stopWatching()
-	if s.connection != nil {
-		s.connection.Close()
-	}
+	s.stepLocked(subscribercore.Event{Kind: subscribercore.EventClose})
 	s.mutex.Unlock()
-	s.keeper.releaseTicket()
+	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
+	defer cancel()
+	s.receipts.flush(ctx)
+	if err := s.issuer.ReleaseTicket(ctx); err != nil {
+		s.logger.Debug("ticket release failed", "error", err)
+	}
 }

@@ -1,31 +1,51 @@
 package cli
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"log/slog"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/streamjury/streamjury/subscriber"
 )
 
+// maxTokenFileSize exceeds any token that an issuer accepts.
+const maxTokenFileSize = 64 << 10
+
 type subscribeCommand struct {
-	Stream    string `arg:"" help:"streamjury:// URL from the sponsor, or a stream name to look up on the ledger."`
-	TokenFile string `type:"path" env:"STREAMJURY_TOKEN_FILE" placeholder:"FILE" help:"File with the sponsor's token. It is read again for each new ticket."`
-	Count     uint64 `placeholder:"COUNT" help:"Exit after this many messages."`
-	After     uint64 `placeholder:"SEQUENCE" help:"Resume after this sequence number, as far as relays retain messages."`
+	Stream       string   `arg:"" help:"streamjury:// URL from the sponsor, or a stream name to look up on the ledger."`
+	TokenFile    string   `type:"path" env:"STREAMJURY_TOKEN_FILE" placeholder:"FILE" help:"File with the sponsor's token. It is read again for each new ticket."`
+	Subject      []string `sep:"none" placeholder:"PATTERN" help:"Print only messages whose subject matches, such as eq.* or eq.>. May be repeated."`
+	WithSubjects bool     `help:"Print each message's subject and a space before its payload."`
+	Count        uint64   `placeholder:"COUNT" help:"Exit after this many messages."`
+	After        uint64   `xor:"start" placeholder:"SEQUENCE" help:"Resume after this sequence number, as far as relays retain messages."`
+	Latest       bool     `xor:"start" help:"Start with the latest message that relays retain."`
+	LiveBackup   bool     `help:"Receive from two relays at all times: no stall when one fails, for twice the traffic."`
+	WebSocket    bool     `name:"websocket" help:"Connect to the relays' WebSocket endpoints."`
 	sponsorSelector
 }
 
 // messageLine is one line of --json output. A payload that is not UTF-8 is in base64.
 type messageLine struct {
-	Sequence      subscriber.Sequence `json:"sequence"`
+	Sequence subscriber.Sequence `json:"sequence"`
+	// SequenceText is for readers whose numbers have 53 bits, such as JavaScript.
+	SequenceText  subscriber.Sequence `json:"sequence_text,string"`
 	PublishedAt   time.Time           `json:"published_at"`
 	RelayID       subscriber.RelayID  `json:"relay_id"`
+	Subject       string              `json:"subject,omitempty"`
 	Payload       *string             `json:"payload,omitempty"`
 	PayloadBase64 []byte              `json:"payload_base64,omitempty"`
 }
@@ -36,49 +56,44 @@ func (c *subscribeCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
+	// By default a write to a closed pipe ends the process, before it could release its ticket.
+	brokenPipes := make(chan os.Signal, 1)
+	signal.Notify(brokenPipes, syscall.SIGPIPE)
+	defer signal.Stop(brokenPipes)
+
 	logger := s.newLogger()
 	receiver := subscriber.NewClient(subscriber.Config{Logger: logger})
 	defer receiver.Close()
 	ctx, cancel := context.WithTimeout(s.ctx, s.Timeout)
 	defer cancel()
 	subscription, err := receiver.Subscribe(ctx, request)
-	if err != nil {
+	if errors.Is(err, subscriber.ErrInvalidRequest) {
+		return newUsageError("--subject: %w", err)
+	} else if err != nil {
 		return err
 	}
 	defer subscription.Close()
 	logger.Info("subscribed", "stream", request.Source.StreamName)
 
-	var lastGap error
-	for messageCount := uint64(0); c.Count == 0 || messageCount < c.Count; {
-		message, err := subscription.Next(s.ctx)
-		if errors.As(err, new(*subscriber.GapError)) {
-			logger.Warn("messages are lost", "error", err)
-			lastGap = err
-			continue
-		}
-		if s.ctx.Err() != nil {
-			break
-		}
-		if err == nil {
-			err = s.printMessage(message)
-		}
-		if err != nil {
-			return err
-		}
-		messageCount++
+	printer := messagePrinter{output: bufio.NewWriter(s.streams.Output), logger: logger, isJSON: s.JSON, hasSubjects: c.WithSubjects}
+	err = cmp.Or(printer.printMessages(s.ctx, subscription, c.Count), printer.output.Flush())
+	if err == nil || errors.Is(err, syscall.EPIPE) {
+		return printer.lastGap
 	}
-	return lastGap
+	return err
 }
 
 func (c *subscribeCommand) newRequest(s *session) (request subscriber.Request, err error) {
-	request.AfterSequence = subscriber.Sequence(c.After)
+	request = subscriber.Request{
+		Subjects: c.Subject, AfterSequence: subscriber.Sequence(c.After), StartAtLatest: c.Latest, LiveBackup: c.LiveBackup, UseWebSocket: c.WebSocket,
+	}
 	if c.TokenFile != "" {
-		request.RefreshToken = func(context.Context) (string, error) {
-			token, err := os.ReadFile(c.TokenFile)
-			return strings.TrimSpace(string(token)), err
-		}
-		if _, err := request.RefreshToken(s.ctx); err != nil {
+		if request.Token, err = readTokenFile(c.TokenFile); err != nil {
 			return request, newUsageError("--token-file: %w", err)
+		}
+		// A pipe can be read only once.
+		if info, err := os.Stat(c.TokenFile); err == nil && info.Mode().IsRegular() {
+			request.RefreshToken = func(context.Context) (string, error) { return readTokenFile(c.TokenFile) }
 		}
 	}
 	if !strings.HasPrefix(c.Stream, "streamjury://") {
@@ -93,16 +108,69 @@ func (c *subscribeCommand) newRequest(s *session) (request subscriber.Request, e
 	return request, err
 }
 
-func (s *session) printMessage(message subscriber.Message) error {
-	if !s.JSON {
-		_, err := fmt.Fprintf(s.streams.Output, "%s\n", message.Payload)
-		return err
+func readTokenFile(path string) (string, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return "", err
 	}
-	line := messageLine{Sequence: message.Sequence, PublishedAt: message.PublishedAt.UTC(), RelayID: message.Relay}
+	defer file.Close()
+	token, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxTokenFileSize+1))
+	if len(token) > maxTokenFileSize {
+		return "", fmt.Errorf("%s is larger than %d bytes, so it is no token", path, maxTokenFileSize)
+	}
+	return strings.TrimSpace(string(token)), err
+}
+
+type messagePrinter struct {
+	output              *bufio.Writer
+	logger              *slog.Logger
+	isJSON, hasSubjects bool
+	lastGap             error
+}
+
+// printMessages prints count messages or, with count 0, all until ctx ends. It flushes whenever it has to wait.
+func (p *messagePrinter) printMessages(ctx context.Context, subscription *subscriber.Subscription, count uint64) error {
+	nonBlocking, cancel := context.WithCancel(ctx)
+	cancel()
+	for printedCount := uint64(0); (count == 0 || printedCount < count) && ctx.Err() == nil; {
+		message, err := subscription.Next(nonBlocking)
+		if errors.Is(err, context.Canceled) {
+			if err = p.output.Flush(); err == nil {
+				message, err = subscription.Next(ctx)
+			}
+		}
+		switch {
+		case err == nil:
+			printedCount++
+			if err := p.printMessage(message); err != nil {
+				return err
+			}
+		case errors.As(err, new(*subscriber.GapError)):
+			p.logger.Warn("gap in the stream", "error", err)
+			p.lastGap = err
+		case !errors.Is(err, ctx.Err()):
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *messagePrinter) printMessage(message subscriber.Message) error {
+	if !p.isJSON {
+		// A bufio.Writer returns its first error from every later write.
+		if p.hasSubjects {
+			_, _ = p.output.WriteString(message.Subject + " ")
+		}
+		_, _ = p.output.Write(message.Payload)
+		return p.output.WriteByte('\n')
+	}
+	line := messageLine{
+		Sequence: message.Sequence, SequenceText: message.Sequence, PublishedAt: message.PublishedAt.UTC(), RelayID: message.Relay, Subject: message.Subject,
+	}
 	if utf8.Valid(message.Payload) {
 		line.Payload = new(string(message.Payload))
 	} else {
 		line.PayloadBase64 = message.Payload
 	}
-	return json.NewEncoder(s.streams.Output).Encode(line)
+	return json.NewEncoder(p.output).Encode(line)
 }

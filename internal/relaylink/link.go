@@ -66,6 +66,7 @@ func Open(ctx context.Context, config Config) *Link {
 		event := subscribercore.LinkEvent{Kind: subscribercore.LinkClosed, Err: context.Cause(ctx)}
 		if closeError, isCloseFrame := errors.AsType[*relayclient.CloseError](event.Err); isCloseFrame {
 			event.Header, _ = config.Verifier.VerifyProof(closeError.HeadProof) // An invalid proof shows nothing.
+			event.IsDrained = link.connection != nil && closeError.Code == apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED
 		}
 		config.HandleEvent(event)
 	}()

@@ -57,6 +57,8 @@ type Link struct {
 	// head is the position of the live feed, and declaredUntil the end of the gaps that the relay declared above it.
 	head          wire.Position
 	declaredUntil protocol.Sequence
+	// backlogUntil is the relay's head when the feed started.
+	backlogUntil protocol.Sequence
 	// latest is the feed's last signed frame, or the head proof if the feed started there.
 	latest       wire.Header
 	invalidCount uint64
@@ -83,6 +85,9 @@ func (l *Link) IsOpen() bool { return l.isOpen && !l.isClosed }
 // GetHead returns the last message that the live feed has delivered or passed.
 func (l *Link) GetHead() wire.Position { return l.head }
 
+// GetLatest returns the live feed's last signed frame, or the zero Header.
+func (l *Link) GetLatest() wire.Header { return l.latest }
+
 // GetFault returns the fault that the live feed has not recovered from. It recovers with a batch that arrives within
 // the deadline or, unless it has omitted batches, with such a heartbeat.
 func (l *Link) GetFault() Fault { return l.fault }
@@ -102,6 +107,9 @@ func (l *Link) SetMode(now time.Time, mode Mode) {
 // RestartTimers is called when the caller reads the connection again after a pause, which was not the relay's fault.
 func (l *Link) RestartTimers(now time.Time) {
 	l.requestedAt, l.feedStartedAt, l.silentSince = now, now, now
+	if l.fault == FaultLate {
+		l.fault = FaultNone
+	}
 }
 
 func (l *Link) isLive() bool             { return l.config.Mode.Start != StartRepairOnly }
@@ -144,10 +152,27 @@ func (l *Link) classifyEvent(now time.Time, event LinkEvent) Observation {
 		l.declaredUntil = max(l.declaredUntil, event.Until) // The next signed frame shows how much is missing.
 	case event.Kind == LinkStatus && event.IsStalled && l.latest.Type != wire.TypeRunEnd:
 		return l.raiseFault(FaultStall)
-	case event.Kind == LinkPong && event.Head > max(l.head.Sequence, l.latest.FirstSequence-min(l.latest.FirstSequence, 1)):
-		return l.raiseFault(FaultSilence)
+	case event.Kind == LinkPong && event.Head > l.head.Sequence && event.Head >= l.latest.FirstSequence && l.fault != FaultStall:
+		return l.classifyClaimedHead(event.Head)
 	}
 	return Observation{}
+}
+
+// classifyClaimedHead takes a head above the feed's from a Pong, which follows every batch up to its head. The claim is
+// unsigned, so the feed stays where it is, and the next signed frame counts the same messages again.
+func (l *Link) classifyClaimedHead(head protocol.Sequence) Observation {
+	if l.head.Sequence == 0 && l.latest.RunID == 0 || l.head.Sequence < l.backlogUntil {
+		return l.raiseFault(FaultSilence)
+	}
+	l.fault = l.classifyOmission(head)
+	return Observation{Fault: l.fault, Missed: Count{Batches: 1, Messages: countMessages(l.head.Sequence, head)}}
+}
+
+func (l *Link) classifyOmission(until protocol.Sequence) Fault {
+	if until <= l.declaredUntil {
+		return FaultDeclaredGap
+	}
+	return FaultSkip
 }
 
 func (l *Link) raiseFault(fault Fault) Observation {
@@ -170,7 +195,8 @@ func (l *Link) startFeed(now time.Time, ack LinkEvent) Observation {
 	if mode.Start == StartAfter {
 		l.head.Sequence = max(l.head.Sequence, mode.After)
 	}
-	l.latest, l.declaredUntil, l.burstLength, l.mayPing = wire.Header{}, 0, 0, l.head.Sequence < proven.Sequence
+	l.latest, l.declaredUntil, l.burstLength, l.backlogUntil = wire.Header{}, 0, 0, proven.Sequence
+	l.mayPing = ack.Header.MessageCount > 0 || l.head.Sequence < proven.Sequence
 	if l.head.Sequence == proven.Sequence {
 		l.head, l.latest = proven, ack.Header
 	}
@@ -189,10 +215,7 @@ func (l *Link) classifyFrame(now time.Time, header wire.Header) (observation Obs
 		return Observation{} // A replayed frame is no progress.
 	}
 	if continuity == wire.Missing && (l.head.Sequence != 0 || l.latest.RunID != 0) {
-		observation.Fault, observation.Missed = FaultSkip, l.countMissed(header)
-		if header.Previous.Sequence <= l.declaredUntil {
-			observation.Fault = FaultDeclaredGap
-		}
+		observation.Fault, observation.Missed = l.classifyOmission(header.Previous.Sequence), l.countMissed(header)
 	}
 	l.advanceFeed(now, header)
 	l.isCurrent = l.getDelay(now, header) <= l.config.Deadline
@@ -225,9 +248,10 @@ func (l *Link) advanceFeed(now time.Time, header wire.Header) {
 		l.queueDelay = min(max(l.queueDelay-interval, 0)+messageCount*time.Second/rate, l.config.EpochLength)
 	}
 	if l.latest.RunID != 0 {
-		l.meanInterval += (interval - l.meanInterval) / 8
+		l.meanInterval += ((interval - l.meanInterval) / 8).Truncate(time.Microsecond)
 	}
-	if l.burstLength++; header.MessageCount == 0 || interval >= wire.BurstInterval || header.GetRun() != l.latest.GetRun() {
+	isLiveBatch := header.MessageCount > 0 && header.FirstSequence > l.backlogUntil
+	if l.burstLength++; !isLiveBatch || interval >= wire.BurstInterval || header.GetRun() != l.latest.GetRun() {
 		l.burstLength = 0
 	}
 	if head := header.GetHead(); head.Sequence >= l.head.Sequence {

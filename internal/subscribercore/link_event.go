@@ -47,7 +47,7 @@ const (
 	LinkRepairData
 	// LinkRepairEnd ends the answer to the oldest unanswered Repair: Head.
 	LinkRepairEnd
-	// LinkClosed is a failed dial, a refusal or the connection's end: Err, Header (of the head proof, or zero).
+	// LinkClosed is a failed dial, a refusal or the connection's end: Err, IsDrained, Header (as in LinkAck).
 	LinkClosed
 )
 
@@ -57,6 +57,8 @@ type LinkEvent struct {
 	IsStalled bool
 	// IsUnauthenticated is true when others than the relay can alter the connection's frames.
 	IsUnauthenticated bool
+	// IsDrained is true when the relay ended an open connection because it no longer carries the stream.
+	IsDrained bool
 	// Header has a verified signature.
 	Header wire.Header
 	// After, Until and Head are the relay's unsigned claims.

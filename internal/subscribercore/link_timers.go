@@ -11,10 +11,10 @@ func (l *Link) GetWakeTime() time.Time {
 	switch {
 	case l.isClosed:
 		return time.Time{}
-	case l.isAwaitingPong && l.fault == FaultNone:
+	case l.isAwaitingPong && l.hasFeed() && l.fault == FaultNone:
 		return getEarliest(l.requestedAt.Add(l.responseTimeout), l.getSilenceTime())
 	case l.isAwaitingResponse():
-		return l.requestedAt.Add(l.config.ConnectTimeout)
+		return getEarliest(l.requestedAt.Add(l.config.ConnectTimeout), l.getSilenceTime())
 	default:
 		return getEarliest(l.getPingTime(), l.getSilenceTime())
 	}
@@ -43,7 +43,7 @@ func (l *Link) checkTimers(now time.Time) (observation Observation) {
 	switch {
 	case l.isAwaitingResponse() && isDue(now, l.requestedAt.Add(l.config.ConnectTimeout)):
 		return l.raiseFault(FaultDisconnected)
-	case l.isAwaitingPong && l.fault == FaultNone && isDue(now, l.requestedAt.Add(l.responseTimeout)):
+	case l.isAwaitingPong && l.hasFeed() && l.fault == FaultNone && isDue(now, l.requestedAt.Add(l.responseTimeout)):
 		return l.raiseFault(FaultSilence)
 	case isDue(now, l.getSilenceTime()):
 		if l.fault != FaultStall {
@@ -53,11 +53,14 @@ func (l *Link) checkTimers(now time.Time) (observation Observation) {
 	case !isDue(now, l.getPingTime()):
 		return Observation{}
 	}
-	if l.mayPing = false; !l.isAwaitingPong {
-		observation.ShouldPing, l.isAwaitingPong, l.requestedAt = true, true, now
+	if !l.isAwaitingPong {
+		observation.ShouldPing = true
+		l.startPing(now)
 	}
 	return observation
 }
+
+func (l *Link) startPing(now time.Time) { l.isAwaitingPong, l.mayPing, l.requestedAt = true, false, now }
 
 // isDue is false for the zero time, which stands for never.
 func isDue(now, dueAt time.Time) bool { return !dueAt.IsZero() && !now.Before(dueAt) }

@@ -1,0 +1,159 @@
+package subscribercore
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+const (
+	// minLiveTime keeps a primary that alternates between failing and serving from exceeding a backup's frame limit.
+	minLiveTime = time.Second
+	// firstRotationDelay is how long the first failing backup is kept.
+	firstRotationDelay = minResponseTimeout
+)
+
+// feedState decides which links carry the live feed.
+type feedState struct {
+	// primaryFault outlasts the link that showed it, so that a primary does not recover merely by reconnecting.
+	primaryFault Fault
+	// hasRedialedPrimary is true once the primary has been dialed on a path that a backup has shown to work.
+	hasRedialedPrimary bool
+	// liveUntil keeps the backup live after the primary has recovered.
+	liveUntil time.Time
+	// backupFailingSince is zero unless the live backup has a fault.
+	backupFailingSince time.Time
+	// rotationCount counts consecutive live backups that failed too.
+	rotationCount int
+	// lateRetryAt is the next comparison of a late primary with a backup.
+	lateRetryAt time.Time
+}
+
+func (s *Subscription) updatePrimaryHealth(link *Link, isFirstCopy bool) {
+	feeds := &s.feeds
+	switch {
+	case link.fault != FaultNone:
+		if feeds.primaryFault == FaultNone {
+			s.counters.Failovers++
+		}
+		feeds.primaryFault = link.fault
+	case feeds.primaryFault != FaultNone && (link.IsCurrent() || isFirstCopy):
+		feeds.primaryFault, feeds.rotationCount, feeds.hasRedialedPrimary = FaultNone, 0, false
+		s.keepBackupLive(minLiveTime)
+	}
+}
+
+func (s *Subscription) keepBackupLive(duration time.Duration) {
+	if until := s.now.Add(duration); until.After(s.feeds.liveUntil) {
+		s.feeds.liveUntil = until
+	}
+}
+
+// maintainFeeds keeps the primary live, and the first usable backup while one is needed. A backup that is slow to answer
+// does not count, so that the next is tried beside it.
+func (s *Subscription) maintainFeeds() {
+	s.rotateFailingBackup()
+	s.redialUnresponsivePrimary()
+	isPrimaryResponsive := s.ensureFeed(s.relays[0])
+	needsBackup := !isPrimaryResponsive || s.feeds.primaryFault != FaultNone || s.needsSecondAck() || !s.hasReached(s.feeds.liveUntil)
+	if s.feeds.primaryFault == FaultLate && !s.hasReached(s.feeds.lateRetryAt) {
+		needsBackup = false
+	}
+	needsBackup = needsBackup || s.config.HasLiveBackup
+	for _, relay := range s.relays[1:] {
+		if needsBackup {
+			needsBackup = !s.ensureFeed(relay)
+		} else if relay.link != nil && relay.link.isLive() {
+			s.setMode(relay, Mode{Start: StartRepairOnly})
+		}
+	}
+}
+
+// redialUnresponsivePrimary cuts the primary's backoff or timeout short when a backup starts to deliver. They may date
+// from an outage of the subscriber, which must not count as the primary's loss.
+func (s *Subscription) redialUnresponsivePrimary() {
+	primary := s.relays[0]
+	switch link := primary.link; {
+	case s.feeds.hasRedialedPrimary:
+		s.feeds.hasRedialedPrimary = findOpenRelay(s.relays) != nil
+	case len(s.loss.pending) == 0:
+	case link != nil && !link.isAwaitingResponse():
+		if arrivedAt := s.loss.pending[0].arrivedAt; primary.heardAt.Before(arrivedAt) && s.hasReached(arrivedAt.Add(link.responseTimeout)) {
+			link.startPing(s.now)
+			s.emitAction(Action{Kind: ActionPing, Relay: primary.id})
+		}
+	case link == nil || s.hasReached(link.requestedAt.Add(link.responseTimeout)):
+		s.closeLink(primary)
+		primary.redialAt, s.feeds.hasRedialedPrimary = s.now, true
+		s.feeds.primaryFault = cmp.Or(s.feeds.primaryFault, FaultDisconnected)
+	}
+}
+
+// ensureFeed returns false when the relay may not be dialed, or is slow to start the feed.
+func (s *Subscription) ensureFeed(relay *relayState) bool {
+	mode := s.config.Mode
+	if s.start.isFixed {
+		mode = Mode{Start: StartAfter, After: s.getResumePosition(relay)}
+	}
+	if !s.ensureLink(relay, mode) {
+		return false
+	}
+	if !relay.link.isLive() {
+		s.setMode(relay, mode)
+	}
+	return relay.link.hasFeed() || !s.hasReached(relay.link.requestedAt.Add(relay.link.responseTimeout))
+}
+
+// getResumePosition asks the primary for every batch that could count as its loss, so that a close from which it
+// resumes in time costs it nothing.
+func (s *Subscription) getResumePosition(relay *relayState) protocol.Sequence {
+	switch {
+	case relay != s.relays[0]:
+		return s.order.knownHead
+	case len(s.loss.pending) > 0:
+		return min(s.loss.pending[0].after, s.GetHead())
+	default:
+		return s.GetHead()
+	}
+}
+
+func (s *Subscription) setMode(relay *relayState, mode Mode) {
+	relay.link.SetMode(s.now, mode)
+	relay.neededAt = s.now
+	s.emitAction(Action{Kind: ActionSetMode, Relay: relay.id, Mode: mode})
+}
+
+// rotateFailingBackup replaces a live backup that fails too. When all do, the likely cause is the publisher or the
+// subscriber's own path, so the delay doubles; it stays short enough to try every relay within their retention time.
+func (s *Subscription) rotateFailingBackup() {
+	feeds, backup := &s.feeds, s.findLiveBackup()
+	if backup == nil || backup.link.fault == FaultNone {
+		if feeds.backupFailingSince = (time.Time{}); backup != nil && backup.link.IsCurrent() {
+			feeds.rotationCount = 0
+		}
+		return
+	}
+	feeds.backupFailingSince = getEarliest(feeds.backupFailingSince, s.now)
+	maxDelay := wire.GetRetentionTime(s.route.EpochLength) / time.Duration(2*len(s.relays))
+	if backup.link.fault == FaultLate && feeds.primaryFault == FaultLate && !s.config.HasLiveBackup {
+		// A second late feed would only add load to a path that may be congested.
+		feeds.lateRetryAt = s.now.Add(getBackoff(s.route.Deadline, feeds.rotationCount, maxDelay))
+	} else if len(s.relays) == 2 || !s.hasReached(feeds.backupFailingSince.Add(getBackoff(firstRotationDelay, feeds.rotationCount, maxDelay))) {
+		return
+	}
+	feeds.backupFailingSince = time.Time{}
+	feeds.rotationCount++
+	s.relays = append(removeRelay(s.relays, backup), backup)
+	s.setMode(backup, Mode{Start: StartRepairOnly})
+}
+
+func (s *Subscription) findLiveBackup() *relayState {
+	for _, relay := range s.relays[1:] {
+		if relay.link != nil && relay.link.hasFeed() {
+			return relay
+		}
+	}
+	return nil
+}

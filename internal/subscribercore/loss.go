@@ -1,0 +1,126 @@
+package subscribercore
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
+)
+
+const (
+	// maxPendingBatches bounds the batches that a primary may still deliver in time. Further ones are not counted.
+	maxPendingBatches = 1 << 14
+	// liveBatchCount is how many batches of a slow stream a backup carries after a loss: twice the mean distance between
+	// the losses of a relay that is to be ejected.
+	liveBatchCount = 2 * 100 / rules.EjectedLossPercent
+)
+
+// pendingBatch was delivered by a backup, and is the primary's loss unless the primary delivers it before dueAt.
+type pendingBatch struct {
+	after, first     protocol.Sequence
+	arrivedAt, dueAt time.Time
+}
+
+// lossState finds the batches that the primary lacked and a backup delivered.
+type lossState struct {
+	relay  protocol.RelayID
+	policy *LossPolicy
+	// since is the start of the time that the next Claim covers.
+	since   time.Time
+	pending []pendingBatch
+	// lastFault is the primary's latest fault. Its feed last omitted batches, up to omittedUntil, with omissionFault.
+	lastFault, omissionFault Fault
+	omittedUntil             protocol.Sequence
+}
+
+// GetService returns what a receipt says about relay. Only the primary owes deliveries.
+func (s *Subscription) GetService(relay protocol.RelayID) Service {
+	if relay != s.loss.relay {
+		return Service{}
+	}
+	return s.loss.policy.GetService()
+}
+
+func (s *Subscription) startLossRecord(primary protocol.RelayID) {
+	s.emitClaim()
+	s.loss = lossState{relay: primary, since: s.now, policy: NewLossPolicy(s.now, s.route.EpochLength, s.config.Random)}
+}
+
+func (s *Subscription) recordPrimaryFault(event LinkEvent, fault Fault) {
+	s.loss.lastFault = cmp.Or(fault, s.loss.lastFault)
+	if event.Kind == LinkFrame && fault != FaultNone && fault != FaultLate {
+		s.loss.omittedUntil, s.loss.omissionFault = event.Header.Previous.Sequence, fault
+	}
+}
+
+// attributeBatch leaves out what the subscriber's own path or buffer may have lost: a backup's copy counts against the
+// primary only if the primary omitted it, the copy came in time, or the primary answers pings and sends no batch.
+func (s *Subscription) attributeBatch(relay *relayState, event LinkEvent, isFirstCopy bool) {
+	loss, header, primary := &s.loss, event.Header, s.relays[0]
+	index, isPending := slices.BinarySearchFunc(loss.pending, header.FirstSequence, func(batch pendingBatch, first protocol.Sequence) int {
+		return cmp.Compare(batch.first, first)
+	})
+	switch {
+	case relay == primary && isPending:
+		loss.pending = slices.Delete(loss.pending, index, index+1)
+		loss.policy.RecordDelivery(s.now, 1)
+	case !isFirstCopy || header.FirstSequence <= s.order.evictedUntil:
+	case relay == primary:
+		loss.policy.RecordDelivery(s.now, 1)
+	case header.FirstSequence <= loss.omittedUntil:
+		s.recordLoss(loss.omissionFault)
+	case len(loss.pending) < maxPendingBatches && (relay.link.getDelay(s.now, header) <= s.route.Deadline || isWithholding(primary.link)):
+		dueAt := s.now.Add(s.route.Deadline + relay.link.queueDelay)
+		loss.pending = slices.Insert(loss.pending, index, pendingBatch{after: header.Previous.Sequence, first: header.FirstSequence, arrivedAt: s.now, dueAt: dueAt})
+	}
+}
+
+func isWithholding(link *Link) bool {
+	return link != nil && !link.isAwaitingResponse() && (link.fault == FaultSilence || link.fault == FaultStall)
+}
+
+func (s *Subscription) recordLoss(fault Fault) {
+	isReportDue := s.loss.policy.RecordLoss(s.now, 1, fault)
+	if backup := findOpenRelay(s.relays[1:]); isReportDue && s.route.MayReport && backup != nil {
+		s.emitAction(Action{Kind: ActionReport, Relay: backup.id, Service: s.loss.policy.TakeReport(s.now)})
+	}
+	// On a slow stream the next frame reveals an omission too late for a repair.
+	if link := s.relays[0].link; link != nil && liveBatchCount*link.meanInterval > s.route.Deadline {
+		s.keepBackupLive(liveBatchCount * link.meanInterval)
+	}
+}
+
+// settleLoss counts the pending batches that are overdue, and closes the record of an epoch that has ended.
+func (s *Subscription) settleLoss() {
+	for loss := &s.loss; len(loss.pending) > 0 && s.hasReached(loss.pending[0].dueAt); {
+		loss.pending = loss.pending[1:]
+		s.recordLoss(loss.lastFault)
+	}
+	for epoch, end := s.getClaimEpoch(); epoch > 0 && s.hasReached(end); epoch, end = s.getClaimEpoch() {
+		s.emitClaim()
+	}
+}
+
+// getClaimEpoch returns the epoch that the next Claim belongs to, or 0 before the network's launch, and its end.
+func (s *Subscription) getClaimEpoch() (protocol.Epoch, time.Time) {
+	if s.route.LaunchTime == 0 || s.loss.policy == nil {
+		return 0, time.Time{}
+	}
+	schedule := protocol.EpochSchedule{LaunchTime: s.route.LaunchTime, Length: s.route.EpochLength}
+	epoch := max(schedule.GetEpoch(protocol.NewTimestamp(s.loss.since.Add(s.route.ClockOffset))), 1)
+	return epoch, schedule.GetEnd(epoch).Time().Add(-s.route.ClockOffset)
+}
+
+func (s *Subscription) emitClaim() {
+	epoch, end := s.getClaimEpoch()
+	if epoch == 0 {
+		return
+	}
+	end = getEarliest(end, s.now)
+	if loss := s.loss.policy.EndEpoch(); loss.LossCount+loss.OutageCount > 0 {
+		s.emitAction(Action{Kind: ActionClaim, Relay: s.loss.relay, Claim: Claim{Epoch: epoch, Duration: end.Sub(s.loss.since), Loss: loss}})
+	}
+	s.loss.since = end
+}

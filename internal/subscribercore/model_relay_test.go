@@ -1,0 +1,174 @@
+package subscribercore
+
+import (
+	"math"
+	"time"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+// behavior is a relay's misbehavior. The zero value is honest.
+type behavior struct {
+	dropRate, corruptRate float64
+	declaresGaps          bool
+	// isSilent sends no live frame, and hides that in its answers. isFrozen sends nothing, and isDown refuses connections.
+	isSilent, isFrozen, isDown bool
+	// liveDelay holds back the live feed, and repairDelay each repaired batch.
+	liveDelay, repairDelay, closeAfter time.Duration
+	deniesRepairs, claimsToBeBehind    bool
+	ignoresRepairs                     bool
+}
+
+type modelRelay struct {
+	behavior
+	model *model
+	id    protocol.RelayID
+	// retainedAfter is the last message that has left the relay's history.
+	retainedAfter protocol.Sequence
+	connection    *modelConnection
+}
+
+type modelConnection struct {
+	isLive, isDead bool
+	position       protocol.Sequence
+	// Frames keep their order in each direction.
+	lastArrival, lastRequest, lastRepair time.Time
+	repairCount                          int
+}
+
+func getLatest(first, second time.Time) time.Time {
+	if first.After(second) {
+		return first
+	}
+	return second
+}
+
+func (r *modelRelay) setBehavior(next behavior) {
+	if connection := r.connection; connection != nil {
+		if next.isDown {
+			r.sendEvent(connection, LinkEvent{Kind: LinkClosed}, 0)
+		}
+		connection.isDead = connection.isDead || next.isDown || next.isFrozen
+	}
+	r.behavior = next
+}
+
+func (r *modelRelay) sendEvent(connection *modelConnection, event LinkEvent, delay time.Duration) {
+	if connection.isDead {
+		return
+	}
+	m := r.model
+	if event.Header.MessageCount > 0 && (event.Kind == LinkFrame || event.Kind == LinkRepairData) {
+		event.Frame = m.frame
+	}
+	deliver := func() {
+		if r.connection == connection {
+			m.step(Event{Kind: EventLink, Relay: r.id, Link: event})
+		}
+	}
+	connection.lastArrival = getLatest(connection.lastArrival, m.now.Add(oneWayDelay+delay))
+	m.schedule(connection.lastArrival, func() {
+		if m.isPaused {
+			m.blocked = append(m.blocked, deliver)
+		} else {
+			deliver()
+		}
+	})
+}
+
+func (r *modelRelay) sendLive(event LinkEvent) {
+	if r.connection != nil && r.connection.isLive && !r.isSilent {
+		r.sendEvent(r.connection, event, r.liveDelay)
+	}
+}
+
+func (r *modelRelay) forwardFrame(header wire.Header) {
+	connection, random := r.connection, r.model.random
+	switch {
+	case connection == nil || !connection.isLive || r.isSilent:
+	case header.MessageCount > 0 && random.Float64() < r.dropRate:
+	case random.Float64() < r.corruptRate:
+		r.sendLive(LinkEvent{Kind: LinkInvalid})
+	default:
+		if r.declaresGaps && header.Previous.Sequence > connection.position {
+			r.sendLive(LinkEvent{Kind: LinkGap, After: connection.position, Until: header.Previous.Sequence})
+		}
+		connection.position = header.GetHead().Sequence
+		r.sendLive(LinkEvent{Kind: LinkFrame, Header: header})
+	}
+}
+
+func (r *modelRelay) execute(action Action) {
+	m := r.model
+	if (action.Kind == ActionDial) != (r.connection == nil) {
+		m.t.Fatalf("%+v does not match the state of the link", action)
+	}
+	switch action.Kind {
+	case ActionDial:
+		r.connection = &modelConnection{lastRequest: m.now.Add(5 * oneWayDelay), isDead: r.isFrozen}
+	case ActionClose:
+		r.connection = nil
+		return
+	case ActionRepair:
+		if r.connection.repairCount++; r.connection.repairCount > wire.MaxPendingRepairs {
+			m.t.Fatalf("relay %d has %d unanswered repairs", r.id, r.connection.repairCount)
+		}
+	}
+	connection := r.connection
+	connection.lastRequest = getLatest(connection.lastRequest, m.now.Add(oneWayDelay))
+	m.schedule(connection.lastRequest, func() {
+		if r.connection == connection {
+			r.handleRequest(connection, action)
+		}
+	})
+}
+
+func (r *modelRelay) handleRequest(connection *modelConnection, action Action) {
+	switch {
+	case r.isDown:
+		r.sendEvent(connection, LinkEvent{Kind: LinkClosed}, 0)
+	case action.Kind == ActionDial && r.closeAfter > 0:
+		r.model.schedule(r.model.now.Add(r.closeAfter), func() { r.sendEvent(connection, LinkEvent{Kind: LinkClosed}, 0) })
+		fallthrough
+	case action.Kind == ActionDial, action.Kind == ActionSetMode:
+		r.startFeed(connection, action.Mode)
+	case action.Kind == ActionPing:
+		r.sendEvent(connection, LinkEvent{Kind: LinkPong, Head: connection.position}, 0)
+	case action.Kind == ActionRepair && !r.ignoresRepairs:
+		r.answerRepair(connection, action)
+	}
+}
+
+func (r *modelRelay) startFeed(connection *modelConnection, mode Mode) {
+	m := r.model
+	after := m.getHead()
+	if mode.Start == StartAfter {
+		after = mode.After
+	} else if mode.Start == StartLatest && len(m.batches) > 0 {
+		after = m.batches[len(m.batches)-1].Previous.Sequence
+	}
+	connection.isLive, connection.position = mode.Start != StartRepairOnly, max(after, r.retainedAfter)
+	r.sendEvent(connection, LinkEvent{Kind: LinkAck, Header: m.latest, After: connection.position, IsStalled: !m.isPublishing}, 0)
+	for _, header := range m.listBatches(connection.position, math.MaxInt64) {
+		r.forwardFrame(header)
+	}
+}
+
+func (r *modelRelay) answerRepair(connection *modelConnection, request Action) {
+	m := r.model
+	connection.lastRepair = getLatest(connection.lastRepair, m.now)
+	end := LinkEvent{Kind: LinkRepairEnd, Head: m.getHead()}
+	if r.claimsToBeBehind {
+		end.Head = request.After
+	} else if !r.deniesRepairs {
+		for _, header := range m.listBatches(max(request.After, r.retainedAfter), request.Until) {
+			connection.lastRepair = connection.lastRepair.Add(r.repairDelay)
+			m.schedule(connection.lastRepair, func() { r.sendEvent(connection, LinkEvent{Kind: LinkRepairData, Header: header}, 0) })
+		}
+	}
+	m.schedule(connection.lastRepair, func() {
+		connection.repairCount--
+		r.sendEvent(connection, end, 0)
+	})
+}

@@ -1,0 +1,150 @@
+package subscribercore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+const (
+	firstRedialDelay = 100 * time.Millisecond
+	// maxRedialDelay, or T/20 if that is less, bounds the time between dials of the primary.
+	maxRedialDelay = 5 * time.Second
+	// maxTimeoutFactor bounds the growth of the connect timeout, which lets a very slow path connect in the end.
+	maxTimeoutFactor = 3
+)
+
+type relayState struct {
+	id protocol.RelayID
+	// link is nil while there is no connection or dial.
+	link              *Link
+	dialedAt, heardAt time.Time
+	// failureCount counts consecutive links that failed early.
+	failureCount int
+	redialAt     time.Time
+	// neededAt is the last use as a backup, and idleCloseCount the number of recent clean periods.
+	neededAt       time.Time
+	idleCloseCount int
+	repair         repairState
+}
+
+func (r *relayState) isOpen() bool { return r.link != nil && r.link.IsOpen() }
+
+func findRelay(relays []*relayState, id protocol.RelayID) *relayState {
+	for _, relay := range relays {
+		if relay.id == id {
+			return relay
+		}
+	}
+	return nil
+}
+
+func findOpenRelay(relays []*relayState) *relayState {
+	if index := slices.IndexFunc(relays, (*relayState).isOpen); index >= 0 {
+		return relays[index]
+	}
+	return nil
+}
+
+// getBackoff returns initial, doubled count times up to limit.
+func getBackoff(initial time.Duration, count int, limit time.Duration) time.Duration {
+	return min(initial<<min(count, 16), limit)
+}
+
+func (s *Subscription) addJitter(delay time.Duration) time.Duration {
+	return time.Duration(float64(delay) * (1 - s.config.Random()/2))
+}
+
+// setRoute keeps the links and the order of the relays that remain.
+func (s *Subscription) setRoute(route Route) {
+	var relays []*relayState
+	for _, relay := range s.relays {
+		if route.HasNewKeys || !slices.Contains(route.Relays, relay.id) {
+			s.closeLink(relay)
+			continue
+		}
+		if relays = append(relays, relay); relay.link != nil {
+			relay.link.config.Timing = route.Timing
+		}
+	}
+	for _, id := range route.Relays {
+		if findRelay(relays, id) == nil {
+			relays = append(relays, &relayState{id: id})
+		}
+	}
+	var primaryID protocol.RelayID
+	if len(relays) > 0 {
+		primaryID = route.Relays[0]
+		primary := findRelay(relays, primaryID)
+		relays = slices.Insert(removeRelay(relays, primary), 0, primary)
+	}
+	s.route, s.relays, s.drainingSince = route, relays, time.Time{} // A stream that has a route is open.
+	if s.loss.policy == nil || primaryID != s.loss.relay {
+		s.startLossRecord(primaryID)
+	}
+}
+
+func removeRelay(relays []*relayState, removed *relayState) []*relayState {
+	return slices.DeleteFunc(relays, func(relay *relayState) bool { return relay == removed })
+}
+
+// ensureLink dials relay in mode unless it has a link. It returns false while the relay may not be dialed.
+func (s *Subscription) ensureLink(relay *relayState, mode Mode) bool {
+	if relay.link == nil {
+		if !s.hasReached(relay.redialAt) {
+			return false
+		}
+		if s.now.Sub(relay.neededAt) > rules.WindowEpochs*s.route.EpochLength {
+			relay.idleCloseCount = 0
+		}
+		timeout := DefaultConnectTimeout * time.Duration(min(1+relay.failureCount/2, maxTimeoutFactor))
+		relay.link, relay.dialedAt = NewLink(s.now, LinkConfig{Timing: s.route.Timing, Mode: mode, ConnectTimeout: timeout}), s.now
+		s.emitAction(Action{Kind: ActionDial, Relay: relay.id, Mode: mode})
+	}
+	relay.neededAt = s.now
+	return true
+}
+
+func (s *Subscription) closeLink(relay *relayState) {
+	if relay.link != nil {
+		relay.link, relay.repair.requests, relay.repair.requestedUntil = nil, nil, relay.repair.exhaustedUntil
+		s.emitAction(Action{Kind: ActionClose, Relay: relay.id})
+	}
+}
+
+// failLink closes the relay's link, delays its next dial, and puts a backup behind the others.
+func (s *Subscription) failLink(relay *relayState) {
+	limit := min(s.route.EpochLength/20, maxRedialDelay)
+	if relay.link.isOpen && s.now.Sub(relay.dialedAt) > maxRedialDelay {
+		relay.failureCount = 0
+	}
+	if relay != s.relays[0] {
+		s.relays = append(removeRelay(s.relays, relay), relay)
+		limit *= time.Duration(len(s.relays) - 1) // All backups together are dialed as often as the primary.
+	}
+	relay.redialAt = s.now.Add(s.addJitter(getBackoff(firstRedialDelay, relay.failureCount, limit)))
+	relay.failureCount++
+	s.recordRepairFailure(relay)
+	wasOpen := relay.link.isOpen
+	if s.closeLink(relay); wasOpen && findOpenRelay(s.relays) == nil {
+		s.forgetRepairFailures()
+	}
+}
+
+// closeIdleBackups closes a backup after a clean period, which doubles each time that the backup is needed again.
+func (s *Subscription) closeIdleBackups() {
+	for _, relay := range s.relays[1:] {
+		if relay.link == nil {
+			continue
+		}
+		cleanPeriod := getBackoff(wire.GetHeartbeatInterval(s.route.EpochLength), relay.idleCloseCount, s.route.EpochLength)
+		if s.hasReached(relay.neededAt.Add(cleanPeriod)) {
+			relay.idleCloseCount++
+			relay.failureCount = 0
+			s.closeLink(relay)
+		}
+	}
+}

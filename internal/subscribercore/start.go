@@ -1,0 +1,72 @@
+package subscribercore
+
+import (
+	"time"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+// secondAckTimeout bounds the wait for a second relay when the first could not show that it is current.
+const secondAckTimeout = 4 * minResponseTimeout
+
+// startState finds the position at which a subscription starts. Only a signed frame can set it, so a relay cannot
+// place it above the stream's head.
+type startState struct {
+	isFixed bool
+	// best is the acknowledgement with the latest head proof, and firstAckAt the arrival of the first.
+	best       LinkEvent
+	firstAckAt time.Time
+}
+
+func (s *Subscription) considerStart(link *Link, event LinkEvent) {
+	switch {
+	case event.Kind == LinkAck && s.config.Mode.Start == StartAfter:
+		s.fixStart(wire.Position{Sequence: s.config.Mode.After}, 0)
+	case event.Kind == LinkFrame && link.IsCurrent() && s.config.Mode.Start == StartNew:
+		s.fixStart(event.Header.Previous, event.Header.FirstSequence)
+	case event.Kind == LinkAck:
+		if event.Header.IsAfter(s.start.best.Header) {
+			s.start.best = event
+		}
+		maxAge := wire.GetHeartbeatInterval(s.route.EpochLength) + s.route.Deadline
+		if link.fault == FaultNone && link.getDelay(s.now, event.Header) <= maxAge {
+			s.startAtBestProof()
+		}
+		s.start.firstAckAt = getEarliest(s.start.firstAckAt, s.now)
+	}
+}
+
+func (s *Subscription) needsSecondAck() bool { return !s.start.isFixed && !s.start.firstAckAt.IsZero() }
+
+func (s *Subscription) maintainStart() {
+	if !s.needsSecondAck() {
+		return
+	}
+	openCount := 0
+	for _, relay := range s.relays {
+		if relay.isOpen() {
+			openCount++
+		}
+	}
+	if openCount >= min(2, len(s.relays)) || s.hasReached(s.start.firstAckAt.Add(secondAckTimeout)) {
+		s.startAtBestProof()
+	}
+}
+
+func (s *Subscription) startAtBestProof() {
+	ack := s.start.best
+	head := ack.Header.GetHead()
+	if s.config.Mode.Start == StartLatest && ack.After < head.Sequence {
+		head.Sequence--
+	}
+	s.fixStart(head, ack.Header.FirstSequence)
+}
+
+// fixStart starts above head. A run that began at or below runStart did so before the subscription, and is no gap.
+func (s *Subscription) fixStart(head wire.Position, runStart protocol.Sequence) {
+	s.start.isFixed = true
+	s.order.head, s.order.knownHead = head, max(s.order.knownHead, head.Sequence)
+	s.order.uncertainAfter, s.order.uncertainBefore = head.Sequence, runStart
+	s.emitAction(Action{Kind: ActionStart, After: head.Sequence})
+}

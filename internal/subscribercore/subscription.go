@@ -1,0 +1,205 @@
+package subscribercore
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// drainTimeout is the time without a new batch after which a closed stream ends. It covers two attempts at a relay.
+const drainTimeout = 2 * DefaultConnectTimeout
+
+// Config holds a Subscription's options.
+type Config struct {
+	// Mode is StartNew, StartAfter or StartLatest.
+	Mode Mode
+	// HasLiveBackup keeps a second live feed while the primary is healthy.
+	HasLiveBackup bool
+	// Random returns uniform numbers in [0, 1).
+	Random func() float64
+}
+
+// Subscription merges the links to a stream's relays into one ordered stream. It never leaves its primary. While the
+// primary fails a backup carries the live feed, and backups repair what any feed omits. The first valid copy of a batch
+// is delivered.
+//
+// Events only update state. After each, reconcile derives the links, modes and requests that this state calls for.
+type Subscription struct {
+	config Config
+	route  Route
+	// relays has the primary first. A backup that fails moves to the end.
+	relays []*relayState
+	start  startState
+	order  orderState
+	feeds  feedState
+	loss   lossState
+
+	now, wakeAt time.Time
+	// heardAt is the arrival of the last frame on any link.
+	heardAt time.Time
+	// drainingSince is zero until the stream is closed, and then the time of the last progress.
+	drainingSince time.Time
+	// hasFinalHead is true when a relay has stated where the stream ended for it, and no later frame is known.
+	hasFinalHead       bool
+	isPaused, hasEnded bool
+	counters           Counters
+	actions            []Action
+}
+
+// NewSubscription returns a Subscription that waits for its first EventRoute.
+func NewSubscription(config Config) *Subscription { return &Subscription{config: config} }
+
+// GetWakeTime returns when the next EventTick is due, or the zero time if none is. An early tick is harmless.
+func (s *Subscription) GetWakeTime() time.Time { return s.wakeAt }
+
+// GetCounters returns the counts so far.
+func (s *Subscription) GetCounters() Counters { return s.counters }
+
+// GetHead returns the last message that was delivered or reported lost.
+func (s *Subscription) GetHead() protocol.Sequence { return s.order.head.Sequence }
+
+// Step handles one event at the monotonic time now. The actions are valid until the next call. The Subscription keeps
+// the Frame of a batch.
+func (s *Subscription) Step(now time.Time, event Event) []Action {
+	clear(s.actions)
+	s.now, s.wakeAt, s.actions = now, time.Time{}, s.actions[:0]
+	if s.hasEnded {
+		return nil
+	}
+	s.settleLoss()
+	switch event.Kind {
+	case EventRoute:
+		s.setRoute(*event.Route)
+	case EventLink:
+		if relay := findRelay(s.relays, event.Relay); relay != nil && relay.link != nil {
+			s.handleLinkEvent(relay, event.Link)
+		}
+	case EventPause:
+		s.isPaused, s.loss.pending = true, nil
+	case EventResume:
+		s.resumeReading()
+	case EventStreamClosed:
+		s.drainingSince = getEarliest(s.drainingSince, now)
+	case EventClose:
+		s.endSubscription()
+	case EventTick:
+		s.tickLinks()
+	}
+	if !s.isPaused && !s.hasEnded {
+		s.reconcile()
+	}
+	return s.actions
+}
+
+func (s *Subscription) reconcile() {
+	if len(s.relays) > 0 {
+		s.maintainStart()
+		s.expireRepairs()
+		s.maintainFeeds()
+		s.maintainRepairs()
+		s.closeIdleBackups()
+		s.settleLoss()
+	}
+	for _, relay := range s.relays {
+		if relay.link != nil {
+			s.wakeAt = getEarliest(s.wakeAt, relay.link.GetWakeTime())
+		}
+	}
+	s.maintainDrain()
+}
+
+// hasReached reports whether dueAt has come. If not, it schedules a tick for that time.
+func (s *Subscription) hasReached(dueAt time.Time) bool {
+	if s.now.Before(dueAt) {
+		s.wakeAt = getEarliest(s.wakeAt, dueAt)
+		return false
+	}
+	return true
+}
+
+func (s *Subscription) emitAction(action Action) { s.actions = append(s.actions, action) }
+
+func (s *Subscription) tickLinks() {
+	for _, relay := range slices.Clone(s.relays) {
+		if relay.link != nil && !s.isPaused {
+			s.handleLinkEvent(relay, LinkEvent{Kind: LinkTick})
+		}
+	}
+}
+
+func (s *Subscription) handleLinkEvent(relay *relayState, event LinkEvent) {
+	observation := relay.link.Step(s.now, event)
+	if event.Kind != LinkTick && (event.Kind != LinkClosed || event.Header.RunID != 0) {
+		s.heardAt, relay.heardAt = s.now, s.now
+	}
+	if observation.ShouldPing {
+		s.emitAction(Action{Kind: ActionPing, Relay: relay.id})
+	}
+	if observation.Fault != FaultNone {
+		s.emitAction(Action{Kind: ActionFault, Relay: relay.id, Fault: observation.Fault})
+	}
+	if !s.start.isFixed {
+		s.considerStart(relay.link, event)
+	}
+	isPrimary := relay == s.relays[0]
+	if isPrimary {
+		s.recordPrimaryFault(event, observation.Fault)
+	}
+	isFirstCopy := s.acceptEvent(relay, event)
+	s.recordRepairProgress(relay, event, isFirstCopy)
+	if isPrimary {
+		s.updatePrimaryHealth(relay.link, isFirstCopy && event.Kind == LinkFrame)
+	}
+	if observation.Fault == FaultDisconnected {
+		s.hasFinalHead = s.hasFinalHead || event.IsDrained || event.Header.RunID != 0 && event.Header.GetHead().Sequence >= s.GetHead()
+		s.failLink(relay)
+	}
+}
+
+func (s *Subscription) resumeReading() {
+	s.isPaused = false
+	s.extendDrain()
+	for _, relay := range s.relays {
+		if relay.link != nil {
+			relay.link.RestartTimers(s.now)
+			relay.repair.restartTimers(s.now)
+		}
+	}
+}
+
+func (s *Subscription) extendDrain() {
+	if !s.drainingSince.IsZero() {
+		s.drainingSince = s.now
+	}
+}
+
+// maintainDrain ends a closed stream once no relay has more to give, and reports what may be missing.
+func (s *Subscription) maintainDrain() {
+	if s.drainingSince.IsZero() {
+		return
+	}
+	finalHead := max(s.order.knownHead, s.order.latest.GetHead().Sequence)
+	mayHaveMore := slices.ContainsFunc(s.relays, func(relay *relayState) bool { return relay.failureCount == 0 || relay.isOpen() })
+	isComplete := s.hasFinalHead && !mayHaveMore && s.GetHead() >= finalHead
+	if !isComplete && !s.hasReached(s.drainingSince.Add(drainTimeout)) {
+		return
+	}
+	if s.start.isFixed {
+		s.skipMissing(finalHead)
+		if !s.hasFinalHead {
+			s.emitAction(Action{Kind: ActionGap, After: s.GetHead(), Until: math.MaxInt64, IsUncertain: true})
+		}
+	}
+	s.endSubscription()
+}
+
+func (s *Subscription) endSubscription() {
+	for _, relay := range s.relays {
+		s.closeLink(relay)
+	}
+	s.emitClaim()
+	s.emitAction(Action{Kind: ActionEnd})
+	s.hasEnded, s.wakeAt, s.order.buffer = true, time.Time{}, nil
+}
