@@ -2,56 +2,114 @@ package issuer
 
 import (
 	"bytes"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rsa"
+	"encoding/base64"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/MicahParks/keyfunc/v3"
 	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/require"
 )
 
-func TestAccessIsClosedUnlessTokenMatches(t *testing.T) {
-	secret, expiry := bytes.Repeat([]byte{1}, MinTokenSecretSize), time.Now().Add(time.Hour)
-	requireToken := func(token string, err error) string {
-		require.NoError(t, err)
-		return token
-	}
-	genuine := requireToken(NewToken(secret, "alice", []string{"scores", "quotes/*"}, expiry))
-	claims := jwt.MapClaims{"sub": "alice", "streams": []string{"*"}}
-	withoutExpiry := requireToken(jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(secret))
-	claims["exp"] = expiry.Unix()
-	unsigned := requireToken(jwt.NewWithClaims(jwt.SigningMethodNone, claims).SignedString(jwt.UnsafeAllowNoneSignatureType))
+var secret = bytes.Repeat([]byte{1}, MinTokenSecretSize)
 
+// signToken returns a token for alice and every stream, with changes applied. A nil value removes the claim.
+func signToken(t *testing.T, method jwt.SigningMethod, key any, changes jwt.MapClaims) string {
+	claims := jwt.MapClaims{"sub": "alice", "streams": []string{"*"}, "exp": time.Now().Unix() + 3600}
+	maps.Copy(claims, changes)
+	maps.DeleteFunc(claims, func(_ string, value any) bool { return value == nil })
+	token := jwt.NewWithClaims(method, claims)
+	token.Header["kid"] = method.Alg()
+	signed, err := token.SignedString(key)
+	require.NoError(t, err)
+	return signed
+}
+
+func getRefusalCode(t *testing.T, access Access, token, streamName string) connect.Code {
+	if _, err := access.authorizeStream(t.Context(), token, streamName, time.Now()); err != nil {
+		return connect.CodeOf(err)
+	}
+	return 0
+}
+
+func TestTokenAdmitsToItsStreamsWithItsLimit(t *testing.T) {
+	access := Access{TokenSecrets: [][]byte{bytes.Repeat([]byte{2}, MinTokenSecretSize), secret}}
+	token, err := NewToken(secret, Claims{Subject: "alice", Streams: []string{"scores", "quotes/*"}, Expiry: time.Unix(1<<32, 0), WithholdingLimit: 2.5})
+	require.NoError(t, err)
 	for _, name := range []string{"scores", "quotes/eur"} {
-		subject, err := Access{TokenSecret: secret}.authorizeStream(genuine, name, time.Now)
+		claims, err := access.authorizeStream(t.Context(), token, name, time.Now())
 		require.NoError(t, err)
-		require.Equal(t, "alice", subject)
+		require.Equal(t, Claims{Subject: "alice", Expiry: time.Unix(1<<32, 0), WithholdingLimit: 2.5}, claims)
 	}
-	_, err := Access{TokenSecret: secret}.authorizeStream(genuine, "scores2", time.Now)
-	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
-	_, err = Access{}.authorizeStream(requireToken(NewToken([]byte{}, "alice", []string{"*"}, expiry)), "scores", time.Now)
-	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
+	require.Equal(t, connect.CodePermissionDenied, getRefusalCode(t, access, token, "scores2"))
+	require.Zero(t, getRefusalCode(t, access, signToken(t, jwt.SigningMethodHS256, secret, jwt.MapClaims{"nbf": time.Now().Unix() + 30}), "scores"))
+}
 
-	for name, token := range map[string]string{
-		"empty": "", "unsigned": unsigned, "without expiry": withoutExpiry,
-		"expired":         requireToken(NewToken(secret, "alice", []string{"*"}, time.Now().Add(-time.Minute))),
-		"without subject": requireToken(NewToken(secret, "", []string{"*"}, expiry)),
-		"other secret":    requireToken(NewToken([]byte("other"), "alice", []string{"*"}, expiry)),
-	} {
-		_, err := Access{TokenSecret: secret}.authorizeStream(token, "scores", time.Now)
-		require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err), name)
+func TestInvalidTokensAreRefused(t *testing.T) {
+	signChanged := func(claim string, value any) string {
+		return signToken(t, jwt.SigningMethodHS256, secret, jwt.MapClaims{claim: value})
 	}
-	require.ErrorContains(t, Access{TokenSecret: []byte("short")}.validate(), "5 bytes")
+	for name, token := range map[string]string{
+		"empty":                  "",
+		"unsigned":               signToken(t, jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, nil),
+		"other secret":           signToken(t, jwt.SigningMethodHS256, []byte("other"), nil),
+		"without expiry":         signChanged("exp", nil),
+		"expired":                signChanged("exp", time.Now().Unix()-1),
+		"expiry in milliseconds": signChanged("exp", time.Now().UnixMilli()),
+		"valid tomorrow":         signChanged("nbf", time.Now().Unix()+86_400),
+		"without subject":        signChanged("sub", nil),
+		"foreign audience":       signChanged("aud", "billing"),
+		"negative limit":         signChanged("withholding_limit", -1),
+	} {
+		require.Equal(t, connect.CodeUnauthenticated, getRefusalCode(t, Access{TokenSecrets: [][]byte{secret}}, token, "scores"), name)
+	}
+	require.Equal(t, connect.CodeUnauthenticated, getRefusalCode(t, Access{}, signToken(t, jwt.SigningMethodHS256, []byte{}, nil), "scores"))
+	require.ErrorContains(t, Access{TokenSecrets: [][]byte{[]byte("short")}}.validate(), "5 bytes")
+}
+
+func TestTokensFromAJWKSURLNeedTheirIssuerAndAudience(t *testing.T) {
+	rsaKey, err := rsa.GenerateKey(nil, 2048)
+	require.NoError(t, err)
+	ecdsaKey, err := ecdsa.GenerateKey(elliptic.P256(), nil)
+	require.NoError(t, err)
+	point, err := ecdsaKey.PublicKey.Bytes()
+	require.NoError(t, err)
+	encode := base64.RawURLEncoding.EncodeToString
+	provider := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(writer, `{"keys": [{"kty": "RSA", "kid": "RS256", "n": %q, "e": "AQAB"}, {"kty": "EC", "kid": "ES256", "crv": "P-256", "x": %q, "y": %q}]}`,
+			encode(rsaKey.N.Bytes()), encode(point[1:33]), encode(point[33:]))
+	}))
+	defer provider.Close()
+	keys, err := keyfunc.NewDefaultCtx(t.Context(), []string{provider.URL})
+	require.NoError(t, err)
+	require.ErrorContains(t, Access{TokenKeys: keys}.validate(), "token_audience")
+
+	access := Access{TokenKeys: keys, TokenIssuer: "login", TokenAudience: "streams"}
+	for method, key := range map[jwt.SigningMethod]any{jwt.SigningMethodRS256: rsaKey, jwt.SigningMethodES256: ecdsaKey} {
+		require.Zero(t, getRefusalCode(t, access, signToken(t, method, key, jwt.MapClaims{"iss": "login", "aud": []string{"mail", "streams"}}), "scores"))
+		for _, claims := range []jwt.MapClaims{{"iss": "other", "aud": "streams"}, {"iss": "login", "aud": "mail"}, {"iss": "login"}, {"aud": "streams"}} {
+			require.Equal(t, connect.CodeUnauthenticated, getRefusalCode(t, access, signToken(t, method, key, claims), "scores"), "%v", claims)
+		}
+	}
+	confused := signToken(t, jwt.SigningMethodHS256, rsaKey.N.Bytes(), jwt.MapClaims{"iss": "login", "aud": "streams"})
+	require.Equal(t, connect.CodeUnauthenticated, getRefusalCode(t, access, confused, "scores"))
 }
 
 func FuzzAuthorizeStream(f *testing.F) {
-	access := Access{TokenSecret: bytes.Repeat([]byte{1}, MinTokenSecretSize)}
-	token, err := NewToken(access.TokenSecret, "alice", []string{"scores"}, time.Unix(1<<33, 0))
+	token, err := NewToken(secret, Claims{Subject: "alice", Streams: []string{"scores"}, Expiry: time.Unix(1<<33, 0)})
 	require.NoError(f, err)
 	f.Add(token, "scores")
 	f.Fuzz(func(t *testing.T, token, streamName string) {
-		if subject, err := access.authorizeStream(token, streamName, time.Now); err == nil {
-			require.Equal(t, []string{"alice", "scores"}, []string{subject, streamName})
+		if claims, err := (Access{TokenSecrets: [][]byte{secret}}).authorizeStream(t.Context(), token, streamName, time.Now()); err == nil {
+			require.Equal(t, []string{"alice", "scores"}, []string{claims.Subject, streamName})
 		}
 	})
 }

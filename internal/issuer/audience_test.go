@@ -1,68 +1,173 @@
 package issuer
 
 import (
+	"encoding/binary"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-func TestLeasesSpreadEvenlyAndExpire(t *testing.T) {
-	table := newAudienceTable(100, 100)
-	var firstSlot protocol.Slot
-	for index := range byte(15) {
-		slot, err := table.renewLease(1, 5, identity.PublicKey{index}, "", 1000)
-		require.NoError(t, err)
-		if index == 0 {
-			firstSlot = slot
-		}
-	}
-	require.Equal(t, []uint32{3, 3, 3, 3, 3}, table.countSubscribers(1, 5, 999))
-
-	slot, err := table.renewLease(1, 5, identity.PublicKey{0}, "", 2000)
-	require.NoError(t, err)
-	require.Equal(t, firstSlot, slot)
-	expected := make([]uint32, 5)
-	expected[protocol.GetPrimaryPosition(slot, 5)] = 1
-	require.Equal(t, expected, table.countSubscribers(1, 5, 1000))
-
-	table.releaseLease(1, identity.PublicKey{0}, 0)
-	table.releaseLease(1, identity.PublicKey{0}, 0)
-	require.Equal(t, make([]uint32, 5), table.countSubscribers(1, 5, 1000))
-	require.Zero(t, table.leaseCount)
+// testAudiences is a table whose streams all have relays 1 to 5.
+type testAudiences struct {
+	*audienceTable
+	t               *testing.T
+	routes          map[protocol.StreamID]*apiv1.StreamRoute
+	subscriberCount uint32
 }
 
-func TestLeaseLimits(t *testing.T) {
-	table := newAudienceTable(2, 1)
-	renew := func(key byte, subject string) error {
-		_, err := table.renewLease(1, 5, identity.PublicKey{key}, subject, 1000)
+func newTestAudiences(t *testing.T, streamCount int, capacity uint32) *testAudiences {
+	table := &testAudiences{audienceTable: newAudienceTable(1_000_000, 4, time.Minute), t: t, routes: map[protocol.StreamID]*apiv1.StreamRoute{}}
+	for stream := range protocol.StreamID(streamCount) {
+		route := &apiv1.StreamRoute{StreamId: uint32(stream + 1), PayPerEpoch: 1000}
+		for position := range uint32(5) {
+			route.Relays = append(route.Relays, &apiv1.RelayEndpoint{RelayId: position + 1, Capacity: capacity})
+		}
+		table.routes[stream+1] = route
+	}
+	return table
+}
+
+// newRequest is for a new subscriber of a new account.
+func (a *testAudiences) newRequest(stream protocol.StreamID, withholdingLimit float64) leaseRequest {
+	a.subscriberCount++
+	request := leaseRequest{
+		route: a.routes[stream], account: accountID(a.subscriberCount), keyedSlot: protocol.Slot(a.subscriberCount), withholdingLimit: withholdingLimit, expiresAt: 1000,
+	}
+	binary.BigEndian.PutUint32(request.subscriber[:], a.subscriberCount)
+	return request
+}
+
+func (a *testAudiences) requireLease(request leaseRequest) leaseTerms {
+	terms, err := a.renewLease(request)
+	require.NoError(a.t, err)
+	return terms
+}
+
+func (a *testAudiences) addSubscribers(count int, stream protocol.StreamID, withholdingLimit float64) {
+	for range count {
+		a.requireLease(a.newRequest(stream, withholdingLimit))
+	}
+}
+
+func (a *testAudiences) countSubscribers(stream protocol.StreamID, now protocol.Timestamp) (total uint32) {
+	a.refreshLoads(a.routes, func(protocol.StreamID) bool { return true }, now)
+	counts, _ := a.audiences[stream].getWeightedCounts()
+	for _, count := range counts {
+		total += count
+	}
+	return total
+}
+
+func TestLeasesKeepTheirSlotAndExpire(t *testing.T) {
+	table := newTestAudiences(t, 1, 0)
+	request := table.newRequest(1, 0)
+	slot := table.requireLease(request).slot
+	table.addSubscribers(14, 1, 0)
+	require.EqualValues(t, 15, table.countSubscribers(1, 999))
+
+	request.expiresAt = 2000
+	require.Equal(t, slot, table.requireLease(request).slot)
+	require.EqualValues(t, 1, table.countSubscribers(1, 1000))
+	request.account++
+	_, err := table.renewLease(request)
+	require.ErrorContains(t, err, "another account")
+
+	for range 2 {
+		table.releaseLease(request.route, request.subscriber, &apiv1.Ticket{Slot: uint64(slot)})
+	}
+	require.Zero(t, table.countSubscribers(1, 1000))
+}
+
+func TestSubscribersThatNeverReleaseDoNotLockTheirAccountOut(t *testing.T) {
+	table := newTestAudiences(t, 1, 0)
+	subscribe := func(now protocol.Timestamp) error {
+		request := table.newRequest(1, 0)
+		request.account, request.now, request.expiresAt = 1, now, 1<<40
+		_, err := table.renewLease(request)
 		return err
 	}
-	require.NoError(t, renew(1, "alice"))
-	require.ErrorContains(t, renew(2, "alice"), `subject "alice" holds its limit of 1`)
-	require.NoError(t, renew(2, "bob"))
-	require.ErrorContains(t, renew(3, "carol"), "limit of 2 tickets")
-	require.NoError(t, renew(1, "alice"))
-	table.retainStreams(func(protocol.StreamID) bool { return false })
-	require.NoError(t, renew(3, "carol"))
+	for range newLeasesPerLease * table.maxAccountLeases {
+		require.NoError(t, subscribe(1))
+	}
+	require.EqualValues(t, table.maxAccountLeases, table.countSubscribers(1, 1))
+	require.ErrorContains(t, subscribe(1), "64 subscriptions")
+	require.NoError(t, subscribe(2000))
 }
 
-func TestReleasingDoesNotEvadeTheSubjectLimit(t *testing.T) {
-	const subjectLimit, leaseExpiry, ticketExpiry = 2, 10, 30
-	table := newAudienceTable(1000, subjectLimit)
-	countTickets := func() (ticketCount int) {
-		for ; ticketCount < 1000; ticketCount++ {
-			key := identity.GenerateKey().Public()
-			if _, err := table.renewLease(1, 5, key, "alice", leaseExpiry); err != nil {
-				break
-			}
-			table.releaseLease(1, key, ticketExpiry)
-		}
-		return ticketCount
+func TestOtherAccountsTicketsDoNotMoveAPrimary(t *testing.T) {
+	table := newTestAudiences(t, 1, 0)
+	for range 2000 {
+		request := table.newRequest(1, 0)
+		request.keyedSlot = 3
+		require.Equal(t, 3, protocol.GetPrimaryPosition(table.requireLease(request).slot, 5))
 	}
-	require.Equal(t, (1+releasesPerLease)*subjectLimit, countTickets())
-	table.countSubscribers(1, 5, ticketExpiry)
-	require.Equal(t, (1+releasesPerLease)*subjectLimit, countTickets())
+}
+
+func TestFreeAccountsLeaveCapacityToBilledOnesAndToAuditors(t *testing.T) {
+	table := newTestAudiences(t, 1, 100)
+	table.addSubscribers(1, 1, 10)
+	countAdmitted := func(withholdingLimit float64) (admittedCount int) {
+		for range 500 {
+			request := table.newRequest(1, withholdingLimit)
+			if terms, err := table.renewLease(request); err == nil {
+				admittedCount++
+				// A relay still accepts a released ticket.
+				table.releaseLease(request.route, request.subscriber, &apiv1.Ticket{Slot: uint64(terms.slot)})
+				table.countSubscribers(1, 0)
+			}
+		}
+		return admittedCount
+	}
+	require.Equal(t, 249, countAdmitted(0))
+	require.Equal(t, 125, countAdmitted(10))
+}
+
+func TestFreeAccountsDoNotSetWeightsWhereTheSponsorBills(t *testing.T) {
+	table := newTestAudiences(t, 3, 0)
+	table.addSubscribers(10_000, 1, 0)
+	require.EqualValues(t, 10_000, table.countSubscribers(1, 0))
+	for stream := range table.routes {
+		table.addSubscribers(50, stream, 10)
+	}
+	require.EqualValues(t, 150, table.countSubscribers(1, 0))
+	require.InDelta(t, 1, table.requireLease(table.newRequest(2, 10)).reportProbability, 1e-9)
+	require.InDelta(t, 0.01, table.requireLease(table.newRequest(1, 0)).reportProbability, 1e-9)
+}
+
+func TestRestartDoesNotInflateAnAudience(t *testing.T) {
+	table := newTestAudiences(t, 1, 0)
+	table.setReported(map[protocol.StreamID]reportedTraffic{1: {subscriberCounts: []uint32{3, 0, 0, 0, 0}}},
+		func(stream protocol.StreamID) *apiv1.StreamRoute { return table.routes[stream] })
+	renewal, heldTicket := table.newRequest(1, 0), &apiv1.Ticket{Slot: 10, ExpiresAtMs: 1000}
+	renewal.previous = heldTicket
+	require.EqualValues(t, 10, table.requireLease(renewal).slot)
+	require.EqualValues(t, 3, table.countSubscribers(1, 0))
+	for range 2 {
+		table.releaseLease(renewal.route, identity.PublicKey{9}, heldTicket)
+	}
+	require.EqualValues(t, 2, table.countSubscribers(1, 0))
+	table.clearInherited()
+	require.EqualValues(t, 1, table.countSubscribers(1, 0))
+}
+
+func TestReceiptsClaimOnlyTheTimeOfABilledLeaseOnce(t *testing.T) {
+	table := newTestAudiences(t, 1, 0)
+	free, billed := table.newRequest(1, 0), table.newRequest(1, 10)
+	billed.now = 400
+	table.requireLease(free)
+	table.requireLease(billed)
+	receipt := &apiv1.WithholdingReceipt{Ticket: &apiv1.Ticket{StreamId: 1}, Epoch: 1, DurationMs: 600}
+	_, _, err := table.claimTime(receipt, free.subscriber, 0, 600)
+	require.ErrorContains(t, err, "no ticket of a billed account")
+	_, duration, err := table.claimTime(receipt, billed.subscriber, 0, 600)
+	require.NoError(t, err)
+	require.Equal(t, 200*time.Millisecond, duration)
+	table.requireLease(billed)
+	_, _, err = table.claimTime(receipt, billed.subscriber, 0, 600)
+	require.ErrorContains(t, err, "no unclaimed time")
 }

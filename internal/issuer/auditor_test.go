@@ -13,14 +13,35 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-func TestRelayIsAdmittedWhileOthersExhaustLedgerQueries(t *testing.T) {
+func TestRelayIsIdentifiedWhileOthersExhaustLedgerQueries(t *testing.T) {
 	ledger := ledgertest.Start(t, ledgertest.Config{})
-	nodeKey, stake := identity.GenerateKey(), protocol.Amount(ledger.Genesis.GetParameters().GetMinStake())
-	ledger.Submit(ledger.AdminKey, ledger.Client.NewJoinRelay(ledger.AdminKey.Public(), nodeKey, "127.0.0.1:9", stake))
+	relay := ledger.AddRelay("127.0.0.1:9", protocol.Amount(ledger.Genesis.GetParameters().GetMinStake()))
 
 	table := newAuditorTable(ledger.Client, time.Minute)
 	table.ledgerQueries = rate.NewLimiter(0, 0)
-	require.NoError(t, table.admitRequest(ledger.NewContext(), nodeKey.Public(), 1))
-	err := table.admitRequest(ledger.NewContext(), identity.GenerateKey().Public(), 1)
+	identified, err := table.identifyAuditor(ledger.NewContext(), relay.NodeKey.Public())
+	require.NoError(t, err)
+	require.Equal(t, relay.ID, identified.relay)
+	_, err = table.identifyAuditor(ledger.NewContext(), identity.GenerateKey().Public())
 	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
+}
+
+func TestCartelCanNeitherFloodATargetNorExhaustItsAuditTickets(t *testing.T) {
+	const limit = 4000
+	table := newAuditTicketTable()
+	takeAll := func(auditor byte) (ticketCount int) {
+		for table.admitTicket(1, limit, auditTicket{auditorStream{identity.PublicKey{auditor}, 1}, 1000}) {
+			ticketCount++
+		}
+		return ticketCount
+	}
+	cartelCount := takeAll(0)
+	require.Equal(t, limit/5, cartelCount)
+	for auditor := range byte(100) {
+		cartelCount += takeAll(1 + auditor)
+	}
+	require.LessOrEqual(t, cartelCount, limit+100*guaranteedAuditTickets)
+	require.Equal(t, guaranteedAuditTickets, takeAll(200))
+	table.removeExpired(1000)
+	require.Empty(t, table.targets)
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/issuer"
 	"github.com/streamjury/streamjury/internal/issuerclient"
@@ -27,6 +26,7 @@ import (
 	"github.com/streamjury/streamjury/internal/relaynode"
 	"github.com/streamjury/streamjury/internal/retry"
 	"github.com/streamjury/streamjury/internal/sponsornode"
+	"github.com/streamjury/streamjury/internal/wire"
 	"github.com/streamjury/streamjury/publisher"
 	"github.com/streamjury/streamjury/subscriber"
 )
@@ -51,30 +51,52 @@ type network struct {
 	relays []*testRelay
 }
 
-// testRelay is one relay daemon. It implements relay.Interceptor.
+// testRelay is one relay daemon.
 type testRelay struct {
 	ledgertest.Relay
-	config relaynode.Config
-	stop   func()
-	node   atomic.Pointer[relaynode.Node]
+	address string
+	config  relaynode.Config
+	stop    func()
+	node    atomic.Pointer[relaynode.Node]
 
 	dropPercent atomic.Int32
 	// isCutOff fails the relay's covert subscriptions.
-	isCutOff  atomic.Bool
-	flagCount atomic.Int32
-	logMutex  sync.Mutex
-	log       bytes.Buffer
+	isCutOff atomic.Bool
+	logMutex sync.Mutex
+	log      bytes.Buffer
 }
 
-func (r *testRelay) AdmitSubscription(*relay.SubscriptionInfo) bool { return true }
-func (r *testRelay) InterceptProbe(*apiv1.Probe) *apiv1.Receipt     { return nil }
-func (r *testRelay) IsStalled(protocol.StreamID) bool               { return false }
+// droppingListener makes its relay omit dropPercent of the batches to subscribers.
+type droppingListener struct {
+	relay.Listener
+	dropPercent *atomic.Int32
+}
 
-func (r *testRelay) InterceptDelivery(_ *relay.SubscriptionInfo, delivery relay.Delivery) relay.Decision {
-	if delivery.Kind == relay.DeliveryLive && rand.Int32N(100) < r.dropPercent.Load() {
-		return relay.Decision{Action: relay.ActionDrop}
+func (l droppingListener) Accept() (*relay.Client, error) {
+	accepted, err := l.Listener.Accept()
+	if err == nil && accepted.FirstFrame.Type() == wire.TypeSubscribe {
+		accepted.Conn = droppingConn{accepted.Conn, l.dropPercent}
 	}
-	return relay.Decision{}
+	return accepted, err
+}
+
+type droppingConn struct {
+	net.Conn
+	dropPercent *atomic.Int32
+}
+
+func (c droppingConn) Write(frames []byte) (int, error) {
+	var kept []byte
+	for reader := wire.NewReader(bytes.NewReader(frames)); ; {
+		frame, err := reader.ReadFrame()
+		if err != nil {
+			_, err = c.Conn.Write(kept)
+			return len(frames), err
+		}
+		if frame.Type() != wire.TypeBatch || rand.Int32N(100) >= c.dropPercent.Load() {
+			kept = append(kept, frame...)
+		}
+	}
 }
 
 func (r *testRelay) Write(line []byte) (int, error) {
@@ -87,12 +109,6 @@ func (r *testRelay) getLog() string {
 	r.logMutex.Lock()
 	defer r.logMutex.Unlock()
 	return r.log.String()
-}
-
-func (r *testRelay) countTraffic(kind audit.MessageKind, messageCount, _ int) {
-	if kind == audit.KindFlag {
-		r.flagCount.Add(int32(messageCount))
-	}
 }
 
 func (r *testRelay) dialCovertly(ctx context.Context, network, address string) (net.Conn, error) {
@@ -133,10 +149,10 @@ func (n *network) addRelay() {
 	// A loopback address of its own keeps the port free for a restart.
 	listener := listen(n.t, fmt.Sprintf("127.77.%d.%d", rand.IntN(250), 1+rand.IntN(250)))
 	require.NoError(n.t, listener.Close())
-	added := &testRelay{Relay: n.AddRelay(listener.Addr().String(), 10_000)}
+	added := &testRelay{address: listener.Addr().String(), Relay: n.AddRelay(listener.Addr().String(), 10_000)}
 	added.config = relaynode.Config{
-		Genesis: n.Genesis, Key: added.NodeKey, DataDirectory: n.t.TempDir(), ListenAddress: listener.Addr().String(),
-		AuditDial: added.dialCovertly, Meter: added.countTraffic, Interceptor: added, OnReady: added.node.Store,
+		Genesis: n.Genesis, Key: added.NodeKey, DataDirectory: n.t.TempDir(),
+		AuditDial: added.dialCovertly, OnReady: added.node.Store,
 		Logger: slog.New(slog.NewTextHandler(added, nil)),
 	}
 	n.relays = append(n.relays, added)
@@ -153,6 +169,9 @@ func (n *network) startRelay(started *testRelay) {
 	ctx, cancel := context.WithCancel(n.ctx)
 	var running sync.WaitGroup
 	started.node.Store(nil)
+	listener, err := relay.Listen(relay.ListenerConfig{Key: started.NodeKey, Address: started.address, Logger: started.config.Logger})
+	require.NoError(n.t, err)
+	started.config.Listener = droppingListener{listener, &started.dropPercent}
 	running.Go(func() { assert.NoError(n.t, relaynode.Run(ctx, started.config)) })
 	started.stop = func() { cancel(); running.Wait() }
 	n.WaitUntil("the relay is ready", func() bool { return started.node.Load() != nil })
@@ -214,8 +233,7 @@ func (n *network) startSubscribers() {
 	issuers := issuerclient.NewPool(nil)
 	defer issuers.Close()
 	for range idleTicketCount {
-		request := &apiv1.IssueTicketRequest{StreamName: streamName, SubscriberKey: identity.GenerateKey().Public().Bytes()}
-		_, err := issuers.GetClient(n.source.IssuerAddress, n.source.ServiceKey).IssueTicket(n.ctx, request)
+		_, err := issuers.NewSession(n.source.IssuerAddress, n.source.ServiceKey, streamName, identity.GenerateKey()).RequestGrant(n.ctx, "")
 		require.NoError(n.t, err)
 	}
 }

@@ -31,7 +31,7 @@ func TestSentinelEjectsADropperThatSeesItsCaseFirst(t *testing.T) {
 	verdict := n.waitForCase("the dropper is ejected", dropper, isEjection)
 	require.NotEmpty(t, verdict.SentinelEvidence)
 	n.WaitUntil("the dropper logs the verdict", func() bool { return strings.Contains(dropper.getLog(), "VERDICT_EJECTED") })
-	require.Regexp(t, `(?s)case against this relay is open.*claimed.miss_count=[1-9].*own.undelivered_count=[1-9].*is closed`, dropper.getLog())
+	require.Regexp(t, `(?s)case against this relay is open.*claimed.miss_count=[1-9].*own.delivery_count=[1-9].*is closed`, dropper.getLog())
 }
 
 func TestPeersAndAJuryEjectADropperAfterALedgerRestart(t *testing.T) {
@@ -72,7 +72,7 @@ func TestIsolatedAuditorsNeitherFlagNorVoteGuilty(t *testing.T) {
 		require.Equal(t, apiv1.Finding_FINDING_ABSTAIN, vote.Ballot.Finding)
 	}
 	for _, auditor := range n.relays {
-		require.Zero(t, auditor.flagCount.Load())
+		require.NotContains(t, auditor.getLog(), "action=flag")
 	}
 }
 
@@ -86,10 +86,9 @@ func TestJurorsResumeAfterARestartInEachPhaseAndVoteOnce(t *testing.T) {
 		}
 	}
 	neverVote := func(config *relaynode.Config) {
-		config.DisablePeerAudit = true
-		config.VotingPolicy = func(ctx context.Context, _ *apiv1.Case) *apiv1.CastVote { <-ctx.Done(); return nil }
+		config.RunAuditor = func(context.Context, *relaynode.Node) error { return nil }
 	}
-	audit := func(config *relaynode.Config) { config.VotingPolicy = nil }
+	audit := func(config *relaynode.Config) { config.RunAuditor = nil }
 	dropper := n.relays[0]
 	restartRelays(n.relays, neverVote)
 	dropper.dropPercent.Store(70)

@@ -16,24 +16,36 @@ var (
 	subscriberKey = identity.NewKeyFromSeed([32]byte{2})
 	otherKey      = identity.NewKeyFromSeed([32]byte{3})
 	network       = protocol.NetworkID{4}
+	route         = &apiv1.StreamRoute{StreamId: 5, SponsorId: 1, Name: "free/news", ServiceKey: serviceKey.Public().Bytes()}
+	stream        = ticket.NewStream(network, route)
 )
 
-func newReceipt() *apiv1.Receipt {
-	receipt := &apiv1.Receipt{Ticket: ticket.Issue(serviceKey, network, 5, 6, subscriberKey.Public(), 1000), RelayId: 7, Nonce: []byte{8}}
-	ticket.SignReceipt(subscriberKey, network, receipt)
-	return receipt
+func newReport() *apiv1.Receipt {
+	report := &apiv1.Receipt{Ticket: stream.Issue(serviceKey, 6, subscriberKey.Public(), 1000), RelayId: 7, ReportRight: &apiv1.ReportRight{ExpiresAtMs: 500}}
+	stream.SignReportRight(serviceKey, report.Ticket, report.ReportRight)
+	stream.SignReceipt(subscriberKey, report)
+	return report
 }
 
-func TestTicketExpires(t *testing.T) {
-	subscriber, err := ticket.Verify(newReceipt().GetTicket(), serviceKey.Public(), network, 999)
+func TestTicketAndReportRightExpire(t *testing.T) {
+	subscriber, err := stream.Verify(newReport().GetTicket(), 999)
 	require.NoError(t, err)
 	require.Equal(t, subscriberKey.Public(), subscriber)
-	_, err = ticket.Verify(newReceipt().GetTicket(), serviceKey.Public(), network, 1000)
+	_, err = stream.Verify(newReport().GetTicket(), 1000)
+	require.ErrorIs(t, err, ticket.ErrExpired)
+	_, err = stream.VerifyReceipt(newReport(), 500)
 	require.ErrorIs(t, err, ticket.ErrExpired)
 }
 
+func TestTicketDoesNotAdmitToAnotherStreamOfTheSameID(t *testing.T) {
+	reused := route.CloneVT()
+	reused.Name = "premium"
+	_, err := ticket.NewStream(network, reused).Verify(newReport().GetTicket(), 0)
+	require.ErrorIs(t, err, ticket.ErrInvalid)
+}
+
 func TestReceiptSignaturesCoverEveryField(t *testing.T) {
-	_, err := ticket.VerifyReceipt(newReceipt(), serviceKey.Public(), network, 0)
+	_, err := stream.VerifyReceipt(newReport(), 0)
 	require.NoError(t, err)
 	for field, alter := range map[string]func(*apiv1.Receipt){
 		"ticket":         func(r *apiv1.Receipt) { r.Ticket = nil },
@@ -42,21 +54,63 @@ func TestReceiptSignaturesCoverEveryField(t *testing.T) {
 		"expiry":         func(r *apiv1.Receipt) { r.Ticket.ExpiresAtMs++ },
 		"subscriber key": func(r *apiv1.Receipt) { r.Ticket.SubscriberKey = otherKey.Public().Bytes() },
 		"relay":          func(r *apiv1.Receipt) { r.RelayId++ },
-		"nonce":          func(r *apiv1.Receipt) { r.Nonce = nil },
+		"nonce":          func(r *apiv1.Receipt) { r.Nonce = []byte{1} },
 		"received":       func(r *apiv1.Receipt) { r.ReceivedCount++ },
 		"missed":         func(r *apiv1.Receipt) { r.MissedCount++ },
 		"head":           func(r *apiv1.Receipt) { r.Head++ },
 		"time":           func(r *apiv1.Receipt) { r.SignedAtMs++ },
 		"age":            func(r *apiv1.Receipt) { r.SubscriptionAgeMs++ },
 		"unavailable":    func(r *apiv1.Receipt) { r.Unavailable = true },
+		"websocket":      func(r *apiv1.Receipt) { r.Websocket = true },
+		"right":          func(r *apiv1.Receipt) { r.ReportRight = nil },
+		"right's expiry": func(r *apiv1.Receipt) { r.ReportRight.ExpiresAtMs++ },
+		"right's share":  func(r *apiv1.Receipt) { r.ReportRight.ShareMillionths++ },
 		"padding":        func(r *apiv1.Receipt) { r.ProtoReflect().SetUnknown(make([]byte, 400)) },
-		"signer":         func(r *apiv1.Receipt) { ticket.SignReceipt(otherKey, network, r) },
+		"signer":         func(r *apiv1.Receipt) { stream.SignReceipt(otherKey, r) },
 	} {
-		receipt := newReceipt()
-		alter(receipt)
-		_, err := ticket.VerifyReceipt(receipt, serviceKey.Public(), network, 0)
+		report := newReport()
+		alter(report)
+		_, err := stream.VerifyReceipt(report, 0)
 		require.ErrorIs(t, err, ticket.ErrInvalid, field)
 	}
+}
+
+func TestWithholdingReceiptCoversEveryField(t *testing.T) {
+	genuine := &apiv1.WithholdingReceipt{Ticket: newReport().Ticket, RelayId: 7, Epoch: 8, DurationMs: 9, LossMillionths: 10}
+	stream.SignWithholdingReceipt(subscriberKey, genuine)
+	_, err := stream.VerifyWithholdingReceipt(genuine)
+	require.NoError(t, err)
+	for field, alter := range map[string]func(*apiv1.WithholdingReceipt){
+		"slot":     func(r *apiv1.WithholdingReceipt) { r.Ticket.Slot++ },
+		"relay":    func(r *apiv1.WithholdingReceipt) { r.RelayId++ },
+		"epoch":    func(r *apiv1.WithholdingReceipt) { r.Epoch++ },
+		"duration": func(r *apiv1.WithholdingReceipt) { r.DurationMs++ },
+		"loss":     func(r *apiv1.WithholdingReceipt) { r.LossMillionths++ },
+		"outage":   func(r *apiv1.WithholdingReceipt) { r.OutageMillionths++ },
+		"more than a whole part": func(r *apiv1.WithholdingReceipt) {
+			r.OutageMillionths = ticket.Million
+			stream.SignWithholdingReceipt(subscriberKey, r)
+		},
+	} {
+		receipt := genuine.CloneVT()
+		alter(receipt)
+		_, err := stream.VerifyWithholdingReceipt(receipt)
+		require.ErrorIs(t, err, ticket.ErrInvalid, field)
+	}
+}
+
+func TestDrawnReceiptsWithholdTheClaimOnAverage(t *testing.T) {
+	const drawCount = 10_000
+	for _, minMillionths := range []uint32{1, 300_000, ticket.Million} {
+		var lossSum, outageSum float64
+		for index := range drawCount {
+			receipt := ticket.EpochLoss{TotalCount: 100, LossCount: 2, OutageCount: 5}.DrawReceipt(minMillionths, (float64(index)+0.5)/drawCount)
+			lossSum, outageSum = lossSum+float64(receipt.GetLossMillionths()), outageSum+float64(receipt.GetOutageMillionths())
+		}
+		require.InDelta(t, 0.10, lossSum/drawCount/ticket.Million, 1e-3)
+		require.InDelta(t, 0.05, outageSum/drawCount/ticket.Million, 1e-3)
+	}
+	require.Nil(t, ticket.EpochLoss{TotalCount: 100, LossCount: 100}.DrawReceipt(0, 0), "a free account")
 }
 
 func TestProofIsValidOnOneConnectionToOneRelay(t *testing.T) {
@@ -68,7 +122,7 @@ func TestProofIsValidOnOneConnectionToOneRelay(t *testing.T) {
 }
 
 func FuzzVerifyReceipt(f *testing.F) {
-	genuine, err := newReceipt().MarshalVT()
+	genuine, err := newReport().MarshalVT()
 	require.NoError(f, err)
 	f.Add(genuine)
 	f.Fuzz(func(t *testing.T, input []byte) {
@@ -76,8 +130,17 @@ func FuzzVerifyReceipt(f *testing.F) {
 		if receipt.UnmarshalVT(input) != nil {
 			return
 		}
-		if _, err := ticket.VerifyReceipt(receipt, serviceKey.Public(), network, 0); err == nil {
-			require.Equal(t, newReceipt().GetSignature(), receipt.GetSignature())
+		if _, err := stream.VerifyReceipt(receipt, 0); err == nil {
+			require.Equal(t, newReport().GetSignature(), receipt.GetSignature())
+		}
+	})
+}
+
+func FuzzVerifyEndorsement(f *testing.F) {
+	f.Add(ticket.EndorseServiceKey(otherKey, network, serviceKey.Public(), 7))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		if serial, err := ticket.VerifyEndorsement(input, otherKey.Public(), serviceKey.Public()); err == nil {
+			require.EqualValues(t, 7, serial)
 		}
 	})
 }

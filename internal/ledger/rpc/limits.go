@@ -4,7 +4,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/ledger/genesis"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 const (
@@ -20,5 +20,5 @@ const (
 
 // GetHeartbeatInterval returns the longest silence on a healthy watch.
 func GetHeartbeatInterval(parameters *apiv1.Parameters) time.Duration {
-	return min(genesis.GetPresenceInterval(parameters), 5*time.Second)
+	return min(max(protocol.GetEpochLength(parameters)/60, time.Second), 5*time.Second)
 }

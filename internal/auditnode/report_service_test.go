@@ -1,0 +1,50 @@
+package auditnode
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/ticket"
+	"github.com/streamjury/streamjury/internal/view"
+)
+
+func TestSentinelTakesOnlyGenuineReportsFromTheStreamsRelays(t *testing.T) {
+	serviceKey, subscriberKey, forwarder, now := identity.GenerateKey(), identity.GenerateKey(), identity.PublicKey{1}, time.UnixMilli(1_000_000)
+	route := &apiv1.StreamRoute{StreamId: 5, ServiceKey: serviceKey.Public().Bytes(), Relays: []*apiv1.RelayEndpoint{{RelayId: 7}, {RelayId: 8, NodeKey: forwarder[:]}}}
+	snapshot := &view.Snapshot{Parameters: &apiv1.Parameters{EpochMs: 600_000}, Routes: map[protocol.StreamID]*apiv1.StreamRoute{5: route}}
+	acceptedCount := 0
+	service := newReportService(protocol.NetworkID{}, func() *view.Snapshot { return snapshot }, func() time.Time { return now }, func(*apiv1.Receipt) { acceptedCount++ })
+	stream := ticket.NewStream(protocol.NetworkID{}, route)
+	newReport := func(alter func(*apiv1.Receipt)) *apiv1.Receipt {
+		report := &apiv1.Receipt{
+			Ticket: stream.Issue(serviceKey, 0, subscriberKey.Public(), 2_000_000), RelayId: 7, MissedCount: 1, SignedAtMs: now.UnixMilli(),
+			ReportRight: &apiv1.ReportRight{ExpiresAtMs: 2_000_000},
+		}
+		stream.SignReportRight(serviceKey, report.Ticket, report.ReportRight)
+		alter(report)
+		stream.SignReceipt(subscriberKey, report)
+		return report
+	}
+	for expected, alter := range map[string]func(*apiv1.Receipt){
+		"not a relay of stream 6": func(r *apiv1.Receipt) { r.Ticket.StreamId = 6 },
+		"not the subscriber's":    func(r *apiv1.Receipt) { r.RelayId = 8 },
+		"reports no loss":         func(r *apiv1.Receipt) { r.MissedCount = 0 },
+		"no loss at relay 7":      func(r *apiv1.Receipt) { r.Nonce, r.ReportRight = []byte{1}, nil },
+		"was signed":              func(r *apiv1.Receipt) { r.SignedAtMs = 0 },
+		"no report right":         func(r *apiv1.Receipt) { r.ReportRight = nil },
+	} {
+		require.ErrorContains(t, service.acceptReport(forwarder, newReport(alter)), expected)
+	}
+	genuine := newReport(func(*apiv1.Receipt) {})
+	require.ErrorContains(t, service.acceptReport(identity.PublicKey{2}, genuine), "not a relay")
+	require.Zero(t, acceptedCount)
+	for range 10 * reportsPerSecond {
+		_ = service.acceptReport(forwarder, genuine)
+	}
+	require.Equal(t, 2*reportsPerSecond-1, acceptedCount)
+}

@@ -1,0 +1,51 @@
+package formats_test
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/ticket"
+)
+
+// Each value is an encoded protobuf message, or a signature, in hexadecimal.
+func TestTicketsMatchVersion2Vectors(t *testing.T) {
+	const path = "testdata/ticket-v2.json"
+	serviceKey, subscriberKey, sponsorKey := identity.NewKeyFromSeed([32]byte{1}), identity.NewKeyFromSeed([32]byte{2}), identity.NewKeyFromSeed([32]byte{3})
+	network, route := protocol.NetworkID{4}, &apiv1.StreamRoute{SponsorId: 5, StreamId: 6, Name: "quotes", ServiceKey: serviceKey.Public().Bytes()}
+	route.SponsorKey, route.ServiceKeyEndorsement = sponsorKey.Public().Bytes(), ticket.EndorseServiceKey(sponsorKey, network, serviceKey.Public(), 7)
+	stream := ticket.NewStream(network, route)
+	held := stream.Issue(serviceKey, 8, subscriberKey.Public(), 9)
+	report := &apiv1.Receipt{
+		Ticket: held, RelayId: 10, ReceivedCount: 11, MissedCount: 12, Head: 13, SignedAtMs: 14, SubscriptionAgeMs: 15, Unavailable: true, Websocket: true,
+		ReportRight: &apiv1.ReportRight{ExpiresAtMs: 16, ShareMillionths: 17},
+	}
+	stream.SignReportRight(serviceKey, held, report.ReportRight)
+	stream.SignReceipt(subscriberKey, report)
+	receipt := &apiv1.WithholdingReceipt{Ticket: held, RelayId: 18, Epoch: 19, DurationMs: 20, LossMillionths: 21, OutageMillionths: 22}
+	stream.SignWithholdingReceipt(subscriberKey, receipt)
+
+	seed := subscriberKey.Seed()
+	vectors := object{
+		"network_id": network, "subscriber_seed": hex.EncodeToString(seed[:]), "release": hex.EncodeToString(ticket.SignRelease(subscriberKey, network, held)),
+	}
+	for name, message := range map[string]interface{ MarshalVT() ([]byte, error) }{"route": route, "report": report, "withholding_receipt": receipt} {
+		encoded, err := message.MarshalVT()
+		require.NoError(t, err)
+		vectors[name] = hex.EncodeToString(encoded)
+	}
+	actual, err := json.MarshalIndent(vectors, "", "  ")
+	require.NoError(t, err)
+	if *updateFixtures {
+		require.NoError(t, os.WriteFile(path, append(actual, '\n'), 0o644))
+	}
+	expected, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.JSONEq(t, string(expected), string(actual))
+}
