@@ -898,7 +898,8 @@ func (x *Close) GetHeadProof() []byte {
 }
 
 // Attach asks for the state of streams. The relay answers with an Ack that lists each of them, with head_proof.
-// It may repeat, and changes no stream, so a standby can poll with it.
+// It may repeat, and changes no stream, so a standby can poll with it. When the first Attach names no stream of the
+// client's key, Close(NOT_ASSIGNED) follows the Ack.
 //
 // A publisher claims a stream with its run's first Heartbeat. The relay follows the run with the highest generation,
 // on whichever connection its frames arrive, and answers a frame of any other run with an Ack that has head_proof.
@@ -951,8 +952,10 @@ func (x *Attach) GetStreamIds() []uint32 {
 // Ack acknowledges a publisher's frames cumulatively. The relay sends it at most 250 ms after a frame, before each Pong,
 // and at once after 256 KiB, a RunEnd, a change of run or a change of backpressure.
 type Ack struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Streams       []*StreamAck           `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Streams []*StreamAck           `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
+	// The relay's network time. A publisher that starts without the ledger takes the median of its relays.
+	TimeMs        int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -992,6 +995,13 @@ func (x *Ack) GetStreams() []*StreamAck {
 		return x.Streams
 	}
 	return nil
+}
+
+func (x *Ack) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
 }
 
 type StreamAck struct {
@@ -1267,9 +1277,10 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"head_proof\x18\x03 \x01(\fR\theadProof\"'\n" +
 	"\x06Attach\x12\x1d\n" +
 	"\n" +
-	"stream_ids\x18\x01 \x03(\rR\tstreamIds\"9\n" +
+	"stream_ids\x18\x01 \x03(\rR\tstreamIds\"R\n" +
 	"\x03Ack\x122\n" +
-	"\astreams\x18\x01 \x03(\v2\x18.streamjury.v1.StreamAckR\astreams\"\xe6\x01\n" +
+	"\astreams\x18\x01 \x03(\v2\x18.streamjury.v1.StreamAckR\astreams\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xe6\x01\n" +
 	"\tStreamAck\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x122\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x18.streamjury.v1.CloseCodeR\arefusal\x12\x12\n" +

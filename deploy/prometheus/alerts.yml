@@ -74,7 +74,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not current on {{ $value }} streams."
       - alert: RelayLosesMessages
-        expr: increase(streamjury_relay_skipped_gaps_total[10m]) > 0
+        expr: increase(streamjury_relay_gaps_total[10m]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} missed messages that no peer could supply."
+          summary: "{{ $labels.instance }} declared a gap in a stream."

@@ -26,16 +26,18 @@ type relayRunCommand struct {
 	monitorFlag
 	ListenAddress        string `env:"STREAMJURY_LISTEN_ADDRESS" placeholder:"HOST:PORT" help:"Address to bind for publishers, stream peers and subscribers."`
 	BrowserListenAddress string `env:"STREAMJURY_BROWSER_LISTEN_ADDRESS" placeholder:"HOST:PORT" help:"Address to bind for browsers: the issuer's API, or a relay's WebSocket endpoint."`
-	MaxConnections       uint32 `env:"STREAMJURY_MAX_CONNECTIONS" placeholder:"COUNT" help:"Limit of client connections. The default is about 16,000."`
+	MaxConnections       uint32 `env:"STREAMJURY_MAX_CONNECTIONS" placeholder:"COUNT" help:"Limit of subscribers' connections. The default is the relay's declared capacity."`
+	HistoryMiB           uint16 `name:"history-mib" env:"STREAMJURY_HISTORY_MIB" placeholder:"MIB" help:"Memory for the batches of all streams. The default is 256."`
 	browserTLSFlags
 	auditEgressFlags
 }
 
 func (c *relayRunCommand) Run(s *session) (err error) {
 	config := relaynode.Config{
-		DataDirectory: c.DataDirectory, ListenAddress: c.ListenAddress, WebSocketAddress: c.BrowserListenAddress,
-		Limits: relay.Limits{MaxConnections: int(c.MaxConnections)},
+		DataDirectory: c.DataDirectory,
+		Limits:        relay.Limits{MaxConnections: int(c.MaxConnections), TotalHistoryBytes: int(c.HistoryMiB) << 20},
 	}
+	endpoints := relay.ListenerConfig{Address: c.ListenAddress, WebSocketAddress: c.BrowserListenAddress}
 	if c.ListenAddress == "" {
 		return newMissingSettingError("listen-address")
 	}
@@ -48,23 +50,34 @@ func (c *relayRunCommand) Run(s *session) (err error) {
 	if config.Key, err = c.loadNodeKey(); err != nil {
 		return err
 	}
-	if config.WebSocketTLS, err = c.loadBrowserTLS(c.BrowserListenAddress); err != nil {
+	if endpoints.WebSocketTLS, err = c.loadBrowserTLS(c.BrowserListenAddress); err != nil {
 		return err
 	}
 	if config.AuditDial, err = c.newAuditDial(); err != nil {
 		return err
 	}
 	return c.runDaemon(s, relayMonitorAddress, func(ctx context.Context, logger *slog.Logger, health *monitor.Monitor) error {
-		config.Logger, config.Metrics = logger, health.Registry
+		endpoints.Key, endpoints.Logger, endpoints.Metrics = config.Key, logger, health.Registry
+		listener, err := relay.Listen(endpoints)
+		if err != nil {
+			return err
+		}
+		config.Listener, config.Logger, config.Metrics = listener, logger, health.Registry
 		config.OnReady = func(node *relaynode.Node) {
 			health.HandleFunc("GET "+statisticsPath, func(writer http.ResponseWriter, _ *http.Request) {
 				writer.Header().Set("Content-Type", "application/json")
-				_ = json.NewEncoder(writer).Encode(node.Server.GetStatistics()) // Only the client's departure fails it.
+				statistics := relayStatistics{node.Server.GetStatistics(), listener.GetFailedHandshakeCount()}
+				_ = json.NewEncoder(writer).Encode(statistics) // Only the client's departure fails it.
 			})
 			health.SetReady(true)
 		}
 		return relaynode.Run(ctx, config)
 	})
+}
+
+type relayStatistics struct {
+	relay.Statistics
+	FailedHandshakeCount uint64
 }
 
 type relayStatisticsCommand struct{ monitorFlag }
@@ -82,18 +95,19 @@ func (c *relayStatisticsCommand) Run(s *session) error {
 		return fmt.Errorf("no relay answers at monitor_address %s: %w", address, err)
 	}
 	defer response.Body.Close()
-	var statistics relay.Statistics
+	var statistics relayStatistics
 	if response.StatusCode != http.StatusOK || json.NewDecoder(io.LimitReader(response.Body, maxStatisticsSize)).Decode(&statistics) != nil {
 		return fmt.Errorf("monitor_address %s answered %q; the daemon there is no relay, or is not ready", address, response.Status)
 	}
 	return s.printRecord(output.NewRecord("stream_count", statistics.StreamCount).
 		Add("stalled_stream_count", statistics.StalledStreamCount).
+		Add("unpublished_stream_count", statistics.UnpublishedStreamCount).
 		Add("subscription_count", statistics.SubscriptionCount).
 		Add("connection_count", statistics.ConnectionCount).
 		Add("received_message_count", statistics.ReceivedCount).
 		Add("delivery_count", statistics.DeliveryCount).
 		Add("backlog_delivery_count", statistics.BacklogDeliveryCount).
-		Add("repaired_gap_count", statistics.RepairedGapCount).
-		Add("unrepaired_gap_count", statistics.SkippedGapCount).
+		Add("repair_delivery_count", statistics.RepairDeliveryCount).
+		Add("unrepaired_gap_count", statistics.GapCount).
 		Add("failed_handshake_count", statistics.FailedHandshakeCount))
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/keyfile"
+	"github.com/streamjury/streamjury/internal/transport"
 )
 
 // The settings of this file are shared by several commands.
@@ -90,9 +91,9 @@ func (f browserTLSFlags) loadBrowserTLS(listenAddress string) (*tls.Config, erro
 		}
 		return nil, nil
 	}
-	certificate, err := tls.LoadX509KeyPair(f.TLSCertificate, f.TLSKey)
+	config, err := transport.NewReloadingTLSConfig(f.TLSCertificate, f.TLSKey, nil)
 	if err != nil {
 		return nil, newUsageError("--tls-certificate and --tls-key: %w", err)
 	}
-	return &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS13}, nil
+	return config, nil
 }

@@ -7,163 +7,157 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/relay/eventloop"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
-// socket is the transport under one connection. Its methods are called with Server.mutex held and never block.
-// A socket reports back through handleFrameLocked, resumeOutputLocked and releaseConnectionLocked.
-type socket interface {
-	// send takes a copy of whole frames, even while the socket is blocked.
-	send(frames []byte)
-	// isBlocked reports whether the client is behind. The socket calls resumeOutputLocked when it no longer is.
-	isBlocked() bool
-	// prefetch loads the state that send needs into the CPU cache. The result only keeps the loads from being removed.
-	prefetch() byte
-	// close sends what is pending, for at most lingerTimeout, and then releases the socket.
-	close()
+// maxReasonLength keeps a Close frame small when its reason quotes a client's input.
+const maxReasonLength = 256
+
+var errUnreadAnswers = newRefusal(apiv1.CloseCode_CLOSE_CODE_SLOW_READER, "client does not read the answers to its requests")
+
+// role is what a connection's first frame made it. Its methods run on the connection's shard, and an error from one
+// closes the connection.
+type role interface {
+	start() error
+	handleFrames(frames []wire.Frame) error
+	handleWritable()
+	checkTimeouts(now time.Time) error
+	// stop is called once, also after a failed start.
+	stop()
 }
 
-// connection is one client. Its first frame sets one of subscription, publisher and probe.
+// connection is one client, and the eventloop.Handler of its socket.
 type connection struct {
-	socket        socket
+	socket        eventloop.Socket
+	shard         *shard
+	role          role
 	remoteAddress net.Addr
-	subscription  *subscription
-	publisher     *publisherLink
-	probe         *pendingProbe
-	// deadline is when maintenance closes the connection; zero means never.
-	deadline time.Time
-	// controlFrameCount counts the frames received in Unix second controlFrameSecond.
-	controlFrameCount  int
-	controlFrameSecond int64
-	isClosed           bool
+	onAuthorized  func()
+	// hasSentClose is set by the Close frame, after which no frame is sent or handled.
+	hasSentClose, isReleased bool
 }
 
 // refusal is an error that ends a connection with a specific close code.
 type refusal struct {
-	code   apiv1.CloseCode
-	reason string
+	code      apiv1.CloseCode
+	reason    string
+	headProof wire.HeadProof
 }
 
-func newRefusal(code apiv1.CloseCode, format string, arguments ...any) error {
+func newRefusal(code apiv1.CloseCode, format string, arguments ...any) *refusal {
 	return &refusal{code: code, reason: fmt.Sprintf(format, arguments...)}
 }
 
 func (r *refusal) Error() string { return r.reason }
 
-var errComplete = newRefusal(apiv1.CloseCode_CLOSE_CODE_COMPLETE, "")
-
-func (c *connection) sendControl(frameType wire.FrameType, body wire.Control) {
-	c.socket.send(wire.EncodeControl(frameType, body))
+// newCloseFrame uses the code MALFORMED unless cause is a refusal.
+func newCloseFrame(cause error) *apiv1.Close {
+	frame := &apiv1.Close{Code: apiv1.CloseCode_CLOSE_CODE_MALFORMED, Reason: fmt.Sprintf("%.*s", maxReasonLength, cause)}
+	if refused, isRefusal := errors.AsType[*refusal](cause); isRefusal {
+		frame.Code, frame.HeadProof = refused.code, refused.headProof
+	}
+	return frame
 }
 
-// handleFrameLocked processes a frame after the first. The frame is valid only during the call.
-func (s *Server) handleFrameLocked(c *connection, frame wire.Frame) {
-	if c.isClosed {
-		return
-	}
-	var err error
-	switch {
-	case c.publisher != nil:
-		err = s.handlePublisherFrameLocked(c, frame)
-	case c.subscription != nil:
-		err = s.handleSubscriberFrameLocked(c, frame)
-	default:
-		err = s.answerPingLocked(c, frame)
-	}
-	if err != nil {
-		s.closeConnectionLocked(c, err)
-	}
+func newUnexpectedFrameError(frame wire.Frame) error {
+	return fmt.Errorf("%w: type %d is not valid on this connection", wire.ErrMalformedFrame, frame.Type())
 }
 
-func (s *Server) countControlFrameLocked(c *connection) error {
-	if second := s.now.Unix(); second != c.controlFrameSecond {
-		c.controlFrameSecond, c.controlFrameCount = second, 0
-	}
-	if c.controlFrameCount++; c.controlFrameCount > maxControlFrameRate {
-		return newRefusal(apiv1.CloseCode_CLOSE_CODE_OVERLOADED, "client sent over %d control frames in one second", maxControlFrameRate)
-	}
-	return nil
-}
-
-// answerPingLocked is the last case of every role's frame handling: any other frame is an error.
-func (s *Server) answerPingLocked(c *connection, frame wire.Frame) error {
-	if frame.Type() != wire.TypePing {
-		return fmt.Errorf("%w: type %d is not valid on this connection", wire.ErrMalformedFrame, frame.Type())
-	}
-	var ping apiv1.Ping
-	if err := errors.Join(s.countControlFrameLocked(c), frame.DecodeControl(&ping)); err != nil {
+// decodeAndHandle passes the body of a control frame to handle.
+func decodeAndHandle[Body any, Pointer interface {
+	*Body
+	wire.Control
+}](frame wire.Frame, handle func(Pointer) error) error {
+	body := Pointer(new(Body))
+	if err := frame.DecodeControl(body); err != nil {
 		return err
 	}
-	if c.subscription != nil {
-		s.queueFrameLocked(c.subscription, queuedFrame{pingNonce: ping.GetNonce()})
-		return nil
-	}
-	return sendUnlessBlocked(c, wire.TypePong, &apiv1.Pong{Nonce: ping.GetNonce()})
+	return handle(body)
 }
 
-// sendUnlessBlocked keeps a client that requests answers and never reads them from growing its socket's buffer.
-func sendUnlessBlocked(c *connection, frameType wire.FrameType, body wire.Control) error {
-	if c.socket.isBlocked() {
-		return newRefusal(apiv1.CloseCode_CLOSE_CODE_SLOW_READER, "client does not read the answers to its requests")
-	}
-	c.sendControl(frameType, body)
-	return nil
-}
+// refusedRole is the role of a client whose first frame was not authorized.
+type refusedRole struct{ cause error }
 
-func (s *Server) resumeOutputLocked(c *connection) {
-	if c.subscription != nil {
-		s.flushSubscriptionLocked(c.subscription)
+func (r refusedRole) start() error                    { return r.cause }
+func (r refusedRole) handleFrames([]wire.Frame) error { return r.cause }
+func (r refusedRole) handleWritable()                 {}
+func (r refusedRole) checkTimeouts(time.Time) error   { return r.cause }
+func (r refusedRole) stop()                           {}
+
+func (c *connection) HandleOpen(socket eventloop.Socket) {
+	c.socket = socket
+	c.shard.connections[c] = struct{}{}
+	if err := c.role.start(); err != nil {
+		c.closeWithReason(err)
 	}
 }
 
-// closeConnectionLocked sends a Close frame for cause, which is MALFORMED unless cause is a refusal.
-func (s *Server) closeConnectionLocked(c *connection, cause error) {
-	if c.isClosed {
+func (c *connection) HandleFrames(frames []wire.Frame) {
+	if c.hasSentClose {
 		return
 	}
-	closeFrame := &apiv1.Close{Code: apiv1.CloseCode_CLOSE_CODE_MALFORMED, Reason: truncateReason(cause.Error())}
-	if refused, isRefusal := errors.AsType[*refusal](cause); isRefusal {
-		closeFrame.Code = refused.code
+	if err := c.role.handleFrames(frames); err != nil {
+		c.closeWithReason(err)
 	}
-	s.statistics.CloseCounts[closeFrame.Code]++
-	s.config.Logger.Debug("closing connection", "address", c.remoteAddress, "code", closeFrame.Code, "reason", closeFrame.Reason)
-	c.sendControl(wire.TypeClose, closeFrame)
-	s.releaseConnectionLocked(c)
 }
 
-// releaseConnectionLocked ends a connection without a Close frame.
-func (s *Server) releaseConnectionLocked(c *connection) {
-	if c.isClosed {
+func (c *connection) HandleWritable() { c.role.handleWritable() }
+
+func (c *connection) HandleFailure(cause error) {
+	if errors.Is(cause, wire.ErrMalformedFrame) {
+		c.sendClose(cause)
+	}
+	c.release()
+}
+
+// recordAuthorization tells the Listener, once, that the client has shown a valid ticket or key.
+func (c *connection) recordAuthorization() {
+	if c.onAuthorized != nil {
+		c.onAuthorized()
+		c.onAuthorized = nil
+	}
+}
+
+func (c *connection) sendFrames(frames []byte) {
+	if !c.hasSentClose {
+		c.socket.Send(frames)
+	}
+}
+
+func (c *connection) sendControl(frameType wire.FrameType, body wire.Control) {
+	c.sendFrames(wire.EncodeControl(frameType, body))
+}
+
+// sendClose leaves the socket open. Closing it would let the client's next frame cause a TCP reset, which discards
+// what the client has not read yet.
+func (c *connection) sendClose(cause error) {
+	if c.hasSentClose {
 		return
 	}
-	c.isClosed = true
-	delete(s.connections, c)
-	switch {
-	case c.subscription != nil:
-		s.removeSubscriptionLocked(c.subscription)
-	case c.publisher != nil:
-		s.detachPublisherLocked(c.publisher)
-	case c.probe != nil:
-		s.removeProbeLocked(c.probe)
-	}
-	c.socket.close()
+	frame := newCloseFrame(cause)
+	c.shard.closeCounts[frame.Code]++
+	c.shard.server.config.Logger.Debug("closing connection", "address", c.remoteAddress, "code", frame.Code, "reason", frame.Reason)
+	c.sendControl(wire.TypeClose, frame)
+	c.hasSentClose = true
 }
 
-// expireConnectionLocked closes a connection whose deadline has passed.
-func (s *Server) expireConnectionLocked(c *connection) {
-	switch {
-	case c.publisher != nil:
-		s.closeConnectionLocked(c, newRefusal(apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED,
-			"no frame of an assigned stream for %s", s.getPublisherTimeout()))
-	case c.probe != nil:
-		s.closeConnectionLocked(c, newRefusal(apiv1.CloseCode_CLOSE_CODE_SLOW_READER, "no receipt within %s", probeTimeout))
-	case c.subscription.info.Kind == KindLive:
-		s.closeConnectionLocked(c, newRefusal(apiv1.CloseCode_CLOSE_CODE_TICKET_EXPIRED, "ticket expired and was not renewed"))
-	default:
-		s.closeConnectionLocked(c, newRefusal(apiv1.CloseCode_CLOSE_CODE_SLOW_READER, "range was not read within %s", rangeTimeout))
-	}
+func (c *connection) closeWithReason(cause error) {
+	c.sendClose(cause)
+	c.release()
 }
 
-func truncateReason(reason string) string {
-	return fmt.Sprintf("%.*s", maxReasonLength, reason)
+// postClose may be called on any goroutine.
+func (c *connection) postClose(cause error) {
+	c.shard.Post(func() { c.closeWithReason(cause) })
+}
+
+func (c *connection) release() {
+	if c.isReleased {
+		return
+	}
+	c.hasSentClose, c.isReleased = true, true
+	delete(c.shard.connections, c)
+	c.role.stop()
+	c.socket.Close()
 }

@@ -2,11 +2,16 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/relay/streamlog"
+	"github.com/streamjury/streamjury/internal/relayclient"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
@@ -15,82 +20,173 @@ const (
 	// because the usual cause is a stopped publisher, which no peer can make up for.
 	minFollowDelay = time.Second
 	// followRate bounds the attempts per second over all streams.
-	followRate = 2
-	// maxClockSkew is the allowance between the publisher's clock and the relay's.
-	maxClockSkew = 4 * time.Second
+	followRate = 8
+	// followedPeerCount peers are followed at once, and the first copy of each frame is taken. One honest peer among them
+	// is enough, and nobody has to judge whether a peer is late.
+	followedPeerCount = 3
 )
 
-// followerState lets a stream whose publisher link is cut take its messages from a peer that still has a link.
+// followerState lets a stream whose publisher link is cut take its frames from peers that still have a link.
 type followerState struct {
 	// isNeeded is set by the stream's first subscriber.
 	isNeeded bool
-	// cancel is not nil while a peer is dialed or followed.
-	cancel    context.CancelFunc
-	isCurrent bool
-	delay     time.Duration
-	// nextAttemptAt is zero while the publisher link works.
-	nextAttemptAt time.Time
+	// cancelByPeer has each peer that is dialed or followed.
+	cancelByPeer map[uint32]context.CancelFunc
+	// currentCount counts the followed peers whose backlog has arrived.
+	currentCount int
+	// attempts is zero while the publisher link works.
+	attempts followAttempts
 }
 
-func (f *followerState) stop() {
-	if f.cancel != nil {
-		f.cancel()
+type followAttempts struct {
+	delay  time.Duration
+	nextAt time.Time
+	// isPublisherAbsent is set when a peer says that it has no publisher either, and hasFailed by any other end.
+	isPublisherAbsent, hasFailed bool
+	// gapWitnesses are the peers that could not continue from gapStart.
+	gapWitnesses []uint32
+	gapStart     protocol.Sequence
+}
+
+func (f *followerState) cancelAll() {
+	for _, cancel := range f.cancelByPeer {
+		cancel()
 	}
 }
 
-// checkFollowerLocked starts to follow a peer when that is due, and stops once the publisher is back.
-func (s *Server) checkFollowerLocked(st *stream) {
-	f := &st.follower
+// isCutOffLocked reports whether the stream is stalled although its publisher may be running.
+func (st *stream) isCutOffLocked() bool {
+	attempts := &st.follower.attempts
+	return st.isStalled && !st.log.HasRunEnded() && !attempts.isPublisherAbsent && (st.publisher != nil || attempts.hasFailed)
+}
+
+func (st *stream) listPeers() []*apiv1.RelayEndpoint {
+	r := st.route.Load()
+	own := r.findRelay(st.server.nodeKey)
+	return slices.DeleteFunc(slices.Clone(r.GetRelays()), func(relay *apiv1.RelayEndpoint) bool { return relay.GetRelayId() == 0 || relay == own })
+}
+
+// checkFollowerLocked starts to follow one more peer when that is due, and stops once the publisher is back.
+func (st *stream) checkFollowerLocked(now time.Time) {
+	f, attempts := &st.follower, &st.follower.attempts
 	switch {
-	case s.isCurrentFromPublisherLocked(st):
-		f.stop()
-		f.delay, f.nextAttemptAt = 0, time.Time{}
-	case f.cancel != nil || !f.isNeeded || st.gap != nil:
-	case f.nextAttemptAt.IsZero():
-		f.delay = min(max(2*f.delay, minFollowDelay), s.config.EpochLength)
-		f.nextAttemptAt = s.now.Add(f.delay + rand.N(f.delay/2+1))
-	case s.now.After(f.nextAttemptAt) && s.followLimiter.AllowN(s.now, 1):
-		f.nextAttemptAt = time.Time{}
-		if peers := st.route.shufflePeers(s.nodeKey); len(peers) > 0 {
-			s.startFollowerLocked(st, peers[0])
+	case st.hasPublisher || st.isClosed:
+		f.cancelAll()
+		*attempts = followAttempts{}
+	case !f.isNeeded || len(f.cancelByPeer) >= followedPeerCount:
+	case attempts.nextAt.IsZero():
+		attempts.delay = min(max(2*attempts.delay, minFollowDelay), st.server.config.getSilenceTimeout())
+		attempts.nextAt = now.Add(attempts.delay + rand.N(attempts.delay/2+1))
+	case now.After(attempts.nextAt) && st.server.followLimiter.Allow():
+		attempts.nextAt = time.Time{}
+		peers := slices.DeleteFunc(st.listPeers(), func(peer *apiv1.RelayEndpoint) bool { return f.cancelByPeer[peer.GetRelayId()] != nil })
+		if len(peers) > 0 {
+			st.startFollowingLocked(peers[rand.IntN(len(peers))])
 		}
 	}
 }
 
-func (s *Server) startFollowerLocked(st *stream, peer *apiv1.RelayEndpoint) {
-	ctx, cancel := context.WithCancel(s.ctx)
-	st.follower.cancel = cancel
-	streamRoute := st.route
+func (st *stream) startFollowingLocked(peer *apiv1.RelayEndpoint) {
+	ctx, cancel := context.WithCancel(st.server.ctx)
+	if st.follower.cancelByPeer == nil {
+		st.follower.cancelByPeer = make(map[uint32]context.CancelFunc)
+	}
+	st.follower.cancelByPeer[peer.GetRelayId()] = cancel
+	followed := &followedPeer{stream: st, route: st.route.Load(), peer: peer}
 	// The Pong is queued behind the peer's backlog, so it marks the moment from which the relay is current.
-	request := append(
-		wire.EncodeControl(wire.TypeFetch, &apiv1.Fetch{StreamId: uint32(st.id), AfterSequence: uint64(st.history.head), Follow: true}),
-		wire.EncodeControl(wire.TypePing, &apiv1.Ping{})...)
-	s.workers.Go(func() {
+	request := slices.Concat(
+		wire.EncodeControl(wire.TypeFetch, &apiv1.Fetch{StreamId: uint32(st.id), AfterSequence: uint64(st.log.GetHead())}),
+		wire.EncodeControl(wire.TypePing, &apiv1.Ping{}))
+	st.server.workers.Go(func() {
 		defer cancel()
-		silenceTimer := time.AfterFunc(s.getSilenceTimeout(), cancel)
-		defer silenceTimer.Stop()
-		maxAge := time.Duration(streamRoute.GetDeadlineMs())*time.Millisecond + maxClockSkew
-		isCurrent := false
-		err := s.exchangeWithPeer(ctx, peer, request, func(frame wire.Frame) error {
-			if frame.Type() == wire.TypePong && !isCurrent {
-				isCurrent = true
-				s.lock()
-				defer s.mutex.Unlock()
-				st.follower.isCurrent = true
-				s.updateStatusLocked(st)
-				return nil
-			}
-			message, err := s.acceptPeerFrame(st, streamRoute, frame, noEnd)
-			if age := s.config.Now().Sub(message.GetPublishTime()); err == nil && isCurrent && age > maxAge {
-				return fmt.Errorf("peer sent a frame %s after publication, limit is %s", age, maxAge)
-			}
-			silenceTimer.Reset(s.getSilenceTimeout())
-			return err
-		})
-		s.config.Logger.Debug("stopped following", "stream", st.id, "peer", peer.GetRelayId(), "cause", err)
-		s.lock()
-		defer s.mutex.Unlock()
-		st.follower.cancel, st.follower.isCurrent = nil, false
-		s.updateStatusLocked(st)
+		followed.silenceTimer = time.AfterFunc(st.server.config.getSilenceTimeout(), cancel)
+		defer followed.silenceTimer.Stop()
+		followed.recordEnd(st.server.peerDialer.exchangeFrames(ctx, peer, request, followed.handleFrame))
 	})
+}
+
+// followedPeer is one connection to a peer, which is not trusted.
+type followedPeer struct {
+	stream *stream
+	route  *route
+	peer   *apiv1.RelayEndpoint
+	// latest is the peer's last signed frame. Only a later one resets silenceTimer.
+	latest       wire.Header
+	silenceTimer *time.Timer
+	isCurrent    bool
+}
+
+func (p *followedPeer) handleFrame(frame wire.Frame) error {
+	st := p.stream
+	switch {
+	case frame.Type() == wire.TypeGap:
+		return nil // The next signed frame proves it.
+	case frame.Type() == wire.TypePong && !p.isCurrent:
+		st.mutex.Lock()
+		defer st.mutex.Unlock()
+		p.isCurrent = true
+		st.follower.currentCount++
+		st.follower.attempts = followAttempts{}
+		st.updateStatusLocked(st.server.config.Now())
+		return nil
+	}
+	header, err := p.route.verifier.VerifyFrame(frame)
+	hasCurrentKey := err == nil
+	if !hasCurrentKey {
+		if header, err = p.route.backlogVerifier.VerifyFrame(frame); err != nil {
+			return err
+		}
+	}
+	if !header.IsAfter(p.latest) {
+		return fmt.Errorf("peer sent first sequence %d out of order", header.FirstSequence)
+	}
+	if p.latest = header; !hasCurrentKey {
+		return nil
+	}
+	p.silenceTimer.Reset(st.server.config.getSilenceTimeout())
+	return p.appendFrame(header, frame)
+}
+
+func (p *followedPeer) appendFrame(header wire.Header, frame wire.Frame) error {
+	st, now := p.stream, p.stream.server.config.Now()
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	if st.isClosed || st.route.Load().publisherKey != p.route.publisherKey {
+		return fmt.Errorf("stream %d was closed or has another publisher key", st.id)
+	}
+	if st.log.Classify(header, protocol.NewTimestamp(now)) == streamlog.AcceptedAfterGap && !p.confirmGapLocked() {
+		return fmt.Errorf("peer continued after sequence %d, expected %d", header.Previous.Sequence, st.log.GetHead())
+	}
+	st.appendFrameLocked(header, frame, nil, now)
+	return nil
+}
+
+// confirmGapLocked reports whether enough peers lack the messages after the head that the relay gives them up.
+func (p *followedPeer) confirmGapLocked() bool {
+	attempts, head := &p.stream.follower.attempts, p.stream.log.GetHead()
+	if attempts.gapStart != head {
+		attempts.gapStart, attempts.gapWitnesses = head, nil
+	}
+	if !slices.Contains(attempts.gapWitnesses, p.peer.GetRelayId()) {
+		attempts.gapWitnesses = append(attempts.gapWitnesses, p.peer.GetRelayId())
+		attempts.delay, attempts.nextAt = 0, time.Time{}
+	}
+	return head == 0 || len(attempts.gapWitnesses) >= min(followedPeerCount, len(p.stream.listPeers()))
+}
+
+func (p *followedPeer) recordEnd(cause error) {
+	st := p.stream
+	st.server.config.Logger.Debug("stopped following", "stream", st.id, "peer", p.peer.GetRelayId(), "cause", cause)
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	delete(st.follower.cancelByPeer, p.peer.GetRelayId())
+	if closed, isClosed := errors.AsType[*relayclient.CloseError](cause); isClosed && closed.Code == errNoPublisher.code {
+		st.follower.attempts.isPublisherAbsent = true
+	} else {
+		st.follower.attempts.hasFailed = true
+	}
+	if p.isCurrent {
+		st.follower.currentCount--
+	}
+	st.updateStatusLocked(st.server.config.Now())
 }

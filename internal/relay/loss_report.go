@@ -2,54 +2,47 @@ package relay
 
 import (
 	"bytes"
+	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/identity"
-	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/ticket"
 )
 
-// unverifiedReport is a loss report that waits for its signature checks, which run outside the mutex.
-type unverifiedReport struct {
-	LossReport
-	serviceKey identity.PublicKey
-}
+const (
+	// maxQueuedLossReports bounds the reports that wait for OnLossReport.
+	maxQueuedLossReports = 256
+	// minLossReportInterval applies to one connection.
+	minLossReportInterval = time.Second
+)
 
-// queueLossReportLocked accepts only a subscriber's own report about its own stream, and one in each second.
-func (s *Server) queueLossReportLocked(sub *subscription, receipt *apiv1.Receipt) {
-	if s.config.OnLossReport == nil {
-		return
-	}
-	isOwn := protocol.StreamID(receipt.GetTicket().GetStreamId()) == sub.stream.id &&
-		bytes.Equal(receipt.GetTicket().GetSubscriberKey(), sub.info.Key[:])
-	if second := s.now.Unix(); isOwn && sub.lossReportSecond != second && s.lossReportLimiter.AllowN(s.now, 1) {
-		sub.lossReportSecond = second
-		streamRoute := sub.stream.route
-		select {
-		case s.lossReports <- unverifiedReport{LossReport{streamRoute.StreamRoute, sub.info.Key, receipt}, streamRoute.serviceKey}:
-			return
-		default:
+// queueLossReport accepts only a subscriber's own report. It verifies the report first, so that subscribers without a
+// report right cannot fill the queue.
+func (sub *subscriber) queueLossReport(receipt *apiv1.Receipt) {
+	s, r, counters := sub.stream.server, sub.stream.route.Load(), &sub.shard.counters
+	now := s.config.Now()
+	counters.LossReportBytes += uint64(receipt.SizeVT())
+	if bytes.Equal(receipt.GetTicket().GetSubscriberKey(), sub.access.subscriberKey[:]) && now.Sub(sub.reportedAt) >= minLossReportInterval {
+		sub.reportedAt = now
+		sub.credit.chargeVerification()
+		if _, err := r.verifyReceipt(receipt, now); err == nil {
+			select {
+			case s.lossReports <- LossReport{Route: r.StreamRoute, Subscriber: sub.access.subscriberKey, Receipt: receipt}:
+				counters.LossReportCount++
+				return
+			default:
+			}
 		}
 	}
-	s.statistics.DiscardedLossReportCount++
+	counters.DiscardedLossReportCount++
 }
 
-func (s *Server) verifyLossReports() {
+func (s *Server) deliverLossReports() {
 	for {
 		select {
 		case <-s.ctx.Done():
 			return
 		case report := <-s.lossReports:
-			_, err := ticket.VerifyReceipt(report.Receipt, report.serviceKey, s.config.Network, protocol.NewTimestamp(s.config.Now()))
-			s.lock()
-			if err == nil {
-				s.statistics.LossReportCount++
-			} else {
-				s.statistics.DiscardedLossReportCount++
-			}
-			s.mutex.Unlock()
-			if err == nil {
-				s.config.OnLossReport(report.LossReport)
+			if s.config.OnLossReport != nil {
+				s.config.OnLossReport(report)
 			}
 		}
 	}

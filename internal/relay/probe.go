@@ -2,148 +2,134 @@ package relay
 
 import (
 	"bytes"
-	"context"
-	"crypto/rand"
-	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/relayclient"
 	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
-const probeNonceSize = 16
-
-var (
-	// ErrNoSubscriber reports a peer that claims to have no subscriber on the probed stream.
-	ErrNoSubscriber = errors.New("peer has no subscriber to probe")
-	// ErrNoReceipt reports a peer that was reached and returned no receipt.
-	ErrNoReceipt = errors.New("peer returned no receipt")
-	// ErrInvalidReceipt reports a receipt that is forged, or that answers another probe.
-	ErrInvalidReceipt = errors.New("peer returned an invalid receipt")
-
-	errProbeAnswered = errors.New("probe answered")
+const (
+	// probeTimeout bounds the wait for a subscriber's receipt.
+	probeTimeout = 5 * time.Second
+	// minProbeInterval keeps peers from making one subscriber answer faster than its credit allows.
+	minProbeInterval = time.Second
+	// maxPendingProbes is shared by all peers.
+	maxPendingProbes = 1024
 )
 
-// SendProbe sends a fresh nonce through peer to its subscriber nearest to slot, and returns the verified receipt.
-func (s *Server) SendProbe(ctx context.Context, stream protocol.StreamID, peer protocol.RelayID, slot protocol.Slot) (*apiv1.Receipt, error) {
-	streamRoute, err := s.getRoute(uint32(stream))
+var errComplete = newRefusal(apiv1.CloseCode_CLOSE_CODE_COMPLETE, "")
+
+// pendingProbe is the role of a peer's connection that waits for a subscriber's receipt.
+type pendingProbe struct {
+	*connection
+	stream   *stream
+	key      identity.PublicKey
+	request  *apiv1.Probe
+	deadline time.Time
+	hasSlot  bool
+	// target is nil until the probe is forwarded.
+	target *subscriber
+}
+
+func (s *Server) authorizeProbe(c *connection, key identity.PublicKey, frame wire.Frame) (role, error) {
+	var probe apiv1.Probe
+	if err := frame.DecodeControl(&probe); err != nil {
+		return nil, err
+	}
+	if size := len(probe.GetNonce()); size == 0 || size > ticket.MaxNonceSize {
+		return nil, fmt.Errorf("%w: probe nonce has %d bytes, expected 1 to %d", wire.ErrMalformedFrame, size, ticket.MaxNonceSize)
+	}
+	st, err := s.authorizePeer(c, probe.GetStreamId(), key)
 	if err != nil {
 		return nil, err
 	}
-	position := slices.IndexFunc(streamRoute.GetRelays(), func(relay *apiv1.RelayEndpoint) bool { return protocol.RelayID(relay.GetRelayId()) == peer })
-	if position < 0 {
-		return nil, fmt.Errorf("relay %d does not carry stream %d", peer, stream)
-	}
-	probe := &apiv1.Probe{StreamId: uint32(stream), Slot: uint64(slot), Nonce: make([]byte, probeNonceSize)}
-	_, _ = rand.Read(probe.Nonce) // crypto/rand.Read never returns an error.
-
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout+probeTimeout)
-	defer cancel()
-	receipt := new(apiv1.Receipt)
-	err = s.exchangeWithPeer(ctx, streamRoute.GetRelays()[position], wire.EncodeControl(wire.TypeProbe, probe), func(frame wire.Frame) error {
-		if frame.Type() != wire.TypeReceipt || frame.DecodeControl(receipt) != nil {
-			return fmt.Errorf("%w: frame of type %d", ErrInvalidReceipt, frame.Type())
-		}
-		return errProbeAnswered
-	})
-	if closed, isClosed := errors.AsType[*relayclient.CloseError](err); isClosed {
-		if closed.Code == apiv1.CloseCode_CLOSE_CODE_COMPLETE {
-			return nil, ErrNoSubscriber
-		}
-		return nil, fmt.Errorf("%w: %w", ErrNoReceipt, closed)
-	}
-	if !errors.Is(err, errProbeAnswered) {
-		return nil, fmt.Errorf("probe stream %d through relay %d: %w", stream, peer, err)
-	}
-	if _, err := ticket.VerifyReceipt(receipt, streamRoute.serviceKey, s.config.Network, protocol.NewTimestamp(s.config.Now())); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidReceipt, err)
-	}
-	if !bytes.Equal(receipt.GetNonce(), probe.Nonce) || receipt.GetTicket().GetStreamId() != probe.StreamId || protocol.RelayID(receipt.GetRelayId()) != peer {
-		return nil, fmt.Errorf("%w: it has nonce %x, stream %d and relay %d, expected %x, %d and %d", ErrInvalidReceipt,
-			receipt.GetNonce(), receipt.GetTicket().GetStreamId(), receipt.GetRelayId(), probe.Nonce, stream, peer)
-	}
-	return receipt, nil
+	// Copying the known fields keeps a peer from passing arbitrary bytes to the subscriber.
+	request := &apiv1.Probe{StreamId: probe.GetStreamId(), Slot: probe.GetSlot(), Nonce: probe.GetNonce()}
+	return &pendingProbe{connection: c, stream: st, key: key, request: request, deadline: s.config.Now().Add(probeTimeout)}, nil
 }
 
-// pendingProbe is a peer's probe that waits for a subscriber's receipt.
-type pendingProbe struct {
-	probeKey
-	proberKey identity.PublicKey
-}
-
-type probeKey struct {
-	subscription *subscription
-	nonce        string
-}
-
-func (s *Server) startProbeLocked(c *connection, key identity.PublicKey, frame wire.Frame) error {
-	probe := new(apiv1.Probe)
-	if err := frame.DecodeControl(probe); err != nil {
-		return err
+func (p *pendingProbe) start() error {
+	s, st := p.stream.server, p.stream
+	p.shard.counters.ProbeCount++
+	s.mutex.Lock()
+	p.hasSlot = s.probes.Acquire(p.key)
+	s.mutex.Unlock()
+	if !p.hasSlot {
+		return newRefusal(apiv1.CloseCode_CLOSE_CODE_OVERLOADED, "key %s has too many unanswered probes", p.key)
 	}
-	if size := len(probe.GetNonce()); size == 0 || size > ticket.MaxNonceSize {
-		return fmt.Errorf("%w: probe nonce has %d bytes, expected 1 to %d", wire.ErrMalformedFrame, size, ticket.MaxNonceSize)
-	}
-	st, err := s.getPeerStreamLocked(probe.GetStreamId(), key)
-	if err != nil {
-		return err
-	}
-	s.statistics.ProbeCount++
-	if s.config.Interceptor != nil {
-		if receipt := s.config.Interceptor.InterceptProbe(probe); receipt != nil {
-			c.sendControl(wire.TypeReceipt, receipt)
-			return errComplete
-		}
-	}
-	sub := st.findNearestSubscription(protocol.Slot(probe.GetSlot()))
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	sub, now, head := st.findNearestSubscriberLocked(protocol.Slot(p.request.GetSlot())), s.config.Now(), st.log.GetHead()
 	if sub == nil {
 		return errComplete
 	}
-	// Without this limit a peer could make a subscriber answer faster than maxControlFrameRate allows.
-	if sub.probeSecond == s.now.Unix() {
-		return newRefusal(apiv1.CloseCode_CLOSE_CODE_OVERLOADED, "the subscriber was already probed in this second")
+	if now.Sub(sub.probedAt) < minProbeInterval {
+		return newRefusal(apiv1.CloseCode_CLOSE_CODE_OVERLOADED, "the subscriber was probed less than %s ago", minProbeInterval)
 	}
-	sub.probeSecond = s.now.Unix()
-	pending := &pendingProbe{probeKey{sub, string(probe.GetNonce())}, key}
-	if s.probes[pending.probeKey] != nil {
-		return newRefusal(apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, "probe nonce %x is already in use", probe.GetNonce())
-	}
-	if err := st.reserveRangeLocked(key); err != nil {
-		return err
-	}
-	c.probe, c.deadline = pending, s.now.Add(probeTimeout)
-	s.probes[pending.probeKey] = c
-	// Encoding the known fields anew keeps a peer from passing arbitrary bytes to the subscriber.
-	forwarded := &apiv1.Probe{StreamId: probe.GetStreamId(), Slot: probe.GetSlot(), Nonce: probe.GetNonce()}
-	s.queueFrameLocked(sub, queuedFrame{frame: wire.EncodeControl(wire.TypeProbe, forwarded)})
+	p.target, sub.probes, sub.probedAt = sub, append(sub.probes, p), now
+	sub.shard.Post(func() {
+		sub.shard.counters.ForwardedProbeCount++
+		sub.queueFrame(head, wire.TypeProbe, p.request)
+		sub.flush()
+	})
 	return nil
 }
 
-// findNearestSubscription returns the live subscription whose slot is the first at or after slot, wrapping around.
-func (st *stream) findNearestSubscription(slot protocol.Slot) *subscription {
-	var nearest *subscription
-	for _, sub := range st.subscriptions {
-		if sub.info.Kind == KindLive && (nearest == nil || sub.info.Slot-slot < nearest.info.Slot-slot) {
+// findNearestSubscriberLocked returns the live subscriber whose slot is the first at or after slot, wrapping around.
+func (st *stream) findNearestSubscriberLocked(slot protocol.Slot) (nearest *subscriber) {
+	for _, sub := range st.subscribers {
+		if sub.isLive && (nearest == nil || sub.access.slot-slot < nearest.access.slot-slot) {
 			nearest = sub
 		}
 	}
 	return nearest
 }
 
-// returnReceiptLocked passes a receipt to the peer that waits for it, which verifies it. A late receipt is ignored.
-func (s *Server) returnReceiptLocked(sub *subscription, nonce []byte, receipt wire.Frame) {
-	if prober := s.probes[probeKey{sub, string(nonce)}]; prober != nil {
-		prober.socket.send(receipt)
-		s.closeConnectionLocked(prober, errComplete)
+// returnReceipt passes a receipt to the peer that waits for it, which verifies it. A late receipt is ignored.
+func (sub *subscriber) returnReceipt(receipt *apiv1.Receipt) {
+	sub.stream.mutex.Lock()
+	defer sub.stream.mutex.Unlock()
+	index := slices.IndexFunc(sub.probes, func(p *pendingProbe) bool { return bytes.Equal(p.request.GetNonce(), receipt.GetNonce()) })
+	if index < 0 {
+		return
+	}
+	answered := sub.probes[index]
+	sub.probes = slices.Delete(sub.probes, index, index+1)
+	sub.shard.counters.ReturnedReceiptCount++
+	answered.shard.Post(func() {
+		answered.sendControl(wire.TypeReceipt, receipt)
+		answered.closeWithReason(errComplete)
+	})
+}
+
+func (p *pendingProbe) stop() {
+	s := p.stream.server
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if p.hasSlot {
+		s.probes.Release(p.key)
+	}
+	if p.target != nil {
+		p.stream.mutex.Lock()
+		defer p.stream.mutex.Unlock()
+		p.target.probes = slices.DeleteFunc(p.target.probes, func(other *pendingProbe) bool { return other == p })
 	}
 }
 
-func (s *Server) removeProbeLocked(pending *pendingProbe) {
-	delete(s.probes, pending.probeKey)
-	pending.subscription.stream.releaseRangeLocked(pending.proberKey)
+func (p *pendingProbe) handleFrames(frames []wire.Frame) error {
+	return newUnexpectedFrameError(frames[0])
+}
+
+func (p *pendingProbe) handleWritable() {}
+
+func (p *pendingProbe) checkTimeouts(now time.Time) error {
+	if now.After(p.deadline) {
+		return newRefusal(apiv1.CloseCode_CLOSE_CODE_SLOW_READER, "no receipt within %s", probeTimeout)
+	}
+	return nil
 }

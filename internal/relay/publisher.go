@@ -1,8 +1,9 @@
 package relay
 
 import (
-	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -18,150 +19,226 @@ const (
 	pingSilenceFactor = 8
 	// pongTimeout is how long a pinged link may stay silent before its streams are declared stalled.
 	pongTimeout = 2 * time.Second
+	// maxLinksPerStream leaves room for a publisher's standbys and half-open connections.
+	maxLinksPerStream = 16
 )
 
-// publisherLink is a connection from a publisher. TLS authenticates its frames, so their signatures are not verified.
+// publisherLink is the role of a publisher's connection.
 type publisherLink struct {
-	key        identity.PublicKey
-	receivedAt time.Time
+	*connection
+	key         identity.PublicKey
+	firstAttach wire.Frame
+	// admitter is the stream whose links include this one.
+	admitter *stream
+	// pendingAcks has the streams that the next Ack lists.
+	pendingAcks         map[protocol.StreamID]ackDetail
+	unacknowledgedBytes int
+	// pendingPongs has the nonces of the unanswered Pings.
+	pendingPongs []uint64
+
+	// authorizedAt is the time of the last frame for a stream of key.
+	receivedAt, authorizedAt time.Time
 	// meanInterval is a moving average of the time between reads.
 	meanInterval time.Duration
 	// pingedAt is zero unless a Ping is unanswered.
 	pingedAt time.Time
-	// acknowledgedAt is the time of the last unsolicited Pong.
-	acknowledgedAt time.Time
-	isSuspect      bool
-	// isProven is set once the link has attached a stream.
-	isProven bool
+	// isSuspect is read on any goroutine.
+	isSuspect atomic.Bool
 }
 
-// getPublisherTimeout returns how long a link stays open without a frame of a stream that it owns.
-func (s *Server) getPublisherTimeout() time.Duration {
-	return 2*s.getSilenceTimeout() + handshakeTimeout
+// receivedFrame is a signed frame that waits for the check of its signature.
+type receivedFrame struct {
+	stream *stream
+	header wire.Header
+	frame  wire.Frame
 }
 
-func (s *Server) startPublisherLocked(c *connection, key identity.PublicKey, attach wire.Frame) error {
-	c.publisher = &publisherLink{key: key, receivedAt: s.now, acknowledgedAt: s.now, meanInterval: minPingSilence}
-	c.deadline = s.now.Add(s.getPublisherTimeout())
-	s.publishers[c.publisher] = c
-	s.unprovenLinkCount++
-	err := s.handlePublisherFrameLocked(c, attach)
-	if err == nil && !c.publisher.isProven && s.unprovenLinkCount > maxUnprovenLinks {
-		return newRefusal(apiv1.CloseCode_CLOSE_CODE_OVERLOADED, "relay has its limit of %d links without a stream", maxUnprovenLinks)
-	}
-	return err
+func newPublisherLink(c *connection, key identity.PublicKey, attach wire.Frame) (role, error) {
+	return &publisherLink{
+		connection: c, key: key, firstAttach: attach, pendingAcks: make(map[protocol.StreamID]ackDetail),
+		receivedAt: c.shard.server.config.Now(), meanInterval: minPingSilence,
+	}, nil
 }
 
-func (s *Server) assignPublisherLocked(st *stream, link *publisherLink, isResuming bool) {
-	if !link.isProven {
-		link.isProven = true
-		s.unprovenLinkCount--
-	}
-	st.publisher, st.isResuming, st.receivedAt = link, isResuming, s.now
-}
-
-func (s *Server) handlePublisherFrameLocked(c *connection, frame wire.Frame) error {
-	link := c.publisher
-	if interval := s.now.Sub(link.receivedAt); interval != 0 {
-		link.meanInterval += (interval - link.meanInterval) / 4
-		link.receivedAt, link.pingedAt, link.isSuspect = s.now, time.Time{}, false
-	}
-	switch frame.Type() {
-	case wire.TypeMessage, wire.TypeCheckpoint:
-		return s.receivePublishedFrameLocked(c, frame)
-	case wire.TypeAttach:
-		return s.attachStreamsLocked(c, frame)
-	case wire.TypePong:
-		return s.countControlFrameLocked(c)
-	default:
-		return s.answerPingLocked(c, frame)
-	}
-}
-
-func (s *Server) attachStreamsLocked(c *connection, frame wire.Frame) error {
-	var attach apiv1.Attach
-	if err := frame.DecodeControl(&attach); err != nil {
+// start keeps no link whose key has no stream here, because anyone can make a key.
+func (l *publisherLink) start() error {
+	if err := decodeAndHandle(l.firstAttach, l.attachStreams); err != nil {
 		return err
 	}
-	if count := len(attach.GetStreamIds()); count > wire.MaxStreamsPerAttach {
-		return fmt.Errorf("%w: Attach has %d streams, limit is %d", wire.ErrMalformedFrame, count, wire.MaxStreamsPerAttach)
+	if l.firstAttach = nil; l.admitter == nil {
+		return newRefusal(apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, "relay carries none of the attached streams for publisher key %s", l.key)
 	}
-	var resume apiv1.Resume
-	for _, id := range attach.GetStreamIds() {
-		st := s.streams[protocol.StreamID(id)]
-		if st == nil || st.route.publisherKey != c.publisher.key {
-			continue
-		}
-		s.assignPublisherLocked(st, c.publisher, true)
-		st.gap = nil // The resend that Resume asks for replaces the frames held behind a gap.
-		s.updateStatusLocked(st)
-		resume.StreamIds = append(resume.StreamIds, id)
-		resume.Heads = append(resume.Heads, uint64(st.history.head))
-	}
-	var rateErr error
-	if len(resume.StreamIds) == 0 {
-		rateErr = s.countControlFrameLocked(c)
-	}
-	return errors.Join(rateErr, sendUnlessBlocked(c, wire.TypeResume, &resume))
+	l.recordAuthorization()
+	return nil
 }
 
-func (s *Server) receivePublishedFrameLocked(c *connection, frame wire.Frame) error {
-	message, err := frame.DecodeMessage()
-	if err != nil {
-		return err
+func (l *publisherLink) stop() {
+	if l.isSuspect.Store(true); l.admitter == nil {
+		return
 	}
-	st := s.streams[message.Stream]
-	if st == nil {
-		return nil // The publisher's view of the routes may be behind or ahead of the relay's.
-	}
-	if st.publisher != c.publisher {
-		if st.route.publisherKey != c.publisher.key {
-			return newRefusal(apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, "key %s is not the publisher of stream %d", c.publisher.key, st.id)
+	now := l.shard.server.config.Now()
+	for _, st := range l.shard.server.listStreams() {
+		st.mutex.Lock()
+		st.links = slices.DeleteFunc(st.links, func(link *publisherLink) bool { return link == l })
+		if st.publisher == l {
+			st.publisher = nil
+			st.updateStatusLocked(now)
 		}
-		if st.publisher != nil {
-			return nil
+		st.mutex.Unlock()
+	}
+}
+
+func (l *publisherLink) handleWritable() { l.sendAck() }
+
+func (l *publisherLink) handleFrames(frames []wire.Frame) error {
+	now := l.shard.server.config.Now()
+	l.meanInterval += (now.Sub(l.receivedAt) - l.meanInterval) / 4
+	l.receivedAt, l.pingedAt = now, time.Time{}
+	l.isSuspect.Store(false)
+	for len(frames) > 0 {
+		signedCount := slices.IndexFunc(frames, func(frame wire.Frame) bool { return !frame.Type().IsSigned() })
+		if signedCount < 0 {
+			return l.receiveSignedFrames(frames)
 		}
-		// The stream was removed and assigned again while the publisher kept it attached.
-		s.assignPublisherLocked(st, c.publisher, false)
-	}
-	st.receivedAt = s.now
-	c.deadline = s.now.Add(s.getPublisherTimeout())
-	if frame.Type() == wire.TypeCheckpoint {
-		st.isResuming = false
-	}
-	s.acceptOrHoldFrameLocked(st, message, frame)
-	if st.isStalled && !st.isResuming && st.gap == nil {
-		s.updateStatusLocked(st)
+		if err := l.receiveSignedFrames(frames[:signedCount]); err != nil {
+			return err
+		}
+		if err := l.handleControlFrame(frames[signedCount]); err != nil {
+			return err
+		}
+		frames = frames[signedCount+1:]
 	}
 	return nil
 }
 
-func (s *Server) detachPublisherLocked(link *publisherLink) {
-	delete(s.publishers, link)
-	if !link.isProven {
-		s.unprovenLinkCount--
-		return
-	}
-	for _, st := range s.streams {
-		if st.publisher == link {
-			st.publisher = nil
-			s.updateStatusLocked(st)
-		}
+func (l *publisherLink) handleControlFrame(frame wire.Frame) error {
+	switch frame.Type() {
+	case wire.TypeAttach:
+		return decodeAndHandle(frame, l.attachStreams)
+	case wire.TypePing:
+		return decodeAndHandle(frame, l.answerPing)
+	case wire.TypePong:
+		return nil
+	default:
+		return newUnexpectedFrameError(frame)
 	}
 }
 
-// checkPublisherLocked pings a link that has gone silent, and marks it suspect when no frame follows.
-func (s *Server) checkPublisherLocked(c *connection) {
-	link := c.publisher
-	// The publisher's own Ping would wait behind its messages, and on a congested link time out while they arrive.
-	if link.receivedAt.Sub(link.acknowledgedAt) > wire.GetHeartbeatInterval(s.config.EpochLength)/2 && !c.socket.isBlocked() {
-		link.acknowledgedAt = s.now
-		c.sendControl(wire.TypePong, &apiv1.Pong{})
+func (l *publisherLink) answerPing(ping *apiv1.Ping) error {
+	if len(l.pendingPongs) >= maxQueuedFrames {
+		return errUnreadAnswers
 	}
-	if !link.pingedAt.IsZero() {
-		link.isSuspect = s.now.Sub(link.pingedAt) > pongTimeout
-	} else if s.now.Sub(link.receivedAt) > max(minPingSilence, pingSilenceFactor*link.meanInterval) && !c.socket.isBlocked() {
-		link.pingedAt = s.now
-		c.sendControl(wire.TypePing, &apiv1.Ping{})
+	l.pendingPongs = append(l.pendingPongs, ping.GetNonce())
+	l.sendAck()
+	return nil
+}
+
+func (l *publisherLink) attachStreams(attach *apiv1.Attach) error {
+	if count := len(attach.GetStreamIds()); count > wire.MaxStreamsPerAttach {
+		return fmt.Errorf("%w: Attach has %d streams, limit is %d", wire.ErrMalformedFrame, count, wire.MaxStreamsPerAttach)
 	}
+	for _, id := range attach.GetStreamIds() {
+		l.pendingAcks[protocol.StreamID(id)] |= ackWithProof
+		if st := l.findOwnStream(protocol.StreamID(id)); st != nil && l.admitter == nil {
+			l.admitter = st
+			st.admitLink(l)
+		}
+	}
+	l.sendAck()
+	return l.checkPendingAckCount()
+}
+
+// findOwnStream returns nil unless the link's key publishes the stream.
+func (l *publisherLink) findOwnStream(id protocol.StreamID) *stream {
+	st, _ := l.shard.server.getStream(id) // The Ack reports a missing stream.
+	if st == nil || st.route.Load().publisherKey != l.key {
+		return nil
+	}
+	l.authorizedAt = l.receivedAt
+	return st
+}
+
+// admitLink closes the oldest idle link past the limit, so that no dead connection blocks a live one.
+func (st *stream) admitLink(added *publisherLink) {
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	if st.links = append(st.links, added); len(st.links) > maxLinksPerStream {
+		index := slices.IndexFunc(st.links, func(link *publisherLink) bool { return link != st.publisher })
+		st.links[index].postClose(errReplaced)
+		st.links = slices.Delete(st.links, index, index+1)
+	}
+}
+
+// receiveSignedFrames verifies the frames of one read together. Forwarding an invalid one would be the relay's fault,
+// even though TLS shows that the publisher sent it.
+func (l *publisherLink) receiveSignedFrames(frames []wire.Frame) error {
+	sh := l.shard
+	received := sh.receivedFrames[:0]
+	defer func() {
+		clear(received)
+		sh.receivedFrames = received
+	}()
+	for _, frame := range frames {
+		header, err := frame.DecodeHeader()
+		if err != nil {
+			return err
+		}
+		l.pendingAcks[header.Stream] |= ackPlain
+		l.unacknowledgedBytes += len(frame)
+		if st := l.findOwnStream(header.Stream); st != nil {
+			received = append(received, receivedFrame{st, header, frame})
+		}
+	}
+	for _, item := range received {
+		item.stream.route.Load().verifier.AddToBatch(sh.signatures, item.frame)
+	}
+	isAckDue := l.unacknowledgedBytes >= maxUnacknowledgedBytes
+	for index, isValid := range sh.signatures.Verify() {
+		detail := ackInvalidSignature
+		if isValid {
+			detail = l.appendFrame(received[index])
+		} else {
+			sh.counters.InvalidFrameCount++
+		}
+		if detail != ackPlain {
+			l.pendingAcks[received[index].stream.id] |= detail
+			isAckDue = true
+		}
+	}
+	if isAckDue {
+		l.sendAck()
+	}
+	return l.checkPendingAckCount()
+}
+
+func (l *publisherLink) appendFrame(verified receivedFrame) ackDetail {
+	st := verified.stream
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	if st.isClosed || st.route.Load().publisherKey != l.key {
+		return ackPlain
+	}
+	previousRun, previousPublisher := st.log.GetRun(), st.publisher
+	st.appendFrameLocked(verified.header, verified.frame, l, l.receivedAt)
+	if verified.header.GetRun() != previousRun || previousPublisher != l || verified.header.Type == wire.TypeRunEnd {
+		return ackWithProof
+	}
+	return ackPlain
+}
+
+// checkLiveness pings a link that has gone silent, and marks it suspect when no frame follows.
+func (l *publisherLink) checkLiveness(now time.Time) {
+	if !l.pingedAt.IsZero() {
+		l.isSuspect.Store(now.Sub(l.pingedAt) > pongTimeout)
+	} else if now.Sub(l.receivedAt) > max(minPingSilence, pingSilenceFactor*l.meanInterval) {
+		l.pingedAt = now
+		l.sendControl(wire.TypePing, &apiv1.Ping{})
+	}
+}
+
+func (l *publisherLink) checkTimeouts(now time.Time) error {
+	if timeout := l.shard.server.config.getPublisherTimeout(); now.Sub(l.authorizedAt) > timeout {
+		return newRefusal(apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, "no frame for a stream of publisher key %s in %s", l.key, timeout)
+	}
+	return nil
 }

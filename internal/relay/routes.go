@@ -3,115 +3,193 @@ package relay
 import (
 	"bytes"
 	"errors"
-	"math/rand/v2"
+	"fmt"
 	"slices"
+	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/ticket"
+	"github.com/streamjury/streamjury/internal/wire"
 )
 
 // route is an immutable StreamRoute with its keys decoded.
 type route struct {
 	*apiv1.StreamRoute
 	publisherKey, serviceKey identity.PublicKey
+	// verifier accepts only publisherKey, because a replaced key may have leaked. backlogVerifier accepts that one too.
+	verifier, backlogVerifier *wire.Verifier
+	// tickets accepts only serviceKey.
+	tickets ticket.Stream
+	// The tickets of previousServiceKey are valid until previousServiceKeyExpiry.
+	previousServiceKey       identity.PublicKey
+	previousServiceKeyExpiry time.Time
 }
 
-func (r route) hasRelayKey(key identity.PublicKey) bool {
-	return slices.ContainsFunc(r.GetRelays(), func(relay *apiv1.RelayEndpoint) bool { return bytes.Equal(relay.GetNodeKey(), key[:]) })
+func (s *Server) decodeRoute(encoded *apiv1.StreamRoute, now time.Time) (*route, error) {
+	publisherKey, publisherErr := identity.NewPublicKey(encoded.GetPublisherKey())
+	serviceKey, serviceErr := identity.NewPublicKey(encoded.GetServiceKey())
+	if err := errors.Join(publisherErr, serviceErr); err != nil {
+		return nil, err
+	}
+	r := &route{StreamRoute: encoded, publisherKey: publisherKey, serviceKey: serviceKey, tickets: ticket.NewStream(s.config.Network, encoded)}
+	previousPublisherKey, _ := identity.NewPublicKey(encoded.GetPreviousPublisherKey()) // An absent key is zero.
+	r.verifier = wire.NewVerifier(s.config.Network, r.tickets.Scope, r.tickets.ID, publisherKey, identity.PublicKey{})
+	r.backlogVerifier = wire.NewVerifier(s.config.Network, r.tickets.Scope, r.tickets.ID, publisherKey, previousPublisherKey)
+	if previous, err := identity.NewPublicKey(encoded.GetPreviousServiceKey()); err == nil {
+		r.previousServiceKey, r.previousServiceKeyExpiry = previous, now.Add(s.config.getRenewalTimeout())
+	}
+	return r, nil
 }
 
-// shufflePeers returns the relays other than ownKey in random order.
-func (r route) shufflePeers(ownKey identity.PublicKey) []*apiv1.RelayEndpoint {
-	peers := slices.DeleteFunc(slices.Clone(r.GetRelays()), func(relay *apiv1.RelayEndpoint) bool {
-		return relay.GetRelayId() == 0 || bytes.Equal(relay.GetNodeKey(), ownKey[:])
-	})
-	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	return peers
+func (r *route) findRelay(nodeKey identity.PublicKey) *apiv1.RelayEndpoint {
+	index := slices.IndexFunc(r.GetRelays(), func(relay *apiv1.RelayEndpoint) bool { return bytes.Equal(relay.GetNodeKey(), nodeKey[:]) })
+	if index < 0 {
+		return nil
+	}
+	return r.GetRelays()[index]
+}
+
+// authorizePeer admits the stream's relays and its sponsor's service key.
+func (r *route) authorizePeer(key identity.PublicKey) error {
+	if r.findRelay(key) == nil && key != r.serviceKey {
+		return newRefusal(apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, "key %s is not a relay of stream %d", key, r.GetStreamId())
+	}
+	return nil
+}
+
+// access is what a verified ticket grants.
+type access struct {
+	subscriberKey, serviceKey identity.PublicKey
+	slot                      protocol.Slot
+	expiry                    time.Time
+}
+
+func (r *route) verifyTicket(shown *apiv1.Ticket, now time.Time) (access, error) {
+	granted := access{serviceKey: r.serviceKey, slot: protocol.Slot(shown.GetSlot()), expiry: protocol.Timestamp(shown.GetExpiresAtMs()).Time()}
+	var err error
+	if granted.subscriberKey, err = r.tickets.Authenticate(shown); err != nil && !r.previousServiceKeyExpiry.IsZero() {
+		previous := r.tickets
+		granted.serviceKey, previous.ServiceKeys = r.previousServiceKey, []identity.PublicKey{r.previousServiceKey}
+		if key, previousErr := previous.Authenticate(shown); previousErr == nil {
+			granted.subscriberKey, err = key, nil
+		}
+	}
+	if err != nil {
+		return access{}, newRefusal(apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, "%v", err)
+	}
+	return granted, r.checkAccess(granted, now)
+}
+
+func (r *route) checkAccess(granted access, now time.Time) error {
+	switch {
+	case !now.Before(granted.expiry):
+		return newRefusal(apiv1.CloseCode_CLOSE_CODE_TICKET_EXPIRED, "ticket expired at %s", granted.expiry.UTC().Format(time.RFC3339))
+	case granted.serviceKey == r.serviceKey, granted.serviceKey == r.previousServiceKey && now.Before(r.previousServiceKeyExpiry):
+		return nil
+	default:
+		return newRefusal(apiv1.CloseCode_CLOSE_CODE_TICKET_EXPIRED, "service key %s of the ticket has been replaced", granted.serviceKey)
+	}
+}
+
+// verifyReceipt returns the subscriber key.
+func (r *route) verifyReceipt(receipt *apiv1.Receipt, now time.Time) (identity.PublicKey, error) {
+	tickets := r.tickets
+	if now.Before(r.previousServiceKeyExpiry) {
+		tickets.ServiceKeys = []identity.PublicKey{r.serviceKey, r.previousServiceKey}
+	}
+	return tickets.VerifyReceipt(receipt, protocol.NewTimestamp(now))
 }
 
 // SetRoutes replaces the set of streams that the relay carries, and ignores routes that do not list its node key.
-// Subscribers of a stream that is gone are told to move. The caller must not modify the routes afterward.
+// A stream that is gone drains: its subscribers get everything that the relay has, and are then told to move.
+// The caller must not modify the routes afterward.
 func (s *Server) SetRoutes(routes []*apiv1.StreamRoute) {
-	assigned := make(map[protocol.StreamID]route, len(routes))
-	for _, streamRoute := range routes {
-		publisherKey, publisherErr := identity.NewPublicKey(streamRoute.GetPublisherKey())
-		serviceKey, serviceErr := identity.NewPublicKey(streamRoute.GetServiceKey())
-		if err := errors.Join(publisherErr, serviceErr); err != nil {
-			s.config.Logger.Warn("ignoring route with an invalid key", "stream", streamRoute.GetStreamId(), "error", err)
-		} else if r := (route{streamRoute, publisherKey, serviceKey}); r.hasRelayKey(s.nodeKey) {
-			assigned[protocol.StreamID(r.GetStreamId())] = r
+	now := s.config.Now()
+	assigned := make(map[protocol.StreamID]*route, len(routes))
+	var declaredCapacity uint32
+	for _, encoded := range routes {
+		if r, err := s.decodeRoute(encoded, now); err != nil {
+			s.config.Logger.Warn("ignoring route with an invalid key", "stream", encoded.GetStreamId(), "error", err)
+		} else if own := r.findRelay(s.nodeKey); own != nil {
+			assigned[r.tickets.ID], declaredCapacity = r, max(declaredCapacity, own.GetCapacity())
 		}
 	}
 
-	s.lock()
+	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.declaredCapacity = int(protocol.GetRelayCapacity(declaredCapacity))
 	for id, st := range s.streams {
-		if r, isAssigned := assigned[id]; !isAssigned || r.publisherKey != st.route.publisherKey {
-			s.removeStreamLocked(st)
+		if r := assigned[id]; r != nil && r.tickets.Scope != st.route.Load().tickets.Scope {
+			s.removeStreamLocked(st, now)
+		} else {
+			st.setRoute(r, now)
 		}
 	}
 	for id, r := range assigned {
-		if st := s.streams[id]; st != nil {
-			s.updateRouteLocked(st, r)
-			continue
-		}
-		s.streams[id] = &stream{
-			id:          id,
-			route:       r,
-			liveBySlot:  make(map[protocol.Slot]*subscription),
-			rangeCounts: make(map[identity.PublicKey]int),
-			isStalled:   true,
+		if s.streams[id] == nil {
+			s.streams[id] = newStream(s, r)
 		}
 	}
 }
 
-// updateRouteLocked also closes the fetches of relays that have left the route.
-func (s *Server) updateRouteLocked(st *stream, updated route) {
-	if st.route.StreamRoute == updated.StreamRoute {
+// setRoute starts to drain the stream when updated is nil. Subscriptions and history outlast a change of keys.
+func (st *stream) setRoute(updated *route, now time.Time) {
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	if updated == nil {
+		if st.unassignedAt.IsZero() {
+			st.unassignedAt = now
+		}
 		return
 	}
-	st.route = updated
-	for sub := range st.iterateSubscriptions {
-		if sub.info.Kind != KindPeer {
-			continue
-		}
-		if _, err := s.getPeerStreamLocked(uint32(st.id), sub.info.Key); err != nil {
-			s.closeConnectionLocked(sub.connection, err)
-		}
+	current := st.route.Load()
+	if updated.previousServiceKey == current.previousServiceKey {
+		updated.previousServiceKeyExpiry = current.previousServiceKeyExpiry
+	}
+	st.route.Store(updated)
+	st.unassignedAt, st.isClosed = time.Time{}, false
+	if updated.publisherKey != current.publisherKey {
+		st.dismissPublisherLocked()
+		st.follower.cancelAll()
 	}
 }
 
-func (s *Server) removeStreamLocked(st *stream) {
-	s.flushStreamLocked(st)
-	for sub := range st.iterateSubscriptions {
-		s.closeConnectionLocked(sub.connection, newNotAssignedRefusal(st.id))
+func (s *Server) removeExpiredStream(st *stream, now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// Only SetRoutes writes unassignedAt, and it holds Server.mutex.
+	if s.streams[st.id] == st && !st.unassignedAt.IsZero() {
+		s.removeStreamLocked(st, now)
 	}
-	st.follower.stop()
-	s.statistics.HistoryBytes -= st.history.byteCount
-	st.history.skipTo(0)
-	st.isRemoved = true
+}
+
+// removeStreamLocked frees the history. Each feed closes itself at its next check.
+func (s *Server) removeStreamLocked(st *stream, now time.Time) {
 	delete(s.streams, st.id)
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	st.isRemoved.Store(true)
+	st.isClosed = true
+	st.follower.cancelAll()
+	st.dismissPublisherLocked()
+	st.trimLogLocked(now)
+	st.scheduleFanOutsLocked()
 }
 
-func (s *Server) getStreamLocked(id uint32) (*stream, error) {
-	st := s.streams[protocol.StreamID(id)]
+func (s *Server) getStream(id protocol.StreamID) (*stream, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	st := s.streams[id]
 	if st == nil {
-		return nil, newNotAssignedRefusal(protocol.StreamID(id))
+		return nil, newRefusal(apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, "relay does not carry stream %d", id)
 	}
 	return st, nil
 }
 
-func (s *Server) getRoute(id uint32) (route, error) {
-	s.lock()
-	defer s.mutex.Unlock()
-	st, err := s.getStreamLocked(id)
-	if err != nil {
-		return route{}, err
-	}
-	return st.route, nil
-}
-
-func newNotAssignedRefusal(id protocol.StreamID) error {
-	return newRefusal(apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, "relay does not carry stream %d", id)
+func (st *stream) newClosedRefusal() error {
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	return &refusal{code: apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, reason: fmt.Sprintf("relay no longer carries stream %d", st.id), headProof: st.log.ProveHead()}
 }

@@ -2,161 +2,169 @@ package relay
 
 import (
 	"context"
-	"crypto/tls"
+	"errors"
 	"fmt"
-	"net"
-	"net/http"
+	"maps"
+	"runtime"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/transport"
+	"github.com/streamjury/streamjury/internal/relay/admission"
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+const (
+	// maxShardCount exceeds the cores that one network interface keeps busy.
+	maxShardCount = 16
+	// cachedKeyCount is the number of publisher keys that stay decompressed.
+	cachedKeyCount = 256
 )
 
 var errShuttingDown = newRefusal(apiv1.CloseCode_CLOSE_CODE_SHUTTING_DOWN, "relay is shutting down")
 
 // Server is a running forwarder. Its methods are safe for concurrent use.
 type Server struct {
-	config            Config
-	nodeKey           identity.PublicKey
-	certificate       tls.Certificate
-	tlsConfig         *tls.Config
-	listener          net.Listener
-	webSocketListener net.Listener
-	webSocketServer   *http.Server
-	poller            *poller
-	handshakes        *handshakeLimiter
-	lossReports       chan unverifiedReport
-	ctx               context.Context
-	cancel            context.CancelFunc
-	workers           sync.WaitGroup
+	config      Config
+	nodeKey     identity.PublicKey
+	peerDialer  peerDialer
+	shards      []*shard
+	collector   prometheus.Collector
+	lossReports chan LossReport
+	ctx         context.Context
+	cancel      context.CancelFunc
+	workers     sync.WaitGroup
 
-	// mutex guards the fields below and everything that they point to. Nothing blocks while it is held.
+	followLimiter, replayLimiter *rate.Limiter
+	// historyBytes is the sum over all streams.
+	historyBytes            atomic.Int64
+	receivedCount, gapCount atomic.Uint64
+
+	// mutex guards the fields below. Nothing blocks while it is held.
 	mutex sync.Mutex
-	// now is the time at which the mutex was taken.
-	now         time.Time
-	streams     map[protocol.StreamID]*stream
-	connections map[*connection]struct{}
-	publishers  map[*publisherLink]*connection
-	probes      map[probeKey]*connection
-	// flushQueue holds the streams with unsent messages, oldest first.
-	flushQueue        []*stream
-	interceptedBatch  []byte
-	unprovenLinkCount int
-	gapFetchCount     int
-	followLimiter     *rate.Limiter
-	lossReportLimiter *rate.Limiter
-	statistics        Statistics
+	// streams includes the streams that are draining.
+	streams          map[protocol.StreamID]*stream
+	subscribers      *admission.Capacity[*subscriber]
+	declaredCapacity int
+	probes           admission.Pool[identity.PublicKey]
 }
 
-// Start returns a Server that is listening and carries no stream until SetRoutes.
+// Start returns a Server that carries no stream until SetRoutes.
 func Start(config Config) (*Server, error) {
-	if err := config.applyDefaults(); err != nil {
-		return nil, err
+	if config.Listener == nil {
+		return nil, errors.New("relay configuration has no Listener")
 	}
-	certificate, err := transport.NewCertificate(config.Key)
-	if err != nil {
-		return nil, err
+	if err := config.applyDefaults(); err != nil {
+		return nil, errors.Join(err, config.Listener.Close())
 	}
 	s := &Server{
-		config:            config,
-		nodeKey:           config.Key.Public(),
-		certificate:       certificate,
-		tlsConfig:         newTLSConfig(certificate),
-		handshakes:        newHandshakeLimiter(config.Limits.MaxHandshakes),
-		lossReports:       make(chan unverifiedReport, maxQueuedLossReports),
-		streams:           make(map[protocol.StreamID]*stream),
-		connections:       make(map[*connection]struct{}),
-		publishers:        make(map[*publisherLink]*connection),
-		probes:            make(map[probeKey]*connection),
-		followLimiter:     rate.NewLimiter(followRate, 4*followRate),
-		lossReportLimiter: rate.NewLimiter(lossReportRate, lossReportRate),
-		statistics:        Statistics{CloseCounts: make(map[apiv1.CloseCode]uint64)},
-	}
-	if s.poller, err = startPoller(s); err != nil {
-		return nil, err
+		config:        config,
+		nodeKey:       config.Key.Public(),
+		lossReports:   make(chan LossReport, maxQueuedLossReports),
+		followLimiter: rate.NewLimiter(followRate, 4*followRate),
+		replayLimiter: rate.NewLimiter(rate.Limit(config.Limits.ReplayBytesPerSecond), maxReplayCredit),
+		streams:       make(map[protocol.StreamID]*stream),
+		subscribers:   admission.NewCapacity[*subscriber](),
+		probes:        admission.Pool[identity.PublicKey]{Size: maxPendingProbes},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	if err := s.startServices(); err != nil {
-		s.stopServices()
-		return nil, err
+	if err := s.startWorkers(); err != nil {
+		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
 }
 
-func (s *Server) startServices() (err error) {
-	if s.listener, err = listenTCP(s.ctx, s.config.ListenAddress); err != nil {
+func (s *Server) startWorkers() (err error) {
+	if s.peerDialer, err = newPeerDialer(s.config); err != nil {
 		return err
 	}
-	if s.config.WebSocketAddress != "" {
-		if err := s.startWebSocketServer(); err != nil {
+	keys := identity.NewKeyCache(cachedKeyCount)
+	for index := range min(runtime.GOMAXPROCS(0), maxShardCount) {
+		started, err := startShard(s, index, keys)
+		if err != nil {
 			return err
 		}
+		s.shards = append(s.shards, started)
 	}
-	if s.config.Metrics != nil {
-		if err := s.config.Metrics.Register(collector{s}); err != nil {
-			return fmt.Errorf("register relay metrics: %w", err)
-		}
+	if s.collector, err = registerCollector(s.config.Metrics, collector{s}); err != nil {
+		return err
 	}
-	s.workers.Go(s.acceptConnections)
+	for range s.shards {
+		s.workers.Go(s.admitClients)
+	}
 	s.workers.Go(s.runMaintenance)
-	s.workers.Go(s.verifyLossReports)
+	s.workers.Go(s.deliverLossReports)
 	return nil
 }
 
-// Addr returns the address of the TLS endpoint.
-func (s *Server) Addr() net.Addr { return s.listener.Addr() }
-
-// WebSocketAddr returns the address of the WebSocket endpoint, or nil when it is disabled.
-func (s *Server) WebSocketAddr() net.Addr {
-	if s.webSocketListener == nil {
-		return nil
-	}
-	return s.webSocketListener.Addr()
-}
-
-// Close sends the pending messages, tells every client to move, and waits until the Server's goroutines have
+// Close sends the pending batches, tells every client to move, and waits until the Server's goroutines have
 // ended. A client that does not read delays it by about two seconds. It always returns nil.
 func (s *Server) Close() error {
-	s.stopServices()
-	if s.config.Metrics != nil {
-		s.config.Metrics.Unregister(collector{s})
+	s.cancel()
+	_ = s.config.Listener.Close()
+	s.workers.Wait()
+	for _, sh := range s.shards {
+		sh.Execute(sh.closeConnections)
+	}
+	for _, sh := range s.shards {
+		sh.Stop()
+	}
+	if s.collector != nil {
+		s.config.Metrics.Unregister(s.collector)
 	}
 	return nil
 }
 
-func (s *Server) stopServices() {
-	s.cancel()
-	if s.listener != nil {
-		_ = s.listener.Close()
-	}
-	if s.webSocketServer != nil {
-		_ = s.webSocketServer.Close()
-	}
-	s.lock()
-	s.flushAllStreamsLocked()
-	// Subscribers go first; closing a publisher link would tell them that their streams are stalled.
-	for c := range s.connections {
-		if c.publisher == nil {
-			s.closeConnectionLocked(c, errShuttingDown)
+// admitClients checks the signatures of first frames outside the event loops.
+func (s *Server) admitClients() {
+	for {
+		client, err := s.config.Listener.Accept()
+		if err != nil {
+			return
+		}
+		c := &connection{shard: s.pickShard(), remoteAddress: client.Conn.RemoteAddr(), onAuthorized: client.onAuthorized}
+		if c.role, err = s.authorizeClient(c, client); err != nil {
+			c.role = refusedRole{err}
+		}
+		if err := c.shard.Attach(client.Conn, c); err != nil {
+			s.config.Logger.Warn("cannot serve a connection", "address", c.remoteAddress, "error", err)
+			_ = client.Conn.Close()
 		}
 	}
-	for c := range s.connections {
-		s.closeConnectionLocked(c, errShuttingDown)
-	}
-	s.mutex.Unlock()
-	s.workers.Wait()
-	s.poller.stop()
 }
 
-// lock takes the mutex and reads the clock.
-func (s *Server) lock() {
+// authorizeClient selects the connection's role from its first frame.
+func (s *Server) authorizeClient(c *connection, client *Client) (role, error) {
+	var newRole func(*connection, identity.PublicKey, wire.Frame) (role, error)
+	switch frameType := client.FirstFrame.Type(); frameType {
+	case wire.TypeSubscribe:
+		return s.authorizeSubscriber(c, client)
+	case wire.TypeAttach:
+		newRole = newPublisherLink
+	case wire.TypeFetch:
+		newRole = s.authorizeFetch
+	case wire.TypeProbe:
+		newRole = s.authorizeProbe
+	default:
+		return nil, fmt.Errorf("%w: first frame has type %d, expected Subscribe, Attach, Fetch or Probe", wire.ErrMalformedFrame, frameType)
+	}
+	if client.Key == (identity.PublicKey{}) {
+		return nil, newRefusal(apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, "first frame of type %d needs an Ed25519 client certificate", client.FirstFrame.Type())
+	}
+	return newRole(c, client.Key, client.FirstFrame)
+}
+
+func (s *Server) listStreams() []*stream {
 	s.mutex.Lock()
-	s.now = s.config.Now()
+	defer s.mutex.Unlock()
+	return slices.AppendSeq(make([]*stream, 0, len(s.streams)), maps.Values(s.streams))
 }
 
 func (s *Server) runMaintenance() {
@@ -168,32 +176,17 @@ func (s *Server) runMaintenance() {
 			return
 		case <-ticker.C:
 		}
-		s.lock()
-		s.checkStreamsLocked()
-		if tickCount%int(time.Second/maintenanceInterval) == 0 {
-			s.checkConnectionsLocked()
+		for _, sh := range s.shards {
+			sh.Execute(sh.checkPublishers)
+			if tickCount%int(connectionCheckInterval/maintenanceInterval) == 0 {
+				sh.Execute(sh.checkConnections)
+			}
 		}
-		s.mutex.Unlock()
-	}
-}
-
-func (s *Server) checkStreamsLocked() {
-	for _, c := range s.publishers {
-		s.checkPublisherLocked(c)
-	}
-	for _, st := range s.streams {
-		s.trimHistoryLocked(st)
-		s.updateStatusLocked(st)
-		s.checkFollowerLocked(st)
-	}
-}
-
-func (s *Server) checkConnectionsLocked() {
-	for c := range s.connections {
-		if !c.deadline.IsZero() && s.now.After(c.deadline) {
-			s.expireConnectionLocked(c)
-		} else if c.socket.isBlocked() {
-			s.resumeOutputLocked(c) // It closes a reader that the history's floor has passed.
+		now := s.config.Now()
+		for _, st := range s.listStreams() {
+			if isExpired := st.checkTimeouts(now); isExpired {
+				s.removeExpiredStream(st, now)
+			}
 		}
 	}
 }

@@ -1,7 +1,7 @@
 package relay
 
 import (
-	"maps"
+	"fmt"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -9,45 +9,121 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 )
 
-// Statistics are a Server's own measurements. Counts of events run from Start.
+const metricPrefix = "streamjury_relay_"
+
+// Counters count events from Start. listMetrics describes each.
+type Counters struct {
+	ReceivedCount, InvalidFrameCount, GapCount                 uint64
+	DeliveryCount, DeliveredBatchCount, DeliveredBytes         uint64
+	BacklogDeliveryCount, BacklogBytes                         uint64
+	RepairRequestCount, RepairDeliveryCount, RepairBytes       uint64
+	WriteCount, HeartbeatCount                                 uint64
+	ProbeCount, ForwardedProbeCount, ReturnedReceiptCount      uint64
+	LossReportCount, DiscardedLossReportCount, LossReportBytes uint64
+}
+
+type counterMetric struct {
+	value      *uint64
+	name, help string
+}
+
+func (c *Counters) listMetrics() []counterMetric {
+	return []counterMetric{
+		{&c.ReceivedCount, "received_messages_total", "Distinct messages taken from publishers and peers."},
+		{&c.InvalidFrameCount, "invalid_frames_total", "Frames from publishers with an invalid signature."},
+		{&c.GapCount, "gaps_total", "Ranges of messages that the relay never received."},
+		{&c.DeliveryCount, "deliveries_total", "Live messages sent to subscribers."},
+		{&c.DeliveredBatchCount, "delivered_batches_total", "Live batches sent to subscribers."},
+		{&c.DeliveredBytes, "delivered_bytes_total", "Bytes of live batches sent to subscribers."},
+		{&c.BacklogDeliveryCount, "backlog_deliveries_total", "Messages sent as a backlog or to a peer."},
+		{&c.BacklogBytes, "backlog_bytes_total", "Bytes of batches sent as a backlog or to a peer."},
+		{&c.RepairRequestCount, "repair_requests_total", "Repairs requested."},
+		{&c.RepairDeliveryCount, "repair_deliveries_total", "Messages sent as repairs."},
+		{&c.RepairBytes, "repair_bytes_total", "Bytes of the answers to repairs."},
+		{&c.WriteCount, "writes_total", "Writes that carried live or backlog batches."},
+		{&c.HeartbeatCount, "heartbeats_total", "Heartbeats and run ends forwarded."},
+		{&c.ProbeCount, "probes_total", "Probes received from peers."},
+		{&c.ForwardedProbeCount, "forwarded_probes_total", "Probes forwarded to subscribers."},
+		{&c.ReturnedReceiptCount, "returned_receipts_total", "Receipts returned to peers."},
+		{&c.LossReportCount, "loss_reports_total", "Verified loss reports about other relays."},
+		{&c.DiscardedLossReportCount, "discarded_loss_reports_total", "Loss reports that were invalid or over a limit."},
+		{&c.LossReportBytes, "loss_report_bytes_total", "Bytes of all loss reports received."},
+	}
+}
+
+func (c *Counters) addCounters(other *Counters) {
+	added := other.listMetrics()
+	for index, metric := range c.listMetrics() {
+		*metric.value += *added[index].value
+	}
+}
+
+// Statistics are a Server's own measurements.
 type Statistics struct {
-	// ReceivedCount counts the distinct messages taken from publishers and peers.
-	ReceivedCount uint64
-	// DeliveryCount and DeliveredBytes cover the live messages sent to subscribers.
-	DeliveryCount, DeliveredBytes uint64
-	// BacklogDeliveryCount counts the messages sent as a backlog or repair, or to a peer.
-	BacklogDeliveryCount uint64
-	// UndeliveredCount counts the live messages that the Interceptor withheld.
-	UndeliveredCount uint64
-	// BatchCount counts the writes that carried messages.
-	BatchCount                                uint64
-	CheckpointCount, ProbeCount               uint64
-	RepairedGapCount, SkippedGapCount         uint64
-	LossReportCount, DiscardedLossReportCount uint64
-	FailedHandshakeCount                      uint64
+	Counters
 	// CloseCounts counts the Close frames sent.
 	CloseCounts map[apiv1.CloseCode]uint64
 
-	// The remaining fields are current values.
-	ConnectionCount, SubscriptionCount, StreamCount, StalledStreamCount, HistoryBytes int
+	// The remaining fields are current values. SubscriptionCount includes backup links.
+	ConnectionCount, SubscriptionCount, HistoryBytes int
+	// StreamCount and the counts below leave out the streams that are draining.
+	StreamCount int
+	// A stream on which the relay is not current counts as stalled when its publisher's link is silent or its peers are
+	// unreachable, and as unpublished when nothing suggests that it has a publisher.
+	StalledStreamCount, UnpublishedStreamCount int
+	BackpressureStreamCount                    int
 }
 
-// GetStatistics returns a consistent copy of the Server's measurements.
+// GetStatistics returns a copy of the Server's measurements.
 func (s *Server) GetStatistics() Statistics {
-	s.lock()
-	defer s.mutex.Unlock()
-	statistics := s.statistics
-	statistics.CloseCounts = maps.Clone(statistics.CloseCounts)
-	statistics.ConnectionCount, statistics.StreamCount = len(s.connections), len(s.streams)
-	for _, st := range s.streams {
-		if st.isStalled {
-			statistics.StalledStreamCount++
-		}
+	statistics := Statistics{
+		Counters:    Counters{ReceivedCount: s.receivedCount.Load(), GapCount: s.gapCount.Load()},
+		CloseCounts: make(map[apiv1.CloseCode]uint64), HistoryBytes: int(s.historyBytes.Load()),
+	}
+	for _, sh := range s.shards {
+		sh.Execute(func() {
+			statistics.addCounters(&sh.counters)
+			statistics.ConnectionCount += len(sh.connections)
+			for code, count := range sh.closeCounts {
+				statistics.CloseCounts[code] += count
+			}
+		})
+	}
+	for _, st := range s.listStreams() {
+		st.addStatistics(&statistics)
 	}
 	return statistics
 }
 
-// collector exports Statistics at scrape time, so the data path updates no shared metric.
+func (st *stream) addStatistics(statistics *Statistics) {
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	if statistics.SubscriptionCount += len(st.subscribers); !st.unassignedAt.IsZero() {
+		return
+	}
+	statistics.StreamCount++
+	if st.isCutOffLocked() {
+		statistics.StalledStreamCount++
+	} else if st.isStalled {
+		statistics.UnpublishedStreamCount++
+	}
+	if st.laggingCount > 0 {
+		statistics.BackpressureStreamCount++
+	}
+}
+
+// registerCollector returns what the caller must unregister, which is nil without a registry.
+func registerCollector(registry prometheus.Registerer, collector prometheus.Collector) (prometheus.Collector, error) {
+	if registry == nil {
+		return nil, nil
+	}
+	if err := registry.Register(collector); err != nil {
+		return nil, fmt.Errorf("register relay metrics: %w", err)
+	}
+	return collector, nil
+}
+
+// collector exports Statistics at scrape time, so a delivery updates no shared metric.
 type collector struct{ server *Server }
 
 func (c collector) Describe(descriptions chan<- *prometheus.Desc) {
@@ -55,33 +131,22 @@ func (c collector) Describe(descriptions chan<- *prometheus.Desc) {
 }
 
 func (c collector) Collect(metrics chan<- prometheus.Metric) {
-	const prefix = "streamjury_relay_"
 	statistics := c.server.GetStatistics()
-	sendCounter := func(name, help string, value uint64) {
-		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(prefix+name, help, nil, nil), prometheus.CounterValue, float64(value))
+	for _, metric := range statistics.listMetrics() {
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+metric.name, metric.help, nil, nil), prometheus.CounterValue, float64(*metric.value))
 	}
 	sendGauge := func(name, help string, value int) {
-		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(prefix+name, help, nil, nil), prometheus.GaugeValue, float64(value))
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), prometheus.GaugeValue, float64(value))
 	}
-	sendCounter("received_messages_total", "Distinct messages taken from publishers and peers.", statistics.ReceivedCount)
-	sendCounter("deliveries_total", "Live messages sent to subscribers.", statistics.DeliveryCount)
-	sendCounter("delivered_bytes_total", "Frame bytes of live messages sent to subscribers.", statistics.DeliveredBytes)
-	sendCounter("backlog_deliveries_total", "Messages sent as a backlog or repair, or to a peer.", statistics.BacklogDeliveryCount)
-	sendCounter("batches_total", "Writes that carried messages.", statistics.BatchCount)
-	sendCounter("checkpoints_total", "Checkpoints forwarded.", statistics.CheckpointCount)
-	sendCounter("probes_total", "Probes received from peers.", statistics.ProbeCount)
-	sendCounter("repaired_gaps_total", "Gaps that peers filled.", statistics.RepairedGapCount)
-	sendCounter("skipped_gaps_total", "Gaps that were not filled.", statistics.SkippedGapCount)
-	sendCounter("loss_reports_total", "Verified loss reports about other relays.", statistics.LossReportCount)
-	sendCounter("discarded_loss_reports_total", "Loss reports that were invalid or over a limit.", statistics.DiscardedLossReportCount)
-	sendCounter("failed_handshakes_total", "Connections that ended before their first frame.", statistics.FailedHandshakeCount)
 	sendGauge("connections", "Established connections.", statistics.ConnectionCount)
-	sendGauge("subscriptions", "Live subscriptions.", statistics.SubscriptionCount)
+	sendGauge("subscriptions", "Subscribers' connections, backup links included.", statistics.SubscriptionCount)
 	sendGauge("streams", "Assigned streams.", statistics.StreamCount)
-	sendGauge("stalled_streams", "Streams on which the relay cannot claim to be current.", statistics.StalledStreamCount)
-	sendGauge("history_bytes", "Bytes of retained messages.", statistics.HistoryBytes)
+	sendGauge("stalled_streams", "Streams on which the relay is not current although their publisher may be running.", statistics.StalledStreamCount)
+	sendGauge("unpublished_streams", "Streams that have no known publisher.", statistics.UnpublishedStreamCount)
+	sendGauge("backpressure_streams", "Streams whose publisher is asked to slow down.", statistics.BackpressureStreamCount)
+	sendGauge("history_bytes", "Bytes of retained batches.", statistics.HistoryBytes)
 
-	closes := prometheus.NewDesc(prefix+"closes_total", "Close frames sent.", []string{"code"}, nil)
+	closes := prometheus.NewDesc(metricPrefix+"closes_total", "Close frames sent.", []string{"code"}, nil)
 	for code, name := range apiv1.CloseCode_name {
 		label := strings.ToLower(strings.TrimPrefix(name, "CLOSE_CODE_"))
 		metrics <- prometheus.MustNewConstMetric(closes, prometheus.CounterValue, float64(statistics.CloseCounts[apiv1.CloseCode(code)]), label)

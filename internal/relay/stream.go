@@ -1,183 +1,211 @@
 package relay
 
 import (
-	"slices"
+	"math"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/relay/streamlog"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
-// stream is one assigned stream. Server.mutex guards it.
+const (
+	maxSequence protocol.Sequence = math.MaxUint64
+	// minHistoryBytes holds the batches of one read until they are written, however they fall into segments.
+	minHistoryBytes = 4 * streamlog.MaxChunkBytes
+	// repairShareDivisor limits a stream's history for repairs to this fraction of the free memory, which leaves any
+	// stream this many times as much for a burst.
+	repairShareDivisor = 16
+	// backpressureFactor is the lag that causes backpressure, as a multiple of the history for repairs. It is above 1
+	// so that a backlog alone causes none.
+	backpressureFactor = 2
+	// drainDelay is how long a stream that has left the routes still accepts the batches that were in flight.
+	drainDelay = 2 * time.Second
+)
+
+// stream is one assigned stream, or one that is draining.
 type stream struct {
-	id            protocol.StreamID
-	route         route
-	history       history
-	subscriptions []*subscription
-	liveBySlot    map[protocol.Slot]*subscription
-	// rangeCounts counts each key's open repairs, fetches and probes.
-	rangeCounts map[identity.PublicKey]int
+	server *Server
+	id     protocol.StreamID
+	// route changes only while mutex is held.
+	route atomic.Pointer[route]
 
-	// publisher is the link that attached the stream last, or nil.
-	publisher *publisherLink
-	// isResuming is true from Attach until the Checkpoint that ends the publisher's resend.
-	isResuming bool
-	// receivedAt is when the publisher last sent a frame of this stream.
-	receivedAt time.Time
-	// gap is set while messages are fetched from peers.
-	gap      *gap
-	follower followerState
-	// isStalled is the status that the subscribers were last told.
-	isStalled bool
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	log   streamlog.Log
+	// batchCount and batchBytes cover every batch that the log has accepted.
+	batchCount, batchBytes int64
+	// fanOuts has an element for each shard, which is nil while the shard has no feed of the stream.
+	fanOuts     []*fanOut
+	subscribers map[identity.PublicKey]*subscriber
+	fetches     map[identity.PublicKey]*fetch
+	// links are the publisher links that this stream admitted, oldest first.
+	links []*publisherLink
+	// laggingCount counts the feeds that cause backpressure.
+	laggingCount int
 
-	// unflushedBytes is not 0 exactly while the stream is in Server.flushQueue.
-	unflushedBytes int
-	isRemoved      bool
+	// publisher is the link that last sent a frame of the highest run, at publisherSeenAt, or nil.
+	publisher       *publisherLink
+	publisherSeenAt time.Time
+	// acceptedAt is when the log last accepted a frame.
+	acceptedAt time.Time
+	follower   followerState
+	// hasPublisher and isStalled are what the feeds were last told.
+	hasPublisher, isStalled bool
+
+	// unassignedAt is when the stream left the routes, or zero. isClosed follows after drainDelay, and ends the log.
+	unassignedAt time.Time
+	isClosed     bool
+	// isRemoved is set when the stream leaves Server.streams.
+	isRemoved atomic.Bool
 }
 
-// isCurrentFromPublisherLocked reports whether the stream has a live publisher link and no gap.
-func (s *Server) isCurrentFromPublisherLocked(st *stream) bool {
-	return st.publisher != nil && !st.publisher.isSuspect && !st.isResuming && st.gap == nil &&
-		s.now.Sub(st.receivedAt) <= s.getSilenceTimeout()
-}
-
-// getSilenceTimeout returns the longest silence of a stream whose publisher sends heartbeats.
-func (s *Server) getSilenceTimeout() time.Duration {
-	return wire.GetHeartbeatInterval(s.config.EpochLength)*3/2 + 2*time.Second
-}
-
-// updateStatusLocked tells the subscribers when the stream becomes stalled or current.
-func (s *Server) updateStatusLocked(st *stream) {
-	hasPublisher := s.isCurrentFromPublisherLocked(st)
-	isStalled := !hasPublisher && !st.follower.isCurrent
-	if s.config.Interceptor != nil && s.config.Interceptor.IsStalled(st.id) {
-		isStalled = true
+func newStream(server *Server, assigned *route) *stream {
+	st := &stream{
+		server: server, id: protocol.StreamID(assigned.GetStreamId()), fanOuts: make([]*fanOut, len(server.shards)), isStalled: true,
+		subscribers: make(map[identity.PublicKey]*subscriber), fetches: make(map[identity.PublicKey]*fetch),
 	}
-	hasChanged := isStalled != st.isStalled
-	st.isStalled = isStalled
-	if !hasChanged && hasPublisher {
+	st.route.Store(assigned)
+	return st
+}
+
+// appendFrameLocked adds a verified frame, which came from source or, if that is nil, from a peer.
+func (st *stream) appendFrameLocked(header wire.Header, frame wire.Frame, source *publisherLink, now time.Time) streamlog.Outcome {
+	previousRun, previousHead, previousBytes := st.log.GetRun(), st.log.GetHead(), st.log.GetByteCount()
+	outcome := st.log.Append(header, frame, protocol.NewTimestamp(now))
+	if outcome == streamlog.Superseded {
+		return outcome
+	}
+	if header.GetRun() != previousRun {
+		st.dismissPublisherLocked()
+	}
+	if source != nil {
+		st.publisher, st.publisherSeenAt = source, now
+	}
+	if outcome != streamlog.Duplicate {
+		st.acceptedAt = now
+		if outcome == streamlog.AcceptedAfterGap && previousHead != 0 {
+			st.server.gapCount.Add(1)
+		}
+		if header.Type == wire.TypeBatch {
+			st.batchCount, st.batchBytes = st.batchCount+1, st.batchBytes+int64(len(frame))
+			st.server.receivedCount.Add(uint64(header.MessageCount))
+		}
+		if addedBytes := st.log.GetByteCount() - previousBytes; addedBytes > 0 {
+			st.server.historyBytes.Add(int64(addedBytes))
+			st.trimLogLocked(now)
+		}
+		st.scheduleFanOutsLocked()
+	}
+	st.updateStatusLocked(now)
+	return outcome
+}
+
+// raiseRun takes the highest run from a subscriber's proof. An invalid one is ignored, because the subscriber's view
+// of the publisher key may differ from the relay's.
+func (st *stream) raiseRun(proof wire.HeadProof, now time.Time) {
+	header, err := proof.DecodeHeader()
+	st.mutex.Lock()
+	verified, isHigher := st.route.Load(), st.log.IsHigherRun(header.GetRun(), protocol.NewTimestamp(now))
+	st.mutex.Unlock()
+	if err != nil || !isHigher {
 		return
 	}
-	status := queuedFrame{frame: wire.EncodeControl(wire.TypeStatus, &apiv1.Status{Stalled: isStalled})}
-	for sub := range st.iterateSubscriptions {
-		switch {
-		case sub.info.Kind == KindLive && hasChanged:
-			s.queueFrameLocked(sub, status)
-		case sub.info.Kind == KindPeer && sub.until == noEnd && !hasPublisher:
-			// Peers follow only a relay with its own link, so that no cycle of followers claims to be current.
-			s.closeConnectionLocked(sub.connection, errNoPublisher)
-		}
-	}
-}
-
-// iterateSubscriptions runs backward, so the loop body may remove the subscription that it is given.
-func (st *stream) iterateSubscriptions(yield func(*subscription) bool) {
-	for index := len(st.subscriptions) - 1; index >= 0 && yield(st.subscriptions[index]); index-- {
-	}
-}
-
-// acceptFrameLocked takes an authentic Message or Checkpoint that has no gap after the head.
-func (s *Server) acceptFrameLocked(st *stream, message wire.Message, frame wire.Frame) {
-	if frame.Type() == wire.TypeCheckpoint {
-		checkpoint := queuedFrame{frame: slices.Clone(frame)}
-		st.history.recordCheckpoint(message.Sequence, checkpoint.frame)
-		for sub := range st.iterateSubscriptions {
-			if sub.until == noEnd {
-				s.queueFrameLocked(sub, checkpoint)
-			}
-		}
+	if _, err := verified.verifier.VerifyProof(proof); err != nil {
 		return
 	}
-	if message.Sequence <= st.history.head {
-		return
-	}
-	s.statistics.ReceivedCount++
-	s.statistics.HistoryBytes -= st.history.byteCount
-	st.history.appendMessage(message, frame, protocol.NewTimestamp(s.now))
-	s.statistics.HistoryBytes += st.history.byteCount
-	if st.unflushedBytes == 0 {
-		s.flushQueue = append(s.flushQueue, st)
-	}
-	if st.unflushedBytes += len(frame); st.unflushedBytes >= maxBatchBytes {
-		// Writing here slows the publisher's link down to the fan-out's speed.
-		s.flushStreamLocked(st)
-		st.unflushedBytes = 1
-	}
-	s.trimHistoryLocked(st)
-}
-
-// flushNextStreamLocked writes the new messages of the stream that has waited longest. It reports whether other
-// streams wait. Messages that arrive while a stream waits share its writes, so batches grow with the load.
-func (s *Server) flushNextStreamLocked() bool {
-	if len(s.flushQueue) == 0 {
-		return false
-	}
-	st := s.flushQueue[0]
-	s.flushQueue = s.flushQueue[1:]
-	st.unflushedBytes = 0
-	s.flushStreamLocked(st)
-	return len(s.flushQueue) > 0
-}
-
-func (s *Server) flushAllStreamsLocked() {
-	for s.flushNextStreamLocked() {
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	if st.route.Load().publisherKey == verified.publisherKey && st.log.RaiseRun(header.GetRun(), proof, protocol.NewTimestamp(now)) {
+		st.dismissPublisherLocked()
+		st.updateStatusLocked(now)
 	}
 }
 
-// flushStreamLocked loads the state of several connections before it writes to them. The kernel's work evicts that
-// state between a stream's turns; loaded together, the cache misses overlap (journal/relay-fan-out.md).
-func (s *Server) flushStreamLocked(st *stream) {
-	for sub := range st.iterateSubscriptions {
-		if index := sub.index; index%prefetchCount == prefetchCount-1 || index == len(st.subscriptions)-1 {
-			for _, next := range st.subscriptions[index-index%prefetchCount : index] {
-				next.connection.socket.prefetch()
-			}
-		}
-		s.flushSubscriptionLocked(sub)
+// dismissPublisherLocked tells the publisher that its run or key has lost the stream.
+func (st *stream) dismissPublisherLocked() {
+	if st.publisher != nil {
+		st.publisher.postAck(st.id)
+		st.publisher = nil
 	}
 }
 
-// trimHistoryLocked evicts the messages that are beyond the size limits or the retention time.
-func (s *Server) trimHistoryLocked(st *stream) {
-	limits := s.config.Limits
-	maxBytes := limits.StreamHistoryBytes
-	if s.statistics.HistoryBytes > limits.TotalHistoryBytes {
-		maxBytes = min(maxBytes, limits.TotalHistoryBytes/len(s.streams))
-	}
-	s.statistics.HistoryBytes -= st.history.byteCount
-	st.history.trim(max(maxBytes, minHistoryBytes), protocol.NewTimestamp(s.now).Add(-wire.GetRetentionTime(s.config.EpochLength)))
-	s.statistics.HistoryBytes += st.history.byteCount
-}
-
-// skipGapLocked continues the stream from head, and closes the subscriptions that are owed a message up to it.
-func (s *Server) skipGapLocked(st *stream, head protocol.Sequence) {
-	s.flushStreamLocked(st)
-	if st.history.head != 0 {
-		s.statistics.SkippedGapCount++
-	}
-	for sub := range st.iterateSubscriptions {
-		if sub.cursor < head {
-			s.closeConnectionLocked(sub.connection, newRefusal(apiv1.CloseCode_CLOSE_CODE_HISTORY_LOST,
-				"relay lacks messages (%d, %d] of stream %d", st.history.head, head, st.id))
+func (st *stream) scheduleFanOutsLocked() {
+	for _, group := range st.fanOuts {
+		if group != nil {
+			group.schedule()
 		}
 	}
-	s.statistics.HistoryBytes -= st.history.byteCount
-	st.history.skipTo(head)
 }
 
-// reserveRangeLocked counts one more repair, fetch or probe of key.
-func (st *stream) reserveRangeLocked(key identity.PublicKey) error {
-	if st.rangeCounts[key] >= maxRangesPerKey {
-		return newRefusal(apiv1.CloseCode_CLOSE_CODE_OVERLOADED, "key %s has %d requests open on stream %d", key, maxRangesPerKey, st.id)
+// updateStatusLocked gives a run that has ended one silence timeout to get a successor, so that a clean restart of the
+// publisher is no stall.
+func (st *stream) updateStatusLocked(now time.Time) {
+	timeout := st.server.config.getSilenceTimeout()
+	hasPublisher := st.publisher != nil && !st.publisher.isSuspect.Load() && now.Sub(st.publisherSeenAt) <= timeout
+	awaitsSuccessor := st.log.HasRunEnded() && now.Sub(st.acceptedAt) <= timeout
+	isStalled := !hasPublisher && !awaitsSuccessor && st.follower.currentCount == 0
+	if hasPublisher != st.hasPublisher || isStalled != st.isStalled {
+		st.hasPublisher, st.isStalled = hasPublisher, isStalled
+		st.scheduleFanOutsLocked()
 	}
-	st.rangeCounts[key]++
-	return nil
 }
 
-func (st *stream) releaseRangeLocked(key identity.PublicKey) {
-	if st.rangeCounts[key]--; st.rangeCounts[key] == 0 {
-		delete(st.rangeCounts, key)
+// addLaggingFeeds changes laggingCount, and tells the publisher when that starts or ends backpressure.
+func (st *stream) addLaggingFeeds(count int) {
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	hadBackpressure := st.laggingCount > 0
+	if st.laggingCount += count; hadBackpressure != (st.laggingCount > 0) && st.publisher != nil {
+		st.publisher.postAck(st.id)
 	}
+}
+
+// getHistoryLimits returns what one stream may retain now for repairs, and for feeds that are behind. Both shrink with
+// the free memory, so streams that compete for it end with equal shares and never take all of it.
+func (s *Server) getHistoryLimits() (repairBytes, unreadBytes int) {
+	freeBytes := s.config.Limits.TotalHistoryBytes - int(s.historyBytes.Load())
+	return max(min(s.config.Limits.StreamHistoryBytes, freeBytes/repairShareDivisor), minHistoryBytes), max(freeBytes, minHistoryBytes)
+}
+
+func (st *stream) trimLogLocked(now time.Time) {
+	retention := streamlog.Retention{
+		OldestCursor: maxSequence, OldestReceiveTime: protocol.NewTimestamp(now).Add(-wire.GetRetentionTime(st.server.config.EpochLength)),
+	}
+	if !st.isRemoved.Load() {
+		retention.MaxBytes, retention.MaxUnreadBytes = st.server.getHistoryLimits()
+	}
+	for _, group := range st.fanOuts {
+		if group != nil {
+			retention.OldestCursor = min(retention.OldestCursor, protocol.Sequence(group.oldestCursor.Load()))
+		}
+	}
+	previousBytes := st.log.GetByteCount()
+	st.log.Trim(retention)
+	st.server.historyBytes.Add(int64(st.log.GetByteCount() - previousBytes))
+	if retention.OldestCursor < st.log.GetFloor() {
+		st.scheduleFanOutsLocked()
+	}
+}
+
+// checkTimeouts reports whether the stream has drained for the whole retention time.
+func (st *stream) checkTimeouts(now time.Time) (isExpired bool) {
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	if !st.isClosed && st.isUnassignedForLocked(drainDelay, now) {
+		st.isClosed = true
+		st.dismissPublisherLocked()
+		st.scheduleFanOutsLocked()
+	}
+	st.trimLogLocked(now)
+	st.updateStatusLocked(now)
+	st.checkFollowerLocked(now)
+	return st.isUnassignedForLocked(wire.GetRetentionTime(st.server.config.EpochLength), now)
+}
+
+func (st *stream) isUnassignedForLocked(duration time.Duration, now time.Time) bool {
+	return !st.unassignedAt.IsZero() && now.Sub(st.unassignedAt) >= duration
 }

@@ -2,124 +2,200 @@ package relay
 
 import (
 	"bytes"
-	"errors"
+	"cmp"
+	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/relay/admission"
 	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
-// authorizeSubscriber verifies a Subscribe frame without holding the mutex.
-func (s *Server) authorizeSubscriber(frame wire.Frame, binding []byte) (startFunc, error) {
-	request := new(apiv1.Subscribe)
-	if err := frame.DecodeControl(request); err != nil {
-		return nil, err
-	}
-	streamRoute, err := s.getRoute(request.GetTicket().GetStreamId())
-	if err != nil {
-		return nil, err
-	}
-	key, err := ticket.Verify(request.GetTicket(), streamRoute.serviceKey, s.config.Network, protocol.NewTimestamp(s.config.Now()))
-	if err == nil {
-		err = ticket.VerifyProof(request.GetProof(), key, s.config.Network, s.nodeKey, binding)
-	}
-	if err != nil {
-		return nil, newTicketRefusal(err)
-	}
-	return func(c *connection) error { return s.startSubscriberLocked(c, request, key) }, nil
+var errReplaced = newRefusal(apiv1.CloseCode_CLOSE_CODE_REPLACED, "the same key has opened another connection for the stream")
+
+// subscriber is the role of a ticket holder's connection.
+type subscriber struct {
+	feed
+	// access changes only on the shard with stream.mutex held.
+	access    access
+	firstMode *apiv1.SetMode
+	// unreadAckCount counts the consecutive SubscribeAck frames that were sent to a blocked socket.
+	unreadAckCount int
+	// probes await this subscriber's receipts, and the last was sent at probedAt. stream.mutex guards both.
+	probes   []*pendingProbe
+	probedAt time.Time
+	// reportedAt is the time of the last accepted loss report.
+	reportedAt time.Time
 }
 
-func newTicketRefusal(err error) error {
-	if errors.Is(err, ticket.ErrExpired) {
-		return newRefusal(apiv1.CloseCode_CLOSE_CODE_TICKET_EXPIRED, "%v", err)
+func (s *Server) authorizeSubscriber(c *connection, client *Client) (role, error) {
+	var request apiv1.Subscribe
+	if err := client.FirstFrame.DecodeControl(&request); err != nil {
+		return nil, err
 	}
-	return newRefusal(apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, "%v", err)
+	st, err := s.getStream(protocol.StreamID(request.GetTicket().GetStreamId()))
+	if err != nil {
+		return nil, err
+	}
+	now := s.config.Now()
+	granted, err := st.route.Load().verifyTicket(request.GetTicket(), now)
+	if err != nil {
+		return nil, err
+	}
+	if err := ticket.VerifyProof(request.GetProof(), granted.subscriberKey, s.config.Network, s.nodeKey, client.Binding); err != nil {
+		return nil, newRefusal(apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, "%v", err)
+	}
+	c.recordAuthorization()
+	if request.GetMode().GetStart() == apiv1.Start_START_NEW && st.readView(maxSequence, maxSequence).isClosed {
+		return nil, st.newClosedRefusal()
+	}
+	st.raiseRun(request.GetHeadProof(), now)
+	c.shard = st.pickShard()
+	return &subscriber{feed: feed{connection: c, stream: st}, access: granted, firstMode: request.GetMode()}, nil
 }
 
-func (s *Server) startSubscriberLocked(c *connection, request *apiv1.Subscribe, key identity.PublicKey) error {
-	st, err := s.getStreamLocked(request.GetTicket().GetStreamId())
-	if err == nil {
-		err = s.checkConnectionCountLocked(s.config.Limits.MaxConnections)
-	}
-	if err != nil {
+func (sub *subscriber) start() error {
+	if err := sub.register(); err != nil {
 		return err
 	}
-	sub := &subscription{
-		connection: c,
-		stream:     st,
-		cursor:     protocol.Sequence(request.GetAfterSequence()),
-		until:      noEnd,
-		info:       SubscriptionInfo{Kind: KindLive, Slot: protocol.Slot(request.GetTicket().GetSlot()), Key: key},
-	}
-	if until := protocol.Sequence(request.GetUntilSequence()); until != 0 {
-		sub.info.Kind, sub.until = KindRepair, min(until, noEnd-1)
-	} else if existing := st.liveBySlot[sub.info.Slot]; existing != nil {
-		// If the existing subscription's client is gone, this write provokes the TCP reset that frees the ticket.
-		if len(existing.queue) == 0 {
-			s.queueFrameLocked(existing, queuedFrame{frame: wire.EncodeControl(wire.TypeStatus, &apiv1.Status{Stalled: st.isStalled})})
-		}
-		return newRefusal(apiv1.CloseCode_CLOSE_CODE_TICKET_IN_USE, "slot %d of stream %d has another connection", sub.info.Slot, st.id)
-	}
-	if sub.info.Kind == KindLive && sub.cursor == 0 {
-		sub.cursor = st.history.head
-		if st.isStalled {
-			sub.catchUpAllowance = maxCatchUpMessages + 1
-		}
-	}
-	c.deadline = getTicketDeadline(request.GetTicket())
-	ack := &apiv1.SubscribeAck{Head: uint64(st.history.head), Stalled: st.isStalled, HeadProof: st.history.findProof(sub.until)}
-	if interceptor, isSupported := s.config.Interceptor.(AckInterceptor); isSupported {
-		interceptor.InterceptAck(sub.info.Kind, ack)
-	}
-	if err := s.addSubscriptionLocked(sub, wire.EncodeControl(wire.TypeSubscribeAck, ack)); err != nil {
+	if err := sub.acknowledgeMode(sub.firstMode); err != nil {
 		return err
 	}
-	st.follower.isNeeded = true
-	if report := request.GetLossReport(); report != nil {
-		s.queueLossReportLocked(sub, report)
-	}
+	sub.flush()
 	return nil
 }
 
-func (s *Server) handleSubscriberFrameLocked(c *connection, frame wire.Frame) error {
-	sub := c.subscription
-	switch {
-	case frame.Type() == wire.TypeReceipt && sub.info.Kind != KindPeer:
-		receipt := new(apiv1.Receipt)
-		if err := errors.Join(s.countControlFrameLocked(c), frame.DecodeControl(receipt)); err != nil {
-			return err
-		}
-		if len(receipt.GetNonce()) == 0 {
-			s.queueLossReportLocked(sub, receipt)
-		} else {
-			s.returnReceiptLocked(sub, receipt.GetNonce(), frame)
-		}
-		return nil
-	case frame.Type() == wire.TypeSubscribe && sub.info.Kind == KindLive:
-		var renewal apiv1.Subscribe
-		if err := errors.Join(s.countControlFrameLocked(c), frame.DecodeControl(&renewal)); err != nil {
-			return err
-		}
-		return s.renewTicketLocked(sub, renewal.GetTicket())
+// register replaces the key's earlier connection, and counts the subscriber against the relay's capacity.
+func (sub *subscriber) register() error {
+	s, st := sub.stream.server, sub.stream
+	request := sub.newCapacityRequest()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	if replaced := st.subscribers[sub.access.subscriberKey]; replaced != nil {
+		s.subscribers.Remove(replaced)
+		replaced.postClose(errReplaced)
+	}
+	limit := cmp.Or(s.config.Limits.MaxConnections, s.declaredCapacity)
+	if displaced, isFull := s.subscribers.Admit(sub, request, limit); displaced == sub {
+		return newRefusal(apiv1.CloseCode_CLOSE_CODE_OVERLOADED, "relay has its limit of %d subscriptions", limit)
+	} else if isFull {
+		displaced.postClose(newRefusal(apiv1.CloseCode_CLOSE_CODE_DISPLACED, "relay has its limit of %d subscriptions, and admitted one of higher priority", limit))
+	}
+	st.subscribers[sub.access.subscriberKey] = sub
+	st.follower.isNeeded = true
+	st.addFeedLocked(&sub.feed)
+	return nil
+}
+
+func (sub *subscriber) newCapacityRequest() admission.Request {
+	s, r := sub.stream.server, sub.stream.route.Load()
+	request := admission.Request{Sponsor: protocol.SponsorID(r.GetSponsorId()), Stream: sub.stream.id, Pay: r.GetPayPerEpoch() / uint64(len(r.GetRelays()))}
+	isPrimary := bytes.Equal(ticket.GetPrimaryRelay(r.StreamRoute, sub.access.slot).GetNodeKey(), s.nodeKey[:])
+	switch isReserve := sub.access.expiry.Sub(s.config.Now()) > s.config.getRenewalTimeout(); {
+	case isReserve && isPrimary:
+		request.Priority = admission.ReservePrimary
+	case isReserve:
+		request.Priority = admission.ReserveBackup
+	case isPrimary:
+		request.Priority = admission.Primary
 	default:
-		return s.answerPingLocked(c, frame)
+		request.Priority = admission.Backup
+	}
+	return request
+}
+
+func (sub *subscriber) stop() {
+	sub.stopLagging()
+	s, st := sub.stream.server, sub.stream
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	s.subscribers.Remove(sub)
+	st.removeFeedLocked(&sub.feed)
+	if st.subscribers[sub.access.subscriberKey] == sub {
+		delete(st.subscribers, sub.access.subscriberKey)
 	}
 }
 
-// renewTicketLocked extends a live subscription. Only a later expiry costs a signature verification.
-func (s *Server) renewTicketLocked(sub *subscription, renewed *apiv1.Ticket) error {
-	if protocol.StreamID(renewed.GetStreamId()) != sub.stream.id || !bytes.Equal(renewed.GetSubscriberKey(), sub.info.Key[:]) {
-		return newRefusal(apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, "renewed ticket is not for stream %d and key %s", sub.stream.id, sub.info.Key)
+func (sub *subscriber) checkTimeouts(now time.Time) error {
+	return cmp.Or(sub.feed.checkTimeouts(now), sub.stream.route.Load().checkAccess(sub.access, now))
+}
+
+func (sub *subscriber) handleFrames(frames []wire.Frame) error {
+	sub.refillCredit()
+	for _, frame := range frames {
+		if err := sub.handleFrame(frame); err != nil || sub.hasSentClose {
+			return err
+		}
 	}
-	deadline := getTicketDeadline(renewed)
-	if !deadline.After(sub.connection.deadline) {
-		return nil
+	sub.flush()
+	return nil
+}
+
+func (sub *subscriber) handleFrame(frame wire.Frame) error {
+	if frame.Type() == wire.TypeRepair {
+		return decodeAndHandle(frame, sub.queueRepair)
 	}
-	if _, err := ticket.Verify(renewed, sub.stream.route.serviceKey, s.config.Network, protocol.NewTimestamp(s.now)); err != nil {
-		return newTicketRefusal(err)
+	if err := sub.credit.spendControlFrame(); err != nil {
+		return err
 	}
-	sub.connection.deadline = deadline
+	switch frame.Type() {
+	case wire.TypeSetMode:
+		return decodeAndHandle(frame, sub.acknowledgeMode)
+	case wire.TypeRenew:
+		return decodeAndHandle(frame, sub.renewTicket)
+	case wire.TypeReceipt:
+		return decodeAndHandle(frame, sub.handleReceipt)
+	case wire.TypePing:
+		return decodeAndHandle(frame, sub.answerPing)
+	default:
+		return newUnexpectedFrameError(frame)
+	}
+}
+
+func (sub *subscriber) acknowledgeMode(mode *apiv1.SetMode) error {
+	// The acknowledgement cannot wait in the queue, because it marks the point where the mode changes.
+	if sub.unreadAckCount++; !sub.socket.IsBlocked() {
+		sub.unreadAckCount = 0
+	} else if sub.unreadAckCount > maxQueuedFrames {
+		return errUnreadAnswers
+	}
+	ack, err := sub.setMode(mode)
+	if err == nil {
+		sub.sendControl(wire.TypeSubscribeAck, ack)
+	}
+	return err
+}
+
+func (sub *subscriber) renewTicket(renewal *apiv1.Renew) error {
+	s, st := sub.stream.server, sub.stream
+	sub.credit.chargeVerification()
+	granted, err := st.route.Load().verifyTicket(renewal.GetTicket(), s.config.Now())
+	if err != nil {
+		return err
+	}
+	if granted.subscriberKey != sub.access.subscriberKey {
+		return newRefusal(apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, "renewed ticket is for key %s, expected %s", granted.subscriberKey, sub.access.subscriberKey)
+	}
+	st.mutex.Lock()
+	sub.access = granted
+	st.mutex.Unlock()
+	request := sub.newCapacityRequest()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.subscribers.Update(sub, request)
+	return nil
+}
+
+func (sub *subscriber) handleReceipt(receipt *apiv1.Receipt) error {
+	if len(receipt.GetNonce()) == 0 {
+		sub.queueLossReport(receipt)
+	} else {
+		sub.returnReceipt(receipt)
+	}
 	return nil
 }

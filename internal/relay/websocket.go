@@ -4,8 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
-	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -19,95 +17,73 @@ import (
 
 const maxWebSocketHeaderBytes = 8 << 10
 
-func (s *Server) startWebSocketServer() (err error) {
-	if s.webSocketListener, err = listenTCP(s.ctx, s.config.WebSocketAddress); err != nil {
-		return err
-	}
-	var listener net.Listener = transport.NewLimitedListener(s.webSocketListener,
-		transport.ListenerLimits{MaxConnections: s.config.Limits.MaxConnections + s.config.Limits.MaxHandshakes})
-	if s.config.WebSocketTLS != nil {
-		listener = tls.NewListener(listener, s.config.WebSocketTLS)
-	}
-	s.webSocketServer = &http.Server{
-		Handler:        http.HandlerFunc(s.upgradeWebSocket),
-		ReadTimeout:    handshakeTimeout,
-		WriteTimeout:   handshakeTimeout,
-		IdleTimeout:    handshakeTimeout,
-		MaxHeaderBytes: maxWebSocketHeaderBytes,
-		ErrorLog:       slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
-		ConnContext: func(ctx context.Context, accepted net.Conn) context.Context {
-			return context.WithValue(ctx, acceptedKey{}, accepted)
-		},
-	}
-	s.workers.Go(func() { _ = s.webSocketServer.Serve(listener) }) // It returns when stopServices closes it.
-	return nil
+// handshakeListener gives an HTTP server connections that count as handshakes from their first byte.
+type handshakeListener struct {
+	*net.TCPListener
+	endpoints *Endpoints
 }
 
-// acceptedKey is the context key of the connection under a request.
-type acceptedKey struct{}
-
-func (s *Server) upgradeWebSocket(response http.ResponseWriter, request *http.Request) {
-	// Checking ctx under the mutex orders this Add before the Wait in stopServices.
-	s.lock()
-	isRunning := s.ctx.Err() == nil
-	if isRunning {
-		s.workers.Add(1)
-		defer s.workers.Done()
-	}
-	s.mutex.Unlock()
-	if !isRunning {
-		http.Error(response, errShuttingDown.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	ctx, release, err := s.handshakes.acquireSlot(s.ctx)
+func (l handshakeListener) Accept() (net.Conn, error) {
+	pending, err := l.endpoints.acceptHandshake(l.TCPListener)
 	if err != nil {
-		return
+		return nil, err
 	}
-	defer release()
+	return pending, nil
+}
+
+// handshakeKey is the context key of the *handshake under a request.
+type handshakeKey struct{}
+
+func (e *Endpoints) startWebSocketServer() {
+	var listener net.Listener = handshakeListener{e.webSocketListener, e}
+	if e.config.WebSocketTLS != nil {
+		listener = tls.NewListener(listener, e.config.WebSocketTLS)
+	}
+	e.webSocketServer = &http.Server{
+		Handler:        http.HandlerFunc(upgradeWebSocket),
+		MaxHeaderBytes: maxWebSocketHeaderBytes,
+		ErrorLog:       slog.NewLogLogger(e.config.Logger.Handler(), slog.LevelDebug),
+		ConnContext: func(ctx context.Context, accepted net.Conn) context.Context {
+			if secured, isTLS := accepted.(*tls.Conn); isTLS {
+				accepted = secured.NetConn()
+			}
+			return context.WithValue(ctx, handshakeKey{}, accepted)
+		},
+	}
+	go func() { _ = e.webSocketServer.Serve(listener) }() // It returns when Close closes it.
+}
+
+func upgradeWebSocket(response http.ResponseWriter, request *http.Request) {
 	// Any origin may connect: a ticket and its key authorize a subscriber, never a cookie.
-	upgraded, err := websocket.Accept(response, request, &websocket.AcceptOptions{Subprotocols: []string{wire.ProtocolName}, OriginPatterns: []string{"*"}})
+	upgraded, err := websocket.Accept(response, request, &websocket.AcceptOptions{
+		Subprotocols: []string{wire.ProtocolName, obsoleteProtocolName}, OriginPatterns: []string{"*"},
+	})
 	if err != nil {
 		return // Accept has written the HTTP error.
 	}
-	accepted := request.Context().Value(acceptedKey{}).(net.Conn)
-	if secured, isTLS := accepted.(*tls.Conn); isTLS {
-		accepted = secured.NetConn() // Closing the TLS layer could block on a frozen client.
+	pending := request.Context().Value(handshakeKey{}).(*handshake)
+	client := &Client{
+		Conn:        webSocketConn{websocket.NetConn(context.Background(), upgraded, websocket.MessageBinary), pending.TCPConn},
+		IsWebSocket: true, Binding: make([]byte, transport.BindingSize),
 	}
-	abort := func() error { return errors.Join(accepted.Close(), upgraded.CloseNow()) }
-	if err := s.admitWebSocketClient(ctx, upgraded, accepted.RemoteAddr(), abort); err != nil {
-		s.recordFailedHandshake(accepted.RemoteAddr(), err)
-		_ = abort()
+	_, _ = rand.Read(client.Binding) // crypto/rand.Read never returns an error.
+	if _, err = client.Conn.Write(wire.EncodeControl(wire.TypeChallenge, &apiv1.Challenge{Binding: client.Binding})); err == nil {
+		err = client.readFirstFrame(upgraded.Subprotocol())
 	}
+	if err != nil {
+		_ = client.Conn.Close()
+	}
+	pending.finish(client, err)
 }
 
-// admitWebSocketClient sends the Challenge and reads the first frame. Unless it fails, the Server then owns upgraded.
-func (s *Server) admitWebSocketClient(ctx context.Context, upgraded *websocket.Conn, address net.Addr, abort func() error) error {
-	stop := context.AfterFunc(ctx, func() { _ = abort() })
-	defer stop()
-	byteStream := websocket.NetConn(context.Background(), upgraded, websocket.MessageBinary)
-	binding := make([]byte, transport.BindingSize)
-	_, _ = rand.Read(binding) // crypto/rand.Read never returns an error.
-	if _, err := byteStream.Write(wire.EncodeControl(wire.TypeChallenge, &apiv1.Challenge{Binding: binding})); err != nil {
-		return err
-	}
-	frame, err := wire.ReadSingleFrame(byteStream)
-	if err != nil && !errors.Is(err, wire.ErrMalformedFrame) {
-		return err
-	}
-	if !stop() {
-		return ctx.Err()
-	}
-	var start startFunc
-	if err == nil && frame.Type() != wire.TypeSubscribe {
-		err = fmt.Errorf("%w: first frame has type %d, expected Subscribe", wire.ErrMalformedFrame, frame.Type())
-	}
-	if err == nil {
-		start, err = s.authorizeSubscriber(frame, binding)
-	}
-	c := &connection{remoteAddress: address}
-	s.lock()
-	defer s.mutex.Unlock()
-	c.socket = s.newGoroutineSocketLocked(c, byteStream, abort)
-	s.startConnectionLocked(c, start, err)
-	return nil
+type webSocketConn struct {
+	net.Conn
+	accepted *net.TCPConn
+}
+
+// Close closes the socket first, so that no closing handshake waits for a frozen client.
+func (c webSocketConn) Close() error {
+	err := c.accepted.Close()
+	_ = c.Conn.Close()
+	return err
 }

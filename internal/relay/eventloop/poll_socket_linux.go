@@ -1,10 +1,10 @@
-package relay
+package eventloop
 
 import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
+	"io"
 	"slices"
 	"syscall"
 	"time"
@@ -19,7 +19,7 @@ const (
 	// maxUnsentKernelBytes bounds the kernel memory of a frozen reader. Bytes in flight do not count against it.
 	maxUnsentKernelBytes = 128 << 10
 	// maxPendingBytes is reached only by a client that requests TLS key updates and never reads the answers.
-	maxPendingBytes = 4 * maxBatchBytes
+	maxPendingBytes = 16 * bufferSize
 	// maxQueueingDelay is the round-trip time above its minimum from which a path is congested. It exceeds the
 	// 200 ms for which a client may delay an acknowledgement.
 	maxQueueingDelay = 250 * time.Millisecond
@@ -41,46 +41,40 @@ type pollSocket struct {
 	sendCount    uint8
 	isCoalescing bool
 	// pending is ciphertext that the kernel has not accepted.
-	pending    []byte
-	transport  memoryTransport
-	connection *connection
+	pending   []byte
+	transport *memoryTransport
+	handler   Handler
+	isClosed  bool
 	// partialFrame is the start of a frame whose rest has not arrived.
 	partialFrame []byte
 	lingerTimer  *time.Timer
 }
 
-// newClient returns a socket whose TLS connection blocks on accepted until attachSocket.
-func (p *poller) newClient(accepted net.Conn, config *tls.Config) *pollSocket {
-	socket := &pollSocket{poller: p, transport: memoryTransport{Conn: accepted}}
-	socket.secured = tls.Server(&socket.transport, config)
-	return socket
-}
-
-// attachSocket moves the socket from the Go runtime to the poller as c's socket, and calls startLocked.
-func (k *pollSocket) attachSocket(c *connection, startLocked func()) error {
-	descriptor, err := takeDescriptor(k.transport.Conn.(syscall.Conn))
+// attach moves the socket from the Go runtime to the poller.
+func (p *poller) attach(secured *TLSConn, handler Handler) error {
+	descriptor, err := takeDescriptor(secured.accepted)
 	if err != nil {
 		return err
 	}
-	_ = k.transport.Conn.Close() // The duplicate keeps the socket open.
-	p, s := k.poller, k.poller.server
-	s.lock()
-	defer s.mutex.Unlock()
-	k.descriptor, k.connection, k.transport = int32(descriptor), c, memoryTransport{output: &p.outputBuffer}
+	_ = secured.accepted.Close() // The duplicate keeps the socket open.
+	k := &pollSocket{poller: p, secured: secured.Conn, descriptor: int32(descriptor), transport: secured.transport, handler: handler}
+	*k.transport = memoryTransport{output: &p.outputBuffer}
+	p.loop.mutex.Lock()
+	defer p.loop.mutex.Unlock()
 	if err := k.watchEvents(unix.EPOLL_CTL_ADD, unix.EPOLLIN); err != nil {
 		return errors.Join(fmt.Errorf("add socket to epoll: %w", err), unix.Close(descriptor))
 	}
-	s.workers.Add(1) // closeDescriptor calls Done.
-	p.sockets[k.descriptor], c.socket = k, k
+	if p.inputBuffer == nil {
+		p.inputBuffer, p.plaintextBuffer = make([]byte, bufferSize), make([]byte, bufferSize+wire.HeaderSize+wire.MaxBodySize)
+	}
+	p.loop.openSockets.Add(1) // closeDescriptor calls Done.
+	p.sockets[k.descriptor] = k
 	k.sendFlags = unix.MSG_MORE
-	startLocked()
+	handler.HandleOpen(k)
 	if k.sendFlags = 0; k.descriptor >= 0 && unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1) != nil {
 		k.failSocket() // Setting the option sends what MSG_MORE held back.
 	}
-	// crypto/tls may have read past the first frame, and no event announces those bytes.
-	if k.receiveFrames(nil); c.publisher != nil {
-		s.flushAllStreamsLocked()
-	}
+	k.receiveFrames(nil) // crypto/tls may have read ahead, and no event announces those bytes.
 	return nil
 }
 
@@ -104,7 +98,7 @@ func (k *pollSocket) watchEvents(operation int, events uint32) error {
 	return unix.EpollCtl(k.poller.descriptor, operation, int(k.descriptor), &unix.EpollEvent{Events: events, Fd: k.descriptor})
 }
 
-func (k *pollSocket) send(frames []byte) {
+func (k *pollSocket) Send(frames []byte) {
 	if _, err := k.secured.Write(frames); err != nil {
 		k.failSocket()
 	}
@@ -131,9 +125,9 @@ func (k *pollSocket) updateCoalescing() {
 	}
 }
 
-func (k *pollSocket) isBlocked() bool { return k.hasFailed || len(k.pending) > 0 }
+func (k *pollSocket) IsBlocked() bool { return k.hasFailed || len(k.pending) > 0 }
 
-func (k *pollSocket) prefetch() (sum byte) {
+func (k *pollSocket) Prefetch() (sum byte) {
 	const cacheLineSize = 64
 	state := (*[unsafe.Sizeof(tls.Conn{})]byte)(unsafe.Pointer(k.secured))
 	for offset := 0; offset < len(state); offset += cacheLineSize {
@@ -177,7 +171,7 @@ func (k *pollSocket) writeBytes(ciphertext []byte) []byte {
 	}
 }
 
-// failSocket makes the poller release the connection at its next turn, so that send never changes the Server's state.
+// failSocket makes the poller release the connection at its next turn, so that Send never calls the Handler.
 func (k *pollSocket) failSocket() {
 	k.hasFailed, k.pending = true, nil
 	_ = unix.Shutdown(int(k.descriptor), unix.SHUT_RDWR) // It fails only on a broken socket, which is ready anyway.
@@ -187,20 +181,20 @@ func (k *pollSocket) handleEvent(events uint32) {
 	if events&^unix.EPOLLOUT != 0 {
 		k.readInput()
 	}
-	s, c := k.poller.server, k.connection
 	if events&unix.EPOLLOUT != 0 && len(k.pending) > 0 {
 		if k.pending = k.writeBytes(k.pending); len(k.pending) == 0 {
 			k.pending = nil
 			if k.watchEvents(unix.EPOLL_CTL_MOD, unix.EPOLLIN) != nil {
 				k.failSocket()
+			} else if !k.isClosed {
+				k.handler.HandleWritable()
 			}
-			s.resumeOutputLocked(c)
 		}
 	}
-	if k.hasFailed {
-		s.releaseConnectionLocked(c)
+	if k.hasFailed && !k.isClosed {
+		k.handler.HandleFailure(io.ErrClosedPipe)
 	}
-	if c.isClosed && len(k.pending) == 0 {
+	if k.isClosed && len(k.pending) == 0 {
 		k.closeDescriptor()
 	}
 }
@@ -216,47 +210,38 @@ func (k *pollSocket) readInput() {
 
 // receiveFrames decrypts all of ciphertext and handles the frames that it completes.
 func (k *pollSocket) receiveFrames(ciphertext []byte) {
-	s, c := k.poller.server, k.connection
+	p := k.poller
 	k.transport.input = ciphertext
-	buffer := append(k.poller.frameBuffer[:0], k.partialFrame...)
-	for !c.isClosed {
-		byteCount, readErr := k.secured.Read(buffer[len(buffer):cap(buffer)])
+	plaintext := append(p.plaintextBuffer[:0], k.partialFrame...)
+	var err error
+	for err == nil && !k.isClosed {
+		for err == nil && len(plaintext) < cap(plaintext) {
+			var byteCount int
+			byteCount, err = k.secured.Read(plaintext[len(plaintext):cap(plaintext)])
+			plaintext = plaintext[:len(plaintext)+byteCount]
+		}
 		k.writeOutput() // Reading may have answered a key update or sent an alert.
-		rest, err := k.handleFrames(buffer[:len(buffer)+byteCount])
-		buffer = append(buffer[:0], rest...)
-		if err != nil {
-			s.closeConnectionLocked(c, err)
-		} else if errors.Is(readErr, errInputExhausted) {
-			break
-		} else if readErr != nil {
-			s.releaseConnectionLocked(c)
+		frames, rest, splitErr := splitFrames(p.frames[:0], plaintext)
+		if p.frames = frames; len(frames) > 0 {
+			k.handler.HandleFrames(frames)
+		}
+		if plaintext = append(plaintext[:0], rest...); splitErr != nil {
+			err = splitErr
 		}
 	}
 	k.transport.input = nil
-	k.partialFrame = append(k.partialFrame[:0], buffer...)
-}
-
-func (k *pollSocket) handleFrames(plaintext []byte) (rest []byte, err error) {
-	for {
-		frame, err := wire.SplitFrame(plaintext)
-		if frame == nil {
-			return plaintext, err
-		}
-		k.poller.server.handleFrameLocked(k.connection, frame)
-		plaintext = plaintext[len(frame):]
+	k.partialFrame = append(k.partialFrame[:0], plaintext...)
+	if !k.isClosed && !errors.Is(err, errInputExhausted) {
+		k.handler.HandleFailure(err)
 	}
 }
 
-func (k *pollSocket) close() {
-	if len(k.pending) == 0 {
+func (k *pollSocket) Close() {
+	if k.isClosed = true; len(k.pending) == 0 {
 		k.closeDescriptor()
 		return
 	}
-	k.lingerTimer = time.AfterFunc(lingerTimeout, func() {
-		k.poller.server.lock()
-		defer k.poller.server.mutex.Unlock()
-		k.closeDescriptor()
-	})
+	k.lingerTimer = time.AfterFunc(lingerTimeout, func() { k.poller.loop.Execute(k.closeDescriptor) })
 }
 
 func (k *pollSocket) closeDescriptor() {
@@ -271,5 +256,5 @@ func (k *pollSocket) closeDescriptor() {
 	_ = unix.Close(int(k.descriptor))
 	delete(k.poller.sockets, k.descriptor)
 	k.descriptor, k.hasFailed, k.pending = -1, true, nil
-	k.poller.server.workers.Done()
+	k.poller.loop.openSockets.Done()
 }

@@ -1,0 +1,160 @@
+// Package admission decides which connections a relay keeps when it cannot keep them all. It uses no clock or socket,
+// and its types are not safe for concurrent use.
+package admission
+
+import (
+	"container/list"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// Priority orders subscriptions for displacement, lowest first.
+type Priority uint8
+
+// A reserve subscription has stopped renewing its ticket, so its issuer no longer counts it against the capacity.
+const (
+	ReserveBackup Priority = iota
+	ReservePrimary
+	Backup
+	Primary
+	priorityCount
+)
+
+// Request describes a subscription to Capacity.
+type Request struct {
+	Sponsor protocol.SponsorID
+	Stream  protocol.StreamID
+	// Pay is what the relay earns for the stream in an epoch.
+	Pay      uint64
+	Priority Priority
+}
+
+// Capacity bounds a relay's subscriptions. At the limit it removes one of the lowest priority: the newest, from the
+// sponsor and then the stream that has the most subscriptions for its pay.
+type Capacity[Subscription comparable] struct {
+	entries  map[Subscription]entry
+	sponsors map[protocol.SponsorID]*sponsorShare
+}
+
+type entry struct {
+	Request
+	element *list.Element
+}
+
+type share struct {
+	totalCount      int
+	countByPriority [priorityCount]int
+	weight          float64
+}
+
+type sponsorShare struct {
+	share
+	streams map[protocol.StreamID]*streamShare
+}
+
+type streamShare struct {
+	share
+	// subscriptions hold Subscription values, oldest first.
+	subscriptions [priorityCount]list.List
+}
+
+// NewCapacity returns a Capacity without subscriptions.
+func NewCapacity[Subscription comparable]() *Capacity[Subscription] {
+	return &Capacity[Subscription]{entries: make(map[Subscription]entry), sponsors: make(map[protocol.SponsorID]*sponsorShare)}
+}
+
+// GetCount returns the number of subscriptions.
+func (c *Capacity[Subscription]) GetCount() int { return len(c.entries) }
+
+// Admit adds subscription. If that exceeds limit, it removes and returns another one, or subscription itself.
+func (c *Capacity[Subscription]) Admit(subscription Subscription, request Request, limit int) (removed Subscription, isFull bool) {
+	c.addEntry(subscription, request)
+	for priority := Priority(0); len(c.entries) > limit && !isFull; priority++ {
+		// Ties go against the new subscription, so that streams at their shares do not displace one another for ever.
+		var sponsor *sponsorShare
+		if sponsor, isFull = findMostLoaded(c.sponsors, request.Sponsor, priority); isFull {
+			stream, _ := findMostLoaded(sponsor.streams, request.Stream, priority)
+			removed = stream.subscriptions[priority].Back().Value.(Subscription)
+			c.Remove(removed)
+		}
+	}
+	return removed, isFull
+}
+
+// Update replaces the Request of a subscription, unless it has been removed.
+func (c *Capacity[Subscription]) Update(subscription Subscription, request Request) {
+	if current, isPresent := c.entries[subscription]; isPresent && current.Request != request {
+		c.Remove(subscription)
+		c.addEntry(subscription, request)
+	}
+}
+
+// Remove has no effect on a subscription that has been removed.
+func (c *Capacity[Subscription]) Remove(subscription Subscription) {
+	removed, isPresent := c.entries[subscription]
+	if !isPresent {
+		return
+	}
+	delete(c.entries, subscription)
+	sponsor := c.sponsors[removed.Sponsor]
+	stream := sponsor.streams[removed.Stream]
+	stream.subscriptions[removed.Priority].Remove(removed.element)
+	stream.addCount(removed.Priority, -1)
+	sponsor.addCount(removed.Priority, -1)
+	if stream.totalCount == 0 {
+		sponsor.weight -= stream.weight
+		delete(sponsor.streams, removed.Stream)
+	}
+	if sponsor.totalCount == 0 {
+		delete(c.sponsors, removed.Sponsor)
+	}
+}
+
+func (c *Capacity[Subscription]) addEntry(subscription Subscription, request Request) {
+	sponsor := c.sponsors[request.Sponsor]
+	if sponsor == nil {
+		sponsor = &sponsorShare{streams: make(map[protocol.StreamID]*streamShare)}
+		c.sponsors[request.Sponsor] = sponsor
+	}
+	stream := sponsor.streams[request.Stream]
+	if stream == nil {
+		stream = new(streamShare)
+		sponsor.streams[request.Stream] = stream
+	}
+	weight := float64(max(request.Pay, 1))
+	sponsor.weight += weight - stream.weight
+	stream.weight = weight
+	stream.addCount(request.Priority, 1)
+	sponsor.addCount(request.Priority, 1)
+	c.entries[subscription] = entry{request, stream.subscriptions[request.Priority].PushBack(subscription)}
+}
+
+func (s *share) addCount(priority Priority, count int) {
+	s.totalCount += count
+	s.countByPriority[priority] += count
+}
+
+func (s *share) hasPriority(priority Priority) bool { return s.countByPriority[priority] > 0 }
+
+func (s *share) getLoad() float64 { return float64(s.totalCount) / s.weight }
+
+type loadedShare interface {
+	hasPriority(priority Priority) bool
+	getLoad() float64
+}
+
+// findMostLoaded considers the shares that have a subscription of priority. Among equals it returns the share of
+// preferredID, or else the one with the lowest ID.
+func findMostLoaded[ID ~uint32, Share loadedShare](shares map[ID]Share, preferredID ID, priority Priority) (found Share, isFound bool) {
+	var foundID ID
+	for id, candidate := range shares {
+		if !candidate.hasPriority(priority) {
+			continue
+		}
+		winsTie := id == preferredID || foundID != preferredID && id < foundID
+		if !isFound || candidate.getLoad() > found.getLoad() || candidate.getLoad() == found.getLoad() && winsTie {
+			found, foundID, isFound = candidate, id, true
+		}
+	}
+	return found, isFound
+}

@@ -1,0 +1,110 @@
+package relay
+
+import (
+	"sync/atomic"
+)
+
+const (
+	// prefetchCount is how many connections' state fits the CPU's first-level cache.
+	prefetchCount = 32
+	// feedsPerShard is how many of a stream's feeds share a shard before the next shard gets any. Waking a shard costs
+	// about one write, so this keeps that cost under 2%.
+	feedsPerShard = 64
+)
+
+// fanOut is the feeds of one stream on one shard.
+type fanOut struct {
+	shard *shard
+	// feeds changes only on the shard with stream.mutex held.
+	feeds []*feed
+	// oldestCursor is at most the cursor of every live feed.
+	oldestCursor atomic.Uint64
+	isScheduled  atomic.Bool
+	// task is flushFeeds, bound once.
+	task func()
+}
+
+// pickShard returns the shard for the stream's next feed.
+func (st *stream) pickShard() *shard {
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	getLoad := func(index int) int {
+		if st.fanOuts[index] == nil {
+			return 0
+		}
+		return len(st.fanOuts[index].feeds) / feedsPerShard
+	}
+	shardCount := len(st.fanOuts)
+	first := int(uint32(st.id) % uint32(shardCount))
+	best := first
+	for offset := range shardCount {
+		if index := (first + offset) % shardCount; getLoad(index) < getLoad(best) {
+			best = index
+		}
+	}
+	return st.server.shards[best]
+}
+
+func (st *stream) addFeedLocked(f *feed) {
+	group := st.fanOuts[f.shard.index]
+	if group == nil {
+		group = &fanOut{shard: f.shard}
+		group.task = group.flushFeeds
+		group.oldestCursor.Store(uint64(maxSequence))
+		st.fanOuts[f.shard.index], f.shard.fanOuts[group] = group, struct{}{}
+	}
+	f.fanOut, f.index = group, len(group.feeds)
+	f.credit = newCredit(st.batchCount, st.batchBytes, st.server.config.Now())
+	group.feeds = append(group.feeds, f)
+}
+
+func (st *stream) removeFeedLocked(f *feed) {
+	group := f.fanOut
+	if group == nil {
+		return
+	}
+	lastIndex := len(group.feeds) - 1
+	group.feeds[f.index] = group.feeds[lastIndex]
+	group.feeds[f.index].index = f.index
+	group.feeds[lastIndex] = nil
+	if group.feeds = group.feeds[:lastIndex]; lastIndex == 0 {
+		st.fanOuts[f.shard.index] = nil
+		delete(f.shard.fanOuts, group)
+	}
+}
+
+// schedule may be called on any goroutine. Batches that arrive while the task waits for its turn share its writes.
+func (g *fanOut) schedule() {
+	if !g.isScheduled.Swap(true) {
+		g.shard.Post(g.task)
+	}
+}
+
+// flushFeeds loads the state of several connections before it writes to them. The kernel's work evicts that state
+// between a stream's turns; loaded together, the cache misses overlap (journal/relay-fan-out.md).
+func (g *fanOut) flushFeeds() {
+	g.isScheduled.Store(false)
+	// The loop runs backward, because a feed may remove itself.
+	for end := len(g.feeds); end > 0; end -= prefetchCount {
+		start := max(end-prefetchCount, 0)
+		for _, f := range g.feeds[start:end] {
+			if f.isLive {
+				f.socket.Prefetch()
+			}
+		}
+		for index := end - 1; index >= start; index-- {
+			g.feeds[index].flush()
+		}
+	}
+	g.publishOldestCursor()
+}
+
+func (g *fanOut) publishOldestCursor() {
+	oldest := maxSequence
+	for _, f := range g.feeds {
+		if f.isLive {
+			oldest = min(oldest, f.cursor)
+		}
+	}
+	g.oldestCursor.Store(uint64(oldest))
+}

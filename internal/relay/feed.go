@@ -1,0 +1,228 @@
+package relay
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/relay/streamlog"
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+const (
+	// maxQueuedFrames bounds the control frames that wait behind one feed's batches.
+	maxQueuedFrames = 256
+	// frozenTimeout is how long a feed that is behind may accept nothing before it stops causing backpressure.
+	frozenTimeout = 2 * time.Second
+)
+
+// feed is the output of a subscriber's or peer's connection. Its live part is a cursor into the stream's log, so a
+// slow reader costs no time; it is closed when the log's floor passes the cursor.
+type feed struct {
+	*connection
+	stream *stream
+	// cursor is the sequence number up to which nothing more is due while isLive.
+	cursor protocol.Sequence
+	// backlogEnd is the stream's head when the live part started.
+	backlogEnd protocol.Sequence
+	// frameCount is the log's count of frames when the client last learned of the latest one.
+	frameCount uint64
+	isLive     bool
+	// isStalled is the status that the client was last told.
+	isStalled bool
+	isPeer    bool
+	// isWaitingForReplay is true while the feed is in its shard's replayQueue.
+	isWaitingForReplay bool
+	queue              []queuedFrame
+	repairs            []pendingRepair
+	// laggedAt is the time of the last write while the feed causes backpressure, and otherwise zero.
+	laggedAt time.Time
+	credit   credit
+	fanOut   *fanOut
+	// index is the feed's position in fanOut.feeds.
+	index int
+}
+
+// queuedFrame is a control frame that waits behind the batches up to head.
+type queuedFrame struct {
+	head  protocol.Sequence
+	frame wire.Frame
+}
+
+// streamView is one consistent reading of a stream for a feed.
+type streamView struct {
+	chunk                             streamlog.Chunk
+	head, floor                       protocol.Sequence
+	emptyFrame                        wire.Frame
+	frameCount                        uint64
+	hasPublisher, isStalled, isClosed bool
+}
+
+func (st *stream) readView(after, until protocol.Sequence) (view streamView) {
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	view.chunk, view.head, view.floor = st.log.ReadChunk(after, until), st.log.GetHead(), st.log.GetFloor()
+	view.emptyFrame, view.frameCount = st.log.GetEmptyFrame()
+	view.hasPublisher, view.isStalled, view.isClosed = st.hasPublisher, st.isStalled, st.isClosed
+	return view
+}
+
+// setMode restarts or ends the live part, and returns the acknowledgement.
+func (f *feed) setMode(mode *apiv1.SetMode) (*apiv1.SubscribeAck, error) {
+	f.stopLagging()
+	f.queue = slices.DeleteFunc(f.queue, func(queued queuedFrame) bool { return queued.frame.Type() == wire.TypeStatus })
+	st := f.stream
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	switch mode.GetStart() {
+	case apiv1.Start_START_NEW, apiv1.Start_START_REPAIR_ONLY:
+		f.cursor = st.log.GetHead()
+	case apiv1.Start_START_AFTER:
+		f.cursor = max(protocol.Sequence(mode.GetAfterSequence()), st.log.GetOldestCursor())
+	case apiv1.Start_START_LATEST:
+		f.cursor = st.log.GetLatestCursor()
+	default:
+		return nil, fmt.Errorf("%w: unknown start %d", wire.ErrMalformedFrame, mode.GetStart())
+	}
+	f.backlogEnd, f.isStalled = st.log.GetHead(), st.isStalled
+	_, f.frameCount = st.log.GetEmptyFrame()
+	if f.isLive = mode.GetStart() != apiv1.Start_START_REPAIR_ONLY; f.isLive {
+		f.fanOut.oldestCursor.Store(min(f.fanOut.oldestCursor.Load(), uint64(f.cursor)))
+	}
+	return &apiv1.SubscribeAck{Head: uint64(f.backlogEnd), Stalled: f.isStalled, HeadProof: st.log.ProveHead(), AfterSequence: uint64(f.cursor)}, nil
+}
+
+// queueFrame leaves the sending to the next flush.
+func (f *feed) queueFrame(head protocol.Sequence, frameType wire.FrameType, body wire.Control) {
+	if len(f.queue) >= maxQueuedFrames {
+		f.closeWithReason(errUnreadAnswers)
+		return
+	}
+	f.queue = append(f.queue, queuedFrame{head, wire.EncodeControl(frameType, body)})
+}
+
+func (f *feed) answerPing(ping *apiv1.Ping) error {
+	view := f.stream.readView(maxSequence, maxSequence)
+	f.queueFrame(view.head, wire.TypePong, &apiv1.Pong{Nonce: ping.GetNonce(), Head: uint64(view.head), Stalled: view.isStalled})
+	return nil
+}
+
+func (f *feed) handleWritable() { f.flush() }
+
+// flush sends what is due. After about one chunk it leaves the rest to a later turn, so that no feed delays the others.
+func (f *feed) flush() {
+	for sentBytes := 0; !f.hasSentClose; {
+		if sentBytes >= streamlog.MaxChunkBytes {
+			f.fanOut.schedule()
+			return
+		}
+		cost, hasMore := f.sendNext()
+		if !hasMore {
+			return
+		}
+		sentBytes += cost
+	}
+}
+
+// sendNext makes at most one write. It returns its cost in bytes, and whether another could follow at once.
+func (f *feed) sendNext() (cost int, hasMore bool) {
+	after, until := f.cursor, maxSequence
+	if !f.isLive {
+		after = maxSequence
+	} else if len(f.queue) > 0 {
+		until = f.queue[0].head
+	}
+	switch view := f.stream.readView(after, until); {
+	case after < view.floor:
+		f.closeWithReason(newRefusal(apiv1.CloseCode_CLOSE_CODE_SLOW_READER,
+			"reader is at sequence %d, and the relay retains only messages above %d", f.cursor, view.floor))
+	case f.socket.IsBlocked():
+		return 0, false
+	case f.isLive && f.isStalled != view.isStalled && !view.isClosed && !f.isPeer && f.shard.server.ctx.Err() == nil:
+		f.isStalled = view.isStalled
+		f.queueFrame(view.head, wire.TypeStatus, &apiv1.Status{Stalled: f.isStalled})
+	case view.chunk.Last != 0:
+		isSent := f.sendLiveChunk(view.chunk)
+		isIdle := f.cursor == view.head && view.emptyFrame == nil && len(f.queue)+len(f.repairs) == 0 && view.hasPublisher
+		return len(view.chunk.Frames) + writeCost, isSent && !isIdle
+	case f.isLive && view.emptyFrame != nil && f.frameCount != view.frameCount && f.cursor >= view.head && until >= view.head:
+		f.frameCount = view.frameCount
+		f.shard.counters.HeartbeatCount++
+		f.sendFrames(view.emptyFrame)
+	case len(f.queue) > 0:
+		f.sendFrames(f.queue[0].frame)
+		if f.queue = f.queue[1:]; len(f.queue) == 0 {
+			f.queue = nil
+		}
+	case len(f.repairs) > 0:
+		return f.sendRepairChunk()
+	case f.isLive && view.isClosed:
+		f.sendClose(f.stream.newClosedRefusal())
+	case f.isPeer && !view.hasPublisher:
+		f.closeWithReason(errNoPublisher)
+	default:
+		return 0, false
+	}
+	return writeCost, true
+}
+
+// sendLiveChunk reports false for a backlog that must wait for its turn in the replayQueue.
+func (f *feed) sendLiveChunk(chunk streamlog.Chunk) bool {
+	if len(chunk.Frames) == 0 {
+		f.sendControl(wire.TypeGap, &apiv1.Gap{AfterSequence: uint64(f.cursor), UntilSequence: uint64(chunk.Last)})
+		f.cursor = chunk.Last
+		return true
+	}
+	counters, isBacklog := &f.shard.counters, f.cursor < f.backlogEnd
+	if isBacklog && !f.spendReplayCredit(len(chunk.Frames)+writeCost) {
+		return false
+	}
+	if isBacklog || f.isPeer {
+		counters.BacklogDeliveryCount += uint64(chunk.MessageCount)
+		counters.BacklogBytes += uint64(len(chunk.Frames))
+	} else {
+		counters.DeliveryCount += uint64(chunk.MessageCount)
+		counters.DeliveredBatchCount += uint64(chunk.BatchCount)
+		counters.DeliveredBytes += uint64(len(chunk.Frames))
+	}
+	counters.WriteCount++
+	f.cursor = chunk.Last
+	f.sendFrames(chunk.Frames)
+	if chunk.LagBytes > 0 || !f.laggedAt.IsZero() {
+		f.updateLagging(chunk.LagBytes)
+	}
+	return true
+}
+
+// updateLagging runs only after a write, so a client that has stopped reading never starts backpressure.
+func (f *feed) updateLagging(lagBytes int64) {
+	repairBytes, _ := f.stream.server.getHistoryLimits()
+	switch isLagging := !f.laggedAt.IsZero(); {
+	case lagBytes <= int64(repairBytes):
+		f.stopLagging()
+	case !isLagging && lagBytes > backpressureFactor*int64(repairBytes):
+		f.stream.addLaggingFeeds(1)
+		fallthrough
+	case isLagging:
+		f.laggedAt = f.stream.server.config.Now()
+	}
+}
+
+func (f *feed) stopLagging() {
+	if !f.laggedAt.IsZero() {
+		f.laggedAt = time.Time{}
+		f.stream.addLaggingFeeds(-1)
+	}
+}
+
+func (f *feed) checkTimeouts(now time.Time) error {
+	if !f.laggedAt.IsZero() && now.Sub(f.laggedAt) > frozenTimeout {
+		f.stopLagging()
+	}
+	if f.stream.isRemoved.Load() {
+		return f.stream.newClosedRefusal()
+	}
+	return nil
+}

@@ -1,0 +1,129 @@
+// Package streamlog is what a relay knows of one stream: its highest run, its head, its gaps and its recent batches.
+// It uses no clock or socket, and verifies no signature.
+package streamlog
+
+import (
+	"slices"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+// Log is empty as its zero value. It is not safe for concurrent use, but never modifies bytes that it has returned.
+type Log struct {
+	history
+	head protocol.Sequence
+	// latestFrame is the last accepted frame, and latest is its header.
+	latest      wire.Header
+	latestFrame wire.Frame
+	frameCount  uint64
+	run         wire.Run
+	// runProof is set while run is known only from a proof.
+	runProof wire.HeadProof
+}
+
+// Outcome is what Append does with a frame.
+type Outcome uint8
+
+const (
+	// Accepted means that the frame follows the head.
+	Accepted Outcome = iota
+	// AcceptedAfterGap means that the messages between the head and the frame are given up.
+	AcceptedAfterGap
+	// Duplicate means that the frame belongs to the highest run, and has nothing new.
+	Duplicate
+	// Superseded means that the frame belongs to a run that cannot become the highest.
+	Superseded
+)
+
+// IsHigherRun reports whether a frame of run would replace the highest run.
+func (l *Log) IsHigherRun(run wire.Run, now protocol.Timestamp) bool {
+	return run.Generation > l.run.Generation && run.Generation <= wire.GetMaxGeneration(now.Time())
+}
+
+// Classify returns what Append would.
+func (l *Log) Classify(header wire.Header, now protocol.Timestamp) Outcome {
+	switch run := header.GetRun(); {
+	case run != l.run && !l.IsHigherRun(run, now):
+		return Superseded
+	case !header.IsAfter(l.latest) || header.FirstSequence <= l.head:
+		return Duplicate
+	case header.Classify(wire.Position{Sequence: l.head}) == wire.Missing:
+		return AcceptedAfterGap
+	default:
+		return Accepted
+	}
+}
+
+// Append copies a verified frame into the Log, unless it is a Duplicate or Superseded.
+func (l *Log) Append(header wire.Header, frame wire.Frame, now protocol.Timestamp) Outcome {
+	outcome := l.Classify(header, now)
+	switch outcome {
+	case Duplicate, Superseded:
+		return outcome
+	case AcceptedAfterGap:
+		l.gapEnd = header.Previous.Sequence
+	}
+	if header.Type == wire.TypeBatch {
+		l.appendBatch(header, frame, now)
+		frames := l.segments[len(l.segments)-1].frames
+		l.latestFrame = frames[len(frames)-len(frame):]
+	} else {
+		l.latestFrame = slices.Clone(frame)
+	}
+	l.head, l.latest = max(l.head, header.GetHead().Sequence), header
+	l.run, l.runProof = header.GetRun(), nil
+	l.frameCount++
+	return outcome
+}
+
+// RaiseRun makes the run of a verified proof the highest if it is higher, and reports whether it did. The head stays,
+// because the run's batches may still arrive.
+func (l *Log) RaiseRun(run wire.Run, proof wire.HeadProof, now protocol.Timestamp) bool {
+	if !l.IsHigherRun(run, now) {
+		return false
+	}
+	l.run, l.runProof = run, proof
+	return true
+}
+
+// GetHead returns the last message that an accepted frame has shown, or 0.
+func (l *Log) GetHead() protocol.Sequence { return l.head }
+
+// GetRun returns the highest run.
+func (l *Log) GetRun() wire.Run { return l.run }
+
+// HasRunEnded reports whether the highest run has signed its end.
+func (l *Log) HasRunEnded() bool { return l.latest.Type == wire.TypeRunEnd && l.runProof == nil }
+
+// GetEmptyFrame returns the last accepted frame if that is a Heartbeat or RunEnd, and the number of accepted frames.
+func (l *Log) GetEmptyFrame() (frame wire.Frame, frameCount uint64) {
+	if l.latest.Type == wire.TypeBatch {
+		return nil, l.frameCount
+	}
+	return l.latestFrame, l.frameCount
+}
+
+// GetLatestCursor returns the cursor before the latest retained batch, or the head if there is none.
+func (l *Log) GetLatestCursor() protocol.Sequence {
+	if len(l.segments) == 0 {
+		return l.head
+	}
+	return l.segments[len(l.segments)-1].getLastEntry().getFirst() - 1
+}
+
+// ProveHead returns the proof of the last accepted frame, or nil.
+func (l *Log) ProveHead() wire.HeadProof {
+	if l.latestFrame == nil {
+		return nil
+	}
+	return wire.NewHeadProof(l.latestFrame)
+}
+
+// ProveRun returns the proof of the latest known frame of the highest run, or nil.
+func (l *Log) ProveRun() wire.HeadProof {
+	if l.runProof != nil {
+		return l.runProof
+	}
+	return l.ProveHead()
+}
