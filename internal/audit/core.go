@@ -114,6 +114,13 @@ type HandshakeEnded struct {
 	IsReachable, IsControlReachable bool
 }
 
+// SurveyEnded answers SurveyRelays.
+type SurveyEnded struct {
+	Accused protocol.RelayID
+	// FailedCount of the AttemptCount relays completed no handshake. Both are 0 when the membership is unavailable.
+	AttemptCount, FailedCount int
+}
+
 // Action is an output of a Core. The driver sends the event that answers an action exactly once, after a failure or a
 // timeout too.
 type Action interface{ isAction() }
@@ -154,6 +161,13 @@ type AttemptHandshake struct {
 	Controls []protocol.RelayID
 }
 
+// SurveyRelays attempts a handshake, concurrently, with up to Count distinct relays. The driver draws them at random by
+// stake from the current membership, without Accused and its own relay.
+type SurveyRelays struct {
+	Accused protocol.RelayID
+	Count   int
+}
+
 // ForwardReport sends a loss report to the sentinel of its stream. No event answers it.
 type ForwardReport struct{ Receipt *apiv1.Receipt }
 
@@ -171,11 +185,13 @@ func (TicketsFetched) isEvent() {}
 func (SampleEnded) isEvent()    {}
 func (ProbeEnded) isEvent()     {}
 func (HandshakeEnded) isEvent() {}
+func (SurveyEnded) isEvent()    {}
 
 func (FetchTarget) isAction()      {}
 func (FetchTickets) isAction()     {}
 func (RunSample) isAction()        {}
 func (SendProbe) isAction()        {}
 func (AttemptHandshake) isAction() {}
+func (SurveyRelays) isAction()     {}
 func (ForwardReport) isAction()    {}
 func (Submit) isAction()           {}

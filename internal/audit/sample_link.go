@@ -39,6 +39,7 @@ type link struct {
 	*subscribercore.Link
 	id                LinkID
 	relay             protocol.RelayID
+	isLive            bool
 	dialedAt          time.Time
 	handshakeDuration time.Duration
 	// fedAt is the time of the last SubscribeAck, and received the batches since then.
@@ -55,7 +56,10 @@ func (l *link) getWakeTime() time.Time {
 
 func (s *Sample) openLink(now time.Time, relay protocol.RelayID, mode subscribercore.Mode) link {
 	s.lastLinkID++
-	opened := link{Link: subscribercore.NewLink(now, subscribercore.LinkConfig{Timing: s.timing, Mode: mode}), id: s.lastLinkID, relay: relay, dialedAt: now}
+	opened := link{
+		Link: subscribercore.NewLink(now, subscribercore.LinkConfig{Timing: s.timing, Mode: mode}),
+		id:   s.lastLinkID, relay: relay, isLive: mode.Start != subscribercore.StartRepairOnly, dialedAt: now,
+	}
 	s.sendRequest(&opened, OpenLink, mode)
 	return opened
 }
@@ -87,7 +91,8 @@ func (s *Sample) classifyEvent(now time.Time, l *link, event subscribercore.Link
 		if l.fedAt = now; !wasOpen {
 			l.handshakeDuration = now.Sub(l.dialedAt)
 		}
-	case event.Kind == subscribercore.LinkFrame && event.Header.MessageCount > 0:
+	case event.Kind == subscribercore.LinkFrame && s.openedAt.Sub(event.Header.GetPublishTime()) < 2*s.timing.Deadline:
+		// Older batches were not requested. Charging them would let a relay empty the budget with its history.
 		batch := cost{messages: float64(observation.Delivered.Messages + observation.Late.Messages), frames: float64(observation.Delivered.Batches + observation.Late.Batches)}
 		l.received.add(batch, 1)
 		s.cost.add(batch, 1)

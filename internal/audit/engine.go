@@ -1,0 +1,266 @@
+package audit
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/subscribercore"
+)
+
+// maxQueuedSamples bounds, for one suspect, the openings that wait for tickets and the results that wait for a target.
+const maxQueuedSamples = 256
+
+// getRefreshInterval returns the age at which a target or a sampling rate is renewed. Traffic is reported as often.
+func getRefreshInterval(epochLength time.Duration) time.Duration { return epochLength / 20 }
+
+// engine runs the audits of one Core: it schedules samples, obtains their targets and tickets, and collects the results.
+// An opening that it omits, for lack of budget or of a ticket, only lowers the exposure and so keeps the evidence valid.
+type engine struct {
+	config Config
+	// sponsor restricts the samples to one sponsor's streams, unless it is 0.
+	sponsor protocol.SponsorID
+	// judgeSample is called after a conclusive sample has been added to its suspect's evidence.
+	judgeSample func(now time.Time, audited *suspect, sample *Sample)
+
+	suspects map[protocol.RelayID]*suspect
+	schedule suspectHeap
+	actions  []Action
+}
+
+func (e *engine) addSuspect(now time.Time, relay protocol.RelayID, parameters *policy, funds *budget) *suspect {
+	added := &suspect{
+		relay: relay, policy: parameters, budget: funds, rateScale: 1, suspectedAt: now, wakeAt: now,
+		allowances: allowances{startedAt: now, periodLength: e.config.EpochLength / periodsPerEpoch},
+	}
+	for index, class := range windowClasses {
+		added.samplers[index] = sampler{suspect: added, class: class}
+	}
+	if e.suspects == nil {
+		e.suspects = map[protocol.RelayID]*suspect{}
+	}
+	e.suspects[relay] = added
+	heap.Push(&e.schedule, added)
+	e.refreshTarget(now, added, now)
+	return added
+}
+
+func (e *engine) isAudited(audited *suspect) bool { return e.suspects[audited.relay] == audited }
+
+func (e *engine) removeSuspect(audited *suspect) {
+	if e.isAudited(audited) {
+		delete(e.suspects, audited.relay)
+		heap.Remove(&e.schedule, audited.heapIndex)
+	}
+}
+
+func (e *engine) submitBody(body *apiv1.TransactionBody) {
+	e.actions = append(e.actions, Submit{Body: body})
+}
+
+func (e *engine) getWakeTime() time.Time {
+	if len(e.schedule) == 0 {
+		return time.Time{}
+	}
+	return e.schedule[0].wakeAt
+}
+
+// applyEvent starts a Step: it opens the samples that are due, and handles the events that all roles share.
+func (e *engine) applyEvent(now time.Time, event Event) {
+	clear(e.actions)
+	e.actions = e.actions[:0]
+	for isDue(now, e.getWakeTime()) {
+		e.wakeSuspect(now, e.schedule[0])
+	}
+	switch event := event.(type) {
+	case TargetFetched:
+		e.applyTarget(now, event)
+	case TicketsFetched:
+		e.applyTickets(now, event)
+	case SampleEnded:
+		e.applySample(now, event.Sample)
+	}
+}
+
+// scheduleSuspect draws the next opening at the current rates. A Poisson process has no memory, so it may redraw at any time.
+func (e *engine) scheduleSuspect(now time.Time, audited *suspect) {
+	if !e.isAudited(audited) {
+		return
+	}
+	interval := 2 * getRefreshInterval(e.config.EpochLength)
+	delayS := e.config.Random.ExpFloat64() / audited.updateRates(now, e.config.EpochLength)
+	if audited.opensAtWake = delayS < interval.Seconds(); audited.opensAtWake {
+		interval = max(1, scaleDuration(time.Second, delayS))
+	}
+	audited.wakeAt = now.Add(interval)
+	heap.Fix(&e.schedule, audited.heapIndex)
+}
+
+func (e *engine) wakeSuspect(now time.Time, audited *suspect) {
+	short, long := &audited.samplers[shortSampler], &audited.samplers[longSampler]
+	switch {
+	case now.Sub(audited.suspectedAt) > rules.WindowEpochs*e.config.EpochLength:
+		e.removeSuspect(audited)
+	case audited.opensAtWake:
+		due := short
+		if e.config.Random.Float64()*(short.samplesPerS+long.samplesPerS) >= short.samplesPerS {
+			due = long
+		}
+		if len(due.waitingRates) < maxQueuedSamples {
+			due.waitingRates = append(due.waitingRates, due.samplesPerS)
+		}
+		e.openSamples(now, due)
+		fallthrough
+	case len(audited.streams) == 0 && (short.score > 0 || audited.policy.BaseRate > 0):
+		e.refreshTarget(now, audited, now.Add(-getRefreshInterval(e.config.EpochLength)))
+	}
+	e.scheduleSuspect(now, audited)
+}
+
+// refreshTarget requests the target unless the copy is from oldest or later, which it reports.
+func (e *engine) refreshTarget(now time.Time, audited *suspect, oldest time.Time) (isFresh bool) {
+	if isFresh = !audited.targetAt.Before(oldest); !isFresh && audited.requestedAt.IsZero() {
+		audited.requestedAt = now
+		e.actions = append(e.actions, FetchTarget{Relay: audited.relay})
+	}
+	return isFresh
+}
+
+func (e *engine) applyTarget(now time.Time, fetched TargetFetched) {
+	audited := e.suspects[fetched.Relay]
+	if audited == nil || audited.requestedAt.IsZero() {
+		return
+	}
+	requestedAt, unverified := audited.requestedAt, audited.unverified
+	if audited.requestedAt, audited.unverified = (time.Time{}), nil; fetched.Target == nil {
+		return
+	}
+	audited.targetAt = requestedAt
+	audited.setTarget(fetched, e.sponsor, e.config.EpochLength)
+	audited.recordTraffic(now, nil, e.config.EpochLength)
+	for _, sample := range unverified {
+		e.verifySample(now, audited, sample)
+	}
+	e.scheduleSuspect(now, audited)
+}
+
+// openSamples gives tickets to the waiting openings, and requests more if some remain.
+func (e *engine) openSamples(now time.Time, due *sampler) {
+	audited := due.suspect
+	for len(due.waitingRates) > 0 && len(due.tickets) > 0 {
+		planned := due.tickets[0]
+		if due.tickets = due.tickets[1:]; now.Sub(planned.fetchedAt) < e.config.EpochLength/periodsPerEpoch {
+			e.openSample(now, due, planned, due.waitingRates[0])
+			due.waitingRates = slices.Delete(due.waitingRates, 0, 1)
+		}
+	}
+	if len(due.waitingRates) == 0 || due.isFetching || len(audited.streams) == 0 {
+		return
+	}
+	count := len(due.waitingRates)
+	if due == &audited.samplers[shortSampler] {
+		count = max(count, audited.policy.TicketCount)
+	}
+	request := FetchTickets{Relay: audited.relay, Case: audited.caseID, Orders: make([]TicketOrder, count), sampler: due}
+	for index := range request.Orders {
+		request.Orders[index] = due.drawOrder(e.config.EpochLength, e.config.Random)
+	}
+	due.isFetching, e.actions = true, append(e.actions, request)
+	audited.budget.spendMessages(now, audited.policy.TicketMessages)
+}
+
+func (e *engine) applyTickets(now time.Time, fetched TicketsFetched) {
+	due := fetched.Request.sampler
+	if due.isFetching = false; !e.isAudited(due.suspect) {
+		return
+	}
+	// A failed order keeps its turn. Giving the turn to another stream would raise that stream's exposure.
+	for index, order := range fetched.Request.Orders {
+		planned := plannedSample{order: order, fetchedAt: now}
+		if index < len(fetched.Tickets) {
+			planned.ticket = fetched.Tickets[index]
+		}
+		due.tickets = append(due.tickets, planned)
+	}
+	e.openSamples(now, due)
+}
+
+func (e *engine) openSample(now time.Time, due *sampler, planned plannedSample, samplesPerS float64) {
+	audited, stream := due.suspect, planned.order.Stream
+	reservation := audited.budget.getShare(planned.order.window.estimateCost())
+	if planned.ticket.Credential == nil || reservation > audited.budget.getFill(now) || !audited.hasStream(stream) {
+		return
+	}
+	audited.budget.spendShare(now, reservation)
+	e.actions = append(e.actions, RunSample{Sample: &Sample{
+		Target: audited.endpoint, Stream: stream, Ticket: planned.ticket,
+		UseWebSocket: audited.endpoint.GetWebsocketUrl() != "" && e.config.Random.Uint32N(100) < stream.GetWebsocketPercent(),
+		sampler:      due, window: planned.order.window, exposure: samplesPerS / planned.order.window.weightSum, reservation: reservation,
+		timing: subscribercore.Timing{
+			EpochLength: e.config.EpochLength, Deadline: time.Duration(stream.GetDeadlineMs()) * time.Millisecond,
+			DeclaredRate: stream.GetDeclaredMessagesPerS(),
+		},
+	}})
+}
+
+func (e *engine) applySample(now time.Time, sample *Sample) {
+	audited := sample.sampler.suspect
+	audited.budget.spendShare(now, audited.budget.getShare(sample.cost)-sample.reservation)
+	if !e.isAudited(audited) {
+		return
+	}
+	sample.sampler.updateScore(sample)
+	if sample.isConclusive() {
+		audited.recordTraffic(now, sample, e.config.EpochLength)
+		e.verifySample(now, audited, sample)
+	}
+	e.scheduleSuspect(now, audited)
+}
+
+// verifySample adds a sample to the evidence once the target is recent enough. Loss needs a current allowance.
+// Downtime needs a target from after the sample, because a relay rightly refuses a stream that has moved, and one that
+// is cut off from the ledger cannot know its streams.
+func (e *engine) verifySample(now time.Time, audited *suspect, sample *Sample) {
+	var oldest time.Time
+	hasDowntime := sample.getDowntimeLoss() > 0
+	if hasDowntime {
+		oldest = sample.endedAt
+	} else if sample.hasLoss() {
+		oldest = sample.endedAt.Add(-getRefreshInterval(e.config.EpochLength))
+	}
+	switch {
+	case !e.isAudited(audited):
+	case !e.refreshTarget(now, audited, oldest):
+		if len(audited.unverified) < maxQueuedSamples {
+			audited.unverified = append(audited.unverified, sample)
+		}
+	case !hasDowntime || !audited.isAbsent && audited.hasStream(sample.Stream):
+		audited.addEvidence(sample, e.config.EpochLength)
+		e.judgeSample(now, audited, sample)
+	}
+}
+
+// suspectHeap orders suspects by wakeAt.
+type suspectHeap []*suspect
+
+func (h suspectHeap) Len() int           { return len(h) }
+func (h suspectHeap) Less(i, j int) bool { return h[i].wakeAt.Before(h[j].wakeAt) }
+
+func (h suspectHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heapIndex, h[j].heapIndex = i, j
+}
+
+func (h *suspectHeap) Push(element any) {
+	added, _ := element.(*suspect)
+	added.heapIndex, *h = len(*h), append(*h, added)
+}
+
+func (h *suspectHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = slices.Delete(*h, len(*h)-1, len(*h))
+	return last
+}

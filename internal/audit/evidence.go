@@ -1,0 +1,118 @@
+package audit
+
+import (
+	"math"
+	"time"
+
+	"github.com/streamjury/streamjury/internal/rules"
+)
+
+// A test starts in each period of half an epoch and lasts rules.WindowEpochs. One of them is always younger than an
+// epoch, and so is charged one allowance, and one always covers the whole time in which P3 promises an ejection.
+const (
+	periodsPerEpoch = 2
+	testCount       = periodsPerEpoch * rules.WindowEpochs
+	// productCount is the number of products of one fault class over all samplers of a suspect. Their mean is an e-value.
+	productCount = len(windowClasses) * testCount * int(measureCount) * len(penalties)
+)
+
+// allowances holds, for each recent period, the most deliveries that an honest relay may lose in a window of one epoch
+// that ends in the period.
+type allowances struct {
+	startedAt    time.Time
+	periodLength time.Duration
+	lastPeriod   int
+	counts       [testCount]float64
+}
+
+func (a *allowances) getPeriod(at time.Time) int { return int(at.Sub(a.startedAt) / a.periodLength) }
+
+// recordDeliveries takes an upper bound on the deliveries of the last epoch. Periods without one inherit it.
+func (a *allowances) recordDeliveries(now time.Time, deliveries float64) {
+	count, period := max(1, rules.AllowedLoss*deliveries), a.getPeriod(now)
+	for skipped := max(a.lastPeriod, period-testCount) + 1; skipped <= period; skipped++ {
+		a.counts[skipped%testCount] = count
+	}
+	a.lastPeriod, a.counts[period%testCount] = period, max(a.counts[period%testCount], count)
+}
+
+// sumSince returns the allowance of the whole epochs that cover the time from the start of firstPeriod.
+func (a *allowances) sumSince(firstPeriod int) (sum float64) {
+	for period := firstPeriod; period <= a.lastPeriod; period += periodsPerEpoch {
+		sum += max(a.counts[period%testCount], a.counts[min(period+1, a.lastPeriod)%testCount])
+	}
+	return sum
+}
+
+// evidence is the e-process of one sampler.
+//
+// A sample that lost x messages multiplies a product by 1 + x k / (allowance × exposure). Samples open at Poisson
+// times, so each delivery that the relay loses adds at most k / allowance to the logarithm of the product's expectation,
+// whatever the pattern of loss and however the sampling rate changes. For a relay within its allowance, the product
+// divided by exp(k) for each epoch is then bounded by a supermartingale. docs/guarantees.md has the derivation.
+type evidence struct {
+	tests [testCount]test
+	// restartedAt excludes the samples that an earlier accusation of the class has used.
+	restartedAt [classCount]time.Time
+}
+
+type test struct {
+	period int
+	// allowance only scales the bets. It is 0 until the test has a sample with loss.
+	allowance float64
+	// logProducts of a class count the faults of the classes before it too.
+	logProducts [classCount][measureCount][len(penalties)]float64
+}
+
+// addSample multiplies the products of every running test that started before the sample.
+func (e *evidence) addSample(sample *Sample, allowed *allowances) {
+	for period := max(0, allowed.lastPeriod-testCount+1); period <= allowed.getPeriod(sample.openedAt); period++ {
+		current := &e.tests[period%testCount]
+		if current.period != period || current.allowance == 0 {
+			*current = test{period: period, allowance: allowed.counts[period%testCount]}
+		}
+		for measure, losses := range sample.loss {
+			lostCount := 0.0
+			for class, count := range losses {
+				if lostCount += count; lostCount == 0 || sample.openedAt.Before(e.restartedAt[class]) {
+					continue
+				}
+				for index, penalty := range penalties {
+					current.logProducts[class][measure][index] += math.Log1p(lostCount * penalty / (current.allowance * sample.exposure))
+				}
+			}
+		}
+	}
+}
+
+// getLogValue returns the logarithm of this sampler's part of the e-value that faults up to class exceed the allowance.
+func (e *evidence) getLogValue(class faultClass, allowed *allowances) float64 {
+	// maxLogTerm keeps the sum finite. It is far above every threshold.
+	const maxLogTerm = 100
+	sum := 0.0
+	for index := range e.tests {
+		current := &e.tests[index]
+		if current.allowance == 0 || current.period <= allowed.lastPeriod-testCount {
+			continue
+		}
+		allowanceCount := allowed.sumSince(current.period) / current.allowance
+		for _, logProducts := range current.logProducts[class] {
+			for index, logProduct := range logProducts {
+				if logProduct > 0 {
+					sum += math.Exp(min(maxLogTerm, logProduct-penalties[index]*allowanceCount))
+				}
+			}
+		}
+	}
+	return math.Log(sum / float64(productCount))
+}
+
+// restartClasses discards the evidence of firstClass and of the classes that include it.
+func (e *evidence) restartClasses(now time.Time, firstClass faultClass) {
+	for class := firstClass; class < classCount; class++ {
+		e.restartedAt[class] = now
+		for index := range e.tests {
+			clear(e.tests[index].logProducts[class][:])
+		}
+	}
+}

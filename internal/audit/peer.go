@@ -1,0 +1,55 @@
+package audit
+
+import (
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+)
+
+// probeMessages counts the two hops of a probe and the two of its receipt.
+const probeMessages = 2 * exchangeMessages
+
+// Peer audits the other relays of a relay's streams. It sends probes through them, takes their subscribers' loss
+// reports, and flags a relay whose samples fail.
+type Peer struct{ watcher }
+
+// NewPeer returns the Core of relay config.Self. It has no budget until the first NetworkUpdated.
+func NewPeer(config Config) *Peer {
+	peer := &Peer{newWatcher(config, &peerPolicy, probeMessages)}
+	peer.judgeSample = peer.flagIfProved
+	return peer
+}
+
+// Step implements Core.
+func (p *Peer) Step(now time.Time, event Event) []Action {
+	p.applyEvent(now, event)
+	if position, isDue := p.drawBackground(now); isDue {
+		p.budget.spendMessages(now, probeMessages)
+		p.actions = append(p.actions, SendProbe{position})
+	}
+	switch event := event.(type) {
+	case NetworkUpdated:
+		p.applyNetwork(now, event)
+	case LossReported:
+		if p.applyReport(now, event.Receipt) && event.HasSentinel {
+			p.actions = append(p.actions, ForwardReport{Receipt: event.Receipt})
+		}
+	case ProbeEnded:
+		// A missing receipt shows nothing, because many subscribers never sign and many positions have none.
+		if float64(event.Receipt.GetMissedCount()) > scoreDrift*float64(event.Receipt.GetReceivedCount()) {
+			p.addComplaint(now, event.Relay, backgroundShare)
+		}
+	}
+	return p.actions
+}
+
+func (p *Peer) flagIfProved(now time.Time, audited *suspect, sample *Sample) {
+	if !sample.hasLoss() {
+		return
+	}
+	if found, isDue := p.takeAccusation(now, audited); isDue {
+		p.submitBody(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_FlagRelay{FlagRelay: &apiv1.FlagRelay{
+			AccusedId: uint32(audited.relay), Charge: found.getCharge(), Samples: audited.summarizeSamples(now, found),
+		}}})
+	}
+}

@@ -1,0 +1,248 @@
+package audit
+
+import (
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/subscribercore"
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+// measure is one way to attribute lost messages to a sample. A skipped batch shows no publish time, so neither asks
+// whether it was published inside the window. Under each, a lost message adds at most the window's duration to the
+// integral of a sample's loss over all opening times, which is what the e-process needs.
+type measure int
+
+const (
+	// measureAnchored counts every run of lost messages that follows a frame received inside the window.
+	measureAnchored measure = iota
+	// measureOpening counts the loss before the first delivery, scaled to the window. It sees a connection that gets
+	// nothing, and so has no frame to anchor a run.
+	measureOpening
+	measureCount
+)
+
+// faultClass indexes subscribercore's classes from 0, in the order in which they prove less about the relay.
+type faultClass int
+
+const (
+	classRelay faultClass = iota
+	classDeclared
+	classPath
+	classCount
+)
+
+func getFaultClass(fault subscribercore.Fault) faultClass {
+	return faultClass(fault.GetClass() - subscribercore.ClassRelay)
+}
+
+// Sample is one covert subscription. It behaves as a subscriber does until it closes: it pings, and resumes after a
+// disconnection. The driver calls Tick to start it and at GetWakeTime, and Step with each event of its links, until
+// IsDone. By then it has closed every link. The returned actions are valid until the next call.
+type Sample struct {
+	Target       *apiv1.RelayEndpoint
+	Stream       *apiv1.AuditStream
+	Ticket       Ticket
+	UseWebSocket bool
+
+	sampler *sampler
+	window  window
+	// exposure is the expected number of open windows for each subscriber of the relay.
+	exposure float64
+	// reservation is the part of the budget that was taken for the expected cost.
+	reservation float64
+	timing      subscribercore.Timing
+
+	actions    []LinkAction
+	lastLinkID LinkID
+	link       link
+	// openedAt is the first dial, and windowStart the acknowledgement of the live feed.
+	openedAt, windowStart, endedAt time.Time
+	// switchAt is when a backup link requests the live feed.
+	switchAt time.Time
+	wakeAt   time.Time
+
+	// latest is the relay's last signed frame, and servedHead the last message that it accounted for in time.
+	latest           wire.Header
+	servedHead       protocol.Sequence
+	firstPublishedAt time.Time
+	// isAnchored is true when the last frame arrived inside the window, and isWindowOver once none can.
+	isAnchored, isWindowOver bool
+	hasInvalidFrame          bool
+	// statedCount is the part of the current run of lost messages that Pongs have shown.
+	statedCount uint64
+	outage      outage
+
+	// servedAt is the time of the last frame that was not late.
+	servedAt  time.Time
+	delivered cost
+	loss      [measureCount][classCount]float64
+	cost      cost
+}
+
+// IsDone reports whether the sample has ended.
+func (s *Sample) IsDone() bool { return !s.endedAt.IsZero() }
+
+// GetWakeTime returns when the next Tick is due.
+func (s *Sample) GetWakeTime() time.Time { return s.wakeAt }
+
+// Tick advances time. An early Tick is harmless.
+func (s *Sample) Tick(now time.Time) []LinkAction {
+	s.actions = s.actions[:0]
+	if s.openedAt.IsZero() {
+		s.openedAt = now
+		mode := subscribercore.Mode{Start: subscribercore.StartNew}
+		if s.window.delay > 0 {
+			mode.Start, s.switchAt = subscribercore.StartRepairOnly, now.Add(s.window.delay)
+		}
+		s.link = s.openLink(now, protocol.RelayID(s.Target.GetRelayId()), mode)
+	}
+	if isDue(now, s.link.getWakeTime()) {
+		s.observeTarget(now, subscribercore.LinkEvent{Kind: subscribercore.LinkTick})
+	}
+	if isDue(now, s.outage.control.getWakeTime()) {
+		s.observeControl(now, subscribercore.LinkEvent{Kind: subscribercore.LinkTick})
+	}
+	return s.advanceState(now)
+}
+
+// Step applies one event of the link with the given ID.
+func (s *Sample) Step(now time.Time, id LinkID, event subscribercore.LinkEvent) []LinkAction {
+	s.actions = s.actions[:0]
+	switch {
+	case id == 0:
+	case id == s.link.id:
+		s.observeTarget(now, event)
+	case id == s.outage.control.id:
+		s.observeControl(now, event)
+	}
+	return s.advanceState(now)
+}
+
+func (s *Sample) observeTarget(now time.Time, event subscribercore.LinkEvent) {
+	observation := s.classifyEvent(now, &s.link, event)
+	fault, missedCount := observation.Fault, observation.Missed.Messages
+	switch {
+	case event.Kind == subscribercore.LinkInvalid:
+		// An invalid frame is no loss by itself. The next valid one shows whether it replaced a batch.
+		s.hasInvalidFrame = true
+	case event.Kind == subscribercore.LinkFrame:
+		if event.Header.IsAfter(s.latest) && s.switchAt.IsZero() {
+			s.observeFrame(now, event.Header, observation)
+		}
+	case missedCount > 0 && !s.hasInvalidFrame:
+		// After an invalid frame a control must confirm the loss, because the route's publisher key may be outdated.
+		s.recordLoss(now, fault, missedCount)
+		s.statedCount, s.isAnchored = max(s.statedCount, missedCount), s.isAnchored && !s.isWindowOver
+		s.endOutage(now)
+	case fault != subscribercore.FaultNone:
+		s.extendOutage(now, fault)
+	case event.Kind == subscribercore.LinkAck && s.windowStart.IsZero() && s.switchAt.IsZero():
+		s.windowStart, s.latest, s.servedHead = now, event.Header, event.Header.GetHead().Sequence
+	}
+}
+
+func (s *Sample) observeFrame(now time.Time, header wire.Header, observation subscribercore.Observation) {
+	if observation.Missed.Messages > 0 {
+		s.recordLoss(now, observation.Fault, observation.Missed.Messages)
+	}
+	s.latest, s.statedCount, s.hasInvalidFrame = header, 0, false
+	if observation.Fault == subscribercore.FaultLate || observation.Late.Batches > 0 {
+		s.extendOutage(now, subscribercore.FaultLate)
+		return
+	}
+	if s.servedAt.IsZero() {
+		s.firstPublishedAt = header.GetPublishTime()
+	}
+	s.servedAt, s.servedHead = now, header.GetHead().Sequence
+	s.delivered.add(cost{messages: float64(observation.Delivered.Messages), frames: float64(observation.Delivered.Batches)}, 1)
+	// The publisher's clock bounds the window too, or frames that queued at a busy auditor would lengthen it.
+	s.isWindowOver = s.isWindowOver || now.Sub(s.windowStart) > s.window.duration || s.delivered.frames > s.window.maxBatches ||
+		header.GetPublishTime().Sub(s.firstPublishedAt) > s.window.duration
+	s.isAnchored = !s.isWindowOver
+	s.endOutage(now)
+}
+
+// recordLoss counts a run of runLength lost messages, without the part that a Pong has already shown.
+func (s *Sample) recordLoss(now time.Time, fault subscribercore.Fault, runLength uint64) {
+	count, class := float64(runLength-min(runLength, s.statedCount)), getFaultClass(fault)
+	if s.isAnchored {
+		s.loss[measureAnchored][class] += count
+	}
+	if span := s.getOpeningSpan(); s.delivered.frames == 0 && now.Sub(s.windowStart) <= span {
+		s.loss[measureOpening][class] += count * s.window.duration.Seconds() / span.Seconds()
+	}
+}
+
+// getSilenceTimeout returns the time in which the classifier detects silence, and a tenth more for the Pong.
+func (s *Sample) getSilenceTimeout() time.Duration {
+	return (wire.GetHeartbeatInterval(s.timing.EpochLength) + s.timing.Deadline) * 11 / 10
+}
+
+// getOpeningSpan returns the time over which measureOpening counts.
+func (s *Sample) getOpeningSpan() time.Duration { return max(s.window.duration, s.getSilenceTimeout()) }
+
+// advanceState runs the sample's own timers, and sets wakeAt or ends the sample.
+func (s *Sample) advanceState(now time.Time) []LinkAction {
+	if s.IsDone() {
+		return s.actions
+	}
+	if isDue(now, s.switchAt) && s.link.Link != nil {
+		s.switchAt = time.Time{}
+		s.link.SetMode(now, subscribercore.Mode{Start: subscribercore.StartNew})
+		s.sendRequest(&s.link, SetLinkMode, subscribercore.Mode{Start: subscribercore.StartNew})
+	}
+	// The relay and each control may need a dial and a silence. No relay can hold the sample for longer.
+	relayCount := time.Duration(1 + len(s.Ticket.Controls))
+	timeoutAt := s.openedAt.Add(s.window.delay + s.window.duration + relayCount*(s.getSilenceTimeout()+subscribercore.DefaultConnectTimeout))
+	s.wakeAt = getEarliest(timeoutAt, s.switchAt)
+	if !s.windowStart.IsZero() && !s.isWindowOver {
+		s.isWindowOver = s.awaitTime(now, s.windowStart.Add(s.window.duration))
+	}
+	var isComplete bool
+	if s.outage.fault != subscribercore.FaultNone {
+		isComplete = s.advanceOutage(now)
+	} else if s.isWindowOver && !s.isAnchored {
+		isOpeningClean := !s.servedAt.IsZero() && s.loss[measureOpening] == [classCount]float64{}
+		isComplete = s.delivered.frames > 0 || isOpeningClean || s.awaitTime(now, s.windowStart.Add(s.getOpeningSpan()))
+	}
+	if isComplete || isDue(now, timeoutAt) {
+		s.closeLink(now, &s.link)
+		s.closeLink(now, &s.outage.control)
+		s.endedAt = now
+	}
+	s.wakeAt = getEarliest(s.wakeAt, getEarliest(s.link.getWakeTime(), s.outage.control.getWakeTime()))
+	return s.actions
+}
+
+// awaitTime reports whether dueAt has come, and otherwise asks for a Tick then.
+func (s *Sample) awaitTime(now, dueAt time.Time) bool {
+	if isDue(now, dueAt) {
+		return true
+	}
+	s.wakeAt = getEarliest(s.wakeAt, dueAt)
+	return false
+}
+
+// getLoss returns the lost messages of one class, by the measure that saw more.
+func (s *Sample) getLoss(class faultClass) float64 {
+	return max(s.loss[measureAnchored][class], s.loss[measureOpening][class])
+}
+
+func (s *Sample) getDowntimeLoss() float64 { return s.getLoss(classDeclared) + s.getLoss(classPath) }
+func (s *Sample) hasLoss() bool            { return s.getLoss(classRelay)+s.getDowntimeLoss() > 0 }
+
+// isConclusive is false when neither the relay nor a control served the sample.
+func (s *Sample) isConclusive() bool { return s.hasLoss() || !s.servedAt.IsZero() }
+
+// isDue is false for the zero time, which stands for never.
+func isDue(now, dueAt time.Time) bool { return !dueAt.IsZero() && !now.Before(dueAt) }
+
+// getEarliest treats the zero time as never.
+func getEarliest(first, second time.Time) time.Time {
+	if first.IsZero() || !second.IsZero() && second.Before(first) {
+		return second
+	}
+	return first
+}

@@ -1,0 +1,135 @@
+package audit
+
+import (
+	"time"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/subscribercore"
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+// outage is a refusal, disconnection, stall, silence or lateness from which the sampled relay has not recovered.
+//
+// It counts only if a control shows a signed frame that the relay still lacks one deadline later. That compares two
+// arrivals on the auditor's clock, so neither the publisher, nor a clock, nor an isolated auditor can cause it.
+type outage struct {
+	fault subscribercore.Fault
+	// controlAt is the earliest time to ask a control. It lets a Pong explain a silence first.
+	controlAt   time.Time
+	redialAt    time.Time
+	redialDelay time.Duration
+
+	control      link
+	controlCount int
+	// reference is the control's frame, which arrived at referenceAt. The relay must match it by confirmAt.
+	reference              wire.Header
+	referenceAt, confirmAt time.Time
+}
+
+func (s *Sample) extendOutage(now time.Time, fault subscribercore.Fault) {
+	o := &s.outage
+	if o.fault == subscribercore.FaultNone {
+		if o.controlAt = now; fault == subscribercore.FaultSilence {
+			o.controlAt = now.Add(s.link.handshakeDuration)
+		}
+	}
+	o.fault = fault
+	switch {
+	case fault == subscribercore.FaultDisconnected:
+		s.closeLink(now, &s.link)
+		if o.controlCount == 0 {
+			o.redialAt, o.redialDelay = now.Add(o.redialDelay), max(2*o.redialDelay, s.timing.Deadline)
+		}
+	case fault == subscribercore.FaultLate && !o.referenceAt.IsZero():
+		// A frame that is already one deadline behind the control saves waiting on a fast stream.
+		if now.Sub(o.referenceAt)+o.reference.GetPublishTime().Sub(s.latest.GetPublishTime()) > s.timing.Deadline {
+			o.confirmAt = now
+		}
+	}
+}
+
+func (s *Sample) endOutage(now time.Time) {
+	if s.outage.fault != subscribercore.FaultNone {
+		s.closeLink(now, &s.outage.control)
+		s.outage = outage{}
+	}
+}
+
+// advanceOutage redials and asks the controls in turn. It reports whether the sample is complete.
+func (s *Sample) advanceOutage(now time.Time) bool {
+	o := &s.outage
+	switch {
+	case s.window.delay > 0: // A full relay may displace a backup link.
+		return true
+	case !o.referenceAt.IsZero():
+		if s.awaitTime(now, o.confirmAt) {
+			s.recordOutage(now)
+			return true
+		} else if !o.reference.IsAfter(s.latest) {
+			return true
+		}
+	case s.servedAt.IsZero() || s.isWindowOver:
+		o.redialAt = time.Time{}
+		return o.control.Link == nil && s.awaitTime(now, o.controlAt) && !s.openControl(now)
+	}
+	if s.link.Link == nil && s.awaitTime(now, o.redialAt) {
+		mode := subscribercore.Mode{Start: subscribercore.StartAfter, After: s.latest.GetHead().Sequence}
+		if s.windowStart.IsZero() {
+			mode.Start = subscribercore.StartNew
+		}
+		s.link, o.redialAt = s.openLink(now, protocol.RelayID(s.Target.GetRelayId()), mode), time.Time{}
+	}
+	return false
+}
+
+// openControl reports whether a control remains. The head proof of a repair-only link costs no delivery, but only a
+// live frame shows how late a frame is.
+func (s *Sample) openControl(now time.Time) bool {
+	o := &s.outage
+	if o.controlCount == len(s.Ticket.Controls) {
+		return false
+	}
+	mode := subscribercore.Mode{Start: subscribercore.StartRepairOnly}
+	if o.fault == subscribercore.FaultLate {
+		mode.Start = subscribercore.StartNew
+	}
+	o.control = s.openLink(now, s.Ticket.Controls[o.controlCount], mode)
+	o.controlCount++
+	return true
+}
+
+func (s *Sample) observeControl(now time.Time, event subscribercore.LinkEvent) {
+	o := &s.outage
+	referenceKind := subscribercore.LinkAck
+	if o.control.isLive {
+		referenceKind = subscribercore.LinkFrame
+	}
+	isHealthy := s.classifyEvent(now, &o.control, event).Fault == subscribercore.FaultNone
+	if isHealthy && event.Kind != referenceKind {
+		return
+	}
+	if isHealthy && event.Header.IsAfter(s.latest) && event.Header.Type != wire.TypeRunEnd {
+		o.reference, o.referenceAt, o.confirmAt = event.Header, now, now.Add(s.timing.Deadline)
+		if s.link.Link == nil {
+			o.redialAt, o.confirmAt = now.Add(s.timing.Deadline/2), o.confirmAt.Add(o.control.handshakeDuration)
+		}
+	}
+	s.closeLink(now, &o.control)
+}
+
+// recordOutage counts a confirmed outage.
+func (s *Sample) recordOutage(now time.Time) {
+	class, head := getFaultClass(s.outage.fault), s.outage.reference.GetHead().Sequence
+	firstOwed := max(s.servedHead+protocol.Sequence(s.statedCount)+1, wire.GetGeneration(head).GetFirstSequence())
+	missingCount := float64(head + 1 - min(head+1, firstOwed))
+	switch {
+	case s.isAnchored:
+		s.loss[measureAnchored][class] += missingCount
+	case !s.servedAt.IsZero():
+	case s.windowStart.IsZero() || s.outage.fault == subscribercore.FaultLate:
+		// The relay was down at a random instant, which stands for the whole window.
+		s.loss[measureOpening][class] += s.window.meanMessages
+	default:
+		s.loss[measureOpening][class] += missingCount * s.window.duration.Seconds() / max(s.getOpeningSpan(), now.Sub(s.windowStart)).Seconds()
+	}
+}

@@ -1,0 +1,160 @@
+package audit
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
+)
+
+// reportMessages counts a subscriber's loss report and its forwarding.
+const reportMessages = 1 + exchangeMessages
+
+// Sentinel audits the relays of one sponsor's streams. It files a record for the faults that it proves, withholds pay
+// for path faults, which eject nobody on its word, and publishes each epoch's delivery quality.
+type Sentinel struct {
+	watcher
+	launchedAt   time.Time
+	settledEpoch protocol.Epoch
+	epochs       map[protocol.Epoch]*epochRecord
+}
+
+// epochRecord is what the sentinel has to submit about one epoch.
+type epochRecord struct {
+	quality map[protocol.RelayID]*apiv1.DeliveryQuality
+	// pay holds the sponsor's pay per epoch of each relay with a path fault, until the claim is submitted.
+	pay map[protocol.RelayID]uint64
+}
+
+// NewSentinel returns the Core of one shard of sponsor's sentinel. It has no budget until the first NetworkUpdated.
+func NewSentinel(config Config, sponsor protocol.SponsorID) *Sentinel {
+	// A background audit lasts until clean batches have drained its score, and a sample's overhead about doubles their cost.
+	backgroundMessages := 2 * sentinelPolicy.ReportScore * backgroundShare / scoreDrift
+	sentinel := &Sentinel{watcher: newWatcher(config, &sentinelPolicy, backgroundMessages), epochs: map[protocol.Epoch]*epochRecord{}}
+	sentinel.sponsor, sentinel.judgeSample = sponsor, sentinel.recordSample
+	return sentinel
+}
+
+// Step implements Core.
+func (s *Sentinel) Step(now time.Time, event Event) []Action {
+	s.applyEvent(now, event)
+	if position, isDue := s.drawBackground(now); isDue {
+		s.addComplaint(now, position.Relay, backgroundShare)
+	}
+	switch event := event.(type) {
+	case NetworkUpdated:
+		s.applyNetwork(now, event)
+		s.applySettlement(now, event.Status)
+	case LossReported:
+		s.budget.spendMessages(now, reportMessages)
+		if s.applyReport(now, event.Receipt) {
+			s.getEpochRecord(now).getQuality(protocol.RelayID(event.Receipt.GetRelayId())).ComplaintCount++
+		}
+	}
+	return s.actions
+}
+
+func (s *Sentinel) getEpochRecord(at time.Time) *epochRecord {
+	var epoch protocol.Epoch
+	if isDue(at, s.launchedAt) {
+		epoch = protocol.Epoch(at.Sub(s.launchedAt)/s.config.EpochLength) + 1
+	}
+	if s.epochs[epoch] == nil {
+		s.epochs[epoch] = &epochRecord{quality: map[protocol.RelayID]*apiv1.DeliveryQuality{}, pay: map[protocol.RelayID]uint64{}}
+	}
+	return s.epochs[epoch]
+}
+
+func (r *epochRecord) getQuality(relay protocol.RelayID) *apiv1.DeliveryQuality {
+	if r.quality[relay] == nil {
+		r.quality[relay] = &apiv1.DeliveryQuality{RelayId: uint32(relay)}
+	}
+	return r.quality[relay]
+}
+
+func (s *Sentinel) recordSample(now time.Time, audited *suspect, sample *Sample) {
+	record := s.getEpochRecord(now)
+	quality := record.getQuality(audited.relay)
+	if quality.SampleCount++; !sample.hasLoss() {
+		return
+	}
+	quality.FailedSampleCount++
+	if sample.getLoss(classPath) > 0 {
+		record.pay[audited.relay] = 0
+		for _, stream := range audited.streams {
+			record.pay[audited.relay] += stream.GetPayPerEpoch()
+		}
+	}
+	if found, isDue := s.takeAccusation(now, audited); isDue {
+		s.submitBody(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_SubmitSentinelRecord{SubmitSentinelRecord: &apiv1.SentinelRecord{
+			AccusedId: uint32(audited.relay), Charge: found.getCharge(), Samples: audited.summarizeSamples(now, found), HasPathFaults: found.class == classPath,
+		}}})
+	}
+}
+
+// applySettlement submits what is due for the settled epochs. A claim waits for its proof while the ledger accepts it.
+func (s *Sentinel) applySettlement(now time.Time, status *apiv1.NetworkStatus) {
+	if status.GetLaunchTimeMs() != 0 {
+		s.launchedAt = time.UnixMilli(status.GetLaunchTimeMs())
+	}
+	s.settledEpoch = max(s.settledEpoch, protocol.Epoch(status.GetSettledEpoch()))
+	for _, epoch := range slices.Sorted(maps.Keys(s.epochs)) {
+		if epoch == 0 || epoch+rules.ReportEpochs <= s.settledEpoch {
+			delete(s.epochs, epoch)
+		} else if epoch <= s.settledEpoch {
+			s.submitQuality(now, epoch)
+			s.submitClaims(now, epoch)
+		}
+	}
+}
+
+func (s *Sentinel) submitQuality(now time.Time, epoch protocol.Epoch) {
+	relays := slices.SortedFunc(maps.Values(s.epochs[epoch].quality), func(a, b *apiv1.DeliveryQuality) int { return cmp.Compare(a.GetRelayId(), b.GetRelayId()) })
+	clear(s.epochs[epoch].quality)
+	for batch := range slices.Chunk(relays, rules.MaxReportedRelays) {
+		s.budget.spendMessages(now, exchangeMessages)
+		s.submitBody(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_ReportDeliveryQuality{
+			ReportDeliveryQuality: &apiv1.ReportDeliveryQuality{Epoch: uint64(epoch), Relays: batch},
+		}})
+	}
+}
+
+// submitClaims withholds pay for proved path faults at the rate of a subscriber's receipts: the two longest outages
+// count once, and other loss rules.WithholdingMultiplier times.
+func (s *Sentinel) submitClaims(now time.Time, epoch protocol.Epoch) {
+	epochLength, pay := s.config.EpochLength, s.epochs[epoch].pay
+	end := s.launchedAt.Add(time.Duration(epoch) * epochLength)
+	start := end.Add(-epochLength)
+	var claims []*apiv1.WithholdingClaim
+	for _, relay := range slices.Sorted(maps.Keys(pay)) {
+		audited := s.suspects[relay]
+		if audited == nil || audited.accusedAt[classPath].Before(start) {
+			continue
+		}
+		var worst downtime
+		for index := range audited.samplers {
+			estimate := audited.samplers[index].history.estimateDowntime(classPath, start, end, 2*getRefreshInterval(epochLength))
+			if estimate.failedCount > worst.failedCount {
+				worst = estimate
+			}
+		}
+		outage, payPerS := worst.longestOutages[0]+worst.longestOutages[1], float64(pay[relay])/epochLength.Seconds()
+		claim := &apiv1.WithholdingClaim{
+			RelayId: uint32(relay), ReceiptCount: uint32(worst.failedCount), OutageAmount: uint64(payPerS * outage.Seconds()),
+			LossAmount: uint64(payPerS * min(epochLength, rules.WithholdingMultiplier*(worst.total-outage)).Seconds()),
+		}
+		if delete(pay, relay); claim.GetOutageAmount()+claim.GetLossAmount() > 0 {
+			claims = append(claims, claim)
+		}
+	}
+	for batch := range slices.Chunk(claims, rules.MaxReportedRelays) {
+		s.budget.spendMessages(now, exchangeMessages)
+		s.submitBody(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_WithholdPay{WithholdPay: &apiv1.WithholdPay{
+			Epoch: uint64(epoch), BatchId: s.config.Random.Uint64() | 1, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_PATH_FAULTS, Claims: batch,
+		}}})
+	}
+}

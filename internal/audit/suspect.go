@@ -1,0 +1,232 @@
+package audit
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
+)
+
+// The indexes of windowClasses.
+const (
+	shortSampler = iota
+	longSampler
+)
+
+// scoreDrift is what one delivered batch takes from a score, about 0.04, when a lost one adds 1. The score is then the
+// CUSUM of the log likelihood ratio of the ejected loss to the allowed loss.
+var scoreDrift = math.Log((1-rules.AllowedLoss)/(1-rules.EjectedLoss)) / math.Log(rules.EjectedLoss/rules.AllowedLoss)
+
+// Publishers and issuers report a rise of a tenth within T/20. The ledger needs up to reportDelay to show it, and the
+// auditor's copy may be another T/20 old.
+const (
+	unreportedGrowth = 1.1
+	reportDelay      = 2 * time.Second
+)
+
+// suspect is the audit of one relay by one auditor.
+type suspect struct {
+	relay    protocol.RelayID
+	caseID   protocol.CaseID
+	policy   *policy
+	budget   *budget
+	samplers [len(windowClasses)]sampler
+	// rateScale multiplies the policy's rates.
+	rateScale float64
+
+	// complaintShare is the share of the relay's service that subscribers reported, as of complainedAt. It decays with
+	// a time constant of one epoch.
+	complaintShare float64
+	complainedAt   time.Time
+	// suspectedAt is the time of the last complaint or failed sample.
+	suspectedAt time.Time
+	// pausedUntil stops new samples, and accusedAt spaces the accusations of each class.
+	pausedUntil time.Time
+	accusedAt   [classCount]time.Time
+
+	// wakeAt is the next opening if opensAtWake is set, and otherwise the next update of the rates.
+	wakeAt      time.Time
+	opensAtWake bool
+	heapIndex   int
+
+	endpoint *apiv1.RelayEndpoint
+	// streams are those that this auditor can sample. deliveries counts all, per epoch.
+	streams    []*apiv1.AuditStream
+	deliveries float64
+	isAbsent   bool
+	// targetAt is when the copy of the target was requested, and requestedAt when the next one was, or zero.
+	targetAt, requestedAt time.Time
+	// unverified holds failed samples until a newer target shows what the relay owed.
+	unverified []*Sample
+
+	allowances allowances
+	// rateSum over rateWeight is the relay's deliveries per second in recent samples, as of rateAt.
+	rateSum, rateWeight float64
+	rateAt              time.Time
+
+	sampleCount, missCount, unavailableCount uint32
+	commitment                               protocol.Hash
+}
+
+func (s *suspect) setTarget(fetched TargetFetched, sponsor protocol.SponsorID, epochLength time.Duration) {
+	s.endpoint, s.isAbsent, s.deliveries = fetched.Target.GetRelay(), fetched.IsAbsent, 0
+	s.streams = slices.Grow(s.streams[:0], len(fetched.Target.GetStreams()))
+	for _, stream := range fetched.Target.GetStreams() {
+		s.deliveries += float64(stream.GetMessagesPerEpoch()) * float64(stream.GetSubscriberCount())
+		if stream.GetSubscriberCount() > 0 && (sponsor == 0 || protocol.SponsorID(stream.GetSponsorId()) == sponsor) {
+			s.streams = append(s.streams, stream)
+		}
+	}
+	for index := range s.samplers {
+		s.samplers[index].planStreams(epochLength)
+	}
+}
+
+func (s *suspect) hasStream(stream *apiv1.AuditStream) bool {
+	return slices.ContainsFunc(s.streams, func(current *apiv1.AuditStream) bool { return current.GetStreamId() == stream.GetStreamId() })
+}
+
+func (s *suspect) getComplaintShare(now time.Time, epochLength time.Duration) float64 {
+	return s.complaintShare * math.Exp(-now.Sub(s.complainedAt).Seconds()/epochLength.Seconds())
+}
+
+// getThrottle returns the factor by which a partly spent budget slows sampling.
+func (s *suspect) getThrottle(now time.Time) float64 {
+	return math.Pow(s.budget.getFill(now), s.policy.FillExponent)
+}
+
+// addComplaint takes a report that stands for share of the relay's service. It adds less to the score when the budget
+// is short, so that a crowd of honest suspects yields to those whose samples fail.
+func (s *suspect) addComplaint(now time.Time, share float64, epochLength time.Duration) {
+	s.complaintShare, s.complainedAt, s.suspectedAt = min(1, s.getComplaintShare(now, epochLength)+share), now, now
+	short := &s.samplers[shortSampler]
+	short.score = min(s.policy.MaxScore, short.score+s.policy.ReportScore*share*s.getThrottle(now))
+}
+
+// updateRates sets each sampler's rate, and returns their sum in samples per second.
+func (s *suspect) updateRates(now time.Time, epochLength time.Duration) (sum float64) {
+	share := s.getComplaintShare(now, epochLength)
+	for index := range s.samplers {
+		current := &s.samplers[index]
+		if current.samplesPerS = 0; len(s.streams) == 0 || now.Before(s.pausedUntil) {
+			continue
+		}
+		// The cube leaves almost nothing to a relay about which only liars and bad links complain.
+		framesPerEpoch := s.policy.BaseRate + s.policy.ComplaintRate*share*share*share
+		if index == longSampler {
+			framesPerEpoch *= s.policy.LongShare
+		}
+		framesPerEpoch = (framesPerEpoch + s.policy.ScoreRate*current.score) * s.rateScale * s.getThrottle(now)
+		current.samplesPerS = framesPerEpoch / max(1, s.budget.capacity.frames) / s.budget.getShare(current.meanCost) / epochLength.Seconds()
+		sum += current.samplesPerS
+	}
+	return sum
+}
+
+// updateScore applies one sample. Downtime ejects only after more than an epoch, so it gains nothing from a high rate.
+func (s *sampler) updateScore(sample *Sample) {
+	limits, batchSize := s.suspect.policy, max(1, sample.delivered.messages)/max(1, sample.delivered.frames)
+	score := s.score + sample.getLoss(classRelay)/batchSize - scoreDrift*sample.delivered.frames
+	score = max(score, min(limits.MaxDowntimeScore, score+sample.getDowntimeLoss()/batchSize))
+	if !sample.hasLoss() && sample.delivered.frames == 0 {
+		score -= scoreDrift * emptySampleWeight
+	}
+	s.score = min(limits.MaxScore, max(0, score))
+}
+
+var emptySampleWeight = 0.25
+
+// recordTraffic bounds the deliveries of the last epoch by the reported ones, plus those that recent samples show for
+// the time that reports lag. A relay whose traffic has just risen a hundredfold gets its larger allowance at once.
+func (s *suspect) recordTraffic(now time.Time, sample *Sample, epochLength time.Duration) {
+	lag := 2*getRefreshInterval(epochLength) + reportDelay
+	if sample != nil {
+		messages := sample.delivered.messages
+		if span := sample.latest.GetPublishTime().Sub(sample.firstPublishedAt); sample.delivered.frames > sample.window.maxBatches {
+			messages *= max(1, sample.window.duration.Seconds()/max(span, minWindow).Seconds())
+		}
+		decay := math.Exp(-now.Sub(s.rateAt).Seconds() / lag.Seconds())
+		s.rateSum, s.rateWeight, s.rateAt = s.rateSum*decay+messages*sample.window.weightSum, s.rateWeight*decay+1, now
+	}
+	s.allowances.recordDeliveries(now, unreportedGrowth*s.deliveries+s.rateSum/max(1, s.rateWeight)*lag.Seconds())
+}
+
+// addEvidence takes a conclusive sample.
+func (s *suspect) addEvidence(sample *Sample, epochLength time.Duration) {
+	s.sampleCount++
+	// The commitment chains the previous one | stream ID (4) | opening time in ms (8) | 1 for loss, else 0 (1).
+	entry := binary.BigEndian.AppendUint32(s.commitment[:], sample.Stream.GetStreamId())
+	entry = append(binary.BigEndian.AppendUint64(entry, uint64(sample.openedAt.UnixMilli())), 0)
+	current := sample.sampler
+	if sample.hasLoss() {
+		entry[len(entry)-1], s.suspectedAt = 1, sample.endedAt
+		if sample.getLoss(classRelay) > 0 {
+			s.missCount++
+		} else {
+			s.unavailableCount++
+		}
+		if current.evidence == nil {
+			current.evidence = new(evidence)
+		}
+		current.evidence.addSample(sample, &s.allowances)
+	}
+	s.commitment = sha256.Sum256(entry)
+	current.history.addSample(sample, epochLength)
+}
+
+// proof states that the faults up to class exceed the allowance.
+type proof struct {
+	class    faultClass
+	logValue float64
+	// downtime and isDown are unset for classRelay.
+	downtime downtime
+	isDown   bool
+}
+
+// findProof returns the first class whose evidence has reached logThreshold.
+func (s *suspect) findProof(now time.Time, logThreshold float64, epochLength time.Duration) (proof, bool) {
+	for class := range classCount {
+		for index := range s.samplers {
+			current := &s.samplers[index]
+			if current.evidence == nil || class != classRelay && len(current.history) == 0 {
+				continue
+			}
+			found := proof{class: class, logValue: current.evidence.getLogValue(class, &s.allowances)}
+			if found.logValue < logThreshold {
+				continue
+			} else if class == classRelay {
+				return found, true
+			}
+			found.downtime = current.history.estimateDowntime(class, current.evidence.restartedAt[class], now, 2*getRefreshInterval(epochLength))
+			if found.isDown = current.history.isDown(); found.downtime.failedCount > 0 {
+				return found, true
+			}
+		}
+	}
+	return proof{}, false
+}
+
+// summarizeSamples describes the audit for the ledger. found may be the zero proof.
+func (s *suspect) summarizeSamples(now time.Time, found proof) *apiv1.SampleSummary {
+	summary := &apiv1.SampleSummary{
+		StartedAtMs: s.allowances.startedAt.UnixMilli(), EndedAtMs: now.UnixMilli(), Commitment: slices.Clone(s.commitment[:]),
+		SampleCount: s.sampleCount, MissCount: s.missCount, UnavailableCount: s.unavailableCount,
+		LogEvidenceMillis: uint32(1000 * max(0, found.logValue)),
+	}
+	if found.class != classRelay {
+		summary.Downtime = found.downtime.encodePeriod()
+	}
+	return summary
+}
+
+func (p proof) getCharge() apiv1.Charge {
+	if p.class == classRelay {
+		return apiv1.Charge_CHARGE_DROPPING
+	}
+	return apiv1.Charge_CHARGE_UNAVAILABLE
+}

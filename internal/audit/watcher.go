@@ -1,0 +1,128 @@
+package audit
+
+import (
+	"hash/maphash"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/ticket"
+)
+
+const (
+	// maxReporters bounds the memory for duplicate reports. It is twice the report rights of 6,000 relays.
+	maxReporters = 1 << 20
+	// backgroundShare is the complaint that a background audit stands for: that of one ordinary report.
+	backgroundShare = 0.01
+	// accusationEpochs is the least time between two accusations of one class: the voting period of a jury on a record.
+	accusationEpochs = 0.25
+)
+
+// watcher is what a Peer and a Sentinel share: they turn complaints into suspects, and proofs into accusations.
+type watcher struct {
+	engine
+	policy *policy
+	budget budget
+
+	positions    []Position
+	backgroundAt time.Time
+	// backgroundMessages is the expected cost of one background audit.
+	backgroundMessages float64
+
+	// reporters holds the hashed keys that reported in this epoch length and in the one before.
+	reporters    [2]map[uint64]struct{}
+	reportersAt  time.Time
+	reporterSeed maphash.Seed
+}
+
+func newWatcher(config Config, parameters *policy, backgroundMessages float64) watcher {
+	return watcher{
+		engine: engine{config: config}, policy: parameters, backgroundMessages: backgroundMessages, reporterSeed: maphash.MakeSeed(),
+		budget: budget{refillTime: scaleDuration(config.EpochLength, parameters.BucketEpochs)},
+	}
+}
+
+// GetWakeTime implements Core.
+func (w *watcher) GetWakeTime() time.Time { return getEarliest(w.getWakeTime(), w.backgroundAt) }
+
+// applyNetwork sizes the bucket so that its capacity and its refill together stay within the policy's share of any
+// rules.WindowEpochs.
+func (w *watcher) applyNetwork(now time.Time, network NetworkUpdated) {
+	perEpoch := w.policy.BudgetShare*float64(network.UnwatchedDeliveries) + w.policy.WatchedBudgetShare*float64(network.WatchedDeliveries)
+	capacity := perEpoch * rules.WindowEpochs * w.policy.BucketEpochs / (rules.WindowEpochs + w.policy.BucketEpochs)
+	total := max(1, network.Status.GetDeliveriesPerEpoch())
+	capped := rules.CapBudgetedDeliveries(total, int(network.Status.GetActiveRelayCount()))
+	w.budget.capacity, w.positions = cost{messages: capacity, frames: capacity * float64(capped) / float64(total)}, network.Positions
+	w.scheduleBackground(now)
+}
+
+func (w *watcher) scheduleBackground(now time.Time) {
+	perRefill := w.policy.BackgroundShare * w.budget.capacity.frames * w.budget.getFill(now) / w.backgroundMessages
+	w.backgroundAt = time.Time{}
+	if refills := w.config.Random.ExpFloat64() / perRefill; refills < 1 && len(w.positions) > 0 {
+		w.backgroundAt = now.Add(scaleDuration(w.budget.refillTime, refills))
+	}
+}
+
+// drawBackground returns a random position when a background audit is due.
+func (w *watcher) drawBackground(now time.Time) (Position, bool) {
+	if !isDue(now, w.backgroundAt) {
+		return Position{}, false
+	}
+	w.scheduleBackground(now)
+	return w.positions[w.config.Random.IntN(len(w.positions))], true
+}
+
+// applyReport reports whether receipt is the first of its subscriber key in one to two epochs.
+func (w *watcher) applyReport(now time.Time, receipt *apiv1.Receipt) bool {
+	if now.Sub(w.reportersAt) >= w.config.EpochLength || len(w.reporters[0]) >= maxReporters {
+		w.reporters, w.reportersAt = [2]map[uint64]struct{}{{}, w.reporters[0]}, now
+	}
+	reporter := maphash.Bytes(w.reporterSeed, receipt.GetTicket().GetSubscriberKey())
+	for _, reporters := range w.reporters {
+		if _, isDuplicate := reporters[reporter]; isDuplicate {
+			return false
+		}
+	}
+	w.reporters[0][reporter] = struct{}{}
+	w.addComplaint(now, protocol.RelayID(receipt.GetRelayId()), float64(receipt.GetReportRight().GetShareMillionths())/ticket.Million)
+	return true
+}
+
+func (w *watcher) addComplaint(now time.Time, relay protocol.RelayID, share float64) {
+	if relay == w.config.Self {
+		return
+	}
+	audited := w.suspects[relay]
+	if audited == nil {
+		audited = w.addSuspect(now, relay, w.policy, &w.budget)
+	}
+	audited.addComplaint(now, share, w.config.EpochLength)
+	w.scheduleSuspect(now, audited)
+}
+
+// takeAccusation returns a proof that is due on the ledger. After one of dropping, sampling waits for the jury. After
+// one of downtime the evidence starts again, so that the next accusation proves further downtime.
+func (w *watcher) takeAccusation(now time.Time, audited *suspect) (proof, bool) {
+	epochLength := w.config.EpochLength
+	interval := scaleDuration(epochLength, accusationEpochs)
+	found, isProved := audited.findProof(now, w.policy.LogThreshold, epochLength)
+	switch {
+	case !isProved || now.Sub(audited.accusedAt[found.class]) < interval:
+		return proof{}, false
+	case found.class == classRelay:
+		audited.pausedUntil = now.Add(interval)
+	case found.downtime.getSpan() <= rules.GetExcusedRestart(epochLength):
+		return proof{}, false
+	default:
+		for index := range audited.samplers {
+			if current := audited.samplers[index].evidence; current != nil {
+				current.restartClasses(now, found.class)
+			}
+		}
+	}
+	audited.accusedAt[found.class] = now
+	w.budget.spendMessages(now, exchangeMessages)
+	return found, true
+}
