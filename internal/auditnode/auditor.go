@@ -6,10 +6,8 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -20,7 +18,6 @@ import (
 	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/relayclient"
 	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/view"
 )
@@ -101,9 +98,9 @@ func (a *auditor) executeAction(ctx context.Context, now time.Time, action audit
 	case audit.SendProbe:
 		return a.probePeer(ctx, action.Position)
 	case audit.AttemptHandshake:
-		isReachable := func(relay protocol.RelayID) bool { return a.attemptHandshake(ctx, relay) == nil }
-		err := a.attemptHandshake(ctx, action.Relay)
-		return audit.HandshakeEnded{Relay: action.Relay, IsReachable: err == nil, IsControlReachable: errors.Is(err, errUnreachable) && slices.ContainsFunc(action.Controls, isReachable)}
+		return a.compareHandshakes(ctx, action)
+	case audit.SurveyRelays:
+		return a.surveyRelays(ctx, action)
 	case audit.ForwardReport:
 		a.forwarder.forwardReport(ctx, action.Receipt)
 	case audit.Submit:
@@ -127,27 +124,6 @@ func (a *auditor) fetchTarget(ctx context.Context, relay protocol.RelayID) audit
 		a.Logger.Debug("cannot read an audit target", "relay_id", relay, "error", err)
 	}
 	return fetched
-}
-
-// errUnreachable distinguishes a failed handshake from a failure to read the relay's address.
-var errUnreachable = errors.New("relay is unreachable")
-
-func (a *auditor) attemptHandshake(ctx context.Context, relay protocol.RelayID) error {
-	queryContext, cancelQuery := context.WithTimeout(ctx, requestTimeout)
-	defer cancelQuery()
-	record, err := a.Client.GetRelay(queryContext, relay)
-	if err != nil {
-		return err
-	}
-	dialContext, cancelDial := context.WithTimeout(ctx, requestTimeout)
-	defer cancelDial()
-	a.meter.addMessages(kindSubscription, 2)
-	connection, err := relayclient.Dial(dialContext, a.AuditDial, &apiv1.RelayEndpoint{RelayId: record.GetId(), NodeKey: record.GetNodeKey(), Address: record.GetAddress()})
-	if err != nil {
-		return fmt.Errorf("%w: %w", errUnreachable, err)
-	}
-	connection.Close()
-	return nil
 }
 
 func (a *auditor) submitTransaction(ctx context.Context, body *apiv1.TransactionBody) {

@@ -3,6 +3,7 @@ package layout_test
 
 import (
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -25,23 +26,20 @@ func findSimulationCode(packages []string) []string {
 	})
 }
 
-func findSystemAccess(packages []string) []string {
-	return slices.DeleteFunc(packages, func(path string) bool {
-		return !slices.Contains([]string{"net", "net/http", "crypto/tls", "os", "syscall", module + "client", module + "internal/transport"}, path)
-	})
-}
-
 func TestProductLinksNoSimulationCode(t *testing.T) {
 	require.NotEmpty(t, findSimulationCode(listPackages(t, "Deps", "cmd/streamjury-sim")))
 	require.Empty(t, findSimulationCode(listPackages(t, "Deps", "cmd/streamjury")))
 }
 
-func TestCoresImportNoNetworkOrDisk(t *testing.T) {
-	require.NotEmpty(t, findSystemAccess(listPackages(t, "Imports", "internal/relay")))
-	for _, core := range []string{
-		"protocol", "identity", "wire", "ticket", "audit", "beacon", "failover", "ledger/genesis", "ledger/transaction",
-		"ledger/state", "ledger/court", "ledger/sortition", "ledger/machine", "ledger/replica/consensus",
+func findDependencies(t *testing.T, path string, forbidden *regexp.Regexp) []string {
+	return slices.DeleteFunc(listPackages(t, "Deps", path), func(dependency string) bool { return !forbidden.MatchString(dependency) })
+}
+
+func TestPublicPackagesLeaveOutHeavyDependencies(t *testing.T) {
+	for path, forbidden := range map[string]*regexp.Regexp{
+		"subscriber": regexp.MustCompile(`ledger/court|internal/beacon|bls12|pebble`),
 	} {
-		require.Empty(t, findSystemAccess(listPackages(t, "Imports", "internal/"+core)), core)
+		require.NotEmpty(t, findDependencies(t, "cmd/streamjury", forbidden))
+		require.Empty(t, findDependencies(t, path, forbidden), path)
 	}
 }

@@ -1,0 +1,75 @@
+package auditnode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"gonum.org/v1/gonum/stat/sampleuv"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/audit"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/relayclient"
+)
+
+// errUnreachable distinguishes a failed handshake from a failure to read the relay's address.
+var errUnreachable = errors.New("relay is unreachable")
+
+func (a *auditor) attemptHandshake(ctx context.Context, relay protocol.RelayID) error {
+	queryContext, cancelQuery := context.WithTimeout(ctx, requestTimeout)
+	defer cancelQuery()
+	record, err := a.Client.GetRelay(queryContext, relay)
+	if err != nil {
+		return err
+	}
+	dialContext, cancelDial := context.WithTimeout(ctx, min(max(a.epochLength/40, time.Second), requestTimeout)) // Jurors try every T/40.
+	defer cancelDial()
+	a.meter.addMessages(kindSubscription, 2)
+	connection, err := relayclient.Dial(dialContext, a.AuditDial, &apiv1.RelayEndpoint{RelayId: record.GetId(), NodeKey: record.GetNodeKey(), Address: record.GetAddress()})
+	if err != nil {
+		return fmt.Errorf("%w: %w", errUnreachable, err)
+	}
+	connection.Close()
+	return nil
+}
+
+func (a *auditor) compareHandshakes(ctx context.Context, attempt audit.AttemptHandshake) audit.HandshakeEnded {
+	err := a.attemptHandshake(ctx, attempt.Relay)
+	ended := audit.HandshakeEnded{Relay: attempt.Relay, IsReachable: err == nil}
+	if errors.Is(err, errUnreachable) {
+		ended.IsControlReachable = slices.ContainsFunc(attempt.Controls, func(control protocol.RelayID) bool { return a.attemptHandshake(ctx, control) == nil })
+	}
+	return ended
+}
+
+func (a *auditor) surveyRelays(ctx context.Context, survey audit.SurveyRelays) audit.SurveyEnded {
+	snapshot, ended := a.View.GetSnapshot(), audit.SurveyEnded{Accused: survey.Accused}
+	queryContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	membership, err := a.Client.GetMembership(queryContext, protocol.Epoch(snapshot.Status.GetEpoch()))
+	if err != nil || len(membership.GetRelayIds()) == 0 {
+		return ended
+	}
+	weights := make([]float64, len(membership.GetRelayIds()))
+	for index, relay := range membership.GetRelayIds() {
+		if relay != uint32(survey.Accused) && relay != snapshot.Relay.GetId() {
+			weights[index] = float64(membership.GetStakes()[index])
+		}
+	}
+	members, results, drawnCount := sampleuv.NewWeighted(weights, nil), make(chan error), 0
+	for index, isDrawn := members.Take(); isDrawn && drawnCount < survey.Count; index, isDrawn = members.Take() {
+		drawnCount++
+		go func() { results <- a.attemptHandshake(ctx, protocol.RelayID(membership.GetRelayIds()[index])) }()
+	}
+	for range drawnCount {
+		if err := <-results; err == nil {
+			ended.AttemptCount++
+		} else if errors.Is(err, errUnreachable) {
+			ended.AttemptCount, ended.FailedCount = ended.AttemptCount+1, ended.FailedCount+1
+		}
+	}
+	return ended
+}
