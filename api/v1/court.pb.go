@@ -969,8 +969,9 @@ type CastVote struct {
 	Samples      *SampleSummary `protobuf:"bytes,5,opt,name=samples,proto3" json:"samples,omitempty"`
 	// Rules 2, with FINDING_UNAVAILABLE. The juror's last attempts completed no handshake with the accused.
 	IsUnreachable bool `protobuf:"varint,6,opt,name=is_unreachable,json=isUnreachable,proto3" json:"is_unreachable,omitempty"`
-	// Rules 2, with is_unreachable. Distinct other relays, drawn by stake and by this juror alone, with which it attempted
-	// a handshake, and those that completed none. They show an outage that is shared but invisible to the ledger.
+	// Rules 2, with FINDING_UNAVAILABLE. Distinct other relays, drawn by stake and by this juror alone, with which it
+	// attempted a handshake while the accused completed none, and those that failed too. They show an outage that is
+	// shared but invisible to the ledger, and are set even if it has ended.
 	ControlCount            uint32 `protobuf:"varint,7,opt,name=control_count,json=controlCount,proto3" json:"control_count,omitempty"`
 	UnreachableControlCount uint32 `protobuf:"varint,8,opt,name=unreachable_control_count,json=unreachableControlCount,proto3" json:"unreachable_control_count,omitempty"`
 	unknownFields           protoimpl.UnknownFields

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -36,16 +37,18 @@ func (c *Court) FlagRelay(flaggerID protocol.RelayID, accusation *apiv1.FlagRela
 	if err := c.checkFlagger(flag, accusedID); err != nil {
 		return 0, err
 	}
+	if err := c.policy.checkFlag(flag, accusation); err != nil {
+		return 0, err
+	}
 	if openCase != nil {
 		if err := c.reserveFlagCapacity(openCase, flag); err != nil {
 			return 0, err
 		}
 	}
 	flag.Accusation = accusation.CloneVT()
-	c.ledger.LockDeposit(flaggerID, protocol.Amount(flag.Deposit))
+	c.addEffect(Effect{Kind: DepositLocked, RelayID: flaggerID, Amount: protocol.Amount(flag.Deposit)})
 	c.backedCaseCount[flaggerID]++
-	// A flag is an audit message. It counts in a class that has no limit but the total.
-	c.budget.addSpending(classConfirmed, 1, c.now)
+	c.policy.chargeFlag()
 	return c.amendCase(accusedID, accusation.Charge, func(amended *apiv1.Case) {
 		amended.Flags = append(amended.Flags, flag)
 	}), nil
@@ -56,13 +59,13 @@ func (c *Court) checkFlagger(flag *apiv1.Flag, accusedID protocol.RelayID) error
 	flagger, _ := c.ledger.GetRelayStanding(flaggerID)
 	switch {
 	case flagger.Status != apiv1.RelayStatus_RELAY_STATUS_ACTIVE:
-		return newRejection(codeUnauthorized, "flagger %d has status %v, expected RELAY_STATUS_ACTIVE", flaggerID, flagger.Status)
+		return transaction.Reject(transaction.Unauthorized, "flagger %d has status %v, expected RELAY_STATUS_ACTIVE", flaggerID, flagger.Status)
 	case flaggerID == accusedID || !c.ledger.SharesStream(flaggerID, accusedID):
-		return newRejection(codeUnauthorized, "flagger %d is not a stream peer of relay %d", flaggerID, accusedID)
+		return transaction.Reject(transaction.Unauthorized, "flagger %d is not a stream peer of relay %d", flaggerID, accusedID)
 	case c.backedCaseCount[flaggerID] >= c.parameters.MaxBackedCases:
-		return newRejection(codeLimitExceeded, "flagger %d already backs %d open cases, the limit", flaggerID, c.parameters.MaxBackedCases)
+		return transaction.Reject(transaction.LimitExceeded, "flagger %d already backs %d open cases, the limit", flaggerID, c.parameters.MaxBackedCases)
 	case uint64(flagger.Stake-flagger.LockedDeposits) < flag.Deposit:
-		return newRejection(codeInsufficientFunds, "flagger %d has unlocked stake %d, and the deposit is %d",
+		return transaction.Reject(transaction.InsufficientFunds, "flagger %d has unlocked stake %d, and the deposit is %d",
 			flaggerID, flagger.Stake-flagger.LockedDeposits, flag.Deposit)
 	}
 	return nil
@@ -72,14 +75,14 @@ func (c *Court) checkFlagger(flag *apiv1.Flag, accusedID protocol.RelayID) error
 func (c *Court) reserveFlagCapacity(openCase *apiv1.Case, flag *apiv1.Flag) error {
 	// A flag after the jury was ordered adds no information, and could copy the jury's votes for a safe reward.
 	if slices.ContainsFunc(openCase.Panels, isJury) {
-		return newRejection(codeWrongState, "case %d against relay %d already has a jury", openCase.Id, openCase.AccusedId)
+		return transaction.Reject(transaction.WrongState, "case %d against relay %d already has a jury", openCase.Id, openCase.AccusedId)
 	}
 	if len(openCase.Flags) < maxFlagsPerCase {
 		return nil
 	}
 	weakest := slices.MinFunc(openCase.Flags, func(first, second *apiv1.Flag) int { return cmp.Compare(first.Weight, second.Weight) })
 	if flag.Weight <= weakest.Weight {
-		return newRejection(codeLimitExceeded, "case %d already has %d flags of at least the weight of flagger %d",
+		return transaction.Reject(transaction.LimitExceeded, "case %d already has %d flags of at least the weight of flagger %d",
 			openCase.Id, maxFlagsPerCase, flag.FlaggerId)
 	}
 	c.releaseFlag(weakest)
@@ -88,24 +91,24 @@ func (c *Court) reserveFlagCapacity(openCase *apiv1.Case, flag *apiv1.Flag) erro
 }
 
 // SubmitSentinelRecord opens a case with a sponsor's evidence, or adds the evidence to the open one, and moves the
-// case ahead of every flag. A sponsor's later record of the same charge replaces its earlier one.
+// case ahead of every flag. A sponsor's later record of the same kind replaces its earlier one.
 func (c *Court) SubmitSentinelRecord(sponsorID protocol.SponsorID, record *apiv1.SentinelRecord) (protocol.CaseID, error) {
 	accusedID := protocol.RelayID(record.GetAccusedId())
 	if err := c.checkAccusation(accusedID, record.GetCharge(), record.GetSamples()); err != nil {
 		return 0, err
 	}
 	if record.Samples.GetMissCount() == 0 && record.Samples.GetUnavailableCount() == 0 {
-		return 0, newRejection(codeMalformed, "sentinel record against relay %d has miss_count 0 and unavailable_count 0", accusedID)
+		return 0, transaction.Reject(transaction.Malformed, "sentinel record against relay %d has miss_count 0 and unavailable_count 0", accusedID)
 	}
 	if !c.ledger.ServesSponsor(accusedID, sponsorID) {
-		return 0, newRejection(codeUnauthorized, "relay %d serves no stream of sponsor %d", accusedID, sponsorID)
+		return 0, transaction.Reject(transaction.Unauthorized, "relay %d serves no stream of sponsor %d", accusedID, sponsorID)
 	}
 	recorded := c.caseByAccused[accusedID].GetSentinelEvidence()
 	index := slices.IndexFunc(recorded, func(other *apiv1.SentinelEvidence) bool {
-		return other.SponsorId == uint32(sponsorID) && other.Record.Charge == record.Charge
+		return other.SponsorId == uint32(sponsorID) && isSameKind(other.Record, record)
 	})
-	if index < 0 && len(recorded) >= maxSentinelRecordsPerCase {
-		return 0, newRejection(codeLimitExceeded, "the case against relay %d has %d sentinel records, the limit", accusedID, len(recorded))
+	if err := c.policy.checkRecord(record, index < 0); err != nil {
+		return 0, err
 	}
 	evidence := &apiv1.SentinelEvidence{SponsorId: uint32(sponsorID), FiledAtMs: int64(c.now), Record: record.CloneVT()}
 	return c.amendCase(accusedID, record.Charge, func(amended *apiv1.Case) {
@@ -117,7 +120,15 @@ func (c *Court) SubmitSentinelRecord(sponsorID protocol.SponsorID, record *apiv1
 	}), nil
 }
 
-// OpenAvailabilityCase asks a jury to eject a relay whose recorded absence exceeds one permitted outage.
+func isSameKind(first, second *apiv1.SentinelRecord) bool {
+	return first.Charge == second.Charge && first.HasPathFaults == second.HasPathFaults
+}
+
+func rejectRecordCount(accusedID uint32) error {
+	return transaction.Reject(transaction.LimitExceeded, "the case against relay %d has %d sentinel records, the limit", accusedID, maxSentinelRecordsPerCase)
+}
+
+// OpenAvailabilityCase asks a jury to examine a relay that the ledger has not heard from.
 // It has no effect while the open case against the relay already has absence evidence.
 func (c *Court) OpenAvailabilityCase(accusedID protocol.RelayID, evidence *apiv1.AbsenceEvidence) (protocol.CaseID, error) {
 	if err := c.checkAccusation(accusedID, apiv1.Charge_CHARGE_UNAVAILABLE, nil); err != nil {
@@ -135,11 +146,11 @@ func (c *Court) checkAccusation(accusedID protocol.RelayID, charge apiv1.Charge,
 	accused, exists := c.ledger.GetRelayStanding(accusedID)
 	switch {
 	case charge != apiv1.Charge_CHARGE_DROPPING && charge != apiv1.Charge_CHARGE_UNAVAILABLE:
-		return newRejection(codeMalformed, "charge is %v, expected CHARGE_DROPPING or CHARGE_UNAVAILABLE", charge)
+		return transaction.Reject(transaction.Malformed, "charge is %v, expected CHARGE_DROPPING or CHARGE_UNAVAILABLE", charge)
 	case !exists:
-		return newRejection(codeNotFound, "accused relay %d does not exist", accusedID)
+		return transaction.Reject(transaction.NotFound, "accused relay %d does not exist", accusedID)
 	case accused.Status == apiv1.RelayStatus_RELAY_STATUS_EJECTED || accused.Status == apiv1.RelayStatus_RELAY_STATUS_WITHDRAWN:
-		return newRejection(codeWrongState, "accused relay %d has status %v", accusedID, accused.Status)
+		return transaction.Reject(transaction.WrongState, "accused relay %d has status %v", accusedID, accused.Status)
 	}
 	return checkSamples(samples)
 }
@@ -150,11 +161,11 @@ func checkSamples(samples *apiv1.SampleSummary) error {
 	case samples == nil:
 		return nil
 	case samples.MissCount > samples.SampleCount:
-		return newRejection(codeMalformed, "miss_count %d exceeds sample_count %d", samples.MissCount, samples.SampleCount)
+		return transaction.Reject(transaction.Malformed, "miss_count %d exceeds sample_count %d", samples.MissCount, samples.SampleCount)
 	case len(samples.Commitment) != 0 && len(samples.Commitment) != len(protocol.Hash{}):
-		return newRejection(codeMalformed, "commitment has %d bytes, expected %d", len(samples.Commitment), len(protocol.Hash{}))
+		return transaction.Reject(transaction.Malformed, "commitment has %d bytes, expected %d", len(samples.Commitment), len(protocol.Hash{}))
 	case len(samples.ProtoReflect().GetUnknown()) != 0:
-		return newRejection(codeMalformed, "samples have %d bytes of unknown fields", len(samples.ProtoReflect().GetUnknown()))
+		return transaction.Reject(transaction.Malformed, "samples have %d bytes of unknown fields", len(samples.ProtoReflect().GetUnknown()))
 	}
 	return nil
 }
@@ -171,11 +182,7 @@ func (c *Court) amendCase(accusedID protocol.RelayID, charge apiv1.Charge, amend
 	if charge == apiv1.Charge_CHARGE_DROPPING {
 		openCase.Charge = charge
 	}
-	// The running panel's earlier votes were cast without the evidence, and a new jury needs only seconds.
-	if hasEvidence(openCase) && !hadEvidence {
-		openCase.RedrawCount = 0
-		c.enqueueCase(openCase, apiv1.PanelKind_PANEL_KIND_FIRST_JURY)
-	}
+	c.policy.reviseCase(openCase, hadEvidence)
 	c.indexCase(openCase)
 	c.markChanged(openCase)
 	if !wasOpen {
@@ -199,7 +206,7 @@ func (c *Court) createCase(accusedID protocol.RelayID, charge apiv1.Charge) *api
 		created.FirstSuspensionAtMs = record.SuspensionTimesMs[0]
 	}
 	c.cases[c.lastCaseID], c.caseByAccused[accusedID] = created, created
-	c.ledger.OpenCase(accusedID, c.lastCaseID)
+	c.addEffect(newCaseEffect(CaseOpened, created))
 	if c.parameters.ScreeningSize > 0 {
 		c.enqueueCase(created, apiv1.PanelKind_PANEL_KIND_SCREENING)
 	} else {

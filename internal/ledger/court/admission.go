@@ -6,114 +6,196 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
 )
 
 const (
 	classEvidence  = apiv1.AdmissionClass_ADMISSION_CLASS_EVIDENCE
 	classConfirmed = apiv1.AdmissionClass_ADMISSION_CLASS_CONFIRMED
 	classBacked    = apiv1.AdmissionClass_ADMISSION_CLASS_BACKED
+	classSuspected = apiv1.AdmissionClass_ADMISSION_CLASS_SUSPECTED
+	classReview    = apiv1.AdmissionClass_ADMISSION_CLASS_REVIEW
 	classUnbacked  = apiv1.AdmissionClass_ADMISSION_CLASS_UNBACKED
 
-	// colludingStakePercent is the largest share of stake that the promises allow to collude.
-	colludingStakePercent = 15
+	// leastSeatMessages is the allowance with which a seat can still prove a total loss.
+	leastSeatMessages = 24
+	// leastRecordSeatMessages pays for a vote and its reply.
+	leastRecordSeatMessages = 2
+	// Unbacked flags get one part in unbackedRefillDivisor of the refill: enough that a lone honest flag is heard when
+	// there is no storm, and that every flag of a storm risks its whole deposit.
+	unbackedRefillDivisor = 20
 )
 
-// classLimit is a pair of percentages of the audit budget: what one class may commit, and the total commitment of
-// all classes above which it is not admitted. Unconfirmed flags therefore never exhaust the budget of juries.
-type classLimit struct{ ownPercent, totalPercent uint64 }
+// classOrder lists the admission classes by descending priority.
+var classOrder = []apiv1.AdmissionClass{classEvidence, classConfirmed, classBacked, classSuspected, classReview, classUnbacked}
 
-func getClassLimit(class apiv1.AdmissionClass) classLimit {
-	switch class {
-	case classConfirmed:
-		return classLimit{ownPercent: 100, totalPercent: 99}
-	case classBacked:
-		return classLimit{ownPercent: 50, totalPercent: 100}
-	case classUnbacked:
-		return classLimit{ownPercent: 3, totalPercent: 50}
-	default:
-		return classLimit{ownPercent: 100, totalPercent: 100}
+// getReserve returns the billionths of the bucket that a class must leave: an eighth for each class before it.
+func getReserve(class apiv1.AdmissionClass) uint64 {
+	return uint64(slices.Index(classOrder, class)) * wholeBucket / 8
+}
+
+// panelRequest describes the next panel of a waiting case.
+type panelRequest struct {
+	waiting *apiv1.Case
+	kind    apiv1.PanelKind
+	task    apiv1.PanelTask
+	class   apiv1.AdmissionClass
+	// seatMessages is the allowance that the panel gets when the budget is ample.
+	seatMessages uint64
+}
+
+func (c *rules2) advanceCases() {
+	c.refillBucket(c.getRefillPerRound())
+	c.endOverdueCases()
+	if len(c.pools) > 0 {
+		c.admitCases()
 	}
 }
 
-// enqueueCase ends the case's running panel, if any, and makes the case wait for a panel of the given kind.
-func (c *Court) enqueueCase(openCase *apiv1.Case, kind apiv1.PanelKind) {
-	c.endPanel(openCase)
-	openCase.Status, openCase.NextPanelKind, openCase.QueuedAtMs = apiv1.CaseStatus_CASE_STATUS_WAITING, kind, int64(c.now)
-	c.markChanged(openCase)
-}
-
-// isOverdue reports whether an active case's panel has reached its deadline, or the case has waited for a whole
-// budget window.
-func (c *Court) isOverdue(active *apiv1.Case) bool {
-	switch active.Status {
-	case apiv1.CaseStatus_CASE_STATUS_VOTING:
-		return GetCurrentPanel(active).DeadlineRound <= uint64(c.sealedRound)
-	case apiv1.CaseStatus_CASE_STATUS_WAITING:
-		return c.now.Sub(protocol.Timestamp(active.QueuedAtMs)) > budgetWindowEpochs*c.epochLength
-	default:
-		return false
+// requestPanel returns false while no panel could examine the accused.
+func (c *rules2) requestPanel(waiting *apiv1.Case) (panelRequest, bool) {
+	request := panelRequest{
+		waiting: waiting, kind: max(waiting.NextPanelKind, apiv1.PanelKind_PANEL_KIND_FIRST_JURY),
+		class: classReview, seatMessages: rules.RecordSeatMessages,
 	}
-}
-
-// admitCases orders a panel for each waiting case that the budget covers.
-func (c *Court) admitCases() {
-	if len(c.pools) == 0 {
-		return
-	}
-	_, limit := c.GetAuditBudget()
-	c.admitActiveCases(protocol.Amount(limit))
-	c.admitFlaggedCases(protocol.Amount(limit))
-}
-
-func getActiveClass(active *apiv1.Case) apiv1.AdmissionClass {
-	if hasEvidence(active) {
-		return classEvidence
-	}
-	return classConfirmed
-}
-
-// admitActiveCases takes evidence first, then the cases with the fewest redraws, which cost the least for each
-// conviction, then those that have come furthest, then the oldest. Backing would put the most expensive first, because
-// flags accumulate while a screening is slow to see the fault.
-func (c *Court) admitActiveCases(limit protocol.Amount) {
-	queue := selectCases(c.activeCases, func(active *apiv1.Case) bool { return active.Status == apiv1.CaseStatus_CASE_STATUS_WAITING })
-	slices.SortStableFunc(queue, func(first, second *apiv1.Case) int {
-		return cmp.Or(cmp.Compare(getActiveClass(first), getActiveClass(second)),
-			cmp.Compare(first.RedrawCount, second.RedrawCount), cmp.Compare(second.NextPanelKind, first.NextPanelKind), cmp.Compare(first.QueuedAtMs, second.QueuedAtMs))
-	})
-	for _, waiting := range queue {
-		class := getActiveClass(waiting)
-		offer := c.offerPanel(class, waiting, limit)
-		// Evidence never waits: colluders cannot create it, and the sentinel's own budget bounds its rate.
-		if class != classEvidence && offer.reservation > offer.remaining {
-			return
+	switch service, record := c.getService(waiting.AccusedId), selectRecord(waiting); {
+	case record != nil:
+		request.task, request.class = taskConfirmRecord, classEvidence
+		if record.Record.Charge != apiv1.Charge_CHARGE_DROPPING {
+			request.seatMessages = leastRecordSeatMessages // More samples could only decide a slash.
 		}
-		c.orderPanel(waiting, class, offer.seatMessages)
+	case service == ServiceActive:
+		return c.requestSampling(waiting), true
+	case service == ServiceDown && waiting.NeedsConnectionTest:
+		request.task, request.seatMessages = taskConnect, rules.ConnectionSeatMessages
+	default:
+		return request, false
 	}
+	return request, true
+}
+
+func (c *rules2) requestSampling(waiting *apiv1.Case) panelRequest {
+	request := panelRequest{waiting: waiting, kind: waiting.NextPanelKind, task: taskSample, seatMessages: rules.JurySeatMessages}
+	// A repeat screening lasts longer. Further juries are rare, and set the tail of the ejection delay.
+	isRepeat := request.kind == apiv1.PanelKind_PANEL_KIND_SECOND_JURY || waiting.RedrawCount > 0
+	if request.kind == apiv1.PanelKind_PANEL_KIND_SCREENING {
+		request.seatMessages, isRepeat = rules.ScreeningSeatMessages, waiting.PriorCaseCount > 0
+	}
+	if isRepeat {
+		request.seatMessages *= 2
+	}
+	switch {
+	case waiting.IsConfirmed:
+		request.class = classConfirmed
+	case len(waiting.Flags) > 0 && (len(waiting.Panels) > 0 || getBacking(waiting) >= c.getBackingPrice()):
+		request.class = classBacked
+	case len(waiting.SentinelEvidence) > 0:
+		request.class = classSuspected
+	case waiting.PreviousCaseId != 0:
+		request.class = classReview
+	default:
+		request.class = classUnbacked
+	}
+	return request
+}
+
+// getBackingPrice returns the flag weight that the backed class asks for a first panel. A flagger's stake has its full
+// weight once in three epochs, which refill the bucket twice, and a dismissed flag spends about 60% of its reservation.
+// Colluders who spent all of their stake at this price would therefore not empty the class's part of the bucket, and a
+// storm cannot starve a case that a few honest peers back, however the colluders split their stake.
+func (c *rules2) getBackingPrice() uint64 {
+	reservation := uint64(c.parameters.ScreeningSize) * rules.ScreeningSeatMessages
+	if reservation == 0 {
+		reservation = uint64(c.parameters.JurySize) * rules.JurySeatMessages
+	}
+	available := max(reservation, c.convertToMessages(c.getAvailable(getReserve(classBacked))))
+	colludingStake := c.pools[len(c.pools)-1].GetTotalStake().Scale(rules.ColludingStakePercent, 100)
+	return uint64(colludingStake.Scale(reservation*3/5, 2*available))
+}
+
+// admitCases orders panels by class. Within a class it takes the cases with the fewest redraws, which cost the least for
+// each conviction, then those that have come furthest, then the oldest. A class without a running panel may use the
+// reserves for one, so that every class advances.
+func (c *rules2) admitCases() {
+	var requests []panelRequest
+	isRunning := map[apiv1.AdmissionClass]bool{}
+	for _, active := range c.activeCases {
+		if hasLivePanel(active) {
+			isRunning[GetCurrentPanel(active).AdmissionClass] = true
+		} else if request, isReady := c.requestPanel(active); isReady {
+			requests = append(requests, request)
+		}
+	}
+	slices.SortFunc(requests, func(first, second panelRequest) int {
+		return cmp.Or(cmp.Compare(getReserve(first.class), getReserve(second.class)),
+			cmp.Compare(first.waiting.RedrawCount, second.waiting.RedrawCount), cmp.Compare(second.kind, first.kind),
+			cmp.Compare(first.waiting.QueuedRound, second.waiting.QueuedRound), compareCaseIDs(first.waiting, second.waiting))
+	})
+	isBlocked := map[apiv1.AdmissionClass]bool{}
+	for _, request := range requests {
+		var reserve uint64
+		if isRunning[request.class] {
+			reserve = getReserve(request.class)
+		}
+		if isBlocked[request.class] = isBlocked[request.class] || !c.admitPanel(request, reserve); isBlocked[classConfirmed] {
+			return // Smaller panels would take each refill before it adds up to a jury.
+		}
+		isRunning[request.class] = true
+	}
+	c.admitFlaggedCases()
 }
 
 // admitFlaggedCases takes the cases with the most backing first.
-//
-// The backed class sets a price in weight: colluders who spent all of their stake at that price would not exhaust
-// what remains of its budget. A storm therefore cannot starve a case that a few honest peers back, however the
-// colluders split their stake. A dismissed flag spends about 60% of its reservation.
-// Flags below the price share the small unbacked class, where they lose deposits too.
-func (c *Court) admitFlaggedCases(limit protocol.Amount) {
-	colludingStake := c.pools[len(c.pools)-1].GetTotalStake().Scale(colludingStakePercent, 100)
-	juryReservation := uint64(c.parameters.JurySize) * uint64(c.parameters.JurySeatMessages) / 2
+func (c *rules2) admitFlaggedCases() {
 	for len(c.flagQueue) > 0 {
-		first := c.flagQueue.getFirst()
-		backed, unbacked := c.offerPanel(classBacked, first.waiting, limit), c.offerPanel(classUnbacked, first.waiting, limit)
-		// In a small network the price also leaves the budget of two juries.
-		available := uint64(limit) - min(uint64(limit), 2*juryReservation+c.budget.committed[classBacked])
-		spare := min(backed.ownRemaining, max(2*backed.reservation, available))
-		switch {
-		case backed.reservation <= backed.remaining && protocol.Amount(first.backing) >= colludingStake.Scale(backed.reservation*3/5, spare):
-			c.orderPanel(first.waiting, classBacked, backed.seatMessages)
-		case unbacked.reservation <= unbacked.remaining:
-			c.orderPanel(first.waiting, classUnbacked, unbacked.seatMessages)
-		default:
+		request := c.requestSampling(c.flagQueue.getFirst().waiting)
+		if c.getService(request.waiting.AccusedId) != ServiceActive {
+			c.InterruptCase(protocol.RelayID(request.waiting.AccusedId)) // It has lost its last stream.
+			continue
+		}
+		isUnbacked, reserve := request.class == classUnbacked, getReserve(request.class)
+		isAffordable := c.convertToMessages(c.getAvailable(reserve)) >= leastSeatMessages*uint64(c.getSeatCount(request.kind))
+		if !isAffordable || isUnbacked && uint64(c.sealedRound) < c.budget.NextUnbackedRound || !c.admitPanel(request, reserve) {
 			return
 		}
+		if isUnbacked {
+			roundCount := GetCurrentPanel(request.waiting).ReservedBillionths * unbackedRefillDivisor / c.getRefillPerRound()
+			c.budget.NextUnbackedRound = uint64(c.sealedRound) + min(roundCount, c.countRounds(c.epochLength))
+		}
 	}
+}
+
+// admitPanel orders the panel if the bucket, less reserve, covers half of its allowance. In a network whose bucket is too
+// small for that, it waits for three quarters of what the class can have. A panel of the least allowance costs at most
+// half of the bucket, so that even a network without traffic hears its cases. A jury on a record never waits: it needs
+// no samples to convict, and the sentinel's own budget bounds the rate of records.
+func (c *rules2) admitPanel(request panelRequest, reserve uint64) bool {
+	seatCount, available := uint64(c.getSeatCount(request.kind)), c.getAvailable(reserve)
+	seatMessages := min(request.seatMessages, c.convertToMessages(available)/seatCount)
+	if request.class == classEvidence {
+		seatMessages = max(seatMessages, leastRecordSeatMessages)
+	} else {
+		seatMessages = max(seatMessages, leastSeatMessages, min(request.seatMessages/2, c.convertToMessages((wholeBucket-reserve)*3/4)/seatCount))
+	}
+	cost := c.convertToBillionths(seatMessages * seatCount)
+	if seatMessages <= leastSeatMessages {
+		cost = min(cost, wholeBucket/2)
+	}
+	if cost > available && request.class != classEvidence {
+		return false
+	}
+	waiting := request.waiting
+	if request.task == taskConfirmRecord && GetCurrentPanel(waiting).GetTask() != taskConfirmRecord {
+		waiting.RedrawCount = 0
+	}
+	waiting.NextPanelKind = request.kind
+	panel := c.orderPanel(waiting, request.class, uint32(seatMessages))
+	panel.Task, panel.Record, panel.ReservedBillionths = request.task, selectRecord(waiting).CloneVT(), min(cost, available)
+	c.budget.SpentBillionths += panel.ReservedBillionths
+	if request.task == taskConnect {
+		extension := newCaseEffect(SuspensionExtended, waiting)
+		extension.Round = c.sealedRound + protocol.Round(c.countRounds(GetVotingPeriod(waiting, panel.Kind, c.epochLength)+minVotingPeriod))
+		c.addEffect(extension)
+	}
+	return true
 }

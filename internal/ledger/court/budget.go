@@ -1,88 +1,72 @@
 package court
 
 import (
-	"time"
-
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
 )
 
+// The panels' budget is a token bucket whose capacity follows the reported deliveries. Its level is stored as a
+// fraction of that capacity, so a change of load leaves no debt and no surplus, and an empty bucket is full again after
+// refillHalfEpochs whatever was spent before. In three epochs it gives out three capacities: its own and two refills.
 const (
-	// budgetWindowEpochs is the period over which audit traffic is limited.
-	budgetWindowEpochs = 3
-	// A sentinel takes over sentinelPercent of the share of its sponsor's deliveries, and makes juries cheap in return.
-	sentinelPercent = 70
-	// intervalsPerEpoch is the resolution at which spending leaves the window.
-	intervalsPerEpoch = 20
-	// classCount is the length of an array that an AdmissionClass indexes.
-	classCount = int(apiv1.AdmissionClass_ADMISSION_CLASS_UNBACKED) + 1
+	// wholeBucket is the capacity in the unit of PanelBudget.spent_billionths.
+	wholeBucket      = 1_000_000_000
+	refillHalfEpochs = 3
+	// flagMessages is a flag and its reply.
+	flagMessages = 2
 )
 
-// auditBudget counts the flags' and panels' audit messages over a sliding window. A panel reserves its whole allowance when it
-// is ordered, and its spending enters the window when it ends. Admission keeps the sum of both under the limit, so
-// the limit holds for the messages sent in any window, and all of it is available to one burst of cases.
-type auditBudget struct {
-	epochLength time.Duration
-	// spending ascends by time.
-	spending []*apiv1.AuditSpending
-	// committed is the reserved and spent messages of each class.
-	committed [classCount]uint64
-}
-
-func (b *auditBudget) reserve(class apiv1.AdmissionClass, messageCount uint64) {
-	b.committed[class] += messageCount
-}
-
-// settleReservation replaces a reservation with the messages that were spent from it.
-func (b *auditBudget) settleReservation(class apiv1.AdmissionClass, reservedCount, spentCount uint64, now protocol.Timestamp) {
-	b.committed[class] -= reservedCount
-	b.addSpending(class, spentCount, now)
-}
-
-func (b *auditBudget) addSpending(class apiv1.AdmissionClass, spentCount uint64, now protocol.Timestamp) {
-	b.committed[class] += spentCount
-	if len(b.spending) == 0 || b.spending[len(b.spending)-1].IntervalEndMs < int64(now) {
-		b.spending = append(b.spending, &apiv1.AuditSpending{
-			IntervalEndMs: int64(now.Add(b.epochLength / intervalsPerEpoch)),
-			MessageCounts: make([]uint64, classCount),
-		})
-	}
-	b.spending[len(b.spending)-1].MessageCounts[class] += spentCount
-}
-
-func (b *auditBudget) expireSpending(now protocol.Timestamp) {
-	windowStart := now.Add(-budgetWindowEpochs * b.epochLength)
-	for len(b.spending) > 0 && b.spending[0].IntervalEndMs < int64(windowStart) {
-		for class, messageCount := range b.spending[0].MessageCounts {
-			b.committed[class] -= messageCount
-		}
-		b.spending = b.spending[1:]
-	}
-}
-
-func (b *auditBudget) getTotalCommitted() uint64 {
-	var total uint64
-	for _, messageCount := range b.committed {
-		total += messageCount
-	}
-	return total
-}
-
-// GetAuditBudget returns the messages that flags and panels have reserved or spent in the last three epochs, and the limit.
-func (c *Court) GetAuditBudget() (committed, limit uint64) {
+// getCapacity returns the bucket's capacity in audit messages: the panels' share of one epoch's deliveries.
+func (c *rules2) getCapacity() uint64 {
 	deliveries := c.ledger.GetDeliveriesPerEpoch()
-	deliveries -= uint64(protocol.Amount(min(deliveries, c.ledger.GetSentinelDeliveriesPerEpoch())).Scale(sentinelPercent, 100))
-	return c.budget.getTotalCommitted(), c.convertToBudget(protocol.Amount(deliveries))
+	if deliveries == 0 || len(c.pools) == 0 {
+		return 0
+	}
+	budgeted := protocol.Amount(rules.CapBudgetedDeliveries(deliveries, len(c.pools[len(c.pools)-1].GetMembership().RelayIds)))
+	watched := budgeted.Scale(min(deliveries, c.ledger.GetSentinelDeliveriesPerEpoch()), deliveries)
+	return uint64((budgeted - watched.Scale(rules.SentinelPercent, 100)).Scale(uint64(c.parameters.BudgetBasisPoints), basisPointsPerUnit))
 }
 
-// convertToBudget returns the audit messages that deliveriesPerEpoch allow in one budget window.
-func (c *Court) convertToBudget(deliveriesPerEpoch protocol.Amount) uint64 {
-	return uint64(deliveriesPerEpoch.Scale(uint64(c.parameters.BudgetBasisPoints), basisPointsPerUnit)) * budgetWindowEpochs
+func (c *rules2) getBudget() (committed, limit uint64) {
+	return c.convertToMessages(c.budget.SpentBillionths), c.getCapacity()
 }
 
-// getEvidenceReserve returns the part of the budget that only evidence may use: half of what the deliveries of
-// sponsors with a sentinel bring.
-func (c *Court) getEvidenceReserve() uint64 {
-	watched := protocol.Amount(min(c.ledger.GetDeliveriesPerEpoch(), c.ledger.GetSentinelDeliveriesPerEpoch()))
-	return c.convertToBudget(watched.Scale(100-sentinelPercent, 100)) / 2
+// convertToMessages takes at most wholeBucket.
+func (c *rules2) convertToMessages(billionths uint64) uint64 {
+	return uint64(protocol.Amount(c.getCapacity()).Scale(billionths, wholeBucket))
+}
+
+// convertToBillionths returns at most wholeBucket.
+func (c *rules2) convertToBillionths(messageCount uint64) uint64 {
+	capacity := c.getCapacity()
+	if messageCount >= capacity {
+		return wholeBucket
+	}
+	return uint64(protocol.Amount(wholeBucket).Scale(messageCount, capacity))
+}
+
+// getAvailable returns the billionths in the bucket above reserve.
+func (c *rules2) getAvailable(reserve uint64) uint64 {
+	return wholeBucket - min(wholeBucket, c.budget.SpentBillionths+reserve)
+}
+
+func (c *rules2) getRefillPerRound() uint64 {
+	return wholeBucket / c.countRounds(refillHalfEpochs*c.epochLength/2)
+}
+
+// refillBucket takes the refill of a round, or the unspent part of a reservation.
+func (c *rules2) refillBucket(billionths uint64) {
+	c.budget.SpentBillionths -= min(c.budget.SpentBillionths, billionths)
+}
+
+// chargeFlag stops at the reserve of the lowest class, so that no number of flags can stop a panel.
+func (c *rules2) chargeFlag() {
+	c.budget.SpentBillionths += min(c.convertToBillionths(flagMessages), c.getAvailable(getReserve(classUnbacked)))
+}
+
+func (c *rules2) settleReservation(ended *apiv1.Panel) {
+	if reservation := c.getReservation(ended); reservation > 0 {
+		c.refillBucket(uint64(protocol.Amount(ended.ReservedBillionths).Scale(reservation-min(reservation, estimateSpending(ended)), reservation)))
+	}
 }

@@ -53,12 +53,16 @@ func ListParticipants(record *apiv1.Case) []protocol.RelayID {
 func NeedsFlag(record *apiv1.Case, flaggerID protocol.RelayID) bool {
 	isConfirmed := slices.ContainsFunc(record.GetPanels(), isJury) ||
 		(len(record.GetPanels()) > 0 && record.GetNextPanelKind() == apiv1.PanelKind_PANEL_KIND_FIRST_JURY)
-	return !isConfirmed && !hasEvidence(record) && findFlag(record, flaggerID) == nil
+	return !isConfirmed && !record.GetIsConfirmed() && !hasEvidence(record) && findFlag(record, flaggerID) == nil
 }
 
 // IsEjection reports whether verdict removes the accused from the network.
 func IsEjection(verdict apiv1.Verdict) bool {
 	return verdict == apiv1.Verdict_VERDICT_EJECTED || verdict == apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED
+}
+
+func isDowntime(verdict apiv1.Verdict) bool {
+	return verdict == apiv1.Verdict_VERDICT_SUSPENDED || verdict == apiv1.Verdict_VERDICT_UNPAID
 }
 
 func findFlag(record *apiv1.Case, flaggerID protocol.RelayID) *apiv1.Flag {

@@ -2,8 +2,11 @@
 // votes, verdicts and the money that they move. The ledger state embeds it. It is deterministic, reads time only
 // from sealed rounds, and is not safe for concurrent use.
 //
-// A case waits in the queue, is screened by a small panel unless it has sentinel or absence evidence, and is then
-// decided by a jury. Only a jury's recorded majority ejects.
+// A case waits in the queue, is screened by a small panel unless it has a sentinel's record, and is then decided by a
+// jury. Only a jury's recorded majority ejects. After each call, the embedding state applies TakeEffects.
+//
+// The decisions that differ between rules versions are behind the policy interface. The files named rules1 are frozen,
+// because old histories replay through them.
 package court
 
 import (
@@ -22,6 +25,7 @@ type Court struct {
 	epochLength time.Duration
 	roundLength time.Duration
 	ledger      Ledger
+	policy      policy
 
 	now         protocol.Timestamp
 	sealedRound protocol.Round
@@ -30,23 +34,23 @@ type Court struct {
 
 	cases         map[protocol.CaseID]*apiv1.Case
 	caseByAccused map[protocol.RelayID]*apiv1.Case
-	// Each open case is either in flagQueue, until its first panel is ordered or it gains evidence, or in activeCases.
+	// Each open case is either in flagQueue, while nothing but flags supports it and it has had no panel, or in activeCases.
 	flagQueue       flagQueue
 	activeCases     map[protocol.CaseID]*apiv1.Case
 	backedCaseCount map[protocol.RelayID]uint32
 	records         map[protocol.RelayID]*apiv1.CourtRecord
-	budget          auditBudget
 	// pools ascend by epoch. The last is current; a pending draw may name an earlier one.
 	pools []*sortition.Pool
 
+	effects      []Effect
 	events       []*apiv1.Event
 	changedCases map[protocol.CaseID]struct{}
 }
 
-// New returns an empty court. The parameters must have passed CheckParameters.
+// New returns an empty court under rules 1. The parameters must have passed CheckParameters.
 func New(parameters *apiv1.Parameters, ledger Ledger) *Court {
 	epochLength := protocol.GetEpochLength(parameters)
-	return &Court{
+	c := &Court{
 		parameters:      parameters.GetCourt(),
 		epochLength:     epochLength,
 		roundLength:     time.Duration(parameters.GetRoundMs()) * time.Millisecond,
@@ -56,9 +60,10 @@ func New(parameters *apiv1.Parameters, ledger Ledger) *Court {
 		activeCases:     map[protocol.CaseID]*apiv1.Case{},
 		backedCaseCount: map[protocol.RelayID]uint32{},
 		records:         map[protocol.RelayID]*apiv1.CourtRecord{},
-		budget:          auditBudget{epochLength: epochLength},
 		changedCases:    map[protocol.CaseID]struct{}{},
 	}
+	c.policy = &rules1{Court: c, budget: auditBudget{epochLength: epochLength}}
+	return c
 }
 
 // SetMembership freezes the pool that later panels are drawn from. Call it once for each epoch, in order.
@@ -77,15 +82,7 @@ func (c *Court) SealRound(round protocol.Round, now protocol.Timestamp) {
 		defer c.pruneRecords()
 	}
 	c.sealedRound, c.now = round, now
-	c.budget.expireSpending(now)
-	for _, overdue := range append(selectCases(c.activeCases, c.isOverdue), c.flagQueue.listOpenedBefore(now.Add(-c.epochLength))...) {
-		if overdue.Status == apiv1.CaseStatus_CASE_STATUS_VOTING {
-			c.evaluatePanel(overdue, true)
-		} else {
-			c.closeCase(overdue, apiv1.Verdict_VERDICT_EXPIRED)
-		}
-	}
-	c.admitCases()
+	c.policy.advanceCases()
 }
 
 // RevealRound draws the panels that wait for round. Rounds must be revealed in order.
@@ -138,10 +135,13 @@ func (c *Court) GetOpenCaseCount() int { return len(c.cases) }
 // GetTreasury returns the forfeited deposits, bonds and slashed stake that were not paid out. It is part of the money supply.
 func (c *Court) GetTreasury() protocol.Amount { return c.treasury }
 
+// GetAuditBudget returns the audit messages that flags and panels have reserved or spent, and the limit.
+func (c *Court) GetAuditBudget() (committed, limit uint64) { return c.policy.getBudget() }
+
 // indexCase files a case whose status, flags or evidence changed.
 func (c *Court) indexCase(changed *apiv1.Case) {
 	isOpen := changed.Status != apiv1.CaseStatus_CASE_STATUS_CLOSED
-	if isOpen && len(changed.Panels) == 0 && !hasEvidence(changed) {
+	if isOpen && len(changed.Panels) == 0 && !hasEvidence(changed) && changed.PreviousCaseId == 0 && !changed.IsInterrupted {
 		c.flagQueue.putCase(changed)
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
 )
 
 const (
@@ -40,7 +41,7 @@ type fixture struct {
 	outageAt           protocol.Timestamp
 	isolatedID         protocol.RelayID
 	closedCases        map[protocol.CaseID]*apiv1.Case
-	openAccusals       map[protocol.RelayID]bool
+	openCaseIDs        map[protocol.RelayID]protocol.CaseID
 }
 
 func newParameters() *apiv1.Parameters {
@@ -50,11 +51,12 @@ func newParameters() *apiv1.Parameters {
 	}
 }
 
+// newFixture returns a court under rules 1.
 func newFixture(t require.TestingT) *fixture {
 	f := &fixture{
 		t: t, parameters: newParameters(), now: 1_000_000, deliveries: 100_000_000,
 		relays: map[protocol.RelayID]*court.RelayStanding{}, balances: map[protocol.RelayID]protocol.Amount{},
-		closedCases: map[protocol.CaseID]*apiv1.Case{}, openAccusals: map[protocol.RelayID]bool{},
+		closedCases: map[protocol.CaseID]*apiv1.Case{}, openCaseIDs: map[protocol.RelayID]protocol.CaseID{},
 	}
 	f.Court = court.New(f.parameters, f)
 	for relayID := protocol.RelayID(1); relayID <= relayCount; relayID++ {
@@ -62,6 +64,12 @@ func newFixture(t require.TestingT) *fixture {
 	}
 	f.SetMembership(newMembership(1, relayCount))
 	f.advanceRounds(1)
+	return f
+}
+
+func newRules2Fixture(t require.TestingT) *fixture {
+	f := newFixture(t)
+	f.ActivateRules2(false)
 	return f
 }
 
@@ -77,7 +85,9 @@ func (f *fixture) GetRelayStanding(relayID protocol.RelayID) (court.RelayStandin
 	if f.relays[relayID] == nil {
 		return court.RelayStanding{}, false
 	}
-	return *f.relays[relayID], true
+	standing := *f.relays[relayID]
+	standing.DepositLimit = standing.Stake
+	return standing, true
 }
 
 func (f *fixture) SharesStream(firstID, secondID protocol.RelayID) bool {
@@ -94,40 +104,51 @@ func (f *fixture) GetSentinelDeliveriesPerEpoch() uint64 { return f.sentinelDeli
 
 func (f *fixture) GetLastSharedOutageTime() protocol.Timestamp { return f.outageAt }
 
-func (f *fixture) LockDeposit(relayID protocol.RelayID, amount protocol.Amount) {
-	f.relays[relayID].LockedDeposits += amount
-	require.LessOrEqual(f.t, f.relays[relayID].LockedDeposits, f.relays[relayID].Stake)
-}
-
-func (f *fixture) UnlockDeposit(relayID protocol.RelayID, amount protocol.Amount) {
-	require.LessOrEqual(f.t, amount, f.relays[relayID].LockedDeposits)
-	f.relays[relayID].LockedDeposits -= amount
-}
-
-func (f *fixture) DebitStake(relayID protocol.RelayID, amount protocol.Amount) {
-	require.LessOrEqual(f.t, amount, f.relays[relayID].Stake-f.relays[relayID].LockedDeposits)
-	f.relays[relayID].Stake -= amount
-}
-
-func (f *fixture) CreditOwner(relayID protocol.RelayID, amount protocol.Amount) {
-	f.balances[relayID] += amount
-}
-
-func (f *fixture) OpenCase(accusedID protocol.RelayID, _ protocol.CaseID) {
-	require.False(f.t, f.openAccusals[accusedID], "relay %d has two open cases", accusedID)
-	f.openAccusals[accusedID] = true
-}
-
-func (f *fixture) CloseCase(accusedID protocol.RelayID, verdict apiv1.Verdict) {
-	delete(f.openAccusals, accusedID)
-	if court.IsEjection(verdict) {
-		f.relays[accusedID].Status = apiv1.RelayStatus_RELAY_STATUS_EJECTED
+func (f *fixture) applyEffects() {
+	for _, effect := range f.TakeEffects() {
+		relay := f.relays[effect.RelayID]
+		switch effect.Kind {
+		case court.DepositLocked:
+			relay.LockedDeposits += effect.Amount
+		case court.DepositUnlocked:
+			relay.LockedDeposits -= effect.Amount
+		case court.DepositForfeited, court.StakeSlashed:
+			require.LessOrEqual(f.t, effect.Amount, relay.Stake)
+			relay.Stake -= effect.Amount
+		case court.SeatFeePaid, court.RewardPaid:
+			f.balances[effect.RelayID] += effect.Amount
+		case court.CaseOpened:
+			require.Zero(f.t, f.openCaseIDs[effect.RelayID], "relay %d has two open cases", effect.RelayID)
+			f.openCaseIDs[effect.RelayID] = effect.CaseID
+		case court.CaseClosed:
+			delete(f.openCaseIDs, effect.RelayID)
+			if court.IsEjection(effect.Verdict) {
+				relay.Status, relay.Service = apiv1.RelayStatus_RELAY_STATUS_EJECTED, court.ServiceEnded
+			}
+		}
+		require.LessOrEqual(f.t, relay.LockedDeposits, relay.Stake)
 	}
+}
+
+func (f *fixture) FlagRelay(flaggerID protocol.RelayID, accusation *apiv1.FlagRelay) (protocol.CaseID, error) {
+	defer f.applyEffects()
+	return f.Court.FlagRelay(flaggerID, accusation)
+}
+
+func (f *fixture) SubmitSentinelRecord(sponsorID protocol.SponsorID, record *apiv1.SentinelRecord) (protocol.CaseID, error) {
+	defer f.applyEffects()
+	return f.Court.SubmitSentinelRecord(sponsorID, record)
+}
+
+func (f *fixture) CastVote(jurorID protocol.RelayID, ballot *apiv1.CastVote) error {
+	defer f.applyEffects()
+	return f.Court.CastVote(jurorID, ballot)
 }
 
 func (f *fixture) sealRound() {
 	f.round, f.now = f.round+1, f.now.Add(roundLength)
 	f.SealRound(f.round, f.now)
+	f.applyEffects()
 }
 
 func (f *fixture) revealRound() {
@@ -161,7 +182,7 @@ func newFlag(accusedID protocol.RelayID) *apiv1.FlagRelay {
 func newSentinelRecord(accusedID protocol.RelayID) *apiv1.SentinelRecord {
 	return &apiv1.SentinelRecord{
 		AccusedId: uint32(accusedID), Charge: apiv1.Charge_CHARGE_DROPPING,
-		Samples: &apiv1.SampleSummary{SampleCount: 400, MissCount: 40},
+		Samples: &apiv1.SampleSummary{SampleCount: 400, MissCount: 40, LogEvidenceMillis: rules.RecordLogEvidenceMillis},
 	}
 }
 

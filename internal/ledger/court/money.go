@@ -14,7 +14,8 @@ const (
 
 // isRefuted reports whether a panel rejected an accusation that only flags supported.
 func isRefuted(closed *apiv1.Case) bool {
-	return !hasEvidence(closed) && (closed.Verdict == apiv1.Verdict_VERDICT_ACQUITTED || closed.Verdict == apiv1.Verdict_VERDICT_DISMISSED)
+	return !hasEvidence(closed) && !closed.IsInterrupted &&
+		(closed.Verdict == apiv1.Verdict_VERDICT_ACQUITTED || closed.Verdict == apiv1.Verdict_VERDICT_DISMISSED)
 }
 
 // settleCase moves the money of a closed case. Forfeited deposits, the bond and the slash enter the treasury; rewards and
@@ -24,7 +25,7 @@ func (c *Court) settleCase(closed *apiv1.Case) {
 	for _, flag := range closed.Flags {
 		c.releaseFlag(flag)
 		if gain := GetFlagGain(c.parameters, closed, flag); gain < 0 {
-			income += c.collectStake(protocol.RelayID(flag.FlaggerId), protocol.Amount(-gain))
+			income += c.collectMoney(DepositForfeited, closed, flag.FlaggerId, protocol.Amount(-gain))
 		}
 		if isRefuted(closed) {
 			c.addPenalty(protocol.RelayID(flag.FlaggerId))
@@ -36,8 +37,8 @@ func (c *Court) settleCase(closed *apiv1.Case) {
 	if IsEjection(closed.Verdict) {
 		c.collectBond(closed)
 	}
-	// Only a case that colluders cannot open at will may spend the income of other cases.
-	if hasEvidence(closed) || IsEjection(closed.Verdict) {
+	// A case that rests on flags alone, which colluders can file at will, may not spend the income of other cases.
+	if hasEvidence(closed) || IsEjection(closed.Verdict) || GetCurrentPanel(closed).GetDowntime() != nil || isDowntime(closed.PreviousVerdict) {
 		income = c.treasury
 	}
 	c.payJurors(closed, income)
@@ -45,7 +46,7 @@ func (c *Court) settleCase(closed *apiv1.Case) {
 
 func (c *Court) releaseFlag(flag *apiv1.Flag) {
 	flaggerID := protocol.RelayID(flag.FlaggerId)
-	c.ledger.UnlockDeposit(flaggerID, protocol.Amount(flag.Deposit))
+	c.addEffect(Effect{Kind: DepositUnlocked, RelayID: flaggerID, Amount: protocol.Amount(flag.Deposit)})
 	if c.backedCaseCount[flaggerID]--; c.backedCaseCount[flaggerID] == 0 {
 		delete(c.backedCaseCount, flaggerID)
 	}
@@ -57,7 +58,7 @@ func GetFlagGain(parameters *apiv1.CourtParameters, closed *apiv1.Case, flag *ap
 	switch {
 	case isRefuted(closed):
 		return -int64(flag.Deposit)
-	case len(closed.Panels) == 0:
+	case len(closed.Panels) == 0 && !closed.IsInterrupted:
 		return -int64(flag.Deposit / filingFeeDivisor)
 	}
 	return int64(min(parameters.FlagDeposit, closed.SlashedAmount/2/uint64(len(closed.Flags))))
@@ -66,11 +67,14 @@ func GetFlagGain(parameters *apiv1.CourtParameters, closed *apiv1.Case, flag *ap
 // slashAccused takes the slash and pays the flaggers' rewards from it.
 func (c *Court) slashAccused(closed *apiv1.Case) {
 	accusedID := protocol.RelayID(closed.AccusedId)
-	accused, _ := c.ledger.GetRelayStanding(accusedID)
-	slash := min(accused.Stake.Scale(uint64(c.parameters.SlashBasisPoints), basisPointsPerUnit), accused.Stake-accused.LockedDeposits)
-	closed.SlashedAmount = uint64(c.collectStake(accusedID, slash))
+	stake, locked := c.getStake(accusedID)
+	slash := stake.Scale(uint64(c.parameters.SlashBasisPoints), basisPointsPerUnit)
+	if unlocked := stake - locked; slash > unlocked {
+		slash = unlocked + c.policy.unlockForSlash(accusedID, slash-unlocked)
+	}
+	closed.SlashedAmount = uint64(c.collectMoney(StakeSlashed, closed, closed.AccusedId, slash))
 	for _, flag := range closed.Flags {
-		c.payRelay(protocol.RelayID(flag.FlaggerId), protocol.Amount(GetFlagGain(c.parameters, closed, flag)))
+		c.payRelay(RewardPaid, closed, flag.FlaggerId, protocol.Amount(GetFlagGain(c.parameters, closed, flag)))
 	}
 }
 
@@ -80,11 +84,9 @@ func GetBond(parameters *apiv1.CourtParameters) protocol.Amount {
 	return protocol.Amount(parameters.SeatFee * uint64(parameters.JurySize))
 }
 
-// collectBond credits the treasury. Ledger.CloseCase debits the relay.
 func (c *Court) collectBond(closed *apiv1.Case) {
 	accused, _ := c.ledger.GetRelayStanding(protocol.RelayID(closed.AccusedId))
-	closed.ForfeitedBond = uint64(accused.Bond)
-	c.treasury += accused.Bond
+	closed.ForfeitedBond = uint64(c.collectMoney(BondForfeited, closed, closed.AccusedId, accused.Bond))
 }
 
 // payJurors pays an equal fee, at most funds in all, for each seat whose vote has a finding and commits to samples.
@@ -101,20 +103,20 @@ func (c *Court) payJurors(closed *apiv1.Case, funds protocol.Amount) {
 	}
 	for _, vote := range paidVotes {
 		seatFee := min(protocol.Amount(c.parameters.SeatFee), funds/seatCount)
-		c.payRelay(protocol.RelayID(vote.JurorId), seatFee*protocol.Amount(vote.SeatCount))
+		c.payRelay(SeatFeePaid, closed, vote.JurorId, seatFee*protocol.Amount(vote.SeatCount))
 	}
 }
 
-// collectStake cannot overflow the treasury, because the money supply fits in an Amount.
-func (c *Court) collectStake(relayID protocol.RelayID, amount protocol.Amount) protocol.Amount {
-	c.ledger.DebitStake(relayID, amount)
+// collectMoney cannot overflow the treasury, because the money supply fits in an Amount.
+func (c *Court) collectMoney(kind EffectKind, closed *apiv1.Case, relayID uint32, amount protocol.Amount) protocol.Amount {
+	c.addEffect(Effect{Kind: kind, RelayID: protocol.RelayID(relayID), CaseID: protocol.CaseID(closed.Id), Amount: amount})
 	c.treasury += amount
 	return amount
 }
 
-func (c *Court) payRelay(relayID protocol.RelayID, amount protocol.Amount) {
+func (c *Court) payRelay(kind EffectKind, closed *apiv1.Case, relayID uint32, amount protocol.Amount) {
 	if amount > 0 {
 		c.treasury -= amount
-		c.ledger.CreditOwner(relayID, amount)
+		c.addEffect(Effect{Kind: kind, RelayID: protocol.RelayID(relayID), CaseID: protocol.CaseID(closed.Id), Amount: amount})
 	}
 }

@@ -6,7 +6,9 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/sortition"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
 )
 
 const (
@@ -14,15 +16,22 @@ const (
 	minVotingPeriod = 5 * time.Second
 	// minVotingRounds is the least length of any period in rounds.
 	minVotingRounds = 3
+
+	taskSample        = apiv1.PanelTask_PANEL_TASK_SAMPLE
+	taskConfirmRecord = apiv1.PanelTask_PANEL_TASK_CONFIRM_RECORD
+	taskConnect       = apiv1.PanelTask_PANEL_TASK_CONNECT
 )
 
-// GetVotingPeriod returns the time that a panel of the given kind has for its votes, if rounds are sealed on time.
+// GetVotingPeriod returns the time that the case's current panel, which has the given kind, has for its votes, if rounds
+// are sealed on time.
 func GetVotingPeriod(record *apiv1.Case, kind apiv1.PanelKind, epochLength time.Duration) time.Duration {
 	// Jurors must outlast one permitted outage, whatever the charge. A repeat screening lasts as long, so that a relay
 	// which behaves only while accused cannot drop much on average.
 	period := 2 * epochLength
-	switch {
-	case hasEvidence(record):
+	switch task := GetCurrentPanel(record).GetTask(); {
+	case task == taskConnect:
+		period = rules.GetDowntimeWatch(epochLength) + rules.GetExcusedRestart(epochLength)
+	case task == taskConfirmRecord, task != taskSample && hasEvidence(record):
 		period = epochLength / 4
 	case kind == apiv1.PanelKind_PANEL_KIND_SCREENING && record.GetPriorCaseCount() == 0:
 		period = epochLength / 2
@@ -45,8 +54,8 @@ func (c *Court) getReservation(panel *apiv1.Panel) uint64 {
 	return uint64(panel.SeatMessageBudget) * uint64(c.getSeatCount(panel.Kind))
 }
 
-// orderPanel fixes every input of a draw except the randomness.
-func (c *Court) orderPanel(waiting *apiv1.Case, class apiv1.AdmissionClass, seatMessages uint32) {
+// orderPanel fixes every input of a draw except the randomness. The caller reserves the panel's budget.
+func (c *Court) orderPanel(waiting *apiv1.Case, class apiv1.AdmissionClass, seatMessages uint32) *apiv1.Panel {
 	pool := c.pools[len(c.pools)-1]
 	membershipHash := pool.GetHash()
 	panel := &apiv1.Panel{
@@ -57,11 +66,11 @@ func (c *Court) orderPanel(waiting *apiv1.Case, class apiv1.AdmissionClass, seat
 		SeatMessageBudget: seatMessages,
 		AdmissionClass:    class,
 	}
-	c.budget.reserve(class, c.getReservation(panel))
 	waiting.Panels = append(waiting.Panels, panel)
 	waiting.Status, waiting.NextPanelKind = apiv1.CaseStatus_CASE_STATUS_DRAWING, apiv1.PanelKind_PANEL_KIND_UNSPECIFIED
 	c.indexCase(waiting)
 	c.markChanged(waiting)
+	return panel
 }
 
 func (c *Court) drawPanel(openCase *apiv1.Case, round protocol.Round, randomness protocol.Hash) {
@@ -101,8 +110,7 @@ func (c *Court) prunePools() {
 // case's status.
 func (c *Court) endPanel(openCase *apiv1.Case) {
 	if hasLivePanel(openCase) {
-		panel := GetCurrentPanel(openCase)
-		c.budget.settleReservation(panel.AdmissionClass, c.getReservation(panel), estimateSpending(panel), c.now)
+		c.policy.settleReservation(GetCurrentPanel(openCase))
 	}
 }
 
@@ -134,16 +142,16 @@ func (c *Court) CastVote(jurorID protocol.RelayID, ballot *apiv1.CastVote) error
 	}
 	openCase := c.cases[protocol.CaseID(ballot.CaseId)]
 	if openCase == nil {
-		return newRejection(codeNotFound, "case %d is not open", ballot.CaseId)
+		return transaction.Reject(transaction.NotFound, "case %d is not open", ballot.CaseId)
 	}
 	if openCase.Status != apiv1.CaseStatus_CASE_STATUS_VOTING || int(ballot.PanelIndex) != len(openCase.Panels)-1 {
-		return newRejection(codeWrongState, "panel %d of case %d takes no votes: the case has %d panels and status %v",
+		return transaction.Reject(transaction.WrongState, "panel %d of case %d takes no votes: the case has %d panels and status %v",
 			ballot.PanelIndex, openCase.Id, len(openCase.Panels), openCase.Status)
 	}
 	panel := GetCurrentPanel(openCase)
 	seatCount := CountSeats(panel, jurorID)
 	if seatCount == 0 {
-		return newRejection(codeUnauthorized, "relay %d has no seat on panel %d of case %d", jurorID, ballot.PanelIndex, openCase.Id)
+		return transaction.Reject(transaction.Unauthorized, "relay %d has no seat on panel %d of case %d", jurorID, ballot.PanelIndex, openCase.Id)
 	}
 	for _, vote := range panel.Votes {
 		if vote.JurorId != uint32(jurorID) {
@@ -152,12 +160,14 @@ func (c *Court) CastVote(jurorID protocol.RelayID, ballot *apiv1.CastVote) error
 		if vote.Ballot.EqualVT(ballot) {
 			return nil
 		}
-		return newRejection(codeConflict, "relay %d already voted %v on panel %d of case %d",
+		return transaction.Reject(transaction.Conflict, "relay %d already voted %v on panel %d of case %d",
 			jurorID, vote.Ballot.Finding, ballot.PanelIndex, openCase.Id)
 	}
-	panel.Votes = append(panel.Votes, &apiv1.Vote{
-		JurorId: uint32(jurorID), SeatCount: seatCount, Ballot: ballot.CloneVT(), CastAtMs: int64(c.now),
-	})
+	vote := &apiv1.Vote{JurorId: uint32(jurorID), SeatCount: seatCount, Ballot: ballot.CloneVT(), CastAtMs: int64(c.now)}
+	if err := c.policy.assessVote(openCase, vote); err != nil {
+		return err
+	}
+	panel.Votes = append(panel.Votes, vote)
 	c.markChanged(openCase)
 	c.evaluatePanel(openCase, false)
 	return nil
@@ -165,7 +175,15 @@ func (c *Court) CastVote(jurorID protocol.RelayID, ballot *apiv1.CastVote) error
 
 func checkBallot(ballot *apiv1.CastVote) error {
 	if finding := ballot.GetFinding(); finding < apiv1.Finding_FINDING_INNOCENT || finding > apiv1.Finding_FINDING_ABSTAIN {
-		return newRejection(codeMalformed, "finding is %v, expected one of FINDING_INNOCENT to FINDING_ABSTAIN", finding)
+		return transaction.Reject(transaction.Malformed, "finding is %v, expected one of FINDING_INNOCENT to FINDING_ABSTAIN", finding)
 	}
 	return checkSamples(ballot.Samples)
+}
+
+// enqueueCase ends the case's running panel, if any, and makes the case wait for a panel of the given kind.
+func (c *Court) enqueueCase(openCase *apiv1.Case, kind apiv1.PanelKind) {
+	c.endPanel(openCase)
+	openCase.Status, openCase.NextPanelKind, openCase.QueuedAtMs = apiv1.CaseStatus_CASE_STATUS_WAITING, kind, int64(c.now)
+	c.policy.noteQueued(openCase)
+	c.markChanged(openCase)
 }

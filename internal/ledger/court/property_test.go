@@ -3,6 +3,7 @@ package court_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -25,7 +26,11 @@ func drawOperation(t *rapid.T) func(*fixture) {
 	castVotes := func(f *fixture) {
 		for _, record := range f.ListCases() {
 			for jurorID := min(firstID, secondID); jurorID <= max(firstID, secondID)+4; jurorID++ {
-				_ = f.CastVote(jurorID, newBallot(record, finding, count > 10))
+				ballot := newBallot(record, finding, count > 10)
+				if record.RulesVersion == 2 && finding == unavailable {
+					ballot.Samples.Downtime, ballot.IsUnreachable = f.getRecentOutage(time.Duration(count)*3*time.Second), count%2 == 0
+				}
+				_ = f.CastVote(jurorID, ballot)
 			}
 		}
 	}
@@ -34,6 +39,13 @@ func drawOperation(t *rapid.T) func(*fixture) {
 		func(f *fixture) { f.advanceRounds(1) },
 		func(f *fixture) { f.advanceRounds(count) },
 		func(f *fixture) { f.sealRound() },
+		func(f *fixture) {
+			if relay := f.relays[secondID]; f.Snapshot().PanelBudget != nil && relay.Service != court.ServiceEnded {
+				if relay.Service = court.Service(count % 3); relay.Service != court.ServiceActive {
+					f.InterruptCase(secondID)
+				}
+			}
+		},
 		func(f *fixture) { f.sealRound(); f.SetMembership(newMembership(uint64(f.round), activeRelayCount)) },
 		func(f *fixture) {
 			_, _ = f.SubmitSentinelRecord(protocol.SponsorID(count), newSentinelRecord(secondID))
@@ -46,7 +58,7 @@ func hasEjectingMajority(closed *apiv1.Case) bool {
 	countSeats := func(panel *apiv1.Panel) (seatCount int) {
 		for _, holderID := range panel.Seats {
 			for _, vote := range panel.Votes {
-				if vote.JurorId == holderID && (vote.Ballot.Finding == guilty || vote.Ballot.Finding == chronic) {
+				if vote.JurorId == holderID && (vote.Ballot.Finding == guilty || vote.Ballot.Finding == chronic || vote.ExceedsExcusedDowntime) {
 					seatCount++
 				}
 			}
@@ -82,7 +94,14 @@ func TestInvariantsHoldAndSnapshotsAreComplete(t *testing.T) {
 			f.advanceRounds(2)
 		}
 		hasEvidence := false
-		for range 60 {
+		activationStep := rapid.SampledFrom([]int{0, 0, 30, -1}).Draw(t, "activation step")
+		for step := range 60 {
+			for _, f := range []*fixture{original, restored} {
+				if step == activationStep {
+					f.ActivateRules2(false)
+					f.applyEffects()
+				}
+			}
 			operation := drawOperation(t)
 			operation(original)
 			operation(restored)
@@ -98,6 +117,11 @@ func TestInvariantsHoldAndSnapshotsAreComplete(t *testing.T) {
 			}
 			require.EqualValues(t, relayCount*initialStake, original.sumMoney())
 			require.LessOrEqual(t, original.GetTreasury(), protocol.Amount(relayCount*initialStake))
+		}
+		for _, relay := range original.relays {
+			if relay.Service != court.ServiceEnded {
+				relay.Service = court.ServiceActive
+			}
 		}
 		original.advanceRounds(30 * int(epochLength/roundLength))
 		require.Zero(t, original.GetOpenCaseCount())

@@ -50,6 +50,7 @@ func (c *Court) getRecord(relayID protocol.RelayID) *apiv1.CourtRecord {
 		}
 		record.CaseTimesMs = slices.DeleteFunc(record.CaseTimesMs, isExpired)
 		record.SuspensionTimesMs = slices.DeleteFunc(record.SuspensionTimesMs, isExpired)
+		record.Downtime = slices.DeleteFunc(record.Downtime, func(period *apiv1.DowntimePeriod) bool { return isExpired(period.StartedAtMs) })
 	}
 	return record
 }
@@ -68,12 +69,12 @@ func (c *Court) addPenalty(flaggerID protocol.RelayID) {
 }
 
 // recordOutcome notes a case that a panel closed without an ejection.
-func (c *Court) recordOutcome(accusedID protocol.RelayID, verdict apiv1.Verdict) {
+func (c *Court) recordOutcome(accusedID protocol.RelayID, countsSuspension bool) {
 	record := c.ensureRecord(accusedID)
 	if len(record.CaseTimesMs) < maxHistoryLength {
 		record.CaseTimesMs = append(record.CaseTimesMs, int64(c.now))
 	}
-	if verdict == apiv1.Verdict_VERDICT_SUSPENDED && len(record.SuspensionTimesMs) < maxHistoryLength {
+	if countsSuspension && len(record.SuspensionTimesMs) < maxHistoryLength {
 		record.SuspensionTimesMs = append(record.SuspensionTimesMs, int64(c.now))
 	}
 }
@@ -82,7 +83,7 @@ func (c *Court) recordOutcome(accusedID protocol.RelayID, verdict apiv1.Verdict)
 func (c *Court) pruneRecords() {
 	for relayID := range c.records {
 		record := c.getRecord(relayID)
-		if c.getPenaltyCount(relayID) == 0 && len(record.CaseTimesMs)+len(record.SuspensionTimesMs) == 0 {
+		if c.getPenaltyCount(relayID) == 0 && len(record.CaseTimesMs)+len(record.SuspensionTimesMs)+len(record.Downtime) == 0 {
 			delete(c.records, relayID)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// Snapshot returns a copy of the court's state. Equal states give equal encodings. Pending changes are not included.
+// Snapshot returns a copy of the court's state. Equal states give equal encodings. Pending changes and effects are not included.
 func (c *Court) Snapshot() *apiv1.CourtSnapshot {
 	snapshot := &apiv1.CourtSnapshot{
 		TimeMs:      int64(c.now),
@@ -18,8 +18,8 @@ func (c *Court) Snapshot() *apiv1.CourtSnapshot {
 		LastCaseId:  uint64(c.lastCaseID),
 		Treasury:    uint64(c.treasury),
 		OpenCases:   c.ListCases(),
-		Spending:    c.budget.spending,
 	}
+	c.policy.saveState(snapshot)
 	for _, pool := range c.pools {
 		snapshot.Memberships = append(snapshot.Memberships, pool.GetMembership())
 	}
@@ -45,19 +45,16 @@ func Restore(parameters *apiv1.Parameters, ledger Ledger, snapshot *apiv1.CourtS
 	for _, record := range snapshot.GetRecords() {
 		c.records[protocol.RelayID(record.RelayId)] = record
 	}
-	c.budget.spending = snapshot.GetSpending()
-	for _, spending := range c.budget.spending {
-		if len(spending.MessageCounts) != classCount {
-			return nil, fmt.Errorf("court snapshot: spending has %d classes, expected %d", len(spending.MessageCounts), classCount)
-		}
-		for class, messageCount := range spending.MessageCounts {
-			c.budget.committed[class] += messageCount
-		}
-	}
 	for _, openCase := range snapshot.GetOpenCases() {
 		if err := c.restoreCase(openCase); err != nil {
 			return nil, fmt.Errorf("court snapshot: case %d: %w", openCase.Id, err)
 		}
+	}
+	if snapshot.GetPanelBudget() != nil {
+		c.policy = &rules2{Court: c}
+	}
+	if err := c.policy.restoreState(snapshot); err != nil {
+		return nil, fmt.Errorf("court snapshot: %w", err)
 	}
 	return c, nil
 }
@@ -65,13 +62,12 @@ func Restore(parameters *apiv1.Parameters, ledger Ledger, snapshot *apiv1.CourtS
 func (c *Court) restoreCase(openCase *apiv1.Case) error {
 	if hasLivePanel(openCase) {
 		panel := GetCurrentPanel(openCase)
-		if class := panel.GetAdmissionClass(); class < classEvidence || class > classUnbacked {
+		if class := panel.GetAdmissionClass(); class < classEvidence || class > classReview {
 			return fmt.Errorf("status is %v, and the current panel has admission class %v", openCase.Status, class)
 		}
 		if openCase.Status == apiv1.CaseStatus_CASE_STATUS_DRAWING && c.findPool(panel.MembershipEpoch) == nil {
 			return fmt.Errorf("the membership of epoch %d is missing", panel.MembershipEpoch)
 		}
-		c.budget.reserve(panel.AdmissionClass, c.getReservation(panel))
 	}
 	for _, flag := range openCase.Flags {
 		c.backedCaseCount[protocol.RelayID(flag.FlaggerId)]++

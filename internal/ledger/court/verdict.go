@@ -8,51 +8,6 @@ import (
 // lateSeatCount is the number of pending seats at which a jury no longer waits for its full deadline.
 const lateSeatCount = 4
 
-// Tally counts a panel's seats, never its votes.
-type Tally struct {
-	Innocent, Guilty, Unavailable, ChronicallyUnavailable, Abstaining int
-	// ObservedLoss counts the Guilty seats that saw loss first-hand.
-	ObservedLoss int
-	// Pending counts the seats without a vote.
-	Pending int
-}
-
-// CountVotes tallies the panel's recorded votes.
-func CountVotes(panel *apiv1.Panel) Tally {
-	tally := Tally{Pending: len(panel.GetSeats())}
-	for _, vote := range panel.GetVotes() {
-		seatCount := int(vote.SeatCount)
-		tally.Pending -= seatCount
-		switch vote.Ballot.GetFinding() {
-		case apiv1.Finding_FINDING_INNOCENT:
-			tally.Innocent += seatCount
-		case apiv1.Finding_FINDING_GUILTY:
-			tally.Guilty += seatCount
-			if vote.Ballot.ObservedLoss {
-				tally.ObservedLoss += seatCount
-			}
-		case apiv1.Finding_FINDING_UNAVAILABLE:
-			tally.Unavailable += seatCount
-		case apiv1.Finding_FINDING_CHRONICALLY_UNAVAILABLE:
-			tally.ChronicallyUnavailable += seatCount
-		default:
-			tally.Abstaining += seatCount
-		}
-	}
-	return tally
-}
-
-// CountEjecting returns the seats that voted for an ejection. During a shared outage unavailability does not eject.
-func (t Tally) CountEjecting(isSharedOutage bool) int {
-	if isSharedOutage {
-		return t.Guilty
-	}
-	return t.Guilty + t.ChronicallyUnavailable
-}
-
-// countAdverse returns the seats that found any fault.
-func (t Tally) countAdverse() int { return t.Guilty + t.Unavailable + t.ChronicallyUnavailable }
-
 func (c *Court) getMajority() int { return int(c.parameters.JurySize/2 + 1) }
 
 // evaluatePanel ends the case's current panel if its outcome is certain or its deadline has passed.
@@ -76,8 +31,10 @@ func (c *Court) evaluateScreening(openCase *apiv1.Case, tally Tally) {
 	case tally.countAdverse() >= passSeats:
 		openCase.RedrawCount = 0
 		c.enqueueCase(openCase, apiv1.PanelKind_PANEL_KIND_FIRST_JURY)
+	case GetCurrentPanel(openCase).IsInterrupted && (isDismissed || tally.Pending == 0):
+		c.policy.concludeCase(openCase, apiv1.Verdict_VERDICT_EXPIRED)
 	case isDismissed && !hasGainedBacking(openCase):
-		c.closeCase(openCase, apiv1.Verdict_VERDICT_DISMISSED)
+		c.policy.concludeCase(openCase, apiv1.Verdict_VERDICT_DISMISSED)
 	case isDismissed, tally.Pending == 0:
 		c.redrawPanel(openCase)
 	}
@@ -101,6 +58,10 @@ func (c *Court) evaluateJury(openCase *apiv1.Case, panel *apiv1.Panel, tally Tal
 		outageTime >= protocol.Timestamp(openCase.OpenedAtMs).Add(-c.epochLength) {
 		openCase.SharedOutage = true
 	}
+	// Colluders that vote first are over half of a bare majority too often, so this waits for more seats.
+	if tally.Pending == 0 || tally.countDowntime() >= int(c.parameters.SupermajoritySeats) || panel.Kind == apiv1.PanelKind_PANEL_KIND_SECOND_JURY {
+		openCase.SharedOutage = openCase.SharedOutage || c.showsSharedOutage(panel, tally)
+	}
 	majority := c.getMajority()
 	requiredSeats := int(c.parameters.SupermajoritySeats)
 	if panel.Kind == apiv1.PanelKind_PANEL_KIND_SECOND_JURY {
@@ -116,13 +77,9 @@ func (c *Court) evaluateJury(openCase *apiv1.Case, panel *apiv1.Panel, tally Tal
 	case ejectingSeats >= majority:
 		c.enqueueCase(openCase, apiv1.PanelKind_PANEL_KIND_SECOND_JURY)
 	case tally.Innocent >= majority:
-		c.closeCase(openCase, apiv1.Verdict_VERDICT_ACQUITTED)
-	case ejectingSeats+tally.Pending >= majority:
-		// An ejection is still possible.
-	case tally.countAdverse() >= majority:
-		c.closeCase(openCase, apiv1.Verdict_VERDICT_SUSPENDED)
-	case tally.Pending == 0:
-		c.redrawPanel(openCase)
+		c.policy.concludeCase(openCase, apiv1.Verdict_VERDICT_ACQUITTED)
+	default:
+		c.policy.evaluateDowntime(openCase, tally)
 	}
 	if hasLivePanel(openCase) && tally.Pending <= lateSeatCount {
 		c.shortenDeadline(openCase, panel)
@@ -153,8 +110,8 @@ func (c *Court) shortenDeadline(openCase *apiv1.Case, panel *apiv1.Panel) {
 
 // redrawPanel replaces a panel in which no finding reached a majority, a bounded number of times.
 func (c *Court) redrawPanel(openCase *apiv1.Case) {
-	if openCase.RedrawCount >= c.parameters.MaxRedraws {
-		c.closeCase(openCase, apiv1.Verdict_VERDICT_EXPIRED)
+	if openCase.RedrawCount >= c.parameters.MaxRedraws || GetCurrentPanel(openCase).IsInterrupted {
+		c.policy.concludeCase(openCase, apiv1.Verdict_VERDICT_EXPIRED)
 		return
 	}
 	openCase.RedrawCount++
@@ -171,8 +128,8 @@ func (c *Court) closeCase(openCase *apiv1.Case, verdict apiv1.Verdict) {
 	c.indexCase(openCase)
 	c.settleCase(openCase)
 	if !IsEjection(verdict) && len(openCase.Panels) > 0 {
-		c.recordOutcome(accusedID, verdict)
+		c.recordOutcome(accusedID, verdict == apiv1.Verdict_VERDICT_SUSPENDED && openCase.RulesVersion == 0)
 	}
-	c.ledger.CloseCase(accusedID, verdict)
+	c.addEffect(newCaseEffect(CaseClosed, openCase))
 	c.emitEvent(openCase, &apiv1.Event{Kind: &apiv1.Event_CaseClosed{CaseClosed: openCase}})
 }

@@ -1,8 +1,6 @@
 package state
 
 import (
-	"errors"
-
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/court"
@@ -15,6 +13,15 @@ func (s *State) authorizeNode(signer identity.PublicKey) (protocol.RelayID, erro
 		return found.getID(), nil
 	}
 	return 0, transaction.Reject(transaction.Unauthorized, "signer %s is not a relay's node key", signer)
+}
+
+// authorizeAccuser accepts the service key of a sponsor whose word about relays the admin has not restricted.
+func (s *State) authorizeAccuser(signer identity.PublicKey) (*sponsor, error) {
+	owner, err := s.authorizeService(signer)
+	if err == nil && owner.Restricted {
+		return nil, transaction.Reject(transaction.Unauthorized, "sponsor %d was admitted without the right to file records or withhold pay", owner.Id)
+	}
+	return owner, err
 }
 
 func (s *State) checkLaunched() error {
@@ -36,11 +43,12 @@ func (s *State) flagRelay(signer identity.PublicKey, accusation *apiv1.FlagRelay
 		return nil, err
 	}
 	caseID, err := s.court.FlagRelay(flaggerID, accusation)
-	return []uint64{uint64(caseID)}, convertCourtError(err)
+	s.applyCourtEffects()
+	return []uint64{uint64(caseID)}, err
 }
 
 func (s *State) submitSentinelRecord(signer identity.PublicKey, record *apiv1.SentinelRecord) ([]uint64, error) {
-	owner, err := s.authorizeService(signer)
+	owner, err := s.authorizeAccuser(signer)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +59,8 @@ func (s *State) submitSentinelRecord(signer identity.PublicKey, record *apiv1.Se
 		return nil, err
 	}
 	caseID, err := s.court.SubmitSentinelRecord(protocol.SponsorID(owner.Id), record)
-	return []uint64{uint64(caseID)}, convertCourtError(err)
+	s.applyCourtEffects()
+	return []uint64{uint64(caseID)}, err
 }
 
 func (s *State) castVote(signer identity.PublicKey, ballot *apiv1.CastVote) error {
@@ -62,21 +71,14 @@ func (s *State) castVote(signer identity.PublicKey, ballot *apiv1.CastVote) erro
 	if err := checkNoUnknownFields(ballot); err != nil {
 		return err
 	}
-	return convertCourtError(s.court.CastVote(jurorID, ballot))
-}
-
-func convertCourtError(err error) error {
-	if rejection, ok := errors.AsType[*court.RejectionError](err); ok {
-		return &transaction.Rejection{Code: rejection.Code, Reason: rejection.Reason}
-	}
+	err = s.court.CastVote(jurorID, ballot)
+	s.applyCourtEffects()
 	return err
 }
 
-// isUnderAudit reports whether the relay's open case has a panel or evidence. Flags alone do not count, because
-// colluders can keep one waiting against any relay.
-func (s *State) isUnderAudit(r *relay) bool {
-	open := s.court.GetCase(protocol.CaseID(r.Record.OpenCaseId))
-	return len(open.GetPanels()) > 0 || len(open.GetSentinelEvidence()) > 0 || open.GetAbsenceEvidence() != nil
+// getOpenCase returns the case against the relay, or nil.
+func (s *State) getOpenCase(r *relay) *apiv1.Case {
+	return s.court.GetCase(protocol.CaseID(r.Record.OpenCaseId))
 }
 
 // GetCase returns nil unless the case is open. A closed case is in the case_closed event.

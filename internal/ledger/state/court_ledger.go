@@ -3,7 +3,6 @@ package state
 import (
 	"slices"
 
-	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -26,11 +25,13 @@ func (l courtLedger) GetRelayStanding(relayID protocol.RelayID) (court.RelayStan
 		Stake:          protocol.Amount(r.Record.Stake),
 		LockedDeposits: protocol.Amount(r.Record.LockedDeposits),
 		Bond:           protocol.Amount(r.Record.Bond),
+		DepositLimit:   protocol.Amount(r.getDepositLimit()),
+		Service:        r.getService(),
 	}, true
 }
 
 func (l courtLedger) SharesStream(firstID, secondID protocol.RelayID) bool {
-	return shareStream(l.getRelay(firstID), l.getRelay(secondID))
+	return l.state.getCourtRules().isStreamPeer(l.getRelay(firstID), l.getRelay(secondID))
 }
 
 func (l courtLedger) ServesSponsor(relayID protocol.RelayID, sponsorID protocol.SponsorID) bool {
@@ -48,63 +49,4 @@ func (l courtLedger) GetSentinelDeliveriesPerEpoch() uint64 { return l.state.tot
 
 func (l courtLedger) GetLastSharedOutageTime() protocol.Timestamp {
 	return protocol.Timestamp(l.state.header.LastOutageAtMs)
-}
-
-func (l courtLedger) LockDeposit(relayID protocol.RelayID, amount protocol.Amount) {
-	r := l.getRelay(relayID)
-	r.Record.LockedDeposits += uint64(amount)
-	l.state.markRelayChanged(r)
-}
-
-func (l courtLedger) UnlockDeposit(relayID protocol.RelayID, amount protocol.Amount) {
-	r := l.getRelay(relayID)
-	r.Record.LockedDeposits -= uint64(amount)
-	l.state.markRelayChanged(r)
-}
-
-func (l courtLedger) DebitStake(relayID protocol.RelayID, amount protocol.Amount) {
-	r := l.getRelay(relayID)
-	l.state.mutateRelay(r, func() { r.Record.Stake -= uint64(amount) })
-}
-
-func (l courtLedger) CreditOwner(relayID protocol.RelayID, amount protocol.Amount) {
-	r := l.getRelay(relayID)
-	r.CourtIncome += uint64(amount)
-	l.state.holdIncome(r, uint64(amount))
-}
-
-func (l courtLedger) OpenCase(accusedID protocol.RelayID, caseID protocol.CaseID) {
-	r := l.getRelay(accusedID)
-	r.Record.OpenCaseId = uint64(caseID)
-	l.state.markRelayChanged(r)
-}
-
-func (l courtLedger) CloseCase(accusedID protocol.RelayID, verdict apiv1.Verdict) {
-	s, r := l.state, l.getRelay(accusedID)
-	r.Record.OpenCaseId = 0
-	s.markRelayChanged(r)
-	if court.IsEjection(verdict) {
-		s.ejectRelay(r, verdict == apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED)
-		return
-	}
-	s.releaseHeldPay(r)
-	// Waiting for the next seal would let colluders keep a leaving relay with one flag after another.
-	s.endNoticeIfDue(r)
-	if verdict == apiv1.Verdict_VERDICT_SUSPENDED && r.Record.Status == statusActive {
-		s.suspendRelay(r)
-	}
-}
-
-// ejectRelay burns the held pay. The court has collected the bond.
-func (s *State) ejectRelay(r *relay, isSlashed bool) {
-	s.forfeitHeldPay(r)
-	r.Record.Bond, r.Slashed = 0, isSlashed
-	s.endService(r, statusEjected)
-}
-
-// suspendRelay lets an absent relay return with its next keepalive. A relay that reaches the ledger but not the
-// jurors gives no such sign of recovery, so it waits a quarter epoch.
-func (s *State) suspendRelay(r *relay) {
-	s.pauseRelay(r, statusSuspended)
-	r.ResumeRound = s.header.SealedRound + s.countRounds(s.parameters.EpochMs/4)
 }

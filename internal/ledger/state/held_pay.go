@@ -1,5 +1,13 @@
 package state
 
+import (
+	"slices"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/court"
+	"github.com/streamjury/streamjury/internal/rules"
+)
+
 // collateralEpochs is the number of settlements that can fall between a relay's first drop and its ejection. All
 // income stays at risk for that long, so an ejection takes back everything that dropping earned without touching the
 // stake, which only a jury's own observations may.
@@ -7,46 +15,99 @@ const collateralEpochs = 4
 
 // payRelay takes the relay's payment for the epoch that is being settled.
 func (s *State) payRelay(r *relay, amount uint64) {
-	r.RecentPay[s.header.Epoch%collateralEpochs], r.CourtIncome = amount+r.CourtIncome, 0
 	if amount > 0 {
 		r.Record.TotalPaid = addSaturating(r.Record.TotalPaid, amount)
-		s.holdIncome(r, amount)
+		s.holdIncome(r, apiv1.MovementKind_MOVEMENT_KIND_PAY, newSettlementHolding(), amount)
 	}
+	s.getCourtRules().recordIncome(r, amount+r.CourtIncome)
+	r.CourtIncome = 0
 	s.releaseHeldPay(r)
 }
 
 // holdIncome adds amount to the held pay. An ejected relay forfeits it at once, and a withdrawn one has no held pay.
-func (s *State) holdIncome(r *relay, amount uint64) {
+func (s *State) holdIncome(r *relay, kind apiv1.MovementKind, source *apiv1.Holding, amount uint64) *apiv1.Movement {
 	if r.Record.Status == statusWithdrawn {
 		s.creditAccount(r.Record.OwnerKey, amount)
-		return
+		return s.recordMovement(kind, amount, source, newBalanceHolding(r.Record.OwnerKey))
 	}
 	r.Record.HeldPay += amount
+	movement := s.recordMovement(kind, amount, source, newHeldPayHolding(r))
 	if r.Record.Status == statusEjected {
-		s.forfeitHeldPay(r)
+		s.forfeitHeldPay(r, 0)
 	}
 	s.markRelayChanged(r)
+	return movement
 }
 
-func (s *State) forfeitHeldPay(r *relay) {
+func (s *State) forfeitHeldPay(r *relay, caseID uint64) {
+	s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_PAY_FORFEIT, r.Record.HeldPay, newHeldPayHolding(r), newBurnedHolding()).CaseId = caseID
 	s.header.Burned += r.Record.HeldPay
 	r.Record.ForfeitedPay += r.Record.HeldPay
 	r.Record.HeldPay = 0
 }
 
-// releaseHeldPay moves the income that is older than collateralEpochs to the owner's account, unless a case is open
+// releaseHeldPay moves the income that is older than collateralEpochs to the owner's account, unless a case holds it
 // or the relay is leaving.
 func (s *State) releaseHeldPay(r *relay) {
-	if r.Record.OpenCaseId != 0 || !r.isBonded() {
+	if !r.isBonded() || s.getCourtRules().holdsAllPay(r) {
 		return
 	}
 	recentIncome := r.CourtIncome
 	for _, amount := range r.RecentPay {
 		recentIncome += amount
 	}
-	if r.Record.HeldPay > recentIncome {
-		s.creditAccount(r.Record.OwnerKey, r.Record.HeldPay-recentIncome)
-		r.Record.HeldPay = recentIncome
+	if r.Record.HeldPay <= recentIncome {
+		return
+	}
+	released := r.Record.HeldPay - recentIncome
+	r.Record.HeldPay = recentIncome
+	if restored := min(released, r.Record.Penalties.GetForfeitedDeposits()); restored > 0 {
+		released -= restored
+		s.mutateRelay(r, func() {
+			r.Record.Stake += restored
+			r.Record.Penalties.ForfeitedDeposits -= restored
+		})
+		s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_STAKE_RESTORATION, restored, newHeldPayHolding(r), newStakeHolding(r))
+	}
+	s.creditAccount(r.Record.OwnerKey, released)
+	s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_PAY_RELEASE, released, newHeldPayHolding(r), newBalanceHolding(r.Record.OwnerKey))
+	s.markRelayChanged(r)
+}
+
+// recordIncome ages held pay only in epochs of which the relay served half in the ledger's view. Neither maintenance nor
+// a ledger outage then releases money that no auditor had the time to contest.
+func (s courtRules2) recordIncome(r *relay, amount uint64) {
+	if r.Record.Status == statusWithdrawn {
+		r.Court = nil
+		return
+	}
+	if endMs := s.header.TimeMs; r.Record.WithdrawableEpoch > s.header.Epoch && 2*s.countUnobservedMs(endMs-s.parameters.EpochMs, endMs) > s.parameters.EpochMs {
+		r.Record.WithdrawableEpoch++
 		s.markRelayChanged(r)
 	}
+	stored, isServed := r.ensureCourtState(), 2*r.PaidMs >= s.parameters.EpochMs
+	if !isServed {
+		stored.UnservedEpochCount++
+	}
+	newest := &r.RecentPay[(s.header.Epoch-stored.UnservedEpochCount)%collateralEpochs]
+	if isServed {
+		*newest = 0
+	}
+	*newest += amount
+
+	// A verdict can reach back as far as a claim, and one epoch more.
+	stored.Epochs = slices.DeleteFunc(stored.Epochs, func(earned *apiv1.EpochPay) bool { return earned.Epoch+rules.WindowEpochs <= s.header.Epoch })
+	if last := len(stored.Epochs) - 1; last >= 0 && stored.Epochs[last].Epoch == s.header.Epoch {
+		earned := stored.Epochs[last]
+		// The settlement may include pay for service during recent ledger outages.
+		earned.PaidMs, earned.UnpaidMs = r.PaidMs+s.countUnobservedMs(0, s.header.TimeMs), r.UnpaidMs
+		s.settleDowntime(r, earned)
+	}
+}
+
+// holdsAllPay disregards flags, because colluders can keep one open against any relay.
+func (s courtRules2) holdsAllPay(r *relay) bool { return court.IsSupported(s.getOpenCase(r)) }
+
+func (courtRules2) recordForfeitedDeposit(r *relay, amount uint64) {
+	r.ensurePenalties().ForfeitedDeposits += amount
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 )
 
-// setMaintenance is refused during an audit, because jurors can audit only a relay that is on its streams.
 func (s *State) setMaintenance(signer identity.PublicKey, request *apiv1.SetMaintenance) error {
 	r := s.relaysByNodeKey[signer]
 	if r == nil || r.Record.Id != request.GetRelayId() {
@@ -15,20 +14,22 @@ func (s *State) setMaintenance(signer identity.PublicKey, request *apiv1.SetMain
 			return err
 		}
 	}
-	switch status := r.Record.Status; {
-	case status != statusActive && status != statusMaintenance:
-		return rejectStatus(r)
-	case request.Enabled == (status == statusMaintenance):
-		return nil
+	if err := s.getCourtRules().checkMaintenance(r, request.Enabled); err != nil {
+		return err
+	}
+	switch {
+	case request.Enabled == (r.Record.Status == statusMaintenance):
 	case !request.Enabled:
 		s.resumeRelay(r)
-	case s.isUnderAudit(r):
-		return transaction.Reject(transaction.WrongState,
-			"relay %d cannot start maintenance until case %d closes", r.Record.Id, r.Record.OpenCaseId)
 	default:
 		s.pauseRelay(r, statusMaintenance)
 	}
 	return nil
+}
+
+// rejectMaintenance applies during an audit, because jurors can sample only a relay that is on its streams.
+func rejectMaintenance(r *relay) error {
+	return transaction.Reject(transaction.WrongState, "relay %d cannot start maintenance until case %d closes", r.Record.Id, r.Record.OpenCaseId)
 }
 
 // pauseRelay takes the relay off its streams and reserves its positions.
@@ -46,7 +47,7 @@ func (s *State) resumeRelay(r *relay) {
 	s.reclaimPositions(r)
 }
 
-// leaveRelay starts unbonding. A relay that is on streams serves half an epoch of notice, in which its peers can
+// leaveRelay starts unbonding. A relay that is on streams serves a notice, in which its peers can
 // still flag it for what it dropped just before.
 func (s *State) leaveRelay(signer identity.PublicKey, request *apiv1.LeaveRelay) error {
 	r, err := s.authorizeOwner(signer, request.GetRelayId())
@@ -56,28 +57,19 @@ func (s *State) leaveRelay(signer identity.PublicKey, request *apiv1.LeaveRelay)
 	if !r.isBonded() {
 		return rejectStatus(r)
 	}
+	noticeMs, err := s.getCourtRules().startNotice(r)
+	if err != nil {
+		return err
+	}
 	s.mutateRelay(r, func() {
 		r.Record.Status = statusUnbonding
-		r.Record.NoticeEndsAtMs = s.header.TimeMs + s.parameters.EpochMs/2
+		r.Record.NoticeEndsAtMs = s.header.TimeMs + noticeMs
 		r.Record.WithdrawableEpoch = s.header.Epoch + uint64(s.parameters.UnbondingEpochs)
 	})
-	if s.header.Epoch == 0 || len(r.assignments) == 0 {
+	if s.header.Epoch == 0 || len(r.assignments) == 0 && r.Court.GetNoticeOwedMs() == 0 {
 		s.endService(r, statusUnbonding)
 	}
 	return nil
-}
-
-func (s *State) endNotices() {
-	for _, relayID := range s.leavingRelays.getSorted() {
-		s.endNoticeIfDue(lookUp(s.relays, relayID))
-	}
-}
-
-// endNoticeIfDue releases a leaving relay that has no open case and has served its notice or gone absent.
-func (s *State) endNoticeIfDue(r *relay) {
-	if endMs := r.Record.NoticeEndsAtMs; endMs != 0 && r.Record.OpenCaseId == 0 && (r.Record.Absent || s.header.TimeMs >= endMs) {
-		s.endService(r, statusUnbonding)
-	}
 }
 
 // endService takes an unbonding or ejected relay off its streams for good and starts its unbonding period.

@@ -76,6 +76,7 @@ func (s *State) mutateRelayAt(timeMs int64, r *relay, mutate func()) {
 	s.unindexRelay(r)
 	mutate()
 	s.indexRelay(r)
+	s.noteServiceChange(r, timeMs)
 	if s.isAssignable(r) && (!wasAssignable || r.Record.Stake > previousStake) {
 		s.header.PoolGrew = true
 	}

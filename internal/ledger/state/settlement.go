@@ -61,6 +61,7 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 		builder.chargeStream(charged, s.header.Epoch, s.parameters.EpochMs)
 	}
 	s.recordCharges(builder.charges)
+	s.getCourtRules().recordSponsorPay(builder.charges)
 	for _, charged := range s.liveStreams {
 		if charged.Record.Status == apiv1.StreamStatus_STREAM_STATUS_CLOSING {
 			s.refundDeposit(charged)

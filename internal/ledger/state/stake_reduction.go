@@ -49,7 +49,7 @@ func (s *State) reduceStake(signer identity.PublicKey, request *apiv1.ReduceStak
 // returnDueStakes runs at the start of an epoch. A relay that has left or was ejected withdraws its stake as a whole.
 func (s *State) returnDueStakes() {
 	for _, r := range s.relays {
-		if record := r.Record; record.UnbondingStake > 0 && s.header.Epoch >= record.UnbondingStakeEpoch && record.OpenCaseId == 0 && r.isBonded() {
+		if record := r.Record; record.UnbondingStake > 0 && s.header.Epoch >= record.UnbondingStakeEpoch && r.isBonded() && !s.getCourtRules().holdsAllPay(r) {
 			s.returnUnbondingStake(r)
 		}
 	}

@@ -98,6 +98,9 @@ func New(initial *apiv1.Genesis) (*State, error) {
 		s.balances[identity.PublicKey(account.Key)] = account.Balance
 	}
 	s.court = court.New(s.parameters, courtLedger{s})
+	if initial.FormatVersion > 1 {
+		s.activateCourtRules()
+	}
 	return s, nil
 }
 

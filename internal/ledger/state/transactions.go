@@ -167,6 +167,10 @@ func (s *State) applyAction(signer identity.PublicKey, body *apiv1.TransactionBo
 		return nil, s.castVote(signer, action.CastVote)
 	case *apiv1.TransactionBody_SubmitSentinelRecord:
 		return s.submitSentinelRecord(signer, action.SubmitSentinelRecord)
+	case *apiv1.TransactionBody_WithholdPay:
+		return nil, s.withholdPay(signer, action.WithholdPay)
+	case *apiv1.TransactionBody_ReportDeliveryQuality:
+		return nil, s.reportDeliveryQuality(signer, action.ReportDeliveryQuality)
 	}
 	return nil, transaction.Reject(transaction.Malformed, "body has no action")
 }

@@ -145,4 +145,5 @@ func (s *State) activateScheduledRules() {
 	}
 	s.header.RulesVersion, s.header.NextRulesVersion, s.rules = version, 0, getRuleSet(version)
 	s.emitEvent(&apiv1.Event{Kind: &apiv1.Event_RulesActivated{RulesActivated: &apiv1.RulesActivation{Version: version, Epoch: s.header.Epoch}}})
+	s.activateCourtRules()
 }

@@ -34,7 +34,7 @@ type panelOffer struct {
 
 // offerPanel sizes the next panel of a case. When the budget is short it offers down to the least useful allowance,
 // and less in a network whose whole budget is hardly more than that.
-func (c *Court) offerPanel(class apiv1.AdmissionClass, waiting *apiv1.Case, limit protocol.Amount) panelOffer {
+func (c *rules1) offerPanel(class apiv1.AdmissionClass, waiting *apiv1.Case, limit protocol.Amount) panelOffer {
 	seatCount, percents := uint64(c.getSeatCount(waiting.NextPanelKind)), getClassLimit(class)
 	// The classes of flags leave a reserve to evidence, which cannot wait for their panels to end.
 	committed := c.budget.getTotalCommitted()
@@ -72,7 +72,7 @@ func (c *Court) offerPanel(class apiv1.AdmissionClass, waiting *apiv1.Case, limi
 
 // getJurySeatMessages returns the least and the preferred allowance of a jury on flags. More samples convict sooner,
 // and fewer cost less for each conviction, so the juries divide what earlier panels have left.
-func (c *Court) getJurySeatMessages(waiting *apiv1.Case, remaining uint64) (least, preferred uint64) {
+func (c *rules1) getJurySeatMessages(waiting *apiv1.Case, remaining uint64) (least, preferred uint64) {
 	usual := uint64(c.parameters.JurySeatMessages)
 	juryCount, reservations := c.estimateJuryDemand()
 	share := (remaining + reservations) / max(minJuryShares, juryCount) / uint64(c.parameters.JurySize)
@@ -94,7 +94,7 @@ func (c *Court) getJurySeatMessages(waiting *apiv1.Case, remaining uint64) (leas
 }
 
 // estimateJuryDemand returns the number of juries that run, wait or are to come, and the reservations of the first.
-func (c *Court) estimateJuryDemand() (juryCount, reservations uint64) {
+func (c *rules1) estimateJuryDemand() (juryCount, reservations uint64) {
 	for _, active := range c.activeCases {
 		switch panel := GetCurrentPanel(active); {
 		case !hasLivePanel(active):
@@ -110,7 +110,7 @@ func (c *Court) estimateJuryDemand() (juryCount, reservations uint64) {
 
 // expectsNoService reports whether the accused is leaving, or over a third of every flag's samples failed; a stall
 // leaves the empty ones inconclusive. Jurors then need few messages to see an outage last.
-func (c *Court) expectsNoService(waiting *apiv1.Case) bool {
+func (c *rules1) expectsNoService(waiting *apiv1.Case) bool {
 	accused, _ := c.ledger.GetRelayStanding(protocol.RelayID(waiting.AccusedId))
 	return accused.Status == apiv1.RelayStatus_RELAY_STATUS_UNBONDING || !slices.ContainsFunc(waiting.Flags, func(flag *apiv1.Flag) bool {
 		samples := flag.Accusation.GetSamples()

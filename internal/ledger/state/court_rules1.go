@@ -8,6 +8,9 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
+// courtRules1 is frozen: every decision, its faults included, is in recorded histories.
+type courtRules1 struct{ *State }
+
 const (
 	// sharedOutagePercent is the colluders' largest share of stake: more absent stake must include honest relays.
 	sharedOutagePercent = 15
@@ -16,13 +19,13 @@ const (
 )
 
 // getPermittedOutageRounds is the length of one permitted outage, an epoch, plus a quarter and restartMs of margin.
-func (s *State) getPermittedOutageRounds() uint64 {
+func (s courtRules1) getPermittedOutageRounds() uint64 {
 	return s.countRounds(s.parameters.EpochMs*5/4 + restartMs)
 }
 
-// startOutage starts to count an absence against the relay. Absence before the launch, in maintenance or after
+// startAbsence starts to count an absence against the relay. Absence before the launch, in maintenance or after
 // leaving does not count.
-func (s *State) startOutage(r *relay) {
+func (s courtRules1) startAbsence(r *relay) {
 	r.Outages = slices.DeleteFunc(r.Outages, func(outage *statepb.Outage) bool { return outage.EndRound == 0 })
 	if s.header.Epoch > 0 && r.isMember() {
 		r.Outages = append(r.Outages, &statepb.Outage{StartRound: s.header.SealedRound, StartedAtMs: s.header.TimeMs})
@@ -30,9 +33,9 @@ func (s *State) startOutage(r *relay) {
 	}
 }
 
-// endOutage opens an availability case when the relay's recent outages are more than one permitted outage and one
+// endAbsence opens an availability case when the relay's recent outages are more than one permitted outage and one
 // restart can explain.
-func (s *State) endOutage(r *relay) {
+func (s courtRules1) endAbsence(r *relay) {
 	r.AbsenceLimitRound = 0
 	// One outage in three epochs is permitted, so two such outages never both start within 2.75 epochs.
 	windowRounds := s.countRounds(s.parameters.EpochMs * 11 / 4)
@@ -63,9 +66,9 @@ func explainOutages(outages []*statepb.Outage, permittedRounds uint64) (absentRo
 		outages[last-1].EndRound-outages[0].StartRound <= permittedRounds
 }
 
-// watchAbsences maintains the shared-outage guard, and opens a case against each relay that has been absent for
+// reviewAbsences maintains the shared-outage guard, and opens a case against each relay that has been absent for
 // longer than one permitted outage since the last shared outage.
-func (s *State) watchAbsences() {
+func (s courtRules1) reviewAbsences() {
 	if s.totals.absentStake > uint64(protocol.Amount(s.totals.memberStake).Scale(sharedOutagePercent, 100)) {
 		s.header.LastOutageRound, s.header.LastOutageAtMs = s.header.SealedRound, s.header.TimeMs
 	}
@@ -83,24 +86,47 @@ func (s *State) watchAbsences() {
 	}
 }
 
-func (s *State) openAvailabilityCase(r *relay, firstAbsentAtMs int64, absentRounds uint64) {
-	// The court rejects only a relay that is ejected or withdrawn, and r is a member.
-	_, _ = s.court.OpenAvailabilityCase(r.getID(), &apiv1.AbsenceEvidence{
-		FirstAbsentAtMs: firstAbsentAtMs,
-		LastAbsentAtMs:  s.header.TimeMs,
-		AbsentMs:        int64(absentRounds) * s.parameters.RoundMs,
-	})
+func (courtRules1) recordService(*relay, int64) {}
+
+func (courtRules1) isStreamPeer(flagger, accused *relay) bool { return shareStream(flagger, accused) }
+
+func (s courtRules1) hasAudit(r *relay) bool {
+	open := s.getOpenCase(r)
+	return len(open.GetPanels()) > 0 || len(open.GetSentinelEvidence()) > 0 || open.GetAbsenceEvidence() != nil
 }
 
-// isSharedOutage stays true for a quarter epoch after the absent stake falls, which covers a flapping partition.
-func (s *State) isSharedOutage() bool {
-	lastRound := s.header.LastOutageRound
-	return lastRound != 0 && s.header.SealedRound-lastRound <= s.countRounds(s.parameters.EpochMs/4)
+func (s courtRules1) checkMaintenance(r *relay, isEnabled bool) error {
+	switch status := r.Record.Status; {
+	case status != statusActive && status != statusMaintenance:
+		return rejectStatus(r)
+	case isEnabled && status == statusActive && s.hasAudit(r):
+		return rejectMaintenance(r)
+	}
+	return nil
 }
 
-// sealCourtRound runs in each seal, after the settlements and after silent relays became absent.
-func (s *State) sealCourtRound() {
-	s.watchAbsences()
-	s.endNotices()
-	s.court.SealRound(s.GetSealedRound(), s.GetTime())
+func (s courtRules1) startNotice(*relay) (int64, error) { return s.parameters.EpochMs / 2, nil }
+
+func (s courtRules1) advanceNotice(r *relay) {
+	if endMs := r.Record.NoticeEndsAtMs; endMs != 0 && r.Record.OpenCaseId == 0 && (r.Record.Absent || s.header.TimeMs >= endMs) {
+		s.endService(r, statusUnbonding)
+	}
 }
+
+func (s courtRules1) applyVerdict(r *relay, verdict apiv1.Verdict) {
+	s.advanceNotice(r)
+	if verdict == apiv1.Verdict_VERDICT_SUSPENDED && r.Record.Status == statusActive {
+		s.pauseRelay(r, statusSuspended)
+		r.ResumeRound = s.header.SealedRound + s.countRounds(s.parameters.EpochMs/4)
+	}
+}
+
+func (courtRules1) recordSponsorPay([]apiv1.StreamCharge) {}
+
+func (s courtRules1) recordIncome(r *relay, amount uint64) {
+	r.RecentPay[s.header.Epoch%collateralEpochs] = amount
+}
+
+func (courtRules1) holdsAllPay(r *relay) bool { return r.Record.OpenCaseId != 0 }
+
+func (courtRules1) recordForfeitedDeposit(*relay, uint64) {}

@@ -1,0 +1,73 @@
+package court
+
+import (
+	"slices"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/rules"
+)
+
+// IsExcused reports whether one outage and one restart, each of which may recur every three epochs, can account for all
+// of the periods. It is the only definition of how much downtime ejects a relay. Periods that began more than three
+// epochs before the end of the last one do not count.
+func IsExcused(periods []*apiv1.DowntimePeriod, epochLength time.Duration) bool {
+	cycleMs := rules.WindowEpochs * epochLength.Milliseconds()
+	outage := excuse{lengthMs: rules.GetExcusedOutage(epochLength).Milliseconds(), cycleMs: cycleMs}
+	restart := excuse{lengthMs: rules.GetExcusedRestart(epochLength).Milliseconds(), cycleMs: cycleMs}
+	var lastEndMs int64
+	for _, period := range periods {
+		lastEndMs = max(lastEndMs, period.EndedAtMs)
+	}
+	periods = slices.DeleteFunc(slices.Clone(periods), func(period *apiv1.DowntimePeriod) bool { return period.StartedAtMs < lastEndMs-cycleMs })
+
+	// An excuse can move later until it only just covers what some period needs of it, so only those starts are tried.
+	neededMs := make([]int64, len(periods))
+	for _, anchor := range periods {
+		for _, shareMs := range []int64{getLeastDownMs(anchor), getLeastDownMs(anchor) - restart.lengthMs} {
+			outageStartMs := getEndMs(anchor) - shareMs
+			for index, period := range periods {
+				neededMs[index] = getLeastDownMs(period) - outage.getCoveredMs(period, outageStartMs)
+			}
+			if restart.canCover(periods, neededMs) {
+				return true
+			}
+		}
+	}
+	return len(periods) == 0
+}
+
+// excuse is an interval of lengthMs that recurs every cycleMs.
+type excuse struct{ lengthMs, cycleMs int64 }
+
+// getCoveredMs returns the time that the period shares with the excuse, when one of its intervals begins at startMs.
+func (e excuse) getCoveredMs(period *apiv1.DowntimePeriod, startMs int64) (coveredMs int64) {
+	for _, recurrenceMs := range []int64{startMs - e.cycleMs, startMs, startMs + e.cycleMs} {
+		coveredMs += max(0, min(getEndMs(period), recurrenceMs+e.lengthMs)-max(period.StartedAtMs, recurrenceMs))
+	}
+	return coveredMs
+}
+
+// canCover reports whether the excuse has a start at which it covers neededMs[i] of each periods[i].
+func (e excuse) canCover(periods []*apiv1.DowntimePeriod, neededMs []int64) bool {
+	for anchorIndex, anchor := range periods {
+		startMs, isCovered := getEndMs(anchor)-neededMs[anchorIndex], true
+		for index, period := range periods {
+			isCovered = isCovered && e.getCoveredMs(period, startMs) >= neededMs[index]
+		}
+		if isCovered {
+			return true
+		}
+	}
+	return false
+}
+
+// getLeastDownMs and getEndMs give a period without a stated length the millisecond of its one certain fault.
+func getLeastDownMs(period *apiv1.DowntimePeriod) int64 { return max(period.DownMs, 1) }
+
+func getEndMs(period *apiv1.DowntimePeriod) int64 { return max(period.EndedAtMs, period.StartedAtMs+1) }
+
+// GetOverlapMs returns the time that the period's interval shares with the one from startMs to endMs.
+func GetOverlapMs(period *apiv1.DowntimePeriod, startMs, endMs int64) int64 {
+	return max(0, min(period.EndedAtMs, endMs)-max(period.StartedAtMs, startMs))
+}

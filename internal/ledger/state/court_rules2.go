@@ -1,0 +1,108 @@
+package state
+
+import (
+	"slices"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/court"
+	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// courtRules2 has its absence rules in downtime.go and its pay rules in held_pay.go.
+type courtRules2 struct{ *State }
+
+func (r *relay) ensureCourtState() *apiv1.RelayCourtState {
+	if r.Court == nil {
+		r.Court = new(apiv1.RelayCourtState)
+	}
+	return r.Court
+}
+
+func (r *relay) ensurePenalties() *apiv1.RelayPenalties {
+	if r.Record.Penalties == nil {
+		r.Record.Penalties = new(apiv1.RelayPenalties)
+	}
+	return r.Record.Penalties
+}
+
+// getDepositLimit keeps half of the qualifying stake from being lost in flags, so there is always a stake to slash.
+func (r *relay) getDepositLimit() uint64 {
+	return r.getBondedStake() - min(r.getBondedStake(), r.getQualifyingStake()/2)
+}
+
+// isStreamPeer counts the accused's former positions, so that leaving them forestalls no flag.
+func (courtRules2) isStreamPeer(flagger, accused *relay) bool {
+	return shareStream(flagger, accused) || slices.ContainsFunc(accused.FormerPositions, func(former *statepb.StreamPosition) bool {
+		_, isShared := flagger.findAssignment(protocol.StreamID(former.StreamId))
+		return isShared
+	})
+}
+
+func (s courtRules2) hasAudit(r *relay) bool {
+	open := s.getOpenCase(r)
+	return court.IsSupported(open) || len(open.GetPanels()) > 0
+}
+
+// applyVerdict keeps a relay suspended only while juries fail to reach it. If the next jury waits for its budget, the
+// relay returns with a keepalive after ResumeRound.
+func (s courtRules2) applyVerdict(r *relay, verdict apiv1.Verdict) {
+	if verdict != apiv1.Verdict_VERDICT_SUSPENDED {
+		if r.Record.Status == statusSuspended && !r.Record.Absent {
+			s.resumeRelay(r)
+		}
+		return
+	}
+	if r.Record.Status == statusActive {
+		s.pauseRelay(r, statusSuspended)
+	}
+	r.ResumeRound = s.header.SealedRound + s.getRestartRounds()
+}
+
+// checkMaintenance lets the owner of a relay that is down announce that, which stops further downtime from counting.
+func (s courtRules2) checkMaintenance(r *relay, isEnabled bool) error {
+	switch {
+	case !r.isBonded(), !isEnabled && r.Record.Status == statusSuspended:
+		return rejectStatus(r)
+	case isEnabled && r.getService() == court.ServiceActive && court.BlocksMaintenance(s.getOpenCase(r)):
+		return rejectMaintenance(r)
+	}
+	return nil
+}
+
+// startNotice puts a paused relay with unreleased pay back on its streams, so that no exit avoids being sampled. A relay that
+// is under audit gets the time of a jury. No later flag lengthens the notice, so the operator can rely on its end.
+func (s courtRules2) startNotice(r *relay) (int64, error) {
+	hasPayAtRisk := len(r.FormerPositions) > 0 && (r.Record.HeldPay > 0 || s.header.Epoch > 0 && r.PaidMs > 0)
+	if r.Record.Status != statusActive && hasPayAtRisk {
+		if r.Record.Status == statusMaintenance && r.Record.Absent {
+			return 0, transaction.Reject(transaction.WrongState, "relay %d is absent; start it, because it serves a notice before it leaves", r.Record.Id)
+		}
+		s.resumeRelay(r)
+	}
+	noticeMs := s.parameters.EpochMs / 2
+	if s.hasAudit(r) {
+		noticeMs = 2 * s.parameters.EpochMs
+	}
+	if len(r.assignments) > 0 || hasPayAtRisk {
+		r.ensureCourtState().NoticeOwedMs = noticeMs / 2
+	}
+	return noticeMs, nil
+}
+
+// advanceNotice renews a notice of which the relay served less than half, or that ends while a jury's majority requires
+// its service. It counts rounds, so a ledger outage serves no notice.
+func (s courtRules2) advanceNotice(r *relay) {
+	stored := r.ensureCourtState()
+	if !r.Record.Absent {
+		stored.NoticeOwedMs = max(0, stored.NoticeOwedMs-s.parameters.RoundMs)
+	}
+	switch {
+	case s.header.TimeMs < r.Record.NoticeEndsAtMs:
+	case stored.NoticeOwedMs > 0 || court.RequiresService(s.getOpenCase(r)):
+		s.mutateRelay(r, func() { r.Record.NoticeEndsAtMs = s.header.TimeMs + s.parameters.EpochMs/2 })
+	default:
+		s.endService(r, statusUnbonding)
+	}
+}

@@ -1,0 +1,133 @@
+package state
+
+import (
+	"slices"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/court"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
+)
+
+// maxUnpaidPeriods bounds RelayCourtState.unpaid_periods. Beyond it the oldest two merge, in the relay's favor.
+const maxUnpaidPeriods = 8
+
+func (r *relay) getService() court.Service {
+	switch status := r.Record.Status; {
+	case !r.isTracked():
+		return court.ServiceEnded
+	case status == statusSuspended, r.Record.Absent && status != statusMaintenance:
+		return court.ServiceDown
+	case len(r.assignments) == 0:
+		return court.ServicePaused
+	}
+	return court.ServiceActive
+}
+
+func (s *State) openAvailabilityCase(r *relay, firstAbsentAtMs int64, absentRounds uint64) {
+	// The court rejects only a relay that is ejected or withdrawn, and r is neither.
+	_, _ = s.court.OpenAvailabilityCase(r.getID(), &apiv1.AbsenceEvidence{
+		FirstAbsentAtMs: firstAbsentAtMs,
+		LastAbsentAtMs:  s.header.TimeMs,
+		AbsentMs:        int64(absentRounds) * s.parameters.RoundMs,
+	})
+	s.applyCourtEffects()
+}
+
+func (s courtRules2) getRestartRounds() uint64 {
+	return s.countRounds(rules.GetExcusedRestart(protocol.GetEpochLength(s.parameters)).Milliseconds())
+}
+
+func (s courtRules2) startAbsence(r *relay) {
+	r.AbsenceLimitRound = s.header.SealedRound + s.getRestartRounds()
+}
+
+func (courtRules2) endAbsence(r *relay) { r.AbsenceLimitRound = 0 }
+
+// reviewAbsences asks a jury to reach each relay that is absent for longer than a restart, and again every epoch. The
+// absence itself proves nothing, because the relay may be cut off from the ledger alone.
+func (s courtRules2) reviewAbsences() {
+	if s.header.Epoch == 0 {
+		return
+	}
+	if s.detectSharedOutage() {
+		s.header.LastOutageRound, s.header.LastOutageAtMs = s.header.SealedRound, s.header.TimeMs
+	}
+	if s.isSharedOutage() || !s.court.HearsDowntime() {
+		return
+	}
+	for _, relayID := range slices.Concat(s.absentRelays.getSorted(), s.leavingRelays.getSorted()) {
+		if r := lookUp(s.relays, relayID); r.Record.Absent && s.header.SealedRound >= r.AbsenceLimitRound {
+			r.AbsenceLimitRound = s.header.SealedRound + s.countRounds(s.parameters.EpochMs)
+			s.openAvailabilityCase(r, r.HeardAtMs, s.header.SealedRound-r.ContactRound)
+		}
+	}
+}
+
+// detectSharedOutage reports whether several relays with more stake than may collude are absent or down.
+func (s courtRules2) detectSharedOutage() bool {
+	relayCount, stake := s.totals.absentRelayCount, s.totals.absentStake
+	for _, relayID := range s.court.ListDownRelays() {
+		if r := lookUp(s.relays, relayID); r.isMember() && !r.Record.Absent {
+			relayCount, stake = relayCount+1, stake+r.Record.Stake
+		}
+	}
+	return relayCount > 1 && stake > uint64(protocol.Amount(s.totals.memberStake).Scale(rules.ColludingStakePercent, 100))
+}
+
+func (s courtRules2) recordService(r *relay, timeMs int64) {
+	isPaid, sinceMs := r.isServing() && !r.Record.Absent, r.Court.GetUnpaidSinceMs()
+	if !isPaid && sinceMs == 0 {
+		r.ensureCourtState().UnpaidSinceMs = timeMs
+		s.court.InterruptCase(r.getID())
+	}
+	if isPaid && sinceMs != 0 {
+		periods := append(r.Court.UnpaidPeriods, &apiv1.DowntimePeriod{StartedAtMs: sinceMs, EndedAtMs: timeMs})
+		if len(periods) > maxUnpaidPeriods {
+			periods[1].StartedAtMs, periods = periods[0].StartedAtMs, periods[1:]
+		}
+		r.Court.UnpaidPeriods, r.Court.UnpaidSinceMs = periods, 0
+	}
+}
+
+// deductDowntime takes the pay for proved downtime, less the part that is unpaid already. The share of the current epoch
+// is deducted when that is settled.
+func (s *State) deductDowntime(r *relay, caseID protocol.CaseID, period *apiv1.DowntimePeriod) {
+	stored, downMs := r.ensureCourtState(), period.DownMs
+	for _, unpaid := range stored.UnpaidPeriods {
+		downMs -= court.GetOverlapMs(period, unpaid.StartedAtMs, unpaid.EndedAtMs)
+	}
+	if stored.UnpaidSinceMs != 0 {
+		downMs -= court.GetOverlapMs(period, stored.UnpaidSinceMs, period.EndedAtMs)
+	}
+	// Two sentinels, or a sentinel and a jury, can prove the same downtime.
+	startMs := max(period.StartedAtMs, stored.DeductedUntilMs)
+	if downMs <= 0 || startMs >= period.EndedAtMs {
+		return
+	}
+	stored.DeductedUntilMs = min(period.EndedAtMs, s.header.TimeMs)
+	s.ensureEpochPay(r)
+	for _, earned := range stored.Epochs {
+		epochEndMs := s.header.LaunchTimeMs + int64(earned.Epoch)*s.parameters.EpochMs
+		overlapMs := court.GetOverlapMs(period, max(startMs, epochEndMs-s.parameters.EpochMs), epochEndMs)
+		if overlapMs == 0 {
+			continue
+		}
+		earned.DownMs += int64(protocol.Amount(downMs).Scale(uint64(overlapMs), uint64(period.EndedAtMs-period.StartedAtMs)))
+		if earned.CaseId = uint64(caseID); earned.Epoch < s.header.Epoch {
+			s.settleDowntime(r, earned)
+		}
+	}
+}
+
+// settleDowntime raises the deduction from a settled epoch to its down_ms.
+func (s *State) settleDowntime(r *relay, earned *apiv1.EpochPay) {
+	if earned.DownMs == 0 || earned.PaidMs == 0 {
+		return
+	}
+	deduction := &apiv1.PayDeduction{Epoch: earned.Epoch, CaseId: earned.CaseId, DownMs: min(earned.DownMs, earned.PaidMs)}
+	for _, pay := range earned.Sponsors {
+		deduction.Amount += raiseDeduction(earned, pay)
+	}
+	s.emitDeductions(s.burnHeldPay(r, deduction))
+}
