@@ -1,213 +1,152 @@
 package datapath_test
 
 import (
-	"bytes"
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
-	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/relay"
-	"github.com/streamjury/streamjury/internal/wire"
 	"github.com/streamjury/streamjury/publisher"
 	"github.com/streamjury/streamjury/subscriber"
 )
 
-// listMisbehaviors returns a relay's decision for its index-th live message, under each kind of misbehavior.
-func listMisbehaviors() map[string]func(index int, frame wire.Frame) relay.Decision {
-	var replayed wire.Frame
-	return map[string]func(index int, frame wire.Frame) relay.Decision{
-		"drops every fifth": func(index int, _ wire.Frame) relay.Decision {
-			if index%5 == 0 {
-				return relay.Decision{Action: relay.ActionDrop}
-			}
-			return relay.Decision{}
-		},
-		"drops all":    func(int, wire.Frame) relay.Decision { return relay.Decision{Action: relay.ActionDrop} },
-		"conceals all": func(int, wire.Frame) relay.Decision { return relay.Decision{Action: relay.ActionConceal} },
-		"freezes": func(int, wire.Frame) relay.Decision {
-			return relay.Decision{Action: relay.ActionDelay, NotBefore: time.Now().Add(time.Hour)}
-		},
-		"alters": func(_ int, frame wire.Frame) relay.Decision {
-			altered := bytes.Clone(frame)
-			altered[len(altered)-1] ^= 1
-			return relay.Decision{Action: relay.ActionReplace, Replacement: altered}
-		},
-		"replays": func(index int, frame wire.Frame) relay.Decision {
-			if index == 1 {
-				replayed = bytes.Clone(frame)
-			}
-			return relay.Decision{Action: relay.ActionReplace, Replacement: replayed}
-		},
-	}
-}
-
-func TestSubscriberGetsEveryMessageFromMisbehavingRelay(t *testing.T) {
-	for name, decide := range listMisbehaviors() {
-		t.Run(name, func(t *testing.T) {
-			n := startNetwork(t)
-			subscription, primary := n.subscribe()
-			index := 0
-			numbered := func(delivery relay.Delivery) relay.Decision { index++; return decide(index, delivery.Frame) }
-			n.relays[primary].decide.Store(&numbered)
-
-			n.exchangeMessages(subscription, 100)
-			select {
-			case report := <-n.lossReports:
-				require.Equal(t, uint32(primary), report.Receipt.GetRelayId())
-			case <-n.ctx.Done():
-				require.Fail(t, "no relay received a loss report")
-			}
-			require.NotEqual(t, primary, n.exchangeMessages(subscription, 1).Relay)
-		})
-	}
-}
-
-func TestFirstMessageOfStreamIsRepaired(t *testing.T) {
-	n := startNetwork(t)
-	subscription, err := n.trySubscribe(n.newRequest(streamName))
-	require.NoError(t, err)
-	for _, dropper := range n.relays {
-		deliveryCount := 0
-		dropFirst := func(relay.Delivery) relay.Decision {
-			if deliveryCount++; deliveryCount == 1 {
-				return relay.Decision{Action: relay.ActionDrop}
-			}
-			return relay.Decision{}
-		}
-		dropper.decide.Store(&dropFirst)
-	}
-	n.exchangeMessages(subscription, 3)
-}
-
-func TestSubscriberLeavesStoppedRelay(t *testing.T) {
-	n := startNetwork(t)
-	subscription, primary := n.subscribe()
-	require.NoError(t, n.relays[primary].server.Close())
-	require.NotEqual(t, primary, n.exchangeMessages(subscription, 50).Relay)
-}
-
-func TestSubscriberReturnsToPrimaryAfterStall(t *testing.T) {
-	n := startNetwork(t)
-	subscription, primary := n.subscribe()
-	n.relays[primary].isStalled.Store(true)
-	n.ledger.WaitUntil("the subscriber moves", func() bool {
-		ctx, cancel := context.WithTimeout(n.ctx, 500*time.Millisecond)
-		defer cancel()
-		_, err := subscription.Next(ctx)
-		require.ErrorIs(t, err, context.DeadlineExceeded)
-		return subscription.GetStats().Failovers > 0
-	})
-	n.relays[primary].isStalled.Store(false)
-	require.NotEqual(t, primary, n.exchangeMessages(subscription, 1).Relay)
-	n.ledger.WaitUntil("the subscriber returns", func() bool { return n.exchangeMessages(subscription, 1).Relay == primary })
-}
-
-func TestPublisherRestartsWithLedgerAndIssuerDown(t *testing.T) {
-	n := startNetwork(t)
-	subscription, _ := n.subscribe()
-	n.ledger.StopNode(1)
-	lateSubscription, err := n.trySubscribe(n.newRequest(streamName))
-	require.NoError(t, err)
-	n.stopIssuers()
-
-	var previous subscriber.Sequence
-	for range 3 {
-		require.NoError(t, n.publisher.Close())
-		n.openPublisher()
-		payloads := n.publishMessages(1, 8)
-		n.requireMessages(lateSubscription, payloads)
-		sequence := n.requireMessages(subscription, payloads).Sequence
-		require.Greater(t, sequence, previous)
-		previous = sequence
-	}
-}
-
-func TestSubscriptionResumesAfterSequence(t *testing.T) {
-	n := startNetwork(t)
-	first, _ := n.subscribe()
-	request := n.newRequest(streamName)
-	request.AfterSequence = n.exchangeMessages(first, 3).Sequence
-	first.Close()
-	_, err := first.Next(n.ctx)
-	require.ErrorIs(t, err, subscriber.ErrClosed)
-
-	payloads := n.publishMessages(20, 8)
-	second, err := n.trySubscribe(request)
-	require.NoError(t, err)
-	n.requireMessages(second, payloads)
-}
-
-func TestMessagesPastRetentionAreReportedAsGap(t *testing.T) {
-	n := startNetwork(t)
-	first, _ := n.subscribe()
-	request := n.newRequest(streamName)
-	request.AfterSequence = n.exchangeMessages(first, 1).Sequence
-	first.Close()
-	var payloads [][]byte
-	for range 8 {
-		payloads = append(payloads, n.publishMessages(100, publisher.MaxPayloadSize)...)
-	}
-
-	second, err := n.trySubscribe(request)
-	require.NoError(t, err)
-	_, err = second.Next(n.ctx)
-	var gap *subscriber.GapError
-	require.ErrorAs(t, err, &gap)
-	require.Equal(t, request.AfterSequence, gap.After)
-	require.Less(t, int(gap.Through-gap.After), len(payloads))
-	n.requireMessages(second, payloads[gap.Through-gap.After:])
-}
-
-func TestProbeReturnsSubscriberReceipt(t *testing.T) {
-	n := startNetwork(t)
-	subscription, primary := n.subscribe()
-	stopped := make(chan error)
-	go func() { _, err := subscription.Next(n.ctx); stopped <- err }()
-	receipt, err := n.relays[primary%relayCount+1].server.SendProbe(n.ctx, n.stream, primary, 0)
-	require.NoError(t, err)
-	require.Equal(t, uint32(1), receipt.GetReceivedCount())
-	subscription.Close()
-	require.ErrorIs(t, <-stopped, subscriber.ErrClosed)
-}
-
-func TestLedgerLearnsAudienceAndRate(t *testing.T) {
-	n := startNetwork(t)
-	primaries := map[protocol.RelayID]bool{}
-	for range relayCount {
-		_, primary := n.subscribe()
-		primaries[primary] = true
-	}
-	require.Len(t, primaries, relayCount)
-	n.ledger.WaitUntil("both reports arrive", func() bool {
-		stream, err := n.ledger.Client.GetStream(n.ctx, n.stream)
+func TestSubjectPatternsSelectMessages(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	request := n.newRequest()
+	request.Subjects = []string{"eq.*", "fx.>"}
+	subscription := n.subscribeWith(request)
+	for _, subject := range []string{"", "eq", "eq.AAPL", "eq.AAPL.bid", "bond.US", "fx.EUR.USD"} {
+		_, err := n.publisher.PublishWithSubject(n.ctx, n.stream, subject, []byte(subject))
 		require.NoError(t, err)
-		var subscriberCount uint32
-		for _, count := range stream.GetSubscriberCounts() {
-			subscriberCount += count
+	}
+	require.Equal(t, "fx.EUR.USD", n.requireMessages(subscription, [][]byte{[]byte("eq.AAPL"), []byte("fx.EUR.USD")}).Subject)
+}
+
+func TestSubscriptionStartsWhereRequested(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	earlier := n.publishToAllRelays(20, 8)
+	latestRequest, afterRequest := n.newRequest(), n.newRequest()
+	latestRequest.StartAtLatest, afterRequest.AfterSequence = true, n.lastSequence-5
+	atNext, atLatest, resumed := n.subscribeWith(n.newRequest()), n.subscribeWith(latestRequest), n.subscribeWith(afterRequest)
+	n.requireMessages(atLatest, earlier[19:])
+	n.requireMessages(resumed, earlier[15:])
+	later := n.publishMessages(2, 8)
+	for _, subscription := range []*subscriber.Subscription{atNext, atLatest, resumed} {
+		n.requireMessages(subscription, later)
+	}
+
+	afterRequest.AfterSequence = n.lastSequence + 1000
+	n.waitForState(n.subscribeWith(afterRequest), subscriber.StateAhead)
+}
+
+func TestGapIsReportedThoughOneRelayIsUnreachable(t *testing.T) {
+	n := startNetwork(t, networkOptions{epochLength: 10 * time.Minute, relayLimits: relay.Limits{StreamHistoryBytes: 1 << 20}})
+	first, primary := n.subscribe()
+	first.Close()
+	request := n.newRequest()
+	request.AfterSequence = n.lastSequence
+	payloads := n.publishToAllRelays(400, publisher.MaxPayloadSize)
+	for _, trimmed := range n.relays {
+		n.ledger.WaitUntil("the history is trimmed", func() bool { return trimmed.server.GetStatistics().HistoryBytes < 2<<20 })
+	}
+	n.relays[primary.id%relayCount+1].setFilter(dropFrame)
+
+	subscription := n.subscribeWith(request)
+	gap := n.requireGap(subscription)
+	require.Equal(t, request.AfterSequence, gap.After)
+	require.False(t, gap.IsUncertain)
+	require.Less(t, int(gap.Through-gap.After), len(payloads))
+	n.requireMessages(subscription, payloads[gap.Through-gap.After:])
+}
+
+func TestBurstReachesReaderThatPauses(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	subscription, _ := n.subscribe()
+	const messageCount, payloadSize = 4000, 8 << 10
+	published := make(chan error, 1)
+	go func() {
+		var err error
+		for index := 0; index < messageCount && err == nil; index++ {
+			_, err = n.publisher.Publish(n.ctx, n.stream, fmt.Appendf(nil, "%0*d", payloadSize, index))
 		}
-		return subscriberCount == relayCount && stream.GetMessagesPerEpoch() >= relayCount
-	})
+		published <- err
+	}()
+	n.ledger.WaitUntil("the queue is nearly full", func() bool { return subscription.GetStats().Bytes > 3<<20 })
+	require.Never(t, func() bool { return subscription.GetStats().Bytes > 5<<20 }, time.Second, 50*time.Millisecond)
+	for index := range messageCount {
+		n.requireMessages(subscription, [][]byte{fmt.Appendf(nil, "%0*d", payloadSize, index)})
+	}
+	require.NoError(t, <-published)
+}
+
+func TestClosedStreamDeliversConfirmedMessagesFirst(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	subscription, _ := n.subscribe()
+	payloads := n.publishMessages(7000, 1000)
+	n.ledger.Submit(n.sponsor.Key, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_CloseStream{CloseStream: &apiv1.CloseStream{StreamId: uint32(n.stream)}}})
+	n.setRoutes()
+	n.requireMessages(subscription, payloads)
+	_, err := subscription.Next(n.ctx)
+	require.ErrorIs(t, err, subscriber.ErrUnknownStream)
+}
+
+func TestPrimaryCannotWithholdTheEndOfClosedStream(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	subscription, primary := n.subscribe()
+	primary.setFilter(concealStream)
+	payloads := n.publishMessages(3, 8)
+	n.ledger.Submit(n.sponsor.Key, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_CloseStream{CloseStream: &apiv1.CloseStream{StreamId: uint32(n.stream)}}})
+	n.setRoutes()
+	n.requireMessages(subscription, payloads)
+	_, err := subscription.Next(n.ctx)
+	require.ErrorIs(t, err, subscriber.ErrUnknownStream)
 }
 
 func TestBadRequestsNameTheirCause(t *testing.T) {
-	n := startNetwork(t)
-	request := n.newRequest(streamName)
-	request.Token = ""
-	_, err := n.trySubscribe(request)
-	require.ErrorIs(t, err, subscriber.ErrDenied)
-	_, err = n.trySubscribe(n.newRequest("missing"))
-	require.ErrorIs(t, err, subscriber.ErrUnknownStream)
+	n := startNetwork(t, networkOptions{})
+	for _, test := range []struct {
+		alter    func(*subscriber.Request)
+		expected error
+	}{
+		{func(r *subscriber.Request) { r.Token = "" }, subscriber.ErrDenied},
+		{func(r *subscriber.Request) { r.Source.StreamName = "missing" }, subscriber.ErrUnknownStream},
+		{func(r *subscriber.Request) { r.Source.ServiceKey = identity.GenerateKey().Public() }, subscriber.ErrUntrusted},
+		{func(r *subscriber.Request) { r.Subjects = []string{"eq.A*"} }, subscriber.ErrInvalidRequest},
+		{func(r *subscriber.Request) { r.StartAtLatest, r.AfterSequence = true, 1 }, subscriber.ErrInvalidRequest},
+	} {
+		request := n.newRequest()
+		test.alter(&request)
+		_, err := n.trySubscribe(n.ctx, subscriber.Config{}, request)
+		require.ErrorIs(t, err, test.expected)
+	}
 
-	_, err = n.publisher.Publish(n.ctx, n.stream, make([]byte, publisher.MaxPayloadSize+1))
-	require.ErrorIs(t, err, publisher.ErrPayloadTooLarge)
-	_, err = n.publisher.Publish(n.ctx, n.stream+1, nil)
-	require.ErrorIs(t, err, publisher.ErrUnknownStream)
-	config := n.publisherConfig
-	config.Key, config.StateDirectory = identity.GenerateKey(), t.TempDir()
-	_, err = publisher.Open(n.ctx, config)
-	require.ErrorIs(t, err, publisher.ErrUnknownStream)
+	n.stopIssuers()
+	ctx, cancel := context.WithTimeout(n.ctx, time.Second)
+	defer cancel()
+	_, err := n.trySubscribe(ctx, subscriber.Config{}, n.newRequest())
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.ErrorContains(t, err, n.newRequest().Source.IssuerAddress)
+}
+
+func TestStatusNamesEachWait(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	subscription, _ := n.subscribe()
+	n.waitForState(subscription, subscriber.StateLive)
+	require.NoError(t, n.publisher.Close())
+	n.waitForState(subscription, subscriber.StateNoPublisher)
+	for _, stopped := range n.relays {
+		require.NoError(t, stopped.server.Close())
+	}
+	n.waitForState(subscription, subscriber.StateUnreachable)
+	require.Error(t, subscription.GetStatus().Cause)
+
+	blocked := make(chan error)
+	go func() { _, err := subscription.Next(n.ctx); blocked <- err }()
+	subscription.Close()
+	require.ErrorIs(t, <-blocked, subscriber.ErrClosed)
 }

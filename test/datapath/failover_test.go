@@ -1,212 +1,121 @@
 package datapath_test
 
 import (
-	"bytes"
 	"context"
-	"net"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/relay"
-	"github.com/streamjury/streamjury/internal/retry"
-	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/issuer"
+	"github.com/streamjury/streamjury/subscriber"
 )
 
-// repeatUntilCleanup calls action once per interval until the test ends.
-func (n *testNetwork) repeatUntilCleanup(interval time.Duration, action func()) {
-	ctx, cancel := context.WithCancel(n.ctx)
-	var task sync.WaitGroup
-	task.Go(func() {
-		for retry.Sleep(ctx, interval) == nil {
-			action()
-		}
-	})
-	n.t.Cleanup(func() { cancel(); task.Wait() })
-}
+func TestSubscriberGetsEveryMessageAndKeepsMisbehavingPrimary(t *testing.T) {
+	for transport, useWebSocket := range map[string]bool{"TLS": false, "WebSocket": true} {
+		for name, misbehavior := range listMisbehaviors() {
+			t.Run(transport+" "+name, func(t *testing.T) {
+				n := startNetwork(t, networkOptions{})
+				request := n.newRequest()
+				request.UseWebSocket = useWebSocket
+				subscription := n.subscribeWith(request)
+				primary := n.relays[subscription.GetStats().PrimaryRelay]
+				primary.setFilter(misbehavior)
 
-// decideEveryMessage applies decide to the relay's backlogs and repairs too.
-func (r *testRelay) decideEveryMessage(decide func(relay.Delivery) relay.Decision) {
-	r.includesBacklog.Store(true)
-	r.decide.Store(&decide)
-}
+				n.ledger.WaitUntil("a backup receives a loss report", func() bool {
+					n.exchangeMessages(subscription, 21)
+					return len(n.lossReports) > 0
+				})
+				report := (<-n.lossReports).Receipt
+				require.EqualValues(t, primary.id, report.GetRelayId())
+				require.Equal(t, useWebSocket, report.GetWebsocket())
 
-// listRetentionTactics returns ways in which a relay can deliver nothing without being silent or failing.
-func listRetentionTactics() map[string]func(*testNetwork, *testRelay) {
-	closeWith := func(code apiv1.CloseCode) func(*testNetwork, *testRelay) {
-		return func(_ *testNetwork, faulty *testRelay) {
-			faulty.decideEveryMessage(func(relay.Delivery) relay.Decision {
-				return relay.Decision{Action: relay.ActionReplace, Replacement: wire.EncodeControl(wire.TypeClose, &apiv1.Close{Code: code})}
+				n.setFilters(dropFrame)
+				primary.setFilter(nil)
+				require.Equal(t, primary.id, n.exchangeMessages(subscription, 1).Relay)
 			})
 		}
 	}
-	return map[string]func(*testNetwork, *testRelay){
-		"claims a slow reader":     closeWith(apiv1.CloseCode_CLOSE_CODE_SLOW_READER),
-		"claims an expired ticket": closeWith(apiv1.CloseCode_CLOSE_CODE_TICKET_EXPIRED),
-		"alternates its status": func(n *testNetwork, faulty *testRelay) {
-			isStalled := false
-			faulty.decideEveryMessage(func(relay.Delivery) relay.Decision {
-				isStalled = !isStalled
-				return relay.Decision{Action: relay.ActionReplace, Replacement: wire.EncodeControl(wire.TypeStatus, &apiv1.Status{Stalled: isStalled})}
-			})
-			n.repeatUntilCleanup(50*time.Millisecond, func() { _, _ = n.publisher.Publish(n.ctx, n.stream, nil) })
-		},
-		"replays without a pause": func(n *testNetwork, faulty *testRelay) {
-			var replayed wire.Frame
-			faulty.decideEveryMessage(func(delivery relay.Delivery) relay.Decision {
-				if replayed == nil {
-					replayed = bytes.Clone(delivery.Frame)
-				}
-				return relay.Decision{Action: relay.ActionReplace, Replacement: replayed}
-			})
-			n.repeatUntilCleanup(time.Millisecond, func() { _, _ = n.publisher.Publish(n.ctx, n.stream, nil) })
-		},
-	}
 }
 
-func TestSubscriberLeavesRelayThatSendsNoNewMessage(t *testing.T) {
-	for name, startTactic := range listRetentionTactics() {
-		t.Run(name, func(t *testing.T) {
-			n := startNetwork(t)
-			subscription, primary := n.subscribe()
-			last := n.exchangeMessages(subscription, 1)
-			startTactic(n, n.relays[primary])
-			n.publishMessages(3, 8)
-			// Repairs may deliver the first messages, so the loop goes on until the subscription has also moved.
-			for count := 0; count < 3 || subscription.GetStats().Failovers == 0; count++ {
-				message, err := subscription.Next(n.ctx)
-				require.NoError(t, err)
-				require.Equal(t, last.Sequence+1, message.Sequence)
-				last = message
-			}
-			require.NotEqual(t, primary, last.Relay)
-		})
-	}
-}
-
-// pausableConn blocks its writes while pause is locked.
-type pausableConn struct {
-	net.Conn
-	pause *sync.Mutex
-}
-
-func (c pausableConn) Write(data []byte) (int, error) {
-	c.pause.Lock()
-	defer c.pause.Unlock()
-	return c.Conn.Write(data)
-}
-
-// reopenPausablePublisher returns the pause of the publisher's link to each relay address.
-func (n *testNetwork) reopenPausablePublisher() map[string]*sync.Mutex {
-	pauses := map[string]*sync.Mutex{}
-	for _, assigned := range n.relays {
-		pauses[assigned.server.Addr().String()] = new(sync.Mutex)
-	}
-	require.NoError(n.t, n.publisher.Close())
-	n.publisherConfig.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection, err := new(net.Dialer).DialContext(ctx, network, address)
-		return pausableConn{Conn: connection, pause: pauses[address]}, err
-	}
-	n.openPublisher()
-	return pauses
-}
-
-// publishAheadToDropper publishes two messages. primary drops the first, and the other relays get both seconds later.
-func (n *testNetwork) publishAheadToDropper(pauses map[string]*sync.Mutex, primary protocol.RelayID) [][]byte {
-	payloads := [][]byte{[]byte("dropped"), []byte("delivered")}
-	n.relays[primary].decideEveryMessage(func(delivery relay.Delivery) relay.Decision {
-		if bytes.HasSuffix(delivery.Frame, payloads[0]) {
-			return relay.Decision{Action: relay.ActionDrop}
-		}
-		return relay.Decision{}
-	})
-	for address, pause := range pauses {
-		if address != n.relays[primary].server.Addr().String() {
-			pause.Lock()
-			time.AfterFunc(3*time.Second, pause.Unlock)
-		}
-	}
-	for _, payload := range payloads {
-		_, err := n.publisher.Publish(n.ctx, n.stream, payload)
-		require.NoError(n.t, err)
-	}
-	return payloads
-}
-
-func TestRepairWaitsForRelaysThatAreBehind(t *testing.T) {
-	n := startNetwork(t)
-	pauses := n.reopenPausablePublisher()
+func TestRecoveryDoesNotDependOnCallsToNext(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
 	subscription, primary := n.subscribe()
-	n.requireMessages(subscription, n.publishAheadToDropper(pauses, primary))
-}
+	primary.setFilter(listMisbehaviors()["drops every fifth"])
+	payloads := n.publishBatches(201)
+	n.ledger.WaitUntil("every message is queued", func() bool { return subscription.GetStats().Messages == 1+201 })
+	stats := subscription.GetStats()
+	require.LessOrEqual(t, stats.Dials, uint64(relayCount), "40 gaps need no dial each")
 
-func TestGapIsFilledWhenEveryRelayRefusesRepairs(t *testing.T) {
-	n := startNetwork(t)
-	subscription, primary := n.subscribe()
-	for _, refusing := range n.relays {
-		refusing.refusesRepairs.Store(true)
+	cancelled, cancel := context.WithCancel(n.ctx)
+	cancel()
+	for _, expected := range payloads {
+		message, err := subscription.Next(cancelled)
+		require.NoError(t, err)
+		require.Equal(t, expected, message.Payload)
 	}
-	var hasDropped atomic.Bool
-	n.relays[primary].decideEveryMessage(func(relay.Delivery) relay.Decision {
-		if hasDropped.Swap(true) {
-			return relay.Decision{}
-		}
-		return relay.Decision{Action: relay.ActionDrop}
-	})
-	n.exchangeMessages(subscription, 3)
+	_, err := subscription.Next(cancelled)
+	require.ErrorIs(t, err, context.Canceled)
+	n.exchangeMessages(subscription, 1)
 }
 
-var shortDeadlineTiming = networkTiming{epochLength: 20 * time.Second, deadline: 100 * time.Millisecond}
+func TestFirstMessageOfStreamIsRepaired(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	subscription := n.subscribeWith(n.newRequest())
+	n.setFilters(filterBatches(dropFrame))
+	n.exchangeMessages(subscription, 1)
+	require.EqualValues(t, 1, subscription.GetStats().RepairedMessages)
+}
 
-// delayMessages makes the relay miss the deadline of shortDeadlineTiming, by too little to provoke a ping.
-func (r *testRelay) delayMessages() {
-	r.decideEveryMessage(func(delivery relay.Delivery) relay.Decision {
-		return relay.Decision{Action: relay.ActionDelay, NotBefore: delivery.Now.Add(400 * time.Millisecond)}
+func TestSubscriberReturnsToRestartedPrimary(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	subscription, primary := n.subscribe()
+	require.NoError(t, primary.server.Close())
+	require.NotEqual(t, primary.id, n.exchangeMessages(subscription, 50).Relay)
+	n.restartRelays(primary)
+	n.ledger.WaitUntil("only the primary is connected", func() bool {
+		n.exchangeMessages(subscription, 1)
+		subscriptionCount := 0
+		for _, connected := range n.relays {
+			subscriptionCount += connected.server.GetStatistics().SubscriptionCount
+		}
+		return subscriptionCount == 1 && primary.server.GetStatistics().SubscriptionCount == 1
 	})
 }
 
-func TestSubscriberLeavesLateRelay(t *testing.T) {
-	n := startTimedNetwork(t, shortDeadlineTiming)
-	subscription, primary := n.subscribe()
-	n.relays[primary].delayMessages()
-	n.ledger.WaitUntil("the subscriber moves", func() bool { return n.exchangeMessages(subscription, 1).Relay != primary })
+func TestLiveBackupCarriesSecondCopy(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	request := n.newRequest()
+	request.LiveBackup = true
+	subscription := n.subscribeWith(request)
+	n.ledger.WaitUntil("both feeds deliver", func() bool {
+		n.exchangeMessages(subscription, 10)
+		return subscription.GetStats().DuplicateMessages >= 10
+	})
+	n.relays[subscription.GetStats().PrimaryRelay].setFilter(dropFrame)
+	repairedCount := subscription.GetStats().RepairedMessages
+	n.exchangeMessages(subscription, 50)
+	require.Equal(t, repairedCount, subscription.GetStats().RepairedMessages)
 }
 
-func TestSubscriberLeavesRelayWithSlowBacklog(t *testing.T) {
-	n := startTimedNetwork(t, shortDeadlineTiming)
-	first, _ := n.subscribe()
-	request := n.newRequest(streamName)
-	request.AfterSequence = n.exchangeMessages(first, 1).Sequence
-	first.Close()
-	payloads := n.publishMessages(40, 8)
-	for _, assigned := range n.relays {
-		assigned.delayMessages()
-	}
-	second, err := n.trySubscribe(request)
+func TestOutageOfSubscriberCostsNoMessageAndAccusesNobody(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	var path faultyPath
+	request := n.newRequest()
+	request.Token = n.newToken(issuer.Claims{WithholdingLimit: 10})
+	subscription, err := n.trySubscribe(n.ctx, subscriber.Config{Dial: path.dial}, request)
 	require.NoError(t, err)
-	for ; second.GetStats().Failovers == 0; payloads = payloads[1:] {
-		require.NotEmpty(t, payloads, "the relay delivered its whole backlog late")
-		n.requireMessages(second, payloads[:1])
-	}
-}
+	n.exchangeMessages(subscription, 1)
 
-var shortTicketTiming = networkTiming{epochLength: 3 * time.Second, deadline: 5 * time.Second, ticketLifetime: 9 * time.Second}
-
-// repeatPastTicketExpiry calls exchange until a relay would have closed a connection with a ticket issued now.
-func (n *testNetwork) repeatPastTicketExpiry(exchange func()) {
-	const relayGracePeriod, margin = 5 * time.Second, 3 * time.Second
-	for end := time.Now().Add(n.ticketLifetime + relayGracePeriod + margin); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		exchange()
-	}
-}
-
-func TestSubscriptionOutlastsItsFirstTicket(t *testing.T) {
-	n := startTimedNetwork(t, shortTicketTiming)
-	subscription, _ := n.subscribe()
-	n.repeatPastTicketExpiry(func() { n.exchangeMessages(subscription, 1) })
+	path.disconnect()
+	var payloads [][]byte
+	n.ledger.WaitUntil("the subscription gives up its connection", func() bool {
+		payloads = append(payloads, n.publishBatches(1)...)
+		return subscription.GetStatus().State == subscriber.StateUnreachable
+	})
+	path.isDown.Store(false)
+	n.requireMessages(subscription, payloads)
+	require.Never(t, func() bool { return subscription.GetStats().LossReports > 0 }, n.deadline+time.Second, 100*time.Millisecond)
+	subscription.Close()
+	require.Zero(t, subscription.GetStats().WithholdingReceipts)
 }

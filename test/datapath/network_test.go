@@ -1,14 +1,15 @@
-// Package datapath_test runs a ledger, a sponsor's daemon, relays, a publisher and subscribers on real sockets.
+// Package datapath_test runs a ledger, a sponsor's daemons, relays, a publisher and subscribers on real sockets.
 package datapath_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,77 +18,43 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/issuer"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/relay"
 	"github.com/streamjury/streamjury/internal/sponsornode"
+	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/publisher"
 	"github.com/streamjury/streamjury/subscriber"
 )
 
 const (
-	relayCount = 5
-	shardCount = 2
-	streamName = "quotes"
+	relayCount  = 5
+	issuerCount = 2
+	streamName  = "quotes"
 )
 
 var tokenSecret = bytes.Repeat([]byte{7}, issuer.MinTokenSecretSize)
 
-// faultInjector applies one replaceable decision to each live message.
-type faultInjector struct {
-	decide    atomic.Pointer[func(relay.Delivery) relay.Decision]
-	isStalled atomic.Bool
-	// includesBacklog extends decide to backlogs and repairs.
-	includesBacklog  atomic.Bool
-	dropsCheckpoints atomic.Bool
-	refusesRepairs   atomic.Bool
-	alterAck         atomic.Pointer[func(relay.SubscriptionKind, *apiv1.SubscribeAck)]
+// networkOptions has the product's default for each zero field, except epochLength and deadline.
+type networkOptions struct {
+	epochLength, deadline, ticketLifetime time.Duration
+	relayLimits                           relay.Limits
 }
 
-func (f *faultInjector) AdmitSubscription(subscription *relay.SubscriptionInfo) bool {
-	return subscription.Kind == relay.KindLive || !f.refusesRepairs.Load()
+type testIssuer struct {
+	address, browserURL string
+	stop                func()
 }
-
-func (*faultInjector) InterceptProbe(*apiv1.Probe) *apiv1.Receipt { return nil }
-func (f *faultInjector) IsStalled(protocol.StreamID) bool         { return f.isStalled.Load() }
-
-func (f *faultInjector) InterceptDelivery(_ *relay.SubscriptionInfo, delivery relay.Delivery) relay.Decision {
-	if delivery.Kind == relay.DeliveryCheckpoint && f.dropsCheckpoints.Load() {
-		return relay.Decision{Action: relay.ActionDrop}
-	}
-	isSelected := delivery.Kind == relay.DeliveryLive || (delivery.Kind == relay.DeliveryBacklog && f.includesBacklog.Load())
-	if decide := f.decide.Load(); decide != nil && isSelected {
-		return (*decide)(delivery)
-	}
-	return relay.Decision{}
-}
-
-func (f *faultInjector) InterceptAck(kind relay.SubscriptionKind, ack *apiv1.SubscribeAck) {
-	if alterAck := f.alterAck.Load(); alterAck != nil {
-		(*alterAck)(kind, ack)
-	}
-}
-
-type testRelay struct {
-	faultInjector
-	key    identity.PrivateKey
-	server *relay.Server
-}
-
-// networkTiming has a ticketLifetime of 0 for the issuer's default.
-type networkTiming struct{ epochLength, deadline, ticketLifetime time.Duration }
-
-var defaultTiming = networkTiming{epochLength: 20 * time.Second, deadline: 5 * time.Second}
 
 type testNetwork struct {
-	networkTiming
-	t               *testing.T
+	networkOptions
+	t               testing.TB
 	ctx             context.Context
+	logger          *slog.Logger
 	ledger          *ledgertest.Cluster
 	sponsor         ledgertest.Sponsor
-	issuerAddresses []string
-	issuerURLs      []string
-	stopIssuers     func()
+	issuers         [issuerCount]testIssuer
 	relays          map[protocol.RelayID]*testRelay
 	stream          protocol.StreamID
 	publisherConfig publisher.Config
@@ -97,109 +64,151 @@ type testNetwork struct {
 	lossReports     chan relay.LossReport
 }
 
-func startNetwork(t *testing.T) *testNetwork { return startTimedNetwork(t, defaultTiming) }
-
-func startTimedNetwork(t *testing.T, timing networkTiming) *testNetwork {
+func startNetwork(t *testing.T, options networkOptions) *testNetwork {
 	t.Parallel()
-	ledger := ledgertest.Start(t, ledgertest.Config{EpochLength: timing.epochLength})
-	n := &testNetwork{networkTiming: timing, t: t, ctx: ledger.NewContext(), ledger: ledger, relays: map[protocol.RelayID]*testRelay{}, lossReports: make(chan relay.LossReport, 1000)}
+	return newNetwork(t, options)
+}
+
+func newNetwork(t testing.TB, options networkOptions) *testNetwork {
+	options.epochLength, options.deadline = cmp.Or(options.epochLength, 20*time.Second), cmp.Or(options.deadline, 5*time.Second)
+	ledger := ledgertest.Start(t, ledgertest.Config{
+		EpochLength: options.epochLength, AdjustGenesis: func(g *apiv1.Genesis) { g.FormatVersion = genesis.MaxFormatVersion },
+	})
+	n := &testNetwork{
+		networkOptions: options, t: t, ctx: ledger.NewContext(), logger: slog.New(slog.DiscardHandler), ledger: ledger,
+		relays: map[protocol.RelayID]*testRelay{}, lossReports: make(chan relay.LossReport, 1000),
+	}
 	for range relayCount {
 		n.addRelay()
 	}
-	n.startIssuers()
-	n.publisherConfig = publisher.Config{Ledger: ledger.Client, Key: identity.GenerateKey(), StateDirectory: t.TempDir(), StreamNames: []string{streamName}}
+	n.sponsor = ledger.AddSponsor("sponsor", "127.0.0.1:1")
+	n.startIssuers(1)
+	n.publisherConfig = publisher.Config{Ledger: ledger.Client, Key: identity.GenerateKey(), StateDirectory: t.TempDir(), StreamNames: []string{streamName}, Logger: n.logger}
 	n.stream = ledger.AddStream(n.sponsor, &apiv1.StreamSettings{
-		Name: streamName, PublisherKey: n.publisherConfig.Key.Public().Bytes(), RelayCount: relayCount, PayPerEpoch: 100, DeadlineMs: timing.deadline.Milliseconds(),
+		Name: streamName, PublisherKey: n.publisherConfig.Key.Public().Bytes(), RelayCount: relayCount, PayPerEpoch: 100, DeadlineMs: options.deadline.Milliseconds(),
 	})
 	ledger.WaitUntil("every position is filled", func() bool {
-		route, err := ledger.Client.GetStreamRoute(n.ctx, n.stream)
-		require.NoError(t, err)
-		for _, assigned := range n.relays {
-			assigned.server.SetRoutes([]*apiv1.StreamRoute{route})
-		}
-		return !slices.ContainsFunc(route.GetRelays(), func(endpoint *apiv1.RelayEndpoint) bool { return endpoint.GetRelayId() == 0 })
+		return !slices.ContainsFunc(n.getRoute().GetRelays(), func(endpoint *apiv1.RelayEndpoint) bool { return endpoint.GetRelayId() == 0 })
 	})
+	n.setRoutes(n.getRoute())
 	n.openPublisher()
 	return n
 }
 
-func (n *testNetwork) addRelay() {
-	added := &testRelay{key: identity.GenerateKey()}
-	var err error
-	added.server, err = relay.Start(relay.Config{
-		Network: n.ledger.Client.NetworkID(), Key: added.key, EpochLength: n.epochLength, ListenAddress: "127.0.0.1:0", WebSocketAddress: "127.0.0.1:0",
-		Interceptor: added, OnLossReport: func(report relay.LossReport) { n.lossReports <- report },
-	})
+func (n *testNetwork) getRoute() *apiv1.StreamRoute {
+	route, err := n.ledger.Client.GetStreamRoute(n.ctx, n.stream)
 	require.NoError(n.t, err)
-	n.t.Cleanup(func() { _ = added.server.Close() })
-	stake := protocol.Amount(n.ledger.Genesis.GetParameters().GetMinStake())
-	join := n.ledger.Client.NewJoinRelay(n.ledger.AdminKey.Public(), added.key, added.server.Addr().String(), stake)
-	join.GetJoinRelay().WebsocketUrl = "ws://" + added.server.WebSocketAddr().String()
-	n.relays[protocol.RelayID(n.ledger.Submit(n.ledger.AdminKey, join)[0])] = added
+	return route
 }
 
-func (n *testNetwork) startIssuers() {
-	listeners := make([]net.Listener, shardCount)
-	for index := range listeners {
-		var err error
-		listeners[index], err = net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(n.t, err)
-		n.issuerAddresses = append(n.issuerAddresses, listeners[index].Addr().String())
+func (n *testNetwork) setRoutes(routes ...*apiv1.StreamRoute) {
+	for _, assigned := range n.relays {
+		assigned.server.SetRoutes(routes)
 	}
-	n.sponsor = n.ledger.AddSponsor("sponsor", n.issuerAddresses...)
-	ctx, cancel := context.WithCancel(n.ctx)
-	var daemons sync.WaitGroup
+}
+
+func (n *testNetwork) listen() net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(n.t, err)
+	return listener
+}
+
+// startIssuers registers the sponsor's service key with the given serial, and runs issuers with it. They keep their
+// addresses across restarts.
+func (n *testNetwork) startIssuers(serial uint64) {
+	serviceKey := n.sponsor.ServiceKey
+	services := &apiv1.SponsorServices{
+		ServiceKey: serviceKey.Public().Bytes(), Endorsement: ticket.EndorseServiceKey(n.sponsor.Key, n.ledger.Client.NetworkID(), serviceKey.Public(), serial),
+	}
+	var listeners [issuerCount]net.Listener
+	for index := range listeners {
+		n.ledger.WaitUntil("the issuer's address is free", func() bool {
+			var err error
+			listeners[index], err = net.Listen("tcp", cmp.Or(n.issuers[index].address, "127.0.0.1:0"))
+			return err == nil
+		})
+		services.IssuerAddresses = append(services.IssuerAddresses, listeners[index].Addr().String())
+	}
+	n.ledger.Submit(n.sponsor.Key, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_SetSponsorServices{SetSponsorServices: services}})
 	for index, listener := range listeners {
-		browserListener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(n.t, err)
-		n.issuerURLs = append(n.issuerURLs, "http://"+browserListener.Addr().String())
 		config := sponsornode.Config{
-			Genesis: n.ledger.Genesis, ServiceKey: n.sponsor.ServiceKey, DataDirectory: n.t.TempDir(), TicketLifetime: n.ticketLifetime,
-			IssuerListener: listener, BrowserListener: browserListener, IssuerIndex: index, Access: issuer.Access{TokenSecret: tokenSecret},
+			Genesis: n.ledger.Genesis, ServiceKey: serviceKey, DataDirectory: n.t.TempDir(), TicketLifetime: n.ticketLifetime, Logger: n.logger,
+			IssuerListener: listener, BrowserListener: n.listen(), IssuerIndex: index, Access: issuer.Access{TokenSecrets: [][]byte{tokenSecret}},
 		}
-		daemons.Go(func() {
+		ctx, cancel := context.WithCancel(n.ctx)
+		var daemon sync.WaitGroup
+		daemon.Go(func() {
 			if err := sponsornode.Run(ctx, config); err != nil {
 				n.t.Error(err)
 			}
 		})
+		n.issuers[index] = testIssuer{
+			address: listener.Addr().String(), browserURL: "http://" + config.BrowserListener.Addr().String(), stop: func() { cancel(); daemon.Wait() },
+		}
+		n.t.Cleanup(n.issuers[index].stop)
 	}
-	n.stopIssuers = func() { cancel(); daemons.Wait() }
-	n.t.Cleanup(n.stopIssuers)
+}
+
+func (n *testNetwork) stopIssuers() {
+	for _, running := range n.issuers {
+		running.stop()
+	}
 }
 
 func (n *testNetwork) openPublisher() {
 	opened, err := publisher.Open(n.ctx, n.publisherConfig)
 	require.NoError(n.t, err)
-	n.t.Cleanup(func() { require.NoError(n.t, opened.Close()) })
+	n.t.Cleanup(func() { _ = opened.Close() }) // publishMessages has checked every confirmation.
 	n.publisher = opened
 }
 
-// newRequest names the shard that does not serve the stream, so every subscription follows a redirect.
-func (n *testNetwork) newRequest(name string) subscriber.Request {
-	token, err := issuer.NewToken(tokenSecret, "test", []string{"*"}, time.Now().Add(time.Hour))
-	require.NoError(n.t, err)
-	address := n.issuerAddresses[(int(n.stream)+1)%shardCount]
-	return subscriber.Request{Token: token, Source: subscriber.Source{IssuerAddress: address, ServiceKey: n.sponsor.ServiceKey.Public(), StreamName: name}}
+func (n *testNetwork) restartPublisher() {
+	require.NoError(n.t, n.publisher.Close())
+	n.openPublisher()
 }
 
-func (n *testNetwork) trySubscribe(request subscriber.Request) (*subscriber.Subscription, error) {
-	client := subscriber.NewClient(subscriber.Config{})
+func (n *testNetwork) newToken(claims issuer.Claims) string {
+	claims.Subject, claims.Streams = cmp.Or(claims.Subject, "test"), []string{"*"}
+	if claims.Expiry.IsZero() {
+		claims.Expiry = time.Now().Add(time.Hour)
+	}
+	token, err := issuer.NewToken(tokenSecret, claims)
+	require.NoError(n.t, err)
+	return token
+}
+
+// newRequest names the issuer that is not the stream's home, so every subscription follows a redirect. All requests use
+// one account, and therefore have the same primary.
+func (n *testNetwork) newRequest() subscriber.Request {
+	address := n.issuers[(int(n.stream)+1)%issuerCount].address
+	return subscriber.Request{Token: n.newToken(issuer.Claims{}), Source: subscriber.Source{IssuerAddress: address, ServiceKey: n.sponsor.ServiceKey.Public(), StreamName: streamName}}
+}
+
+func (n *testNetwork) trySubscribe(ctx context.Context, config subscriber.Config, request subscriber.Request) (*subscriber.Subscription, error) {
+	client := subscriber.NewClient(config)
 	n.t.Cleanup(client.Close)
-	subscription, err := client.Subscribe(n.ctx, request)
+	subscription, err := client.Subscribe(ctx, request)
 	if err == nil {
 		n.t.Cleanup(subscription.Close)
 	}
 	return subscription, err
 }
 
-// subscribe returns a subscription that has received one message, and the relay that delivered it.
-func (n *testNetwork) subscribe() (*subscriber.Subscription, protocol.RelayID) {
-	subscription, err := n.trySubscribe(n.newRequest(streamName))
+func (n *testNetwork) subscribeWith(request subscriber.Request) *subscriber.Subscription {
+	subscription, err := n.trySubscribe(n.ctx, subscriber.Config{}, request)
 	require.NoError(n.t, err)
-	return subscription, n.exchangeMessages(subscription, 1).Relay
+	return subscription
 }
 
-// publishMessages returns the payloads, once every reachable relay has them.
+// subscribe returns a subscription that has received one message, and its primary.
+func (n *testNetwork) subscribe() (*subscriber.Subscription, *testRelay) {
+	n.publishToAllRelays(1, 8)
+	subscription := n.subscribeWith(n.newRequest())
+	n.exchangeMessages(subscription, 1)
+	return subscription, n.relays[subscription.GetStats().PrimaryRelay]
+}
+
+// publishMessages returns the payloads, once they are confirmed.
 func (n *testNetwork) publishMessages(count, size int) [][]byte {
 	payloads := make([][]byte, count)
 	for index := range payloads {
@@ -213,17 +222,49 @@ func (n *testNetwork) publishMessages(count, size int) [][]byte {
 	return payloads
 }
 
+// publishBatches publishes each message in a batch of its own.
+func (n *testNetwork) publishBatches(count int) (payloads [][]byte) {
+	for range count {
+		payloads = append(payloads, n.publishMessages(1, 8)...)
+	}
+	return payloads
+}
+
+// publishToAllRelays also waits for the relays outside the majority. It requires that none has restarted.
+func (n *testNetwork) publishToAllRelays(count, size int) [][]byte {
+	payloads := n.publishMessages(count, size)
+	for _, receiver := range n.relays {
+		n.ledger.WaitUntil("the relay has every message", func() bool { return receiver.server.GetStatistics().ReceivedCount >= uint64(n.publishedCount) })
+	}
+	return payloads
+}
+
 // requireMessages fails unless exactly the expected payloads come next. It returns the last message.
 func (n *testNetwork) requireMessages(subscription *subscriber.Subscription, expected [][]byte) (message subscriber.Message) {
+	n.t.Helper()
 	for _, payload := range expected {
 		var err error
-		message, err = subscription.Next(n.ctx)
-		require.NoError(n.t, err)
+		if message, err = subscription.Next(n.ctx); err != nil {
+			n.t.Fatalf("expected message %s: %v; status: %s; %+v", bytes.TrimLeft(payload, "0"), err, subscription.GetStatus(), subscription.GetStats())
+		}
 		require.Equal(n.t, string(payload), string(message.Payload))
 	}
 	return message
 }
 
+func (n *testNetwork) requireGap(subscription *subscriber.Subscription) (gap *subscriber.GapError) {
+	n.t.Helper()
+	_, err := subscription.Next(n.ctx)
+	require.ErrorAs(n.t, err, &gap)
+	return gap
+}
+
 func (n *testNetwork) exchangeMessages(subscription *subscriber.Subscription, count int) subscriber.Message {
-	return n.requireMessages(subscription, n.publishMessages(count, 8))
+	n.t.Helper()
+	return n.requireMessages(subscription, n.publishBatches(count))
+}
+
+func (n *testNetwork) waitForState(subscription *subscriber.Subscription, expected subscriber.State) {
+	n.t.Helper()
+	n.ledger.WaitUntil(string(expected), func() bool { return subscription.GetStatus().State == expected })
 }

@@ -1,31 +1,113 @@
 package datapath_test
 
 import (
-	"os"
-	"path/filepath"
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/publisher"
+	"github.com/streamjury/streamjury/subscriber"
 )
 
-// restartKind is the state with which a publisher restarts.
-type restartKind int
+// moveToFaultyPath restarts the publisher on a path that the test controls.
+func (n *testNetwork) moveToFaultyPath() *faultyPath {
+	path := new(faultyPath)
+	n.publisherConfig.Dial = path.dial
+	n.restartPublisher()
+	return path
+}
 
-const (
-	restartClean restartKind = iota
-	// restartAfterCrash has the sequence file from before the run ended, whose heads are stale.
-	restartAfterCrash
-	restartWithoutState
-	restartKindCount
-)
-
-func (n *testNetwork) restartPublisher(kind restartKind) {
-	path := filepath.Join(n.publisherConfig.StateDirectory, "sequences.json")
-	content, readErr := os.ReadFile(path)
-	require.NoError(n.t, n.publisher.Close())
-	if kind == restartAfterCrash && readErr == nil {
-		require.NoError(n.t, os.WriteFile(path, content, 0o600))
-	} else if kind != restartClean {
-		require.NoError(n.t, os.Remove(path))
-	}
+// openStandby opens another publisher, with an empty disk and a clock that is an hour behind.
+func (n *testNetwork) openStandby() {
+	n.publisherConfig.Dial, n.publisherConfig.StateDirectory = nil, n.t.TempDir()
+	n.publisherConfig.Now = func() time.Time { return time.Now().Add(-time.Hour) }
 	n.openPublisher()
+}
+
+func TestCleanRestartCostsNoGapAndNoDial(t *testing.T) {
+	n := startNetwork(t, networkOptions{epochLength: 10 * time.Minute})
+	subscription, _ := n.subscribe()
+	dialCount := subscription.GetStats().Dials
+	for range 3 {
+		require.NoError(t, n.publisher.Close())
+		n.waitForState(subscription, subscriber.StateNoPublisher)
+		n.openStandby()
+		n.exchangeMessages(subscription, 2)
+	}
+	require.Equal(t, dialCount, subscription.GetStats().Dials)
+}
+
+func TestPublisherRestartsWithLedgerAndIssuersDown(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	subscription, _ := n.subscribe()
+	n.requireMessages(subscription, n.publishToAllRelays(1, 8))
+	n.ledger.StopNode(1)
+	lateSubscription := n.subscribeWith(n.newRequest())
+	n.stopIssuers()
+
+	var previous subscriber.Sequence
+	for range 3 {
+		n.restartPublisher()
+		payloads := n.publishMessages(1, 8)
+		n.requireMessages(lateSubscription, payloads)
+		sequence := n.requireMessages(subscription, payloads).Sequence
+		require.Greater(t, sequence, previous)
+		previous = sequence
+	}
+}
+
+func TestPrimaryCannotHideTheEndOfRun(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	subscription, primary := n.subscribe()
+	primary.setFilter(concealStream)
+	payloads := n.publishBatches(3)
+	n.restartPublisher()
+	payloads = append(payloads, n.publishBatches(3)...)
+	n.restartPublisher()
+	primary.setFilter(nil)
+	n.requireMessages(subscription, append(payloads, n.publishBatches(1)...))
+}
+
+func TestResumeAfterLossOfAllStateReportsGap(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	path := n.moveToFaultyPath()
+	request := n.newRequest()
+	n.publishMessages(1, 8)
+	request.AfterSequence = n.lastSequence
+	n.publishMessages(21, 8)
+	lostSequence := n.lastSequence
+	path.disconnect()
+	n.restartRelays(slices.Collect(maps.Values(n.relays))...)
+	n.openStandby()
+	payloads := n.publishMessages(2, 8)
+
+	subscription := n.subscribeWith(request)
+	gap := n.requireGap(subscription)
+	require.Equal(t, request.AfterSequence, gap.After)
+	require.GreaterOrEqual(t, gap.Through, lostSequence)
+	n.requireMessages(subscription, payloads)
+}
+
+func TestHalfOpenPublisherLosesNothing(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	path := n.moveToFaultyPath()
+	subscription, _ := n.subscribe()
+	path.breakConnections()
+	n.requireMessages(subscription, n.publishMessages(100, 8))
+}
+
+func TestSupersededPublisherGetsError(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	subscription, _ := n.subscribe()
+	superseded := n.publisher
+	n.openStandby()
+	payloads := n.publishMessages(2, 8)
+	_, err := superseded.Publish(n.ctx, n.stream, []byte("from the superseded run"))
+	require.ErrorIs(t, errors.Join(err, superseded.Flush(n.ctx)), publisher.ErrSuperseded)
+	require.True(t, n.requireGap(subscription).IsUncertain)
+	n.requireMessages(subscription, payloads)
 }

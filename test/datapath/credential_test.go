@@ -1,0 +1,103 @@
+package datapath_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/issuer"
+	"github.com/streamjury/streamjury/subscriber"
+)
+
+const shortLifetime = 4 * time.Second
+
+// exchangePastExpiry exchanges messages until every ticket of shortLifetime that exists now has long expired.
+func (n *testNetwork) exchangePastExpiry(subscription *subscriber.Subscription) {
+	end := time.Now().Add(2 * shortLifetime)
+	n.ledger.WaitUntil("the ticket has expired", func() bool {
+		n.exchangeMessages(subscription, 1)
+		return time.Now().After(end)
+	})
+}
+
+func TestAnotherIssuerRenewsTheTicket(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	request := n.newRequest()
+	request.RefreshToken = func(context.Context) (string, error) {
+		return n.newToken(issuer.Claims{Expiry: time.Now().Add(shortLifetime)}), nil
+	}
+	home := n.issuers[int(n.stream)%issuerCount]
+	request.Source.IssuerAddress = home.address
+	subscription := n.subscribeWith(request)
+	home.stop()
+	n.exchangePastExpiry(subscription)
+	require.Greater(t, subscription.GetStats().Grants, uint64(1))
+}
+
+func TestSubscriptionOutlastsAllIssuers(t *testing.T) {
+	n := startNetwork(t, networkOptions{ticketLifetime: shortLifetime})
+	subscription, primary := n.subscribe()
+	n.stopIssuers()
+	n.exchangePastExpiry(subscription)
+	require.NoError(t, primary.server.Close())
+	n.exchangeMessages(subscription, 1)
+}
+
+func TestAccessEndsWithTheToken(t *testing.T) {
+	n := startNetwork(t, networkOptions{epochLength: 10 * time.Minute})
+	request := n.newRequest()
+	request.Token = n.newToken(issuer.Claims{Expiry: time.Now().Add(2 * shortLifetime)})
+	_, err := n.subscribeWith(request).Next(n.ctx)
+	require.ErrorIs(t, err, subscriber.ErrDenied)
+}
+
+func TestSubscriberFollowsReplacedServiceKey(t *testing.T) {
+	n := startNetwork(t, networkOptions{epochLength: 10 * time.Minute})
+	subscription, _ := n.subscribe()
+	payloads := n.publishMessages(2, 8)
+	n.stopIssuers()
+	n.sponsor.ServiceKey = identity.GenerateKey()
+	n.startIssuers(2)
+	n.setRoutes(n.getRoute())
+	n.requireMessages(subscription, append(payloads, n.publishBatches(2)...))
+	for _, restarted := range n.relays {
+		n.restartRelays(restarted)
+		n.exchangeMessages(subscription, 2)
+	}
+	require.Less(t, subscription.GetStats().Dials, uint64(50))
+}
+
+func TestSubscriberFollowsReplacedPublisherKey(t *testing.T) {
+	n := startNetwork(t, networkOptions{epochLength: 10 * time.Minute})
+	subscription, _ := n.subscribe()
+	require.NoError(t, n.publisher.Close())
+	n.publisherConfig.Key = identity.GenerateKey()
+	n.ledger.Submit(n.sponsor.Key, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_UpdateStreams{UpdateStreams: &apiv1.UpdateStreams{
+		Updates: []*apiv1.StreamUpdate{{StreamId: uint32(n.stream), PublisherKey: n.publisherConfig.Key.Public().Bytes()}},
+	}}})
+	n.setRoutes(n.getRoute())
+	n.openStandby()
+	n.exchangeMessages(subscription, 30)
+	require.Zero(t, subscription.GetStats().LossReports)
+}
+
+func TestTicketDoesNotAdmitToStreamThatReusesItsID(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	subscription, _ := n.subscribe()
+	premium := n.getRoute()
+	premium.Name = "premium"
+	n.setRoutes(premium)
+	n.waitForState(subscription, subscriber.StateUnreachable)
+}
+
+func TestClosedSubscriptionsFreeTheirAccountsQuota(t *testing.T) {
+	n := startNetwork(t, networkOptions{epochLength: 10 * time.Minute})
+	n.publishToAllRelays(1, 8)
+	for range 70 {
+		n.subscribeWith(n.newRequest()).Close()
+	}
+}
