@@ -69,13 +69,15 @@ func (l *publisherLink) start() error {
 		return newRefusal(apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, "relay carries none of the attached streams for publisher key %s", l.key)
 	}
 	l.recordAuthorization()
+	l.shard.publishers[l] = struct{}{}
 	return nil
 }
 
 func (l *publisherLink) stop() {
-	if l.isSuspect.Store(true); l.admitter == nil {
+	if l.admitter == nil {
 		return
 	}
+	delete(l.shard.publishers, l)
 	now := l.shard.server.config.Now()
 	for _, st := range l.shard.server.listStreams() {
 		st.mutex.Lock()

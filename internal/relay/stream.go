@@ -20,7 +20,7 @@ const (
 	// stream this many times as much for a burst.
 	repairShareDivisor = 16
 	// backpressureFactor is the lag that causes backpressure, as a multiple of the history for repairs. It is above 1
-	// so that a backlog alone causes none.
+	// so that a backlog of that history alone causes none.
 	backpressureFactor = 2
 	// drainDelay is how long a stream that has left the routes still accepts the batches that were in flight.
 	drainDelay = 2 * time.Second
@@ -94,7 +94,7 @@ func (st *stream) appendFrameLocked(header wire.Header, frame wire.Frame, source
 			st.batchCount, st.batchBytes = st.batchCount+1, st.batchBytes+int64(len(frame))
 			st.server.receivedCount.Add(uint64(header.MessageCount))
 		}
-		if addedBytes := st.log.GetByteCount() - previousBytes; addedBytes > 0 {
+		if addedBytes := st.log.GetByteCount() - previousBytes; addedBytes != 0 {
 			st.server.historyBytes.Add(int64(addedBytes))
 			st.trimLogLocked(now)
 		}
@@ -173,7 +173,10 @@ func (s *Server) getHistoryLimits() (repairBytes, unreadBytes int) {
 
 func (st *stream) trimLogLocked(now time.Time) {
 	retention := streamlog.Retention{
-		OldestCursor: maxSequence, OldestReceiveTime: protocol.NewTimestamp(now).Add(-wire.GetRetentionTime(st.server.config.EpochLength)),
+		OldestCursor: maxSequence,
+		// The subscribers of another relay may take this long to notice its failure and come here.
+		UnreadSince:       protocol.NewTimestamp(now).Add(-st.server.config.getSilenceTimeout() - handshakeTimeout),
+		OldestReceiveTime: protocol.NewTimestamp(now).Add(-wire.GetRetentionTime(st.server.config.EpochLength)),
 	}
 	if !st.isRemoved.Load() {
 		retention.MaxBytes, retention.MaxUnreadBytes = st.server.getHistoryLimits()

@@ -14,8 +14,8 @@ const (
 	MaxChunkBytes = 64 << 10
 )
 
-// history retains batches in sequence order. They lie side by side in segments that never move, so several are written
-// without a copy, and the garbage collector has few pointers to trace.
+// history retains batches in sequence order. They lie side by side in segments, so several are written without a
+// copy, and the garbage collector has few pointers to trace.
 type history struct {
 	// floor is the last message that was evicted.
 	floor protocol.Sequence
@@ -50,6 +50,16 @@ func (e entry) getFirst() protocol.Sequence { return e.last - protocol.Sequence(
 
 func (s *segment) getLastEntry() entry { return s.entries[len(s.entries)-1] }
 
+// releaseSpareBytes copies a finished segment that large batches have left partly empty, and returns the bytes saved.
+func (s *segment) releaseSpareBytes() int {
+	spareBytes := cap(s.frames) - len(s.frames)
+	if spareBytes < MaxChunkBytes/16 {
+		return 0
+	}
+	s.frames = append(make([]byte, 0, len(s.frames)), s.frames...)
+	return spareBytes
+}
+
 // Chunk is the next part of a range: consecutive batches, a gap, or nothing.
 type Chunk struct {
 	// Last is the cursor after the chunk, or 0 when the range has nothing.
@@ -67,6 +77,9 @@ func (h *history) appendBatch(header wire.Header, frame wire.Frame, now protocol
 		last = &h.segments[len(h.segments)-1]
 	}
 	if last == nil || last.gapEnd != h.gapEnd || len(last.frames)+len(frame) > cap(last.frames) {
+		if last != nil {
+			h.byteCount -= last.releaseSpareBytes()
+		}
 		size := max(min(h.byteCount, MaxChunkBytes), minSegmentBytes, len(frame))
 		h.segments = append(h.segments, segment{
 			entries: make([]entry, 0, size/len(frame)), frames: make([]byte, 0, size), gapEnd: h.gapEnd, offset: h.appendedBytes,
@@ -81,17 +94,17 @@ func (h *history) appendBatch(header wire.Header, frame wire.Frame, now protocol
 
 // Retention selects the batches that Trim keeps.
 type Retention struct {
-	// MaxBytes applies to batches up to OldestCursor, and MaxUnreadBytes to those that a reader still needs.
-	MaxBytes, MaxUnreadBytes int
-	OldestCursor             protocol.Sequence
-	OldestReceiveTime        protocol.Timestamp
+	// MaxUnreadBytes replaces MaxBytes for batches above OldestCursor or received from UnreadSince on.
+	MaxBytes, MaxUnreadBytes       int
+	OldestCursor                   protocol.Sequence
+	UnreadSince, OldestReceiveTime protocol.Timestamp
 }
 
 // Trim evicts the oldest segments that retention does not keep.
 func (h *history) Trim(retention Retention) {
 	for len(h.segments) > 0 {
 		oldest, maxBytes := &h.segments[0], retention.MaxBytes
-		if h.byteCount > maxBytes && oldest.getLastEntry().last > retention.OldestCursor {
+		if oldest.lastReceivedAt >= retention.UnreadSince || oldest.getLastEntry().last > retention.OldestCursor {
 			maxBytes = retention.MaxUnreadBytes
 		}
 		if h.byteCount <= maxBytes && oldest.lastReceivedAt >= retention.OldestReceiveTime {

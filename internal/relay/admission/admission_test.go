@@ -1,0 +1,85 @@
+package admission_test
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/relay/admission"
+)
+
+func TestFullRelayIsSharedByPayWhateverTheOrderOfArrival(t *testing.T) {
+	requests := []admission.Request{
+		{Sponsor: 1, Stream: 1, Pay: 10, Priority: admission.Primary},
+		{Sponsor: 1, Stream: 2, Pay: 30, Priority: admission.Primary},
+		{Sponsor: 2, Stream: 3, Pay: 60, Priority: admission.Primary},
+		{Sponsor: 3, Stream: 4, Pay: 1000, Priority: admission.Backup},
+	}
+	type subscription struct{ stream protocol.StreamID }
+	rapid.Check(t, func(t *rapid.T) {
+		capacity, admitted := admission.NewCapacity[*subscription](), make(map[*subscription]bool)
+		for _, request := range rapid.Permutation(slices.Concat(requests, requests)).Draw(t, "order") {
+			for range 200 {
+				added := &subscription{request.Stream}
+				removed, _ := capacity.Admit(added, request, 100)
+				admitted[added] = true
+				delete(admitted, removed)
+			}
+		}
+		counts := make([]int, len(requests))
+		for remaining := range admitted {
+			counts[remaining.stream-1]++
+			capacity.Remove(remaining)
+		}
+		require.InDeltaSlice(t, []int{10, 30, 60, 0}, counts, 1)
+		require.Zero(t, capacity.GetCount())
+	})
+}
+
+func TestRenewalChangesASubscriptionsPriority(t *testing.T) {
+	capacity, primary := admission.NewCapacity[string](), admission.Request{Priority: admission.Primary}
+	capacity.Admit("old", primary, 1)
+	removed, _ := capacity.Admit("new", primary, 1)
+	require.Equal(t, "new", removed)
+	capacity.Update("new", primary)
+	capacity.Update("old", admission.Request{Priority: admission.ReservePrimary})
+	removed, _ = capacity.Admit("new", primary, 1)
+	require.Equal(t, "old", removed)
+	require.Equal(t, 1, capacity.GetCount())
+}
+
+func TestFloodFromAnAuthorizedSourceDoesNotDropAnotherOne(t *testing.T) {
+	handshakes := admission.NewHandshakes[string](64)
+	honest, flooding := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("2001:db8::1")
+	for _, address := range []netip.Addr{honest, flooding} {
+		completed, _ := handshakes.Add(address, "")
+		handshakes.RecordAuthorization(completed)
+		require.True(t, handshakes.Remove(completed))
+	}
+	unknown, _ := handshakes.Add(honest.Next(), "unknown")
+	spared, _ := handshakes.Add(honest, "spared")
+	for range 1000 {
+		flooding = flooding.Next()
+		handshakes.Add(flooding, "flood")
+	}
+	require.Equal(t, 64, handshakes.GetCount())
+	require.False(t, handshakes.Remove(unknown))
+	require.True(t, handshakes.Remove(spared))
+}
+
+func TestGreedyHoldersLeaveSlotsForANewOne(t *testing.T) {
+	pool := admission.Pool[int]{Size: 1024}
+	holderCount := 0
+	for ; pool.Acquire(holderCount); holderCount++ {
+		for pool.Acquire(holderCount) {
+		}
+	}
+	require.Greater(t, holderCount, 200)
+	pool.Release(0)
+	require.False(t, pool.Acquire(0))
+	require.True(t, pool.Acquire(holderCount))
+}

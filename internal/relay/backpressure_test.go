@@ -1,0 +1,112 @@
+package relay_test
+
+import (
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/relay"
+	"github.com/streamjury/streamjury/internal/transport"
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+// dialSmallBuffer keeps the kernel from absorbing megabytes for a client that does not read.
+func dialSmallBuffer(ctx context.Context, network, address string) (net.Conn, error) {
+	socket, err := transport.NewDialer().DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return socket, socket.(*net.TCPConn).SetReadBuffer(128 << 10)
+}
+
+func (f *fixture) subscribeWithSmallBuffer(isWebSocket bool) *client {
+	holder := f.newCredentials()
+	holder.dial, holder.isWebSocket = dialSmallBuffer, isWebSocket
+	return f.subscribeAs(0, holder, nil)
+}
+
+func TestDefaultLimitsRetainABurstForAPausedReader(t *testing.T) {
+	runOnBothTransports(t, func(t *testing.T, isWebSocket bool) {
+		f := newFixture(t, 1)
+		publisher := f.startPublisher(0)
+		subscriber := f.subscribeWithSmallBuffer(isWebSocket)
+		var batches []wire.Frame
+		for range 64 {
+			batches = append(batches, publisher.publishMebibytes(1)...)
+			f.advanceClock(10 * time.Second)
+		}
+		subscriber.expectFrames(batches...)
+	})
+}
+
+func TestBackupRetainsARecentBurstThatNobodyHasRequested(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	batches := f.startPublisher(0).publishMebibytes(32)
+	f.subscribeAt(0, startAfter(base)).expectFrames(batches...)
+	f.advanceClock(testEpochLength)
+	f.waitUntil(0, func(s relay.Statistics) bool { return s.HistoryBytes <= 8<<20 })
+}
+
+func TestBackpressureLetsASlowReaderReceiveMoreThanTheRelayCanRetain(t *testing.T) {
+	runOnBothTransports(t, func(t *testing.T, isWebSocket bool) {
+		f := newFixture(t, 1, withLimits(relay.Limits{TotalHistoryBytes: 32 << 20}))
+		publisher := f.startPublisher(0)
+		subscriber := f.subscribeWithSmallBuffer(isWebSocket)
+		var unread []wire.Frame
+		pausedCount := 0
+		// Without backpressure, the publisher is four times as fast as the reader.
+		for publishedMebibytes := 0; publishedMebibytes < 64; {
+			if len(unread) == 0 {
+				publisher.waitForAck(func(ack *apiv1.StreamAck) bool { return !ack.GetBackpressure() })
+			}
+			if publisher.requestAck().GetBackpressure() {
+				pausedCount++
+			} else {
+				unread = append(unread, publisher.publishMebibytes(1)...)
+				publishedMebibytes++
+			}
+			subscriber.expectFrames(unread[:16]...)
+			unread = unread[16:]
+		}
+		subscriber.expectFrames(unread...)
+		require.Positive(t, pausedCount)
+	})
+}
+
+func TestFrozenReaderCausesNoBackpressureAndIsClosed(t *testing.T) {
+	runOnBothTransports(t, func(t *testing.T, isWebSocket bool) {
+		const totalBytes = 64 << 20
+		f := newFixture(t, 1, withLimits(relay.Limits{TotalHistoryBytes: totalBytes}))
+		publisher := f.startPublisher(0)
+		f.subscribeWithSmallBuffer(isWebSocket)
+		reader := f.subscribeAt(0, nil)
+		for range 48 {
+			reader.expectFrames(publisher.publishMebibytes(1)...)
+			require.False(t, publisher.requestAck().GetBackpressure())
+			require.LessOrEqual(t, f.servers[0].GetStatistics().HistoryBytes, totalBytes/2)
+		}
+		f.waitUntil(0, func(s relay.Statistics) bool { return s.CloseCounts[apiv1.CloseCode_CLOSE_CODE_SLOW_READER] == 1 })
+	})
+}
+
+func TestBackpressureEndsWhenItsReaderFreezesOrLeaves(t *testing.T) {
+	t.Parallel()
+	for _, leaves := range []bool{false, true} {
+		f := newFixture(t, 1, withLimits(relay.Limits{StreamHistoryBytes: 1 << 20}))
+		publisher := f.startPublisher(0)
+		subscriber := f.subscribeWithSmallBuffer(false)
+		subscriber.expectFrames(publisher.publishMebibytes(8)[:128]...)
+		publisher.waitForAck((*apiv1.StreamAck).GetBackpressure)
+		if leaves {
+			subscriber.Close()
+		} else {
+			f.advanceClockUntil(0, func(s relay.Statistics) bool { return s.BackpressureStreamCount == 0 })
+		}
+		publisher.waitForAck(func(ack *apiv1.StreamAck) bool { return !ack.GetBackpressure() })
+	}
+}
