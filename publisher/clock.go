@@ -2,6 +2,9 @@ package publisher
 
 import (
 	"context"
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -23,16 +26,50 @@ func (p *Publisher) waitForNetworkTime(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
 	if _, err := p.view.WaitUntil(ctx, func(*view.Snapshot) bool { return p.view.IsConnected() }); err != nil {
-		p.config.Logger.Warn("the ledger does not answer; using cached routes, and this host's clock for publish times and payload keys, until it does")
+		p.config.Logger.Warn("the ledger does not answer; using cached routes, and the relays' time or, with fewer than 3 relays, this host's clock")
 	}
 }
 
-// getNetworkTime bounds an unsynchronized clock by what the ledger has said, because subscribers have no payload key
-// for a batch of the wrong hour.
+// minClockCount keeps a single relay from choosing the median.
+const minClockCount = 3
+
+// relayClocks holds the network time that each relay stated when it last connected, as an offset from the monotonic time since origin.
+type relayClocks struct {
+	origin time.Time
+
+	mutex   sync.Mutex
+	offsets map[protocol.RelayID]protocol.Timestamp
+	// median is 0 when it must be computed again.
+	median protocol.Timestamp
+}
+
+func (c *relayClocks) recordTime(relay protocol.RelayID, stated protocol.Timestamp) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.offsets[relay], c.median = stated.Add(-time.Since(c.origin)), 0
+}
+
+func (c *relayClocks) getMedian() (now time.Time, isKnown bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.offsets) < minClockCount {
+		return time.Time{}, false
+	}
+	if c.median == 0 {
+		c.median = slices.Sorted(maps.Values(c.offsets))[len(c.offsets)/2]
+	}
+	return c.median.Time().Add(time.Since(c.origin)), true
+}
+
+// getNetworkTime prefers the ledger's time, then the relays', then this host's, and bounds the last two by what the
+// ledger has said. Subscribers have no payload key for a batch of the wrong hour.
 func (p *Publisher) getNetworkTime() time.Time {
 	now, isSynchronized := p.view.GetNetworkTime()
 	if isSynchronized {
 		return now
+	}
+	if relayTime, isKnown := p.relayClocks.getMedian(); isKnown {
+		now = relayTime
 	}
 	switch earliest := p.getCachedTime(); {
 	case now.Before(earliest):

@@ -130,8 +130,11 @@ func (l *link) maintainConnection(ctx context.Context) {
 		if ctx.Err() == nil {
 			config.Logger.Debug("relay link failed", "relay", l.relayID, "error", err)
 		}
-		if retry.Sleep(ctx, retry.GetDelay(attempt, minRetryDelay, maxRetryDelay)) != nil {
-			return
+		// A link whose streams are all superseded dials again only for a new stream.
+		for isWaiting := true; isWaiting; isWaiting = l.isUnused() {
+			if retry.Sleep(ctx, retry.GetDelay(attempt, minRetryDelay, maxRetryDelay)) != nil {
+				return
+			}
 		}
 	}
 }

@@ -110,6 +110,7 @@ type Publisher struct {
 	state       *stateDirectory
 	view        *view.View
 	budget      *publishercore.Budget
+	relayClocks relayClocks
 
 	// mutex guards the next five fields. It is acquired before any stream's mutex, which is before any link's.
 	mutex   sync.RWMutex
@@ -150,6 +151,7 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 		config: config, certificate: certificate, state: state, budget: publishercore.NewBudget(config.BufferSize),
 		epochLength: protocol.GetEpochLength(config.Ledger.Genesis().GetParameters()),
 		streams:     map[StreamID]*stream{}, links: map[linkKey]*link{}, scopes: map[StreamID]protocol.StreamScope{},
+		relayClocks: relayClocks{origin: time.Now(), offsets: map[protocol.RelayID]protocol.Timestamp{}},
 		view: view.New(view.Config{
 			Client: config.Ledger, Filter: view.NewPublisherFilter(config.Key.Public()), CachePath: state.routeCachePath,
 			Now: config.Now, Logger: config.Logger,

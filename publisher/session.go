@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/publishercore"
 	"github.com/streamjury/streamjury/internal/relayclient"
 	"github.com/streamjury/streamjury/internal/wire"
@@ -23,6 +24,8 @@ type session struct {
 	link       *link
 	connection *relayclient.Connection
 	needsPing  atomic.Bool
+	// hasRelayTime belongs to the reader.
+	hasRelayTime bool
 
 	mutex    sync.Mutex
 	liveness publishercore.Liveness
@@ -140,6 +143,10 @@ func (s *session) handleAck(frame wire.Frame) error {
 	var ack apiv1.Ack
 	if err := frame.DecodeControl(&ack); err != nil {
 		return err
+	}
+	if !s.hasRelayTime {
+		s.hasRelayTime = true
+		s.link.publisher.relayClocks.recordTime(s.link.relayID, protocol.Timestamp(ack.GetTimeMs()))
 	}
 	for _, state := range ack.GetStreams() {
 		stream := s.link.findStream(StreamID(state.GetStreamId()))

@@ -55,6 +55,7 @@ func (s *stream) executeActionsLocked(now time.Time) {
 	switch deadline := s.core.GetDeadline(); {
 	case deadline.IsZero():
 		s.timer.Stop()
+		s.setLinksLocked(now, nil)
 	case s.timerDeadline.IsZero() || deadline.Before(s.timerDeadline):
 		s.timerDeadline = deadline
 		s.timer.Reset(deadline.Sub(now))
@@ -150,7 +151,6 @@ func (s *stream) setLinksLocked(now time.Time, links map[protocol.RelayID]*link)
 func (s *stream) stopPublishing(cause error) (head Sequence) {
 	s.applyEvent(func(now time.Time) {
 		s.core.Stop(cause)
-		s.setLinksLocked(now, nil)
 		head = s.core.RequestConfirmation(now)
 	})
 	return head

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// minorityTimeout is how long a start waits for the remaining relays, if a majority has answered.
-	minorityTimeout = 500 * time.Millisecond
+	// minorityTimeout is how long a start waits for the remaining relays, once a majority has answered.
+	minorityTimeout = time.Second
 	// maxClaimCount ends a contest between publishers that start at the same moment.
 	maxClaimCount = 3
 )
@@ -32,6 +32,8 @@ const (
 type election struct {
 	verifier  *wire.Verifier
 	startedAt time.Time
+	// claimAt is the end of the wait for the remaining relays; zero until enough have answered.
+	claimAt time.Time
 	// lastProof has been verified; most relays show the same one.
 	lastProof wire.HeadProof
 	// latest is the last frame of any other run, and head the last message.
@@ -95,15 +97,20 @@ func (s *Stream) getGeneration() wire.Generation { return s.signer.GetNextHeader
 // advanceElection starts without a majority after ProgressTimeout, so that a stream flows through any relay that is
 // reachable. Nothing is confirmed then.
 func (s *Stream) advanceElection(now time.Time) {
-	elapsed := now.Sub(s.election.startedAt)
-	requiredCount := s.getMajority()
-	if elapsed >= ProgressTimeout {
+	e, requiredCount := &s.election, s.getMajority()
+	if now.Sub(e.startedAt) >= ProgressTimeout {
 		requiredCount = 1
 	}
 	switch s.phase {
 	case phaseReading:
 		pendingCount := s.countFeeds(func(feed *feed) bool { return feed.state == feedConnecting || feed.state == feedAttaching })
-		if s.countFeeds((*feed).isAttached) >= requiredCount && (pendingCount == 0 || elapsed >= minorityTimeout) {
+		if s.countFeeds((*feed).isAttached) < requiredCount {
+			return
+		}
+		if e.claimAt.IsZero() {
+			e.claimAt = now.Add(minorityTimeout)
+		}
+		if pendingCount == 0 || !now.Before(e.claimAt) {
 			s.claimRun(now)
 		}
 	case phaseClaiming:
@@ -119,9 +126,10 @@ func (s *Stream) claimRun(now time.Time) {
 	e := &s.election
 	e.claimCount++
 	e.claimed = max(s.config.MinGeneration, wire.MinGeneration, e.latest.GetRun().Generation+1)
-	// A relay without a proof may have restarted and forgotten a later run, so it does not count.
+	// Three quarters overlap a majority that confirmed a later run in more than a quarter, so fewer liars cannot hide it.
+	// A relay without a proof may have restarted and forgotten that run, so it does not count.
 	e.isCertain = e.latest.Type == wire.TypeRunEnd && !e.latest.IsPreviousUncertain && e.latest.GetHead() == e.head &&
-		s.countFeeds(func(feed *feed) bool { return feed.hasShownRun }) >= s.getMajority()
+		4*s.countFeeds(func(feed *feed) bool { return feed.hasShownRun }) >= 3*len(s.feeds)
 	for _, feed := range s.feeds {
 		feed.followsRun = false
 	}

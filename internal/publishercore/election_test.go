@@ -49,19 +49,31 @@ func TestRestartedRelaysDoNotVouchForAnOldRunEnd(t *testing.T) {
 	require.Equal(t, []string{"a", "<uncertain>", "b"}, w.readStream(4, wire.Position{}))
 }
 
-func TestRunThatALateRelayRevealsBecomesAPossibleGap(t *testing.T) {
-	w := newWorld(t)
+// hideConfirmedRun publishes "a" to every relay and "hidden" to relays 0 to 2. The given relays then deny "hidden".
+func hideConfirmedRun(w *world, liars ...int) (successor *testPublisher) {
 	first := w.startPublisher()
 	first.publishAll("a")
 	first.closeCleanly()
 	hidden := w.addPublisher(nil, 0, 1, 2)
 	hidden.publishConfirmed("hidden")
 	hidden.closeCleanly()
-	w.relays[2] = modelRelay{latest: w.relays[4].latest, proof: w.relays[4].proof, head: w.relays[4].head}
+	for _, index := range liars {
+		w.relays[index] = modelRelay{latest: w.relays[4].latest, proof: w.relays[4].proof, head: w.relays[4].head}
+	}
+	return w.addPublisher(func(config *Config, _ *Route) { config.MinGeneration = wire.GetMinGeneration(w.now) }, append(liars, 3, 4)...)
+}
 
-	last := w.addPublisher(func(config *Config, _ *Route) { config.MinGeneration = wire.GetMinGeneration(w.now) }, 2, 3, 4)
+func TestOneLiarCannotHideAConfirmedRun(t *testing.T) {
+	w := newWorld(t)
+	hideConfirmedRun(w, 2).publishConfirmed("b")
+	require.Equal(t, []string{"a", "<uncertain>", "b"}, w.readStream(4, wire.Position{}))
+}
+
+func TestRunThatALateRelayRevealsBecomesAPossibleGap(t *testing.T) {
+	w := newWorld(t)
+	last := hideConfirmedRun(w, 1, 2)
 	last.publishConfirmed("b")
-	last.connectRelays(0, 1)
+	last.connectRelays(0)
 	w.advanceTime(time.Second)
 	last.publishConfirmed("c")
 	require.Equal(t, []string{"a", "b", "<uncertain>", "c"}, w.readStream(4, wire.Position{}))
@@ -76,7 +88,7 @@ func TestStandbySupersedesAPublisherOfAnyGeneration(t *testing.T) {
 
 	standby := w.addPublisher(nil, 0, 1, 2, 3, 4)
 	standby.links[0].isSilent = true
-	require.Less(t, w.waitUntil(func() bool { return standby.tryPublish("b") == nil }), time.Second)
+	require.Less(t, w.waitUntil(func() bool { return standby.tryPublish("b") == nil }), 2*time.Second)
 	standby.disconnectRelays(0)
 	standby.closeCleanly()
 

@@ -1,0 +1,166 @@
+package publisher_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/publisher"
+)
+
+func newOffsetClock(years int) func() time.Time {
+	return func() time.Time { return time.Now().AddDate(years, 0, 0) }
+}
+
+func TestConnectPublishAndCloseLeaveNoGapBetweenRuns(t *testing.T) {
+	n := startNetwork(t)
+	genesisPath := filepath.Join(t.TempDir(), "genesis.json")
+	encoded, err := genesis.Encode(n.ledger.Genesis)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(genesisPath, encoded, 0o600))
+
+	feed := n.openFeed()
+	for _, payload := range []string{"=1", "=2", "=3"} {
+		stream, err := publisher.Connect(n.ctx, genesisPath, n.keyPath, streamName)
+		require.NoError(t, err)
+		_, err = stream.Publish(n.ctx, "eq.*", nil)
+		require.ErrorIs(t, err, publisher.ErrInvalidSubject)
+		_, err = stream.Publish(n.ctx, "", make([]byte, publisher.MaxPayloadSize+1))
+		require.ErrorIs(t, err, publisher.ErrPayloadTooLarge)
+		_, err = stream.Publish(n.ctx, "eq.AAPL", []byte(payload))
+		require.NoError(t, err)
+		require.NoError(t, stream.Close())
+		_, err = stream.Publish(n.ctx, "", nil)
+		require.ErrorIs(t, err, publisher.ErrClosed)
+	}
+	feed.expectMessages("eq.AAPL=1", "eq.AAPL=2", "eq.AAPL=3")
+	_, err = publisher.Connect(n.ctx, genesisPath, n.keyPath, "other")
+	require.ErrorIs(t, err, publisher.ErrUnknownStream)
+}
+
+func TestStandbyTakesOverWhateverTheClocksAndTheFirstIsTold(t *testing.T) {
+	n := startNetwork(t)
+	feed := n.openFeed()
+	n.config.Now = newOffsetClock(50)
+	first := n.openPublisher()
+	require.NoError(t, n.publishConfirmed(first, "first"))
+
+	n.config.Now = newOffsetClock(-50)
+	standby := n.openPublisher()
+	require.NoError(t, n.publishConfirmed(standby, "standby"))
+	require.NoError(t, standby.Close())
+	require.ErrorIs(t, n.publishConfirmed(first, "late"), publisher.ErrSuperseded)
+	feed.expectMessages("first", "<uncertain>", "standby")
+}
+
+func TestPublisherStartsWithoutTheLedgerOrACorrectClock(t *testing.T) {
+	n := startNetwork(t)
+	feed := n.openFeed()
+	n.config.StateDirectory = t.TempDir()
+	first := n.openPublisher()
+	require.NoError(t, n.publishConfirmed(first, "before"))
+	require.NoError(t, first.Close())
+	for _, id := range n.ledger.GetRunningIDs() {
+		n.ledger.StopNode(id)
+	}
+	n.config.Now = newOffsetClock(1)
+	require.NoError(t, n.publishConfirmed(n.openPublisher(), "during"))
+	feed.expectMessages("before", "during")
+}
+
+func TestBurstSurvivesHalfOpenConnections(t *testing.T) {
+	n, dialer := startNetwork(t), new(halfOpenDialer)
+	n.config.Dial = dialer.dial
+	feed, sender, payloads := n.openFeed(), n.openPublisher(), newPayloads(40_000, 1000)
+	require.NoError(t, n.publishConfirmed(sender, payloads[:100]...))
+	dialer.resetCount.Add(1)
+	var publishing errgroup.Group
+	publishing.Go(func() error { return n.publishConfirmed(sender, payloads[100:]...) })
+	feed.expectMessages(payloads...)
+	require.NoError(t, publishing.Wait())
+}
+
+func TestFlushAndCloseFailWithoutAMajority(t *testing.T) {
+	n := startNetwork(t)
+	sender := n.openPublisher()
+	require.NoError(t, n.relays[0].Close())
+	require.NoError(t, n.relays[1].Close())
+	require.NoError(t, n.publishConfirmed(sender, "three of five"))
+
+	require.NoError(t, n.relays[2].Close())
+	_, err := sender.Publish(n.ctx, n.stream, []byte("two of five"))
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(n.ctx, time.Second)
+	defer cancel()
+	err = sender.Flush(ctx)
+	require.ErrorIs(t, err, publisher.ErrUnconfirmed)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+
+	n.replacePublisherKey(sender)
+	require.ErrorIs(t, sender.Flush(n.ctx), publisher.ErrUnconfirmed, "a stream's removal must not hide its unconfirmed messages")
+	require.ErrorIs(t, sender.Close(), publisher.ErrUnconfirmed)
+}
+
+// replacePublisherKey returns once the publisher of the old key has learned of it.
+func (n *testNetwork) replacePublisherKey(replaced *publisher.Publisher) {
+	n.config.Key = identity.GenerateKey()
+	update := &apiv1.StreamUpdate{StreamId: uint32(n.stream), PublisherKey: n.config.Key.Public().Bytes()}
+	n.ledger.Submit(n.sponsor.Key, transaction.NewBody(&apiv1.UpdateStreams{Updates: []*apiv1.StreamUpdate{update}}))
+	n.ledger.WaitUntil("the publisher loses the stream", func() bool {
+		_, err := replaced.FindStream(streamName)
+		return err != nil
+	})
+}
+
+func TestPublishingFollowsReplacedKeys(t *testing.T) {
+	n := startNetwork(t)
+	first := n.openPublisher()
+	require.NoError(t, n.publishConfirmed(first, "old publisher key"))
+	n.replacePublisherKey(first)
+	require.ErrorIs(t, n.publishConfirmed(first, "refused"), publisher.ErrUnknownStream)
+
+	second := n.openPublisher() // The relays refuse it until they have the new route.
+	n.sponsor.ServiceKey = identity.GenerateKey()
+	n.ledger.SetServices(n.sponsor, n.route.GetIssuerAddresses(), nil)
+	n.distributeRoute()
+	feed := n.openFeed()
+	n.ledger.WaitUntil("a batch has the new service key's secret", func() bool {
+		require.NoError(t, n.publishConfirmed(second, "probe"))
+		return feed.skipBatch()
+	})
+	require.NoError(t, n.publishConfirmed(second, "new keys"))
+	feed.expectMessages("new keys")
+}
+
+func TestRelaysArePaidForALedgerOutage(t *testing.T) {
+	n := startNetwork(t)
+	require.NoError(t, n.publishConfirmed(n.openPublisher(), "a"))
+	n.ledger.Launch()
+	nodes := n.ledger.GetRunningIDs()
+	for _, id := range nodes {
+		n.ledger.StopNode(id)
+	}
+	time.Sleep(epochLength) // The length of the outage.
+	for _, id := range nodes {
+		n.ledger.StartNode(id)
+	}
+	n.ledger.WaitUntil("a settlement pays reported service", func() bool {
+		for epoch := range n.ledger.GetStatus().GetSettledEpoch() {
+			settlement, err := n.ledger.Client.GetSettlement(n.ctx, &apiv1.GetSettlementRequest{Epoch: epoch + 1, IncludeCharges: true})
+			require.NoError(t, err)
+			if charges := settlement.GetCharges(); len(charges) > 0 && charges[0].GetReportedServiceMs() > 0 {
+				return true
+			}
+		}
+		return false
+	})
+}
