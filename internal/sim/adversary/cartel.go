@@ -109,6 +109,7 @@ func (m *Member) DecideVote(record *apiv1.Case, accused Peer, now protocol.Times
 	case record.Charge == apiv1.Charge_CHARGE_UNAVAILABLE:
 		// Honest jurors may vote for downtime too, so a longer one is the lie with the best chance.
 		ballot.Finding, ballot.IsUnreachable, ballot.Samples = apiv1.Finding_FINDING_UNAVAILABLE, true, m.fabricateDowntime(now)
+		ballot.ControlCount = 3 // It claims that other relays answered, so that no shared outage excuses the accused.
 	default:
 		ballot.Finding, ballot.ObservedLoss, ballot.Samples = apiv1.Finding_FINDING_GUILTY, true, m.fabricateSamples(now, 40)
 	}

@@ -175,6 +175,9 @@ func (o *Observer) applyEvent(event *apiv1.Event, reportedAt time.Duration) stri
 	case *apiv1.Event_MoneyMoved:
 		for _, movement := range kind.MoneyMoved.GetMovements() {
 			o.changedRelayIDs[movement.GetSource().GetRelayId()], o.changedRelayIDs[movement.GetDestination().GetRelayId()] = true, true
+			if movement.Kind == apiv1.MovementKind_MOVEMENT_KIND_PAY_FORFEIT {
+				o.forfeitedTotals[movement.GetSource().GetRelayId()] += int64(movement.Amount)
+			}
 		}
 	case *apiv1.Event_EpochSettled:
 		o.recordSettlement(kind.EpochSettled, reportedAt)

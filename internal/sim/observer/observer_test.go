@@ -127,8 +127,11 @@ func newDeductionEvent(relayID uint32, amount uint64) *apiv1.Event {
 
 func TestKeptPayExcludesDeductionsAndForfeits(t *testing.T) {
 	penalized := newHistory(t)
-	penalized.ejection.ForfeitedPay = 300
-	penalized.extend = func(o *Observer) { o.RecordEvent(1, 5, newDeductionEvent(1, 100), 95*time.Second) }
+	forfeit := &apiv1.Movement{Kind: apiv1.MovementKind_MOVEMENT_KIND_PAY_FORFEIT, Amount: 300, Source: &apiv1.Holding{RelayId: 2}}
+	penalized.extend = func(o *Observer) {
+		o.RecordEvent(1, 5, newDeductionEvent(1, 100), 95*time.Second)
+		o.RecordEvent(1, 6, &apiv1.Event{Kind: &apiv1.Event_MoneyMoved{MoneyMoved: &apiv1.Movements{Movements: []*apiv1.Movement{forfeit}}}}, 95*time.Second)
+	}
 	observed := penalized.observe()
 	require.Equal(t, []record.EpochPay{{Kept: 400, Assigned: 500}}, observed.Relays[0].Epochs)
 	require.Equal(t, []record.EpochPay{{Kept: 200, Assigned: 500}}, observed.Relays[1].Epochs)

@@ -76,7 +76,6 @@ func (o *Observer) recordVerdict(closed *apiv1.Case, reportedAt time.Duration) (
 	o.measureRecordWait(closed, reportedAt)
 	accused := o.getOutcome(closed.AccusedId)
 	accused.SlashedAmount += protocol.Amount(closed.SlashedAmount)
-	o.forfeitedTotals[closed.AccusedId] += int64(closed.ForfeitedPay)
 	switch closed.Verdict {
 	case apiv1.Verdict_VERDICT_SUSPENDED:
 		accused.SuspensionCount++

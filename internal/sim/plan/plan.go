@@ -232,4 +232,4 @@ func (p *Plan) GetDrainEnd() time.Duration {
 }
 
 // GetWithholdingDelay returns the time after an epoch's end by which the sponsor must have withheld its pay.
-func (p *Plan) GetWithholdingDelay() time.Duration { return p.GetEpochLength() / 2 }
+func (p *Plan) GetWithholdingDelay() time.Duration { return p.GetEpochLength() }

@@ -122,7 +122,7 @@ func (f *flood) holdAuditSubscriptions(ctx context.Context, count int) {
 }
 
 func (f *flood) holdAuditTickets(ctx context.Context, stream *apiv1.AuditStream, count int) {
-	order, keys := &apiv1.AuditTicketOrder{StreamId: stream.StreamId, OmitRoute: true}, make([]identity.PrivateKey, count)
+	order, keys := &apiv1.AuditTicketOrder{StreamId: stream.StreamId}, make([]identity.PrivateKey, count)
 	for index := range keys {
 		keys[index] = identity.GenerateKey()
 		order.SubscriberKeys = append(order.SubscriberKeys, keys[index].Public().Bytes())

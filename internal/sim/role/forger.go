@@ -178,8 +178,8 @@ func (f *forger) forgeReceipt(ctx context.Context) bool {
 	httpClient := transport.NewHTTPClient(holder.dial, transport.NewClientConfig(holder.serviceKey, certificate))
 	defer httpClient.CloseIdleConnections()
 	sentinel := apiv1connect.NewSentinelServiceClient(httpClient, "https://"+addresses[int(report.RelayId)%len(addresses)])
-	response, err := sentinel.ForwardReports(ctx, &apiv1.ForwardReportsRequest{Receipts: []*apiv1.Receipt{report}})
-	return err == nil && len(response.RefusalReasons) == 0
+	_, err = sentinel.ForwardReport(ctx, &apiv1.ForwardReportRequest{Report: report})
+	return err == nil
 }
 
 // reuseTicket counts as accepted when more than one connection still answers a ping.
