@@ -18,6 +18,7 @@ import (
 	"github.com/streamjury/streamjury/internal/dashboard"
 	"github.com/streamjury/streamjury/internal/issuer"
 	"github.com/streamjury/streamjury/internal/ledger/node"
+	"github.com/streamjury/streamjury/internal/relay"
 	"github.com/streamjury/streamjury/internal/relaynode"
 	"github.com/streamjury/streamjury/internal/sponsornode"
 )
