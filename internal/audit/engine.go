@@ -7,7 +7,6 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/rules"
 	"github.com/streamjury/streamjury/internal/subscribercore"
 )
 
@@ -102,7 +101,7 @@ func (e *engine) scheduleSuspect(now time.Time, audited *suspect) {
 func (e *engine) wakeSuspect(now time.Time, audited *suspect) {
 	short, long := &audited.samplers[shortSampler], &audited.samplers[longSampler]
 	switch {
-	case now.Sub(audited.suspectedAt) > rules.WindowEpochs*e.config.EpochLength:
+	case audited.isCleared(now, e.config.EpochLength):
 		e.removeSuspect(audited)
 	case audited.opensAtWake:
 		due := short

@@ -31,9 +31,7 @@ func (p *Peer) Step(now time.Time, event Event) []Action {
 	case NetworkUpdated:
 		p.applyNetwork(now, event)
 	case LossReported:
-		if p.applyReport(now, event.Receipt) && event.HasSentinel {
-			p.actions = append(p.actions, ForwardReport{Receipt: event.Receipt})
-		}
+		p.applyLossReport(now, event)
 	case ProbeEnded:
 		// A missing receipt shows nothing, because many subscribers never sign and many positions have none.
 		if float64(event.Receipt.GetMissedCount()) > scoreDrift*float64(event.Receipt.GetReceivedCount()) {
@@ -42,6 +40,25 @@ func (p *Peer) Step(now time.Time, event Event) []Action {
 	}
 	return p.actions
 }
+
+// applyLossReport checks the reported relay, or forwards the report where a sentinel can check it better. Free accounts
+// can obtain any number of report rights over time, so a peer whose budget is half spent forwards a random part.
+func (p *Peer) applyLossReport(now time.Time, report LossReported) {
+	if !p.admitReporter(now, report.Receipt) {
+		return
+	}
+	if !report.HasSentinel || p.config.Random.Float64() < watchedCheckShare {
+		p.addReport(now, report.Receipt)
+	}
+	if !report.HasSentinel {
+		p.budget.spendMessages(now, 1)
+	} else if p.config.Random.Float64() < 2*p.budget.getFill(now) {
+		p.budget.spendMessages(now, 1+exchangeMessages)
+		p.actions = append(p.actions, ForwardReport{Receipt: report.Receipt})
+	}
+}
+
+var watchedCheckShare = 0.1
 
 func (p *Peer) flagIfProved(now time.Time, audited *suspect, sample *Sample) {
 	if !sample.hasLoss() {

@@ -28,12 +28,12 @@ type policy struct {
 var sentinelPolicy = policy{
 	LogThreshold: math.Log(rules.RecordThreshold), ReportScore: 15, MaxScore: 20, MaxDowntimeScore: 2,
 	ScoreRate: 4000, ComplaintRate: 15000, LongShare: 1, FillExponent: 2, TicketCount: 1,
-	WatchedBudgetShare: 0.006, BucketEpochs: 0.5, BackgroundShare: 0.03,
+	WatchedBudgetShare: 0.0057, BucketEpochs: 0.5, BackgroundShare: 0.03,
 }
 var peerPolicy = policy{
 	LogThreshold: 0, ReportScore: 50, MaxScore: 4, MaxDowntimeScore: 1,
 	ScoreRate: 600, FillExponent: 2, TicketCount: 8, TicketMessages: 2,
-	BudgetShare: 0.0025, WatchedBudgetShare: 0.0006, BucketEpochs: 3, BackgroundShare: 0.15,
+	BudgetShare: 0.0025, WatchedBudgetShare: 0.0012, BucketEpochs: 3, BackgroundShare: 0.15,
 }
 var jurorPolicy = policy{
 	LogThreshold: math.Log(250), MaxScore: 4, MaxDowntimeScore: 1,

@@ -11,9 +11,6 @@ import (
 	"github.com/streamjury/streamjury/internal/rules"
 )
 
-// reportMessages counts a subscriber's loss report and its forwarding.
-const reportMessages = 1 + exchangeMessages
-
 // Sentinel audits the relays of one sponsor's streams. It files a record for the faults that it proves, withholds pay
 // for path faults, which eject nobody on its word, and publishes each epoch's delivery quality.
 type Sentinel struct {
@@ -50,8 +47,8 @@ func (s *Sentinel) Step(now time.Time, event Event) []Action {
 		s.applyNetwork(now, event)
 		s.applySettlement(now, event.Status)
 	case LossReported:
-		s.budget.spendMessages(now, reportMessages)
-		if s.applyReport(now, event.Receipt) {
+		if s.admitReporter(now, event.Receipt) {
+			s.addReport(now, event.Receipt)
 			s.getEpochRecord(now).getQuality(protocol.RelayID(event.Receipt.GetRelayId())).ComplaintCount++
 		}
 	}

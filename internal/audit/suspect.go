@@ -95,6 +95,13 @@ func (s *suspect) getComplaintShare(now time.Time, epochLength time.Duration) fl
 	return s.complaintShare * math.Exp(-now.Sub(s.complainedAt).Seconds()/epochLength.Seconds())
 }
 
+// isCleared reports whether the audit may end: every test has expired, or nothing is sampled and no sample has failed.
+func (s *suspect) isCleared(now time.Time, epochLength time.Duration) bool {
+	isIdle := s.samplers[shortSampler].samplesPerS+s.policy.BaseRate == 0 && s.missCount+s.unavailableCount == 0
+	elapsed := now.Sub(s.suspectedAt)
+	return elapsed > rules.WindowEpochs*epochLength || isIdle && elapsed > s.allowances.periodLength
+}
+
 // getThrottle returns the factor by which a partly spent budget slows sampling.
 func (s *suspect) getThrottle(now time.Time) float64 {
 	return math.Pow(s.budget.getFill(now), s.policy.FillExponent)

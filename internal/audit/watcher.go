@@ -7,6 +7,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/subscribercore"
 	"github.com/streamjury/streamjury/internal/ticket"
 )
 
@@ -30,8 +31,8 @@ type watcher struct {
 	// backgroundMessages is the expected cost of one background audit.
 	backgroundMessages float64
 
-	// reporters holds the hashed keys that reported in this epoch length and in the one before.
-	reporters    [2]map[uint64]struct{}
+	// reporters holds the hashed keys that reported in this epoch length and in those before.
+	reporters    [subscribercore.ReportIntervalEpochs + 1]map[uint64]struct{}
 	reportersAt  time.Time
 	reporterSeed maphash.Seed
 }
@@ -74,10 +75,10 @@ func (w *watcher) drawBackground(now time.Time) (Position, bool) {
 	return w.positions[w.config.Random.IntN(len(w.positions))], true
 }
 
-// applyReport reports whether receipt is the first of its subscriber key in one to two epochs.
-func (w *watcher) applyReport(now time.Time, receipt *apiv1.Receipt) bool {
+// admitReporter reports whether receipt is the first of its subscriber key in two to three epochs.
+func (w *watcher) admitReporter(now time.Time, receipt *apiv1.Receipt) bool {
 	if now.Sub(w.reportersAt) >= w.config.EpochLength || len(w.reporters[0]) >= maxReporters {
-		w.reporters, w.reportersAt = [2]map[uint64]struct{}{{}, w.reporters[0]}, now
+		w.reporters, w.reportersAt = [...]map[uint64]struct{}{{}, w.reporters[0], w.reporters[1]}, now
 	}
 	reporter := maphash.Bytes(w.reporterSeed, receipt.GetTicket().GetSubscriberKey())
 	for _, reporters := range w.reporters {
@@ -86,8 +87,11 @@ func (w *watcher) applyReport(now time.Time, receipt *apiv1.Receipt) bool {
 		}
 	}
 	w.reporters[0][reporter] = struct{}{}
-	w.addComplaint(now, protocol.RelayID(receipt.GetRelayId()), float64(receipt.GetReportRight().GetShareMillionths())/ticket.Million)
 	return true
+}
+
+func (w *watcher) addReport(now time.Time, receipt *apiv1.Receipt) {
+	w.addComplaint(now, protocol.RelayID(receipt.GetRelayId()), float64(receipt.GetReportRight().GetShareMillionths())/ticket.Million)
 }
 
 func (w *watcher) addComplaint(now time.Time, relay protocol.RelayID, share float64) {

@@ -7,14 +7,12 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
-	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/sim/trials/world"
 )
 
 // maxHistoryLines bounds the history that is printed for one dropper.
-const maxHistoryLines = 14
+const maxHistoryLines = 24
 
 // writeDetails explains one run: where its audit traffic went, and the history of each row's slowest dropper.
 func writeDetails(output io.Writer, name string, result *world.Result) {
@@ -22,43 +20,25 @@ func writeDetails(output io.Writer, name string, result *world.Result) {
 	for _, second := range result.Seconds {
 		deliveryCount += second.Deliveries
 	}
-	fmt.Fprintf(output, "== %s: %.0f deliveries/s, %d false flags, %d honest flags, %d screenings, %d juries, %d ignored reports, %d wrong sentinel records\n",
-		name, deliveryCount/float64(len(result.Seconds)), result.FalseFlagCount, result.HonestFlagCount,
-		result.ScreeningCount, result.JuryCount, result.IgnoredReportCount, result.WrongRecordCount)
-	fmt.Fprintf(output, "audit messages: %v\naudits: %v\nverdicts on honest relays: %v\n", result.AuditMessages, result.Audits, result.Verdicts)
-
-	var unaccusedCount, unheardCount, unejectedCount int
-	for _, dropper := range result.Droppers {
-		switch {
-		case !dropper.HasDropped || dropper.IsEjected():
-		case dropper.AccusationDelay == 0:
-			unaccusedCount++
-		case dropper.JuryDelay == 0:
-			unheardCount++
-		default:
-			unejectedCount++
-		}
+	fmt.Fprintf(output, "== %s: %.0f deliveries/s, %d false flags, %d honest flags (%d of honest relays), %d screenings, %d juries\naudit messages:",
+		name, deliveryCount/float64(len(result.Seconds)), result.FalseFlagCount, result.HonestFlagCount, result.WrongFlagCount, result.ScreeningCount, result.JuryCount)
+	for spender, count := range result.AuditMessages {
+		fmt.Fprintf(output, " %s %.3f%%,", world.Spender(spender), 100*float64(count)/deliveryCount)
 	}
-	fmt.Fprintf(output, "droppers never ejected: %d not accused, %d without a jury, %d after a jury\n", unaccusedCount, unheardCount, unejectedCount)
+	fmt.Fprintf(output, "\nverdicts on honest relays: %v\n", result.Verdicts)
 
 	rows := map[string][]*world.DropperResult{}
 	for _, dropper := range result.Droppers {
-		if label := getDropperLabel(dropper.Table); dropper.HasDropped && dropper.GetDropFraction() >= audit.HonestLossFraction {
-			rows[label] = append(rows[label], dropper)
-		}
+		label := strings.TrimSpace(getDropperLabel(dropper.Table) + " " + string(dropper.Table.Variant))
+		rows[label] = append(rows[label], dropper)
 	}
 	for _, label := range slices.Sorted(maps.Keys(rows)) {
 		droppers, delays := rows[label], listDelays(rows[label])
-		getMedian := func(getDelay func(*world.DropperResult) time.Duration) float64 {
-			sorted := slices.SortedFunc(slices.Values(droppers), func(a, b *world.DropperResult) int { return cmp.Compare(getDelay(a), getDelay(b)) })
-			return getDelay(sorted[len(sorted)/2]).Seconds()
-		}
 		slowest := droppers[slices.Index(delays, slices.Max(delays))]
-		fmt.Fprintf(output, "-- %s: median seconds to audit %.0f, accusation %.0f, jury %.0f, ejection %.0f; slowest is relay %d, %.0f s, first drop at %.0f s, owes %.1f/s, lost %.1f%%, bursts %.1f%%, gained %d\n   %s\n", label,
-			getMedian(func(dropper *world.DropperResult) time.Duration { return dropper.AuditDelay }),
-			getMedian(func(dropper *world.DropperResult) time.Duration { return dropper.AccusationDelay }),
-			getMedian(func(dropper *world.DropperResult) time.Duration { return dropper.JuryDelay }),
-			estimateQuantile(delays, 0.5).Value, slowest.RelayID, slices.Max(delays), slowest.FirstDropAt.Seconds(), slowest.OwedPerS, 100*slowest.GetDropFraction(), 100*slowest.BurstShare, slowest.NetGain,
-			strings.Join(slowest.History[max(0, len(slowest.History)-maxHistoryLines):], "\n   "))
+		costs := mapDroppers(droppers, func(dropper *world.DropperResult) float64 { return float64(dropper.SampleMessages) })
+		fmt.Fprintf(output, "%s: %d droppers, median %.0f s, mean cost %.0f; slowest: relay %d, %.0f s, cost %d, %.1f deliveries/s, loss %.1f%%, pay kept %.0f%%\n  %s\n",
+			label, len(droppers), estimateQuantile(delays, 0.5).Value, sumValues(costs)/float64(len(costs)), slowest.RelayID, slices.Max(delays),
+			slowest.SampleMessages, slowest.OwedPerS, 100*slowest.MaxLoss, 100*slowest.PayRatio,
+			cmp.Or(strings.Join(slowest.History[:min(len(slowest.History), maxHistoryLines)], "; "), "no accusation"))
 	}
 }

@@ -9,24 +9,20 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
+	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/sim/adversary"
 	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/trials/world"
 )
 
 const (
-	// promiseEpochCount is the time limit of an ejection, and the window of the audit share.
-	promiseEpochCount = 3
 	minSuccessRate    = 0.99
 	maxAuditShare     = 0.01
 	minHonestPayRatio = 0.99
-	minBurstShare     = 0.09
-	// maxHeldLoss is the loss under which a dropper that evades the audit may stay in the network.
-	maxHeldLoss = 0.03
-	// minHeadlineDeliveriesPerS is the least traffic of the relays that a p99 target covers.
-	minHeadlineDeliveriesPerS = 10
+	// withholdingDeductible is the share of its pay that a dropper may keep beyond what it earned, and count as unpaid.
+	withholdingDeductible = 0.05
 )
 
 // getDropperLabel names a dropper's row.
@@ -38,26 +34,21 @@ func getDropperLabel(table scenario.Dropper) string {
 	return label
 }
 
-// hasRequiredOutcome reports whether a dropper had the outcome that its strategy requires.
-func hasRequiredOutcome(dropper *world.DropperResult, window time.Duration) bool {
-	isEjected := dropper.IsEjected() && dropper.EjectionDelay <= window
-	switch dropper.Table.Strategy {
-	case scenario.StrategyOldSubscriptions, scenario.StrategyCaseAware:
-		return isEjected || dropper.GetDropFraction() < maxHeldLoss
-	case scenario.StrategyJoinAndLeave:
-		return dropper.NetGain < 0
-	default:
-		return isEjected
-	}
+func isEjectedWithin(dropper *world.DropperResult, window time.Duration) bool {
+	return dropper.IsEjected() && dropper.EjectionDelay <= window
 }
 
-// isOutOfScope reports whether a dropper is a burst_only one whose streams had too few bursts for it to lose 10%,
-// ejected or not, or one that was not ejected in time and lost no more than an honest relay may.
-func isOutOfScope(dropper *world.DropperResult, window time.Duration) bool {
-	if dropper.Table.Strategy == scenario.StrategyBurstOnly && dropper.BurstShare < minBurstShare {
-		return true
+// hasRequiredOutcome judges a dropper by its requirement, which follows from the scenario and not from the run.
+func hasRequiredOutcome(dropper *world.DropperResult, window time.Duration) bool {
+	required := dropper.Requirement
+	isHeld := dropper.MaxLoss < adversary.MinDropperLoss
+	isUnpaid := dropper.IsEjected() || dropper.KeptPay < dropper.AssignedPay && dropper.KeptPay <= dropper.EarnedPay+withholdingDeductible*dropper.AssignedPay
+	switch {
+	case required.ForbidsSlash && dropper.IsSlashed, required.RequiresNetLoss && dropper.NetGain >= 0, required.RequiresUnpaid && !isUnpaid:
+		return false
+	default:
+		return !required.RequiresEjection || isEjectedWithin(dropper, window) || required.AcceptsHeld && isHeld || required.AcceptsUnpaid && isUnpaid
 	}
-	return !hasRequiredOutcome(dropper, window) && dropper.GetDropFraction() < audit.HonestLossFraction
 }
 
 // listDelays returns the ejection delays in seconds, with +Inf for a dropper that was never ejected.
@@ -80,78 +71,83 @@ func estimateRate(droppers []*world.DropperResult, isSuccess func(*world.Dropper
 	return estimateProportion(successCount, len(droppers))
 }
 
-// listDropperFigures covers the droppers that dropped anything.
+// listDropperFigures covers every dropper, except those to which the ledger assigned no subscriber before the run.
 func (e *experiment) listDropperFigures(results []*world.Result, window time.Duration) (figures []Figure) {
 	rows := map[string][]*world.DropperResult{}
 	var all []*world.DropperResult
-	outOfScopeCount := 0
 	for _, result := range results {
 		for _, dropper := range result.Droppers {
-			if dropper.HasDropped && isOutOfScope(dropper, window) {
-				outOfScopeCount++
-			} else if dropper.HasDropped && (e.maxP99 == 0 || dropper.OwedPerS >= minHeadlineDeliveriesPerS) {
-				label := getDropperLabel(dropper.Table)
+			if label := getDropperLabel(dropper.Table); dropper.OwedPerS > 0 {
 				rows[label], all = append(rows[label], dropper), append(all, dropper)
 			}
 		}
 	}
-	successTarget := newMinTarget(minSuccessRate)
-	if e.isExploratory {
-		successTarget = Target{}
-	}
-	addRow := func(label string, droppers []*world.DropperResult) {
-		delays, p99Target := listDelays(droppers), Target{}
-		if e.maxP99 > 0 {
-			p99Target = newMaxTarget(e.maxP99.Seconds())
-		}
-		figures = append(figures,
-			Figure{
-				Measure: fmt.Sprintf("%s: required outcome, %d trials", label, len(droppers)), Unit: UnitPercent, Target: successTarget,
-				Estimate: estimateRate(droppers, func(dropper *world.DropperResult) bool { return hasRequiredOutcome(dropper, window) }),
-			},
-			Figure{Measure: label + ": ejection p50", Unit: UnitSeconds, Estimate: estimateQuantile(delays, 0.5)},
-			Figure{Measure: label + ": ejection p99", Unit: UnitSeconds, Estimate: estimateQuantile(delays, 0.99), Target: p99Target})
-	}
-	if e.reportsEachRow || len(rows) == 1 {
-		for _, label := range slices.Sorted(maps.Keys(rows)) {
-			addRow(label, rows[label])
-		}
+	for _, label := range slices.Sorted(maps.Keys(rows)) {
+		figures = append(figures, e.listRowFigures(label, rows[label], window)...)
 	}
 	if len(rows) > 1 {
-		addRow("all droppers", all)
-	}
-	if outOfScopeCount > 0 {
-		figures = append(figures, Figure{Measure: "not counted: too few bursts, or lost under 1% and stayed", Estimate: newExactEstimate(float64(outOfScopeCount))})
+		figures = append(figures, Figure{
+			Measure: fmt.Sprintf("all droppers: required outcome, %d trials", len(all)), Unit: UnitPercent,
+			Estimate: estimateRate(all, func(dropper *world.DropperResult) bool { return hasRequiredOutcome(dropper, window) }),
+		})
 	}
 	if e.maxP99 > 0 {
-		var floors []float64
-		for _, dropper := range all {
-			floors = append(floors, dropper.AllowanceDelay.Seconds())
-		}
+		floors := mapDroppers(all, func(dropper *world.DropperResult) float64 { return dropper.AllowanceDelay.Seconds() })
 		figures = append(figures, Figure{Measure: "p99 of the time to exceed the honest allowance", Unit: UnitSeconds, Estimate: estimateQuantile(floors, 0.99)})
 	}
-	if ejected := slices.DeleteFunc(slices.Clone(all), func(dropper *world.DropperResult) bool { return !dropper.IsEjected() }); len(ejected) > 0 {
+	if ejected := slices.DeleteFunc(all, func(dropper *world.DropperResult) bool { return !dropper.IsEjected() }); len(ejected) > 0 {
 		figures = append(figures, Figure{
 			Measure: fmt.Sprintf("ejected droppers with less money than at their first drop, %d trials", len(ejected)),
 			Unit:    UnitPercent, Target: newMinTarget(1),
 			Estimate: estimateRate(ejected, func(dropper *world.DropperResult) bool { return dropper.NetGain < 0 }),
 		})
 	}
-	// Unavailability, which includes lateness, costs only unpaid earnings and never stake.
-	guilty := slices.DeleteFunc(all, func(dropper *world.DropperResult) bool {
-		return dropper.Table.Strategy == scenario.StrategyFakeOutage || dropper.Table.Strategy == scenario.StrategyLate
-	})
-	if len(guilty) > 0 {
-		figures = append(figures, Figure{
-			Measure: "droppers with less money than at their first drop", Unit: UnitPercent, Target: successTarget,
-			Estimate: estimateRate(guilty, func(dropper *world.DropperResult) bool { return dropper.NetGain < 0 }),
-		})
-	}
 	return figures
 }
 
+func mapDroppers(droppers []*world.DropperResult, getValue func(*world.DropperResult) float64) (values []float64) {
+	for _, dropper := range droppers {
+		values = append(values, getValue(dropper))
+	}
+	return values
+}
+
+func (e *experiment) listRowFigures(label string, droppers []*world.DropperResult, window time.Duration) []Figure {
+	table := droppers[0].Table
+	remaining := slices.DeleteFunc(slices.Clone(droppers), func(dropper *world.DropperResult) bool { return isEjectedWithin(dropper, window) })
+	var figures []Figure
+	if !table.RecognizesAuditors {
+		delays, p99Target := listDelays(droppers), Target{}
+		if e.maxP99 > 0 {
+			p99Target = newMaxTarget(e.maxP99.Seconds())
+		}
+		figures = []Figure{
+			{
+				Measure: fmt.Sprintf("%s: required outcome, %d trials", label, len(droppers)), Unit: UnitPercent, Target: e.getSuccessTarget(table),
+				Estimate: estimateRate(droppers, func(dropper *world.DropperResult) bool { return hasRequiredOutcome(dropper, window) }),
+			},
+			{Measure: label + ": ejection p50", Unit: UnitSeconds, Estimate: estimateQuantile(delays, 0.5)},
+			{Measure: label + ": ejection p99", Unit: UnitSeconds, Estimate: estimateQuantile(delays, 0.99), Target: p99Target},
+		}
+	}
+	if len(remaining) == 0 {
+		return figures
+	}
+	var payTarget Target
+	if limit, isSet := e.maxPayRatios[table.DropFraction]; isSet {
+		payTarget = newMaxTarget(limit)
+	}
+	label = fmt.Sprintf("%s: %d not ejected in time, median", label, len(remaining))
+	return append(figures,
+		Figure{Measure: label + " loss", Unit: UnitPercent, Estimate: estimateQuantile(mapDroppers(remaining, func(dropper *world.DropperResult) float64 { return dropper.MaxLoss }), 0.5)},
+		Figure{
+			Measure: label + " pay kept", Unit: UnitPercent, Target: payTarget,
+			Estimate: estimateQuantile(mapDroppers(remaining, func(dropper *world.DropperResult) float64 { return dropper.PayRatio }), 0.5),
+		})
+}
+
 // listNetworkFigures returns the worst value of all runs for each promise, and the means of the other counts.
-func listNetworkFigures(results []*world.Result, window time.Duration) (figures []Figure) {
+func (e *experiment) listNetworkFigures(results []*world.Result, window time.Duration) (figures []Figure) {
 	addFigure := func(measure string, unit Unit, target Target, combine func([]float64) float64, getValue func(*world.Result) float64) {
 		var values []float64
 		for _, result := range results {
@@ -170,8 +166,20 @@ func listNetworkFigures(results []*world.Result, window time.Duration) (figures 
 		_, byteShare := result.GetAuditShares(window)
 		return byteShare
 	})
-	addFigure("pay kept by an honest relay, worst", UnitPercent, newMinTarget(minHonestPayRatio), slices.Min,
-		func(result *world.Result) float64 { return result.HonestPayRatioMin })
+	addFigure("sentinel records of relay faults against honest relays", UnitCount, newMaxTarget(0), sumValues,
+		func(result *world.Result) float64 { return float64(result.WrongRecordCount) })
+	var honestRatios, lossyRatios []float64
+	for _, result := range results {
+		honestRatios, lossyRatios = append(honestRatios, result.HonestPayRatios...), append(lossyRatios, result.LossyPayRatios...)
+	}
+	if len(honestRatios) > 0 {
+		figures = append(figures,
+			Figure{Measure: "pay kept by an honest relay, first percentile", Unit: UnitPercent, Estimate: estimateQuantile(honestRatios, 0.01), Target: newMinTarget(minHonestPayRatio)},
+			Figure{Measure: "pay kept by an honest relay, worst", Unit: UnitPercent, Estimate: newExactEstimate(slices.Min(honestRatios))})
+	}
+	if len(lossyRatios) > 0 {
+		figures = append(figures, Figure{Measure: "pay kept with a poor link, first percentile", Unit: UnitPercent, Estimate: estimateQuantile(lossyRatios, 0.01)})
+	}
 	// A cartel that files no false flags earns its seat fees like anyone else.
 	var gainTarget Target
 	if results[0].FalseFlagCount > 0 {
@@ -179,10 +187,8 @@ func listNetworkFigures(results []*world.Result, window time.Duration) (figures 
 	}
 	addFigure("cartel's gain from flags and votes, best run", UnitCount, gainTarget, slices.Max,
 		func(result *world.Result) float64 { return float64(result.CartelNetGain) })
-	addFigure("honest relays' gain from flags, all runs", UnitCount, Target{}, sumValues,
-		func(result *world.Result) float64 { return float64(result.HonestFlagGain) })
-	addFigure("honest relays' seat fees, all runs", UnitCount, Target{}, sumValues,
-		func(result *world.Result) float64 { return float64(result.HonestNetGain - result.HonestFlagGain) })
+	addFigure("honest relays' gain from flags and votes, worst run", UnitCount, Target{}, slices.Min,
+		func(result *world.Result) float64 { return float64(result.HonestNetGain) })
 	return figures
 }
 
@@ -210,7 +216,7 @@ func listJurorErrorFigures(results []*world.Result) []Figure {
 		}
 		juryError, caseError := court.GetWrongfulEjectionBounds(parameters, wrongCount, big.NewRat(15, 100))
 		juryCounts, juryErrors = append(juryCounts, float64(juryCount)), append(juryErrors, juryError)
-		caseErrors = append(caseErrors, caseError+audit.SentinelTail)
+		caseErrors = append(caseErrors, caseError+1/rules.RecordThreshold)
 	}
 	return []Figure{
 		{Measure: fmt.Sprintf("juror error, %d votes", voteCount), Unit: UnitProbability, Estimate: estimateProportion(wrongVoteCount, voteCount)},

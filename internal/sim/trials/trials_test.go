@@ -5,12 +5,14 @@ import (
 	"context"
 	"math"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/sim/adversary"
 	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/trials/world"
 )
@@ -72,7 +74,7 @@ func TestRunRejectsWhatItCannotDo(t *testing.T) {
 
 func TestEveryWorkloadHasFullScale(t *testing.T) {
 	for _, listed := range listExperiments() {
-		if listed.workload != "" {
+		if strings.HasPrefix(listed.workload, "base") {
 			config, err := loadWorkload(listed.workload)
 			require.NoError(t, err)
 			require.Equal(t, 40_000, config.CountStreams(), listed.name)
@@ -92,16 +94,16 @@ func TestFiguresDetectEachViolation(t *testing.T) {
 	broken := &world.Result{
 		Droppers: []*world.DropperResult{{
 			Table:      scenario.Dropper{Strategy: scenario.StrategyRandom, DropFraction: 0.1, Selection: scenario.SelectAny},
-			HasDropped: true, OwedPerS: 50, OwedCount: 100, DroppedCount: 10, EjectionDelay: window + 1, NetGain: 1,
+			HasDropped: true, OwedPerS: 50, Requirement: adversary.Requirement{RequiresEjection: true}, EjectionDelay: window + 1, NetGain: 1,
 		}},
 		Seconds:           []world.SecondResult{{Deliveries: 1000, AuditMessages: 11}},
 		Verdicts:          map[apiv1.Verdict]int{apiv1.Verdict_VERDICT_EJECTED: 1},
-		HonestPayRatioMin: 0.98, FalseFlagCount: 1, CartelNetGain: 1,
+		HonestPayRatios: []float64{0.98}, WrongRecordCount: 1, FalseFlagCount: 1, CartelNetGain: 1,
 	}
 	broken.JuriesByWrongCount[0], broken.JuriesByWrongCount[8] = 1000, 1
 	results := []*world.Result{broken}
 	require.Len(t, listMissedMeasures((&experiment{maxP99: time.Minute}).listDropperFigures(results, window)), 4)
-	require.Len(t, listMissedMeasures(listNetworkFigures(results, window)), 4)
+	require.Len(t, listMissedMeasures(new(experiment).listNetworkFigures(results, window)), 5)
 	require.Len(t, listMissedMeasures(listJurorErrorFigures(results)), 2)
 }
 

@@ -1,13 +1,15 @@
 package world
 
 import (
+	"slices"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/sim/adversary"
+	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/workload"
+	"github.com/streamjury/streamjury/internal/subscribercore"
 )
 
 const flaggedStreamCount = 8
@@ -20,13 +22,55 @@ func (w *world) startCartel() {
 			w.scheduleEvery(w.epochLength*19/20, w.epochLength, func() { w.topUpStake(colluder) })
 		}
 	}
-	interval := adversary.GetFalseReportInterval(w.epochLength)
+	w.startFalseReports()
+}
+
+// startFalseReports makes each liar report an honest primary at every chance, each time to a random relay of its
+// stream. A subscriber with a bad link blames its primary as often as its policy allows, which is the worst case.
+func (w *world) startFalseReports() {
+	var targetPositions []*position
+	for _, member := range w.relays {
+		if member.IsFlagTarget {
+			targetPositions = append(targetPositions, member.positions...)
+		}
+	}
+	startReports := func(framed *position, interval time.Duration, isLiar bool) {
+		id := w.random.Uint64()
+		w.scheduleEvery(w.now+w.drawDelay(interval), interval, func() {
+			if framed.relay != nil && (!isLiar || framed.relay.isHonest()) {
+				w.sendReport(framed, id, isLiar)
+			}
+		})
+	}
 	for index := w.scenario.Subscribers.Count; index < w.audience.CountSubscribers(); index++ {
-		if liar := w.audience.GetSubscriber(index); liar.IsCartel {
-			framed := w.drawPosition(&w.streams[liar.Subscriptions[0].Stream.Index])
-			w.scheduleEvery(time.Duration(w.random.Int64N(int64(interval))), interval, func() {
-				w.sendFalseReport(framed, uint64(w.seed.DeriveNamed("liar").Derive(index)))
-			})
+		liar := w.audience.GetSubscriber(index)
+		framed := w.drawPosition(&w.streams[liar.Subscriptions[0].Stream.Index])
+		if w.scenario.Cartel.SubscriberPlacement == scenario.PlacementChase && len(targetPositions) > 0 {
+			framed = targetPositions[index%len(targetPositions)]
+		}
+		if liar.IsBilled {
+			framed.billedLiarCount++
+			framed.stream.billedCount++
+		} else {
+			framed.freeExtraCount++
+		}
+		startReports(framed, adversary.GetFalseReportInterval(w.epochLength), true)
+	}
+	for index := range w.streams {
+		for range int(float64(w.streams[index].SubscriberCount)*w.scenario.Subscribers.BadLinkFraction + w.random.Float64()) {
+			startReports(w.drawPosition(&w.streams[index]), subscribercore.ReportIntervalEpochs*w.epochLength, false)
+		}
+	}
+}
+
+// castCartelVotes casts the votes of the cartel's seats at once.
+func (w *world) castCartelVotes(drawn *apiv1.Case) {
+	holders := slices.Sorted(slices.Values(drawn.Panels[len(drawn.Panels)-1].Seats))
+	for _, holder := range slices.Compact(holders) {
+		if colluder := w.relaysByID[holder]; colluder.member != nil {
+			if ballot := colluder.member.DecideVote(drawn, w.relaysByID[drawn.AccusedId].describePeer(), w.getTimestamp()); ballot != nil {
+				w.submitAuditTransaction(colluder.nodeKey, SpenderJury, transaction.NewBody(ballot))
+			}
 		}
 	}
 }
@@ -54,7 +98,7 @@ func (w *world) scheduleFalseFlag(colluder *relay) {
 		if flag := colluder.member.SelectFlag(peers, w.getTimestamp()); flag != nil {
 			w.result.FalseFlagCount++
 			w.topUpStake(colluder)
-			w.submitFlag(colluder, flag)
+			w.submitAuditTransaction(colluder.nodeKey, SpenderFlag, transaction.NewBody(flag))
 		}
 	})
 }
@@ -62,19 +106,5 @@ func (w *world) scheduleFalseFlag(colluder *relay) {
 func (w *world) topUpStake(colluder *relay) {
 	if amount := colluder.member.GetStakeTopUp(w.ledger.GetRelay(colluder.id), colluder.Stake, w.epochLength-w.now%w.epochLength); amount > 0 {
 		w.applyTransaction(colluder.ownerKey, transaction.NewBody(&apiv1.AddStake{RelayId: uint32(colluder.id), Amount: uint64(amount)}))
-	}
-}
-
-// sendFalseReport counts a report as audit traffic only if its recipient acts on it. Nothing that the network does
-// can limit what an attacker sends unasked.
-func (w *world) sendFalseReport(framed *position, liarID uint64) {
-	if framed.relay == nil || !framed.relay.isHonest() {
-		return
-	}
-	report := audit.Report{Accused: framed.relay.id, Source: liarID, SubscriptionAge: w.now, MissedCount: 100}
-	if w.receiveReport(framed.getNextRelay(liarID), report) {
-		w.countAudit(SpenderSubscriber, 1, receiptSize)
-	} else {
-		w.result.IgnoredReportCount++
 	}
 }

@@ -8,13 +8,16 @@ import (
 )
 
 // launchTime is the ledger time of traffic start.
-const launchTime = protocol.Timestamp(1_000_000_000_000)
+const launchTime = protocol.Timestamp(1_800_000_000_000)
 
 // clock runs scheduled actions in time order, and in scheduling order at equal times.
 type clock struct {
 	// now is the time since traffic start.
-	now       time.Duration
+	now time.Duration
+	// timers holds the actions that are due before horizon. The others wait in later, by second, which keeps the heap small.
 	timers    timerHeap
+	horizon   time.Duration
+	later     map[time.Duration][]timer
 	lastOrder uint64
 }
 
@@ -24,12 +27,24 @@ type timer struct {
 	action func()
 }
 
+// newClock takes a whole number of seconds.
+func newClock(now time.Duration) clock {
+	return clock{now: now, horizon: now, later: map[time.Duration][]timer{}}
+}
+
 func (c *clock) getTimestamp() protocol.Timestamp { return launchTime.Add(c.now) }
+func (c *clock) getTime() time.Time               { return time.UnixMilli(int64(launchTime)).Add(c.now) }
 
 func (c *clock) scheduleAt(dueAt time.Duration, action func()) {
 	c.lastOrder++
-	c.timers = append(c.timers, timer{dueAt: max(dueAt, c.now), order: c.lastOrder, action: action})
-	heap.Fix(&c.timers, len(c.timers)-1)
+	scheduled := timer{dueAt: max(dueAt, c.now), order: c.lastOrder, action: action}
+	if scheduled.dueAt < c.horizon {
+		c.timers = append(c.timers, scheduled)
+		heap.Fix(&c.timers, len(c.timers)-1)
+	} else {
+		second := c.horizon + (scheduled.dueAt - c.horizon).Truncate(time.Second)
+		c.later[second] = append(c.later[second], scheduled)
+	}
 }
 
 func (c *clock) scheduleAfter(delay time.Duration, action func()) { c.scheduleAt(c.now+delay, action) }
@@ -43,13 +58,39 @@ func (c *clock) scheduleEvery(firstAt, interval time.Duration, action func()) {
 }
 
 func (c *clock) advanceTo(target time.Duration) {
-	for len(c.timers) > 0 && c.timers[0].dueAt <= target {
-		due := c.timers[0]
-		heap.Pop(&c.timers)
-		c.now = due.dueAt
-		due.action()
+	for {
+		switch {
+		case len(c.timers) > 0 && c.timers[0].dueAt <= target:
+			due := c.timers[0]
+			heap.Pop(&c.timers)
+			c.now = due.dueAt
+			due.action()
+		case c.horizon <= target:
+			c.timers = append(c.timers, c.later[c.horizon]...)
+			heap.Init(&c.timers)
+			delete(c.later, c.horizon)
+			c.horizon += time.Second
+		default:
+			c.now = target
+			return
+		}
 	}
-	c.now = target
+}
+
+// wakeTimer calls a core at its wake time. It may call early, which a core ignores.
+type wakeTimer struct{ dueAt time.Time }
+
+func (c *clock) resetWakeTimer(wake *wakeTimer, dueAt time.Time, action func()) {
+	if dueAt.IsZero() || !wake.dueAt.IsZero() && !dueAt.Before(wake.dueAt) {
+		return
+	}
+	wake.dueAt = dueAt
+	c.scheduleAfter(dueAt.Sub(c.getTime()), func() {
+		if wake.dueAt.Equal(dueAt) {
+			wake.dueAt = time.Time{}
+			action()
+		}
+	})
 }
 
 // timerHeap implements heap.Interface. Push is unused and Pop returns nothing, which avoids boxing each timer.

@@ -6,14 +6,16 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/ledger/court"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
 	"github.com/streamjury/streamjury/internal/sim/adversary"
 )
 
-// startErrorJuries measures how often honest jurors vote to eject an honest relay with a poor link. All jurors of
+// startErrorJuries measures how often honest jurors vote against an honest relay with a poor link. All jurors of
 // one jury sample the same loss at the same time, so their errors are as correlated as a real jury's.
 func (w *world) startErrorJuries() {
 	for _, accused := range w.relays {
-		if link, isLossy := accused.policy.(*adversary.Link); isLossy && accused.IsInitial() {
+		if link, isLossy := accused.policy.(*adversary.Link); isLossy && accused.IsInitial() && len(accused.Restarts) == 0 {
 			w.scheduleErrorJury(accused, link)
 		}
 	}
@@ -29,23 +31,26 @@ func (w *world) scheduleErrorJury(accused *relay, link *adversary.Link) {
 }
 
 func (w *world) startErrorJury(accused *relay, link *adversary.Link) {
-	panel := &apiv1.Panel{Kind: apiv1.PanelKind_PANEL_KIND_FIRST_JURY, SeatMessageBudget: w.ledger.GetParameters().Court.JurySeatMessages}
-	openCase := &apiv1.Case{
-		AccusedId: uint32(accused.id), Charge: apiv1.Charge_CHARGE_DROPPING, Panels: []*apiv1.Panel{panel},
-		PriorCaseCount: w.random.Uint32N(3),
+	panel := &apiv1.Panel{Kind: apiv1.PanelKind_PANEL_KIND_FIRST_JURY, Task: apiv1.PanelTask_PANEL_TASK_SAMPLE, SeatMessageBudget: rules.JurySeatMessages}
+	for holder := range uint32(court.JurySize) {
+		panel.Seats = append(panel.Seats, holder+1)
 	}
-	served := audit.Duty{Case: openCase, SeatCount: 1, Deadline: w.getTimestamp().Add(court.GetVotingPeriod(openCase, panel.Kind, w.epochLength))}
-	target, pendingCount, wrongCount := w.ledger.GetAuditTarget(accused.id), court.JurySize, 0
-	for range court.JurySize {
-		examination := audit.NewJurorAudit(w.epochLength, served, target, w.getTimestamp(), w.newRandom())
-		w.startAudit(examination.Audit, accused, spenderMeasurement, func() {
-			if finding := examination.GetBallot().Finding; finding == apiv1.Finding_FINDING_GUILTY || finding == apiv1.Finding_FINDING_CHRONICALLY_UNAVAILABLE {
+	update := audit.CaseUpdated{
+		Case:     &apiv1.Case{AccusedId: uint32(accused.id), Status: apiv1.CaseStatus_CASE_STATUS_VOTING, Panels: []*apiv1.Panel{panel}},
+		Deadline: w.getTime().Add(2 * w.epochLength),
+	}
+	pendingCount, wrongCount := court.JurySize, 0
+	for _, holder := range panel.Seats {
+		juror := w.newAuditor(audit.NewJuror(w.newAuditConfig(protocol.RelayID(holder))), nil, spenderMeasurement)
+		juror.handleBody = func(body *apiv1.TransactionBody) {
+			if finding := body.GetCastVote().Finding; finding == apiv1.Finding_FINDING_GUILTY || finding == apiv1.Finding_FINDING_UNAVAILABLE {
 				wrongCount++
 			}
 			if pendingCount--; pendingCount == 0 {
 				w.result.JuriesByWrongCount[wrongCount]++
 				w.scheduleErrorJury(accused, link)
 			}
-		})
+		}
+		w.stepAuditor(juror, update)
 	}
 }

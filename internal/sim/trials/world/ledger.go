@@ -37,18 +37,15 @@ func (w *world) getCommitDelay() time.Duration { return commitTime + 2*w.roundTr
 func (w *world) startLedger() (err error) {
 	w.adminKey, w.sponsorKey = deriveKey("admin", 0), deriveKey("sponsor", 0)
 	parameters := genesis.NewParameters(w.epochLength)
-	if w.config.AdjustParameters != nil {
-		w.config.AdjustParameters(parameters)
-	}
 	definition := &apiv1.Genesis{
-		FormatVersion: genesis.FormatVersion, Name: "trial", CreatedAtMs: int64(w.getTimestamp()) - 1,
+		FormatVersion: genesis.MaxFormatVersion, Name: "trial", CreatedAtMs: int64(w.getTimestamp()) - 1,
 		AdminKey: w.adminKey.Bytes(), Parameters: parameters,
 		Members:  []*apiv1.LedgerMember{genesis.NewMember(1, identity.NewKeyFromSeed(deriveKey("ledger", 0)), placeholderAddress, "virtual.invalid:2")},
 		Accounts: []*apiv1.Account{{Key: w.sponsorKey.Bytes(), Balance: 1 << 50}},
 	}
 	for index := range w.pool.Relays {
 		planned := &w.pool.Relays[index]
-		w.relays = append(w.relays, &relay{Relay: planned, ownerKey: deriveKey("owner", index)})
+		w.relays = append(w.relays, &relay{Relay: planned, ownerKey: deriveKey("owner", index), epochs: make([]epochPay, w.scenario.CountEpochs()+1)})
 		definition.Accounts = append(definition.Accounts, &apiv1.Account{Key: w.relays[index].ownerKey.Bytes(), Balance: uint64(planned.Stake) + ownerFunds})
 	}
 	if w.ledger, err = state.New(definition); err != nil {
@@ -130,22 +127,32 @@ func (w *world) handleOutcome(outcome state.Outcome) {
 	for _, event := range outcome.Events {
 		switch kind := event.Kind.(type) {
 		case *apiv1.Event_CaseOpened:
-			w.setAccused(w.relaysByID[kind.CaseOpened.AccusedId], kind.CaseOpened)
+			w.setAccused(w.relaysByID[kind.CaseOpened.AccusedId], true)
 		case *apiv1.Event_PanelDrawn:
-			w.startPanel(kind.PanelDrawn)
+			w.recordPanel(kind.PanelDrawn)
+			w.castCartelVotes(kind.PanelDrawn)
 		case *apiv1.Event_CaseClosed:
 			w.recordVerdict(kind.CaseClosed)
-			w.setAccused(w.relaysByID[kind.CaseClosed.AccusedId], nil)
+			w.setAccused(w.relaysByID[kind.CaseClosed.AccusedId], false)
+			w.notifyJurors(kind.CaseClosed)
 		case *apiv1.Event_RelayChanged:
 			if int(kind.RelayChanged.Id) < len(w.relaysByID) {
 				w.setStatus(w.relaysByID[kind.RelayChanged.Id], kind.RelayChanged.Status)
 			}
 		case *apiv1.Event_EpochSettled:
-			w.recordSettlement(kind.EpochSettled)
+			for _, payment := range kind.EpochSettled.Payments {
+				w.relaysByID[payment.RelayId].epochs[kind.EpochSettled.Epoch-1].settled += float64(payment.Amount)
+			}
+		case *apiv1.Event_Court:
+			for _, deduction := range kind.Court.Deductions {
+				w.relaysByID[deduction.RelayId].epochs[deduction.Epoch-1].deducted += float64(deduction.Amount)
+			}
 		}
 	}
 	for _, caseID := range outcome.Changes.Cases {
-		w.followPanel(caseID)
+		if changed := w.ledger.GetCase(caseID); len(changed.GetPanels()) > 0 {
+			w.notifyJurors(changed.CloneVT())
+		}
 	}
 	w.followRoutes(outcome.Changes.Streams)
 }

@@ -13,30 +13,27 @@ import (
 	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/workload"
 	"github.com/streamjury/streamjury/internal/traffic"
-)
-
-const (
-	// frameOverhead is the size of a message's header and signature.
-	frameOverhead = 100
-	// firstHead is a stream's head before its first message; an auditor takes head 0 for a stall.
-	firstHead = 1
+	"github.com/streamjury/streamjury/internal/wire"
 )
 
 type stream struct {
-	// policyPositions are the positions whose relay has a policy, and whose every delivery is therefore simulated.
-	policyPositions []*position
-	samples         []*sample
-	head            protocol.Sequence
-	subscriberCount float64
-	messageSize     float64
+	// latest is the publisher's last signed frame.
+	latest       wire.Header
+	messageCount uint64
+	// simulatedPositions are the positions whose every delivery is simulated.
+	simulatedPositions []*position
+	samples            []*sampleRun
+	subscriberCount    float64
+	messageSize        float64
 
 	*workload.Stream
-	id        protocol.StreamID
-	positions []position
+	id          protocol.StreamID
+	positions   []position
+	billedCount float64
 	// reportedRate is the publisher's last report, in messages per epoch.
 	reportedRate uint64
-	// headsByTick holds head at the report ticks of the last epoch.
-	headsByTick [traffic.TicksPerEpoch]protocol.Sequence
+	// countsByTick holds messageCount at the report ticks of the last epoch.
+	countsByTick [traffic.TicksPerEpoch]uint64
 	// rateRatio is the message rate in the second that ends at rateRatioEnd, divided by the mean rate.
 	rateRatio    float64
 	rateRatioEnd time.Duration
@@ -45,31 +42,34 @@ type stream struct {
 type position struct {
 	stream *stream
 	// relay is nil while the position is vacant.
-	relay *relay
-	// The position's subscribers have the Audience indexes from firstSubscriber on. subscribers is nil until needed.
-	firstSubscriber int
+	relay           *relay
 	subscriberCount int
-	subscribers     []subscriber
+	// subscribers is nil unless the relay is simulated.
+	subscribers []subscriber
+	// billedLiarCount and freeExtraCount are the tickets of liars and phantoms. reportedCount is what the issuer reports.
+	billedLiarCount, freeExtraCount, reportedCount int
 }
 
-// createStreams spreads each audience evenly over the stream's positions, as the issuer does.
+// createStreams gives each subscription a random primary, as the issuer's keyed hash does.
 func (w *world) createStreams() {
 	w.streams = make([]stream, len(w.traffic.streams))
 	var orders []*apiv1.StreamOrder
-	var audiences []*apiv1.Audience
-	subscriberIndex := 0
 	for index := range w.streams {
 		planned, created := &w.traffic.streams[index], &w.streams[index]
 		*created = stream{
-			Stream: planned, id: protocol.StreamID(index + 1), positions: make([]position, planned.RelayCount),
-			rateRatioEnd: -workload.Never, head: firstHead, subscriberCount: float64(planned.SubscriberCount), messageSize: frameOverhead + getMeanSize(planned.Tier),
+			Stream: planned, id: protocol.StreamID(index + 1), positions: make([]position, planned.RelayCount), rateRatioEnd: -workload.Never,
+			subscriberCount: float64(planned.SubscriberCount), messageSize: getMeanSize(planned.Tier),
+			billedCount: float64(planned.SubscriberCount) * w.scenario.Subscribers.BilledFraction,
+			latest: wire.Header{
+				Type: wire.TypeHeartbeat, RunID: 1, BatchNumber: 1, PublishedAtMicros: w.getTime().UnixMicro(),
+				FirstSequence: wire.Generation(launchTime / 1000).GetFirstSequence(),
+			},
 		}
-		audience := &apiv1.Audience{StreamId: uint32(created.id)}
-		for slot, rank := range w.random.Perm(planned.RelayCount) {
-			count := (planned.SubscriberCount + rank) / planned.RelayCount
-			created.positions[slot] = position{stream: created, firstSubscriber: subscriberIndex, subscriberCount: count}
-			audience.SubscriberCounts = append(audience.SubscriberCounts, uint32(count))
-			subscriberIndex += count
+		for slot := range created.positions {
+			created.positions[slot].stream = created
+		}
+		for range planned.SubscriberCount {
+			w.drawPosition(created).subscriberCount++
 		}
 		settings := &apiv1.StreamSettings{
 			Name: planned.GetName(), PublisherKey: w.sponsorKey.Bytes(), RelayCount: uint32(planned.RelayCount),
@@ -79,10 +79,39 @@ func (w *world) createStreams() {
 		if planned.Tier.RelayPool == scenario.PoolTopStakeQuartile {
 			settings.MinRelayStake = uint64(w.pool.TopQuartileStake)
 		}
-		orders, audiences = append(orders, &apiv1.StreamOrder{Settings: settings, TotalFunding: uint64(planned.Deposit)}), append(audiences, audience)
+		orders = append(orders, &apiv1.StreamOrder{Settings: settings, TotalFunding: uint64(planned.Deposit)})
 	}
 	for batch := range slices.Chunk(orders, state.MaxBatchSize) {
 		w.applyRequired(w.sponsorKey, transaction.NewBody(&apiv1.CreateStreams{Streams: batch}))
+	}
+}
+
+// reportAudiences counts the tickets of liars and phantoms too. Where the sponsor bills, it applies the issuer's cap on
+// free accounts: twice their usual ratio to the billed audience, with that of the median stream added.
+func (w *world) reportAudiences() {
+	var billedCounts []float64
+	for index := range w.streams {
+		billedCounts = append(billedCounts, w.streams[index].billedCount)
+	}
+	slices.Sort(billedCounts)
+	var audiences []*apiv1.Audience
+	for index := range w.streams {
+		reported, billedFraction, extraCount, freeWeight := &w.streams[index], w.scenario.Subscribers.BilledFraction, 0, 1.0
+		for slot := range reported.positions {
+			extraCount += reported.positions[slot].freeExtraCount
+		}
+		if billedFraction > 0 {
+			limit := max(1, 2*(1-billedFraction)/billedFraction) * (reported.billedCount + billedCounts[len(billedCounts)/2])
+			freeWeight = min(1, limit/max(1, float64(extraCount)+reported.subscriberCount*(1-billedFraction)))
+		}
+		audience := &apiv1.Audience{StreamId: uint32(reported.id), WebsocketPercent: uint32(100 * w.scenario.Subscribers.WebSocketFraction)}
+		for slot := range reported.positions {
+			held := &reported.positions[slot]
+			freeCount := float64(held.subscriberCount)*(1-billedFraction) + float64(held.freeExtraCount)
+			held.reportedCount = held.billedLiarCount + int(math.Round(float64(held.subscriberCount)*billedFraction+freeWeight*freeCount))
+			audience.SubscriberCounts = append(audience.SubscriberCounts, uint32(held.reportedCount))
+		}
+		audiences = append(audiences, audience)
 	}
 	for batch := range slices.Chunk(audiences, state.MaxBatchSize) {
 		w.applyRequired(w.sponsorKey, transaction.NewBody(&apiv1.ReportAudiences{Audiences: batch}))
@@ -103,9 +132,9 @@ func (w *world) startTrafficReports() {
 		var due []*stream
 		for index := range w.streams {
 			reported := &w.streams[index]
-			oldestHead := &reported.headsByTick[tick%traffic.TicksPerEpoch]
-			rate := uint64(reported.head-max(firstHead, *oldestHead)) * traffic.TicksPerEpoch / uint64(min(tick, traffic.TicksPerEpoch))
-			if *oldestHead = reported.head; traffic.IsReportDue(tick, reported.reportedRate, rate) {
+			oldestCount := &reported.countsByTick[tick%traffic.TicksPerEpoch]
+			rate := (reported.messageCount - *oldestCount) * traffic.TicksPerEpoch / uint64(min(tick, traffic.TicksPerEpoch))
+			if *oldestCount = reported.messageCount; traffic.IsReportDue(tick, reported.reportedRate, rate) {
 				reported.reportedRate, due = rate, append(due, reported)
 			}
 		}
@@ -114,14 +143,19 @@ func (w *world) startTrafficReports() {
 			for _, reported := range batch {
 				report.StreamIds, report.MessagesPerEpoch = append(report.StreamIds, uint32(reported.id)), append(report.MessagesPerEpoch, reported.reportedRate)
 			}
-			w.applyRequired(w.sponsorKey, transaction.NewBody(report))
+			w.scheduleAfter(w.getCommitDelay(), func() { w.applyRequired(w.sponsorKey, transaction.NewBody(report)) })
 		}
+		w.scheduleAfter(w.getCommitDelay(), func() {
+			for _, member := range w.relays {
+				member.target, member.load = nil, relayLoad{}
+			}
+			w.updateAuditors(tick)
+		})
 	})
 }
 
 // followRoutes copies the assignments of the streams whose route changed.
 func (w *world) followRoutes(streamIDs []protocol.StreamID) {
-	var changedRelays []*relay
 	for _, streamID := range streamIDs {
 		changed := &w.streams[streamID-1]
 		for slot, relayID := range w.ledger.GetStream(streamID).RelayIds {
@@ -130,22 +164,14 @@ func (w *world) followRoutes(streamIDs []protocol.StreamID) {
 				continue
 			}
 			if previous := moved.relay; previous != nil {
-				w.accruePay(previous)
-				previous.positions = slices.DeleteFunc(previous.positions, func(held *position) bool { return held == moved })
-				previous.payPerEpoch -= changed.getPositionPay()
-				changedRelays = append(changedRelays, previous)
+				w.stopSubscribers(moved)
+				w.setPositions(previous, slices.DeleteFunc(previous.positions, func(held *position) bool { return held == moved }), -changed.getPositionPay())
 			}
-			if moved.relay, moved.subscribers = next, nil; next != nil {
-				w.accruePay(next)
-				next.positions = append(next.positions, moved)
-				next.payPerEpoch += changed.getPositionPay()
-				changedRelays = append(changedRelays, next)
+			if moved.relay = next; next != nil {
+				w.setPositions(next, append(next.positions, moved), changed.getPositionPay())
+				w.startSubscribers(moved)
 			}
 		}
-		changed.indexPolicyPositions()
-	}
-	for _, changed := range changedRelays {
-		changed.updatePolicyStreams()
 	}
 }
 
@@ -157,22 +183,13 @@ func (s *stream) getPositionPay() float64 {
 	return float64(s.Tier.PayPerEpoch) / float64(s.RelayCount)
 }
 
-func (s *stream) indexPolicyPositions() {
-	s.policyPositions = nil
-	for slot := range s.positions {
-		if held := &s.positions[slot]; held.relay != nil && held.relay.policy != nil && held.subscriberCount > 0 {
-			s.policyPositions = append(s.policyPositions, held)
-		}
-	}
-}
-
-func (s *stream) isServedBy(member *relay) bool {
+func (s *stream) findPosition(member *relay) *position {
 	for slot := range s.positions {
 		if s.positions[slot].relay == member {
-			return true
+			return &s.positions[slot]
 		}
 	}
-	return false
+	return nil
 }
 
 // drawPosition returns a random position of the stream.
@@ -182,38 +199,44 @@ func (w *world) drawPosition(drawn *stream) *position {
 
 func (w *world) drawLossGap() float64 { return w.random.ExpFloat64() / w.scenario.Relays.LossRate }
 
-// publishMessage delivers one message. Of the deliveries of relays without a policy it simulates only the lost ones.
-func (w *world) publishMessage(published *stream) {
-	published.head++
-	if w.now >= 0 {
-		second := &w.result.Seconds[w.now/time.Second]
-		second.Deliveries += published.subscriberCount
-		second.DeliveryBytes += published.subscriberCount * published.messageSize
+// publishFrame delivers a batch, or a heartbeat if messageCount is 0. Of the deliveries of relays without a policy it
+// simulates only the lost ones.
+func (w *world) publishFrame(published *stream, messageCount int) {
+	header := &published.latest
+	header.BatchNumber += uint32(min(1, header.MessageCount))
+	header.Previous, header.FirstSequence = header.GetHead(), header.GetNextSequence()
+	header.Type, header.MessageCount, header.PublishedAtMicros = wire.TypeHeartbeat, messageCount, int64(launchTime)*1000+w.now.Microseconds()
+	if messageCount > 0 {
+		header.Type = wire.TypeBatch
+		published.messageCount += uint64(messageCount)
+		if w.now >= 0 {
+			second := &w.result.Seconds[w.now/time.Second]
+			second.Deliveries += published.subscriberCount * float64(messageCount)
+			second.DeliveryBytes += published.subscriberCount * published.getBatchSize(messageCount)
+		}
+		for w.batchesUntilLoss -= published.subscriberCount; w.batchesUntilLoss < 0; w.batchesUntilLoss += w.drawLossGap() {
+			w.loseBatch(w.drawPosition(published))
+		}
 	}
-	for _, held := range published.policyPositions {
-		w.deliverToSubscribers(held)
+	for _, held := range published.simulatedPositions {
+		w.deliverToSubscribers(held, w.describeDelivery(published, messageCount))
 	}
-	for _, open := range published.samples {
-		w.deliverToSample(open)
-	}
-	for w.deliveriesUntilLoss -= published.subscriberCount; w.deliveriesUntilLoss < 0; w.deliveriesUntilLoss += w.drawLossGap() {
-		w.loseDelivery(published)
+	for _, run := range published.samples {
+		w.deliverToSample(run, *header)
 	}
 }
 
-// getRateRatio returns the stream's current message rate divided by its mean rate.
-func (w *world) getRateRatio(current *stream) float64 {
+func (s *stream) getBatchSize(messageCount int) float64 {
+	return batchOverhead + float64(messageCount)*s.messageSize
+}
+
+func (w *world) describeDelivery(current *stream, messageCount int) adversary.Delivery {
+	if messageCount == 0 {
+		return adversary.Delivery{Now: w.now, Kind: adversary.FrameHeartbeat}
+	}
 	if w.now >= current.rateRatioEnd {
 		second := int(math.Floor(w.now.Seconds()))
 		current.rateRatio, current.rateRatioEnd = current.GetRate(second)/current.MessagesPerS, time.Duration(second+1)*time.Second
 	}
-	return current.rateRatio
-}
-
-// decideDelivery asks the relay's policy about a delivery that is due now.
-func (w *world) decideDelivery(member *relay, current *stream, delivery adversary.Delivery) adversary.Action {
-	if delivery.Now, delivery.Stream = w.now, current.id; member.dropper != nil {
-		delivery.RateRatio = w.getRateRatio(current)
-	}
-	return member.policy.DecideDelivery(delivery)
+	return adversary.Delivery{Now: w.now, Kind: adversary.FrameBatch, MessageCount: messageCount, RateRatio: current.rateRatio}
 }

@@ -10,60 +10,101 @@ import (
 
 	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/workload"
+	"github.com/streamjury/streamjury/internal/wire"
 )
 
-// Traffic is every message that a scenario publishes, warm-up included. It is immutable, so runs with the same
-// streams share one.
+// batchInterval is the publisher's default.
+const batchInterval = time.Millisecond
+
+// Traffic is every batch and heartbeat that a scenario publishes, warm-up included. It is immutable, so runs with the
+// same streams share one.
 type Traffic struct {
 	streams     []workload.Stream
 	firstSecond int
-	// seconds holds each second's messages in time order; publishTimes holds each stream's.
-	seconds      [][]message
-	publishTimes [][]time.Duration
+	// seconds holds each second's frames in time order.
+	seconds [][]frame
 }
 
-type message struct {
+type frame struct {
 	streamIndex int32
 	// offset is the time since the start of the second, in nanoseconds.
 	offset int32
+	// messageCount is 0 for a heartbeat.
+	messageCount int32
 }
 
-// NewTraffic derives the messages of config: the same ones that a real-process run of config publishes.
+// NewTraffic derives the frames of config, from the same messages that a real-process run of config publishes.
 func NewTraffic(config *scenario.Scenario) *Traffic {
 	traffic := &Traffic{streams: workload.NewStreams(config), firstSecond: -int(config.Run.WarmupS)}
-	traffic.seconds = make([][]message, int(config.Run.DurationS)-traffic.firstSecond)
-	traffic.publishTimes = make([][]time.Duration, len(traffic.streams))
+	traffic.seconds = make([][]frame, int(config.Run.DurationS)-traffic.firstSecond)
+	parts := make([][][]frame, min(8, runtime.GOMAXPROCS(0)))
 	var workers errgroup.Group
-	workers.SetLimit(runtime.GOMAXPROCS(0))
-	for index := range traffic.seconds {
+	for part := range parts {
+		parts[part] = make([][]frame, len(traffic.seconds))
 		workers.Go(func() error {
-			traffic.seconds[index] = traffic.listMessages(traffic.firstSecond + index)
+			for index := part; index < len(traffic.streams); index += len(parts) {
+				traffic.appendFrames(parts[part], index, wire.GetHeartbeatInterval(config.Run.EpochS.Duration()))
+			}
 			return nil
 		})
 	}
 	_ = workers.Wait() // No worker fails.
-	for index, messages := range traffic.seconds {
-		for _, published := range messages {
-			times := &traffic.publishTimes[published.streamIndex]
-			*times = append(*times, time.Duration(traffic.firstSecond+index)*time.Second+time.Duration(published.offset))
-		}
+	workers.SetLimit(len(parts))
+	for second := range traffic.seconds {
+		workers.Go(func() error {
+			var frames []frame
+			for _, part := range parts {
+				frames, part[second] = append(frames, part[second]...), nil
+			}
+			slices.SortFunc(frames, func(a, b frame) int {
+				return cmp.Or(cmp.Compare(a.offset, b.offset), cmp.Compare(a.streamIndex, b.streamIndex))
+			})
+			traffic.seconds[second] = frames
+			return nil
+		})
 	}
+	_ = workers.Wait()
 	return traffic
 }
 
-func (t *Traffic) listMessages(second int) (messages []message) {
-	for index := range t.streams {
-		for _, offset := range t.streams[index].ListMessageOffsets(second) {
-			messages = append(messages, message{streamIndex: int32(index), offset: int32(offset)})
+// appendFrames batches one stream's messages as the publisher does: at once when it is idle, and otherwise at
+// batchInterval, with a heartbeat after a silence and after a burst.
+func (t *Traffic) appendFrames(seconds [][]frame, streamIndex int, heartbeatInterval time.Duration) {
+	appendFrame := func(at time.Duration, messageCount int32) {
+		if second := int(at / time.Second); second < len(seconds) {
+			seconds[second] = append(seconds[second], frame{streamIndex: int32(streamIndex), offset: int32(at % time.Second), messageCount: messageCount})
 		}
 	}
-	slices.SortStableFunc(messages, func(a, b message) int { return cmp.Compare(a.offset, b.offset) })
-	return slices.Clip(messages)
-}
-
-// countMessages returns the number of messages that a stream publishes in [start, end).
-func (t *Traffic) countMessages(streamIndex int, start, end time.Duration) int {
-	first, _ := slices.BinarySearch(t.publishTimes[streamIndex], start)
-	last, _ := slices.BinarySearch(t.publishTimes[streamIndex], end)
-	return last - first
+	heartbeatAt := time.Duration(workload.Seed(0).Derive(streamIndex).GetUniform() * float64(heartbeatInterval))
+	appendHeartbeats := func(end time.Duration) {
+		for ; heartbeatAt < end; heartbeatAt += heartbeatInterval {
+			appendFrame(heartbeatAt, 0)
+		}
+	}
+	var pendingCount, burstLength int32
+	batchAt := -time.Second
+	sealBatch := func() {
+		if pendingCount == 0 {
+			return
+		}
+		appendHeartbeats(batchAt)
+		appendFrame(batchAt, pendingCount)
+		if pendingCount, heartbeatAt = 0, batchAt+heartbeatInterval; burstLength >= wire.BurstBatchCount {
+			heartbeatAt = batchAt + wire.BurstInterval
+		}
+	}
+	for second := range seconds {
+		for _, offset := range t.streams[streamIndex].ListMessageOffsets(t.firstSecond + second) {
+			if at := time.Duration(second)*time.Second + offset; at > batchAt {
+				sealBatch()
+				if burstLength++; at-batchAt > wire.BurstInterval {
+					burstLength = 1
+				}
+				batchAt = max(at, batchAt+batchInterval)
+			}
+			pendingCount++
+		}
+	}
+	sealBatch()
+	appendHeartbeats(time.Duration(len(seconds)) * time.Second)
 }

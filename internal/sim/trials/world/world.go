@@ -1,9 +1,9 @@
 // Package world runs one scenario in virtual time, on one goroutine, reproducibly from a seed.
 //
-// Production code makes every decision: the ledger state with its court, draw and settlement, and the audit cores of
-// peers, jurors and the sentinel. Package adversary makes the attackers' decisions. This package models only what
-// lies between them: replication is a fixed delay, the beacon is a seeded hash, and the data path, the subscriber
-// library and the audit drivers are reduced to their effect on single deliveries.
+// Production code makes the decisions: the ledger state with its court, draw and settlement; the audit cores; the link
+// classifier inside each sample; and the subscribers' policy for reports and receipts. Package adversary makes the
+// attackers' decisions. This package models what lies between them: replication is a fixed delay, the beacon is a seeded
+// hash, and relays, issuers and a subscriber's failover are reduced to their effect on single frames.
 package world
 
 import (
@@ -12,13 +12,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/state"
-	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/workload"
-	"github.com/streamjury/streamjury/internal/wire"
 )
 
 // Config describes one run.
@@ -30,8 +27,6 @@ type Config struct {
 	Seed uint64
 	// SentinelShardCount defaults to 1.
 	SentinelShardCount int
-	// AdjustParameters, when set, changes the default genesis parameters.
-	AdjustParameters func(*apiv1.Parameters)
 	// MeasuresJurorError keeps a jury of honest jurors, outside the court, on every relay with a poor link.
 	MeasuresJurorError bool
 }
@@ -49,8 +44,7 @@ type world struct {
 	// failure is the first error of a step that must succeed.
 	failure error
 
-	epochLength       time.Duration
-	heartbeatInterval time.Duration
+	epochLength time.Duration
 	// roundTrip is the time of one exchange between two processes.
 	roundTrip time.Duration
 
@@ -58,17 +52,17 @@ type world struct {
 	requestCount uint64
 	adminKey     identity.PublicKey
 	// sponsorKey is also the sponsor's service key and its publisher key.
-	sponsorKey identity.PublicKey
+	sponsorKey       identity.PublicKey
+	withholdingLimit float64
 
 	// relays has the order of pool.Relays. relaysByID[0] is nil.
 	relays     []*relay
 	relaysByID []*relay
 	streams    []stream
 	// sentinels is empty when the sponsor runs none.
-	sentinels []*watcher
-	panels    map[protocol.CaseID]*panelRun
-	// deliveriesUntilLoss counts down to the next delivery that a relay without a policy loses.
-	deliveriesUntilLoss float64
+	sentinels []*auditor
+	// batchesUntilLoss counts down to the next batch that a relay without a policy loses for one subscriber.
+	batchesUntilLoss float64
 }
 
 // Run runs config to its end, or until ctx ends.
@@ -78,26 +72,28 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	}
 	seed := workload.Seed(config.Seed).DeriveNamed("world")
 	w := &world{
+		clock:  newClock(time.Duration(config.Traffic.firstSecond) * time.Second),
 		config: config, scenario: config.Scenario, traffic: config.Traffic, seed: seed, random: seed.NewRandom(),
 		pool: workload.NewPool(config.Scenario), audience: workload.NewAudience(config.Scenario, config.Traffic.streams),
 		epochLength: config.Scenario.Run.EpochS.Duration(),
 		roundTrip:   time.Millisecond + scenario.Seconds(config.Scenario.Network.SiteRTTMs/1000).Duration(),
-		panels:      map[protocol.CaseID]*panelRun{}, relaysByID: []*relay{nil},
+		relaysByID:  []*relay{nil},
 	}
-	w.heartbeatInterval, w.result = wire.GetHeartbeatInterval(w.epochLength), newResult(len(w.traffic.seconds)+w.traffic.firstSecond)
-	w.now = time.Duration(w.traffic.firstSecond) * time.Second
+	w.result, w.withholdingLimit = newResult(len(w.traffic.seconds)+w.traffic.firstSecond), float64(w.audience.GetWithholdingLimit())
 	if err := w.startLedger(); err != nil {
 		return nil, err
 	}
 	w.startRelays()
-	w.startAuditors()
 	w.startCartel()
-	w.deliveriesUntilLoss = w.drawLossGap()
-	for index, messages := range w.traffic.seconds {
+	w.reportAudiences()
+	w.startAuditors()
+	w.startWithholding()
+	w.batchesUntilLoss = w.drawLossGap()
+	for index, frames := range w.traffic.seconds {
 		second := time.Duration(w.traffic.firstSecond+index) * time.Second
-		for _, published := range messages {
+		for _, published := range frames {
 			w.advanceTo(second + time.Duration(published.offset))
-			w.publishMessage(&w.streams[published.streamIndex])
+			w.publishFrame(&w.streams[published.streamIndex], int(published.messageCount))
 		}
 		w.advanceTo(second + time.Second)
 		if w.failure != nil || ctx.Err() != nil {
@@ -123,6 +119,9 @@ func checkScenario(config *scenario.Scenario) error {
 	if config.Cartel.ForgeriesPerMin > 0 {
 		return fmt.Errorf("cartel.forgeries_per_min is %g; virtual time checks no signatures", config.Cartel.ForgeriesPerMin)
 	}
+	if config.Cartel.FloodsTargets {
+		return fmt.Errorf("cartel.floods_targets is %t; virtual time has no limits of capacity", config.Cartel.FloodsTargets)
+	}
 	return nil
 }
 
@@ -135,7 +134,10 @@ func (w *world) recordFailure(err error) {
 // newRandom returns an independent generator.
 func (w *world) newRandom() *rand.Rand { return workload.Seed(w.random.Uint64()).NewRandom() }
 
-// drawInterval returns the time to the next event of a Poisson process.
-func (w *world) drawInterval(mean time.Duration) time.Duration {
-	return time.Duration(w.random.ExpFloat64() * float64(mean))
+// drawDelay returns a uniform duration below limit.
+func (w *world) drawDelay(limit time.Duration) time.Duration {
+	return time.Duration(w.random.Int64N(int64(limit)))
 }
+
+// getEpochIndex returns the current epoch's number less 1. The warm-up counts as the first epoch.
+func (w *world) getEpochIndex() int { return int(max(0, w.now) / w.epochLength) }

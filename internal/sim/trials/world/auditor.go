@@ -1,0 +1,209 @@
+package world
+
+import (
+	"slices"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/audit"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/traffic"
+)
+
+const (
+	sponsorID = 1
+	// controlCount is the number of other relays in the route of an audit ticket.
+	controlCount = 3
+)
+
+// auditor executes the actions of one audit core, as package auditnode does on a real network.
+type auditor struct {
+	core audit.Core
+	// host is nil for a sentinel.
+	host      *relay
+	spender   Spender
+	timer     wakeTimer
+	tick      func()
+	isStopped bool
+	// handleBody replaces the ledger for a juror of Config.MeasuresJurorError.
+	handleBody func(*apiv1.TransactionBody)
+}
+
+func (w *world) newAuditor(core audit.Core, host *relay, spender Spender) *auditor {
+	created := &auditor{core: core, host: host, spender: spender}
+	created.tick = func() { w.stepAuditor(created, audit.Tick{}) }
+	return created
+}
+
+func (w *world) newAuditConfig(self protocol.RelayID) audit.Config {
+	return audit.Config{EpochLength: w.epochLength, Self: self, Random: w.newRandom()}
+}
+
+func (w *world) startAuditors() {
+	for index := 0; w.scenario.Sponsors.Sentinel && index < max(1, w.config.SentinelShardCount); index++ {
+		w.sentinels = append(w.sentinels, w.newAuditor(audit.NewSentinel(w.newAuditConfig(0), sponsorID), nil, SpenderSentinel))
+	}
+	for _, member := range w.relaysByID[1:] {
+		w.startRelayAuditors(member)
+	}
+	if w.config.MeasuresJurorError {
+		w.startErrorJuries()
+	}
+}
+
+func (w *world) startRelayAuditors(member *relay) {
+	if member.IsCartel || member.id == 0 {
+		return
+	}
+	member.peer = w.newAuditor(audit.NewPeer(w.newAuditConfig(member.id)), member, SpenderPeer)
+	member.juror = w.newAuditor(audit.NewJuror(w.newAuditConfig(member.id)), member, SpenderJury)
+	for _, caseID := range w.ledger.GetCaseIDsOfRelay(member.id) {
+		w.stepAuditor(member.juror, w.describeCase(w.ledger.GetCase(caseID).CloneVT()))
+	}
+}
+
+// updateAuditors gives the sentinels their budget on each report tick. Each peer gets its own four times an epoch,
+// which saves time.
+func (w *world) updateAuditors(tick int) {
+	status, updates := w.ledger.GetStatus(), make([]audit.NetworkUpdated, len(w.sentinels))
+	for _, member := range w.relaysByID[1:] {
+		deliveries := uint64(member.getLoad().deliveriesPerEpoch)
+		own := audit.NetworkUpdated{Status: status, UnwatchedDeliveries: deliveries}
+		if len(updates) > 0 && len(member.positions) > 0 {
+			shard := &updates[int(member.id)%len(updates)]
+			shard.WatchedDeliveries, shard.Positions = shard.WatchedDeliveries+deliveries, append(shard.Positions, audit.Position{Relay: member.id})
+			own.WatchedDeliveries, own.UnwatchedDeliveries = deliveries, 0
+		}
+		if member.peer != nil && (tick == 1 || (tick+int(member.id))%(traffic.TicksPerEpoch/4) == 0) {
+			// One random peer of each stream gives the core the same choice as all of them.
+			for _, held := range member.positions {
+				if peer := w.drawPosition(held.stream).relay; peer != nil && peer != member {
+					own.Positions = append(own.Positions, audit.Position{Relay: peer.id, Stream: held.stream.id})
+				}
+			}
+			w.stepAuditor(member.peer, own)
+		}
+	}
+	for index, update := range updates {
+		update.Status = status
+		w.stepAuditor(w.sentinels[index], update)
+	}
+}
+
+func (w *world) describeCase(record *apiv1.Case) audit.CaseUpdated {
+	update := audit.CaseUpdated{Case: record}
+	if panels := record.GetPanels(); len(panels) > 0 {
+		roundCount := int64(panels[len(panels)-1].DeadlineRound) - int64(w.ledger.GetSealedRound())
+		update.Deadline = time.UnixMilli(int64(w.ledger.GetTime()) + roundCount*w.ledger.GetParameters().RoundMs)
+	}
+	return update
+}
+
+func (w *world) notifyJurors(record *apiv1.Case) {
+	var holders []uint32
+	for _, panel := range record.Panels {
+		holders = append(holders, panel.Seats...)
+	}
+	slices.Sort(holders)
+	update := w.describeCase(record)
+	w.scheduleAfter(0, func() {
+		for _, holder := range slices.Compact(holders) {
+			if juror := w.relaysByID[holder].juror; juror != nil {
+				w.stepAuditor(juror, update)
+			}
+		}
+	})
+}
+
+func (w *world) stepAuditor(stepped *auditor, event audit.Event) {
+	if stepped.isStopped {
+		return
+	}
+	for _, action := range stepped.core.Step(w.getTime(), event) {
+		w.executeAction(stepped, action)
+	}
+	w.resetWakeTimer(&stepped.timer, stepped.core.GetWakeTime(), stepped.tick)
+}
+
+// executeAction never steps the auditor before it returns.
+func (w *world) executeAction(caller *auditor, action audit.Action) {
+	answer := func(roundTripCount time.Duration, event audit.Event) {
+		w.scheduleAfter(roundTripCount*w.roundTrip, func() { w.stepAuditor(caller, event) })
+	}
+	switch action := action.(type) {
+	case audit.FetchTarget:
+		member := w.relaysByID[action.Relay]
+		if member.target == nil {
+			member.target = w.ledger.GetAuditTarget(member.id)
+		}
+		answer(1, audit.TargetFetched{Relay: member.id, Target: member.target, IsAbsent: w.ledger.GetRelay(member.id).Absent})
+	case audit.FetchTickets:
+		if caller.spender == SpenderSentinel {
+			answer(0, w.issueTickets(action))
+		} else {
+			w.countAudit(caller.spender, 2, handshakeSize+float64(len(action.Orders))*ticketSize)
+			answer(handshakeRoundTrips+1, w.issueTickets(action))
+		}
+	case audit.RunSample:
+		w.startSample(caller, action.Sample)
+	case audit.SendProbe:
+		receipt, messageCount := w.answerProbe(w.relaysByID[action.Relay], &w.streams[action.Stream-1])
+		w.countAudit(SpenderProbe, messageCount, handshakeSize+2*receiptSize)
+		answer(handshakeRoundTrips+2, audit.ProbeEnded{Relay: action.Relay, Receipt: receipt})
+	case audit.AttemptHandshake:
+		isReachable := func(id protocol.RelayID) bool { return w.attemptHandshake(caller, w.relaysByID[id]) }
+		result := audit.HandshakeEnded{Relay: action.Relay, IsReachable: isReachable(action.Relay)}
+		result.IsControlReachable = !result.IsReachable && slices.ContainsFunc(action.Controls, isReachable)
+		answer(2*handshakeRoundTrips, result)
+	case audit.SurveyRelays:
+		result := audit.SurveyEnded{Accused: action.Accused, AttemptCount: action.Count}
+		for range action.Count { // Restarts do not depend on stake.
+			if !w.attemptHandshake(caller, w.relaysByID[1+w.random.IntN(len(w.relaysByID)-1)]) {
+				result.FailedCount++
+			}
+		}
+		answer(handshakeRoundTrips, result)
+	case audit.ForwardReport:
+		w.countAudit(SpenderForwarding, 2, receiptSize)
+		sentinel := w.sentinels[int(action.Receipt.RelayId)%len(w.sentinels)]
+		w.scheduleAfter(w.roundTrip/2, func() { w.stepAuditor(sentinel, audit.LossReported{Receipt: action.Receipt}) })
+	case audit.Submit:
+		switch w.recordAccusation(action.Body); {
+		case caller.handleBody != nil:
+			caller.handleBody(action.Body)
+		case caller.host == nil:
+			w.submitAuditTransaction(w.sponsorKey, caller.spender, action.Body)
+		default:
+			w.submitAuditTransaction(caller.host.nodeKey, caller.spender, action.Body)
+		}
+	}
+}
+
+// attemptHandshake fails only for a relay whose process is down. A dropper refuses after the handshake.
+func (w *world) attemptHandshake(caller *auditor, member *relay) bool {
+	w.countAudit(caller.spender, 2, handshakeSize)
+	return !member.isDown
+}
+
+func (w *world) submitAuditTransaction(signer identity.PublicKey, spender Spender, body *apiv1.TransactionBody) {
+	w.countAudit(spender, 2, transactionOverhead+float64(body.SizeVT()))
+	w.submitTransaction(signer, body)
+}
+
+func (w *world) issueTickets(request audit.FetchTickets) audit.TicketsFetched {
+	target, fetched := w.relaysByID[request.Relay], audit.TicketsFetched{Request: request, Tickets: make([]audit.Ticket, len(request.Orders))}
+	for index, order := range request.Orders {
+		ordered, issued := &w.streams[order.Stream.StreamId-1], &fetched.Tickets[index]
+		if ordered.findPosition(target) == nil {
+			continue
+		}
+		issued.Credential, issued.Controls = ordered, make([]protocol.RelayID, 0, controlCount)
+		for offset, first := 0, w.random.IntN(len(ordered.positions)); offset < len(ordered.positions) && len(issued.Controls) < controlCount; offset++ {
+			if control := ordered.positions[(first+offset)%len(ordered.positions)].relay; control != nil && control != target {
+				issued.Controls = append(issued.Controls, control.id)
+			}
+		}
+	}
+	return fetched
+}
