@@ -95,7 +95,7 @@ func (w *workload) launchNetwork() {
 	w.submitAccepted(w.adminKey, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_AdmitSponsor{
 		AdmitSponsor: &apiv1.AdmitSponsor{SponsorKey: sponsor, Name: "sponsor"}}})
 	w.submitAccepted(w.adminKey, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_Transfer{
-		Transfer: &apiv1.Transfer{RecipientKey: sponsor, Amount: 1 << 45}}})
+		Transfer: &apiv1.Transfer{RecipientKey: sponsor, RecipientChecked: true, Amount: 1 << 45}}})
 	w.submitAccepted(w.sponsorKey, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_SetSponsorServices{
 		SetSponsorServices: &apiv1.SponsorServices{ServiceKey: w.serviceKey.Public().Bytes(), IssuerAddresses: []string{"issuer.invalid:7500"}}}})
 	for range w.config.relayCount {
@@ -155,7 +155,7 @@ func (w *workload) newSamples(missCount uint32) *apiv1.SampleSummary {
 	commitment := fmt.Appendf(nil, "%016x%016x", w.random.Uint64(), w.random.Uint64())
 	return &apiv1.SampleSummary{
 		StartedAtMs: now - 60_000, EndedAtMs: now, SampleCount: 40 + missCount, MissCount: missCount,
-		MessageCount: 120, Commitment: commitment,
+		MessageCount: 120, Commitment: commitment, LogEvidenceMillis: 300 * missCount,
 	}
 }
 

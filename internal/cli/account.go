@@ -26,11 +26,23 @@ func (c *accountBalanceCommand) Run(s *session) error {
 	return s.printValue("balance", balance)
 }
 
+// recipientKey is a public key, and whether its text had a checksum.
+type recipientKey struct {
+	key         identity.PublicKey
+	hasChecksum bool
+}
+
+func (r *recipientKey) UnmarshalText(text []byte) error {
+	err := r.key.UnmarshalText(text)
+	r.hasChecksum = string(text) == r.key.FormatWithChecksum()
+	return err
+}
+
 type accountTransferCommand struct {
 	requestKeyFlag
-	From   string             `required:"" placeholder:"FILE" help:"Key file of the paying account."`
-	To     identity.PublicKey `required:"" placeholder:"PUBLIC_KEY" help:"Public key of the receiving account."`
-	Amount uint64             `required:"" placeholder:"AMOUNT" help:"Amount to move. The paying account also pays the fee, 1 by default."`
+	From   string       `required:"" placeholder:"FILE" help:"Key file of the paying account."`
+	To     recipientKey `required:"" placeholder:"PUBLIC_KEY" help:"Public key of the receiving account. For a new account it must be exactly as 'key show' prints it."`
+	Amount uint64       `required:"" placeholder:"AMOUNT" help:"Amount to move. The paying account also pays the fee, 1 by default."`
 }
 
 func (c *accountTransferCommand) Run(s *session) error {
@@ -38,10 +50,10 @@ func (c *accountTransferCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	if err := c.submitOnce(s, key, &apiv1.Transfer{RecipientKey: c.To.Bytes(), Amount: c.Amount}); err != nil {
+	if err := c.submitOnce(s, key, &apiv1.Transfer{RecipientKey: c.To.key.Bytes(), Amount: c.Amount, RecipientChecked: c.To.hasChecksum}); err != nil {
 		return err
 	}
-	return s.printRecord(output.NewRecord("transferred", c.Amount).Add("to", c.To))
+	return s.printRecord(output.NewRecord("transferred", c.Amount).Add("to", c.To.key))
 }
 
 // reportApplied wraps the error of a query that follows an acknowledged transaction, so that nobody repeats it.

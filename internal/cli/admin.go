@@ -5,6 +5,8 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/keyfile"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/output"
 )
@@ -13,10 +15,12 @@ import (
 const launchDelay = 5 * time.Second
 
 type adminCommands struct {
-	Launch       adminLaunchCommand       `cmd:"" help:"Start epoch 1. Before it streams flow, but nothing is paid or audited."`
-	Admit        adminAdmitCommand        `cmd:"" help:"Admit a sponsor."`
-	AddMember    adminAddMemberCommand    `cmd:"" help:"Add a ledger node, or replace one."`
-	RemoveMember adminRemoveMemberCommand `cmd:"" help:"Remove a ledger node."`
+	Launch        adminLaunchCommand        `cmd:"" help:"Start epoch 1. Before it streams flow, but nothing is paid or audited. Repeat the command to correct the time."`
+	Admit         adminAdmitCommand         `cmd:"" help:"Admit a sponsor, change its restriction, or correct an admission that it has not used."`
+	AddMember     adminAddMemberCommand     `cmd:"" help:"Add a ledger node, or replace one."`
+	RemoveMember  adminRemoveMemberCommand  `cmd:"" help:"Remove a ledger node."`
+	ActivateRules adminActivateRulesCommand `cmd:"" help:"Switch to a later version of the ledger rules when this epoch ends. Upgrade every ledger node first."`
+	ReplaceKey    adminReplaceKeyCommand    `cmd:"" help:"Replace the admin key. The old key keeps its account."`
 }
 
 func (f adminKeyFlag) submitAsAdmin(s *session, action transaction.Action) ([]uint64, error) {
@@ -48,12 +52,16 @@ func (c *adminLaunchCommand) Run(s *session) error {
 
 type adminAdmitCommand struct {
 	adminKeyFlag
-	Name string             `arg:"" help:"Unique name of the sponsor."`
-	Key  identity.PublicKey `arg:"" name:"public-key" help:"The sponsor's public key."`
+	Name       string             `arg:"" help:"Unique name of the sponsor."`
+	Key        identity.PublicKey `arg:"" name:"public-key" help:"The sponsor's public key."`
+	Restricted bool               `help:"Deny it the rights to file sentinel records and to withhold pay."`
 }
 
 func (c *adminAdmitCommand) Run(s *session) error {
-	ids, err := c.submitAsAdmin(s, &apiv1.AdmitSponsor{SponsorKey: c.Key.Bytes(), Name: c.Name})
+	if err := s.checkRules2Flag("--restricted", c.Restricted); err != nil {
+		return err
+	}
+	ids, err := c.submitAsAdmin(s, &apiv1.AdmitSponsor{SponsorKey: c.Key.Bytes(), Name: c.Name, Restricted: c.Restricted})
 	if err != nil {
 		return err
 	}
@@ -92,4 +100,57 @@ func (f adminKeyFlag) changeMembers(s *session, change *apiv1.ChangeLedgerMember
 		return reportApplied(err)
 	}
 	return output.WriteList(s.streams.Output, s.getFormat(), output.IterateRecords(describeAll(network.Members, describeMember)))
+}
+
+type adminActivateRulesCommand struct {
+	adminKeyFlag
+	RulesVersion uint32 `arg:"" help:"Version of the rules. An activation cannot be undone."`
+}
+
+func (c *adminActivateRulesCommand) Run(s *session) error {
+	if _, err := c.submitAsAdmin(s, &apiv1.ActivateRules{Version: c.RulesVersion}); err != nil {
+		return err
+	}
+	network, err := s.getNetwork()
+	if err != nil {
+		return reportApplied(err)
+	}
+	return s.printRecord(output.NewRecord("rules_version", network.Status.RulesVersion).Add("next_rules_version", omitZero(network.Status.NextRulesVersion)))
+}
+
+// checkRules2Flag refuses a flag whose field rules 1 would ignore without an error.
+func (s *session) checkRules2Flag(name string, isSet bool) error {
+	if !isSet {
+		return nil
+	}
+	network, err := s.getNetwork()
+	if err == nil && network.Status.RulesVersion < 2 {
+		return newUsageError("%s needs rules 2, which the admin has not activated on this network", name)
+	}
+	return err
+}
+
+type adminReplaceKeyCommand struct {
+	adminKeyFlag
+	File string `arg:"" help:"Key file of the new admin."`
+}
+
+func (c *adminReplaceKeyCommand) Run(s *session) error {
+	initial, err := s.loadGenesis()
+	if err != nil {
+		return err
+	}
+	currentKey, err := c.loadAdminKey()
+	if err != nil {
+		return err
+	}
+	nextKey, err := keyfile.Load(c.File)
+	if err != nil {
+		return usageError{err}
+	}
+	proof := transaction.SignAdminProof(nextKey, genesis.GetNetworkID(initial), currentKey.Public())
+	if _, err := s.submit(currentKey, &apiv1.ReplaceAdminKey{AdminKey: nextKey.Public().Bytes(), AdminSignature: proof}); err != nil {
+		return err
+	}
+	return s.printRecord(output.NewRecord("admin_key", nextKey.Public()))
 }

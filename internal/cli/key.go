@@ -4,7 +4,7 @@ import "github.com/streamjury/streamjury/internal/keyfile"
 
 type keyCommands struct {
 	Generate keyGenerateCommand `cmd:"" help:"Write a new private key with mode 0600 and print its public key."`
-	Show     keyShowCommand     `cmd:"" help:"Print the public key of a key file."`
+	Show     keyShowCommand     `cmd:"" help:"Print the public key of a key file. The case of its letters is a checksum."`
 }
 
 type keyGenerateCommand struct {
@@ -16,7 +16,7 @@ func (c *keyGenerateCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	return s.printValue("public_key", key.Public())
+	return s.printValue("public_key", key.Public().FormatWithChecksum())
 }
 
 type keyShowCommand struct {
@@ -28,5 +28,5 @@ func (c *keyShowCommand) Run(s *session) error {
 	if err != nil {
 		return usageError{err}
 	}
-	return s.printValue("public_key", key.Public())
+	return s.printValue("public_key", key.Public().FormatWithChecksum())
 }

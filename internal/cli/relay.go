@@ -19,7 +19,9 @@ type relayCommands struct {
 	Proof       relayProofCommand       `cmd:"" help:"Print the node key's consent to be bonded by an owner."`
 	Join        relayJoinCommand        `cmd:"" help:"Bond a stake for a node, with the owner key."`
 	AddStake    relayAddStakeCommand    `cmd:"" help:"Bond more stake."`
-	Update      relayUpdateCommand      `cmd:"" help:"Change the relay's public addresses."`
+	ReduceStake relayReduceStakeCommand `cmd:"" help:"Unbond a part of the stake. It returns to the owner's account by itself."`
+	ReplaceKey  relayReplaceKeyCommand  `cmd:"" help:"Replace the node key, with the owner key. The relay keeps its ID, stake and streams."`
+	Update      relayUpdateCommand      `cmd:"" help:"Change the relay's public addresses or its capacity."`
 	Maintenance relayMaintenanceCommand `cmd:"" help:"Take the relay off its streams, or bring it back, with the owner key or the node key."`
 	Leave       relayLeaveCommand       `cmd:"" help:"Start unbonding. Keep the relay running until notice_ends_at."`
 	Withdraw    relayWithdrawCommand    `cmd:"" help:"Move the unbonded stake, the bond and held pay to the owner's account."`
@@ -79,6 +81,9 @@ func describeRelay(relay *apiv1.Relay) output.Record {
 func describeRelayInFull(relay *apiv1.Relay) output.Record {
 	return describeRelay(relay).
 		Add("forfeited_pay", relay.ForfeitedPay).
+		Add("unbonding_stake", relay.UnbondingStake).
+		Add("unbonding_stake_epoch", omitZero(relay.UnbondingStakeEpoch)).
+		Add("capacity", protocol.GetRelayCapacity(relay.Capacity)).
 		Add("bond", relay.Bond).
 		Add("locked_deposits", relay.LockedDeposits).
 		Add("joined_at", output.ConvertTime(relay.JoinedAtMs)).

@@ -30,26 +30,42 @@ func (c *relayProofCommand) Run(s *session) error {
 	return s.printValue("proof", key.Public().String()+hex.EncodeToString(signature))
 }
 
+type nodeProofFlag struct {
+	Proof string `required:"" help:"Output of 'relay proof' on the node."`
+}
+
+func (f nodeProofFlag) parseProof() (nodeKey, signature []byte, err error) {
+	const keySize = len(identity.PublicKey{})
+	decoded, err := hex.DecodeString(f.Proof)
+	if err != nil || len(decoded) != keySize+identity.SignatureSize {
+		return nil, nil, newUsageError("--proof is not the %d hexadecimal digits that `relay proof` prints", 2*(keySize+identity.SignatureSize))
+	}
+	return decoded[:keySize], decoded[keySize:], nil
+}
+
 type relayJoinCommand struct {
 	ownerKeyFlag
-	Proof        string `required:"" help:"Output of 'relay proof' on the node."`
+	nodeProofFlag
 	Address      string `required:"" placeholder:"HOST:PORT" help:"Public address of the relay."`
 	WebsocketURL string `placeholder:"URL" help:"Public wss:// URL for browser subscribers."`
 	Stake        uint64 `required:"" placeholder:"AMOUNT" help:"Amount to stake. The account also pays the bond, 42 by default."`
+	Capacity     uint32 `placeholder:"COUNT" help:"Subscriptions that the relay can serve. The default is 16,000; less earns less in proportion."`
 }
 
 func (c *relayJoinCommand) Run(s *session) error {
-	const keySize = len(identity.PublicKey{})
-	proof, err := hex.DecodeString(c.Proof)
-	if err != nil || len(proof) != keySize+identity.SignatureSize {
-		return newUsageError("--proof is not the %d hexadecimal digits that `relay proof` prints", 2*(keySize+identity.SignatureSize))
+	nodeKey, signature, err := c.parseProof()
+	if err != nil {
+		return err
+	}
+	if err := s.checkRules2Flag("--capacity", c.Capacity != 0); err != nil {
+		return err
 	}
 	key, err := c.loadOwnerKey()
 	if err != nil {
 		return err
 	}
 	ids, err := s.submit(key, &apiv1.JoinRelay{
-		NodeKey: proof[:keySize], NodeSignature: proof[keySize:], Address: c.Address, WebsocketUrl: c.WebsocketURL, Stake: c.Stake,
+		NodeKey: nodeKey, NodeSignature: signature, Address: c.Address, WebsocketUrl: c.WebsocketURL, Stake: c.Stake, Capacity: c.Capacity,
 	})
 	if err != nil {
 		return err
@@ -92,32 +108,69 @@ type relayAddStakeCommand struct {
 }
 
 func (c *relayAddStakeCommand) Run(s *session) error {
-	key, err := c.loadOwnerKey()
+	return c.changeStake(s, c.requestKeyFlag, func(relayID uint32) transaction.Action { return &apiv1.AddStake{RelayId: relayID, Amount: c.Amount} })
+}
+
+type relayReduceStakeCommand struct {
+	relaySelector
+	requestKeyFlag
+	Amount uint64 `arg:"" help:"Amount to unbond. It stays at risk until unbonding_stake_epoch."`
+}
+
+func (c *relayReduceStakeCommand) Run(s *session) error {
+	return c.changeStake(s, c.requestKeyFlag, func(relayID uint32) transaction.Action { return &apiv1.ReduceStake{RelayId: relayID, Amount: c.Amount} })
+}
+
+// changeStake is changeRelay for an action that must not be applied twice.
+func (f relaySelector) changeStake(s *session, request requestKeyFlag, newAction func(relayID uint32) transaction.Action) error {
+	key, err := f.loadOwnerKey()
 	if err != nil {
 		return err
 	}
-	selected, err := c.findRelay(s)
+	selected, err := f.findRelay(s)
 	if err != nil {
 		return err
 	}
-	if err := c.submitOnce(s, key, &apiv1.AddStake{RelayId: selected.Id, Amount: c.Amount}); err != nil {
+	if err := request.submitOnce(s, key, newAction(selected.Id)); err != nil {
 		return err
 	}
 	return s.printChangedRelay(selected.Id)
+}
+
+type relayReplaceKeyCommand struct {
+	relaySelector
+	nodeProofFlag
+}
+
+func (c *relayReplaceKeyCommand) Run(s *session) error {
+	nodeKey, signature, err := c.parseProof()
+	if err != nil {
+		return err
+	}
+	return c.changeRelay(s, func(current *apiv1.Relay) transaction.Action {
+		return &apiv1.ReplaceNodeKey{RelayId: current.Id, NodeKey: nodeKey, NodeSignature: signature}
+	})
 }
 
 type relayUpdateCommand struct {
 	relaySelector
 	Address      *string `placeholder:"HOST:PORT" help:"New public address."`
 	WebsocketURL *string `placeholder:"URL" help:"New URL for browser subscribers; an empty value removes it."`
+	Capacity     *uint32 `placeholder:"COUNT" help:"New number of subscriptions that the relay can serve; 0 selects the default."`
 }
 
 func (c *relayUpdateCommand) Run(s *session) error {
-	if c.Address == nil && c.WebsocketURL == nil {
-		return newUsageError("expected --address, --websocket-url or both")
+	if c.Address == nil && c.WebsocketURL == nil && c.Capacity == nil {
+		return newUsageError("expected at least one of --address, --websocket-url and --capacity")
+	}
+	if err := s.checkRules2Flag("--capacity", c.Capacity != nil); err != nil {
+		return err
 	}
 	return c.changeRelay(s, func(current *apiv1.Relay) transaction.Action {
-		update := &apiv1.UpdateRelay{RelayId: current.Id, Address: current.Address, WebsocketUrl: current.WebsocketUrl}
+		update := &apiv1.UpdateRelay{RelayId: current.Id, Address: current.Address, WebsocketUrl: current.WebsocketUrl, Capacity: current.Capacity}
+		if c.Capacity != nil {
+			update.Capacity = *c.Capacity
+		}
 		if c.Address != nil {
 			update.Address = *c.Address
 		}

@@ -16,6 +16,9 @@ func (*statusCommand) Run(s *session) error {
 	}
 	return s.printRecord(output.NewRecord("name", network.Name).
 		Add("genesis_hash", s.ledger.NetworkID()).
+		Add("rules_version", max(status.RulesVersion, 1)).
+		Add("next_rules_version", omitZero(status.NextRulesVersion)).
+		Add("admin_key", status.AdminKey).
 		Add("ledger_time", output.ConvertTime(status.TimeMs)).
 		Add("launch_time", output.ConvertTime(status.LaunchTimeMs)).
 		Add("epoch", status.Epoch).

@@ -18,7 +18,8 @@ type streamCommands struct {
 	Create streamCreateCommand `cmd:"" help:"Create and fund a stream. Repeating the command adds nothing."`
 	Import streamImportCommand `cmd:"" help:"Create and fund the streams of a CSV file. Repeating the command adds nothing."`
 	TopUp  streamTopUpCommand  `cmd:"" help:"Add money to a stream's deposit."`
-	Close  streamCloseCommand  `cmd:"" help:"Stop a stream for good. The next settlement refunds the rest of its deposit."`
+	Update streamUpdateCommand `cmd:"" help:"Change the pay, relay count, deadline, declared rate or publisher of streams."`
+	Close  streamCloseCommand  `cmd:"" help:"Stop streams and free their names. The next settlement refunds the rest of their deposits."`
 	List   streamListCommand   `cmd:"" help:"List streams with their deposits and how long these last."`
 	Show   streamShowCommand   `cmd:"" help:"Show one stream and its relays."`
 	URL    streamURLCommand    `cmd:"" name:"url" help:"Print the URL that subscribers need."`
@@ -72,6 +73,12 @@ func describeStream(stream *apiv1.Stream, network *apiv1.Network) output.Record 
 		Add("total_shortfall", stream.TotalShortfall)
 }
 
+func describeStreamWithChanges(stream *apiv1.Stream, network *apiv1.Network) output.Record {
+	return describeStream(stream, network).
+		Add("next_pay_per_epoch", omitZero(stream.NextPayPerEpoch)).
+		Add("next_relay_count", omitZero(stream.NextRelayCount))
+}
+
 // printChangedStream shows a stream after an acknowledged transaction.
 func (s *session) printChangedStream(streamID uint32) error {
 	stream, err := query(s, (*client.Client).GetStream, protocol.StreamID(streamID))
@@ -82,7 +89,7 @@ func (s *session) printChangedStream(streamID uint32) error {
 	if err != nil {
 		return reportApplied(err)
 	}
-	return s.printRecord(describeStream(stream, network))
+	return s.printRecord(describeStreamWithChanges(stream, network))
 }
 
 // ownStreamArgument names one of the signing sponsor's streams.
@@ -112,19 +119,6 @@ func (c *streamTopUpCommand) Run(s *session) error {
 		return err
 	}
 	if err := c.submitOnce(s, key, &apiv1.TopUpStream{StreamId: streamID, Amount: c.Amount}); err != nil {
-		return err
-	}
-	return s.printChangedStream(streamID)
-}
-
-type streamCloseCommand struct{ ownStreamArgument }
-
-func (c *streamCloseCommand) Run(s *session) error {
-	key, streamID, err := c.findOwnStream(s)
-	if err != nil {
-		return err
-	}
-	if _, err := s.submit(key, &apiv1.CloseStream{StreamId: streamID}); err != nil {
 		return err
 	}
 	return s.printChangedStream(streamID)
@@ -182,13 +176,14 @@ func (c *streamShowCommand) Run(s *session) (err error) {
 		}
 		positions[position] = output.NewRecord("position", position).Add("relay_id", omitZero(relayID)).Add("subscriber_count", subscriberCount)
 	}
-	return s.printRecord(describeStream(stream, network).
+	return s.printRecord(describeStreamWithChanges(stream, network).
 		Add("total_funded", stream.TotalFunded).
 		Add("refund", stream.Refund).
 		Add("sponsor_id", stream.SponsorId).
 		Add("publisher_key", stream.Settings.PublisherKey).
 		Add("min_relay_stake", stream.Settings.MinRelayStake).
 		Add("deadline_ms", stream.Settings.DeadlineMs).
+		Add("declared_messages_per_s", omitZero(stream.Settings.DeclaredMessagesPerS)).
 		Add("messages_per_epoch", stream.MessagesPerEpoch).
 		Add("positions", positions))
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/streamjury/streamjury/internal/streamlist"
 )
 
-// streamSettingsFlags cannot be changed once a stream exists.
 type streamSettingsFlags struct {
 	sponsorKeyFlag
 	publisherKeyFlag
@@ -22,14 +21,15 @@ type streamSettingsFlags struct {
 	RelayCount                 uint32             `default:"5" help:"Number of relays that carry the stream."`
 	MinRelayStake              uint64             `placeholder:"AMOUNT" help:"Least stake of those relays."`
 	DeadlineMs                 uint32             `default:"5000" help:"A delivery later than this after publication counts against the relay."`
-	ExpectedDeliveriesPerEpoch uint64             `placeholder:"COUNT" help:"Messages times subscribers; it balances the first assignment."`
+	ExpectedDeliveriesPerEpoch uint64             `placeholder:"COUNT" help:"Messages times subscribers. Only rules 1 use it, to balance the first assignment."`
+	DeclaredMessagesPerS       uint32             `name:"declared-messages-per-s" placeholder:"RATE" help:"Rate up to which relays must keep the deadline."`
 }
 
 // getSettings leaves the publisher key empty when no flag gives one.
 func (f streamSettingsFlags) getSettings() (*apiv1.StreamSettings, error) {
 	settings := &apiv1.StreamSettings{
 		RelayCount: f.RelayCount, MinRelayStake: f.MinRelayStake, DeadlineMs: int64(f.DeadlineMs),
-		ExpectedDeliveriesPerEpoch: f.ExpectedDeliveriesPerEpoch,
+		ExpectedDeliveriesPerEpoch: f.ExpectedDeliveriesPerEpoch, DeclaredMessagesPerS: f.DeclaredMessagesPerS,
 	}
 	if f.Publisher != (identity.PublicKey{}) {
 		settings.PublisherKey = f.Publisher.Bytes()
@@ -44,7 +44,7 @@ func (f streamSettingsFlags) getSettings() (*apiv1.StreamSettings, error) {
 }
 
 type streamCreateCommand struct {
-	Name        string `arg:"" help:"Name of the stream, unique among the sponsor's."`
+	Name        string `arg:"" help:"Name of the stream, unique among the sponsor's open streams."`
 	PayPerEpoch uint64 `required:"" placeholder:"AMOUNT" help:"Pay of all of the stream's relays together for one epoch."`
 	Funding     uint64 `required:"" placeholder:"AMOUNT" help:"Total funding. An existing stream receives only what it lacks of this."`
 	streamSettingsFlags
@@ -142,7 +142,8 @@ func planImport(s *session, sponsorKey identity.PublicKey, orders []*apiv1.Strea
 	plan := new(importPlan)
 	for _, order := range orders {
 		stream := existing[order.Settings.Name]
-		if stream == nil {
+		if stream.GetStatus() != apiv1.StreamStatus_STREAM_STATUS_OPEN {
+			stream = nil
 			plan.createdCount++
 		} else if err := state.CheckRepeatedOrder(stream, order); err != nil {
 			return nil, err
@@ -164,6 +165,7 @@ func planImport(s *session, sponsorKey identity.PublicKey, orders []*apiv1.Strea
 	return plan, err
 }
 
+// listStreamsByName returns the newest stream of each name.
 func listStreamsByName(s *session, sponsorKey identity.PublicKey) (map[string]*apiv1.Stream, error) {
 	sponsor, err := query(s, (*client.Client).GetSponsorByKey, sponsorKey)
 	if err != nil {

@@ -162,7 +162,7 @@ func (f *fixture) waitForAssignment() {
 // convictRelay closes case 1 with an ejection.
 func (f *fixture) convictRelay() {
 	ctx, now := f.NewContext(), time.Now().UnixMilli()
-	samples := &apiv1.SampleSummary{StartedAtMs: now - 94_000, EndedAtMs: now, SampleCount: 1050, MissCount: 105}
+	samples := &apiv1.SampleSummary{LogEvidenceMillis: 30_000, StartedAtMs: now - 94_000, EndedAtMs: now, SampleCount: 1050, MissCount: 105}
 	f.Submit(f.sponsor.ServiceKey, transaction.NewBody(&apiv1.SentinelRecord{AccusedId: ejectedRelayID, Charge: apiv1.Charge_CHARGE_DROPPING, Samples: samples}))
 	f.WaitUntil("case 1 closes", func() bool {
 		record, err := f.Client.GetCase(ctx, 1)

@@ -26,13 +26,17 @@ func NewPublicKey(key []byte) (PublicKey, error) {
 	return PublicKey(key), nil
 }
 
-// ParsePublicKey decodes 64 hexadecimal digits.
+// ParsePublicKey decodes 64 hexadecimal digits. Letters of both cases must be those of FormatWithChecksum.
 func ParsePublicKey(text string) (PublicKey, error) {
-	key, err := hex.DecodeString(text)
+	decoded, err := hex.DecodeString(text)
 	if err != nil {
 		return PublicKey{}, fmt.Errorf("public key %q is not hexadecimal: %w", text, err)
 	}
-	return NewPublicKey(key)
+	key, err := NewPublicKey(decoded)
+	if err == nil && hasMixedCase(text) && text != key.FormatWithChecksum() {
+		return PublicKey{}, fmt.Errorf("public key %q fails its checksum: a digit or the case of a letter is mistyped", text)
+	}
+	return key, err
 }
 
 // Bytes returns a copy of the key.

@@ -43,6 +43,8 @@ var knownColumns = []*column{
 	newIntegerColumn("deadline_ms", false, math.MaxInt64, func(o *apiv1.StreamOrder, n uint64) { o.Settings.DeadlineMs = int64(n) }),
 	newIntegerColumn("expected_deliveries_per_epoch", false, math.MaxInt64,
 		func(o *apiv1.StreamOrder, n uint64) { o.Settings.ExpectedDeliveriesPerEpoch = n }),
+	newIntegerColumn("declared_messages_per_s", false, math.MaxUint32,
+		func(o *apiv1.StreamOrder, n uint64) { o.Settings.DeclaredMessagesPerS = uint32(n) }),
 	{"publisher_key", false, func(order *apiv1.StreamOrder, value cell) error {
 		key, err := identity.ParsePublicKey(value.text)
 		order.Settings.PublisherKey = key.Bytes()

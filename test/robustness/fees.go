@@ -17,7 +17,7 @@ import (
 func (r *run) probeFees(ctx context.Context, random *rand.Rand) {
 	key := client.GenerateKey()
 	admin, account := r.adminKey.Public(), key.Public()
-	funding := r.signAction(r.adminKey, &apiv1.Transfer{RecipientKey: account[:], Amount: 2})
+	funding := r.signAction(r.adminKey, &apiv1.Transfer{RecipientKey: account[:], RecipientChecked: true, Amount: 2})
 	funded := r.signAction(key, &apiv1.Transfer{RecipientKey: admin[:], Amount: 1})
 	unfunded := r.signAction(key, &apiv1.Transfer{RecipientKey: admin[:], Amount: 1})
 	if funding == nil || funded == nil || unfunded == nil {

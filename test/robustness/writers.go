@@ -63,7 +63,7 @@ func (r *run) drawTransfer(random *rand.Rand) (history.Transfer, client.Action) 
 	order := random.Perm(accountsPerGroup)
 	transfer.From.Index, transfer.To.Index, transfer.Amount = order[0], order[1], 2+2*random.Uint64N(accountBalance/2)
 	recipient := r.accountKeys[group][transfer.To.Index].Public()
-	return transfer, &apiv1.Transfer{RecipientKey: recipient[:], Amount: transfer.Amount}
+	return transfer, &apiv1.Transfer{RecipientKey: recipient[:], RecipientChecked: true, Amount: transfer.Amount}
 }
 
 // signAction returns nil after it has reported a failure.

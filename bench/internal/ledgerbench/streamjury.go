@@ -66,7 +66,7 @@ func startStreamjury(ctx context.Context, settings Options, directory string, no
 func (s *streamjurySystem) write(ctx context.Context, writer, key int) error {
 	recipient, amount := rand.N(len(s.keys)), 1+rand.Int64N(1000)
 	acknowledgement, err := s.clients[writer%len(s.clients)].Submit(ctx, s.keys[key], &apiv1.TransactionBody{
-		Action: &apiv1.TransactionBody_Transfer{Transfer: &apiv1.Transfer{RecipientKey: s.keys[recipient].Public().Bytes(), Amount: uint64(amount)}},
+		Action: &apiv1.TransactionBody_Transfer{Transfer: &apiv1.Transfer{RecipientKey: s.keys[recipient].Public().Bytes(), RecipientChecked: true, Amount: uint64(amount)}},
 	})
 	if err != nil {
 		return err

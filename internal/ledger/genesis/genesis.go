@@ -15,7 +15,7 @@ import (
 
 const (
 	// FormatVersion is the version of a new genesis, and of the ledger rules that its network starts with.
-	FormatVersion = 1
+	FormatVersion = 2
 	// MaxFormatVersion is the highest version that this release reads.
 	MaxFormatVersion = 2
 	// MaxSupply bounds the sum of all balances, so that no sum of amounts overflows, signed or not.

@@ -37,7 +37,7 @@ func (c *Cluster) Submit(signer identity.PrivateKey, body *apiv1.TransactionBody
 // NewTransfer returns the body of a transfer.
 func NewTransfer(recipient identity.PublicKey, amount protocol.Amount) *apiv1.TransactionBody {
 	return &apiv1.TransactionBody{Action: &apiv1.TransactionBody_Transfer{
-		Transfer: &apiv1.Transfer{RecipientKey: recipient.Bytes(), Amount: uint64(amount)},
+		Transfer: &apiv1.Transfer{RecipientKey: recipient.Bytes(), RecipientChecked: true, Amount: uint64(amount)},
 	}}
 }
 

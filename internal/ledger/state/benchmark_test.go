@@ -19,7 +19,7 @@ import (
 )
 
 // newScaledNetwork returns scale times 6,000 relays with Zipf stake and 40,000 unassigned streams with log-normal
-// traffic, of which 5% are wide and busy.
+// pay, of which 5% are wide.
 func newScaledNetwork(b *testing.B, scale int) *statetest.Network {
 	network, random := statetest.NewNetwork(b, epochLength), rand.New(rand.NewPCG(1, 2))
 	relayCount := 6000 * scale
@@ -28,12 +28,11 @@ func newScaledNetwork(b *testing.B, scale int) *statetest.Network {
 	}
 	orders := make([]*apiv1.StreamOrder, 40_000*scale)
 	for index := range orders {
-		positionCount, deliveries := 5+random.Uint32N(5), 300.0
+		positionCount := 5 + random.Uint32N(5)
 		if index%20 == 0 {
-			positionCount, deliveries = 10+random.Uint32N(21), 30_000
+			positionCount = 10 + random.Uint32N(21)
 		}
-		orders[index] = newOrder(fmt.Sprint("stream ", index), positionCount, 300, 1<<30)
-		orders[index].Settings.ExpectedDeliveriesPerEpoch = uint64(deliveries * math.Exp(1.5*random.NormFloat64()))
+		orders[index] = newOrder(fmt.Sprint("stream ", index), positionCount, 1+uint64(300*math.Exp(random.NormFloat64())), 1<<30)
 	}
 	for batch := range slices.Chunk(orders, state.MaxBatchSize) {
 		network.CreateStreams(batch...)
@@ -49,18 +48,18 @@ func measureHeapMiB() float64 {
 	return float64(statistics.HeapAlloc) / (1 << 20)
 }
 
-// reportBalance reports the lightest and the heaviest relay's expected deliveries, as fractions of the mean.
+// reportBalance reports the lowest and the highest assigned pay of a relay, as fractions of the mean.
 func reportBalance(b *testing.B, network *statetest.Network) {
-	loads, total := make([]float64, network.GetRelayCount()), 0.0
+	amounts := make([]float64, network.GetRelayCount())
 	for id := range network.GetStreamCount() {
 		stream := network.GetStream(protocol.StreamID(id + 1))
-		total += float64(stream.Settings.ExpectedDeliveriesPerEpoch)
 		for _, relayID := range stream.RelayIds {
-			loads[relayID-1] += float64(stream.Settings.ExpectedDeliveriesPerEpoch) / float64(len(stream.RelayIds))
+			amounts[relayID-1] += float64(stream.Settings.PayPerEpoch) / float64(len(stream.RelayIds))
 		}
 	}
-	b.ReportMetric(slices.Min(loads)*float64(len(loads))/total, "min/mean")
-	b.ReportMetric(slices.Max(loads)*float64(len(loads))/total, "max/mean")
+	mean := sumValues(amounts) / float64(len(amounts))
+	b.ReportMetric(slices.Min(amounts)/mean, "min/mean")
+	b.ReportMetric(slices.Max(amounts)/mean, "max/mean")
 }
 
 func BenchmarkState(b *testing.B) {
@@ -102,6 +101,14 @@ func benchmarkScale(b *testing.B, scale int) {
 			network.SealAndReveal(network.GetTime())
 		}
 	})
+	b.Run("Vacancy", func(b *testing.B) {
+		for b.Loop() {
+			network.MustSubmit(owner, &apiv1.SetMaintenance{RelayId: 1, Enabled: true})
+			network.SealAndReveal(network.GetTime())
+			network.MustSubmit(owner, &apiv1.SetMaintenance{RelayId: 1})
+			network.RecordPresence(relayIDs)
+		}
+	})
 	b.Run("Presence", func(b *testing.B) {
 		for b.Loop() {
 			network.RecordPresence(relayIDs)
@@ -109,8 +116,13 @@ func benchmarkScale(b *testing.B, scale int) {
 	})
 	b.Run("Settle", func(b *testing.B) {
 		for b.Loop() {
+			b.StopTimer()
+			for network.GetNextEpochEnd().Sub(network.GetTime()) > 30*time.Second {
+				network.SealRound(network.GetTime().Add(30 * time.Second))
+				network.RecordPresence(relayIDs)
+			}
+			b.StartTimer()
 			network.SealRound(network.GetNextEpochEnd())
-			network.RecordPresence(relayIDs)
 		}
 	})
 	b.Run("Hash", func(b *testing.B) {
@@ -127,7 +139,7 @@ func benchmarkScale(b *testing.B, scale int) {
 		b.ReportMetric(stateMiB, "state-MiB")
 	})
 	b.Run("Transfer", func(b *testing.B) {
-		body, signer := network.NewBody(&apiv1.Transfer{RecipientKey: unknownSigner.Public().Bytes(), Amount: 1}), admin.Public()
+		body, signer := network.NewBody(&apiv1.Transfer{RecipientKey: unknownSigner.Public().Bytes(), RecipientChecked: true, Amount: 1}), admin.Public()
 		body.ExpiresAtMs = int64(network.GetTime().Add(time.Hour))
 		for count := 0; b.Loop(); count++ {
 			copy(body.RequestId, fmt.Append(body.RequestId[:0], count))

@@ -22,7 +22,7 @@ func TestCapturedSnapshotIsUnchangedByLaterEntries(t *testing.T) {
 	written := make(chan error)
 	go func() { written <- captured.Write(new(bytes.Buffer)) }()
 	network.JoinRelays(5, 10_000)
-	network.MustSubmit(statetest.Admin, &apiv1.Transfer{RecipientKey: statetest.Owner.Public().Bytes(), Amount: 1})
+	network.MustSubmit(statetest.Admin, &apiv1.Transfer{RecipientKey: statetest.Owner.Public().Bytes(), RecipientChecked: true, Amount: 1})
 	network.AdvanceTime(2 * transaction.DefaultLifetime)
 
 	require.NoError(t, <-written)

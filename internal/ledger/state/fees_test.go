@@ -32,10 +32,10 @@ func TestBalanceBoundsTheRecordsAndAccountsOfAKey(t *testing.T) {
 		expectedCount int
 	}{
 		"new accounts": {func(n *statetest.Network, index int) *apiv1.TransactionBody {
-			return n.NewBody(&apiv1.Transfer{RecipientKey: statetest.DeriveKey(fmt.Sprint(index)).Public().Bytes(), Amount: 1})
+			return n.NewBody(&apiv1.Transfer{RecipientKey: statetest.DeriveKey(fmt.Sprint(index)).Public().Bytes(), RecipientChecked: true, Amount: 1})
 		}, 50},
 		"transfers to itself": {func(n *statetest.Network, _ int) *apiv1.TransactionBody {
-			return n.NewBody(&apiv1.Transfer{RecipientKey: unknownSigner.Public().Bytes(), Amount: 1})
+			return n.NewBody(&apiv1.Transfer{RecipientKey: unknownSigner.Public().Bytes(), RecipientChecked: true, Amount: 1})
 		}, 100},
 		"large rejections": {func(n *statetest.Network, _ int) *apiv1.TransactionBody { return n.NewBody(padded) }, 10},
 		"rejected joins":   {func(n *statetest.Network, _ int) *apiv1.TransactionBody { return n.NewBody(&apiv1.JoinRelay{}) }, 100},
@@ -47,7 +47,7 @@ func TestBalanceBoundsTheRecordsAndAccountsOfAKey(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			network := launchNetwork(t, 5, largeStake, newOrder("quotes", 5, 500, 5000))
-			network.MustSubmit(admin, &apiv1.Transfer{RecipientKey: unknownSigner.Public().Bytes(), Amount: 100})
+			network.MustSubmit(admin, &apiv1.Transfer{RecipientKey: unknownSigner.Public().Bytes(), RecipientChecked: true, Amount: 100})
 			require.Equal(t, test.expectedCount,
 				countRecords(t, network, unknownSigner, func(index int) *apiv1.TransactionBody { return test.newBody(network, index) }))
 			network.AdvanceEpochs(1)
@@ -101,7 +101,7 @@ func TestAllowanceCoversAReportOfEachStreamOnEveryTick(t *testing.T) {
 
 func TestOwnerWithoutBalanceCanJoinLeaveAndWithdraw(t *testing.T) {
 	network := launchNetwork(t, 5, largeStake, newOrder("quotes", 5, 500, 5000))
-	network.MustSubmit(admin, &apiv1.Transfer{RecipientKey: unknownSigner.Public().Bytes(), Amount: 1042})
+	network.MustSubmit(admin, &apiv1.Transfer{RecipientKey: unknownSigner.Public().Bytes(), RecipientChecked: true, Amount: 1042})
 	network.MustSubmit(unknownSigner, network.NewJoinFor(unknownSigner.Public(), 1000))
 	network.MustSubmit(unknownSigner, &apiv1.LeaveRelay{RelayId: 6})
 	network.AdvanceEpochs(4)

@@ -29,7 +29,11 @@ var (
 
 // launchNetwork returns a network at the start of epoch 1, whose invariants are checked when the test ends.
 func launchNetwork(t *testing.T, relayCount int, stake uint64, orders ...*apiv1.StreamOrder) *statetest.Network {
-	network := statetest.NewNetwork(t, epochLength)
+	return launchNetworkWithRules(t, state.MaxRulesVersion, relayCount, stake, orders...)
+}
+
+func launchNetworkWithRules(t *testing.T, version uint32, relayCount int, stake uint64, orders ...*apiv1.StreamOrder) *statetest.Network {
+	network := statetest.NewNetworkWithRules(t, epochLength, version)
 	network.JoinRelays(relayCount, stake)
 	network.CreateStreams(orders...)
 	network.Launch()
@@ -57,7 +61,7 @@ func getPayment(settlement *apiv1.Settlement, relayID protocol.RelayID) *apiv1.P
 
 func newSentinelRecord(accusedID protocol.RelayID) *apiv1.SentinelRecord {
 	return &apiv1.SentinelRecord{
-		AccusedId: uint32(accusedID), Charge: apiv1.Charge_CHARGE_DROPPING, Samples: &apiv1.SampleSummary{SampleCount: 900, MissCount: 90},
+		AccusedId: uint32(accusedID), Charge: apiv1.Charge_CHARGE_DROPPING, Samples: &apiv1.SampleSummary{SampleCount: 900, MissCount: 90, LogEvidenceMillis: 30_000},
 	}
 }
 

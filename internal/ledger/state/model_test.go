@@ -19,7 +19,11 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-const modelEpochMs = 20_000
+const (
+	modelEpochMs = 20_000
+	// modelGrace is one round and the presence grace at that epoch length.
+	modelGrace = 6250 * time.Millisecond
+)
 
 // payModel recomputes every settlement in exact arithmetic. It sees only what a watcher sees: it reads a route
 // again only when Outcome.Changes names it, and integrates the time of each assignment.
@@ -27,16 +31,18 @@ type payModel struct {
 	t       *rapid.T
 	network *statetest.Network
 	// hasAbsences turns equality into an upper bound, because the model does not backdate absence.
-	hasAbsences  bool
-	timeMs       int64
-	settledEpoch uint64
-	routes       map[protocol.StreamID][]uint32
-	isSlashed    map[uint32]bool
-	deposits     map[uint32]uint64
-	assignedMs   map[uint32]map[uint32]int64 // By stream, then by relay.
+	hasAbsences       bool
+	timeMs            int64
+	unobservedUntilMs int64
+	settledEpoch      uint64
+	routes            map[protocol.StreamID][]uint32
+	isSlashed         map[uint32]bool
+	deposits          map[uint32]uint64
+	assignedMs        map[uint32]map[uint32]int64 // By stream, then by relay.
 }
 
 func (m *payModel) advanceTime(timeMs int64) {
+	m.timeMs = max(m.timeMs, min(timeMs, m.unobservedUntilMs))
 	for streamID, relayIDs := range m.routes {
 		for _, relayID := range relayIDs {
 			if relayID != 0 && timeMs > m.timeMs {
@@ -118,7 +124,8 @@ func (m *payModel) checkCharge(streamID uint32, assignedMs map[uint32]int64, cha
 		case m.isSlashed[relayID]:
 			require.Zero(m.t, amount)
 		case m.hasAbsences:
-			require.Less(m.t, float64(amount), expected+1)
+			// The stream's pay and the relay's share of it are each rounded by less than one unit.
+			require.Less(m.t, float64(amount), expected+2)
 		default:
 			require.InDelta(m.t, expected, amount, 2, "stream %d, relay %d", streamID, relayID)
 		}
@@ -178,7 +185,10 @@ func TestStateAgainstModel(t *testing.T) {
 			"create": createStream, "advance": advance, "advanceAgain": advance, "advanceOnceMore": advance,
 			"ledgerOutage": func(t *rapid.T) {
 				now := network.GetTime() + protocol.Timestamp(rapid.Int64Range(-2000, 4*modelEpochMs).Draw(t, "jumpMs"))
-				runOnBoth(func(n *statetest.Network) { n.SealAndReveal(now); n.AdvanceRound() })
+				if now.Sub(network.GetTime()) > modelGrace {
+					model.unobservedUntilMs = int64(now)
+				}
+				runOnBoth(func(n *statetest.Network) { n.Seal(now); n.ReportPresence(); n.Reveal(); n.AdvanceRound() })
 			},
 			"topUp": func(*rapid.T) {
 				if topUp := (&apiv1.TopUpStream{StreamId: drawStream(), Amount: drawAmount()}); submit(sponsor, topUp) {

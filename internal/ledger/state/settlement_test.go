@@ -67,7 +67,7 @@ func TestEpochsMissedInLedgerOutageSettleOnceInOrder(t *testing.T) {
 	require.Len(t, settlements, 11)
 	for index, settlement := range settlements {
 		require.EqualValues(t, index+1, settlement.Epoch)
-		require.EqualValues(t, 500, settlement.TotalPaid, "a ledger outage must cost relays nothing")
+		require.Equal(t, epochLength.Milliseconds(), settlement.UnobservedMs)
 	}
 }
 

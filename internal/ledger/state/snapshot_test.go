@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"flag"
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -18,23 +19,32 @@ import (
 
 var updateFixtures = flag.Bool("update", false, "rewrite the fixtures in testdata")
 
-const genesisFixture, snapshotFixture = "testdata/genesis-v1.json", "testdata/snapshot-v1.bin"
+func getFixturePaths(version int) (genesisPath, snapshotPath string) {
+	return fmt.Sprintf("testdata/genesis-v%d.json", version), fmt.Sprintf("testdata/snapshot-v%d.bin", version)
+}
 
+// writeFixtures writes only those of the newest version.
 func writeFixtures(t *testing.T) {
+	genesisFixture, snapshotFixture := getFixturePaths(state.MaxRulesVersion)
 	network := launchNetwork(t, 8, largeStake, newOrder("quotes", 5, 500, 5000), newOrder("scores", 9, 70, 100))
 	network.AdvanceEpochs(1)
 	network.Silent[2] = true
 	network.AdvanceTime(time.Minute)
 	network.MustSubmit(owner, &apiv1.SetMaintenance{RelayId: 1, Enabled: true})
 	network.MustSubmit(service, newSentinelRecord(3))
-	network.AdvanceRound()
+	network.MustSubmit(publisher, &apiv1.ReportPublishRates{})
+	runLedgerOutage(network, time.Minute)
+	network.MustSubmit(publisher, newServiceReport(4, 0, network.GetTime()))
+	network.CreateStreams(newOrder("pending", 2, 10, 100))
+	network.Seal(network.GetTime())
 	encoded, err := genesis.Encode(network.GetGenesis())
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(genesisFixture, encoded, 0o644))
 	require.NoError(t, os.WriteFile(snapshotFixture, writeSnapshot(t, network), 0o644))
 }
 
-func readFixtures(t require.TestingT) (*apiv1.Genesis, []byte) {
+func readFixtures(t require.TestingT, version int) (*apiv1.Genesis, []byte) {
+	genesisFixture, snapshotFixture := getFixturePaths(version)
 	encoded, err := os.ReadFile(genesisFixture)
 	require.NoError(t, err)
 	initial, err := genesis.Decode(encoded)
@@ -44,16 +54,23 @@ func readFixtures(t require.TestingT) (*apiv1.Genesis, []byte) {
 	return initial, snapshot
 }
 
-func TestVersion1SnapshotOpens(t *testing.T) {
+func TestVersion1SnapshotOpens(t *testing.T) { checkSnapshotFixture(t, 1) }
+
+func TestVersion2SnapshotOpens(t *testing.T) {
 	if *updateFixtures {
 		writeFixtures(t)
 	}
-	initial, snapshot := readFixtures(t)
+	checkSnapshotFixture(t, 2)
+}
+
+func checkSnapshotFixture(t *testing.T, version int) {
+	initial, snapshot := readFixtures(t, version)
 	reader := bytes.NewBuffer(append(bytes.Clone(snapshot), "trailer"...))
 	restored, err := state.ReadSnapshot(initial, reader)
 	require.NoError(t, err)
 	require.Equal(t, "trailer", reader.String())
 	require.EqualValues(t, 4500, restored.GetStream(1).Deposit)
+	require.EqualValues(t, version, restored.GetRulesVersion())
 	require.True(t, restored.GetRelay(2).Absent)
 	require.EqualValues(t, 3, restored.GetCase(1).AccusedId)
 	var rewritten bytes.Buffer
@@ -75,7 +92,7 @@ func alterSnapshot(t *testing.T, snapshot []byte, alter func(*statepb.SnapshotRe
 }
 
 func TestInvalidSnapshotIsRefused(t *testing.T) {
-	initial, snapshot := readFixtures(t)
+	initial, snapshot := readFixtures(t, state.MaxRulesVersion)
 	for expected, alter := range map[string]func(*statepb.SnapshotRecord){
 		"format_version is 3": func(r *statepb.SnapshotRecord) {
 			if preamble := r.GetPreamble(); preamble != nil {
@@ -114,7 +131,7 @@ func TestInvalidSnapshotIsRefused(t *testing.T) {
 }
 
 func FuzzReadSnapshot(f *testing.F) {
-	initial, snapshot := readFixtures(f)
+	initial, snapshot := readFixtures(f, state.MaxRulesVersion)
 	f.Add(snapshot)
 	f.Fuzz(func(_ *testing.T, encoded []byte) {
 		if restored, err := state.ReadSnapshot(initial, bytes.NewReader(encoded)); err == nil {

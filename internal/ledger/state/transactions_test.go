@@ -32,8 +32,8 @@ func TestRejectedTransactionChangesNothingButItsFee(t *testing.T) {
 		code   apiv1.RejectionCode
 		reason string
 	}{
-		{unknownSigner, &apiv1.Transfer{RecipientKey: unknownSignerKey, Amount: 1}, transaction.FeeUnpaid, "has balance 0, needs a fee of 1"},
-		{admin, &apiv1.Transfer{RecipientKey: unknownSignerKey}, transaction.Malformed, "amount is 0"},
+		{unknownSigner, &apiv1.Transfer{RecipientKey: unknownSignerKey, RecipientChecked: true, Amount: 1}, transaction.FeeUnpaid, "has balance 0, needs a fee of 1"},
+		{admin, &apiv1.Transfer{RecipientKey: unknownSignerKey, RecipientChecked: true}, transaction.Malformed, "amount is 0"},
 		{admin, &apiv1.Transfer{RecipientKey: []byte{1}, Amount: 1}, transaction.Malformed, "recipient_key"},
 		{admin, &apiv1.LaunchNetwork{LaunchTimeMs: math.MaxInt64}, transaction.WrongState, "already set"},
 		{sponsor, &apiv1.AdmitSponsor{SponsorKey: unknownSignerKey, Name: "x"}, transaction.Unauthorized, "not the admin key"},
@@ -70,14 +70,19 @@ func TestRejectedTransactionChangesNothingButItsFee(t *testing.T) {
 		outcome := network.ApplyTransaction(test.signer.Public(), network.NewBody(test.action))
 		assert.Equal(t, test.code, outcome.Result.RejectionCode, test.reason)
 		assert.Contains(t, outcome.Result.RejectionReason, test.reason)
-		assert.Equal(t, state.Outcome{Result: outcome.Result, Unchanged: test.code == transaction.FeeUnpaid}, outcome, test.reason)
+		assert.Equal(t, test.code == transaction.FeeUnpaid || test.reason == "unknown fields", outcome.Unchanged, test.reason)
+		assert.Zero(t, outcome.Changes, test.reason)
+		for _, event := range outcome.Events {
+			require.Len(t, event.GetMoneyMoved().GetMovements(), 1, test.reason)
+			assert.Equal(t, apiv1.MovementKind_MOVEMENT_KIND_TRANSACTION_FEE, event.GetMoneyMoved().Movements[0].Kind, test.reason)
+		}
 		require.Equal(t, before, encodeRecords(network, test.signer), test.reason)
 	}
 }
 
 func TestRequestIsAppliedAtMostOnce(t *testing.T) {
 	network := statetest.NewNetwork(t, epochLength)
-	body := network.NewBody(&apiv1.Transfer{RecipientKey: unknownSigner.Public().Bytes(), Amount: statetest.InitialBalance})
+	body := network.NewBody(&apiv1.Transfer{RecipientKey: unknownSigner.Public().Bytes(), RecipientChecked: true, Amount: statetest.InitialBalance})
 	apply := func(body *apiv1.TransactionBody) state.Outcome { return network.ApplyTransaction(admin.Public(), body) }
 	require.Zero(t, apply(body).Result.RejectionCode)
 
@@ -110,9 +115,9 @@ func TestRequestIsAppliedAtMostOnce(t *testing.T) {
 func TestRejectionIsFinal(t *testing.T) {
 	network := statetest.NewNetwork(t, epochLength)
 	body := network.NewBody(&apiv1.Transfer{RecipientKey: admin.Public().Bytes(), Amount: 5})
-	network.MustSubmit(admin, &apiv1.Transfer{RecipientKey: unknownSigner.Public().Bytes(), Amount: 1})
+	network.MustSubmit(admin, &apiv1.Transfer{RecipientKey: unknownSigner.Public().Bytes(), RecipientChecked: true, Amount: 1})
 	require.Equal(t, transaction.InsufficientFunds, network.ApplyTransaction(unknownSigner.Public(), body).Result.RejectionCode)
-	network.MustSubmit(admin, &apiv1.Transfer{RecipientKey: unknownSigner.Public().Bytes(), Amount: 6})
+	network.MustSubmit(admin, &apiv1.Transfer{RecipientKey: unknownSigner.Public().Bytes(), RecipientChecked: true, Amount: 6})
 	require.Equal(t, transaction.InsufficientFunds, network.ApplyTransaction(unknownSigner.Public(), body).Result.RejectionCode)
 }
 

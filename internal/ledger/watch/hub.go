@@ -127,6 +127,7 @@ func (h *Hub) wakeAffected(changes *state.Changes) {
 		stream := h.state.GetStream(id)
 		sponsor := h.state.GetSponsor(protocol.SponsorID(stream.GetSponsorId()))
 		h.wakeKey(stream.GetSettings().GetPublisherKey())
+		h.wakeKey(stream.GetPreviousPublisherKey())
 		h.wakeKey(sponsor.GetKey())
 		h.wakeKey(sponsor.GetServices().GetServiceKey())
 		for _, relayID := range stream.GetRelayIds() {

@@ -94,7 +94,8 @@ func (w *Watcher) beginUpdate() (*apiv1.WatchUpdate, []protocol.StreamID) {
 	update := &apiv1.WatchUpdate{Version: hub.version, Status: hub.state.GetStatus()}
 	// A changed sponsor may have given its service key away, or gained this one, and then the versions of its
 	// streams do not tell what the caller holds.
-	update.ReplacesAll = !hub.canResume(w.version, w.time) || (w.filter.GetSponsorKey() != nil && w.hasSponsorChanged(current))
+	update.ReplacesAll = !hub.canResume(w.version, w.time) || (w.filter.GetSponsorKey() != nil && w.hasSponsorChanged(current)) ||
+		w.mayHoldReplacedRelay(current)
 	known := w.version
 	isStale := func(version uint64) bool { return update.ReplacesAll || version > known }
 
@@ -109,7 +110,8 @@ func (w *Watcher) beginUpdate() (*apiv1.WatchUpdate, []protocol.StreamID) {
 	}
 	w.addSponsor(update, current.sponsorID)
 	for _, id := range current.caseIDs {
-		if isStale(hub.cases.cases[id].version) {
+		// A changed relay may have gained this node key, and with it cases that have not changed.
+		if isStale(hub.cases.cases[id].version) || update.Relay != nil && (w.sent == nil || w.sent.relayID != current.relayID) {
 			update.Cases = append(update.Cases, hub.state.GetCase(id))
 		}
 	}
@@ -139,6 +141,11 @@ func (w *Watcher) hasSponsorChanged(current *selection) bool {
 		return true
 	}
 	return w.hub.sponsorVersions.get(current.sponsorID) > w.version
+}
+
+// mayHoldReplacedRelay reports whether the caller may hold the record of a relay that no longer has its node key.
+func (w *Watcher) mayHoldReplacedRelay(current *selection) bool {
+	return w.filter.GetRelayNodeKey() != nil && current.relayID == 0 && (w.sent == nil || w.sent.relayID != 0)
 }
 
 func (w *Watcher) getSelection() *selection {

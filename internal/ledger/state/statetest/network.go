@@ -180,10 +180,18 @@ func (n *Network) ReportPresence() {
 	n.record(n.RecordPresence(heardIDs))
 }
 
-// SealAndReveal seals a round at now and reveals it with randomness derived from its number.
+// SealAndReveal seals a round at now and reveals it.
 func (n *Network) SealAndReveal(now protocol.Timestamp) {
-	n.record(n.SealRound(now))
-	round := n.GetSealedRound()
+	n.Seal(now)
+	n.Reveal()
+}
+
+// Seal seals a round at now.
+func (n *Network) Seal(now protocol.Timestamp) { n.record(n.SealRound(now)) }
+
+// Reveal reveals the oldest sealed round with randomness derived from its number.
+func (n *Network) Reveal() {
+	round := n.GetRevealedRound() + 1
 	outcome, err := n.RevealRound(round, sha256.Sum256(fmt.Append(nil, round)))
 	require.NoError(n.t, err)
 	n.record(outcome)

@@ -181,13 +181,14 @@ func (w *Workload) damageMessage(message protoreflect.Message) {
 		w.damageMessage(message.Mutable(field).Message())
 	default:
 		message.Set(field, protoreflect.ValueOf(map[protoreflect.Kind]any{
-			protoreflect.BoolKind:   true,
-			protoreflect.EnumKind:   protoreflect.EnumNumber(w.random.IntN(9)),
-			protoreflect.Uint32Kind: pickOne[uint32](w, 1, math.MaxUint32),
-			protoreflect.Uint64Kind: pickOne[uint64](w, 1, 1<<62, math.MaxUint64),
-			protoreflect.Int64Kind:  pickOne[int64](w, -1, math.MinInt64, math.MaxInt64),
-			protoreflect.StringKind: pickOne(w, "x\n", "host:0", strings.Repeat("x", 300)),
-			protoreflect.BytesKind:  pickOne(w, []byte{1}, make([]byte, 64)),
+			protoreflect.BoolKind:    true,
+			protoreflect.EnumKind:    protoreflect.EnumNumber(w.random.IntN(9)),
+			protoreflect.Uint32Kind:  pickOne[uint32](w, 1, math.MaxUint32),
+			protoreflect.Uint64Kind:  pickOne[uint64](w, 1, 1<<62, math.MaxUint64),
+			protoreflect.Fixed64Kind: uint64(1),
+			protoreflect.Int64Kind:   pickOne[int64](w, -1, math.MinInt64, math.MaxInt64),
+			protoreflect.StringKind:  pickOne(w, "x\n", "host:0", strings.Repeat("x", 300)),
+			protoreflect.BytesKind:   pickOne(w, []byte{1}, make([]byte, 64)),
 		}[field.Kind()]))
 	}
 }
@@ -298,7 +299,11 @@ func (w *Workload) pickCharge() apiv1.Charge {
 }
 
 func (w *Workload) newSamples() *apiv1.SampleSummary {
-	return &apiv1.SampleSummary{SampleCount: 100, MissCount: w.random.Uint32N(20), MessageCount: w.random.Uint32N(600)}
+	samples := &apiv1.SampleSummary{SampleCount: 100, MissCount: w.random.Uint32N(20), MessageCount: w.random.Uint32N(600)}
+	if w.ledger.GetState().GetRulesVersion() >= 2 {
+		w.addRules2Evidence(samples)
+	}
+	return samples
 }
 
 func (w *Workload) flagRelay() {
@@ -328,10 +333,14 @@ func (w *Workload) castVotes() {
 				continue
 			}
 			finding := pickOne(w, leaning, leaning, leaning, apiv1.Finding(1+w.random.IntN(5)))
-			w.submitAction(w.ledger.GetState().GetRelay(protocol.RelayID(jurorID)).NodeKey, &apiv1.CastVote{
+			ballot := &apiv1.CastVote{
 				CaseId: voted.Id, PanelIndex: uint32(len(voted.Panels) - 1), Finding: finding,
 				ObservedLoss: finding == apiv1.Finding_FINDING_GUILTY && !w.isOneIn(5), Samples: w.newSamples(),
-			})
+			}
+			if w.ledger.GetState().GetRulesVersion() >= 2 {
+				ballot.ControlCount = 3
+			}
+			w.submitAction(w.ledger.GetState().GetRelay(protocol.RelayID(jurorID)).NodeKey, ballot)
 		}
 	}
 }

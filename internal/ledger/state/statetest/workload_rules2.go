@@ -7,7 +7,7 @@ import (
 
 // AddRules2Steps adds the transactions that rules 2 introduced. Rules 1 refuse them.
 func (w *Workload) AddRules2Steps() {
-	w.Steps = append(w.Steps, w.changeStreams, w.changeStreams, w.changeRelay, w.reportService, w.reportService, w.openAccount, w.sendHeartbeats)
+	w.Steps = append(w.Steps, w.changeStreams, w.changeStreams, w.changeRelay, w.reportService, w.reportService, w.openAccount, w.sendHeartbeats, w.withholdPay)
 }
 
 func (w *Workload) changeStreams() {
@@ -52,4 +52,18 @@ func (w *Workload) sendHeartbeats() {
 	picked, owner := w.pickStream()
 	w.submitAction(picked.GetSettings().GetPublisherKey(), &apiv1.ReportPublishRates{})
 	w.submitAction(owner.GetServices().GetServiceKey(), &apiv1.ReportAudiences{})
+}
+
+func (w *Workload) withholdPay() {
+	picked, owner := w.pickStream()
+	w.submitAction(owner.GetServices().GetServiceKey(), &apiv1.WithholdPay{
+		Epoch: uint64(w.ledger.GetState().GetEpoch()) - 1, BatchId: w.requestCount, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS,
+		Claims: []*apiv1.WithholdingClaim{{RelayId: w.pickHolder(picked), LossAmount: w.random.Uint64N(300), OutageAmount: w.random.Uint64N(300)}},
+	})
+}
+
+func (w *Workload) addRules2Evidence(samples *apiv1.SampleSummary) {
+	endMs, downMs := int64(w.ledger.GetState().GetTime()), 1+w.random.Int64N(40_000)
+	samples.LogEvidenceMillis, samples.UnavailableCount = w.random.Uint32N(100_000), w.random.Uint32N(20)
+	samples.Downtime = &apiv1.DowntimePeriod{StartedAtMs: endMs - downMs, EndedAtMs: endMs, DownMs: downMs}
 }

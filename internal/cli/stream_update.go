@@ -1,0 +1,123 @@
+package cli
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/state"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/output"
+	"github.com/streamjury/streamjury/internal/streamlist"
+)
+
+// ownStreamsSelector selects any number of the signing sponsor's streams.
+type ownStreamsSelector struct {
+	sponsorKeyFlag
+	Names       []string           `arg:"" optional:"" name:"name" help:"Names of the streams."`
+	All         bool               `help:"Select all of the sponsor's open streams, in place of names."`
+	PublishedBy identity.PublicKey `placeholder:"PUBLIC_KEY" help:"Select the open streams of this publisher, in place of names."`
+}
+
+func (f ownStreamsSelector) findStreamIDs(s *session, sponsorKey identity.PublicKey) ([]uint32, error) {
+	hasPublisher := f.PublishedBy != identity.PublicKey{}
+	if (len(f.Names) > 0) == (f.All || hasPublisher) || f.All && hasPublisher {
+		return nil, newUsageError("expected exactly one of stream names, --all and --published-by")
+	}
+	if len(f.Names) == 1 {
+		stream, err := sponsorSelector{sponsorKeyFlag: f.sponsorKeyFlag}.findStream(s, f.Names[0])
+		return []uint32{stream.GetId()}, err
+	}
+	streams, err := listStreamsByName(s, sponsorKey)
+	if err != nil {
+		return nil, err
+	}
+	isNamed := make(map[string]bool, len(f.Names))
+	for _, name := range f.Names {
+		if name = streamlist.NormalizeName(name); streams[name] == nil {
+			return nil, fmt.Errorf("%w: stream named %q", client.ErrNotFound, name)
+		}
+		isNamed[name] = true
+	}
+	var streamIDs []uint32
+	for stream := range maps.Values(streams) {
+		isSelected := f.All || isNamed[stream.Settings.Name] || hasPublisher && bytes.Equal(stream.Settings.PublisherKey, f.PublishedBy[:])
+		if isSelected && stream.Status == apiv1.StreamStatus_STREAM_STATUS_OPEN {
+			streamIDs = append(streamIDs, stream.Id)
+		}
+	}
+	slices.Sort(streamIDs)
+	return streamIDs, nil
+}
+
+// changeStreams submits the action that newAction returns for each batch of the selected streams. It prints a single
+// named stream, and otherwise their number as countName.
+func (f ownStreamsSelector) changeStreams(s *session, countName string, newAction func(streamIDs []uint32) transaction.Action) error {
+	key, err := f.loadSponsorKey()
+	if err != nil {
+		return err
+	}
+	streamIDs, err := f.findStreamIDs(s, key.Public())
+	if err != nil {
+		return err
+	}
+	reportProgress, changedCount := s.newProgressReporter(), 0
+	for batch := range slices.Chunk(streamIDs, state.MaxBatchSize) {
+		if _, err := s.submit(key, newAction(batch)); err != nil && changedCount > 0 {
+			return fmt.Errorf("%w\n%d of %d streams were changed; repeat the command to continue", err, changedCount, len(streamIDs))
+		} else if err != nil {
+			return err
+		}
+		changedCount += len(batch)
+		reportProgress("changed %d of %d streams", changedCount, len(streamIDs))
+	}
+	if len(f.Names) == 1 {
+		return s.printChangedStream(streamIDs[0])
+	}
+	return s.printRecord(output.NewRecord(countName, changedCount))
+}
+
+type streamCloseCommand struct{ ownStreamsSelector }
+
+func (c *streamCloseCommand) Run(s *session) error {
+	return c.changeStreams(s, "closed_count", func(streamIDs []uint32) transaction.Action {
+		if len(c.Names) == 1 { // Rules 1 accept this action too.
+			return &apiv1.CloseStream{StreamId: streamIDs[0]}
+		}
+		return &apiv1.CloseStreams{StreamIds: streamIDs}
+	})
+}
+
+type streamUpdateCommand struct {
+	ownStreamsSelector
+	PayPerEpoch          *uint64            `placeholder:"AMOUNT" help:"New pay, from the next epoch on."`
+	RelayCount           *uint32            `placeholder:"COUNT" help:"New number of relays, from the next epoch on."`
+	DeadlineMs           *uint32            `placeholder:"MILLISECONDS" help:"New deadline."`
+	DeclaredMessagesPerS *uint32            `name:"declared-messages-per-s" placeholder:"RATE" help:"New declared rate; 0 declares none."`
+	Publisher            identity.PublicKey `placeholder:"PUBLIC_KEY" help:"New publisher. The old key stops working at once."`
+}
+
+func (c *streamUpdateCommand) Run(s *session) error {
+	template := &apiv1.StreamUpdate{PayPerEpoch: c.PayPerEpoch, RelayCount: c.RelayCount, DeclaredMessagesPerS: c.DeclaredMessagesPerS}
+	if c.DeadlineMs != nil {
+		template.DeadlineMs = new(int64(*c.DeadlineMs))
+	}
+	if c.Publisher != (identity.PublicKey{}) {
+		template.PublisherKey = c.Publisher.Bytes()
+	}
+	if template.SizeVT() == 0 {
+		return newUsageError("expected at least one of --pay-per-epoch, --relay-count, --deadline-ms, --declared-messages-per-s and --publisher")
+	}
+	return c.changeStreams(s, "updated_count", func(streamIDs []uint32) transaction.Action {
+		updates := make([]*apiv1.StreamUpdate, len(streamIDs))
+		for index, streamID := range streamIDs {
+			updates[index] = template.CloneVT()
+			updates[index].StreamId = streamID
+		}
+		return &apiv1.UpdateStreams{Updates: updates}
+	})
+}
