@@ -2695,8 +2695,10 @@ type RelayCourtState struct {
 	UnpaidSinceMs int64 `protobuf:"varint,5,opt,name=unpaid_since_ms,json=unpaidSinceMs,proto3" json:"unpaid_since_ms,omitempty"`
 	// The end of the last period whose pay a verdict took.
 	DeductedUntilMs int64 `protobuf:"varint,6,opt,name=deducted_until_ms,json=deductedUntilMs,proto3" json:"deducted_until_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The round in which the first notice would end if no round were missed.
+	NoticeEndRound uint64 `protobuf:"varint,7,opt,name=notice_end_round,json=noticeEndRound,proto3" json:"notice_end_round,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RelayCourtState) Reset() {
@@ -2767,6 +2769,13 @@ func (x *RelayCourtState) GetUnpaidSinceMs() int64 {
 func (x *RelayCourtState) GetDeductedUntilMs() int64 {
 	if x != nil {
 		return x.DeductedUntilMs
+	}
+	return 0
+}
+
+func (x *RelayCourtState) GetNoticeEndRound() uint64 {
+	if x != nil {
+		return x.NoticeEndRound
 	}
 	return 0
 }
@@ -3161,14 +3170,15 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"deductions\x18\x01 \x03(\v2\x1b.streamjury.v1.PayDeductionR\n" +
 	"deductions\x12!\n" +
 	"\fdeducted_pay\x18\x02 \x01(\x04R\vdeductedPay\x12-\n" +
-	"\x12forfeited_deposits\x18\x03 \x01(\x04R\x11forfeitedDeposits\"\xb4\x02\n" +
+	"\x12forfeited_deposits\x18\x03 \x01(\x04R\x11forfeitedDeposits\"\xde\x02\n" +
 	"\x0fRelayCourtState\x120\n" +
 	"\x14unserved_epoch_count\x18\x01 \x01(\x04R\x12unservedEpochCount\x12$\n" +
 	"\x0enotice_owed_ms\x18\x02 \x01(\x03R\fnoticeOwedMs\x12/\n" +
 	"\x06epochs\x18\x03 \x03(\v2\x17.streamjury.v1.EpochPayR\x06epochs\x12D\n" +
 	"\x0eunpaid_periods\x18\x04 \x03(\v2\x1d.streamjury.v1.DowntimePeriodR\runpaidPeriods\x12&\n" +
 	"\x0funpaid_since_ms\x18\x05 \x01(\x03R\runpaidSinceMs\x12*\n" +
-	"\x11deducted_until_ms\x18\x06 \x01(\x03R\x0fdeductedUntilMs\"\xbf\x01\n" +
+	"\x11deducted_until_ms\x18\x06 \x01(\x03R\x0fdeductedUntilMs\x12(\n" +
+	"\x10notice_end_round\x18\a \x01(\x04R\x0enoticeEndRound\"\xbf\x01\n" +
 	"\bEpochPay\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\apaid_ms\x18\x02 \x01(\x03R\x06paidMs\x12\x1b\n" +

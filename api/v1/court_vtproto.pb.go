@@ -686,6 +686,7 @@ func (m *RelayCourtState) CloneVT() *RelayCourtState {
 	r.NoticeOwedMs = m.NoticeOwedMs
 	r.UnpaidSinceMs = m.UnpaidSinceMs
 	r.DeductedUntilMs = m.DeductedUntilMs
+	r.NoticeEndRound = m.NoticeEndRound
 	if rhs := m.Epochs; rhs != nil {
 		tmpContainer := make([]*EpochPay, len(rhs))
 		for k, v := range rhs {
@@ -1890,6 +1891,9 @@ func (this *RelayCourtState) EqualVT(that *RelayCourtState) bool {
 		return false
 	}
 	if this.DeductedUntilMs != that.DeductedUntilMs {
+		return false
+	}
+	if this.NoticeEndRound != that.NoticeEndRound {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3918,6 +3922,11 @@ func (m *RelayCourtState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NoticeEndRound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NoticeEndRound))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.DeductedUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeductedUntilMs))
 		i--
@@ -4922,6 +4931,9 @@ func (m *RelayCourtState) SizeVT() (n int) {
 	}
 	if m.DeductedUntilMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeductedUntilMs))
+	}
+	if m.NoticeEndRound != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NoticeEndRound))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10106,6 +10118,25 @@ func (m *RelayCourtState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DeductedUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoticeEndRound", wireType)
+			}
+			m.NoticeEndRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NoticeEndRound |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

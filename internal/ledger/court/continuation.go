@@ -103,7 +103,9 @@ func (c *rules2) concludeCase(openCase *apiv1.Case, verdict apiv1.Verdict) {
 	}
 }
 
-func hasSampled(panel *apiv1.Panel) bool { return panel.GetTask() == taskSample && !panel.IsInterrupted }
+func hasSampled(panel *apiv1.Panel) bool {
+	return panel.GetTask() == taskSample && !panel.IsInterrupted
+}
 
 // needsAnotherJury reports whether a closed case's successor skips the screening: the accused is reachable and fails its
 // samples, or a fault that a panel confirmed has no verdict. A verdict on downtime answers no charge of dropping.

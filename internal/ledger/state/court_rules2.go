@@ -87,18 +87,22 @@ func (s courtRules2) startNotice(r *relay) (int64, error) {
 	}
 	if len(r.assignments) > 0 || hasPayAtRisk {
 		r.ensureCourtState().NoticeOwedMs = noticeMs / 2
+		r.Court.NoticeEndRound = s.header.SealedRound + s.countRounds(noticeMs)
 	}
 	return noticeMs, nil
 }
 
 // advanceNotice renews a notice of which the relay served less than half, or that ends while a jury's majority requires
-// its service. It counts rounds, so a ledger outage serves no notice.
+// its service. It counts rounds, so a ledger outage serves no notice, and takes no time from a supported case.
 func (s courtRules2) advanceNotice(r *relay) {
 	stored := r.ensureCourtState()
 	if !r.Record.Absent {
 		stored.NoticeOwedMs = max(0, stored.NoticeOwedMs-s.parameters.RoundMs)
 	}
 	switch {
+	case s.getUnobservedEndMs() >= s.header.TimeMs && s.header.SealedRound < stored.NoticeEndRound && court.IsSupported(s.getOpenCase(r)):
+		remainingMs := int64(stored.NoticeEndRound-s.header.SealedRound) * s.parameters.RoundMs
+		s.mutateRelay(r, func() { r.Record.NoticeEndsAtMs = s.header.TimeMs + remainingMs })
 	case s.header.TimeMs < r.Record.NoticeEndsAtMs:
 	case stored.NoticeOwedMs > 0 || court.RequiresService(s.getOpenCase(r)):
 		s.mutateRelay(r, func() { r.Record.NoticeEndsAtMs = s.header.TimeMs + s.parameters.EpochMs/2 })

@@ -81,7 +81,7 @@ func TestEjectedDropperEndsWithLessThanAtItsFirstDrop(t *testing.T) {
 	runTrial := func(t *testing.T, stake, payPerRelay uint64, honestEpochs, droppingEpochs int, eject func(*testing.T, *statetest.Network)) {
 		network := statetest.NewNetwork(t, epochLength/10)
 		network.JoinRelays(dropperID-1, 1000)
-		network.MustSubmit(admin, &apiv1.Transfer{RecipientKey: dropperOwner.Public().Bytes(), Amount: 2 * stake})
+		network.MustSubmit(admin, &apiv1.Transfer{RecipientKey: dropperOwner.Public().Bytes(), Amount: 2 * stake, RecipientChecked: true})
 		network.MustSubmit(dropperOwner, network.NewJoinFor(dropperOwner.Public(), stake))
 		network.CreateStreams(newOrder("quotes", dropperID, dropperID*payPerRelay, 1<<40))
 		network.Launch()
