@@ -45,6 +45,16 @@ type Options struct {
 	OnProgress func(Progress)
 	// OnEvent receives each recomputed event in ledger order, with the index of the record that caused it.
 	OnEvent func(recordIndex uint64, event *apiv1.Event)
+	// OnFinalState receives the state after the last record, once the whole export is proven.
+	OnFinalState func(State)
+}
+
+// State gives the records of a verified ledger. A method returns nil for an unknown ID.
+type State interface {
+	// GetCase finds only open cases. A closed case is in its event.
+	GetCase(id protocol.CaseID) *apiv1.Case
+	GetRelay(id protocol.RelayID) *apiv1.Relay
+	GetParameters() *apiv1.Parameters
 }
 
 // Progress says how much of an export has been replayed.
@@ -155,6 +165,9 @@ func Verify(ctx context.Context, export io.Reader, options Options) (*Report, er
 	}
 	if err := replay.checkContinuity(); err != nil {
 		return nil, err
+	}
+	if options.OnFinalState != nil {
+		options.OnFinalState(ledger.GetState())
 	}
 	return replay.buildReport(), nil
 }

@@ -2,8 +2,10 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
@@ -11,17 +13,8 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/sortition"
 	"github.com/streamjury/streamjury/internal/output"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/verifier"
 )
-
-var verdictExplanations = map[apiv1.Verdict]string{
-	apiv1.Verdict_VERDICT_UNSPECIFIED:         "The case is open. The relay keeps its streams, and its pay is held until the verdict.",
-	apiv1.Verdict_VERDICT_ACQUITTED:           "A majority of seats found the relay innocent. It lost nothing.",
-	apiv1.Verdict_VERDICT_DISMISSED:           "The screening panel saw no fault, so no jury was drawn. The relay lost nothing.",
-	apiv1.Verdict_VERDICT_EXPIRED:             "The case was never admitted, or no panel reached a majority in time. The relay lost nothing.",
-	apiv1.Verdict_VERDICT_SUSPENDED:           "A majority of seats found the relay unavailable. It is unpaid until it returns, and keeps its stake.",
-	apiv1.Verdict_VERDICT_EJECTED:             "The jury ejected the relay, which forfeits its held pay and its bond. No majority saw loss first-hand, so it keeps its stake.",
-	apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED: "The jury ejected the relay for dropping. It forfeits its held pay, its bond and the slashed amount.",
-}
 
 type caseExplainCommand struct {
 	ID     uint64 `arg:"" help:"ID of the case."`
@@ -29,9 +22,13 @@ type caseExplainCommand struct {
 	genesisHashFlag
 }
 
-// caseFile is a case with the membership of each epoch that its panels were drawn from.
+// caseFile is a case with its accused, and with the membership of each epoch that its panels were drawn from.
 type caseFile struct {
-	record      *apiv1.Case
+	record     *apiv1.Case
+	accused    *apiv1.Relay
+	parameters *apiv1.CourtParameters
+	// timeMs is the ledger time up to which the file is complete.
+	timeMs      int64
 	memberships map[uint64]*apiv1.Membership
 }
 
@@ -48,16 +45,15 @@ func (c *caseExplainCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	return s.printRecord(explained.Add("source", source))
+	return s.printRecord(explained.Add("source", source).Add("as_of", output.ConvertTime(file.timeMs)))
 }
 
 func (c *caseExplainCommand) queryCase(s *session) (*caseFile, error) {
-	record, err := query(s, (*client.Client).GetCase, protocol.CaseID(c.ID))
+	file, err := queryCaseFile(s, c.ID)
 	if err != nil {
 		return nil, err
 	}
-	file := &caseFile{record, make(map[uint64]*apiv1.Membership)}
-	for _, panel := range record.Panels {
+	for _, panel := range file.record.Panels {
 		if epoch := panel.MembershipEpoch; file.memberships[epoch] == nil {
 			if file.memberships[epoch], err = query(s, (*client.Client).GetMembership, protocol.Epoch(epoch)); err != nil {
 				return nil, err
@@ -70,35 +66,39 @@ func (c *caseExplainCommand) queryCase(s *session) (*caseFile, error) {
 // replayCase keeps only the memberships that the case can name, so its memory does not grow with the history.
 func (c *caseExplainCommand) replayCase(s *session) (*caseFile, error) {
 	file := &caseFile{memberships: make(map[uint64]*apiv1.Membership)}
-	_, _, err := c.verifyExport(s, c.Export, func(_ uint64, event *apiv1.Event) {
+	onEvent := func(_ uint64, event *apiv1.Event) {
 		if frozen := event.GetMembershipFrozen(); len(frozen.GetRelayIds()) > 0 && file.record.GetClosedAtMs() == 0 {
 			if file.record == nil {
 				clear(file.memberships)
 			}
 			file.memberships[frozen.Epoch] = frozen
 		}
-		for _, changed := range []*apiv1.Case{event.GetCaseOpened(), event.GetPanelDrawn(), event.GetCaseClosed()} {
+		for _, changed := range []*apiv1.Case{event.GetCaseOpened(), event.GetCaseClosed()} {
 			if changed != nil && changed.Id == c.ID {
 				file.record = changed
 			}
 		}
-	})
-	if err == nil && file.record == nil {
-		err = fmt.Errorf("%w: export %s has no case %d", client.ErrNotFound, c.Export, c.ID)
 	}
-	return file, err
+	// Flags and votes cause no event, so an open case is complete only in the state.
+	onFinalState := func(final verifier.State) {
+		file.record = cmp.Or(final.GetCase(protocol.CaseID(c.ID)), file.record)
+		file.parameters = final.GetParameters().Court
+		file.accused = final.GetRelay(protocol.RelayID(file.record.GetAccusedId()))
+	}
+	report, _, err := c.verifyExport(s, c.Export, verifier.Options{OnEvent: onEvent, OnFinalState: onFinalState})
+	if err != nil {
+		return nil, err
+	}
+	if file.record == nil {
+		return nil, fmt.Errorf("%w: export %s ends at %s, and has no case %d",
+			client.ErrNotFound, c.Export, report.LastCheckpoint.Time.Format(time.RFC3339), c.ID)
+	}
+	file.timeMs = report.LastCheckpoint.Time.UnixMilli()
+	return file, nil
 }
 
 func (f *caseFile) explainCase() (output.Record, error) {
-	var evidence, panels, votes []output.Record
-	for _, flag := range f.record.Flags {
-		evidence = append(evidence, describeEvidence(fmt.Sprint("relay ", flag.FlaggerId), flag.FiledAtMs,
-			flag.Accusation.GetCharge(), flag.Accusation.GetSamples()).Add("deposit", flag.Deposit))
-	}
-	for _, filed := range f.record.SentinelEvidence {
-		evidence = append(evidence, describeEvidence(fmt.Sprint("sentinel of sponsor ", filed.SponsorId), filed.FiledAtMs,
-			filed.Record.GetCharge(), filed.Record.GetSamples()).Add("deposit", nil))
-	}
+	var panels, votes []output.Record
 	for index, panel := range f.record.Panels {
 		if err := f.checkDraw(index, panel); err != nil {
 			return nil, fmt.Errorf("panel %d of case %d: %w", index, f.record.Id, err)
@@ -106,13 +106,7 @@ func (f *caseFile) explainCase() (output.Record, error) {
 		panels = append(panels, describePanel(index, panel))
 		votes = append(votes, describeSeats(index, panel)...)
 	}
-	explained := describeCase(f.record).
-		Add("forfeited_bond", f.record.ForfeitedBond).
-		Add("closed_at", output.ConvertTime(f.record.ClosedAtMs)).
-		Add("shared_outage", f.record.SharedOutage).
-		Add("recorded_absence_ms", omitZero(uint64(f.record.AbsenceEvidence.GetAbsentMs()))).
-		Add("explanation", verdictExplanations[f.record.Verdict])
-	return explained.Add("evidence", evidence).Add("panels", panels).Add("seats", votes), nil
+	return f.summarizeCase().Add("panels", panels).Add("seats", votes), nil
 }
 
 // checkDraw recomputes a panel's seats from its randomness and the frozen membership.
@@ -144,25 +138,30 @@ func describeEvidence(accuser string, filedAtMs int64, charge apiv1.Charge, samp
 func addSamples(record output.Record, samples *apiv1.SampleSummary) output.Record {
 	return record.Add("sample_count", samples.GetSampleCount()).
 		Add("miss_count", samples.GetMissCount()).
-		Add("unavailable_count", samples.GetUnavailableCount())
+		Add("unavailable_count", samples.GetUnavailableCount()).
+		Add("down_ms", omitZero(uint64(samples.GetDowntime().GetDownMs())))
 }
 
 func describePanel(index int, panel *apiv1.Panel) output.Record {
 	tally := court.CountVotes(panel)
 	return output.NewRecord("panel", index).
 		Add("kind", panel.Kind).
+		Add("task", panel.Task).
 		Add("beacon_round", panel.BeaconRound).
 		Add("membership_epoch", panel.MembershipEpoch).
 		Add("draw_recomputed", len(panel.Seats) > 0).
 		Add("guilty", tally.Guilty).
 		Add("observed_loss", tally.ObservedLoss).
 		Add("unavailable", tally.Unavailable+tally.ChronicallyUnavailable).
+		Add("unexcused", tally.ChronicallyUnavailable).
 		Add("innocent", tally.Innocent).
 		Add("no_finding", tally.Abstaining+tally.Pending).
+		Add("interrupted", panel.IsInterrupted).
+		Add("down_ms", omitZero(uint64(panel.Downtime.GetDownMs()))).
 		Add("randomness", panel.Randomness)
 }
 
-// describeSeats lists every seat, with its holder's vote if there is one. A relay may hold several seats.
+// describeSeats lists every seat, numbered from 1, with its holder's vote if there is one. A relay may hold several seats.
 func describeSeats(index int, panel *apiv1.Panel) []output.Record {
 	ballots := make(map[uint32]*apiv1.CastVote)
 	for _, vote := range panel.Votes {
@@ -171,7 +170,7 @@ func describeSeats(index int, panel *apiv1.Panel) []output.Record {
 	records := make([]output.Record, len(panel.Seats))
 	for seat, jurorID := range panel.Seats {
 		ballot := ballots[jurorID]
-		records[seat] = addSamples(output.NewRecord("panel", index).Add("seat", seat).Add("relay_id", jurorID).
+		records[seat] = addSamples(output.NewRecord("panel", index).Add("seat", seat+1).Add("relay_id", jurorID).
 			Add("finding", ballot.GetFinding()).Add("observed_loss", ballot.GetObservedLoss()), ballot.GetSamples())
 	}
 	return records

@@ -52,7 +52,7 @@ func TestExitCodesAndMessagesNameTheCause(t *testing.T) {
 func TestRequestKeyMakesRetrySafe(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, ledgertest.Config{})
-	recipient := identity.GenerateKey().Public().String()
+	recipient := identity.GenerateKey().Public().FormatWithChecksum()
 	transfer := []string{"account", "transfer", "--from", f.getPath("sponsor.key"), "--to", recipient, "--amount", "5"}
 	f.StopNode(1)
 	outcome := f.run(append(transfer, "--timeout", "200ms")...)
@@ -109,7 +109,7 @@ func TestCaseExplainAgreesWithVerifiedExport(t *testing.T) {
 	online, offline := f.queryObject("case", "explain", caseID), f.queryObject("case", "explain", caseID, "--export", exportPath)
 	require.Len(t, online["seats"], 21)
 	require.Equal(t, "verified export", offline["source"])
-	offline["source"] = online["source"]
+	offline["source"], offline["as_of"] = online["source"], online["as_of"]
 	require.Equal(t, online, offline)
 
 	require.Equal(t, true, f.queryObject("verify", exportPath)["genesis_pinned"])

@@ -29,7 +29,7 @@ func TestExplainCaseRefusesAlteredDraw(t *testing.T) {
 	require.NoError(t, err)
 	randomness, membershipHash := protocol.Hash{7}, pool.GetHash()
 	panel := &apiv1.Panel{MembershipEpoch: 1, MembershipHash: membershipHash[:], Randomness: randomness[:], Seats: pool.DrawSeats(randomness, 4, 0, 21)}
-	file := &caseFile{&apiv1.Case{Id: 4, Panels: []*apiv1.Panel{panel}}, map[uint64]*apiv1.Membership{1: membership}}
+	file := &caseFile{accused: new(apiv1.Relay), record: &apiv1.Case{Id: 4, Panels: []*apiv1.Panel{panel}}, memberships: map[uint64]*apiv1.Membership{1: membership}}
 	_, err = file.explainCase()
 	require.NoError(t, err)
 

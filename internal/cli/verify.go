@@ -44,7 +44,7 @@ func (f genesisHashFlag) loadKnownCheckpoint() (*verifier.Checkpoint, error) {
 }
 
 // verifyExport also reports whether the export was pinned to a network.
-func (f genesisHashFlag) verifyExport(s *session, path string, onEvent func(uint64, *apiv1.Event)) (*verifier.Report, bool, error) {
+func (f genesisHashFlag) verifyExport(s *session, path string, callbacks verifier.Options) (*verifier.Report, bool, error) {
 	if f.GenesisHash == (protocol.Hash{}) && s.Genesis != "" {
 		initial, err := s.loadGenesis()
 		if err != nil {
@@ -65,7 +65,8 @@ func (f genesisHashFlag) verifyExport(s *session, path string, onEvent func(uint
 	report, err := verifier.Verify(s.ctx, export, verifier.Options{
 		GenesisHash:     f.GenesisHash,
 		KnownCheckpoint: known,
-		OnEvent:         onEvent,
+		OnEvent:         callbacks.OnEvent,
+		OnFinalState:    callbacks.OnFinalState,
 		OnProgress: func(progress verifier.Progress) {
 			reportProgress("verified %d of %d records", progress.RecordCount, progress.TotalRecordCount)
 		},
@@ -82,7 +83,7 @@ type verifyCommand struct {
 }
 
 func (c *verifyCommand) Run(s *session) error {
-	report, isPinned, err := c.verifyExport(s, c.File, nil)
+	report, isPinned, err := c.verifyExport(s, c.File, verifier.Options{})
 	if err != nil {
 		return err
 	}
