@@ -109,7 +109,7 @@ func TestCaseExplainAgreesWithVerifiedExport(t *testing.T) {
 	online, offline := f.queryObject("case", "explain", caseID), f.queryObject("case", "explain", caseID, "--export", exportPath)
 	require.Len(t, online["seats"], 21)
 	require.Equal(t, "verified export", offline["source"])
-	offline["source"] = online["source"]
+	offline["source"], offline["as_of"] = online["source"], online["as_of"]
 	require.Equal(t, online, offline)
 
 	require.Equal(t, true, f.queryObject("verify", exportPath)["genesis_pinned"])
