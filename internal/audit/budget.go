@@ -1,70 +1,52 @@
 package audit
 
-import (
-	"time"
+import "time"
 
-	"github.com/streamjury/streamjury/internal/protocol"
-)
+// exchangeMessages is the cost of a request and its reply.
+const exchangeMessages = 2
 
-// Shares of stream deliveries that each kind of auditor may spend over three epochs. The court's share and the
-// subscribers' reports take the rest of 1%.
-const (
-	sentinelShare            = 0.0056
-	peerShareWithSentinel    = 0.0004
-	peerShareWithoutSentinel = 0.0017
-	forwardingShare          = 0.0005
-	// reportShare is what subscribers' reports may take before the sentinel spends less.
-	reportShare = 0.001
-	// ProbeShare is the share that receipt probes may spend.
-	ProbeShare = 0.0002
-	// budgetEpochCount is the length of the window over which the shares hold.
-	budgetEpochCount = 3
-)
+// cost is an amount of audit traffic. A batch is one frame of one or more messages.
+type cost struct{ messages, frames float64 }
 
-// messageBudget pays for an audit's samples. Its balance may be negative, because a sample's cost is known only
-// afterwards.
-type messageBudget interface {
-	getBalance(now protocol.Timestamp) float64
-	// spend removes messageCount messages, or returns them when messageCount is negative.
-	spend(messageCount float64)
-	// isRenewed reports whether waiting can raise the balance.
-	isRenewed() bool
+// newCost returns the cost of count frames of one message each.
+func newCost(count float64) cost { return cost{messages: count, frames: count} }
+
+func (c *cost) add(other cost, factor float64) {
+	c.messages += other.messages * factor
+	c.frames += other.frames * factor
 }
 
-// budget is a token bucket of audit messages.
+// budget is a token bucket. It stores the share that is left and not an amount, so a change of load neither leaves
+// savings that would break P4 nor a debt that would stop the audit. Sampling rates fall with that share, so the bucket
+// slows every audit before it refuses any.
 type budget struct {
-	balance      float64
-	capacity     float64
-	refillPerMs  float64
-	lastRefillAt protocol.Timestamp
-	peakCapacity float64
+	// capacity.messages follows the deliveries. capacity.frames is capped, which bounds the spending while a fall in load
+	// is not yet reported. Batches shrink with the load, so the cap need not count their messages.
+	capacity cost
+	// refillTime is the time from empty to full, or 0 for a budget that is not refilled.
+	refillTime time.Duration
+	fill       float64
+	updatedAt  time.Time
 }
 
-func newFixedBudget(messageCount float64) *budget {
-	return &budget{balance: messageCount, capacity: messageCount}
-}
-
-// setLimits lets capacity messages go at once, and refills refillCount in each budget window.
-func (b *budget) setLimits(now protocol.Timestamp, epochLength time.Duration, capacity, refillCount float64) {
-	b.refill(now)
-	b.capacity, b.refillPerMs = capacity, refillCount/float64(budgetEpochCount*epochLength.Milliseconds())
-	// Traffic that never flowed before brings its burst allowance with it.
-	b.balance = min(capacity, b.balance+max(0, capacity-b.peakCapacity))
-	b.peakCapacity = max(b.peakCapacity, capacity)
-}
-
-func (b *budget) refill(now protocol.Timestamp) {
-	if now > b.lastRefillAt {
-		b.balance = min(b.capacity, b.balance+b.refillPerMs*float64(now-b.lastRefillAt))
-		b.lastRefillAt = now
+func (b *budget) getFill(now time.Time) float64 {
+	if b.refillTime > 0 && now.After(b.updatedAt) {
+		b.fill, b.updatedAt = min(1, b.fill+now.Sub(b.updatedAt).Seconds()/b.refillTime.Seconds()), now
 	}
+	return b.fill
 }
 
-func (b *budget) getBalance(now protocol.Timestamp) float64 {
-	b.refill(now)
-	return b.balance
+// getShare returns the part of the capacity that amount takes.
+func (b *budget) getShare(amount cost) float64 {
+	return max(amount.messages/max(1, b.capacity.messages), amount.frames/max(1, b.capacity.frames))
 }
 
-func (b *budget) spend(messageCount float64) { b.balance = min(b.capacity, b.balance-messageCount) }
+// spendShare takes share from the bucket, or returns it if it is negative. A sample exceeds its reservation when its
+// stream is faster than reported. The unreported deliveries pay for that, so the bucket keeps no debt.
+func (b *budget) spendShare(now time.Time, share float64) {
+	b.fill = min(1, max(0, b.getFill(now)-share))
+}
 
-func (b *budget) isRenewed() bool { return b.refillPerMs > 0 }
+func (b *budget) spendMessages(now time.Time, count float64) {
+	b.spendShare(now, b.getShare(newCost(count)))
+}

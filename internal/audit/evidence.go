@@ -2,90 +2,117 @@ package audit
 
 import (
 	"math"
+	"time"
 
-	"gonum.org/v1/gonum/floats"
-
-	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/rules"
 )
 
-// evidenceScales are the values of k that an evidence mixes. The best k is about 6 times the square root of the
-// honest mean, so these cover rates from 10 to 100,000 samples per epoch.
-var evidenceScales = [...]float64{2, 6, 18, 54, 162}
+// A test starts in each period of half an epoch and lasts rules.WindowEpochs. One of them is always younger than an
+// epoch, and so is charged one allowance, and one always covers the whole time in which P3 promises an ejection.
+const (
+	periodsPerEpoch = 2
+	testCount       = periodsPerEpoch * rules.WindowEpochs
+	// productCount is the number of products of one fault class over all samplers of a suspect. Their mean is an e-value.
+	productCount = len(windowClasses) * testCount * int(measureCount) * len(penalties)
+)
 
-// evidence measures misses against the honest loss allowance when the sampling rate varies.
-//
-// Let mean be the most messages that an honest relay's samples lack in one epoch, at the rate at which a sample
-// opened. A sample that lacks x messages multiplies a product by 1 + x * k/mean. The factor is linear in x, and a lost
-// delivery is sampled in proportion to that rate, so one allowance of loss has an expected product of at most exp(k),
-// however the losses cluster and however the rate follows earlier results. The product divided by exp(k * allowances)
-// is thus bounded by a supermartingale, and so is any weighted mean of such quotients. By Ville's inequality, that
-// mean ever reaches 1/p with probability at most p.
-type evidence struct {
-	logProducts [len(evidenceScales)]float64
+// allowances holds, for each recent period, the most deliveries that an honest relay may lose in a window of one epoch
+// that ends in the period.
+type allowances struct {
+	startedAt    time.Time
+	periodLength time.Duration
+	lastPeriod   int
+	counts       [testCount]float64
 }
 
-// getLogFactor returns ln(1 + x * k/mean) for x = missedCount and k = scale.
-func getLogFactor(missedCount, scale, honestMean float64) float64 {
-	return math.Log1p(missedCount * scale / honestMean)
-}
+func (a *allowances) getPeriod(at time.Time) int { return int(at.Sub(a.startedAt) / a.periodLength) }
 
-// countAllowances returns the loss allowances that an honest relay may have used in elapsedEpochs: one for each epoch
-// that has begun. trafficGrowth and excessAllowance are two estimates of one increase in traffic, so the larger applies.
-func countAllowances(elapsedEpochs, trafficGrowth, excessAllowance float64) float64 {
-	epochCount := max(1, math.Ceil(elapsedEpochs))
-	return max(epochCount*trafficGrowth, epochCount+excessAllowance)
-}
-
-func (e *evidence) addMisses(missedCount, honestMean float64) {
-	for index, scale := range evidenceScales {
-		e.logProducts[index] += getLogFactor(missedCount, scale, honestMean)
+// recordDeliveries takes an upper bound on the deliveries of the last epoch. Periods without one inherit it.
+func (a *allowances) recordDeliveries(now time.Time, deliveries float64) {
+	count, period := max(1, rules.AllowedLoss*deliveries), a.getPeriod(now)
+	for skipped := max(a.lastPeriod, period-testCount) + 1; skipped <= period; skipped++ {
+		a.counts[skipped%testCount] = count
 	}
+	a.lastPeriod, a.counts[period%testCount] = period, max(a.counts[period%testCount], count)
 }
 
-// getLogValue returns ln(1/p) for a relay that may have used allowanceCount allowances.
-func (e *evidence) getLogValue(allowanceCount float64) float64 {
-	var logValues [len(evidenceScales)]float64
-	floats.AddScaledTo(logValues[:], e.logProducts[:], -allowanceCount, evidenceScales[:])
-	return floats.LogSumExp(logValues[:]) - math.Log(float64(len(evidenceScales)))
+// sumSince returns the allowance of the whole epochs that cover the time from the start of firstPeriod.
+func (a *allowances) sumSince(firstPeriod int) (sum float64) {
+	for period := firstPeriod; period <= a.lastPeriod; period += periodsPerEpoch {
+		sum += max(a.counts[period%testCount], a.counts[min(period+1, a.lastPeriod)%testCount])
+	}
+	return sum
 }
 
-// evidenceWindows holds one evidence for each half epoch of an audit, which counts the samples from then on. The
-// allowance grows with time, so a relay that starts to drop late in an audit is convicted by a late window.
-type evidenceWindows [2 * maxEvidenceEpochs]struct {
-	evidence
-	// excessAllowance estimates the loss allowances that traffic above the reported rates adds.
-	excessAllowance float64
+// evidence is the e-process of one sampler.
+//
+// A sample that lost x messages multiplies a product by 1 + x k / (allowance × exposure). Samples open at Poisson
+// times, so each delivery that the relay loses adds at most k / allowance to the logarithm of the product's expectation,
+// whatever the pattern of loss and however the sampling rate changes. For a relay within its allowance, the product
+// divided by exp(k) for each epoch is then bounded by a supermartingale. docs/guarantees.md has the derivation.
+type evidence struct {
+	tests [testCount]test
+	// restartedAt excludes the samples that an earlier accusation of the class has used.
+	restartedAt [classCount]time.Time
 }
 
-// maxEvidenceEpochs is the longest audit that an evidenceWindows covers.
-const maxEvidenceEpochs = 3
+type test struct {
+	period int
+	// allowance only scales the bets. It is 0 until the test has a sample with loss.
+	allowance float64
+	// logProducts of a class count the faults of the classes before it too.
+	logProducts [classCount][measureCount][len(penalties)]float64
+}
 
-// addSample takes a sample that opened openedEpochs after the start of the audit. excessAllowance may be negative.
-func (w *evidenceWindows) addSample(openedEpochs float64, missedCount int, excessAllowance, honestMean float64) {
-	for index := range w[:min(len(w), 1+int(2*openedEpochs))] {
-		if w[index].excessAllowance += excessAllowance; missedCount > 0 {
-			w[index].addMisses(float64(missedCount), honestMean)
+// addSample multiplies the products of every running test that started before the sample.
+func (e *evidence) addSample(sample *Sample, allowed *allowances) {
+	for period := max(0, allowed.lastPeriod-testCount+1); period <= allowed.getPeriod(sample.openedAt); period++ {
+		current := &e.tests[period%testCount]
+		if current.period != period || current.allowance == 0 {
+			*current = test{period: period, allowance: allowed.counts[period%testCount]}
+		}
+		for measure, losses := range sample.loss {
+			lostCount := 0.0
+			for class, count := range losses {
+				if lostCount += count; lostCount == 0 || sample.openedAt.Before(e.restartedAt[class]) {
+					continue
+				}
+				for index, penalty := range penalties {
+					current.logProducts[class][measure][index] += math.Log1p(lostCount * penalty / (current.allowance * sample.exposure))
+				}
+			}
 		}
 	}
 }
 
-// getLogValue returns ln(1/p) at elapsedEpochs after the start of the audit, for the mean of all windows.
-func (w *evidenceWindows) getLogValue(elapsedEpochs, trafficGrowth float64) float64 {
-	var logValues [len(w)]float64
-	for index := range w {
-		logValues[index] = w[index].getLogValue(countAllowances(elapsedEpochs-float64(index)/2, trafficGrowth, w[index].excessAllowance))
+// getLogValue returns the logarithm of this sampler's part of the e-value that faults up to class exceed the allowance.
+func (e *evidence) getLogValue(class faultClass, allowed *allowances) float64 {
+	// maxLogTerm keeps the sum finite. It is far above every threshold.
+	const maxLogTerm = 100
+	sum := 0.0
+	for index := range e.tests {
+		current := &e.tests[index]
+		if current.allowance == 0 || current.period <= allowed.lastPeriod-testCount {
+			continue
+		}
+		allowanceCount := allowed.sumSince(current.period) / current.allowance
+		for _, logProducts := range current.logProducts[class] {
+			for index, logProduct := range logProducts {
+				if logProduct > 0 {
+					sum += math.Exp(min(maxLogTerm, logProduct-penalties[index]*allowanceCount))
+				}
+			}
+		}
 	}
-	return floats.LogSumExp(logValues[:]) - math.Log(float64(len(w)))
+	return math.Log(sum / float64(productCount))
 }
 
-// selectCharge returns the charge whose evidence has reached requiredLogEvidence, dropping first, or CHARGE_UNSPECIFIED.
-func selectCharge(lossLogEvidence, failureLogEvidence, requiredLogEvidence float64) apiv1.Charge {
-	switch {
-	case lossLogEvidence >= requiredLogEvidence:
-		return apiv1.Charge_CHARGE_DROPPING
-	case failureLogEvidence >= requiredLogEvidence:
-		return apiv1.Charge_CHARGE_UNAVAILABLE
-	default:
-		return apiv1.Charge_CHARGE_UNSPECIFIED
+// restartClasses discards the evidence of firstClass and of the classes that include it.
+func (e *evidence) restartClasses(now time.Time, firstClass faultClass) {
+	for class := firstClass; class < classCount; class++ {
+		e.restartedAt[class] = now
+		for index := range e.tests {
+			clear(e.tests[index].logProducts[class][:])
+		}
 	}
 }

@@ -1,30 +1,48 @@
 package audit
 
 import (
-	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/protocol"
+	"math"
+
+	"github.com/streamjury/streamjury/internal/rules"
 )
 
-const (
-	// witnessedFraction of the samples that test for loss have a witness, which exposes a relay that states a stale head.
-	witnessedFraction = 0.04
-	// After emptyRunLimit consecutive empty windows, emptyWitnessedFraction of them have one.
-	emptyRunLimit          = 8
-	emptyWitnessedFraction = 0.25
-)
+type windowClass struct {
+	MaxEpochs, MeanMessages float64
+}
 
-// samplingPolicy decides the samples and the result of an Audit. Each role has its own.
-type samplingPolicy interface {
-	// getRate returns the samples per epoch from now on. The Audit calls it whenever it draws the next opening time,
-	// so the last result is the rate of the next sample. With a fixed budget, 0 ends the audit once no sample is pending.
-	getRate() float64
-	// getEndTime returns the time after which no sample opens.
-	getEndTime() protocol.Timestamp
-	// prepareSample may set the variant, the stream and the window of a sample that is about to open.
-	prepareSample(audit *Audit, request *SampleRequest)
-	recordSample(audit *Audit, now protocol.Timestamp, request SampleRequest, result SampleResult)
-	// getCharge returns what the samples prove, or CHARGE_UNSPECIFIED.
-	getCharge() apiv1.Charge
-	discardFailures()
-	completeSummary(summary *apiv1.SampleSummary)
+var windowClasses = [...]windowClass{{0.05, 6}, {0.35, 1024}}
+
+var penalties = [...]float64{3, 12, 48}
+
+type policy struct {
+	LogThreshold                                                   float64
+	ReportScore, MaxScore, MaxDowntimeScore                        float64
+	BaseRate, ScoreRate, ComplaintRate, LongShare                  float64
+	FillExponent                                                   float64
+	TicketCount                                                    int
+	TicketMessages                                                 float64
+	BudgetShare, WatchedBudgetShare, BucketEpochs, BackgroundShare float64
+	Epochs                                                         float64
+}
+
+var sentinelPolicy = policy{
+	LogThreshold: math.Log(rules.RecordThreshold), ReportScore: 15, MaxScore: 20, MaxDowntimeScore: 2,
+	ScoreRate: 4000, ComplaintRate: 15000, LongShare: 1, FillExponent: 2, TicketCount: 1,
+	WatchedBudgetShare: 0.0057, BucketEpochs: 0.5, BackgroundShare: 0.03,
+}
+var peerPolicy = policy{
+	LogThreshold: 0, ReportScore: 50, MaxScore: 4, MaxDowntimeScore: 1,
+	ScoreRate: 600, FillExponent: 2, TicketCount: 8, TicketMessages: 2,
+	BudgetShare: 0.0025, WatchedBudgetShare: 0.0012, BucketEpochs: 3, BackgroundShare: 0.15,
+}
+var jurorPolicy = policy{
+	LogThreshold: math.Log(250), MaxScore: 4, MaxDowntimeScore: 1,
+	BaseRate: 1, ScoreRate: 0.5, LongShare: 0.25, FillExponent: 1, TicketCount: 24, TicketMessages: 2, Epochs: 1,
+}
+var screeningPolicy = policy{
+	LogThreshold: -3, MaxScore: 4, MaxDowntimeScore: 1,
+	BaseRate: 4, ScoreRate: 1, FillExponent: 1, TicketCount: 24, TicketMessages: 2, Epochs: 0.5,
+}
+var confirmationPolicy = policy{
+	BaseRate: 600, FillExponent: 1, TicketCount: 12, TicketMessages: 2, Epochs: 1.0 / 60,
 }

@@ -2,8 +2,6 @@ package relay_test
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
@@ -20,58 +18,83 @@ import (
 	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/wire/wiretest"
 )
 
 const (
-	testStream  protocol.StreamID = 7
-	testTimeout                   = 30 * time.Second
+	testStream      = 7
+	testTimeout     = 60 * time.Second
+	testEpochLength = time.Hour
 )
 
-var testNetwork = protocol.NetworkID{1}
+var (
+	testNetwork = protocol.NetworkID{1}
+	// base precedes the first message of the first run.
+	base = wire.MinGeneration.GetFirstSequence() - 1
+)
 
-// fixture is one stream and its relays on loopback sockets.
+// fixture is one stream and its relays on loopback sockets. The relays' clock moves only by advanceClock.
 type fixture struct {
-	*testing.T
+	testing.TB
 	publisherKey, serviceKey identity.PrivateKey
 	relayKeys                []identity.PrivateKey
+	endpoints                []*relay.Endpoints
 	servers                  []*relay.Server
 	route                    *apiv1.StreamRoute
-	// clockOffset is added to every relay's clock.
-	clockOffset atomic.Int64
+	startedAt                time.Time
+	clockOffset              atomic.Int64
 }
 
-func newFixture(t *testing.T, relayCount int, configure ...func(index int, config *relay.Config)) *fixture {
+type fixtureConfig struct {
+	relay.Config
+	listener relay.ListenerConfig
+}
+
+func withLimits(limits relay.Limits) func(*fixtureConfig) {
+	return func(config *fixtureConfig) { config.Limits = limits }
+}
+
+func newFixture(t testing.TB, relayCount int, options ...func(*fixtureConfig)) *fixture {
 	t.Helper()
-	f := &fixture{T: t, publisherKey: identity.GenerateKey(), serviceKey: identity.GenerateKey()}
+	f := &fixture{TB: t, publisherKey: identity.GenerateKey(), serviceKey: identity.GenerateKey(), startedAt: time.Now()}
 	f.route = &apiv1.StreamRoute{
-		StreamId: uint32(testStream), PublisherKey: f.publisherKey.Public().Bytes(), ServiceKey: f.serviceKey.Public().Bytes(), DeadlineMs: 60_000,
+		StreamId: testStream, SponsorId: 1, Name: "prices", PublisherKey: f.publisherKey.Public().Bytes(), ServiceKey: f.serviceKey.Public().Bytes(),
 	}
 	for index := range relayCount {
-		config := relay.Config{
-			Network: testNetwork, Key: identity.GenerateKey(), EpochLength: time.Hour, ListenAddress: "127.0.0.1:0",
-			Logger: slog.New(slog.DiscardHandler),
-			Now:    func() time.Time { return time.Now().Add(time.Duration(f.clockOffset.Load())) },
+		key, logger := identity.GenerateKey(), slog.New(slog.DiscardHandler)
+		config := fixtureConfig{
+			relay.Config{Network: testNetwork, Key: key, EpochLength: testEpochLength, Logger: logger, Now: f.getTime},
+			relay.ListenerConfig{Key: key, Address: "127.0.0.1:0", WebSocketAddress: "127.0.0.1:0", Logger: logger},
 		}
-		for _, apply := range configure {
-			apply(index, &config)
+		for _, apply := range options {
+			apply(&config)
 		}
-		server, err := relay.Start(config)
+		endpoints, err := relay.Listen(config.listener)
+		require.NoError(t, err)
+		config.Listener = endpoints
+		server, err := relay.Start(config.Config)
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, server.Close()) })
-		f.servers, f.relayKeys = append(f.servers, server), append(f.relayKeys, config.Key)
-		f.route.Relays = append(f.route.Relays,
-			&apiv1.RelayEndpoint{RelayId: uint32(index + 1), NodeKey: config.Key.Public().Bytes(), Address: server.Addr().String()})
+		f.servers, f.endpoints, f.relayKeys = append(f.servers, server), append(f.endpoints, endpoints), append(f.relayKeys, key)
+		f.route.Relays = append(f.route.Relays, &apiv1.RelayEndpoint{
+			RelayId: uint32(index + 1), NodeKey: key.Public().Bytes(), Address: endpoints.Addr().String(), WebsocketUrl: "ws://" + endpoints.WebSocketAddr().String(),
+		})
 	}
-	for _, server := range f.servers {
-		server.SetRoutes([]*apiv1.StreamRoute{f.route})
-	}
+	f.updateRoute(func(*apiv1.StreamRoute) {})
 	return f
 }
 
-func stopClock(_ int, config *relay.Config) {
-	now := time.Now()
-	config.Now = func() time.Time { return now }
+func (f *fixture) updateRoute(update func(*apiv1.StreamRoute)) {
+	f.route = f.route.CloneVT()
+	update(f.route)
+	for _, server := range f.servers {
+		server.SetRoutes([]*apiv1.StreamRoute{f.route})
+	}
 }
+
+func (f *fixture) getTime() time.Time { return f.startedAt.Add(time.Duration(f.clockOffset.Load())) }
+
+func (f *fixture) advanceClock(duration time.Duration) { f.clockOffset.Add(int64(duration)) }
 
 func (f *fixture) newContext() context.Context {
 	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
@@ -84,19 +107,20 @@ func (f *fixture) waitUntil(relayIndex int, condition func(relay.Statistics) boo
 	require.Eventually(f, func() bool { return condition(f.servers[relayIndex].GetStatistics()) }, testTimeout, 2*time.Millisecond)
 }
 
-// client is a connection whose helpers fail the test on an unexpected frame.
-type client struct {
-	*relayclient.Connection
-	f *fixture
+// advanceClockUntil moves the clock about ten times as fast as real time.
+func (f *fixture) advanceClockUntil(relayIndex int, condition func(relay.Statistics) bool) {
+	f.Helper()
+	f.waitUntil(relayIndex, func(statistics relay.Statistics) bool {
+		f.advanceClock(20 * time.Millisecond)
+		return condition(statistics)
+	})
 }
 
-func (f *fixture) newClient(connection *relayclient.Connection) client {
-	f.Cleanup(connection.Close)
-	connection.SetReadDeadline(time.Now().Add(testTimeout))
-	return client{connection, f}
+func (f *fixture) getStream() wiretest.Stream {
+	return wiretest.Stream{Key: f.publisherKey, Network: testNetwork, Scope: protocol.GetStreamScope(testNetwork, f.route), ID: testStream}
 }
 
-func (f *fixture) dial(relayIndex int, key identity.PrivateKey) client {
+func (f *fixture) dialAs(relayIndex int, key identity.PrivateKey) *client {
 	f.Helper()
 	certificate, err := transport.NewCertificate(key)
 	require.NoError(f, err)
@@ -105,141 +129,84 @@ func (f *fixture) dial(relayIndex int, key identity.PrivateKey) client {
 	return f.newClient(connection)
 }
 
-// attach connects a publisher, checks the relay's head and confirms it with a checkpoint.
-func (f *fixture) attach(relayIndex int, expectedHead protocol.Sequence) client {
+// attachRun connects a publisher without sending a signed frame.
+func (f *fixture) attachRun(relayIndex int, run *wiretest.Run) (*publisherClient, *apiv1.StreamAck) {
 	f.Helper()
-	publisher := f.dial(relayIndex, f.publisherKey)
-	publisher.send(wire.TypeAttach, &apiv1.Attach{StreamIds: []uint32{uint32(testStream), 999}})
-	var resume apiv1.Resume
-	publisher.expectControl(wire.TypeResume, &resume)
-	require.Equal(f, []uint32{uint32(testStream)}, resume.GetStreamIds())
-	require.Equal(f, []uint64{uint64(expectedHead)}, resume.GetHeads())
-	require.NoError(f, publisher.WriteFrames(f.signCheckpoint(expectedHead)))
-	publisher.ping()
+	publisher := &publisherClient{client: f.dialAs(relayIndex, f.publisherKey), run: run}
+	publisher.sendControl(wire.TypeAttach, &apiv1.Attach{StreamIds: []uint32{testStream}})
+	return publisher, publisher.requestAck()
+}
+
+func (f *fixture) startRun(relayIndex int, run *wiretest.Run) *publisherClient {
+	f.Helper()
+	publisher, _ := f.attachRun(relayIndex, run)
+	publisher.publishFrames(run.SignHeartbeat(time.Now()))
 	return publisher
 }
 
-func (f *fixture) signCheckpoint(head protocol.Sequence) wire.Frame {
-	return wire.SignCheckpoint(f.publisherKey, testNetwork, testStream, head, head+1, time.Now())
-}
-
-func (f *fixture) signMessage(sequence protocol.Sequence, payloadSize int) wire.Frame {
-	payload := fmt.Appendf(nil, "%0*d", payloadSize, sequence)
-	return wire.SignMessage(f.publisherKey, testNetwork,
-		wire.Message{Stream: testStream, Sequence: sequence, Previous: sequence - 1, PublishedAtMicros: time.Now().UnixMicro(), Payload: payload})
+func (f *fixture) startPublisher(relayIndex int) *publisherClient {
+	f.Helper()
+	return f.startRun(relayIndex, f.getStream().StartFirstRun())
 }
 
 type credentials struct {
-	key    identity.PrivateKey
-	ticket *apiv1.Ticket
+	key         identity.PrivateKey
+	ticket      *apiv1.Ticket
+	isWebSocket bool
+	dial        transport.DialFunc
 }
 
-func (f *fixture) issueTicket(slot protocol.Slot, lifetime time.Duration) credentials {
-	key := identity.GenerateKey()
-	expiry := protocol.NewTimestamp(time.Now().Add(lifetime))
-	return credentials{key, ticket.Issue(f.serviceKey, testNetwork, testStream, slot, key.Public(), expiry)}
+func (f *fixture) issueTicket(key identity.PrivateKey, slot protocol.Slot, lifetime time.Duration) credentials {
+	expiry := protocol.NewTimestamp(f.getTime().Add(lifetime))
+	return credentials{key: key, ticket: ticket.NewStream(testNetwork, f.route).Issue(f.serviceKey, slot, key.Public(), expiry)}
 }
 
 func (f *fixture) newCredentials() credentials {
-	return f.issueTicket(protocol.Slot(rand.Uint64()), time.Hour)
+	return f.issueTicket(identity.GenerateKey(), protocol.Slot(rand.Uint64()), 3*testEpochLength)
 }
 
-func (f *fixture) trySubscribe(relayIndex int, holder credentials, request *apiv1.Subscribe) (client, *apiv1.SubscribeAck, error) {
+func (f *fixture) trySubscribe(relayIndex int, holder credentials, request *apiv1.Subscribe) (*client, error) {
 	request.Ticket = holder.ticket
-	connection, ack, err := relayclient.Subscribe(f.newContext(), nil, f.route.Relays[relayIndex], testNetwork, holder.key, request)
-	if err != nil {
-		return client{}, nil, err
+	subscribe := relayclient.Subscribe
+	if holder.isWebSocket {
+		subscribe = relayclient.SubscribeWebSocket
 	}
-	return f.newClient(connection), ack, nil
+	connection, ack, err := subscribe(f.newContext(), holder.dial, f.route.Relays[relayIndex], testNetwork, holder.key, request)
+	if err != nil {
+		return nil, err
+	}
+	subscriber := f.newClient(connection)
+	subscriber.ack = ack
+	return subscriber, nil
 }
 
-func (f *fixture) subscribeAs(relayIndex int, holder credentials, request *apiv1.Subscribe) client {
+func (f *fixture) subscribeAs(relayIndex int, holder credentials, mode *apiv1.SetMode) *client {
 	f.Helper()
-	subscriber, _, err := f.trySubscribe(relayIndex, holder, request)
+	subscriber, err := f.trySubscribe(relayIndex, holder, &apiv1.Subscribe{Mode: mode})
 	require.NoError(f, err)
 	return subscriber
 }
 
-func (f *fixture) subscribe(relayIndex int) client {
+func (f *fixture) subscribeAt(relayIndex int, mode *apiv1.SetMode) *client {
 	f.Helper()
-	return f.subscribeAs(relayIndex, f.newCredentials(), &apiv1.Subscribe{})
+	return f.subscribeAs(relayIndex, f.newCredentials(), mode)
 }
 
-func (c client) send(frameType wire.FrameType, body wire.Control) {
-	c.f.Helper()
-	require.NoError(c.f, c.WriteControl(frameType, body))
+var (
+	startLatest = &apiv1.SetMode{Start: apiv1.Start_START_LATEST}
+	repairOnly  = &apiv1.SetMode{Start: apiv1.Start_START_REPAIR_ONLY}
+)
+
+func startAfter(sequence protocol.Sequence) *apiv1.SetMode {
+	return &apiv1.SetMode{Start: apiv1.Start_START_AFTER, AfterSequence: uint64(sequence)}
 }
 
-// publish sends messages first to last and waits until the relay has read them.
-func (c client) publish(first, last protocol.Sequence) {
-	c.f.Helper()
-	var frames []byte
-	for sequence := first; sequence <= last; sequence++ {
-		frames = append(frames, c.f.signMessage(sequence, 20)...)
+func runOnBothTransports(t *testing.T, test func(t *testing.T, isWebSocket bool)) {
+	t.Parallel()
+	for name, isWebSocket := range map[string]bool{"TLS": false, "WebSocket": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, isWebSocket)
+		})
 	}
-	require.NoError(c.f, c.WriteFrames(frames))
-	c.ping()
-}
-
-// readFrame skips the relay's liveness pings.
-func (c client) readFrame() (wire.Frame, error) {
-	for {
-		if frame, err := c.ReadFrame(); err != nil || frame.Type() != wire.TypePing {
-			return frame, err
-		}
-	}
-}
-
-func (c client) expectFrame(expectedType wire.FrameType) wire.Frame {
-	c.f.Helper()
-	frame, err := c.readFrame()
-	require.NoError(c.f, err)
-	require.Equal(c.f, expectedType, frame.Type())
-	return frame
-}
-
-func (c client) expectControl(expectedType wire.FrameType, body wire.Control) {
-	c.f.Helper()
-	require.NoError(c.f, c.expectFrame(expectedType).DecodeControl(body))
-}
-
-func (c client) ping() *apiv1.Pong {
-	c.f.Helper()
-	nonce := rand.Uint64()
-	c.send(wire.TypePing, &apiv1.Ping{Nonce: nonce})
-	pong := new(apiv1.Pong)
-	c.expectControl(wire.TypePong, pong)
-	require.Equal(c.f, nonce, pong.GetNonce())
-	return pong
-}
-
-func (c client) expectStatus(isStalled bool) {
-	c.f.Helper()
-	var status apiv1.Status
-	c.expectControl(wire.TypeStatus, &status)
-	require.Equal(c.f, isStalled, status.GetStalled())
-}
-
-func (c client) expectMessages(first, last protocol.Sequence) {
-	c.f.Helper()
-	for sequence := first; sequence <= last; sequence++ {
-		frame := c.expectFrame(wire.TypeMessage)
-		message, err := frame.DecodeMessage()
-		require.NoError(c.f, err)
-		require.Equal(c.f, sequence, message.Sequence)
-		require.True(c.f, frame.VerifySignature(c.f.publisherKey.Public(), testNetwork))
-	}
-}
-
-func (c client) expectClose(expectedCode apiv1.CloseCode) {
-	c.f.Helper()
-	_, err := c.readFrame()
-	requireCloseCode(c.f.T, expectedCode, err)
-}
-
-func requireCloseCode(t *testing.T, expectedCode apiv1.CloseCode, err error) {
-	t.Helper()
-	closed, isClosed := errors.AsType[*relayclient.CloseError](err)
-	require.True(t, isClosed, "expected %s, got error %v", expectedCode, err)
-	require.Equal(t, expectedCode, closed.Code, closed.Reason)
 }

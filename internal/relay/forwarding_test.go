@@ -1,12 +1,12 @@
 package relay_test
 
 import (
-	"errors"
-	"io"
+	"fmt"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -16,220 +16,238 @@ import (
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
-func TestSubscribersReceiveMessagesAndCheckpointsInOrder(t *testing.T) {
-	t.Parallel()
-	registry := prometheus.NewPedanticRegistry()
-	f := newFixture(t, 1, func(_ int, config *relay.Config) { config.Metrics = registry })
-	publisher := f.attach(0, 0)
-	subscribers := []client{f.subscribe(0), f.subscribe(0), f.subscribe(0)}
-	publisher.publish(1, 50)
-	publisher.publish(41, 60) // The overlap is deduplicated.
-	require.NoError(t, publisher.WriteFrames(f.signCheckpoint(60)))
-	for _, subscriber := range subscribers {
-		subscriber.expectMessages(1, 60)
-		subscriber.expectFrame(wire.TypeCheckpoint)
-		require.EqualValues(t, 60, subscriber.ping().GetHead())
-	}
-	require.EqualValues(t, 180, f.servers[0].GetStatistics().DeliveryCount)
-	families, err := registry.Gather()
-	require.NoError(t, err)
-	values := make(map[string]float64)
-	for _, family := range families {
-		values[family.GetName()] = family.GetMetric()[0].GetCounter().GetValue()
-	}
-	require.EqualValues(t, 180, values["streamjury_relay_deliveries_total"])
+func TestSubscriberReceivesSignedFramesInOrder(t *testing.T) {
+	runOnBothTransports(t, func(t *testing.T, isWebSocket bool) {
+		f := newFixture(t, 1)
+		holder := f.newCredentials()
+		holder.isWebSocket = isWebSocket
+		subscriber := f.subscribeAs(0, holder, nil)
+		require.True(t, subscriber.ack.GetStalled())
+		require.Empty(t, subscriber.ack.GetHeadProof())
+		require.True(t, subscriber.IsAuthenticated())
+
+		publisher := f.startPublisher(0)
+		subscriber.expectFrame(wire.TypeHeartbeat)
+		subscriber.expectStatus(false)
+		batches := append(publisher.publishBatches(300), publisher.run.SignPayloads(time.Now(), "a", "b"), publisher.run.SignHeartbeat(time.Now()))
+		require.EqualValues(t, base+302, publisher.publishFrames(batches[299:]...).GetHead())
+		subscriber.expectFrames(batches...)
+		require.EqualValues(t, base+302, subscriber.expectIdle().GetHead())
+		statistics := f.servers[0].GetStatistics()
+		require.Equal(t, []uint64{302, 302, 301}, []uint64{statistics.ReceivedCount, statistics.DeliveryCount, statistics.DeliveredBatchCount})
+	})
 }
 
-func TestStatedHeadNeverPrecedesItsMessages(t *testing.T) {
+func TestEveryShardDeliversEveryBatchBeforeItsStatedHead(t *testing.T) {
 	t.Parallel()
-	const messageCount = 3000
+	const batchCount = 500
 	f := newFixture(t, 1)
-	publisher, subscriber := f.attach(0, 0), f.subscribe(0)
-	var group errgroup.Group
-	group.Go(func() error {
-		for sequence := protocol.Sequence(1); sequence <= messageCount; sequence++ {
-			if err := publisher.WriteFrames(f.signMessage(sequence, 500)); err != nil {
-				return err
+	publisher := f.startPublisher(0)
+	publisher.publishBatches(1)
+	var readers errgroup.Group
+	for range 200 {
+		subscriber := f.subscribeAt(0, nil)
+		readers.Go(func() error {
+			for head := base + 1; head < base+batchCount; {
+				frame, err := subscriber.ReadFrame()
+				if err != nil {
+					return err
+				}
+				var pong apiv1.Pong
+				if header, _ := frame.DecodeHeader(); header.FirstSequence == head+1 {
+					head = header.GetHead().Sequence
+				} else if frame.Type() != wire.TypePong || frame.DecodeControl(&pong) != nil || pong.GetHead() > uint64(head) {
+					return fmt.Errorf("frame %x does not follow head %d", frame, head)
+				}
+				if frame.Type() == wire.TypeBatch && head%10 == 0 {
+					_ = subscriber.WriteControl(wire.TypePing, &apiv1.Ping{}) // The next read reports a failure.
+				}
+			}
+			return nil
+		})
+	}
+	for range batchCount {
+		publisher.publishFrames(publisher.run.SignPayloads(time.Now(), "a"), publisher.run.SignHeartbeat(time.Now()))
+	}
+	require.NoError(t, readers.Wait())
+}
+
+func TestBatchWithInvalidSignatureIsNotForwarded(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	publisher := f.startPublisher(0)
+	subscriber := f.subscribeAt(0, nil)
+	batches := signBatches(publisher.run, 2, 20)
+	altered := slices.Clone(batches[1])
+	altered[len(altered)-1] ^= 1
+	require.Equal(t, apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, publisher.publishFrames(batches[0], altered).GetRefusal())
+	require.Equal(t, apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, publisher.publishFrames(altered).GetRefusal())
+	require.EqualValues(t, base+2, publisher.publishFrames(batches[1]).GetHead())
+	subscriber.expectFrames(batches...)
+	require.EqualValues(t, 2, f.servers[0].GetStatistics().InvalidFrameCount)
+}
+
+func TestModeSelectsTheStartOfTheLiveFeed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	publisher := f.startPublisher(0)
+	f.subscribeAt(0, startLatest).expectIdle()
+	batches := publisher.publishBatches(5)
+	for mode, skippedCount := range map[*apiv1.SetMode]int{nil: 5, startLatest: 4, startAfter(base + 2): 2, startAfter(0): 0, startAfter(base + 9): 5} {
+		subscriber := f.subscribeAt(0, mode)
+		require.EqualValues(t, wire.NewHeadProof(batches[4]), subscriber.ack.GetHeadProof())
+		subscriber.expectFrames(batches[skippedCount:]...)
+		subscriber.expectIdle()
+	}
+
+	backup := f.subscribeAt(0, repairOnly)
+	batches = append(batches, publisher.publishBatches(2)...)
+	require.EqualValues(t, base+7, backup.expectIdle().GetHead())
+	backup.sendControl(wire.TypeSetMode, startAfter(base+3))
+	backup.expectControl(wire.TypeSubscribeAck, backup.ack)
+	require.EqualValues(t, base+3, backup.ack.GetAfterSequence())
+	backup.expectFrames(append(batches[3:], publisher.publishBatches(1)...)...)
+	backup.sendControl(wire.TypeSetMode, repairOnly)
+	backup.expectFrame(wire.TypeSubscribeAck)
+	publisher.publishBatches(1)
+	backup.expectIdle()
+}
+
+func TestRepairsArePipelinedOnOneConnection(t *testing.T) {
+	runOnBothTransports(t, func(t *testing.T, isWebSocket bool) {
+		f := newFixture(t, 1)
+		batches := f.startPublisher(0).publishBatches(1000)
+		holder := f.newCredentials()
+		holder.isWebSocket = isWebSocket
+		backup := f.subscribeAs(0, holder, repairOnly)
+		for index := range len(batches) + wire.MaxPendingRepairs {
+			if answered := index - wire.MaxPendingRepairs; answered >= 0 {
+				backup.expectRepair(uint64(answered), batches[answered])
+			}
+			if after := base + protocol.Sequence(index); index < len(batches) {
+				backup.requestRepair(uint64(index), after, after+1)
 			}
 		}
-		return nil
+		backup.requestRepair(1, 0, math.MaxUint64)
+		backup.requestRepair(2, base+5, base+1)
+		require.EqualValues(t, base+1000, backup.expectRepair(1, batches...).GetHead())
+		backup.expectRepair(2)
 	})
-	for head := uint64(0); head < messageCount; {
-		frame, err := subscriber.readFrame()
-		require.NoError(t, err)
-		if frame.Type() == wire.TypePong {
-			var pong apiv1.Pong
-			require.NoError(t, frame.DecodeControl(&pong))
-			require.LessOrEqual(t, pong.GetHead(), head)
-			continue
-		}
-		message, err := frame.DecodeMessage()
-		require.NoError(t, err)
-		head++
-		require.EqualValues(t, head, message.Sequence)
-		if head%100 == 1 {
-			subscriber.send(wire.TypePing, &apiv1.Ping{})
-		}
+}
+
+func TestLiveBatchOvertakesPendingRepairs(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	publisher := f.startPublisher(0)
+	publisher.publishMebibytes(4)
+	subscriber := f.subscribeAt(0, nil)
+	for requestID := range uint64(wire.MaxPendingRepairs) {
+		subscriber.requestRepair(requestID, 0, math.MaxUint64)
 	}
-	require.NoError(t, group.Wait())
-}
-
-func TestBacklogAndRepair(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, 1)
-	publisher := f.attach(0, 0)
-	publisher.publish(1, 20)
-
-	holder := f.newCredentials()
-	resumed, ack, err := f.trySubscribe(0, holder, &apiv1.Subscribe{AfterSequence: 5})
-	require.NoError(t, err)
-	require.EqualValues(t, 20, ack.GetHead())
-	require.False(t, ack.GetStalled())
-	ahead := f.subscribeAs(0, f.newCredentials(), &apiv1.Subscribe{AfterSequence: 22})
-	repair := f.subscribeAs(0, holder, &apiv1.Subscribe{AfterSequence: 2, UntilSequence: 4})
-	publisher.publish(21, 25)
-
-	resumed.expectMessages(6, 25)
-	ahead.expectMessages(23, 25)
-	repair.expectMessages(3, 4)
-	repair.expectClose(apiv1.CloseCode_CLOSE_CODE_COMPLETE)
-}
-
-func TestPublisherRestartJumpsSequenceWithoutGap(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, 1)
-	publisher, subscriber := f.attach(0, 0), f.subscribe(0)
-	publisher.publish(1, 3)
-	publisher.Close()
-	subscriber.expectMessages(1, 3)
-	subscriber.expectStatus(true)
-	require.True(t, subscriber.ping().GetStalled())
-
-	publisher = f.attach(0, 3)
-	subscriber.expectFrame(wire.TypeCheckpoint)
-	subscriber.expectStatus(false)
-	require.NoError(t, publisher.WriteFrames(wire.SignMessage(f.publisherKey, testNetwork, wire.Message{Stream: testStream, Sequence: 1000})))
-	publisher.publish(1001, 1002)
-	subscriber.expectMessages(1000, 1002)
-}
-
-func TestSilentPublisherLinkStallsItsStreams(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, 1)
-	publisher, subscriber := f.attach(0, 0), f.subscribe(0)
-	f.clockOffset.Add(int64(20 * time.Second))
-	frame, err := publisher.ReadFrame()
-	require.NoError(t, err)
-	require.Equal(t, wire.TypePing, frame.Type())
-	subscriber.expectStatus(true)
-	publisher.send(wire.TypePong, &apiv1.Pong{})
-	subscriber.expectStatus(false)
-}
-
-func TestFrozenReaderIsClosedAndDelaysNobody(t *testing.T) {
-	t.Parallel()
-	const messageCount, burstSize = 2400, 8
-	f := newFixture(t, 1, func(_ int, config *relay.Config) { config.Limits.StreamHistoryBytes = 512 << 10 })
-	publisher, frozen, reader := f.attach(0, 0), f.subscribe(0), f.subscribe(0)
-	for first := protocol.Sequence(1); first <= messageCount; first += burstSize {
-		for sequence := first; sequence < first+burstSize; sequence++ {
-			require.NoError(t, publisher.WriteFrames(f.signMessage(sequence, 8000)))
-		}
-		reader.expectMessages(first, first+burstSize-1)
-	}
-	statistics := f.servers[0].GetStatistics()
-	require.EqualValues(t, 1, statistics.CloseCounts[apiv1.CloseCode_CLOSE_CODE_SLOW_READER])
-	require.LessOrEqual(t, statistics.HistoryBytes, 512<<10)
-
-	frozen.SetReadDeadline(time.Now().Add(testTimeout))
-	for expected := protocol.Sequence(1); ; expected++ {
-		frame, err := frozen.readFrame()
-		if err != nil {
-			require.Less(t, expected, protocol.Sequence(messageCount))
+	f.waitUntil(0, func(s relay.Statistics) bool { return s.RepairRequestCount == wire.MaxPendingRepairs })
+	publisher.publishBatches(1)
+	for endCount := 0; ; {
+		frame, err := subscriber.ReadFrame()
+		require.NoError(t, err)
+		switch frame.Type() {
+		case wire.TypeRepairEnd:
+			endCount++
+		case wire.TypeBatch:
+			require.Less(t, endCount, wire.MaxPendingRepairs/2, "only the socket buffers may precede a live batch")
 			return
 		}
-		message, err := frame.DecodeMessage()
-		require.NoError(t, err)
-		require.Equal(t, expected, message.Sequence)
 	}
 }
 
-func TestPausedReaderCatchesUpFromHistory(t *testing.T) {
+func TestGapIsDeclaredAndKeepsTheConnectionAndTheHistory(t *testing.T) {
 	t.Parallel()
-	const messageCount = 800
 	f := newFixture(t, 1)
-	publisher, paused := f.attach(0, 0), f.subscribe(0)
-	for sequence := protocol.Sequence(1); sequence <= messageCount; sequence++ {
-		require.NoError(t, publisher.WriteFrames(f.signMessage(sequence, 8000)))
+	publisher := f.startPublisher(0)
+	subscriber := f.subscribeAt(0, nil)
+	batches := signBatches(publisher.run, 8, 20)
+	heartbeat := publisher.run.SignHeartbeat(time.Now())
+	require.EqualValues(t, base+5, publisher.publishFrames(batches[0], batches[1], batches[5]).GetGapEnd())
+	require.EqualValues(t, base+8, publisher.publishFrames(heartbeat).GetGapEnd())
+	for _, reader := range []*client{subscriber, f.subscribeAt(0, startAfter(0))} {
+		reader.expectFrames(batches[:2]...)
+		reader.expectGap(base+2, base+5)
+		reader.expectFrames(batches[5])
+		reader.expectGap(base+6, base+8)
 	}
-	publisher.ping()
-	paused.send(wire.TypePing, &apiv1.Ping{})
-	paused.expectMessages(1, messageCount)
-	paused.expectFrame(wire.TypePong)
+	subscriber.expectFrames(heartbeat)
+	subscriber.requestRepair(1, base+1, base+8)
+	subscriber.expectRepair(1, batches[1], batches[5])
 }
 
-func TestHistoryExpiresAfterRetentionTime(t *testing.T) {
+func TestBacklogThatIsNotRetainedShowsInTheAcknowledgement(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
-	f.attach(0, 0).publish(1, 5)
-	f.clockOffset.Add(int64(wire.GetRetentionTime(time.Hour) + time.Minute))
-	f.waitUntil(0, func(statistics relay.Statistics) bool { return statistics.HistoryBytes == 0 })
-	f.subscribeAs(0, f.issueTicket(0, 24*time.Hour), &apiv1.Subscribe{UntilSequence: 5}).expectClose(apiv1.CloseCode_CLOSE_CODE_COMPLETE)
+	publisher, _ := f.attachRun(0, f.getStream().StartFirstRun())
+	batches := signBatches(publisher.run, 6, 20)
+	publisher.publishFrames(batches[4:]...)
+	subscriber := f.subscribeAt(0, startAfter(base+1))
+	require.EqualValues(t, base+4, subscriber.ack.GetAfterSequence())
+	subscriber.expectFrames(batches[4:]...)
+
+	f.advanceClock(wire.GetRetentionTime(testEpochLength) + time.Second)
+	f.waitUntil(0, func(s relay.Statistics) bool { return s.HistoryBytes == 0 })
+	ack := f.subscribeAt(0, startAfter(base+1)).ack
+	require.EqualValues(t, base+6, ack.GetAfterSequence())
+	require.EqualValues(t, wire.NewHeadProof(batches[5]), ack.GetHeadProof())
 }
 
-func TestRouteRemovalMovesSubscribersAndReassignmentNeedsNoAttach(t *testing.T) {
+func TestClosedStreamDrainsBeforeItsSubscriptionsClose(t *testing.T) {
+	runOnBothTransports(t, func(t *testing.T, isWebSocket bool) {
+		f := newFixture(t, 1)
+		publisher := f.startPublisher(0)
+		holder := f.newCredentials()
+		holder.isWebSocket = isWebSocket
+		subscriber := f.subscribeAs(0, holder, nil)
+		batches := publisher.publishMebibytes(7)
+		f.servers[0].SetRoutes(nil)
+		batches = append(batches, publisher.publishBatches(1)...)
+		f.advanceClock(time.Minute)
+		publisher.waitForAck(func(ack *apiv1.StreamAck) bool { return ack.GetRefusal() == apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED })
+
+		for chunk := range slices.Chunk(batches, 4) {
+			subscriber.sendControl(wire.TypeReceipt, &apiv1.Receipt{Nonce: []byte{1}})
+			subscriber.expectFrames(chunk...)
+		}
+		last := batches[len(batches)-1]
+		require.Equal(t, wire.NewHeadProof(last), subscriber.expectClose(apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED).HeadProof)
+
+		_, err := f.trySubscribe(0, f.newCredentials(), &apiv1.Subscribe{})
+		requireCloseCode(t, apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, err)
+		backup := f.subscribeAt(0, repairOnly)
+		backup.requestRepair(1, base, base+1)
+		backup.expectRepair(1, batches[0])
+		f.advanceClock(wire.GetRetentionTime(testEpochLength))
+		backup.expectClose(apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED)
+		f.waitUntil(0, func(s relay.Statistics) bool { return s.HistoryBytes+s.ConnectionCount == 0 })
+	})
+}
+
+func TestReassignedStreamContinuesItsHistory(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
-	publisher, subscriber := f.attach(0, 0), f.subscribe(0)
-	publisher.publish(1, 2)
+	publisher := f.startPublisher(0)
+	batches := publisher.publishBatches(2)
 	f.servers[0].SetRoutes(nil)
-	subscriber.expectMessages(1, 2)
-	subscriber.expectClose(apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED)
-	_, _, err := f.trySubscribe(0, f.newCredentials(), &apiv1.Subscribe{})
-	requireCloseCode(t, apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, err)
-
-	f.servers[0].SetRoutes([]*apiv1.StreamRoute{f.route})
-	publisher.publish(5, 5)
-	subscriber = f.subscribe(0)
-	publisher.publish(6, 7)
-	subscriber.expectMessages(6, 7)
+	f.advanceClock(time.Minute)
+	publisher.waitForAck(func(ack *apiv1.StreamAck) bool { return ack.GetRefusal() != 0 })
+	f.updateRoute(func(*apiv1.StreamRoute) {})
+	batches = append(batches, publisher.publishBatches(1)...)
+	f.subscribeAt(0, startAfter(0)).expectFrames(batches...)
 }
 
-func TestCloseDeliversPendingMessagesThenSaysWhy(t *testing.T) {
+func TestShutdownSendsPendingBatchesAndItsReason(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
-	publisher, subscriber := f.attach(0, 0), f.subscribe(0)
-	publisher.publish(1, 100)
+	publisher := f.startPublisher(0)
+	subscriber := f.subscribeAt(0, nil)
+	batches := publisher.publishBatches(50)
 	require.NoError(t, f.servers[0].Close())
-	subscriber.expectMessages(1, 100)
+	subscriber.expectFrames(batches...)
 	subscriber.expectClose(apiv1.CloseCode_CLOSE_CODE_SHUTTING_DOWN)
-	_, err := subscriber.ReadFrame()
-	require.True(t, errors.Is(err, io.EOF), "got %v", err)
-}
-
-func TestCatchUpReachesOnlySubscribersThatAskedForOldMessages(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, 1)
-	fresh, resuming := f.subscribe(0), f.subscribeAs(0, f.newCredentials(), &apiv1.Subscribe{AfterSequence: 1})
-	publisher := f.dial(0, f.publisherKey)
-	publisher.send(wire.TypeAttach, &apiv1.Attach{StreamIds: []uint32{uint32(testStream)}})
-	publisher.expectControl(wire.TypeResume, new(apiv1.Resume))
-	publisher.publish(1, 200)
-	resuming.expectMessages(2, 200)
-	for messageCount := 0; ; messageCount++ {
-		if _, err := fresh.readFrame(); err != nil {
-			requireCloseCode(t, apiv1.CloseCode_CLOSE_CODE_OVERLOADED, err)
-			require.LessOrEqual(t, messageCount, 32)
-			return
-		}
-	}
-}
-
-func TestRelayAcknowledgesPublisherWithoutPing(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, 1)
-	publisher := f.attach(0, 0)
-	f.clockOffset.Add(int64(wire.GetHeartbeatInterval(time.Hour) * 3 / 4))
-	require.NoError(t, publisher.WriteFrames(f.signMessage(1, 20)))
-	publisher.expectFrame(wire.TypePong)
+	publisher.skipToClose(apiv1.CloseCode_CLOSE_CODE_SHUTTING_DOWN)
 }

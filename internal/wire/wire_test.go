@@ -2,139 +2,182 @@ package wire_test
 
 import (
 	"bytes"
-	"encoding/hex"
 	"io"
+	"slices"
+	"strings"
 	"testing"
 	"testing/iotest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"pgregory.net/rapid"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
-	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/payloadkey"
 	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/wire/wiretest"
 )
 
 var (
-	publisherKey = identity.NewKeyFromSeed([32]byte{1})
-	network      = protocol.NetworkID{2}
-	sample       = wire.Message{Stream: 7, Sequence: 1001, Previous: 1000, PublishedAtMicros: 1_800_000_000_000_000, Payload: []byte("quote")}
+	stream      = wiretest.Stream{Key: identity.NewKeyFromSeed([32]byte{1}), Network: [32]byte{2}, Scope: [32]byte{3}, ID: 4, KeyID: 5, PayloadKey: [32]byte{6}}
+	publishTime = time.Unix(1_800_000_000, 0)
 )
 
-func TestMessageEncodingIsFixed(t *testing.T) {
-	const expected = "0100006106cd8e3b61e5fcf270e9d1eb4589d2dd26154522de9381015d8919cf92d2005efe9c126af090ec8ae1b158ac00d50bc359b1105149d44425efb036ccb1358e070000000700000000000003e900000000000003e8000665172898800071756f7465"
-	frame := wire.SignMessage(publisherKey, network, sample)
-	require.Equal(t, expected, hex.EncodeToString(frame))
-	decoded, err := frame.DecodeMessage()
-	require.NoError(t, err)
-	require.Equal(t, sample, decoded)
-}
-
-func TestSignatureCoversEveryBodyByteAndTheNetwork(t *testing.T) {
-	frame := wire.SignMessage(publisherKey, network, sample)
-	require.True(t, frame.VerifySignature(publisherKey.Public(), network))
-	require.False(t, frame.VerifySignature(publisherKey.Public(), protocol.NetworkID{3}))
-	for index := wire.HeaderSize; index < len(frame); index++ {
-		altered := wire.Frame(bytes.Clone(frame))
-		altered[index] ^= 1
-		require.False(t, altered.VerifySignature(publisherKey.Public(), network), "byte %d", index)
+// signFrames returns a frame of each signed type, in stream order.
+func signFrames() []wire.Frame {
+	run := stream.StartFirstRun()
+	return []wire.Frame{
+		run.SignHeartbeat(publishTime), run.SignPayloads(publishTime, "first", "second"), run.SignHeartbeat(publishTime),
+		run.SignHeartbeat(publishTime.Add(time.Second)), run.SignRunEnd(publishTime), run.StartNextRun(false).SignHeartbeat(publishTime),
 	}
 }
 
-func TestCheckpointCannotPassAsMessage(t *testing.T) {
-	frame := wire.SignCheckpoint(publisherKey, network, 7, 1000, 1001, time.Unix(1, 0))
-	checkpoint, err := frame.DecodeMessage()
+func TestLargestBatchRoundTrips(t *testing.T) {
+	expected := []wire.Message{{Subject: strings.Repeat("s", wire.MaxSubjectSize), Payload: bytes.Repeat([]byte("secret"), wire.MaxPayloadSize)[:wire.MaxPayloadSize]}}
+	var builder wire.BatchBuilder
+	for builder.AddMessage(expected[0].Subject, expected[0].Payload); builder.HasCapacity(wire.GetMessageSize("", nil)); builder.AddMessage("", nil) {
+		expected = append(expected, wire.Message{Payload: []byte{}})
+	}
+	sequence := wire.MinGeneration.GetFirstSequence()
+	for index := range expected {
+		expected[index].Sequence = sequence
+		sequence++
+	}
+	frame := stream.StartFirstRun().SignBatch(&builder, publishTime, stream.KeyID, stream.PayloadKey)
+	require.InDelta(t, wire.MaxBatchSize-1, len(frame), 1)
+	require.NotContains(t, string(frame), "secret")
+	require.NotContains(t, string(frame), "ssssssss")
+
+	var decrypter wire.Decrypter
+	messages, err := decrypter.DecryptBatch(nil, frame, stream.PayloadKey)
 	require.NoError(t, err)
-	require.True(t, checkpoint.HasGapAfter(999))
-	require.False(t, checkpoint.HasGapAfter(1000))
-	frame[0] = byte(wire.TypeMessage)
-	require.False(t, frame.VerifySignature(publisherKey.Public(), network))
-	_, err = frame.DecodeMessage()
-	require.ErrorIs(t, err, wire.ErrMalformedFrame)
+	require.Equal(t, expected, messages)
+	_, err = decrypter.DecryptBatch(nil, frame, payloadkey.Key{})
+	require.ErrorIs(t, err, wire.ErrDecryptionFailed)
 }
 
-func TestBadHeaderIsRejectedBeforeItsBody(t *testing.T) {
-	for _, header := range [][]byte{{0, 0, 0, 0}, {200, 0, 0, 0}, {byte(wire.TypeMessage), 0xff, 0xff, 0xff}} {
-		_, err := wire.SplitFrame(header)
+func TestNoTwoBatchesShareAKeystream(t *testing.T) {
+	ciphertexts := map[string]bool{}
+	for _, id := range []wire.Run{{Generation: wire.MinGeneration, ID: 1}, {Generation: wire.MinGeneration, ID: 2}, {Generation: wire.MinGeneration + 1, ID: 1}} {
+		run := stream.StartRun(id, wire.Position{}, true)
+		for range 2 {
+			frame := run.SignPayloads(publishTime, "the same payload")
+			ciphertexts[string(frame[len(frame)-32:len(frame)-16])] = true
+		}
+	}
+	require.Len(t, ciphertexts, 6)
+}
+
+func TestSignatureCoversEveryByte(t *testing.T) {
+	verifier := stream.NewVerifier()
+	for _, frame := range signFrames() {
+		header, err := verifier.VerifyFrame(frame)
+		require.NoError(t, err)
+		proven, err := verifier.VerifyProof(wire.NewHeadProof(frame))
+		require.NoError(t, err)
+		require.Equal(t, header, proven)
+		for index := wire.HeaderSize; index < len(frame); index++ {
+			altered := slices.Clone(frame)
+			altered[index] ^= 1
+			_, err := verifier.VerifyFrame(altered)
+			require.Error(t, err, "byte %d", index)
+		}
+	}
+	forgedEnd := signFrames()[0]
+	forgedEnd[0] = byte(wire.TypeRunEnd)
+	_, err := verifier.VerifyFrame(forgedEnd)
+	require.ErrorIs(t, err, wire.ErrInvalidSignature)
+
+	batch := identity.NewBatchVerifier(identity.NewKeyCache(1))
+	verifier.AddToBatch(batch, signFrames()[1])
+	verifier.AddToBatch(batch, forgedEnd)
+	require.Equal(t, []bool{true, false}, batch.Verify())
+}
+
+func TestFrameIsBoundToItsNetworkAndScope(t *testing.T) {
+	otherNetwork, otherScope := stream, stream
+	otherNetwork.Network[0]++
+	otherScope.Scope[0]++
+	for _, other := range []wiretest.Stream{otherNetwork, otherScope} {
+		_, err := other.NewVerifier().VerifyFrame(signFrames()[1])
+		require.ErrorIs(t, err, wire.ErrInvalidSignature)
+	}
+}
+
+func TestReplacedKeyIsValidOnlyBeforeTheNewKeysFirstRun(t *testing.T) {
+	replacement := stream
+	replacement.Key = identity.NewKeyFromSeed([32]byte{7})
+	verifier := wire.NewVerifier(stream.Network, stream.Scope, stream.ID, replacement.Key.Public(), stream.Key.Public())
+	verifyRun := func(signer wiretest.Stream, offset wire.Generation) error {
+		_, err := verifier.VerifyFrame(signer.StartRun(wire.Run{Generation: wire.MinGeneration + offset, ID: 1}, wire.Position{}, true).SignHeartbeat(publishTime))
+		return err
+	}
+	require.NoError(t, verifyRun(replacement, 1))
+	require.NoError(t, verifyRun(stream, 0))
+	require.ErrorIs(t, verifyRun(stream, 1), wire.ErrInvalidSignature)
+}
+
+func TestIsAfterFollowsStreamOrder(t *testing.T) {
+	var previous wire.Header
+	for _, frame := range signFrames() {
+		header, err := frame.DecodeHeader()
+		require.NoError(t, err)
+		require.True(t, header.IsAfter(previous))
+		require.False(t, previous.IsAfter(header) || header.IsAfter(header))
+		previous = header
+	}
+}
+
+func TestReaderSurvivesShortReadsAndTimeouts(t *testing.T) {
+	frames := append(signFrames(), stream.StartFirstRun().SignPayloads(publishTime, strings.Repeat("x", wire.MaxPayloadSize)))
+	reader := wire.NewReader(iotest.TimeoutReader(iotest.OneByteReader(bytes.NewReader(slices.Concat(frames...)))))
+	_, err := reader.ReadFrame()
+	require.ErrorIs(t, err, iotest.ErrTimeout)
+	for _, expected := range frames {
+		frame, err := reader.ReadFrame()
+		require.NoError(t, err)
+		require.Equal(t, expected, frame)
+	}
+	_, err = reader.ReadFrame()
+	require.ErrorIs(t, err, io.EOF)
+}
+
+func TestBadFrameHeaderIsRefusedBeforeItsBody(t *testing.T) {
+	for _, header := range [][]byte{{0, 0, 0, 0}, {255, 0, 0, 0}, {byte(wire.TypeBatch), 1, 0, 0}} {
+		_, err := wire.ReadSingleFrame(bytes.NewReader(header))
 		require.ErrorIs(t, err, wire.ErrMalformedFrame)
 	}
 }
 
-func TestReaderKeepsBytesAcrossTimeout(t *testing.T) {
-	frame := wire.EncodeControl(wire.TypePing, &apiv1.Ping{Nonce: 9})
-	reader := wire.NewReader(iotest.TimeoutReader(iotest.OneByteReader(bytes.NewReader(frame))))
-	_, err := reader.ReadFrame()
-	require.ErrorIs(t, err, iotest.ErrTimeout)
-	actual, err := reader.ReadFrame()
-	require.NoError(t, err)
-	require.Equal(t, frame, actual)
+func FuzzReadFrames(f *testing.F) {
+	authentic := signFrames()
+	f.Add([]byte(slices.Concat(append(authentic, wire.EncodeControl(wire.TypeAck, &apiv1.Ack{Streams: []*apiv1.StreamAck{{Head: 1}}}))...)))
+	f.Add([]byte(wire.NewHeadProof(authentic[1])))
+	verifier := stream.NewVerifier()
+	f.Fuzz(func(t *testing.T, content []byte) {
+		_, _ = verifier.VerifyProof(content)
+		reader := wire.NewReader(bytes.NewReader(content))
+		for frame, err := reader.ReadFrame(); err == nil; frame, err = reader.ReadFrame() {
+			_ = frame.DecodeControl(new(apiv1.Ack))
+			_, _ = new(wire.Decrypter).DecryptBatch(nil, frame, stream.PayloadKey)
+			if header, err := frame.DecodeHeader(); err == nil {
+				require.Less(t, header.Previous.Sequence, header.FirstSequence)
+				require.Equal(t, header.GetRun().Generation, wire.GetGeneration(header.GetNextSequence()))
+			}
+			if _, err := verifier.VerifyFrame(frame); err == nil {
+				require.Contains(t, authentic, frame)
+			}
+		}
+	})
 }
 
-func TestReaderReturnsEveryFrameOfAnySize(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		var frames []wire.Frame
-		var encoded []byte
-		for _, size := range rapid.SliceOfN(rapid.IntRange(0, wire.MaxPayloadSize), 1, 12).Draw(t, "sizes") {
-			frame := wire.SignMessage(publisherKey, network, wire.Message{Sequence: 1, Payload: make([]byte, size)})
-			frames, encoded = append(frames, frame), append(encoded, frame...)
-		}
-		var source io.Reader = bytes.NewReader(encoded)
-		if rapid.Bool().Draw(t, "hasShortReads") {
-			source = iotest.HalfReader(source)
-		}
-		reader := wire.NewReader(iotest.DataErrReader(source))
-		for _, expected := range frames {
-			actual, err := reader.ReadFrame()
+func FuzzPattern(f *testing.F) {
+	f.Add("eq.*.>", "eq.AAPL.bid")
+	f.Fuzz(func(t *testing.T, text, subject string) {
+		pattern, err := wire.ParsePattern(text)
+		if isMatch := pattern.Matches(subject); wire.ValidateSubject(text) == nil {
 			require.NoError(t, err)
-			require.Equal(t, expected, actual)
-		}
-		_, err := reader.ReadFrame()
-		require.ErrorIs(t, err, io.EOF)
-	})
-}
-
-func FuzzReadFrame(f *testing.F) {
-	f.Add([]byte(wire.SignMessage(publisherKey, network, sample)))
-	f.Add([]byte(wire.EncodeControl(wire.TypeSubscribe, &apiv1.Subscribe{AfterSequence: 4})))
-	f.Fuzz(func(t *testing.T, input []byte) {
-		_, _ = wire.HeadProof(input).Verify(publisherKey.Public(), network, sample.Stream)
-		reader, offset := wire.NewReader(bytes.NewReader(input)), 0
-		for {
-			frame, err := reader.ReadFrame()
-			single, _ := wire.ReadSingleFrame(bytes.NewReader(input[offset:]))
-			require.Equal(t, frame, single)
-			if err != nil {
-				return
-			}
-			require.Equal(t, input[offset:offset+len(frame)], []byte(frame))
-			offset += len(frame)
-			_ = frame.DecodeControl(new(apiv1.Subscribe))
-			if message, err := frame.DecodeMessage(); err == nil && frame.VerifySignature(publisherKey.Public(), network) {
-				require.Equal(t, sample, message)
-			}
+			require.Equal(t, text == "" || text == subject, isMatch)
 		}
 	})
-}
-
-func TestHeadProofCoversOnlyWhatThePublisherSigned(t *testing.T) {
-	proof := wire.NewHeadProof(wire.SignMessage(publisherKey, network, sample))
-	proven, err := proof.VerifyHead(publisherKey.Public(), network, sample.Stream, sample.Sequence)
-	require.NoError(t, err)
-	require.Equal(t, wire.ProvenHead{Sequence: sample.Sequence, IsMessage: true}, proven)
-	require.False(t, wire.Frame(proof).VerifySignature(publisherKey.Public(), network), "a proof passed as a message")
-
-	_, err = proof.VerifyHead(publisherKey.Public(), network, sample.Stream, sample.Sequence+1)
-	require.ErrorIs(t, err, wire.ErrInvalidProof)
-	_, err = wire.HeadProof(nil).VerifyHead(publisherKey.Public(), network, sample.Stream, 1)
-	require.ErrorIs(t, err, wire.ErrInvalidProof)
-	_, err = proof.Verify(publisherKey.Public(), network, sample.Stream+1)
-	require.ErrorIs(t, err, wire.ErrInvalidProof)
-	for index := wire.HeaderSize; index < len(proof); index++ {
-		altered := wire.HeadProof(bytes.Clone(proof))
-		altered[index] ^= 1
-		_, err = altered.Verify(publisherKey.Public(), network, sample.Stream)
-		require.ErrorIs(t, err, wire.ErrInvalidProof, "byte %d", index)
-	}
 }
