@@ -26,7 +26,7 @@ type relayRunCommand struct {
 	monitorFlag
 	ListenAddress        string `env:"STREAMJURY_LISTEN_ADDRESS" placeholder:"HOST:PORT" help:"Address to bind for publishers, stream peers and subscribers."`
 	BrowserListenAddress string `env:"STREAMJURY_BROWSER_LISTEN_ADDRESS" placeholder:"HOST:PORT" help:"Address to bind for browsers: the issuer's API, or a relay's WebSocket endpoint."`
-	MaxConnections       uint32 `env:"STREAMJURY_MAX_CONNECTIONS" placeholder:"COUNT" help:"Limit of subscribers' connections. The default is the relay's declared capacity."`
+	MaxConnections       uint32 `env:"STREAMJURY_MAX_CONNECTIONS" placeholder:"COUNT" help:"Limit of client connections. The default is about 16,000."`
 	HistoryMiB           uint16 `name:"history-mib" env:"STREAMJURY_HISTORY_MIB" placeholder:"MIB" help:"Memory for the batches of all streams. The default is 256."`
 	browserTLSFlags
 	auditEgressFlags

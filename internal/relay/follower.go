@@ -30,6 +30,8 @@ const (
 type followerState struct {
 	// isNeeded is set by the stream's first subscriber.
 	isNeeded bool
+	// peerIndex starts at random and rotates, so that each peer is tried before any is tried again.
+	peerIndex int
 	// cancelByPeer has each peer that is dialed or followed.
 	cancelByPeer map[uint32]context.CancelFunc
 	// currentCount counts the followed peers whose backlog has arrived.
@@ -79,9 +81,12 @@ func (st *stream) checkFollowerLocked(now time.Time) {
 		attempts.nextAt = now.Add(attempts.delay + rand.N(attempts.delay/2+1))
 	case now.After(attempts.nextAt) && st.server.followLimiter.Allow():
 		attempts.nextAt = time.Time{}
-		peers := slices.DeleteFunc(st.listPeers(), func(peer *apiv1.RelayEndpoint) bool { return f.cancelByPeer[peer.GetRelayId()] != nil })
-		if len(peers) > 0 {
-			st.startFollowingLocked(peers[rand.IntN(len(peers))])
+		peers := st.listPeers()
+		for range peers {
+			if f.peerIndex = (f.peerIndex + 1) % len(peers); f.cancelByPeer[peers[f.peerIndex].GetRelayId()] == nil {
+				st.startFollowingLocked(peers[f.peerIndex])
+				return
+			}
 		}
 	}
 }

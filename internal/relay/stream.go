@@ -2,6 +2,7 @@ package relay
 
 import (
 	"math"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -68,6 +69,7 @@ func newStream(server *Server, assigned *route) *stream {
 		server: server, id: protocol.StreamID(assigned.GetStreamId()), fanOuts: make([]*fanOut, len(server.shards)), isStalled: true,
 		subscribers: make(map[identity.PublicKey]*subscriber), fetches: make(map[identity.PublicKey]*fetch),
 	}
+	st.follower.peerIndex = rand.IntN(math.MaxInt32)
 	st.route.Store(assigned)
 	return st
 }
