@@ -9,6 +9,7 @@ import (
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/issuer"
+	"github.com/streamjury/streamjury/internal/relay"
 	"github.com/streamjury/streamjury/internal/relaynode"
 	"github.com/streamjury/streamjury/internal/sponsornode"
 )
@@ -37,9 +38,12 @@ func serveRelay(config daemonConfig) error {
 	if err != nil {
 		return err
 	}
-	return relaynode.Run(context.Background(), relaynode.Config{
-		Genesis: initial, Key: identity.NewKeyFromSeed(config.Seed), DataDirectory: config.Directory, ListenAddress: config.Addresses[0],
-	})
+	key := identity.NewKeyFromSeed(config.Seed)
+	listener, err := relay.Listen(relay.ListenerConfig{Key: key, Address: config.Addresses[0]})
+	if err != nil {
+		return err
+	}
+	return relaynode.Run(context.Background(), relaynode.Config{Genesis: initial, Key: key, DataDirectory: config.Directory, Listener: listener})
 }
 
 func serveSponsor(config daemonConfig) error {

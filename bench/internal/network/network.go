@@ -17,6 +17,7 @@ import (
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/retry"
 	"github.com/streamjury/streamjury/subscriber"
 )
@@ -104,6 +105,11 @@ func (n *Network) Stop() {
 // GetSource locates a stream for the subscriber library.
 func (n *Network) GetSource(streamIndex int) subscriber.Source {
 	return subscriber.Source{IssuerAddress: n.issuerAddress, ServiceKey: n.ServiceKey.Public(), StreamName: getStreamName(streamIndex)}
+}
+
+// GetScope returns what a stream's signatures are bound to.
+func (n *Network) GetScope(streamIndex int) protocol.StreamScope {
+	return protocol.NewStreamScope(n.Ledger.NetworkID(), 1, protocol.StreamID(streamIndex+1), getStreamName(streamIndex))
 }
 
 func getStreamName(streamIndex int) string { return fmt.Sprintf("stream-%d", streamIndex) }

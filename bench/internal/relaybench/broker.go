@@ -16,14 +16,22 @@ type broker interface {
 	// They dial with dialPolled.
 	connectPublisher(ctx context.Context) (*tls.Conn, error)
 	connectSubscriber(ctx context.Context, streamIndex int) (*tls.Conn, error)
-	// encodeMessage returns what the publisher writes, and the frame that each subscriber must receive.
-	// A stream's sequence numbers count from 1. It is called concurrently.
-	encodeMessage(streamIndex int, sequence uint64, publishAt time.Time, payload []byte) (published, delivered []byte)
+	// getBatching returns how the system's publisher puts several messages of payloadSize into one frame.
+	getBatching(payloadSize int) batching
+	// encodeFrame returns what the publisher writes, and the frame that each subscriber must receive. It is called in
+	// order for one stream, and concurrently for different ones.
+	encodeFrame(streamIndex int, publishAt time.Time, payloads [][]byte) (published, delivered []byte)
 	// splitFrame examines the start of buffer. The size is 0 while the frame is incomplete.
 	splitFrame(buffer []byte) (frame frameInfo, err error)
 	// runAudit applies the system's audit load until ctx ends.
 	runAudit(ctx context.Context) error
 	stop()
+}
+
+// batching sends a stream's frames at least interval apart, unless one has maxMessageCount messages.
+type batching struct {
+	interval        time.Duration
+	maxMessageCount int
 }
 
 type frameInfo struct {
@@ -35,7 +43,8 @@ type frameInfo struct {
 
 // environment is what a broker needs to start.
 type environment struct {
-	directory   string
-	core        int
-	streamCount int
+	directory     string
+	cores         []int
+	streamCount   int
+	batchInterval time.Duration
 }

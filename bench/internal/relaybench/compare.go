@@ -29,12 +29,14 @@ const (
 
 // Options configure Compare. The tags define its command-line flags.
 type Options struct {
-	NATSServer  string        `name:"nats-server" default:"bin/nats-server" help:"Path of the nats-server executable."`
-	Systems     []string      `default:"nats,streamjury" enum:"nats,streamjury" help:"Servers to measure."`
-	Cases       []string      `default:"many,few" enum:"many,few" help:"many: 5,000 connections on 100 streams; few: 10 connections on 1 stream."`
-	Rates       []float64     `help:"Fixed deliveries per second to run, in place of the search for the highest rate."`
-	StepTime    time.Duration `default:"3s" help:"Duration of one rate."`
-	PayloadSize int           `default:"200" help:"Payload bytes."`
+	NATSServer    string        `name:"nats-server" default:"bin/nats-server" help:"Path of the nats-server executable."`
+	Systems       []string      `default:"nats,streamjury" enum:"nats,streamjury" help:"Servers to measure."`
+	Cases         []string      `default:"many,few" enum:"many,few" help:"many: 5,000 connections on 100 streams; few: 10 connections on 1 stream."`
+	Rates         []float64     `help:"Fixed deliveries per second to run, in place of the search for the highest rate."`
+	StepTime      time.Duration `default:"3s" help:"Duration of one rate."`
+	PayloadSize   int           `default:"200" help:"Payload bytes."`
+	BatchInterval time.Duration `default:"1ms" help:"The streamjury publisher's batch interval; 0 signs each message alone."`
+	ServerCores   int           `default:"1" help:"Number of cores for the server."`
 }
 
 // Measurement is one server's result on one case in one run.
@@ -67,16 +69,16 @@ func (r Results) GetRatio(caseName string, figure func(Measurement) float64) flo
 }
 
 // Compare measures the systems alternately, runCount times each, with a new server process every time.
-// The server gets the last available core, and the load generator the ones before it.
+// The server gets the last available cores, and the load generator the ones before them.
 func Compare(ctx context.Context, options Options, runCount int, progress io.Writer) (Results, error) {
 	cores, err := process.ListCores()
 	if err != nil {
 		return nil, err
 	}
-	if len(cores) < 2 {
-		return nil, fmt.Errorf("the relay benchmark has %d core, expected at least 2", len(cores))
+	if options.ServerCores < 1 || options.ServerCores >= len(cores) {
+		return nil, fmt.Errorf("the server would get %d of %d cores, expected at least 1 for it and 1 for the load", options.ServerCores, len(cores))
 	}
-	serverIndex := len(cores) - 1
+	serverIndex := len(cores) - options.ServerCores
 	if err := process.PinSelf(cores[max(0, serverIndex-maxGeneratorCores):serverIndex]); err != nil {
 		return nil, err
 	}
@@ -93,7 +95,7 @@ func Compare(ctx context.Context, options Options, runCount int, progress io.Wri
 				if earlier := results[caseName][system]; len(earlier) > 0 {
 					current.startRate = max(current.startRate, earlier[len(earlier)-1].Peak.DeliveriesPerSecond/searchFactor/1.25)
 				}
-				measurement, err := current.measureSystem(ctx, cores[serverIndex])
+				measurement, err := current.measureSystem(ctx, cores[serverIndex:])
 				if err != nil {
 					return nil, fmt.Errorf("%s with %s connections: %w", system, caseName, err)
 				}
@@ -115,8 +117,8 @@ type run struct {
 	generator *generator
 }
 
-func (r *run) measureSystem(ctx context.Context, core int) (measurement Measurement, err error) {
-	env := environment{core: core, streamCount: r.workload.StreamCount}
+func (r *run) measureSystem(ctx context.Context, cores []int) (measurement Measurement, err error) {
+	env := environment{cores: cores, batchInterval: r.options.BatchInterval, streamCount: r.workload.StreamCount}
 	if env.directory, err = os.MkdirTemp("", "relaybench"); err != nil {
 		return measurement, err
 	}

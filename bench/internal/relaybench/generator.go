@@ -30,7 +30,6 @@ type generator struct {
 	receivers []*receiver
 	pollers   []*poller
 	workers   sync.WaitGroup
-	heads     []uint64
 	random    *rand.Rand
 	// ctx ends with the first failure of any connection.
 	ctx  context.Context
@@ -55,7 +54,7 @@ func (r StepResult) String() string {
 func connectGenerator(ctx context.Context, b broker, workload Workload, seed uint64) (*generator, error) {
 	g := &generator{
 		broker: b, workload: workload, receivers: make([]*receiver, workload.ConnectionCount),
-		heads: make([]uint64, workload.StreamCount), random: rand.New(rand.NewPCG(seed, 0)),
+		random: rand.New(rand.NewPCG(seed, 0)),
 	}
 	g.ctx, g.fail = context.WithCancelCause(ctx)
 	var err error
@@ -104,7 +103,7 @@ func (g *generator) close() {
 
 // runStep publishes at a fixed mean rate and waits for every delivery.
 func (g *generator) runStep(deliveriesPerSecond float64, duration time.Duration) (StepResult, error) {
-	current := &step{schedule: newSchedule(g.broker, g.workload, g.heads, deliveriesPerSecond, duration, g.random), done: make(chan struct{})}
+	current := &step{schedule: newSchedule(g.broker, g.workload, deliveriesPerSecond, duration, g.random), done: make(chan struct{})}
 	for _, r := range g.receivers {
 		r.beginStep(current)
 	}
@@ -130,12 +129,12 @@ func (g *generator) runStep(deliveriesPerSecond float64, duration time.Duration)
 		return StepResult{}, fmt.Errorf("%d subscribers lack messages %s after the last publication", current.pendingCount.Load(), drainTimeout)
 	}
 	after, err := g.broker.getProcess().GetUsage()
-	return g.summarizeStep(duration, after.CPUTime-before.CPUTime), err
+	return g.summarizeStep(current.schedule, duration, after.CPUTime-before.CPUTime), err
 }
 
 func (g *generator) publishMessages(s *schedule) error {
 	var batch []byte
-	for pending := s.messages; len(pending) > 0; {
+	for pending := s.frames; len(pending) > 0; {
 		elapsed := time.Since(s.startsAt)
 		for batch = batch[:0]; len(pending) > 0 && pending[0].offset <= elapsed && len(batch) < maxPublishSize; pending = pending[1:] {
 			batch = append(batch, pending[0].published...)
@@ -149,14 +148,16 @@ func (g *generator) publishMessages(s *schedule) error {
 	return nil
 }
 
-func (g *generator) summarizeStep(duration, cpuTime time.Duration) StepResult {
+func (g *generator) summarizeStep(s *schedule, duration, cpuTime time.Duration) StepResult {
 	histogram := hdrhistogram.New(1, (2 * drainTimeout).Microseconds(), 3)
 	recordCount := 0
 	for _, r := range g.receivers {
 		r.mutex.Lock()
 		recordCount += r.recordCount
-		for _, latency := range r.latencies {
-			_ = histogram.RecordValue(min(latency, 2*drainTimeout).Microseconds()) // The value is within the histogram's range.
+		for index, arrival := range r.arrivals {
+			for _, offset := range s.byStream[r.streamIndex][index].messageOffsets {
+				_ = histogram.RecordValue(min(arrival-offset, 2*drainTimeout).Microseconds()) // The value is within the histogram's range.
+			}
 		}
 		r.mutex.Unlock()
 	}

@@ -43,7 +43,7 @@ func startNATS(ctx context.Context, executable string, env environment) (broker,
 	if err != nil {
 		return nil, err
 	}
-	if b.server, err = process.Start(exec.Command(executable, "--config", configurationPath), []int{env.core}); err != nil {
+	if b.server, err = process.Start(exec.Command(executable, "--config", configurationPath), env.cores); err != nil {
 		return nil, err
 	}
 	if err := network.WaitForListener(ctx, b.address); err != nil {
@@ -100,7 +100,10 @@ func (b *natsBroker) connect(ctx context.Context, commands string) (*tls.Conn, e
 	return connection, nil
 }
 
-func (b *natsBroker) encodeMessage(streamIndex int, _ uint64, _ time.Time, payload []byte) (published, delivered []byte) {
+func (b *natsBroker) getBatching(int) batching { return batching{maxMessageCount: 1} }
+
+func (b *natsBroker) encodeFrame(streamIndex int, _ time.Time, payloads [][]byte) (published, delivered []byte) {
+	payload := payloads[0]
 	return fmt.Appendf(nil, "PUB s%d %d\r\n%s\r\n", streamIndex, len(payload), payload),
 		fmt.Appendf(nil, "MSG s%d 1 %d\r\n%s\r\n", streamIndex, len(payload), payload)
 }

@@ -7,10 +7,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/streamjury/streamjury/internal/wire"
 )
 
 // receiveBufferSize holds one TLS record and the incomplete frame before it.
-const receiveBufferSize = 20 << 10
+const receiveBufferSize = 16<<10 + wire.MaxBatchSize
 
 // step is one schedule in flight.
 type step struct {
@@ -29,8 +31,8 @@ type receiver struct {
 
 	mutex sync.Mutex
 	step  *step
-	// latencies has one entry for each message received in this step.
-	latencies   []time.Duration
+	// arrivals has the offset of each frame received in this step.
+	arrivals    []time.Duration
 	recordCount int
 }
 
@@ -42,7 +44,7 @@ func (r *receiver) beginStep(next *step) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	expectedCount := len(next.byStream[r.streamIndex])
-	r.step, r.latencies, r.recordCount = next, make([]time.Duration, 0, expectedCount), 0
+	r.step, r.arrivals, r.recordCount = next, make([]time.Duration, 0, expectedCount), 0
 	if expectedCount > 0 {
 		next.pendingCount.Add(1)
 	}
@@ -84,15 +86,15 @@ func (r *receiver) checkFrames(now time.Time) error {
 }
 
 func (r *receiver) checkMessage(frame []byte, now time.Time) error {
-	if r.step == nil || len(r.latencies) == len(r.step.byStream[r.streamIndex]) {
+	if r.step == nil || len(r.arrivals) == len(r.step.byStream[r.streamIndex]) {
 		return fmt.Errorf("stream %d delivered a message that was not due", r.streamIndex)
 	}
-	expected := r.step.byStream[r.streamIndex][len(r.latencies)]
+	expected := r.step.byStream[r.streamIndex][len(r.arrivals)]
 	if !bytes.Equal(frame, expected.delivered) {
-		return fmt.Errorf("stream %d delivered other bytes than those of message %d", r.streamIndex, expected.sequence)
+		return fmt.Errorf("stream %d delivered other bytes than those of frame %d", r.streamIndex, len(r.arrivals))
 	}
-	r.latencies = append(r.latencies, now.Sub(r.step.startsAt)-expected.offset)
-	if len(r.latencies) == cap(r.latencies) && r.step.pendingCount.Add(-1) == 0 {
+	r.arrivals = append(r.arrivals, now.Sub(r.step.startsAt))
+	if len(r.arrivals) == cap(r.arrivals) && r.step.pendingCount.Add(-1) == 0 {
 		close(r.step.done)
 	}
 	return nil

@@ -10,10 +10,10 @@ import (
 
 func TestReceiverAcceptsOnlyThePublishedMessagesInOrder(t *testing.T) {
 	b := new(natsBroker)
-	planned := newSchedule(b, Workload{StreamCount: 1, ConnectionCount: 1, PayloadSize: 16}, []uint64{0}, 1000, time.Second, rand.New(rand.NewPCG(1, 1)))
+	planned := newSchedule(b, Workload{StreamCount: 1, ConnectionCount: 1, PayloadSize: 16}, 1000, time.Second, rand.New(rand.NewPCG(1, 1)))
 	planned.byStream[0] = planned.byStream[0][:2]
-	first, second := string(planned.messages[0].delivered), string(planned.messages[1].delivered)
-	_, altered := b.encodeMessage(0, 2, time.Time{}, make([]byte, 16))
+	first, second := string(planned.frames[0].delivered), string(planned.frames[1].delivered)
+	_, altered := b.encodeFrame(0, time.Time{}, [][]byte{make([]byte, 16)})
 	for name, testCase := range map[string]struct {
 		input                string
 		isValid, isCompleted bool

@@ -1,10 +1,11 @@
 package relaybench
 
 import (
-	"encoding/binary"
+	"cmp"
+	cryptorand "crypto/rand"
 	"iter"
 	"math/rand/v2"
-	"runtime"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -33,50 +34,62 @@ func (w Workload) DrawMessages(deliveriesPerSecond float64, duration time.Durati
 	}
 }
 
-// scheduledMessage is encoded before the step starts, so the publisher's own speed limits neither server.
-type scheduledMessage struct {
-	// offset is the intended publish time. Latency counts from it, so a blocked publisher hides no delay.
-	offset               time.Duration
-	streamIndex          int
-	sequence             uint64
+// scheduledFrame is encoded before the step starts, so the publisher's own speed limits neither server.
+type scheduledFrame struct {
+	// offset is the intended time of the frame's write.
+	offset time.Duration
+	// messageOffsets are the intended publish times. Latency counts from them, so neither batching nor a blocked
+	// publisher hides a delay.
+	messageOffsets       []time.Duration
 	published, delivered []byte
 }
 
-// schedule is the messages of one step.
+// schedule is the frames of one step.
 type schedule struct {
-	messages []scheduledMessage
-	// byStream holds each stream's messages in order.
-	byStream [][]*scheduledMessage
+	frames []*scheduledFrame
+	// byStream holds each stream's frames in order.
+	byStream [][]*scheduledFrame
 	startsAt time.Time
 }
 
-// newSchedule draws new messages for a step, and advances heads, each stream's last sequence number.
-func newSchedule(b broker, workload Workload, heads []uint64, deliveriesPerSecond float64, duration time.Duration, random *rand.Rand) *schedule {
-	s := &schedule{byStream: make([][]*scheduledMessage, workload.StreamCount)}
+// newSchedule draws new messages for a step.
+func newSchedule(b broker, workload Workload, deliveriesPerSecond float64, duration time.Duration, random *rand.Rand) *schedule {
+	s, limits := &schedule{byStream: make([][]*scheduledFrame, workload.StreamCount)}, b.getBatching(workload.PayloadSize)
 	for offset, streamIndex := range workload.DrawMessages(deliveriesPerSecond, duration, random) {
-		heads[streamIndex]++
-		s.messages = append(s.messages, scheduledMessage{offset: offset, streamIndex: streamIndex, sequence: heads[streamIndex]})
+		s.byStream[streamIndex] = limits.appendMessage(s.byStream[streamIndex], offset)
 	}
-	for index := range s.messages {
-		message := &s.messages[index]
-		s.byStream[message.streamIndex] = append(s.byStream[message.streamIndex], message)
-	}
-	s.encodeMessages(b, workload.PayloadSize)
+	s.frames = slices.Concat(s.byStream...)
+	slices.SortStableFunc(s.frames, func(left, right *scheduledFrame) int { return cmp.Compare(left.offset, right.offset) })
+	s.encodeFrames(b, workload.PayloadSize)
 	return s
 }
 
-func (s *schedule) encodeMessages(b broker, payloadSize int) {
-	now, workerCount := time.Now(), runtime.GOMAXPROCS(0)
+// appendMessage adds a message that is published at offset to one stream's frames.
+func (b batching) appendMessage(frames []*scheduledFrame, offset time.Duration) []*scheduledFrame {
+	if len(frames) == 0 {
+		frames = append(frames, &scheduledFrame{offset: offset})
+	} else if sentAt := frames[len(frames)-1].offset; sentAt <= offset {
+		frames = append(frames, &scheduledFrame{offset: max(offset, sentAt+b.interval)})
+	}
+	last := frames[len(frames)-1]
+	if last.messageOffsets = append(last.messageOffsets, offset); len(last.messageOffsets) == b.maxMessageCount {
+		last.offset = offset
+	}
+	return frames
+}
+
+func (s *schedule) encodeFrames(b broker, payloadSize int) {
+	now := time.Now()
 	var workers sync.WaitGroup
-	for worker := range workerCount {
+	for streamIndex, frames := range s.byStream {
 		workers.Go(func() {
-			payload := make([]byte, payloadSize+8)
-			for index := worker; index < len(s.messages); index += workerCount {
-				for position := 0; position < payloadSize; position += 8 {
-					binary.LittleEndian.PutUint64(payload[position:], rand.Uint64())
+			for _, frame := range frames {
+				payloads := make([][]byte, len(frame.messageOffsets))
+				for index := range payloads {
+					payloads[index] = make([]byte, payloadSize)
+					_, _ = cryptorand.Read(payloads[index]) // It never returns an error.
 				}
-				message := &s.messages[index]
-				message.published, message.delivered = b.encodeMessage(message.streamIndex, message.sequence, now.Add(message.offset), payload[:payloadSize])
+				frame.published, frame.delivered = b.encodeFrame(streamIndex, now.Add(frame.offset), payloads)
 			}
 		})
 	}

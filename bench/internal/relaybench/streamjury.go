@@ -16,10 +16,12 @@ import (
 	"github.com/streamjury/streamjury/bench/internal/network"
 	"github.com/streamjury/streamjury/bench/internal/process"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/payloadkey"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/wire/wiretest"
 )
 
 const (
@@ -33,10 +35,13 @@ const (
 
 // streamjuryBroker is a production relay daemon in a launched network.
 type streamjuryBroker struct {
-	network     *network.Network
-	networkID   protocol.NetworkID
-	relay       network.Relay
-	streamCount int
+	network       *network.Network
+	networkID     protocol.NetworkID
+	relay         network.Relay
+	batchInterval time.Duration
+	// tickets and runs have one element for each stream.
+	tickets []ticket.Stream
+	runs    []*wiretest.Run
 }
 
 func startStreamjury(ctx context.Context, env environment) (broker, error) {
@@ -46,12 +51,18 @@ func startStreamjury(ctx context.Context, env environment) (broker, error) {
 	}
 	started, err := network.Start(ctx, network.Config{
 		Directory: env.directory, StreamCount: env.streamCount, SupportCores: supportCores,
-		RelayCores: append([][]int{{env.core}}, slices.Repeat([][]int{supportCores}, relayCount-1)...),
+		RelayCores: append([][]int{env.cores}, slices.Repeat([][]int{supportCores}, relayCount-1)...),
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &streamjuryBroker{network: started, networkID: started.Ledger.NetworkID(), relay: started.Relays[0], streamCount: env.streamCount}, nil
+	b := &streamjuryBroker{network: started, networkID: started.Ledger.NetworkID(), relay: started.Relays[0], batchInterval: env.batchInterval}
+	for index := range env.streamCount {
+		stream := wiretest.Stream{Key: started.PublisherKey, Network: b.networkID, Scope: started.GetScope(index), ID: protocol.StreamID(index + 1)}
+		b.tickets = append(b.tickets, ticket.Stream{Network: stream.Network, ID: stream.ID, Scope: stream.Scope})
+		b.runs = append(b.runs, stream.StartFirstRun())
+	}
+	return b, nil
 }
 
 func (b *streamjuryBroker) getProcess() *process.Process { return b.relay.Process }
@@ -62,7 +73,7 @@ func (b *streamjuryBroker) runAudit(ctx context.Context) error {
 	var samples errgroup.Group
 	for ticks := time.Tick(covertSubscriptionInterval); ctx.Err() == nil; <-ticks {
 		samples.Go(func() error {
-			connection, err := b.connectSubscriber(context.WithoutCancel(ctx), rand.IntN(b.streamCount))
+			connection, err := b.connectSubscriber(context.WithoutCancel(ctx), rand.IntN(len(b.runs)))
 			if err != nil {
 				return fmt.Errorf("covert subscription: %w", err)
 			}
@@ -90,12 +101,12 @@ func (b *streamjuryBroker) connectPublisher(ctx context.Context) (*tls.Conn, err
 		return nil, err
 	}
 	var attach apiv1.Attach
-	var checkpoints []byte
-	for index := range b.streamCount {
+	var heartbeats []byte
+	for index, run := range b.runs {
 		attach.StreamIds = append(attach.StreamIds, uint32(index+1))
-		checkpoints = append(checkpoints, wire.SignCheckpoint(b.network.PublisherKey, b.networkID, protocol.StreamID(index+1), 0, 1, time.Now())...)
+		heartbeats = append(heartbeats, run.SignHeartbeat(time.Now())...)
 	}
-	return exchangeFrames(connection, slices.Concat(wire.EncodeControl(wire.TypeAttach, &attach), checkpoints), wire.TypeResume)
+	return exchangeFrames(connection, slices.Concat(wire.EncodeControl(wire.TypeAttach, &attach), heartbeats), wire.TypeAck)
 }
 
 func (b *streamjuryBroker) connectSubscriber(ctx context.Context, streamIndex int) (*tls.Conn, error) {
@@ -109,7 +120,7 @@ func (b *streamjuryBroker) connectSubscriber(ctx context.Context, streamIndex in
 	}
 	key, expiry := identity.GenerateKey(), protocol.NewTimestamp(time.Now().Add(time.Hour))
 	return exchangeFrames(connection, wire.EncodeControl(wire.TypeSubscribe, &apiv1.Subscribe{
-		Ticket: ticket.Issue(b.network.ServiceKey, b.networkID, protocol.StreamID(streamIndex+1), protocol.Slot(rand.Uint64()), key.Public(), expiry),
+		Ticket: b.tickets[streamIndex].Issue(b.network.ServiceKey, protocol.Slot(rand.Uint64()), key.Public(), expiry),
 		Proof:  ticket.SignProof(key, b.networkID, b.relay.Key, binding),
 	}), wire.TypeSubscribeAck)
 }
@@ -134,11 +145,20 @@ func exchangeFrames(connection *tls.Conn, request []byte, expectedType wire.Fram
 	return connection, nil
 }
 
-func (b *streamjuryBroker) encodeMessage(streamIndex int, sequence uint64, publishAt time.Time, payload []byte) (published, delivered []byte) {
-	frame := wire.SignMessage(b.network.PublisherKey, b.networkID, wire.Message{
-		Stream: protocol.StreamID(streamIndex + 1), Sequence: protocol.Sequence(sequence), Previous: protocol.Sequence(sequence - 1),
-		PublishedAtMicros: publishAt.UnixMicro(), Payload: payload,
-	})
+func (b *streamjuryBroker) getBatching(payloadSize int) batching {
+	var builder wire.BatchBuilder
+	for payload := make([]byte, payloadSize); builder.HasCapacity(wire.GetMessageSize("", payload)); {
+		builder.AddMessage("", payload)
+	}
+	return batching{interval: b.batchInterval, maxMessageCount: builder.GetMessageCount()}
+}
+
+func (b *streamjuryBroker) encodeFrame(streamIndex int, publishAt time.Time, payloads [][]byte) (published, delivered []byte) {
+	var builder wire.BatchBuilder
+	for _, payload := range payloads {
+		builder.AddMessage("", payload)
+	}
+	frame := b.runs[streamIndex].SignBatch(&builder, publishAt, 0, payloadkey.Key{})
 	return frame, frame
 }
 
@@ -147,7 +167,7 @@ func (b *streamjuryBroker) splitFrame(buffer []byte) (frameInfo, error) {
 	if frame == nil {
 		return frameInfo{}, err
 	}
-	info := frameInfo{size: len(frame), isMessage: frame.Type() == wire.TypeMessage}
+	info := frameInfo{size: len(frame), isMessage: frame.Type() == wire.TypeBatch}
 	switch frame.Type() {
 	case wire.TypePing:
 		info.answer = wire.EncodeControl(wire.TypePong, &apiv1.Pong{})
