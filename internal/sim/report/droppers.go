@@ -32,6 +32,8 @@ type dropperPay struct {
 	kept, assigned float64
 	// earned is the assigned pay for the share of each epoch's deliveries that it served.
 	earned float64
+	// withholdable is the pay for its loss, counted once, that subscribers who sign receipts could withhold.
+	withholdable float64
 	// The remaining fields cover only the whole epochs of the period.
 	wholeKept, wholeAssigned float64
 	wholeEpochCount          int
@@ -46,7 +48,10 @@ func (r *run) sumDropperPay(relayIndex int) (sum dropperPay) {
 			continue
 		}
 		sum.kept, sum.assigned = sum.kept+float64(pay.Kept), sum.assigned+float64(pay.Assigned)
-		sum.earned += float64(pay.Assigned) * (1 - r.selectOverlapping(epoch).getAssignedLoss(relayIndex))
+		selected := r.selectOverlapping(epoch)
+		sum.earned += float64(pay.Assigned) * (1 - selected.getAssignedLoss(relayIndex))
+		sum.withholdable += selected.getAssignedLoss(relayIndex) *
+			min(float64(pay.Assigned), float64(selected.sumSeries(record.GetWithholdableSeries(relayIndex)))/record.WithholdableScale)
 		if epoch.GetOverlap(period) == epochLength {
 			sum.wholeKept, sum.wholeAssigned = sum.wholeKept+float64(pay.Kept), sum.wholeAssigned+float64(pay.Assigned)
 			sum.wholeEpochCount++
@@ -96,6 +101,7 @@ func (r *run) measureDropper(planned workload.Dropper) Dropper {
 	dropping := r.selectOverlapping(period)
 	dropper.FirstDropS, dropper.AssignedLoss = new(period.Start.Seconds()), r.getLossSince(dropping, index)
 	dropper.AssignedShare = divide(dropping.sumSeries(record.GetAssignedSeries(index)), dropping.sumSeries(record.GetEqualShareSeries(index)), 1)
+	dropper.WithholdablePayRatio = divide(pay.withholdable, pay.assigned-pay.earned, 0)
 	dropper.KeptPayRatio, dropper.KeptPayEpochs = divide(pay.wholeKept, pay.wholeAssigned, 0), pay.wholeEpochCount
 	for _, window := range r.listWindows(period) {
 		dropper.AssignedLossMax = max(dropper.AssignedLossMax, r.getLossSince(window, index))
@@ -113,12 +119,16 @@ func (r *run) measureDropper(planned workload.Dropper) Dropper {
 	return dropper
 }
 
-// getLossSince returns the assigned loss of selected, less the part of a bucket that precedes the first drop.
+// getLossSince returns the assigned loss of selected, less the part of a bucket that precedes the first drop. It
+// leaves out the bucket of an ejection unless that is the only one, because subscribers learn of it only later.
 func (r *run) getLossSince(selected selection, relayIndex int) float64 {
+	period := r.getDroppingPeriod(relayIndex)
+	if last := len(selected.indexes) - 1; last > 0 && r.plan.Buckets.List[selected.indexes[last]].End > period.End {
+		selected.indexes = selected.indexes[:last]
+	}
 	assignedName, servedName := record.GetAssignedSeries(relayIndex), record.GetServedSeries(relayIndex)
 	assigned := float64(selected.sumSeries(assignedName))
 	lost := assigned - float64(selected.sumSeries(servedName))
-	period := r.getDroppingPeriod(relayIndex)
 	if index, _ := r.plan.Buckets.FindIndex(period.Start); slices.Contains(selected.indexes, index) {
 		bucket := r.plan.Buckets.List[index]
 		earlierFraction := divide((period.Start - bucket.Start).Seconds(), (min(bucket.End, period.End) - bucket.Start).Seconds(), 0)
@@ -218,8 +228,6 @@ func (r *run) checkDroppers(report *Report, violations, unjudged, warnings findi
 func (r *run) checkPenalty(dropper Dropper) (problem string) {
 	requirement, outcome, pay := dropper.Requirement, r.Ledger.Relays[dropper.RelayIndex], r.sumDropperPay(dropper.RelayIndex)
 	penalty := float64(-outcome.CaseGain)
-	// Receipts can take the pay of a relay that serves all auditors only as far as accounts are billed.
-	isWithheld := requirement.ServesAllAuditors && r.plan.Scenario.Subscribers.BilledFraction == 1 && dropper.AssignedLoss >= adversary.MinDropperLoss
 	switch {
 	case requirement.ForbidsSlash && outcome.SlashedAmount > 0:
 		return fmt.Sprintf("was slashed by %d without an undeclared fault that an auditor saw", outcome.SlashedAmount)
@@ -229,8 +237,8 @@ func (r *run) checkPenalty(dropper Dropper) (problem string) {
 		return fmt.Sprintf("lost %.0f, no more than the %.0f that it kept for what it did not deliver", penalty, pay.kept-pay.earned)
 	case requirement.RequiresUnpaid && dropper.Outcome == OutcomeUnpunished:
 		return fmt.Sprintf("kept %.0f of pay for deliveries worth %.0f", pay.kept, pay.earned)
-	case isWithheld && pay.kept > pay.earned+maxUnwithheldFraction*pay.assigned*dropper.AssignedLoss+withholdingDeductible*pay.assigned+outcome.PayTolerance:
-		return fmt.Sprintf("kept %.0f of pay for deliveries worth %.0f, although every account is billed", pay.kept, pay.earned)
+	case requirement.ServesAllAuditors && pay.assigned-pay.kept < minWithheldFraction*pay.withholdable-withholdingDeductible*pay.assigned-outcome.PayTolerance:
+		return fmt.Sprintf("lost %.0f of its pay, although it failed billed subscribers whose receipts were worth %.0f", pay.assigned-pay.kept, pay.withholdable)
 	default:
 		return ""
 	}

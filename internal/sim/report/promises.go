@@ -22,8 +22,8 @@ const (
 	// Receipts withhold withholdingMultiplier times a relay's loss, less withholdingDeductible of its pay.
 	withholdingMultiplier = 5
 	withholdingDeductible = 0.05
-	// maxUnwithheldFraction of the pay for its loss may stay with a relay beside the deductible, for subscribers that sign nothing.
-	maxUnwithheldFraction = 0.15
+	// minWithheldFraction of what receipts could withhold must be withheld. The margin covers their random draw.
+	minWithheldFraction = 0.85
 	// minSeatTail is the probability below which the cartel's seat count refutes a fair draw.
 	minSeatTail = 1e-6
 	// maxLostDepositFraction of its stake is the most that an honest relay may lose, net, by flagging.

@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -87,6 +88,7 @@ func (r *result) setLossPercent(relayIndex int, percent int64) {
 			served[index] -= percent
 		}
 	}
+	r.worker.Measurements.Series[record.GetWithholdableSeries(relayIndex)] = slices.Repeat([]int64{20 * record.WithholdableScale}, len(assigned))
 	r.coordinator.Measurements.Series[record.GetAssignedSeries(relayIndex)], r.worker.Measurements.Series[record.GetServedSeries(relayIndex)] = assigned, served
 }
 
@@ -191,7 +193,7 @@ func TestEachDropperIsHeldToItsRequirement(t *testing.T) {
 		{`"fake_outage", drop_fraction = 0.38, period_s = 60`, 38, 124, OutcomeUnpaid, ""},
 		{`"fake_outage", drop_fraction = 0.38, period_s = 60`, 38, 160, OutcomeUnpunished, "kept 640 of pay for deliveries worth 534"},
 		{`"random", recognizes_auditors = true`, 100, 30, OutcomeUnpaid, ""},
-		{`"random", recognizes_auditors = true`, 100, 80, OutcomeUnpunished, "although every account is billed"},
+		{`"random", recognizes_auditors = true`, 100, 80, OutcomeUnpunished, "whose receipts were worth 700"},
 		{`"join_and_leave"`, 100, 30, OutcomeUnpaid, "lost 0, no more than"},
 	} {
 		planted := newResult(t, `"random"`, test.table)

@@ -41,6 +41,9 @@ type session struct {
 	// lastRelay is 0 until the first message.
 	lastRelay     protocol.RelayID
 	lastArrivalAt time.Duration
+	// messagePrice is what one message adds to a withholdable series until pricedUntil.
+	messagePrice int64
+	pricedUntil  time.Duration
 	// lastBatchTime is the publish time that the messages of the latest batch share.
 	lastBatchTime time.Time
 }
@@ -83,9 +86,7 @@ func (s *session) runSession(ctx context.Context) {
 		}
 		s.recordMessage(message)
 		if launch := host.launch.Load(); launch != nil && len(launch.TrackedRelays) > 0 && !isExempt(s.planned) {
-			if series, isTracked := host.getAssignedSeries()[subscription.GetStats().PrimaryRelay]; isTracked {
-				host.recorder.AddToSeries(series, 1)
-			}
+			s.recordAssignment(subscription.GetStats().PrimaryRelay)
 		}
 	}
 	if missingCount := s.missingCount.Load(); missingCount > 0 && host.timeline.GetElapsed() >= s.period.End {
@@ -185,6 +186,23 @@ func (s *session) recordMessage(message subscriber.Message) {
 			measurements.GetHistogram(host.latencyNames[buckets.List[scheduledBucket].PhaseIndex]).RecordDuration(arrivalAt - publishedAt)
 		}
 	})
+}
+
+// recordAssignment counts one message toward the relay that should have delivered it.
+func (s *session) recordAssignment(primary protocol.RelayID) {
+	series, isTracked := s.host.getTrackedSeries()[primary]
+	if !isTracked || !s.host.recorder.AddToSeries(series.assigned, 1) || !s.planned.IsBilled || !s.planned.SignsReceipts {
+		return
+	}
+	if now, epochLength := s.host.timeline.GetElapsed(), s.host.plan.GetEpochLength(); now >= s.pricedUntil {
+		s.pricedUntil = now.Truncate(epochLength) + epochLength
+		messageCount := 0
+		for second := (s.pricedUntil - epochLength) / time.Second; second < s.pricedUntil/time.Second; second++ {
+			messageCount += s.stream.CountMessages(int(second))
+		}
+		s.messagePrice = int64(record.WithholdableScale * s.host.plan.Audience.GetWithholdablePay(s.planned, s.stream) / float64(max(1, messageCount)))
+	}
+	s.host.recorder.AddToSeries(series.withholdable, s.messagePrice)
 }
 
 // recordSkips counts the owed messages between the previous message and id. One publisher process sent both, so it

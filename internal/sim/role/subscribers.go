@@ -32,16 +32,18 @@ type subscriberHost struct {
 	*environment
 	serviceKey    identity.PublicKey
 	sharedClients map[clientKey]*subscriber.Client
-	// getAssignedSeries needs the launch.
-	getAssignedSeries func() map[protocol.RelayID]record.SeriesName
-	obligations       *obligationModel
-	downtimes         plan.Downtimes
-	latencyNames      []record.HistogramName
-	connectSlots      *semaphore.Weighted
-	connectRate       *rate.Limiter
+	// getTrackedSeries needs the launch.
+	getTrackedSeries func() map[protocol.RelayID]trackedSeries
+	obligations      *obligationModel
+	downtimes        plan.Downtimes
+	latencyNames     []record.HistogramName
+	connectSlots     *semaphore.Weighted
+	connectRate      *rate.Limiter
 	// connecting counts the subscriptions from set-up that are not established yet.
 	connecting sync.WaitGroup
 }
+
+type trackedSeries struct{ assigned, withholdable record.SeriesName }
 
 // clientKey identifies the subscribers that may share a client.
 type clientKey struct {
@@ -60,10 +62,10 @@ func newSubscriberHost(env *environment) *subscriberHost {
 	for phaseIndex := range env.plan.Buckets.Phases {
 		host.latencyNames = append(host.latencyNames, record.GetLatencyHistogram(phaseIndex))
 	}
-	host.getAssignedSeries = sync.OnceValue(func() map[protocol.RelayID]record.SeriesName {
-		names := map[protocol.RelayID]record.SeriesName{}
+	host.getTrackedSeries = sync.OnceValue(func() map[protocol.RelayID]trackedSeries {
+		names := map[protocol.RelayID]trackedSeries{}
 		for _, tracked := range env.launch.Load().TrackedRelays {
-			names[tracked.ID] = record.GetAssignedSeries(tracked.RelayIndex)
+			names[tracked.ID] = trackedSeries{assigned: record.GetAssignedSeries(tracked.RelayIndex), withholdable: record.GetWithholdableSeries(tracked.RelayIndex)}
 		}
 		return names
 	})

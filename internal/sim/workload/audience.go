@@ -169,6 +169,12 @@ func (a *Audience) GetWithholdingLimit() protocol.Amount {
 	return protocol.Amount(math.Ceil(withholdingLimitRatio * pay / max(1, accountCount)))
 }
 
+// GetWithholdablePay estimates a billed subscriber's part of one epoch's pay of stream.
+func (a *Audience) GetWithholdablePay(subscriber Subscriber, stream *Stream) float64 {
+	billedCount := 1 + a.config.Subscribers.BilledFraction*float64(max(0, stream.SubscriberCount-1))
+	return min(float64(stream.Tier.PayPerEpoch)/billedCount, float64(a.GetWithholdingLimit())/float64(len(subscriber.Subscriptions)))
+}
+
 // CountBilledLiars returns the number of the cartel's accounts that are billed.
 func (a *Audience) CountBilledLiars() (count int) {
 	for index := a.cartelStart; index < a.CountSubscribers(); index++ {
