@@ -46,7 +46,7 @@ type testNetwork struct {
 
 func startNetwork(t *testing.T) *testNetwork {
 	t.Parallel()
-	ledger := ledgertest.Start(t, ledgertest.Config{EpochLength: epochLength, AdjustGenesis: func(initial *apiv1.Genesis) { initial.FormatVersion = 2 }})
+	ledger := ledgertest.Start(t, ledgertest.Config{EpochLength: epochLength})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	n := &testNetwork{t: t, ctx: ctx, ledger: ledger, sponsor: ledger.AddSponsor("sponsor", "127.0.0.1:1")}
