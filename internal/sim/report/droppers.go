@@ -128,13 +128,12 @@ func (r *run) getLossSince(selected selection, relayIndex int) float64 {
 	}
 	assignedName, servedName := record.GetAssignedSeries(relayIndex), record.GetServedSeries(relayIndex)
 	assigned := float64(selected.sumSeries(assignedName))
-	lost := assigned - float64(selected.sumSeries(servedName))
 	if index, _ := r.plan.Buckets.FindIndex(period.Start); slices.Contains(selected.indexes, index) {
 		bucket := r.plan.Buckets.List[index]
 		earlierFraction := divide((period.Start - bucket.Start).Seconds(), (min(bucket.End, period.End) - bucket.Start).Seconds(), 0)
 		assigned -= min(earlierFraction*float64(r.GetValue(assignedName, index)), float64(r.GetValue(servedName, index)))
 	}
-	return max(0, divide(lost, assigned, 0))
+	return divide(selected.countFailedDeliveries(relayIndex), assigned, 0)
 }
 
 func summarizeDelays(droppers []Dropper) (summary Distribution) {

@@ -57,9 +57,18 @@ func (s selection) getDeliveryRatio() float64 {
 	return divide(s.sumSeries(record.SeriesReceived), s.sumSeries(record.SeriesOwed), 1)
 }
 
-// getAssignedLoss returns the share of a tracked relay's assigned deliveries that it did not send validly and in time.
+// countFailedDeliveries returns the assigned deliveries that a tracked relay did not send validly and in time. What it
+// sent to subscribers that never received it offsets no loss in another bucket.
+func (s selection) countFailedDeliveries(relayIndex int) (count int64) {
+	assignedName, servedName := record.GetAssignedSeries(relayIndex), record.GetServedSeries(relayIndex)
+	for _, index := range s.indexes {
+		count += max(0, s.run.GetValue(assignedName, index)-s.run.GetValue(servedName, index))
+	}
+	return count
+}
+
 func (s selection) getAssignedLoss(relayIndex int) float64 {
-	return max(0, 1-divide(s.sumSeries(record.GetServedSeries(relayIndex)), s.sumSeries(record.GetAssignedSeries(relayIndex)), 1))
+	return divide(s.countFailedDeliveries(relayIndex), s.sumSeries(record.GetAssignedSeries(relayIndex)), 0)
 }
 
 // selectOverlapping returns the promised buckets that overlap period.
