@@ -2,14 +2,17 @@
 //
 // A Client pins each ledger node's key from the genesis and learns later membership changes. Every call moves
 // among the nodes, with jittered backoff, until one answers or the call's context ends; give it a deadline.
-// Queries are linearizable, and a transaction is applied at most once however often it is resent.
+// Queries are linearizable, and a transaction is applied at most once however often it is resent. A Client
+// takes no answer from a node that lacks what it has already seen, unless an administrator has restored the ledger.
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"time"
 
@@ -38,6 +41,8 @@ type Config struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Now dates the expiry of transactions. The default is time.Now.
 	Now func() time.Time
+	// Logger receives a warning when the ledger is restored, forked or rolled back. The default is slog.Default.
+	Logger *slog.Logger
 }
 
 // Client is safe for concurrent use. It connects on first use, and runs nothing while it is idle.
@@ -74,7 +79,7 @@ func New(config Config) (*Client, error) {
 	}
 	client := &Client{config: config, networkID: genesis.GetNetworkID(config.Genesis)}
 	client.lifetime, client.cancel = context.WithCancel(context.Background())
-	client.nodes = newNodePool(config.Dial, certificates)
+	client.nodes = newNodePool(config.Dial, certificates, newSeenHistory(cmp.Or(config.Logger, slog.Default())))
 	if err := client.SetMembers(config.Members); err != nil {
 		client.cancel()
 		return nil, err

@@ -20,6 +20,9 @@ var (
 	// ErrOutcomeUnknown reports a transaction that expired, or could not pay its fee, while it was being resent.
 	// An earlier attempt may have been applied; query the state to find out.
 	ErrOutcomeUnknown = errors.New("transaction outcome unknown")
+	// ErrHistoryChanged reports a ledger that lacks what this client has seen. It accompanies ErrUnavailable after a fork
+	// or a rollback, and ends WatchEvents after a restore from a backup.
+	ErrHistoryChanged = errors.New("ledger history changed")
 	// ErrClosed reports a call on a closed Client.
 	ErrClosed = errors.New("ledger client closed")
 )

@@ -37,6 +37,7 @@ type nodeConnection struct {
 type nodePool struct {
 	dial         transport.DialFunc
 	certificates []tls.Certificate
+	history      *seenHistory
 
 	mutex sync.Mutex
 	// nodes[0] is the node in use.
@@ -45,8 +46,8 @@ type nodePool struct {
 	refreshAt time.Time
 }
 
-func newNodePool(dial transport.DialFunc, certificates []tls.Certificate) *nodePool {
-	return &nodePool{dial: transport.ResolveDial(dial), certificates: certificates, refreshAt: time.Now().Add(memberRefreshInterval)}
+func newNodePool(dial transport.DialFunc, certificates []tls.Certificate, history *seenHistory) *nodePool {
+	return &nodePool{dial: transport.ResolveDial(dial), certificates: certificates, history: history, refreshAt: time.Now().Add(memberRefreshInterval)}
 }
 
 func (p *nodePool) dialWithTimeout(ctx context.Context, network, address string) (net.Conn, error) {
@@ -65,7 +66,7 @@ func (p *nodePool) newConnection(member *apiv1.LedgerMember) (*nodeConnection, e
 		member:     member,
 		httpClient: httpClient,
 		getService: sync.OnceValue(func() apiv1connect.LedgerServiceClient {
-			return apiv1connect.NewLedgerServiceClient(httpClient,
+			return apiv1connect.NewLedgerServiceClient(markingTransport{httpClient, p.history},
 				"https://"+member.ApiAddress, rpc.WithCodec(), rpc.WithResponseLimit(rpc.MaxResponseBytes))
 		}),
 	}, nil

@@ -6,6 +6,8 @@ import (
 	"math"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
 	"github.com/streamjury/streamjury/internal/retry"
 )
@@ -39,6 +41,7 @@ func (c *Client) retry(ctx context.Context, try func(*attempt) error) error {
 func (c *Client) retryWithin(ctx context.Context, backoffLimit time.Duration, try func(*attempt) error) error {
 	var current attempt
 	var lastFailure error
+	unavailable := ErrUnavailable
 	for {
 		if c.lifetime.Err() != nil {
 			return ErrClosed
@@ -54,6 +57,10 @@ func (c *Client) retryWithin(ctx context.Context, backoffLimit time.Duration, tr
 		if final := getFinalError(err); final != nil {
 			return final
 		}
+		if connect.CodeOf(err) == connect.CodeDataLoss {
+			unavailable = fmt.Errorf("%w: %w", ErrUnavailable, ErrHistoryChanged)
+			c.nodes.history.observeRefusal(err)
+		}
 		if ctx.Err() == nil || lastFailure == nil {
 			lastFailure = fmt.Errorf("node %d at %s: %w", node.member.Id, node.member.ApiAddress, err)
 		}
@@ -63,7 +70,7 @@ func (c *Client) retryWithin(ctx context.Context, backoffLimit time.Duration, tr
 			current.failureCount++
 		}
 		if ctx.Err() != nil {
-			return fmt.Errorf("%w: %w (last failure: %s)", ErrUnavailable, ctx.Err(), lastFailure.Error())
+			return fmt.Errorf("%w: %w (last failure: %s)", unavailable, ctx.Err(), lastFailure.Error())
 		}
 	}
 }

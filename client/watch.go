@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"fmt"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -47,11 +49,17 @@ func (c *Client) Watch(ctx context.Context, request *apiv1.WatchRequest, handle 
 
 // WatchEvents passes handle each event from request.FirstSequence on, with its sequence number, in order and exactly
 // once, until ctx ends or handle returns an error. A FirstSequence of 1 replays the whole history; 0 starts with
-// the first event after the watch is established.
+// the first event after the watch is established. A restore from a backup may reuse sequence numbers, and so ends
+// the watch with ErrHistoryChanged.
 func (c *Client) WatchEvents(ctx context.Context, request *apiv1.WatchEventsRequest, handle func(sequence uint64, event *apiv1.Event) error) error {
 	request = request.CloneVT()
+	getFirstRestoreCount := sync.OnceValue(c.nodes.history.getRestoreCount)
+	isRestored := func() bool { return getFirstRestoreCount() != c.nodes.history.getRestoreCount() }
 	return c.retry(ctx, func(current *attempt) error {
-		return receiveStream(ctx, c, current, c.getWatchTimeout(), service.WatchEvents, request, func(response *apiv1.WatchEventsResponse) error {
+		err := receiveStream(ctx, c, current, c.getWatchTimeout(), service.WatchEvents, request, func(response *apiv1.WatchEventsResponse) error {
+			if isRestored() {
+				return ErrHistoryChanged
+			}
 			firstSequence := response.NextSequence - uint64(len(response.Events))
 			for index, event := range response.Events {
 				if err := handle(firstSequence+uint64(index), event); err != nil {
@@ -61,6 +69,10 @@ func (c *Client) WatchEvents(ctx context.Context, request *apiv1.WatchEventsRequ
 			request.FirstSequence = response.NextSequence
 			return nil
 		})
+		if isRestored() {
+			return finalError{fmt.Errorf("%w: it was restored from a backup", ErrHistoryChanged)}
+		}
+		return err
 	})
 }
 

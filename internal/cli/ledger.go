@@ -21,6 +21,7 @@ type ledgerCommands struct {
 	Run      ledgerRunCommand      `cmd:"" help:"Run a ledger node. The nodes generate the beacon key among themselves."`
 	Status   ledgerStatusCommand   `cmd:"" help:"Ask each ledger node about itself, and compare their histories. It works without a majority."`
 	Backup   ledgerBackupCommand   `cmd:"" help:"Download a backup, with the admin key or a ledger node's key."`
+	Repair   ledgerRepairCommand   `cmd:"" help:"Rewrite the damaged history records of a stopped node, when no peer holds them."`
 	Salvage  ledgerSalvageCommand  `cmd:"" help:"Write a backup from the data directory of a stopped node."`
 	Restore  ledgerRestoreCommand  `cmd:"" help:"Start a new lineage from a backup. Run it on one node; the others start on empty data directories."`
 }

@@ -8,6 +8,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/durable"
+	ledgerstore "github.com/streamjury/streamjury/internal/ledger/machine/durable"
 	"github.com/streamjury/streamjury/internal/ledger/node"
 	"github.com/streamjury/streamjury/internal/output"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -26,7 +27,7 @@ func (f dataDirectoryFlag) loadOfflineGenesis(s *session) (*apiv1.Genesis, error
 	return initial, f.checkDataDirectory()
 }
 
-func describeHistory(record output.Record, summary node.HistorySummary) output.Record {
+func describeHistory(record output.Record, summary ledgerstore.HistorySummary) output.Record {
 	return record.Add("lineage", formatLineage(summary.Lineage)).
 		Add("record_count", summary.RecordCount).
 		Add("ledger_time", summary.LedgerTime.Time()).
@@ -56,6 +57,28 @@ func (c *ledgerInitCommand) Run(s *session) error {
 	return s.printRecord(output.NewRecord("initialized", c.DataDirectory).Add("lineage", formatLineage(summary.Lineage)))
 }
 
+type ledgerRepairCommand struct {
+	dataDirectoryFlag
+	File string `arg:"" help:"A backup, an export, or history/records in another node's data directory."`
+}
+
+func (c *ledgerRepairCommand) Run(s *session) error {
+	initial, err := c.loadOfflineGenesis(s)
+	if err != nil {
+		return err
+	}
+	source, err := os.Open(c.File)
+	if err != nil {
+		return usageError{err}
+	}
+	defer source.Close()
+	repairCount, err := node.RepairDirectory(initial, c.DataDirectory, s.newLogger(), source)
+	if err != nil {
+		return fmt.Errorf("repair from %s: %w", c.File, err)
+	}
+	return s.printRecord(output.NewRecord("repair_count", repairCount))
+}
+
 type ledgerSalvageCommand struct {
 	dataDirectoryFlag
 	Out string `required:"" placeholder:"FILE" help:"File to create."`
@@ -66,7 +89,7 @@ func (c *ledgerSalvageCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	var summary node.HistorySummary
+	var summary ledgerstore.HistorySummary
 	if err := durable.StreamNewFile(c.Out, publicFileMode, func(file io.Writer) (err error) {
 		summary, err = node.SalvageDirectory(initial, c.DataDirectory, s.newLogger(), file)
 		return err
@@ -122,13 +145,13 @@ func selectNewestBackup(initial *apiv1.Genesis, paths []string) (newestPath stri
 	if len(paths) == 1 {
 		return paths[0], nil
 	}
-	var newest node.HistorySummary
+	var newest ledgerstore.HistorySummary
 	for index, path := range paths {
 		backup, err := os.Open(path)
 		if err != nil {
 			return "", usageError{err}
 		}
-		summary, err := node.InspectBackup(initial, backup)
+		summary, err := ledgerstore.InspectBackup(initial, nil, backup)
 		if err = errors.Join(err, backup.Close()); err != nil {
 			return "", fmt.Errorf("backup %s: %w", path, err)
 		}

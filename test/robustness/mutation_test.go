@@ -43,8 +43,8 @@ var mutations = []struct {
 	},
 	{
 		name: "stale node votes", path: "replica/consensus/recovery.go",
-		original:     "if len(c.listMissingVoters(membership)) > 0 {",
-		replacement:  "if len(c.listMissingVoters(membership)) > len(membership.Members)/2 {",
+		original:     "if len(missingIDs) == 0 {",
+		replacement:  "if len(missingIDs) <= (len(membership.Members)-1)/2 {",
 		episodeNames: "stale_vote", expectedCheck: "linearizability",
 	},
 	{

@@ -2,10 +2,11 @@
 // cannot answer: closed cases, settlements, earnings, statements and the event stream.
 //
 // Everything in it derives from the history, and is written off the path that applies entries. It is therefore never
-// synced: a node rebuilds a lost tail, or a damaged or outdated archive, from its own history.
+// synced: a node rebuilds a lost tail, or an archive that is damaged, outdated or of another history, from its own history.
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,7 @@ const (
 // History is the source of the records. history.Store implements it.
 type History interface {
 	ScanRecords(startIndex, endIndex uint64, visit func(index uint64, record []byte) error) error
+	GetRootHash(recordCount uint64) (protocol.Hash, error)
 }
 
 // Config configures an Archive. Every field is required.
@@ -49,12 +51,17 @@ type Archive struct {
 	// failures receives the first storage error outside Run's own calls.
 	failures  chan error
 	isDamaged atomic.Bool
+	// fatal ends with the error after which Pebble cannot continue. The goroutine that met it stays blocked.
+	fatal       context.Context
+	reportFatal context.CancelCauseFunc
 
 	mutex   sync.Mutex
 	pending []span
 	// targetCount is the end of the last span that was queued.
 	targetCount uint64
 	progress    progress
+	// isMatched is true once progress is known to describe this history. isMatchDue asks Run to find that out.
+	isMatched, isMatchDue bool
 	// advanced is closed and replaced when progress changes.
 	advanced chan struct{}
 	queued   chan struct{}
@@ -66,18 +73,33 @@ type span struct{ start, end uint64 }
 // Open opens the archive, or replaces it with an empty one when it is unusable.
 func Open(config Config) (*Archive, error) {
 	archive := &Archive{config: config, failures: make(chan error, 1), advanced: make(chan struct{}), queued: make(chan struct{}, 1)}
-	if err := archive.openDatabase(); err != nil {
+	archive.fatal, archive.reportFatal = context.WithCancelCause(context.Background())
+	if err := archive.callPebble(archive.openDatabase); archive.fatal.Err() != nil {
+		return nil, err
+	} else if err != nil {
 		config.Logger.Warn("rebuilding the archive from the history", "directory", config.Directory, "cause", err)
 		if err := config.FS.RemoveAll(config.Directory); err != nil {
 			return nil, fmt.Errorf("remove archive: %w", err)
 		}
 		archive.isDamaged.Store(false)
 		archive.failures = make(chan error, 1)
-		if err := archive.openDatabase(); err != nil {
+		if err := archive.callPebble(archive.openDatabase); err != nil {
 			return nil, fmt.Errorf("create archive in %s: %w", config.Directory, err)
 		}
 	}
 	return archive, nil
+}
+
+// callPebble returns the result of call, or the fatal error that keeps it from returning.
+func (a *Archive) callPebble(call func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- call() }()
+	select {
+	case err := <-result:
+		return cmp.Or(context.Cause(a.fatal), err)
+	case <-a.fatal.Done():
+		return context.Cause(a.fatal)
+	}
 }
 
 func (a *Archive) openDatabase() (err error) {
@@ -87,7 +109,7 @@ func (a *Archive) openDatabase() (err error) {
 		FormatMajorVersion: pebble.FormatNewest,
 		MemTableSize:       memTableBytes,
 		CacheSize:          cacheBytes,
-		Logger:             pebbleLogger{a.config.Logger},
+		Logger:             pebbleLogger{a.config.Logger, a.reportFatal},
 		EventListener: &pebble.EventListener{
 			BackgroundError: a.reportFailure,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { a.reportDamage(info.Details) },
@@ -104,7 +126,7 @@ func (a *Archive) openDatabase() (err error) {
 
 // Close closes the archive after Run has returned. It removes a damaged archive, which the next start rebuilds.
 func (a *Archive) Close() error {
-	err := a.database.Close()
+	err := a.callPebble(a.database.Close)
 	if a.isDamaged.Load() {
 		err = errors.Join(err, a.config.FS.RemoveAll(a.config.Directory))
 	}
@@ -131,26 +153,36 @@ func (a *Archive) Enqueue(startIndex, endIndex uint64) {
 	if endIndex <= a.targetCount {
 		return
 	}
-	if len(a.pending) < maxPendingSpans {
+	if count := len(a.pending); count == 0 || count < maxPendingSpans && a.pending[count-1].end < startIndex {
 		a.pending = append(a.pending, span{start: startIndex, end: endIndex})
 	} else {
 		a.pending[len(a.pending)-1].end = endIndex
 	}
 	a.targetCount = endIndex
+	a.wakeIndexer()
+}
+
+func (a *Archive) wakeIndexer() {
 	select {
 	case a.queued <- struct{}{}:
 	default:
 	}
 }
 
-// WaitUntilCurrent returns once everything that was enqueued before the call is indexed.
+// WaitUntilCurrent returns once everything that was enqueued before the call is indexed. The history must be
+// current, because an archive that is ahead of it is rebuilt.
 func (a *Archive) WaitUntilCurrent(ctx context.Context) error {
 	a.mutex.Lock()
 	targetCount := a.targetCount
+	if a.isMatchDue = !a.isMatched; a.isMatchDue {
+		a.wakeIndexer()
+	}
 	a.mutex.Unlock()
 	for {
-		current, advanced := a.getProgress()
-		if current.RecordCount >= targetCount {
+		a.mutex.Lock()
+		current, isMatched, advanced := a.progress, a.isMatched, a.advanced
+		a.mutex.Unlock()
+		if isMatched && current.RecordCount >= targetCount {
 			return nil
 		}
 		select {
@@ -177,12 +209,15 @@ func (a *Archive) getProgress() (progress, <-chan struct{}) {
 func (a *Archive) setProgress(current progress) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.progress = current
+	a.progress, a.isMatched = current, true
 	close(a.advanced)
 	a.advanced = make(chan struct{})
 }
 
-type pebbleLogger struct{ logger *slog.Logger }
+type pebbleLogger struct {
+	logger      *slog.Logger
+	reportFatal func(error)
+}
 
 func (l pebbleLogger) Infof(format string, arguments ...any) {
 	l.logger.Debug("archive: " + fmt.Sprintf(format, arguments...))
@@ -194,5 +229,6 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 
 // Fatalf must not return. Pebble calls it when a write of its manifest has an unknown outcome.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic("archive: " + fmt.Sprintf(format, arguments...))
+	l.reportFatal(errors.New("archive: " + fmt.Sprintf(format, arguments...)))
+	select {}
 }

@@ -12,6 +12,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/archive"
+	ledgerhistory "github.com/streamjury/streamjury/internal/ledger/history"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -26,6 +27,18 @@ const (
 type memoryHistory struct{ events []*apiv1.Event }
 
 func (h *memoryHistory) getRecordCount() uint64 { return 2 * uint64(len(h.events)) }
+
+func (h *memoryHistory) GetRootHash(recordCount uint64) (protocol.Hash, error) {
+	if recordCount > h.getRecordCount() {
+		return protocol.Hash{}, ledgerhistory.ErrOutOfRange
+	}
+	var tree ledgerhistory.Tree
+	err := h.ScanRecords(0, recordCount, func(_ uint64, record []byte) error {
+		tree.Append(record)
+		return nil
+	})
+	return tree.GetRootHash(), err
+}
 
 func (h *memoryHistory) ScanRecords(startIndex, endIndex uint64, visit func(uint64, []byte) error) error {
 	for index := startIndex; index < endIndex; index++ {

@@ -4,23 +4,31 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/history"
+	"github.com/streamjury/streamjury/internal/retry"
 )
 
 const (
 	// flushInterval bounds how much of the history a restart scans again.
 	flushInterval = time.Minute
-	// historyRetryDelay spaces the scans while a snapshot from a peer replaces the history.
+	// historyRetryDelay spaces the scans while a snapshot from a peer replaces the history, or a record awaits repair.
 	historyRetryDelay = 50 * time.Millisecond
+	// maxBatchBytes ends a batch after the record that exceeds it.
+	maxBatchBytes = 1 << 20
 )
 
 // Run indexes the enqueued records until ctx ends, and then returns nil. It returns an error when storage fails.
 func (a *Archive) Run(ctx context.Context) error {
+	return a.callPebble(func() error { return a.runIndexer(ctx) })
+}
+
+func (a *Archive) runIndexer(ctx context.Context) error {
 	flushTicker := time.NewTicker(flushInterval)
 	defer flushTicker.Stop()
 	for {
@@ -34,38 +42,73 @@ func (a *Archive) Run(ctx context.Context) error {
 				return fmt.Errorf("flush archive: %w", err)
 			}
 		case <-a.queued:
-			a.mutex.Lock()
-			spans := a.pending
-			a.pending = nil
-			a.mutex.Unlock()
-			for _, records := range spans {
-				if err := a.indexSpan(ctx, records); err != nil && ctx.Err() == nil {
-					return fmt.Errorf("index records %d to %d: %w", records.start, records.end-1, err)
-				}
+			if err := a.indexPending(ctx); err != nil && ctx.Err() == nil {
+				return fmt.Errorf("index the history: %w", err)
 			}
 		}
 	}
 }
 
-func (a *Archive) indexSpan(ctx context.Context, records span) error {
-	for ctx.Err() == nil {
-		current, _ := a.getProgress()
-		if current.RecordCount >= records.end {
-			return nil
+func (a *Archive) indexPending(ctx context.Context) error {
+	a.mutex.Lock()
+	spans, targetCount := a.pending, a.targetCount
+	// After a restart the archive is ahead of the history until the log is replayed.
+	needsMatch := !a.isMatched && (a.isMatchDue || targetCount > a.progress.RecordCount)
+	a.pending = nil
+	a.mutex.Unlock()
+	if needsMatch {
+		if isKept, err := a.matchHistory(); err != nil {
+			return err
+		} else if !isKept {
+			spans = []span{{end: targetCount}}
 		}
-		err := a.config.History.ScanRecords(max(records.start, current.RecordCount), records.end, func(index uint64, record []byte) error {
-			events, err := decodeEvents(record)
-			if err == nil && (len(events) > 0 || index+1 == records.end) {
-				err = a.indexRecord(index, events)
+	}
+	for {
+		err := a.indexSpans(ctx, spans)
+		if !errors.Is(err, history.ErrOutOfRange) && !errors.Is(err, history.ErrAwaitsRepair) {
+			return err
+		}
+		if err := retry.Sleep(ctx, historyRetryDelay); err != nil {
+			return err
+		}
+	}
+}
+
+// matchHistory empties the archive unless it indexes a prefix of the history.
+func (a *Archive) matchHistory() (isKept bool, err error) {
+	current, _ := a.getProgress()
+	rootHash, err := a.config.History.GetRootHash(current.RecordCount)
+	if isKept = err == nil && rootHash == current.RootHash; !isKept {
+		a.config.Logger.Warn("rebuilding the archive, which does not match the history", "record_count", current.RecordCount)
+		if err := a.database.DeleteRange([]byte{0}, []byte{math.MaxUint8}, pebble.NoSync); err != nil {
+			return false, err
+		}
+		current = progress{FormatVersion: formatVersion, Network: a.config.Network}
+	}
+	a.setProgress(current)
+	return isKept, nil
+}
+
+func (a *Archive) indexSpans(ctx context.Context, spans []span) error {
+	writer := recordWriter{batch: a.database.NewBatch()}
+	defer writer.batch.Close()
+	writer.progress, _ = a.getProgress()
+	for _, records := range spans {
+		if writer.progress.RecordCount >= records.end {
+			continue
+		}
+		err := a.config.History.ScanRecords(max(records.start, writer.progress.RecordCount), records.end, func(index uint64, record []byte) error {
+			err := writer.addRecord(index, record)
+			if err == nil && (writer.batch.Len() >= maxBatchBytes || index+1 == spans[len(spans)-1].end) {
+				err = a.commitBatch(&writer)
 			}
 			return errors.Join(err, ctx.Err())
 		})
-		if !errors.Is(err, history.ErrOutOfRange) {
+		if err != nil {
 			return err
 		}
-		time.Sleep(historyRetryDelay)
 	}
-	return ctx.Err()
+	return nil
 }
 
 func decodeEvents(encoded []byte) ([]*apiv1.Event, error) {
@@ -77,7 +120,7 @@ func decodeEvents(encoded []byte) ([]*apiv1.Event, error) {
 	return outcome.Events, err
 }
 
-// recordWriter builds the batch for one record.
+// recordWriter builds the batch for consecutive records.
 type recordWriter struct {
 	batch       *pebble.Batch
 	recordIndex uint64
@@ -85,21 +128,26 @@ type recordWriter struct {
 	err         error
 }
 
-func (a *Archive) indexRecord(index uint64, events []*apiv1.Event) error {
-	writer := recordWriter{batch: a.database.NewBatch(), recordIndex: index}
-	defer writer.batch.Close()
-	writer.progress, _ = a.getProgress()
+func (w *recordWriter) addRecord(index uint64, record []byte) error {
+	events, err := decodeEvents(record)
+	w.recordIndex, w.progress.RecordCount = index, index+1
 	for _, event := range events {
-		writer.addEvent(event)
+		w.addEvent(event)
 	}
-	writer.progress.RecordCount = index + 1
-	writer.set(encodeKey(progressTable), writer.progress.encode())
-	if writer.err != nil {
+	return errors.Join(err, w.err)
+}
+
+func (a *Archive) commitBatch(writer *recordWriter) (err error) {
+	if writer.progress.RootHash, err = a.config.History.GetRootHash(writer.progress.RecordCount); err != nil {
+		return err
+	}
+	if writer.set(encodeKey(progressTable), writer.progress.encode()); writer.err != nil {
 		return writer.err
 	}
 	if err := writer.batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
+	writer.batch.Reset()
 	a.setProgress(writer.progress)
 	return nil
 }

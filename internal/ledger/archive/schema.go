@@ -11,7 +11,7 @@ import (
 )
 
 // formatVersion changes with the schema. An archive of another version is rebuilt, not migrated.
-const formatVersion = 1
+const formatVersion = 2
 
 // A key is a table byte followed by 8-byte big-endian numbers.
 type table byte
@@ -60,8 +60,9 @@ func decodeNumber(encoded []byte, index int) uint64 {
 type progress struct {
 	FormatVersion uint64
 	Network       protocol.NetworkID
-	// RecordCount is the length of the history's indexed prefix.
+	// RecordCount is the length of the history's indexed prefix, and RootHash its root.
 	RecordCount uint64
+	RootHash    protocol.Hash
 	EventCount  uint64
 	// Totals since the last settlement.
 	ClosedCaseCount uint32

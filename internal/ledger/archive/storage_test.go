@@ -19,7 +19,7 @@ import (
 
 var updateFixture = flag.Bool("update", false, "rewrite "+fixtureDirectory)
 
-const fixtureDirectory = "testdata/version1"
+const fixtureDirectory = "testdata/version2"
 
 func openDirectory(t *testing.T, directory string) *archive.Archive {
 	opened, err := archive.Open(archive.Config{FS: vfs.Default, Directory: directory, History: newHistory(), Logger: slog.New(slog.DiscardHandler)})
@@ -66,7 +66,7 @@ func checkContent(t *testing.T, opened *archive.Archive) error {
 	return err
 }
 
-func TestVersion1FixtureOpensWithoutRebuild(t *testing.T) {
+func TestFixtureOpensWithoutRebuild(t *testing.T) {
 	if *updateFixture {
 		require.NoError(t, os.RemoveAll(fixtureDirectory))
 		created := openDirectory(t, fixtureDirectory)
@@ -74,6 +74,38 @@ func TestVersion1FixtureOpensWithoutRebuild(t *testing.T) {
 	}
 	opened := openDirectory(t, copyFixture(t))
 	require.NoError(t, errors.Join(checkContent(t, opened), opened.Close()))
+}
+
+func TestVersion1ArchiveIsRebuilt(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/version1")))
+	opened := openDirectory(t, directory)
+	require.NoError(t, runUntilCurrent(t, opened, func() error { return checkContent(t, opened) }))
+}
+
+func TestArchiveOfAnotherHistoryIsRebuilt(t *testing.T) {
+	eventCount := len(newHistory().events)
+	for _, otherEventCount := range []int{eventCount / 2, eventCount, 2 * eventCount} {
+		other, directory := newHistory(), t.TempDir()
+		slices.Reverse(other.events)
+		other.events = slices.Repeat(other.events, 2)[:otherEventCount]
+		stale, err := archive.Open(archive.Config{FS: vfs.Default, Directory: directory, History: other, Logger: slog.New(slog.DiscardHandler)})
+		require.NoError(t, err)
+		ctx, cancel := context.WithCancel(t.Context())
+		done := make(chan error)
+		go func() { done <- stale.Run(ctx) }()
+		stale.Enqueue(0, other.getRecordCount())
+		require.NoError(t, errors.Join(stale.WaitUntilCurrent(ctx), stale.Flush()))
+		cancel()
+		require.NoError(t, errors.Join(<-done, stale.Close()))
+
+		opened := openDirectory(t, directory)
+		require.NoError(t, runUntilCurrent(t, opened, func() error {
+			indexedCount, _ := opened.GetEventCount()
+			require.EqualValues(t, eventCount, indexedCount)
+			return checkContent(t, opened)
+		}))
+	}
 }
 
 func TestDamagedArchiveIsRebuiltAndNeverWrong(t *testing.T) {

@@ -133,13 +133,14 @@ func TestRewindAfterPowerLoss(t *testing.T) {
 	}
 }
 
-func TestRewindDiscardsLaterRecordsAndRebuildsIndexes(t *testing.T) {
+func TestRewindDiscardsLaterRecordsAndAScrubRebuildsIndexes(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	createStore(t, fileSystem, 500)
 	overwriteByte(t, fileSystem, "hashes", 40)
 	overwriteByte(t, fileSystem, "offsets", 149*8+7)
 	store := openStore(t, fileSystem)
 	require.NoError(t, store.Rewind(buildTree(300)))
+	require.NoError(t, scrubWithPeer(store, nil))
 	requireRecords(t, store, 300)
 }
 
@@ -147,27 +148,6 @@ func TestRewindRejectsAnotherHistory(t *testing.T) {
 	other := buildTree(9)
 	other.Append([]byte("different"))
 	require.ErrorIs(t, createStore(t, vfs.NewMem(), 10).Rewind(other), history.ErrCorrupt)
-}
-
-func TestDamageFoundByAReadFailsTheStoreUntilItIsReplaced(t *testing.T) {
-	fileSystem := vfs.NewMem()
-	store := createStore(t, fileSystem, 100)
-	var transfer bytes.Buffer
-	require.NoError(t, store.WriteRecords(&transfer, 100))
-	overwriteByte(t, fileSystem, "hashes", 32)
-	_, err := store.ProveInclusion(0, buildCheckpoint(100))
-	require.ErrorIs(t, err, history.ErrCorrupt)
-	require.ErrorIs(t, store.Append(createRecord(100)), history.ErrCorrupt)
-
-	store = openStore(t, fileSystem)
-	require.ErrorIs(t, store.Rewind(buildTree(100)), history.ErrCorrupt)
-	require.ErrorIs(t, store.ReplaceRecords(bytes.NewReader(transfer.Bytes()[:500]), buildTree(100)), history.ErrTruncated)
-	require.NoError(t, store.ReplaceRecords(&transfer, buildTree(100)))
-	requireRecords(t, store, 100)
-
-	overwriteByte(t, fileSystem, "records", 6)
-	_, err = store.ReadRecord(0)
-	require.ErrorIs(t, err, history.ErrDamaged)
 }
 
 func TestFailedWriteIsNeverFollowedByASuccessfulSync(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/mod/sumdb/tlog"
@@ -23,12 +24,9 @@ const (
 	markerFileName  = "intact.v1"
 
 	offsetSize = 8
-	// rewindCheckCount is how many of the newest records Rewind rereads. It bounds start-up time; older records
-	// are checked whenever they are read.
-	rewindCheckCount = 100_000
 )
 
-// ErrCorrupt reports that the store lacks records or holds damaged ones. The store then refuses Append and,
+// ErrCorrupt reports that the store lacks its end or holds another history. The store then refuses Append and,
 // also after a restart, Rewind, until Clear or ReplaceRecords.
 var ErrCorrupt = errors.New("history store is incomplete or corrupt")
 
@@ -43,6 +41,13 @@ type Store struct {
 	records, offsets, hashes appendFile
 	tree                     Tree
 	failure                  error
+	// generation counts the calls that replaced the content.
+	generation uint64
+	// damageCount counts the reads that met damage. The first repairedCount of them precede a complete scrub.
+	damageCount, repairedCount uint64
+
+	// RepairTimeout is how long ScanRecords waits for a Scrubber to repair a record. Set it before the first read.
+	RepairTimeout time.Duration
 }
 
 // OpenStore opens or creates the files in directory. The caller then calls Clear, Rewind or ReplaceRecords.
@@ -82,6 +87,7 @@ func (s *Store) Clear() error {
 		file.setSize(0)
 	}
 	s.tree, s.failure = Tree{}, nil
+	s.generation++
 	marker, err := s.fs.Create(s.getMarkerPath(), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return fmt.Errorf("create history marker: %w", err)
@@ -126,7 +132,7 @@ func (s *Store) Sync() error {
 }
 
 // Rewind sets the store's length to that of expected, whose records an earlier Sync made durable.
-// It returns ErrCorrupt when they are missing or differ.
+// It returns ErrCorrupt when their end is missing or differs. Any other damage is left to a Scrubber.
 func (s *Store) Rewind(expected *Tree) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -143,27 +149,42 @@ func (s *Store) rewindLocked(expected *Tree) error {
 	if _, err := s.fs.Stat(s.getMarkerPath()); err != nil {
 		return err
 	}
-	startIndex := expected.recordCount - min(expected.recordCount, rewindCheckCount)
-	startOffset, err := s.readStartOffset(startIndex)
+	recordCount := expected.recordCount
+	endOffset, err := s.findEndOffset(expected)
 	if err != nil {
 		return err
 	}
-	if s.tree, err = s.readTree(startIndex); err != nil {
-		return err
+	s.tree = expected.clone()
+	s.generation++
+	s.records.setSize(endOffset)
+	s.offsets.setSize(int64(recordCount) * offsetSize)
+	s.hashes.setSize(getHashesSize(recordCount))
+	return nil
+}
+
+// findEndOffset returns the size of the frames of expected. It needs only the last offsets and one hash to be intact.
+func (s *Store) findEndOffset(expected *Tree) (int64, error) {
+	if expected.recordCount == 0 {
+		return 0, nil
 	}
-	s.records.setSize(startOffset)
-	s.offsets.setSize(int64(startIndex) * offsetSize)
-	s.hashes.setSize(tlog.StoredHashCount(int64(startIndex)) * tlog.HashSize)
-	reader := s.newRecordReader(startOffset)
-	for index := startIndex; index < expected.recordCount; index++ {
-		record, err := ReadFrame(reader, index)
-		if err != nil {
-			return fmt.Errorf("record %d: %w", index, err)
-		}
-		s.records.flushedSize += int64(len(record) + frameOverhead)
-		s.indexRecordLocked(tlog.RecordHash(record))
+	stored, treeErr := s.readTree(expected.recordCount)
+	startOffset, startErr := s.readStartOffset(expected.recordCount - 1)
+	endOffset, endErr := s.readStartOffset(expected.recordCount)
+	length, lengthErr := readBytes(s.newRecordReader(startOffset), lengthSize)
+	if err := errors.Join(treeErr, startErr, endErr, lengthErr); err != nil {
+		return 0, err
 	}
-	return compareTrees(&s.tree, expected)
+	if last := len(stored.subtreeHashes) - 1; stored.subtreeHashes[last] != expected.subtreeHashes[last] {
+		return 0, fmt.Errorf("the last of %d records are not the snapshot's", expected.recordCount)
+	}
+	if frameSize := int64(binary.BigEndian.Uint32(length)) + frameOverhead; frameSize != endOffset-startOffset {
+		return 0, fmt.Errorf("the last frame has %d bytes, but its offsets are %d and %d", frameSize, startOffset, endOffset)
+	}
+	return endOffset, nil
+}
+
+func getHashesSize(recordCount uint64) int64 {
+	return tlog.StoredHashCount(int64(recordCount)) * tlog.HashSize
 }
 
 // ReplaceRecords replaces the store's content with the output of another store's WriteRecords, and syncs it.
@@ -220,10 +241,8 @@ func (s *Store) flushLocked() error {
 	return s.failure
 }
 
-// markCorrupt fails the store, so that its node stops and fetches the history from a peer when it restarts.
-func (s *Store) markCorrupt(cause error) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+// markCorruptLocked fails the store, so that its node stops and fetches the history from a peer when it restarts.
+func (s *Store) markCorruptLocked(cause error) error {
 	if s.failure == nil {
 		s.failure = errors.Join(fmt.Errorf("%w: %w", ErrCorrupt, cause), s.fs.Remove(s.getMarkerPath()), s.syncDirectory(s.directory))
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"math/bits"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -41,7 +42,7 @@ func (s *Store) GetRootHash(recordCount uint64) (protocol.Hash, error) {
 	root, rootErr := tlog.TreeHash(int64(recordCount), tlog.HashReaderFunc(s.readHashes))
 	proof, proofErr := tlog.ProveTree(totalCount, int64(recordCount), tlog.HashReaderFunc(s.readHashes))
 	if err := errors.Join(rootErr, proofErr, tlog.CheckTree(proof, totalCount, totalRoot, int64(recordCount), root)); err != nil {
-		return protocol.Hash{}, s.markCorrupt(err)
+		return protocol.Hash{}, s.reportDamage(err)
 	}
 	return protocol.Hash(root), nil
 }
@@ -58,6 +59,25 @@ func (s *Store) ReadRecord(index uint64) (record []byte, err error) {
 // ScanRecords calls visit for each record from startIndex up to but excluding endIndex, until it returns an error.
 // visit may retain the record.
 func (s *Store) ScanRecords(startIndex, endIndex uint64, visit func(index uint64, record []byte) error) error {
+	for waited := time.Duration(0); ; waited += repairPollInterval {
+		err := s.scanIntactRecords(startIndex, endIndex, func(index uint64, record []byte) error {
+			if err := visit(index, record); err != nil {
+				waited = s.RepairTimeout // An error of visit is final.
+				return err
+			}
+			startIndex, waited = index+1, 0
+			return nil
+		})
+		if !errors.Is(err, ErrAwaitsRepair) || waited >= s.RepairTimeout {
+			return err
+		}
+		time.Sleep(repairPollInterval)
+	}
+}
+
+const repairPollInterval = 50 * time.Millisecond
+
+func (s *Store) scanIntactRecords(startIndex, endIndex uint64, visit func(index uint64, record []byte) error) error {
 	recordCount, err := s.flush()
 	if err != nil {
 		return err
@@ -67,13 +87,13 @@ func (s *Store) ScanRecords(startIndex, endIndex uint64, visit func(index uint64
 	}
 	startOffset, err := s.readStartOffset(startIndex)
 	if err != nil {
-		return s.markCorrupt(err)
+		return s.reportDamage(err)
 	}
 	reader := s.newRecordReader(startOffset)
 	for index := startIndex; index < endIndex; index++ {
 		record, err := ReadFrame(reader, index)
 		if err != nil {
-			return s.markCorrupt(fmt.Errorf("record %d: %w", index, err))
+			return s.reportDamage(fmt.Errorf("record %d: %w", index, err))
 		}
 		if err := visit(index, record); err != nil {
 			return err
@@ -119,11 +139,11 @@ func (s *Store) ProveInclusion(index uint64, checkpoint *apiv1.LedgerCheckpoint)
 	}
 	path, err := tlog.ProveRecord(int64(checkpoint.RecordCount), int64(index), tlog.HashReaderFunc(s.readHashes))
 	if err != nil {
-		return nil, s.markCorrupt(err)
+		return nil, s.reportDamage(err)
 	}
 	proof := &apiv1.InclusionProof{RecordIndex: index, Record: record, Hashes: encodeHashes(path), Checkpoint: checkpoint}
 	if err := CheckInclusion(proof); err != nil {
-		return nil, s.markCorrupt(err)
+		return nil, s.reportDamage(err)
 	}
 	return proof, nil
 }

@@ -36,6 +36,8 @@ func NewTree(recordCount uint64, subtreeHashes [][]byte) (Tree, error) {
 	return Tree{recordCount: recordCount, subtreeHashes: hashes}, err
 }
 
+func (t *Tree) clone() Tree { return Tree{t.recordCount, slices.Clone(t.subtreeHashes)} }
+
 // Append adds record as the next leaf, and returns the leaf's hash.
 func (t *Tree) Append(record []byte) protocol.Hash {
 	hash := tlog.RecordHash(record)

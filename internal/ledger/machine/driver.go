@@ -142,7 +142,7 @@ func (d *Driver) pruneRemovedMembers(view View) {
 func (d *Driver) proposeKeygenStep(now protocol.Timestamp, view View, actions *Actions) error {
 	pending := view.BeaconState.GetPending()
 	phase := [2]uint64{pending.GetSessionId(), uint64(len(pending.GetCommitments()))}
-	if d.lastKeygen.isInFlight(phase, now) {
+	if d.lastKeygen.isInFlight(phase, now) || d.isNewHolderAbsent(view.BeaconState) {
 		return nil
 	}
 	message, err := d.member.CreateKeygenMessage(view.BeaconState)
@@ -153,6 +153,14 @@ func (d *Driver) proposeKeygenStep(now protocol.Timestamp, view View, actions *A
 		actions.addProposal(&apiv1.Entry{Kind: &apiv1.Entry_Keygen{Keygen: message}})
 	}
 	return err
+}
+
+// isNewHolderAbsent delays a rotation until every added member runs. A member that never starts would otherwise count
+// toward the new key's threshold, and use up the fault tolerance of the others.
+func (d *Driver) isNewHolderAbsent(state *apiv1.BeaconState) bool {
+	return state.GetActive() != nil && slices.ContainsFunc(state.GetPending().GetHolders(), func(holder *apiv1.LedgerMember) bool {
+		return d.reports[protocol.ReplicaID(holder.Id)] == nil && !slices.ContainsFunc(state.Active.Holders, holder.EqualVT)
+	})
 }
 
 func (a *Actions) addProposal(entry *apiv1.Entry) {

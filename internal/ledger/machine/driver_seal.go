@@ -63,5 +63,8 @@ func (d *Driver) getAgreedTime(now protocol.Timestamp, view View) (agreedTime pr
 	}
 	slices.Sort(clocks)
 	majorityTime := clocks[len(clocks)-majority] // A majority's clocks have reached it.
-	return min(max(now, majorityTime), majorityTime.Add(2*d.roundLength+clockSkewTolerance)), true
+	return min(max(now, majorityTime), majorityTime.Add(d.GetMaxClockLead())), true
 }
+
+// GetMaxClockLead returns how far the ledger's time may lead the clocks of a majority.
+func (d *Driver) GetMaxClockLead() time.Duration { return 2*d.roundLength + clockSkewTolerance }

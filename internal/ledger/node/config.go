@@ -42,6 +42,8 @@ type Config struct {
 	Limits Limits
 	// SnapshotIntervalBytes is the log growth between snapshots. 0 selects the replica's default.
 	SnapshotIntervalBytes int
+	// ScrubInterval is the pause between two checks of the whole history. The default is 10 minutes.
+	ScrubInterval time.Duration
 
 	// FS holds DataDirectory. The default is the operating system's file system.
 	FS      vfs.FS
@@ -91,6 +93,7 @@ func (c *Config) prepare() (id protocol.ReplicaID, err error) {
 
 func (c *Config) applyDefaults() {
 	c.Limits = c.Limits.applyDefaults()
+	c.ScrubInterval = cmp.Or(c.ScrubInterval, defaultScrubInterval)
 	c.FS = cmp.Or(c.FS, vfs.Default)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	if c.Now == nil {

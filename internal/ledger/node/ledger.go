@@ -13,6 +13,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/replica"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/ledger/watch"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 // sharedLedger is the state machine as the replica sees it. It adds the lock that lets API calls read beside Apply,
@@ -25,11 +26,19 @@ type sharedLedger struct {
 	archive  *archive.Archive
 	onEvents func([]*apiv1.Event)
 
-	appliedIndex atomic.Uint64
-	summary      atomic.Pointer[summary]
+	progress atomic.Pointer[progress]
+	// agreedCheckpoint is the last one whose signature matched this history; nil before the first.
+	agreedCheckpoint atomic.Pointer[apiv1.LedgerCheckpoint]
+	summary          atomic.Pointer[summary]
 }
 
 var _ replica.StateMachine = (*sharedLedger)(nil)
+
+// progress is replaced after every log entry.
+type progress struct {
+	appliedIndex, recordCount uint64
+	rootHash                  protocol.Hash
+}
 
 // summary is the immutable part of the state that is read without the lock. It is replaced after every entry that
 // is not a plain transaction.
@@ -69,11 +78,20 @@ func (l *sharedLedger) Apply(index uint64, commands [][]byte) ([]any, error) {
 		}
 		changesSummary = changesSummary || applied.Result == nil || applied.Changes.LedgerMembers
 	}
-	l.appliedIndex.Store(index)
+	l.publishProgress(index)
 	if changesSummary || l.getState().GetNextEpochEnd() != l.summary.Load().view.NextEpochEnd {
 		l.publishSummary()
 	}
 	return results, nil
+}
+
+// Verify implements replica.StateMachine.
+func (l *sharedLedger) Verify() error {
+	err := l.Machine.Verify()
+	if err == nil {
+		l.agreedCheckpoint.Store(l.GetMachine().GetCheckpoint())
+	}
+	return err
 }
 
 // Restore implements replica.StateMachine.
@@ -98,11 +116,16 @@ func (l *sharedLedger) announceReplacement() {
 	recordCount := l.GetMachine().GetRecordCount()
 	l.hub.Reset(l.getState(), getVersion(recordCount))
 	l.archive.Enqueue(0, recordCount)
+	l.publishProgress(0)
 	l.publishSummary()
 }
 
 // getVersion returns the watch version of the state after recordCount records. Version 0 means no state.
 func getVersion(recordCount uint64) uint64 { return recordCount + 1 }
+
+func (l *sharedLedger) publishProgress(appliedIndex uint64) {
+	l.progress.Store(&progress{appliedIndex, l.GetMachine().GetRecordCount(), l.GetMachine().GetRootHash()})
+}
 
 func (l *sharedLedger) publishSummary() {
 	current := l.GetMachine()
@@ -128,22 +151,12 @@ func (l *sharedLedger) read(visit func(*state.State)) {
 	visit(l.getState())
 }
 
-func (l *sharedLedger) getRecordCount() uint64 {
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	return l.GetMachine().GetRecordCount()
-}
+func (l *sharedLedger) getRecordCount() uint64 { return l.progress.Load().recordCount }
 
-// getHead describes the first maxRecordCount records, or all of them if there are fewer.
-func (l *sharedLedger) getHead(maxRecordCount uint64) (*apiv1.HistoryHead, error) {
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	recordCount, rootHash := l.GetMachine().GetRecordCount(), l.GetMachine().GetRootHash()
-	var err error
-	if maxRecordCount < recordCount {
-		rootHash, err = l.GetHistory().GetRootHash(maxRecordCount)
-	}
-	return &apiv1.HistoryHead{RecordCount: min(recordCount, maxRecordCount), RootHash: rootHash[:]}, err
+// getHead describes the history after the entry at appliedIndex, which is 0 for a state that came from a snapshot.
+func (l *sharedLedger) getHead() (_ *apiv1.HistoryHead, appliedIndex uint64) {
+	current := l.progress.Load()
+	return &apiv1.HistoryHead{RecordCount: current.recordCount, RootHash: current.rootHash[:]}, current.appliedIndex
 }
 
 // waitForCheckpoint returns the first signed checkpoint that covers at least recordCount records.

@@ -24,6 +24,8 @@ type metrics struct {
 	transactions    *prometheus.CounterVec
 	verdicts        *prometheus.CounterVec
 	watchUpdates    prometheus.Counter
+	historyScrubs   prometheus.Counter
+	historyRepairs  prometheus.Counter
 	settlementDelay prometheus.Gauge
 }
 
@@ -39,11 +41,13 @@ func newMetrics(registerer prometheus.Registerer, now func() time.Time) *metrics
 			Name: metricPrefix + "call_duration_seconds", Help: "Duration of unary API calls.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 4, 9),
 		}, []string{"method"}),
-		callErrors:   newCounters("call_errors_total", "Unary API calls that failed.", "method", "code"),
-		refusals:     newCounters("refusals_total", "Connections and calls refused by a limit.", "limit"),
-		transactions: newCounters("transactions_total", "Transactions that this node answered.", "result"),
-		verdicts:     newCounters("verdicts_total", "Cases closed by the entries applied since this node started.", "verdict"),
-		watchUpdates: newCounters("watch_updates_total", "Updates and heartbeats sent to watchers.").WithLabelValues(),
+		callErrors:     newCounters("call_errors_total", "Unary API calls that failed.", "method", "code"),
+		refusals:       newCounters("refusals_total", "Connections and calls refused by a limit.", "limit"),
+		transactions:   newCounters("transactions_total", "Transactions that this node answered.", "result"),
+		verdicts:       newCounters("verdicts_total", "Cases closed by the entries applied since this node started.", "verdict"),
+		watchUpdates:   newCounters("watch_updates_total", "Updates and heartbeats sent to watchers.").WithLabelValues(),
+		historyScrubs:  newCounters("history_scrubs_total", "Complete checks of the stored history.").WithLabelValues(),
+		historyRepairs: newCounters("history_repairs_total", "Damaged parts of the history that were rewritten.").WithLabelValues(),
 		settlementDelay: factory.NewGauge(prometheus.GaugeOpts{
 			Name: metricPrefix + "settlement_delay_seconds", Help: "Time from the last settled epoch's end until this node applied its settlement.",
 		}),
@@ -58,6 +62,8 @@ func (m *metrics) registerGauges(getStatus func() *apiv1.NodeStatus, getConnecti
 	type status = *apiv1.NodeStatus
 	register("serving", "1 while the node is in contact with a majority.", func(s status) float64 { return convertBool(s.Serving) })
 	register("beacon_ready", "1 once key generation has finished.", func(s status) float64 { return convertBool(s.BeaconReady) })
+	register("history_damaged", "1 while damage to the history awaits repair.", func(s status) float64 { return convertBool(s.HistoryDamaged) })
+	register("clock_offset_seconds", "This host's clock minus the median of the members' clocks.", func(s status) float64 { return float64(s.ClockOffsetMs) / 1000 })
 	register("connections", "Open API connections.", func(status) float64 { return float64(getConnectionCount()) })
 	register("watchers", "Open watches.", func(s status) float64 { return float64(s.WatcherCount) })
 	register("time_seconds", "Ledger time: that of the last sealed round.", func(s status) float64 { return float64(s.NetworkStatus.TimeMs) / 1000 })

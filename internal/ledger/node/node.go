@@ -25,7 +25,7 @@ import (
 )
 
 // Run serves until ctx ends, and then returns nil. It returns an error when the node cannot start, or must stop
-// because its disk failed.
+// because its disk failed or its history differs from the majority's.
 func Run(ctx context.Context, config Config) (err error) {
 	defer config.closeListeners()
 	id, err := config.prepare()
@@ -72,6 +72,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		networkID:        networkID,
 		ledger:           ledger,
 		replica:          log,
+		rounds:           rounds,
 		quorum:           newQuorumMonitor(),
 		presence:         newPresenceCollector(),
 		submitter:        newSubmitter(config.Limits),
@@ -82,11 +83,11 @@ func Run(ctx context.Context, config Config) (err error) {
 		archiveQueries:   semaphore.NewWeighted(maxConcurrentArchiveQueries),
 		downloads:        newQuota(getDownloadLimits()),
 	}
-	return serve(ctx, api, rounds)
+	return serve(ctx, api)
 }
 
 // serve runs the node's tasks until ctx ends, one of them fails or the replica stops.
-func serve(ctx context.Context, api *service, rounds *roundRunner) error {
+func serve(ctx context.Context, api *service) error {
 	config := api.config
 	server, err := newServer(config, config.APIListener, api, api.metrics)
 	if err != nil {
@@ -100,9 +101,10 @@ func serve(ctx context.Context, api *service, rounds *roundRunner) error {
 	failing, ctx := errgroup.WithContext(ctx)
 	failing.Go(server.serve)
 	failing.Go(func() error { return api.ledger.archive.Run(ctx) })
+	failing.Go(func() error { return api.rounds.run(ctx, api.replica) })
+	failing.Go(func() error { return newScrubRunner(api).run(ctx) })
 	var tasks sync.WaitGroup
-	tasks.Go(func() { rounds.run(ctx, api.replica) })
-	tasks.Go(func() { api.quorum.run(ctx, api.replica.ReadBarrier, newContactReporter(config)) })
+	tasks.Go(func() { api.quorum.run(ctx, api.confirmState, newContactReporter(config)) })
 	tasks.Go(func() {
 		api.presence.run(ctx, genesis.GetPresenceInterval(config.Genesis.Parameters), func(relayIDs []protocol.RelayID, onDone func(error)) {
 			api.replica.Submit(machine.EncodePresence(api.id, relayIDs), func(_ any, err error) { onDone(err) })

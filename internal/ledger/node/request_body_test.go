@@ -69,13 +69,13 @@ func TestLongLifetimeCountsAgainstSignerRate(t *testing.T) {
 	countAdmitted := func(lifetime time.Duration) (admittedCount int) {
 		now, limiter := time.UnixMilli(1_800_000_000_000), newSignerLimiter(100)
 		batch := &submission{
-			transactions:     []*apiv1.Transaction{{}},
-			checked:          []transaction.Checked{{Body: &apiv1.TransactionBody{ExpiresAtMs: now.Add(lifetime).UnixMilli()}}},
-			classes:          []signerClass{fundedSigner},
-			acknowledgements: []*apiv1.Acknowledgement{nil},
+			transactions:    []*apiv1.Transaction{{}},
+			checked:         []transaction.Checked{{Body: &apiv1.TransactionBody{ExpiresAtMs: now.Add(lifetime).UnixMilli()}}},
+			classes:         []signerClass{fundedSigner},
+			selectedIndexes: []int{0},
 		}
 		for ; ; admittedCount++ {
-			if _, isAllowed := limiter.charge(now, batch); !isAllowed {
+			if _, isAllowed := limiter.charge(now, now, batch); !isAllowed {
 				return admittedCount
 			}
 		}

@@ -2,42 +2,65 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/streamjury/streamjury/internal/ledger/history"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
+	"github.com/streamjury/streamjury/internal/ledger/member"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
+	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 // reportQueueLength holds several rounds of reports from every peer. A dropped report is repeated a round later.
 const reportQueueLength = 64
 
+// clockWarningOffset exceeds the tolerated clock error of two hosts plus the delay of a report.
+const clockWarningOffset = 10 * time.Second
+
 type peerReport struct {
 	from    protocol.ReplicaID
 	payload []byte
 }
 
-// roundRunner connects the deterministic machine.Driver, which seals and reveals rounds and generates keys, to the
-// clock and the replica.
+// roundRunner connects the deterministic member.Core, which compares histories, seals and reveals rounds and generates
+// keys, to the clocks and the replica.
 type roundRunner struct {
-	driver        *machine.Driver
+	core          *member.Core
 	ledger        *sharedLedger
 	now           func() time.Time
+	startTime     time.Time
 	logger        *slog.Logger
 	reports       chan peerReport
 	statusChanged chan struct{}
+	// repairs passes the peers' repair messages to the scrubRunner.
+	repairs      chan peerRepair
+	status       atomic.Pointer[member.Status]
+	clockWarning rate.Sometimes
 }
 
 func newRoundRunner(config *Config, id protocol.ReplicaID, ledger *sharedLedger) *roundRunner {
-	return &roundRunner{
-		driver:        machine.NewDriver(machine.DriverConfig{Genesis: config.Genesis, ID: id, NodeKey: config.Key}),
+	r := &roundRunner{
+		core: member.New(member.Config{
+			DriverConfig:    machine.DriverConfig{Genesis: config.Genesis, ID: id, NodeKey: config.Key},
+			MaxRulesVersion: state.MaxRulesVersion, GetRootHash: ledger.GetHistory().GetRootHash,
+		}),
 		ledger:        ledger,
 		now:           config.Now,
+		startTime:     time.Now(),
 		logger:        config.Logger,
 		reports:       make(chan peerReport, reportQueueLength),
 		statusChanged: make(chan struct{}, 1),
+		repairs:       make(chan peerRepair, repairQueueLength),
+		clockWarning:  rate.Sometimes{Interval: time.Minute},
 	}
+	r.status.Store(&member.Status{})
+	return r
 }
 
 func (r *roundRunner) enqueueReport(from protocol.ReplicaID, payload []byte) {
@@ -54,7 +77,8 @@ func (r *roundRunner) notifyStatus(replica.Status) {
 	}
 }
 
-func (r *roundRunner) run(ctx context.Context, log *replica.Replica) {
+// run returns an error if this node's history differs from the majority's.
+func (r *roundRunner) run(ctx context.Context, log *replica.Replica) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -62,15 +86,17 @@ func (r *roundRunner) run(ctx context.Context, log *replica.Replica) {
 		status := log.Status()
 		current := r.ledger.summary.Load()
 		if status.IsRecovered {
-			timer.Reset(r.step(log, current.view, status.IsLeader))
+			timeout, err := r.step(log, current.view, status.IsLeader)
+			if err != nil {
+				return err
+			}
+			timer.Reset(timeout)
 		}
 		select {
 		case <-ctx.Done():
-			return
+			return nil
 		case report := <-r.reports:
-			if err := r.driver.ReceiveReport(report.from, report.payload); err != nil {
-				r.logger.Warn("ignoring a member's report", "error", err)
-			}
+			r.receiveReport(report)
 		case <-current.superseded:
 		case <-r.statusChanged:
 		case <-timer.C:
@@ -78,10 +104,34 @@ func (r *roundRunner) run(ctx context.Context, log *replica.Replica) {
 	}
 }
 
-func (r *roundRunner) step(log *replica.Replica, view machine.View, isLeader bool) (timeout time.Duration) {
-	actions, err := r.driver.Step(protocol.NewTimestamp(r.now()), view, isLeader)
+func (r *roundRunner) receiveReport(report peerReport) {
+	repair, err := r.core.Receive(time.Since(r.startTime), report.from, report.payload)
 	if err != nil {
+		r.logger.Warn("ignoring a member's report", "error", err)
+	} else if repair != nil {
+		select {
+		case r.repairs <- peerRepair{from: report.from, message: repair}:
+		default:
+		}
+	}
+}
+
+func (r *roundRunner) step(log *replica.Replica, view machine.View, isLeader bool) (timeout time.Duration, err error) {
+	input := member.Input{View: view, IsLeader: isLeader, VoterIDs: log.ListVoters()}
+	input.Head, input.AppliedIndex = r.ledger.getHead()
+	input.WallClock, input.Uptime = protocol.NewTimestamp(r.now()), time.Since(r.startTime)
+	actions, err := r.core.Step(input)
+	status := r.core.GetStatus()
+	r.status.Store(&status)
+	if errors.Is(err, history.ErrDiverged) {
+		return 0, err
+	} else if err != nil {
 		r.logger.Warn("beacon step failed and will be repeated", "error", err)
+	}
+	if status.ClockOffset.Abs() > clockWarningOffset {
+		r.clockWarning.Do(func() {
+			r.logger.Warn("this host's clock differs from the ledger's", "clock_offset", status.ClockOffset)
+		})
 	}
 	for _, proposal := range actions.Proposals {
 		log.Submit(proposal, nil)
@@ -89,5 +139,5 @@ func (r *roundRunner) step(log *replica.Replica, view machine.View, isLeader boo
 	if actions.Broadcast != nil {
 		log.Broadcast(actions.Broadcast)
 	}
-	return actions.Timeout
+	return actions.Timeout, nil
 }

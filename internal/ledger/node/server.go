@@ -83,7 +83,7 @@ func newServer(config *Config, listener net.Listener, service *service, metrics 
 	errorWriter := connect.NewErrorWriter()
 	limits := config.Limits
 
-	handler = limitRequestBodies(handler, service.identifyCaller, metrics.refusals.WithLabelValues("request_bytes").Inc)
+	handler = limitRequestBodies(service.exchangeHistoryMarks(handler), service.identifyCaller, metrics.refusals.WithLabelValues("request_bytes").Inc)
 
 	s := &server{listener: transport.NewLimitedListener(listener, transport.ListenerLimits{
 		MaxConnections: limits.MaxConnections, MaxConnectionsPerAddress: limits.MaxConnectionsPerAddress,

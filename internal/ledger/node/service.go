@@ -1,9 +1,8 @@
 package node
 
 import (
-	"cmp"
 	"context"
-	"math"
+	"errors"
 	"time"
 
 	"connectrpc.com/connect"
@@ -27,6 +26,7 @@ type service struct {
 	networkID protocol.NetworkID
 	ledger    *sharedLedger
 	replica   *replica.Replica
+	rounds    *roundRunner
 	quorum    *quorumMonitor
 	presence  *presenceCollector
 	submitter *submitter
@@ -43,28 +43,49 @@ var _ apiv1connect.LedgerServiceHandler = (*service)(nil)
 
 func (s *service) GetNodeStatus(_ context.Context, request *apiv1.GetNodeStatusRequest) (*apiv1.NodeStatus, error) {
 	status := s.getNodeStatus()
-	if head, err := s.ledger.getHead(cmp.Or(request.GetMaxRecordCount(), math.MaxUint64)); err == nil {
-		status.Head = head
+	status.Head, _ = s.ledger.getHead()
+	if recordCount := request.GetMaxRecordCount(); recordCount != 0 && recordCount < status.Head.RecordCount {
+		rootHash, err := s.ledger.GetHistory().GetRootHash(recordCount)
+		if err != nil {
+			return nil, newError(connect.CodeUnavailable, "node %d: %w", s.id, err)
+		}
+		status.Head = &apiv1.HistoryHead{RecordCount: recordCount, RootHash: rootHash[:]}
 	}
 	return status, nil
 }
 
 func (s *service) getNodeStatus() *apiv1.NodeStatus {
-	status, current := s.replica.Status(), s.ledger.summary.Load()
+	status, current, peers := s.replica.Status(), s.ledger.summary.Load(), s.rounds.status.Load()
+	if status.IsRecovered && !peers.IsConfirmed {
+		status.Obstacle = errUnconfirmed.Error()
+	}
 	return &apiv1.NodeStatus{
 		Id:               uint64(s.id),
 		LeaderId:         uint64(status.Leader),
-		Recovering:       !status.IsRecovered,
+		Recovering:       !status.IsRecovered || !peers.IsConfirmed,
 		Serving:          s.quorum.isInContact(),
-		AppliedIndex:     s.ledger.appliedIndex.Load(),
+		AppliedIndex:     s.ledger.progress.Load().appliedIndex,
 		BeaconReady:      current.view.BeaconState.GetActive() != nil,
 		WatcherCount:     uint32(s.watchers.getUsed()),
 		NetworkId:        s.networkID[:],
 		NetworkStatus:    current.status,
 		Lineage:          current.lineage,
 		RecoveryObstacle: status.Obstacle,
-		Voter:            status.IsVoter,
+		Voter:            status.IsVoter && status.IsRecovered,
+		MaxRulesVersion:  state.MaxRulesVersion,
+		ClockOffsetMs:    peers.ClockOffset.Milliseconds(),
+		HistoryDamaged:   s.ledger.GetHistory().IsDamaged(),
 	}
+}
+
+var errUnconfirmed = errors.New("no majority has confirmed this node's history")
+
+// confirmState returns once the local state is current, provided that its history is the majority's.
+func (s *service) confirmState(ctx context.Context) error {
+	if err := s.replica.ReadBarrier(ctx); err != nil || s.rounds.status.Load().IsConfirmed {
+		return err
+	}
+	return errUnconfirmed
 }
 
 // requireQuorum refuses a call at once while the node is recovering or cut off, so that its client moves on.
@@ -85,7 +106,7 @@ func (s *service) passBarrier(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	if err := s.replica.ReadBarrier(ctx); err != nil {
+	if err := s.confirmState(ctx); err != nil {
 		return newError(connect.CodeUnavailable, "node %d cannot confirm that it is current: %w", s.id, err)
 	}
 	return nil

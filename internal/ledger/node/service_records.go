@@ -48,12 +48,7 @@ func (s *service) GetSponsor(ctx context.Context, request *apiv1.GetSponsorReque
 			}
 			return requireFound(ledger.GetSponsor(ledger.GetSponsorIDByKey(key)), "sponsor with key %s", key)
 		case *apiv1.GetSponsorRequest_Name:
-			for id := range iterateIDs[protocol.SponsorID](ledger.GetSponsorCount()) {
-				if sponsor := ledger.GetSponsor(id); sponsor.Name == selector.Name {
-					return sponsor, nil
-				}
-			}
-			return nil, newError(connect.CodeNotFound, "sponsor named %.200q", selector.Name)
+			return requireFound(ledger.GetSponsor(ledger.GetSponsorIDByName(selector.Name)), "sponsor named %.200q", selector.Name)
 		}
 		return requireFound(ledger.GetSponsor(protocol.SponsorID(request.GetId())), "sponsor %d", request.GetId())
 	})

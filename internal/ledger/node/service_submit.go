@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
@@ -13,9 +14,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
-	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
-	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 // maxPendingBytes bounds the transactions that this node has accepted and not yet applied. It is below the replica's
@@ -28,6 +27,7 @@ type submitter struct {
 	verifiers    *semaphore.Weighted
 	pendingBytes *semaphore.Weighted
 	signers      *signerLimiter
+	fees         *pendingFees
 }
 
 func newSubmitter(limits Limits) *submitter {
@@ -35,6 +35,7 @@ func newSubmitter(limits Limits) *submitter {
 		verifiers:    semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)-1, 1))),
 		pendingBytes: semaphore.NewWeighted(maxPendingBytes),
 		signers:      newSignerLimiter(limits.TransactionsPerSecond),
+		fees:         &pendingFees{unitsBySigner: feeUnits{}},
 	}
 }
 
@@ -44,6 +45,9 @@ type submission struct {
 	checked          []transaction.Checked
 	classes          []signerClass
 	acknowledgements []*apiv1.Acknowledgement
+	// selectedIndexes lists the open transactions to replicate next, and reservedUnits holds their fees.
+	selectedIndexes []int
+	reservedUnits   feeUnits
 }
 
 func (b *submission) reject(index int, err error) {
@@ -63,9 +67,15 @@ func (s *service) Submit(ctx context.Context, request *apiv1.SubmitRequest) (*ap
 		classes:          make([]signerClass, count),
 		acknowledgements: make([]*apiv1.Acknowledgement, count),
 	}
-	for _, step := range []func(context.Context, *submission) error{s.checkSignatures, s.screenSigners, s.limitSigners, s.replicate} {
-		if err := step(ctx, batch); err != nil {
-			return nil, err
+	if err := s.checkSignatures(ctx, batch); err != nil {
+		return nil, err
+	}
+	defer func() { s.submitter.fees.release(batch.reservedUnits) }()
+	for slices.Contains(batch.acknowledgements, nil) {
+		for _, step := range []func(context.Context, *submission) error{s.screenSigners, s.limitSigners, s.replicate} {
+			if err := step(ctx, batch); err != nil {
+				return nil, err
+			}
 		}
 	}
 	s.metrics.countTransactions(batch.acknowledgements)
@@ -77,6 +87,10 @@ func (s *service) checkSignatures(ctx context.Context, batch *submission) error 
 		return err
 	}
 	defer s.submitter.verifiers.Release(1)
+	// No signature covers an unknown field, so anyone could add one, and the signer would pay for its size.
+	for _, signed := range batch.transactions {
+		signed.ProtoReflect().SetUnknown(nil)
+	}
 	var errs []error
 	batch.checked, errs = transaction.CheckBatch(s.networkID, batch.transactions)
 	for index, err := range errs {
@@ -87,66 +101,23 @@ func (s *service) checkSignatures(ctx context.Context, batch *submission) error 
 	return nil
 }
 
-// screenSigners answers, without writing to the log, each transaction that is a repeat, expires too early or too
-// late, or has a signer that is unknown or cannot pay. A recorded result is final wherever it is read, but a refusal is right
-// only on a current state.
-func (s *service) screenSigners(ctx context.Context, batch *submission) error {
-	if !s.screenOnState(batch, false) {
-		return nil
-	}
-	if err := s.passBarrier(ctx); err != nil {
-		return err
-	}
-	s.screenOnState(batch, true)
-	return nil
-}
-
-func (s *service) screenOnState(batch *submission, isCurrent bool) (needsCurrentState bool) {
-	now := protocol.NewTimestamp(s.config.Now())
-	s.ledger.read(func(ledger *state.State) {
-		for index, checked := range batch.checked {
-			if batch.acknowledgements[index] != nil {
-				continue
-			}
-			if result := ledger.GetRepeatResult(checked); result != nil {
-				batch.acknowledgements[index] = &apiv1.Acknowledgement{Result: result}
-				continue
-			}
-			refusal := transaction.CheckLifetime(checked.Body, now)
-			if batch.classes[index] = classifySigner(ledger, checked.Signer); batch.classes[index] == unknownSigner {
-				refusal = transaction.Reject(transaction.Unauthorized, "signer %s has no account and no role on this ledger", checked.Signer)
-			} else if err := ledger.CheckExpiry(checked.Body); err != nil {
-				refusal = err
-			} else if refusal == nil {
-				refusal = ledger.CheckFee(checked)
-			}
-			if needsCurrentState = needsCurrentState || refusal != nil; refusal != nil && isCurrent {
-				batch.reject(index, refusal)
-			}
-		}
-	})
-	return needsCurrentState
-}
-
 // limitSigners fails the whole call, not one transaction: a rejection would be a final answer, and an earlier copy of
 // that transaction may yet be applied.
 func (s *service) limitSigners(_ context.Context, batch *submission) error {
-	if signer, isAllowed := s.submitter.signers.charge(s.config.Now(), batch); !isAllowed {
+	if signer, isAllowed := s.submitter.signers.charge(s.config.Now(), s.getLatestClock(), batch); !isAllowed {
 		s.metrics.refusals.WithLabelValues("transaction_rate").Inc()
 		return newError(connect.CodeResourceExhausted, "signer %s exceeds %d transactions per second", signer, s.config.Limits.TransactionsPerSecond)
 	}
 	return nil
 }
 
-// replicate proposes the open transactions and waits until this node has applied them.
+// replicate proposes the selected transactions and waits until this node has applied them.
 func (s *service) replicate(ctx context.Context, batch *submission) error {
 	commands := make([][]byte, len(batch.transactions))
 	var commandCount, commandBytes int64
-	for index, signed := range batch.transactions {
-		if batch.acknowledgements[index] == nil {
-			commands[index] = machine.EncodeTransaction(signed)
-			commandCount, commandBytes = commandCount+1, commandBytes+int64(len(commands[index]))
-		}
+	for _, index := range batch.selectedIndexes {
+		commands[index] = machine.EncodeTransaction(batch.transactions[index])
+		commandCount, commandBytes = commandCount+1, commandBytes+int64(len(commands[index]))
 	}
 	if commandCount == 0 {
 		return nil
@@ -156,7 +127,10 @@ func (s *service) replicate(ctx context.Context, batch *submission) error {
 	}
 	var remaining atomic.Int64
 	var failure atomic.Pointer[error]
+	var wasUnpaid atomic.Bool
 	remaining.Store(commandCount)
+	reservedUnits := batch.reservedUnits
+	batch.reservedUnits = nil
 	done := make(chan struct{})
 	for index, command := range commands {
 		if command == nil {
@@ -168,9 +142,13 @@ func (s *service) replicate(ctx context.Context, batch *submission) error {
 			} else {
 				applied := result.(machine.Applied)
 				batch.acknowledgements[index] = &apiv1.Acknowledgement{Result: applied.Result, RecordIndex: applied.RecordIndex}
+				if applied.Result.GetRejectionCode() == transaction.FeeUnpaid {
+					wasUnpaid.Store(true)
+				}
 			}
 			if remaining.Add(-1) == 0 {
 				s.submitter.pendingBytes.Release(commandBytes)
+				s.submitter.fees.settle(reservedUnits, wasUnpaid.Load())
 				close(done)
 			}
 		})

@@ -62,6 +62,9 @@ func (s *service) newLostContactError() error {
 }
 
 func (s *service) Watch(ctx context.Context, request *apiv1.WatchRequest, stream *connect.ServerStream[apiv1.WatchUpdate]) error {
+	if ctx.Value(restoredContextKey{}) != nil {
+		request.KnownVersion = 0
+	}
 	watcher, err := s.ledger.hub.Open(request)
 	if err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)

@@ -41,21 +41,19 @@ func (l *signerLimiter) newBucket() *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(l.ratePerSecond), l.ratePerSecond*signerBurstSeconds)
 }
 
-// charge takes the open transactions of batch from their signers' limits, or returns the first signer that has nothing
+// charge takes the selected transactions of batch from their signers' limits, or returns the first signer that has nothing
 // left and takes nothing. A bucket may go into debt, so a refused batch wastes no tokens and a large one never starves.
-func (l *signerLimiter) charge(now time.Time, batch *submission) (exhausted identity.PublicKey, isAllowed bool) {
+func (l *signerLimiter) charge(now, ledgerClock time.Time, batch *submission) (exhausted identity.PublicKey, isAllowed bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	costs := map[*rate.Limiter]int{}
-	for index, checked := range batch.checked {
-		if batch.acknowledgements[index] != nil {
-			continue
-		}
+	for _, index := range batch.selectedIndexes {
+		checked := batch.checked[index]
 		bucket := l.getBucketLocked(checked.Signer, batch.classes[index])
 		if costs[bucket] == 0 && bucket.TokensAt(now) < 1 {
 			return checked.Signer, false
 		}
-		lifetime := max(time.UnixMilli(checked.Body.ExpiresAtMs).Sub(now), 0)
+		lifetime := max(time.UnixMilli(checked.Body.ExpiresAtMs).Sub(ledgerClock), 0)
 		costs[bucket] += 1 + len(batch.transactions[index].Body)/bytesPerRateToken + int(lifetime/lifetimePerRateToken)
 	}
 	for bucket, cost := range costs {

@@ -44,6 +44,7 @@ func openStorage(config *Config) (_ *storage, err error) {
 	if err != nil {
 		return nil, err
 	}
+	opened.machine.GetHistory().RepairTimeout = repairTimeout
 	opened.archive, err = archive.Open(archive.Config{
 		FS:        config.FS,
 		Directory: config.FS.PathJoin(config.DataDirectory, archiveDirectoryName),

@@ -28,6 +28,7 @@ func LoadState(machine StateMachine, store *storage.Store, logger *slog.Logger) 
 	applier := &Applier{machine: machine, store: store}
 	if stored.Snapshot.Position.Index > 0 {
 		if err = applier.restore(stored.Snapshot); !errors.Is(err, ErrCorruptState) {
+			stored.Requirements = machine.GetRequirements()
 			return applier, stored, err
 		}
 		logger.Warn("state machine is damaged; the state comes from the other replicas", "error", err)

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
@@ -38,8 +39,7 @@ func (h *heldIntroductions) find(issuerID protocol.ReplicaID) *replicapb.Introdu
 func (h *heldIntroductions) add(introduction *replicapb.Introduction) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	held := h.byIssuer[introduction.IssuerId]
-	if held != nil && held.LineageId == introduction.LineageId && held.MembershipIndex >= introduction.MembershipIndex {
+	if !consensus.IsIntroductionNewer(introduction, h.byIssuer[introduction.IssuerId]) {
 		return
 	}
 	h.byIssuer[introduction.IssuerId] = introduction

@@ -10,6 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/streamjury/streamjury/internal/ledger/history"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 const (
@@ -121,4 +124,32 @@ func (d *disk) writeFile(path string, content []byte) {
 	d.world.requireNoError(err)
 	_, err = file.Write(content)
 	d.world.requireNoError(errors.Join(err, file.Sync(), file.Close(), directory.Sync(), directory.Close()))
+}
+
+// rollBack replaces the files with a copy of image.
+func (d *disk) rollBack(image *vfs.MemFS) {
+	d.files = image
+	d.files = d.copyFiles()
+}
+
+// flipBit alters a file in place, as the medium does under a running process.
+func (d *disk) flipBit(path string, offset int64) {
+	file, err := d.files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	d.world.requireNoError(err)
+	content := make([]byte, 1)
+	_, readErr := file.ReadAt(content, offset)
+	_, err = file.WriteAt([]byte{content[0] ^ 1<<d.world.random.IntN(8)}, offset)
+	d.world.requireNoError(errors.Join(readErr, err, file.Sync(), file.Close()))
+}
+
+// computeHistoryRoot reads the first recordCount records from the file itself.
+func (d *disk) computeHistoryRoot(recordCount uint64) (protocol.Hash, error) {
+	content, err := readFile(d.files, historyDirectory+"/records")
+	var tree history.Tree
+	for reader := bytes.NewReader(content); err == nil && tree.GetRecordCount() < recordCount; {
+		var record []byte
+		record, err = history.ReadFrame(reader, tree.GetRecordCount())
+		tree.Append(record)
+	}
+	return tree.GetRootHash(), err
 }

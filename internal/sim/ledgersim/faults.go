@@ -1,8 +1,13 @@
 package ledgersim
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/streamjury/streamjury/internal/ledger/state"
 )
 
 // maxClockSkew bounds every node's clock error but that of the one node whose clock jumps freely.
@@ -13,6 +18,8 @@ const maxClockSkew = 2 * time.Second
 type faultInjector struct {
 	world     *world
 	isStopped bool
+	// isExclusiveFaultActive, unless nil, holds back every other fault while it returns true.
+	isExclusiveFaultActive func() bool
 	// enabled is this run's share of the fault kinds. Leaving some out makes the rest more frequent.
 	enabled           []func()
 	maxDowntime       time.Duration
@@ -23,7 +30,14 @@ type faultInjector struct {
 	partitionCount    int
 	isChangingMembers bool
 
-	membershipChangeCount int
+	membershipChangeCount  int
+	foundersNeedMemberList bool
+	// onlyGrows restricts the changes of this run to additions.
+	onlyGrows bool
+	// damagedRecords holds the indexes that latent damage has hit. None is hit on two nodes.
+	damagedRecords map[uint64]bool
+	// sharedClockOffset is added to every clock. sharedStepTime is the total time for which it was not 0.
+	sharedClockOffset, sharedStepTime time.Duration
 	// separatedSide lists the nodes that the current partition cuts off from the rest in both directions.
 	separatedSide []*node
 }
@@ -36,17 +50,24 @@ func newFaultInjector(w *world) *faultInjector {
 		stallProbability: drawOne(w.scheduler, 0, 0.001),
 		freeClockNode:    drawOne(w.scheduler, w.nodes...),
 		smallestVoterSet: len(w.nodes),
+		onlyGrows:        len(w.nodes) == minMemberCount && w.drawChance(0.4),
+		damagedRecords:   map[uint64]bool{},
 	}
 	for _, fault := range []func(){
 		f.crashOneNode, f.crashSeveralNodes, f.cutAllPower, f.pauseNode, f.failDisk, f.damageOneDisk, f.damageOneDisk,
 		f.damageDisksAndCrashLeader, f.pairFormerLeaderWithDamagedNodes, f.partitionNetwork, f.partitionNetwork, f.jumpClock, f.changeMembers,
+		f.restoreLedger, f.cloneNode, f.resumeSupersededOriginal, f.damageOldHistory, f.stepAllClocks, f.downgradeNode,
 	} {
 		if w.drawChance(0.7) {
 			f.enabled = append(f.enabled, fault)
 		}
 	}
+	f.scheduleUpgrade()
+	if f.onlyGrows {
+		f.scheduleGrowth()
+	}
 	w.scheduleRepeatedly(drawOne(w.scheduler, 500*time.Millisecond, 1500*time.Millisecond, 4*time.Second), func() bool {
-		if !f.isStopped && len(f.enabled) > 0 {
+		if f.mayInject() && len(f.enabled) > 0 {
 			f.copyOneDisk()
 			f.retireRemovedNodes()
 			drawOne(w.scheduler, f.enabled...)()
@@ -54,6 +75,37 @@ func newFaultInjector(w *world) *faultInjector {
 		return !f.isStopped
 	})
 	return f
+}
+
+func (f *faultInjector) mayInject() bool {
+	if f.isExclusiveFaultActive != nil && !f.isExclusiveFaultActive() {
+		f.isExclusiveFaultActive = nil
+	}
+	return !f.isStopped && f.isExclusiveFaultActive == nil
+}
+
+// isLedgerSettled reports whether every member runs, has lost nothing, and has stored the final membership.
+func (f *faultInjector) isLedgerSettled() bool {
+	return !f.isChangingMembers && !slices.ContainsFunc(f.world.listMembers(), func(n *node) bool {
+		return n.hasLostData || n.process == nil || !n.process.hasFinalMembership() || n.process.synced.commit < n.process.membership.Index
+	})
+}
+
+// startExclusiveFault ends the other faults, and injects no further one while isActive returns true.
+func (f *faultInjector) startExclusiveFault(isActive func() bool) {
+	f.isExclusiveFaultActive = isActive
+	f.partitionCount++
+	f.world.network.isBlocked, f.separatedSide = nil, nil
+	for _, n := range f.world.nodes {
+		n.disk.writesUntilFailure = 0
+	}
+}
+
+// mayStartExclusiveFault is false while an earlier fault would outlast startExclusiveFault.
+func (f *faultInjector) mayStartExclusiveFault() bool {
+	return f.isLedgerSettled() && !slices.ContainsFunc(f.world.listMembers(), func(n *node) bool {
+		return n.disk.hasFailed || n.process.pausedUntil > f.world.now || !n.process.driver.GetStatus().IsConfirmed
+	})
 }
 
 // stop ends every fault. The nodes keep whatever state their disks are in.
@@ -64,9 +116,11 @@ func (f *faultInjector) stop() {
 	f.world.network.heal()
 	for _, n := range f.world.nodes {
 		n.disk.writesUntilFailure, n.clockOffset = 0, 0
-		if n.disk.hasFailed {
+		n.endClone()
+		if n.disk.hasFailed || n.maxRulesVersion < state.MaxRulesVersion {
 			n.kill()
 		}
+		n.maxRulesVersion = state.MaxRulesVersion
 		n.start()
 	}
 }
@@ -163,20 +217,23 @@ func (f *faultInjector) countNodesWithLostData() (count int) {
 
 func (f *faultInjector) getMinoritySize() int { return (f.smallestVoterSet - 1) / 2 }
 
+func (f *faultInjector) mayLoseData(n *node) bool {
+	return f.countNodesWithLostData() < f.getMinoritySize() || n.hasLostData && f.countNodesWithLostData() == f.getMinoritySize()
+}
+
 func (f *faultInjector) damageOneDisk() { f.damageDisk(f.drawTargetNode()) }
 
 func (f *faultInjector) damageDisk(n *node) {
 	w := f.world
-	if !n.hasLostData && f.countNodesWithLostData() >= f.getMinoritySize() {
+	if !f.mayLoseData(n) {
 		return
 	}
 	f.crash(n)
-	n.hasLostData = true
+	n.hasLostData, n.introductions = true, nil
 	switch kind := w.random.IntN(3); {
 	case kind == 0 && len(n.oldDisks) > 0:
 		w.record("disk rolled back", "node", n.id)
-		n.disk.files = drawOne(w.scheduler, n.oldDisks...)
-		n.disk.files = n.disk.copyFiles()
+		n.disk.rollBack(drawOne(w.scheduler, n.oldDisks...))
 	case kind == 1:
 		w.record("disk corrupted", "node", n.id)
 		n.disk.corruptFile()
@@ -235,4 +292,45 @@ func (f *faultInjector) jumpClock() {
 	}
 	n.clockOffset = f.world.drawDuration(-limit, limit)
 	f.world.record("clock jump", "node", n.id, "offset", n.clockOffset)
+}
+
+// stepAllClocks is a wrong time server. A node that starts meanwhile has no earlier reading, so none does.
+func (f *faultInjector) stepAllClocks() {
+	if !f.mayStartExclusiveFault() {
+		return
+	}
+	duration := f.world.drawDuration(time.Second, 3*time.Second)
+	f.sharedClockOffset = drawOne(f.world.scheduler, 24*time.Hour, -24*time.Hour)
+	f.sharedStepTime += duration
+	f.world.record("step of all clocks", "offset", f.sharedClockOffset)
+	f.startExclusiveFault(func() bool { return f.sharedClockOffset != 0 })
+	f.world.schedule(duration, func() { f.sharedClockOffset = 0 })
+}
+
+// damageOldHistory alters a different record or hash on every member, which no node notices by itself.
+func (f *faultInjector) damageOldHistory() {
+	w := f.world
+	if !f.mayStartExclusiveFault() {
+		return
+	}
+	recordCount := w.model.reference.GetRecordCount()
+	for _, n := range w.listMembers() {
+		recordCount = min(recordCount, n.process.machine.GetHistory().GetRecordCount())
+	}
+	for _, n := range w.listMembers() {
+		// The hash of a record with an odd index is never the one that a start depends on.
+		index := w.random.Uint64N(recordCount) | 1
+		if index >= recordCount || f.damagedRecords[index] || n.process.machine.GetHistory().Sync() != nil {
+			continue
+		}
+		f.damagedRecords[index] = true
+		w.record("latent damage", "node", n.id, "index", index)
+		if w.drawChance(0.3) {
+			n.disk.flipBit(historyDirectory+"/hashes", tlog.StoredHashIndex(0, int64(index))*tlog.HashSize)
+			continue
+		}
+		offsets, err := readFile(n.disk.files, historyDirectory+"/offsets")
+		w.requireNoError(err)
+		n.disk.flipBit(historyDirectory+"/records", int64(binary.BigEndian.Uint64(offsets[8*index:]))-1-w.random.Int64N(6))
+	}
 }

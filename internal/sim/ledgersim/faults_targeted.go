@@ -76,7 +76,7 @@ func (f *faultInjector) splitFollowers() (leader *process, minority, rest []*nod
 
 func (f *faultInjector) scheduleFault(delay time.Duration, inject func()) {
 	f.world.schedule(delay, func() {
-		if !f.isStopped {
+		if f.mayInject() {
 			inject()
 		}
 	})

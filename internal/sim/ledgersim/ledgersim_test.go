@@ -11,7 +11,7 @@ import (
 
 var (
 	firstSeedFlag = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
-	seedCountFlag = flag.Int("seed-count", 12, "number of seeds of TestSeeds")
+	seedCountFlag = flag.Int("seed-count", 40, "number of seeds of TestSeeds")
 	traceFlag     = flag.Bool("trace-seed", false, "print the faults and the replicas' logs; use with -seed-count=1")
 )
 
@@ -22,16 +22,19 @@ func TestSeeds(t *testing.T) {
 	}
 	result, err := RunSeeds(t.Context(), *firstSeedFlag, *seedCountFlag, options, nil)
 	require.NoError(t, err, "replay with: go test ./internal/sim/ledgersim -run TestSeeds -trace-seed -seed-count=1 -first-seed=SEED")
-	if *seedCountFlag < 12 {
+	if *seedCountFlag < 40 {
 		return
 	}
 	for _, name := range []string{
 		"acknowledgement", "read", "settlement", "exhausted deposit", "repeated transaction", "round", "ejection", "election",
 		"kill", "power loss on all nodes", "disk wiped", "disk rolled back", "disk corrupted", "torn write",
 		"stop after disk failure", "partition", "pause", "clock jump", "snapshot installed", "key rotation completed",
+		"restore", "lossless restore", "start on an abandoned lineage", "clone", "process superseded", "latent damage",
+		"record repaired", "step of all clocks", "rules activation", "node downgraded",
 	} {
 		assert.Positive(t, result.Counts[name], "count of %q", name)
 	}
+	t.Log(result.Counts)
 }
 
 func TestSeedReplaysExactly(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
+	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -18,7 +19,12 @@ import (
 // against rules of their own, and share no code with it.
 type model struct {
 	world     *world
+	lineageID uint64
 	reference *machine.Machine
+	// upgradeIndex is the first entry that needs the newest rules. isUpgradeStored is true once every member has stored
+	// it as committed.
+	upgradeIndex    uint64
+	isUpgradeStored bool
 	// entries starts with a sentinel at index 0, and then holds the entries with commands.
 	entries      []modelEntry
 	lastIndex    uint64
@@ -47,11 +53,11 @@ type commandRecord struct {
 	results []*apiv1.TransactionResult
 }
 
-func newModel(w *world) *model {
+func newModel(w *world, lineageID uint64) *model {
 	reference, err := machine.New(w.genesis, w.curve)
 	w.requireNoError(err)
 	m := &model{
-		world: w, reference: reference, leaderByTerm: map[uint64]*process{}, commands: map[string]*commandRecord{},
+		world: w, lineageID: lineageID, reference: reference, leaderByTerm: map[uint64]*process{}, commands: map[string]*commandRecord{},
 		candidacies: map[candidacy]consensus.Position{}, accounts: newAccountModel(w), court: newCourtModel(),
 	}
 	m.appendEntry(0, nil)
@@ -60,6 +66,9 @@ func newModel(w *world) *model {
 
 func (m *model) appendEntry(index uint64, commands [][]byte) {
 	m.lastIndex = index
+	if m.upgradeIndex == 0 && m.reference.GetState().GetRequiredRulesVersion() == state.MaxRulesVersion {
+		m.upgradeIndex = index
+	}
 	m.entries = append(m.entries, modelEntry{
 		index: index, commands: commands, historyRoot: m.reference.GetRootHash(), stateHash: m.reference.GetState().GetHash(),
 	})
@@ -127,6 +136,9 @@ func (m *model) checkHistory(p *process) {
 
 // checkWholeState compares a state that came from a snapshot with the replay from the genesis.
 func (m *model) checkWholeState(p *process) {
+	if p.isAbandoned {
+		return
+	}
 	m.checkHistory(p)
 	if actual, expected := p.machine.GetMachine().GetState().GetHash(), m.findEntry(p.appliedIndex).stateHash; actual != expected {
 		m.world.fail("determinism", "node %d has state hash %v at index %d, expected %v", p.node.id, actual, p.appliedIndex, expected)
@@ -168,7 +180,10 @@ func (m *model) beginProposal(p *process, command []byte) func(result any, err e
 		checkQuorum()
 		m.world.counts["acknowledgement"]++
 		record.acknowledgedCount++
-		if record.acknowledgedCount > len(record.results) || !slices.ContainsFunc(record.results, result.(machine.Applied).Result.EqualVT) {
+		isAcknowledged := func(logged *apiv1.TransactionResult) bool {
+			return isSameResult(logged, result.(machine.Applied).Result)
+		}
+		if record.acknowledgedCount > len(record.results) || !slices.ContainsFunc(record.results, isAcknowledged) {
 			m.world.fail("acknowledgement", "node %d acknowledges a command with a result that the log does not hold", p.node.id)
 		}
 	}

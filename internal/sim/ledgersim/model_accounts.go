@@ -2,6 +2,7 @@ package ledgersim
 
 import (
 	"maps"
+	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
@@ -31,11 +32,16 @@ func newAccountModel(w *world) accountModel {
 	return a
 }
 
+// isSameResult ignores the text of a rejection, which a snapshot does not keep under rules 2.
+func isSameResult(a, b *apiv1.TransactionResult) bool {
+	return a.GetRejectionCode() == b.GetRejectionCode() && slices.Equal(a.GetIds(), b.GetIds())
+}
+
 // checkTransaction reports whether this is the first copy of the transaction, and was accepted.
 func (m *model) checkTransaction(signer identity.PublicKey, body *apiv1.TransactionBody, result *apiv1.TransactionResult) bool {
 	a := &m.accounts
 	if first, isRepeat := a.firstResults[string(body.RequestId)]; isRepeat {
-		if !first.EqualVT(result) {
+		if !isSameResult(first, result) {
 			m.world.fail("idempotence", "repeat of request %x has result %v, expected %v", body.RequestId, result, first)
 		}
 		m.world.counts["repeated transaction"]++

@@ -33,8 +33,10 @@ func (m *model) checkBeaconEntry(entry *apiv1.Entry) {
 			w.fail("beacon", "round %d is sealed, expected %d", kind.SealRound.Round, b.sealedRound)
 		}
 		b.keysAtSeal = append(b.keysAtSeal, b.publicKey)
-		if lead := m.reference.GetState().GetTime().Sub(w.getTrueTime()); lead > maxLedgerTimeLead {
-			w.fail("ledger time", "ledger time leads the true time by %v, limit %v", lead, maxLedgerTimeLead)
+		// While every clock is wrong, the ledger's time runs a tenth faster.
+		limit := maxLedgerTimeLead + w.faults.sharedStepTime/10
+		if lead := m.reference.GetState().GetTime().Sub(w.getTrueTime()); lead > limit {
+			w.fail("ledger time", "ledger time leads the true time by %v, limit %v", lead, limit)
 		}
 	case *apiv1.Entry_RevealRound:
 		reveal, scheme := kind.RevealRound, m.reference.GetScheme()

@@ -18,6 +18,12 @@ type progress struct {
 func (m *model) checkMessage(p *process, encoded []byte) {
 	w, message := m.world, new(raftpb.Message)
 	w.requireNoError(proto.Unmarshal(encoded, message))
+	if p.isAbandoned {
+		w.fail("lineage", "node %d sends %s from a directory of an abandoned lineage", p.node.id, message.GetType())
+	}
+	if p.lacksActiveRules {
+		w.fail("rules", "node %d sends %s, but lacks rules that were activated before it started", p.node.id, message.GetType())
+	}
 	term, before := message.GetTerm(), p.progressAtStart
 	if term != 0 && term < before.electedTerm {
 		w.fail("stale node", "node %d sends %s in term %d, but term %d had a leader before it started", p.node.id, message.GetType(), term, before.electedTerm)
@@ -53,10 +59,10 @@ func (m *model) checkVote(voter, candidate *process, term uint64) {
 }
 
 // syncedState is what a process has found on its disk or written to it successfully.
-type syncedState struct{ term, maxIndex uint64 }
+type syncedState struct{ term, commit, maxIndex uint64 }
 
 func (s *syncedState) add(state consensus.HardState, snapshot consensus.Position, entries []*raftpb.Entry) {
-	s.term, s.maxIndex = state.Term, max(s.maxIndex, snapshot.Index)
+	s.term, s.commit, s.maxIndex = state.Term, state.Commit, max(s.maxIndex, snapshot.Index)
 	if len(entries) > 0 {
 		s.maxIndex = max(s.maxIndex, entries[len(entries)-1].GetIndex())
 	}

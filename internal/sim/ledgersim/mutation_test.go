@@ -68,6 +68,42 @@ var mutations = []mutation{
 		" && state.waiting[0].index <= c.log.applied.Position.Index", "", "linearizable read",
 	},
 	{
+		"empty nodes start a history", "replica/consensus/recovery.go",
+		"if floor.IsBefore(startPosition) {", "if floor.IsBefore(startPosition) { return 1, floor, obstacle }; if false {", lostDataChecks,
+	},
+	{
+		"founders on old disks ignore newer members", "replica/consensus/introductions.go",
+		"Index)) > 0 {", "Index)) > 0 && c.isEmpty() {", lostDataChecks + "|lineage",
+	},
+	{
+		"node of an abandoned lineage is admitted", "replica/consensus/lineage.go",
+		"Membership: membership, Lineage: lineage}", "Membership: membership}", lostDataChecks + "|lineage|determinism",
+	},
+	{
+		"salvage trusts the stored commit index", "replica/offline.go",
+		" && len(entry.Data) > 0 {", " && len(entry.Data) > 0 && entry.GetIndex() <= stored.HardState.Commit {", "restore",
+	},
+	{
+		"superseded process keeps its vote", "replica/consensus/messages.go",
+		"Generation: c.generation, ", "", lostDataChecks,
+	},
+	{
+		"scrubber does not write the repair", "history/repair.go",
+		"pass.offset, frames)", "pass.offset, frames[:0])", "liveness",
+	},
+	{
+		"ledger follows a step of all clocks", "member/clock.go",
+		"min(wallClock, protocol.NewTimestamp(c.ceiling))", "wallClock", "ledger time",
+	},
+	{
+		"rules are activated while a member lacks them", "member/member.go",
+		"maxVersion < version {", "maxVersion < 1 {", "rules",
+	},
+	{
+		"release without the active rules is admitted", "replica/consensus/senders.go",
+		"max(envelope.MachineVersion, 1) < required:", "false:", "rules",
+	},
+	{
 		"double payment", "state/settlement.go",
 		"s.payRelay(r, amount)\n", "s.payRelay(r, amount); s.payRelay(r, amount)\n", "payment",
 	},

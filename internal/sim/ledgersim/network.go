@@ -6,6 +6,7 @@ import (
 
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 // network guarantees less than TCP: it reorders and duplicates, and delivers to a node that has restarted meanwhile.
@@ -37,7 +38,7 @@ func (n *network) send(sender *process, envelope *replicapb.Envelope) {
 	}
 	for isCopy := false; !isCopy || w.drawChance(n.duplicateProbability); isCopy = true {
 		w.schedule(n.drawDelay(), func() {
-			if recipient := to.process; recipient != nil && recipient.hasPeer(sender.node) {
+			if recipient := to.findRecipient(sender.node); recipient != nil && recipient.hasPeer(sender.node) {
 				recipient.runNow(func() { recipient.receive(envelope) })
 			}
 		})
@@ -58,4 +59,27 @@ func (n *network) drawDelay() time.Duration {
 // hasPeer mirrors the transport, which exchanges messages only with the core's current peers.
 func (p *process) hasPeer(other *node) bool {
 	return slices.ContainsFunc(p.peers, func(member consensus.Member) bool { return member.ID == other.id })
+}
+
+// scheduleRedial mirrors the transport, which keeps dialing a peer that refuses it and presents its introduction.
+func (p *process) scheduleRedial() {
+	w := p.world
+	p.schedule(w.drawDuration(250*time.Millisecond, 500*time.Millisecond), func() {
+		for _, peer := range p.peers {
+			recipient, introduction := w.getNode(uint64(peer.ID)).findRecipient(p.node), p.node.introductions[peer.ID]
+			if recipient != nil && introduction != nil && !recipient.hasPeer(p.node) && w.network.canSend(p, recipient.node) {
+				recipient.schedule(w.network.maxDelay, func() { recipient.core.Introduce(introduction) })
+			}
+		}
+		p.scheduleRedial()
+	})
+}
+
+func (n *node) keepIntroduction(introduction *replicapb.Introduction) {
+	if n.introductions == nil {
+		n.introductions = map[protocol.ReplicaID]*replicapb.Introduction{}
+	}
+	if issuerID := protocol.ReplicaID(introduction.IssuerId); consensus.IsIntroductionNewer(introduction, n.introductions[issuerID]) {
+		n.introductions[issuerID] = introduction
+	}
 }

@@ -11,10 +11,13 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/beacon"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/history"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
+	"github.com/streamjury/streamjury/internal/ledger/member"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
+	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
 	"github.com/streamjury/streamjury/internal/ledger/replica/storage"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -30,10 +33,18 @@ type node struct {
 	clockOffset time.Duration
 	// process is nil while the node is down.
 	process *process
+	// clone is a second process with the node's key, on a copy of its disk. It receives what reachesClone selects.
+	clone        *process
+	reachesClone func(sender *node) bool
+	// maxRulesVersion is that of the release that the next start runs.
+	maxRulesVersion uint32
+	wasUpgraded     bool
+	// introductions is indexed by issuer. It stands for the file of the replica's driver.
+	introductions map[protocol.ReplicaID]*replicapb.Introduction
 
 	// oldDisks are copies to roll back to.
 	oldDisks []*vfs.MemFS
-	// hasLostData is true from damage to the disk until the node has recovered.
+	// hasLostData is true from damage to the disk until the node has recovered and scrubbed its history.
 	hasLostData bool
 	// isRetired is true once the node is removed and switched off for good.
 	isRetired bool
@@ -42,7 +53,7 @@ type node struct {
 func (w *world) addNode() *node {
 	id := len(w.nodes) + 1
 	key := deriveKey("member", id)
-	n := &node{world: w, id: protocol.ReplicaID(id), key: key, disk: newDisk(w), member: &apiv1.LedgerMember{
+	n := &node{world: w, id: protocol.ReplicaID(id), key: key, disk: newDisk(w), maxRulesVersion: w.genesis.FormatVersion, member: &apiv1.LedgerMember{
 		Id: uint64(id), NodeKey: key.Public().Bytes(), KeygenKey: beacon.DeriveKeygenKey(key),
 		PeerAddress: fmt.Sprintf("ledger%d.invalid:7400", id), ApiAddress: fmt.Sprintf("ledger%d.invalid:7401", id),
 	}}
@@ -58,27 +69,44 @@ func (n *node) String() string {
 	return fmt.Sprintf("\n%d: %+v, last %d, committed %d, applied %d", n.id, n.process.status, last, committed, applied)
 }
 
+func (n *node) isFounder() bool { return int(n.id) <= len(n.world.genesis.Members) }
+
 // start does nothing if the node is running or retired.
 func (n *node) start() {
 	if n.process != nil || n.isRetired {
 		return
 	}
+	n.world.record("start", "node", n.id)
+	n.process = n.newProcess(n.disk)
+	n.process.start()
+}
+
+func (n *node) newProcess(files *disk) *process {
 	w := n.world
-	w.record("start", "node", n.id)
-	p := &process{world: w, node: n, progressAtStart: w.model.progress}
-	n.process = p
+	return &process{
+		world: w, node: n, disk: files, progressAtStart: w.model.progress,
+		lacksActiveRules: w.model.isUpgradeStored && n.maxRulesVersion < state.MaxRulesVersion,
+	}
+}
+
+func (p *process) start() {
 	if err := p.open(); err != nil {
 		p.handleError(err)
 		return
 	}
-	w.model.checkWholeState(p)
+	p.world.model.checkWholeState(p)
+	if p.isAbandoned {
+		p.replaceAbandonedDirectory()
+	}
 	p.scheduleTick()
+	p.scheduleRedial()
+	p.scheduleScrub()
 	p.flush()
 }
 
 func (p *process) open() (err error) {
 	w, n := p.world, p.node
-	files, logger := n.disk.mount(), w.logger.With("node", n.id)
+	files, logger := p.disk.mount(), w.logger.With("node", n.id)
 	if p.store, err = storage.Open(files, replicaDirectory, w.networkID); err != nil {
 		return err
 	}
@@ -89,18 +117,21 @@ func (p *process) open() (err error) {
 	if p.applier, stored, err = replica.LoadState(checkedMachine{p.machine, p}, p.store, logger); err != nil {
 		return err
 	}
+	p.isAbandoned = stored.Lineage != nil && stored.Lineage.Id != w.model.lineageID
+	p.scrubber = history.NewScrubber(p.machine.GetHistory())
 	p.setApplied(stored.Snapshot)
 	p.synced.add(stored.HardState, stored.Snapshot.Position, stored.Entries)
 	var driverSeed [32]byte
 	binary.LittleEndian.PutUint64(driverSeed[:], w.random.Uint64())
-	p.driver = machine.NewDriver(machine.DriverConfig{
-		Genesis: w.genesis, ID: n.id, NodeKey: n.key, Curve: w.curve, Random: rand.NewChaCha8(driverSeed),
+	p.driver = member.New(member.Config{
+		DriverConfig:    machine.DriverConfig{Genesis: w.genesis, ID: n.id, NodeKey: n.key, Curve: w.curve, Random: rand.NewChaCha8(driverSeed)},
+		MaxRulesVersion: n.maxRulesVersion, GetRootHash: p.machine.GetHistory().GetRootHash,
 	})
 	config := consensus.Config{
-		ID: n.id, GenesisMembers: durable.ConvertMembers(w.genesis.Members), Logger: logger, MachineVersion: state.MaxRulesVersion,
+		ID: n.id, GenesisMembers: durable.ConvertMembers(w.genesis.Members), Logger: logger, MachineVersion: n.maxRulesVersion,
 		SnapshotIntervalBytes: drawOne(w.scheduler, 32<<10, 128<<10, 1<<20), Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)),
 	}
-	if w.faults.membershipChangeCount > 1 {
+	if w.faults.foundersNeedMemberList || w.faults.membershipChangeCount > 1 && !n.isFounder() {
 		// The genesis members may all be unreachable by now, so the operator lists the current ones.
 		config.SeedMembers = durable.ConvertMembers(beacon.ListParticipants(w.model.reference.GetBeaconState()))
 	}

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/streamjury/streamjury/internal/ledger/machine"
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/history"
 	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
+	"github.com/streamjury/streamjury/internal/ledger/member"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
@@ -16,15 +18,17 @@ import (
 
 // process is one incarnation of a node. It does with events what replica.Replica does with goroutines.
 type process struct {
-	world   *world
-	node    *node
-	store   *storage.Store
-	machine *durable.Machine
-	applier *replica.Applier
-	core    *consensus.Core
-	driver  *machine.Driver
-	peers   []consensus.Member
-	status  consensus.Status
+	world    *world
+	node     *node
+	disk     *disk
+	store    *storage.Store
+	machine  *durable.Machine
+	applier  *replica.Applier
+	core     *consensus.Core
+	driver   *member.Core
+	peers    []consensus.Member
+	voterIDs []protocol.ReplicaID
+	status   consensus.Status
 
 	writes []consensus.Write
 	tasks  []consensus.Task
@@ -36,6 +40,14 @@ type process struct {
 	isDriverStepDue bool
 	driverStepAt    time.Duration
 	pausedUntil     time.Duration
+
+	scrubber   *history.Scrubber
+	isScrubbed bool
+
+	// isAbandoned and lacksActiveRules each mean that the process must take no part in consensus.
+	isAbandoned, lacksActiveRules bool
+	// activeGeneration is that of the last Raft message sent, and rivalGeneration the same for a clone that has ended.
+	activeGeneration, rivalGeneration uint64
 
 	progressAtStart progress
 	synced          syncedState
@@ -65,7 +77,7 @@ func (p *process) runNow(input func()) {
 	}
 }
 
-func (p *process) isRunning() bool { return p.node.process == p }
+func (p *process) isRunning() bool { return p.node.process == p || p.node.clone == p }
 
 func (p *process) scheduleTick() {
 	p.schedule(p.world.drawDuration(consensus.TickInterval*9/10, consensus.TickInterval*11/10), func() {
@@ -75,23 +87,32 @@ func (p *process) scheduleTick() {
 }
 
 func (p *process) receive(envelope *replicapb.Envelope) {
-	if direct, isDirect := envelope.Body.(*replicapb.Envelope_Direct); isDirect {
-		p.world.requireNoError(p.driver.ReceiveReport(protocol.ReplicaID(envelope.From), direct.Direct))
-		p.isDriverStepDue = true
-	} else {
-		p.world.requireNoError(p.core.Step(envelope))
+	from, isOwnLineage := protocol.ReplicaID(envelope.From), envelope.LineageId == p.status.LineageID
+	if direct := envelope.GetDirect(); direct != nil {
+		if isOwnLineage {
+			repair, err := p.driver.Receive(p.world.now, from, direct)
+			p.world.requireNoError(err)
+			p.isDriverStepDue = true
+			p.handleRepair(from, repair)
+		}
+		return
 	}
+	if introduction := envelope.GetIntroduction(); introduction != nil && isOwnLineage {
+		p.node.keepIntroduction(introduction)
+	}
+	p.world.requireNoError(p.core.Step(envelope))
 }
 
 func (p *process) flush() {
 	p.stepDriver()
 	output := p.core.Flush()
 	if output.Peers != nil {
-		p.peers = output.Peers
+		p.peers, p.voterIDs = output.Peers, output.VoterIDs
 	}
 	for _, envelope := range output.Envelopes {
 		if encoded := envelope.GetRaft(); encoded != nil {
 			p.world.model.checkMessage(p, encoded)
+			p.activeGeneration = envelope.Generation
 		}
 		p.world.network.send(p, envelope)
 	}
@@ -99,9 +120,14 @@ func (p *process) flush() {
 	p.startWriting()
 	p.startApplying()
 	if status := p.core.GetStatus(); status != p.status {
+		if p.status.IsRecovered && !status.IsRecovered {
+			p.world.record("process superseded", "node", p.node.id)
+		}
 		p.status, p.isDriverStepDue = status, true
 		p.world.model.checkStatus(p)
-		p.node.hasLostData = p.node.hasLostData && !status.IsRecovered
+	}
+	if p.status.IsRecovered && p.isScrubbed && p.node.clone == nil && p.activeGeneration > p.rivalGeneration {
+		p.node.hasLostData = false
 	}
 	for _, offer := range output.SnapshotOffers {
 		p.sendSnapshot(offer)
@@ -113,7 +139,13 @@ func (p *process) stepDriver() {
 	if !p.status.IsRecovered || w.isQuiescing || !p.isDriverStepDue && w.now < p.driverStepAt {
 		return
 	}
-	actions, err := p.driver.Step(w.getTrueTime().Add(p.node.clockOffset), p.machine.GetMachine().GetView(), p.status.IsLeader)
+	ledger := p.machine.GetMachine()
+	rootHash := ledger.GetRootHash()
+	actions, err := p.driver.Step(member.Input{
+		WallClock: w.getTrueTime().Add(p.node.clockOffset + w.faults.sharedClockOffset), Uptime: w.now, View: ledger.GetView(),
+		Head: &apiv1.HistoryHead{RecordCount: ledger.GetRecordCount(), RootHash: rootHash[:]}, AppliedIndex: p.appliedIndex,
+		IsLeader: p.status.IsLeader, VoterIDs: p.voterIDs,
+	})
 	w.requireNoError(err)
 	p.isDriverStepDue, p.driverStepAt = false, w.now+actions.Timeout
 	for _, command := range actions.Proposals {
@@ -122,11 +154,15 @@ func (p *process) stepDriver() {
 	if actions.Broadcast != nil {
 		w.model.checkShares(p, actions.Broadcast)
 		for _, peer := range p.peers {
-			w.network.send(p, &replicapb.Envelope{
-				From: uint64(p.node.id), To: uint64(peer.ID), Body: &replicapb.Envelope_Direct{Direct: actions.Broadcast},
-			})
+			p.sendDirect(peer.ID, actions.Broadcast)
 		}
 	}
+}
+
+func (p *process) sendDirect(to protocol.ReplicaID, payload []byte) {
+	p.world.network.send(p, &replicapb.Envelope{
+		From: uint64(p.node.id), To: uint64(to), LineageId: p.status.LineageID, Body: &replicapb.Envelope_Direct{Direct: payload},
+	})
 }
 
 // propose calls done unless the process ends first.
@@ -190,7 +226,7 @@ func (p *process) startApplying() {
 
 func (p *process) setApplied(applied consensus.SnapshotMetadata) {
 	p.appliedIndex, p.membership = p.world.model.findEntry(applied.Position.Index).index, applied.Membership
-	if progress := &p.world.model.progress; progress.applied.IsBefore(applied.Position) {
+	if progress := &p.world.model.progress; !p.isAbandoned && progress.applied.IsBefore(applied.Position) {
 		progress.applied = applied.Position
 	}
 }
@@ -206,7 +242,7 @@ func (p *process) hasFinalMembership() bool {
 
 // handleError stops the process, as Replica does on any error of its storage.
 func (p *process) handleError(err error) {
-	if !p.node.disk.hasFailed {
+	if !p.disk.hasFailed {
 		p.world.fail("no unexpected error", "node %d: %v", p.node.id, err)
 	}
 	p.world.record("stop after disk failure", "node", p.node.id, "error", err)
@@ -220,6 +256,9 @@ type checkedMachine struct {
 }
 
 func (m checkedMachine) Apply(index uint64, commands [][]byte) ([]any, error) {
+	if m.process.isAbandoned {
+		return m.Machine.Apply(index, commands)
+	}
 	m.process.world.model.observeEntry(m.process, index, commands)
 	results, err := m.Machine.Apply(index, commands)
 	if err == nil {

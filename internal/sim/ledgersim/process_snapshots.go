@@ -2,8 +2,10 @@ package ledgersim
 
 import (
 	"bytes"
+	"errors"
 	"time"
 
+	"github.com/streamjury/streamjury/internal/ledger/history"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
@@ -52,14 +54,17 @@ func (p *process) sendSnapshot(offer *replicapb.Envelope) {
 	w, to := p.world, p.world.getNode(offer.To)
 	p.startCapture(replica.ScopeFull, func(capture replica.Capture) {
 		var encoded bytes.Buffer
-		if err := capture.Encode(&encoded, w.networkID); err != nil {
+		if err := capture.Encode(&encoded, w.networkID); errors.Is(err, history.ErrAwaitsRepair) {
+			p.core.ReportTransfer(to.id, false)
+			return
+		} else if err != nil {
 			p.handleError(err)
 			return
 		}
 		isDelivered := false
 		transferTime := w.network.drawDelay() + w.drawDuration(0, 500*time.Millisecond)
 		w.schedule(transferTime, func() {
-			if recipient := to.process; recipient != nil && recipient.hasPeer(p.node) && w.network.canSend(p, to) {
+			if recipient := to.findRecipient(p.node); recipient != nil && recipient.hasPeer(p.node) && w.network.canSend(p, to) {
 				recipient.runNow(func() { isDelivered = recipient.receiveSnapshot(offer, &encoded) })
 			}
 		})

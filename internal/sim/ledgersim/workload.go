@@ -11,6 +11,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
 )
 
 const (
@@ -172,6 +173,9 @@ func (l *workload) accuseRelay() {
 	accusedID, _ := l.drawRelay()
 	_, flaggerIndex := l.drawRelay()
 	samples := &apiv1.SampleSummary{SampleCount: 100, MissCount: 20}
+	if l.getState().GetRulesVersion() > 1 {
+		samples.LogEvidenceMillis = rules.RecordLogEvidenceMillis
+	}
 	switch choice := l.world.random.IntN(10); {
 	case choice == 0:
 		record := &apiv1.SentinelRecord{AccusedId: accusedID, Charge: apiv1.Charge_CHARGE_DROPPING, Samples: samples}

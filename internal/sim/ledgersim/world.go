@@ -70,7 +70,7 @@ func newWorld(seed uint64, options Options) *world {
 func (w *world) run() {
 	w.workload = newWorkload(w)
 	w.genesis = &apiv1.Genesis{
-		FormatVersion: genesis.FormatVersion, Name: "ledgersim", CreatedAtMs: int64(startTime),
+		FormatVersion: drawOne[uint32](w.scheduler, 1, genesis.FormatVersion), Name: "ledgersim", CreatedAtMs: int64(startTime),
 		AdminKey: w.workload.admin.Public().Bytes(), Parameters: genesis.NewParameters(epochLength), Accounts: w.workload.listAccounts(),
 	}
 	w.genesis.Parameters.RoundMs = roundLength.Milliseconds()
@@ -78,8 +78,8 @@ func (w *world) run() {
 		w.genesis.Members = append(w.genesis.Members, w.addNode().member)
 	}
 	w.networkID = genesis.GetNetworkID(w.genesis)
-	w.network, w.model, w.faults = newNetwork(w), newModel(w), newFaultInjector(w)
-	w.initializeHistory()
+	w.network, w.faults = newNetwork(w), newFaultInjector(w)
+	w.startLineage(nil)
 	for _, n := range w.nodes {
 		w.schedule(w.drawDuration(0, 300*time.Millisecond), n.start)
 	}
@@ -103,6 +103,9 @@ func (w *world) requireConvergence() {
 	w.isQuiescing = true
 	w.waitUntil("every member applies every entry", func() bool {
 		return !slices.ContainsFunc(w.listMembers(), func(n *node) bool { return n.process.appliedIndex != w.model.lastIndex })
+	})
+	w.waitUntil("every member stores an intact history", func() bool {
+		return !slices.ContainsFunc(w.listMembers(), func(n *node) bool { return !n.process.storesIntactHistory() })
 	})
 	for _, n := range w.listMembers() {
 		w.model.checkWholeState(n.process)
@@ -151,7 +154,7 @@ func (w *world) listMembers() (members []*node) {
 	return members
 }
 
-// listProcesses returns the running processes, including paused ones and those of removed members.
+// listProcesses returns the running processes, including paused ones and those of removed members, but no clone.
 func (w *world) listProcesses() (processes []*process) {
 	for _, n := range w.nodes {
 		if n.process != nil {

@@ -91,15 +91,18 @@ func New(config Config, stored StoredState) (*Core, error) {
 		return nil, err
 	}
 	c := &Core{
-		config:     config,
-		id:         uint64(config.ID),
-		lineage:    stored.Lineage,
-		log:        log,
-		peers:      map[uint64]*peerState{},
-		hardState:  stored.HardState,
-		membership: membershipState{committed: stored.Snapshot.Membership, isPeerSetStale: true, introductions: map[uint64]*replicapb.Introduction{}},
-		writes:     writeState{hardState: stored.HardState},
-		snapshots:  snapshotState{storedIndexes: []uint64{stored.Snapshot.Position.Index}},
+		config:    config,
+		id:        uint64(config.ID),
+		lineage:   stored.Lineage,
+		log:       log,
+		peers:     map[uint64]*peerState{},
+		hardState: stored.HardState,
+		membership: membershipState{
+			committed: stored.Snapshot.Membership, requirements: stored.Requirements, isPeerSetStale: true,
+			introductions: map[uint64]*replicapb.Introduction{}, replayEndIndex: stored.HardState.Commit,
+		},
+		writes:    writeState{hardState: stored.HardState},
+		snapshots: snapshotState{storedIndexes: []uint64{stored.Snapshot.Position.Index}},
 	}
 	c.startIncarnation(1)
 	c.node, err = raft.NewRawNode(&raft.Config{

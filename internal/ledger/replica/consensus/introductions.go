@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -17,7 +18,7 @@ func (c *Core) issueIntroduction(id uint64) {
 	if member := findMember(membership, id); member != nil && id != c.id && c.recovery.isAdmitted {
 		envelope := c.newEnvelope(id)
 		envelope.Body = &replicapb.Envelope_Introduction{Introduction: &replicapb.Introduction{
-			IssuerId: c.id, Member: member, LineageId: c.lineage.GetId(), MembershipIndex: membership.Index,
+			IssuerId: c.id, Member: member, Lineage: c.lineage, MembershipIndex: membership.Index,
 		}}
 		c.send(envelope)
 	}
@@ -42,10 +43,14 @@ func (c *Core) Introduce(introduction *replicapb.Introduction) {
 func (c *Core) listIntroducedMembers() (members []*replicapb.Member) {
 	for _, id := range slices.Sorted(maps.Keys(c.membership.introductions)) {
 		introduction := c.membership.introductions[id]
-		isOwnLineage := introduction.LineageId == c.lineage.GetId() || c.isEmpty() && c.lineage == nil
-		if isOwnLineage && introduction.MembershipIndex > c.getNewestMembership().Index {
+		if cmp.Or(compareLineages(introduction.Lineage, c.lineage), cmp.Compare(introduction.MembershipIndex, c.getNewestMembership().Index)) > 0 {
 			members = append(members, introduction.Member)
 		}
 	}
 	return members
+}
+
+// IsIntroductionNewer reports whether a holder should keep received in place of held, which may be nil.
+func IsIntroductionNewer(received, held *replicapb.Introduction) bool {
+	return held == nil || held.Lineage.GetId() != received.Lineage.GetId() || held.MembershipIndex < received.MembershipIndex
 }

@@ -31,7 +31,7 @@ func (c *Core) followLineage(report *replicapb.Report) bool {
 	if report.Term == 0 {
 		return true
 	}
-	order := cmp.Or(cmp.Compare(report.Lineage.GetStartedAtMs(), c.lineage.GetStartedAtMs()), cmp.Compare(report.Lineage.GetId(), c.lineage.GetId()))
+	order := compareLineages(report.Lineage, c.lineage)
 	if order != 0 {
 		if isSilent := c.tickCount-c.lineageHeardTick > electionTicks; !c.isEmpty() || order < 0 && !isSilent {
 			return false
@@ -43,6 +43,11 @@ func (c *Core) followLineage(report *replicapb.Report) bool {
 	}
 	c.lineageHeardTick = c.tickCount
 	return true
+}
+
+// compareLineages orders them by age. nil is the oldest.
+func compareLineages(a, b *replicapb.Lineage) int {
+	return cmp.Or(cmp.Compare(a.GetStartedAtMs(), b.GetStartedAtMs()), cmp.Compare(a.GetId(), b.GetId()))
 }
 
 func describeLineage(lineage *replicapb.Lineage) string {

@@ -34,6 +34,8 @@ type membershipState struct {
 	introductions  map[uint64]*replicapb.Introduction
 	requirements   Requirements
 	isPeerSetStale bool
+	// replayEndIndex is the commit index at the start. The requirements are outdated until it is applied.
+	replayEndIndex uint64
 }
 
 func isValidID(id uint64) bool { return id != 0 && id < placeholderID }

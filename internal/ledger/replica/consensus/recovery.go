@@ -223,7 +223,8 @@ func (c *Core) completeRound() {
 // evaluateRound returns the bounds that the current round's reports give, or why they give none.
 func (c *Core) evaluateRound() (term uint64, floor Position, obstacle string) {
 	if introduced := c.listIntroducedMembers(); len(introduced) > 0 {
-		return 0, floor, fmt.Sprintf("member %d belongs to a newer membership and has not answered", introduced[0].Id)
+		id := introduced[0].Id
+		return 0, floor, cmp.Or(c.describeRefusal(id), fmt.Sprintf("member %d belongs to a newer membership and has not answered", id))
 	}
 	membership := c.getNewestMembership()
 	if obstacle := c.describeMissingVoters(membership); obstacle != "" {

@@ -12,7 +12,8 @@ func (c *Core) acceptSender(envelope *replicapb.Envelope) (bool, error) {
 		return false, fmt.Errorf("replica %d received an envelope from %d (incarnation %x) to %d",
 			c.id, envelope.From, envelope.FromIncarnation, envelope.To)
 	}
-	if c.tickCount < c.recovery.resumeTick {
+	mayBeOutdated := max(envelope.MachineVersion, 1) < c.config.MachineVersion && c.log.applied.Position.Index < c.membership.replayEndIndex
+	if c.tickCount < c.recovery.resumeTick || mayBeOutdated {
 		return false, nil
 	}
 	peer := c.getPeer(envelope.From)

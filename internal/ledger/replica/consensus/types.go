@@ -95,9 +95,11 @@ type HardState struct{ Term, Vote, Commit uint64 }
 
 // StoredState is what a replica finds on its disk. The core assumes that it may be arbitrarily old.
 type StoredState struct {
-	Lineage   *replicapb.Lineage
-	Snapshot  SnapshotMetadata
-	HardState HardState
+	// Requirements are those of the state machine at Snapshot.
+	Requirements Requirements
+	Lineage      *replicapb.Lineage
+	Snapshot     SnapshotMetadata
+	HardState    HardState
 	// Entries follow Snapshot.Position without a gap.
 	Entries []*raftpb.Entry
 }

@@ -325,10 +325,10 @@ func (x *Claim) GetIncarnation() uint64 {
 // Introduction is a replica's signed statement that another one is a member. The holder presents it to the issuer,
 // whose disk may since have lost that membership.
 type Introduction struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	IssuerId  uint64                 `protobuf:"varint,1,opt,name=issuer_id,json=issuerId,proto3" json:"issuer_id,omitempty"`
-	Member    *Member                `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
-	LineageId uint64                 `protobuf:"fixed64,3,opt,name=lineage_id,json=lineageId,proto3" json:"lineage_id,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	IssuerId uint64                 `protobuf:"varint,1,opt,name=issuer_id,json=issuerId,proto3" json:"issuer_id,omitempty"`
+	Member   *Member                `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
+	Lineage  *Lineage               `protobuf:"bytes,3,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// Index of a committed membership that includes member.
 	MembershipIndex uint64 `protobuf:"varint,4,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
 	// The issuer's signature of the other fields.
@@ -381,11 +381,11 @@ func (x *Introduction) GetMember() *Member {
 	return nil
 }
 
-func (x *Introduction) GetLineageId() uint64 {
+func (x *Introduction) GetLineage() *Lineage {
 	if x != nil {
-		return x.LineageId
+		return x.Lineage
 	}
-	return 0
+	return nil
 }
 
 func (x *Introduction) GetMembershipIndex() uint64 {
@@ -1287,12 +1287,11 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xca\x01\n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xe5\x01\n" +
 	"\fIntroduction\x12\x1b\n" +
 	"\tissuer_id\x18\x01 \x01(\x04R\bissuerId\x125\n" +
-	"\x06member\x18\x02 \x01(\v2\x1d.streamjury.replica.v1.MemberR\x06member\x12\x1d\n" +
-	"\n" +
-	"lineage_id\x18\x03 \x01(\x06R\tlineageId\x12)\n" +
+	"\x06member\x18\x02 \x01(\v2\x1d.streamjury.replica.v1.MemberR\x06member\x128\n" +
+	"\alineage\x18\x03 \x01(\v2\x1e.streamjury.replica.v1.LineageR\alineage\x12)\n" +
 	"\x10membership_index\x18\x04 \x01(\x04R\x0fmembershipIndex\x12\x1c\n" +
 	"\tsignature\x18\x05 \x01(\fR\tsignature\"\xdd\x01\n" +
 	"\x05Hello\x12)\n" +
@@ -1396,31 +1395,32 @@ var file_streamjury_replica_v1_replica_proto_goTypes = []any{
 var file_streamjury_replica_v1_replica_proto_depIdxs = []int32{
 	2,  // 0: streamjury.replica.v1.Membership.members:type_name -> streamjury.replica.v1.Member
 	2,  // 1: streamjury.replica.v1.Introduction.member:type_name -> streamjury.replica.v1.Member
-	7,  // 2: streamjury.replica.v1.Hello.snapshot_offer:type_name -> streamjury.replica.v1.Envelope
-	5,  // 3: streamjury.replica.v1.Hello.introduction:type_name -> streamjury.replica.v1.Introduction
-	9,  // 4: streamjury.replica.v1.Envelope.probe:type_name -> streamjury.replica.v1.Probe
-	10, // 5: streamjury.replica.v1.Envelope.report:type_name -> streamjury.replica.v1.Report
-	11, // 6: streamjury.replica.v1.Envelope.forward:type_name -> streamjury.replica.v1.Forward
-	5,  // 7: streamjury.replica.v1.Envelope.introduction:type_name -> streamjury.replica.v1.Introduction
-	8,  // 8: streamjury.replica.v1.Envelope.refusal:type_name -> streamjury.replica.v1.Refusal
-	3,  // 9: streamjury.replica.v1.Refusal.other_lineage:type_name -> streamjury.replica.v1.Lineage
-	4,  // 10: streamjury.replica.v1.Refusal.higher_claim:type_name -> streamjury.replica.v1.Claim
-	0,  // 11: streamjury.replica.v1.Report.last:type_name -> streamjury.replica.v1.Position
-	1,  // 12: streamjury.replica.v1.Report.committed_membership:type_name -> streamjury.replica.v1.Membership
-	1,  // 13: streamjury.replica.v1.Report.last_membership:type_name -> streamjury.replica.v1.Membership
-	0,  // 14: streamjury.replica.v1.Report.admission:type_name -> streamjury.replica.v1.Position
-	0,  // 15: streamjury.replica.v1.Report.committed:type_name -> streamjury.replica.v1.Position
-	3,  // 16: streamjury.replica.v1.Report.lineage:type_name -> streamjury.replica.v1.Lineage
-	4,  // 17: streamjury.replica.v1.Report.claims:type_name -> streamjury.replica.v1.Claim
-	0,  // 18: streamjury.replica.v1.FileHeader.position:type_name -> streamjury.replica.v1.Position
-	1,  // 19: streamjury.replica.v1.FileHeader.membership:type_name -> streamjury.replica.v1.Membership
-	3,  // 20: streamjury.replica.v1.FileHeader.lineage:type_name -> streamjury.replica.v1.Lineage
-	14, // 21: streamjury.replica.v1.LogRecord.entries:type_name -> streamjury.replica.v1.LogEntry
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	3,  // 2: streamjury.replica.v1.Introduction.lineage:type_name -> streamjury.replica.v1.Lineage
+	7,  // 3: streamjury.replica.v1.Hello.snapshot_offer:type_name -> streamjury.replica.v1.Envelope
+	5,  // 4: streamjury.replica.v1.Hello.introduction:type_name -> streamjury.replica.v1.Introduction
+	9,  // 5: streamjury.replica.v1.Envelope.probe:type_name -> streamjury.replica.v1.Probe
+	10, // 6: streamjury.replica.v1.Envelope.report:type_name -> streamjury.replica.v1.Report
+	11, // 7: streamjury.replica.v1.Envelope.forward:type_name -> streamjury.replica.v1.Forward
+	5,  // 8: streamjury.replica.v1.Envelope.introduction:type_name -> streamjury.replica.v1.Introduction
+	8,  // 9: streamjury.replica.v1.Envelope.refusal:type_name -> streamjury.replica.v1.Refusal
+	3,  // 10: streamjury.replica.v1.Refusal.other_lineage:type_name -> streamjury.replica.v1.Lineage
+	4,  // 11: streamjury.replica.v1.Refusal.higher_claim:type_name -> streamjury.replica.v1.Claim
+	0,  // 12: streamjury.replica.v1.Report.last:type_name -> streamjury.replica.v1.Position
+	1,  // 13: streamjury.replica.v1.Report.committed_membership:type_name -> streamjury.replica.v1.Membership
+	1,  // 14: streamjury.replica.v1.Report.last_membership:type_name -> streamjury.replica.v1.Membership
+	0,  // 15: streamjury.replica.v1.Report.admission:type_name -> streamjury.replica.v1.Position
+	0,  // 16: streamjury.replica.v1.Report.committed:type_name -> streamjury.replica.v1.Position
+	3,  // 17: streamjury.replica.v1.Report.lineage:type_name -> streamjury.replica.v1.Lineage
+	4,  // 18: streamjury.replica.v1.Report.claims:type_name -> streamjury.replica.v1.Claim
+	0,  // 19: streamjury.replica.v1.FileHeader.position:type_name -> streamjury.replica.v1.Position
+	1,  // 20: streamjury.replica.v1.FileHeader.membership:type_name -> streamjury.replica.v1.Membership
+	3,  // 21: streamjury.replica.v1.FileHeader.lineage:type_name -> streamjury.replica.v1.Lineage
+	14, // 22: streamjury.replica.v1.LogRecord.entries:type_name -> streamjury.replica.v1.LogEntry
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_replica_v1_replica_proto_init() }

@@ -131,7 +131,7 @@ func (m *Introduction) CloneVT() *Introduction {
 	r := new(Introduction)
 	r.IssuerId = m.IssuerId
 	r.Member = m.Member.CloneVT()
-	r.LineageId = m.LineageId
+	r.Lineage = m.Lineage.CloneVT()
 	r.MembershipIndex = m.MembershipIndex
 	if rhs := m.Signature; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -620,7 +620,7 @@ func (this *Introduction) EqualVT(that *Introduction) bool {
 	if !this.Member.EqualVT(that.Member) {
 		return false
 	}
-	if this.LineageId != that.LineageId {
+	if !this.Lineage.EqualVT(that.Lineage) {
 		return false
 	}
 	if this.MembershipIndex != that.MembershipIndex {
@@ -1485,11 +1485,15 @@ func (m *Introduction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.LineageId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LineageId))
+	if m.Lineage != nil {
+		size, err := m.Lineage.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x19
+		dAtA[i] = 0x1a
 	}
 	if m.Member != nil {
 		size, err := m.Member.MarshalToSizedBufferVT(dAtA[:i])
@@ -2407,8 +2411,9 @@ func (m *Introduction) SizeVT() (n int) {
 		l = m.Member.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.LineageId != 0 {
-		n += 9
+	if m.Lineage != nil {
+		l = m.Lineage.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.MembershipIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MembershipIndex))
@@ -3419,15 +3424,41 @@ func (m *Introduction) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 3:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LineageId", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
 			}
-			m.LineageId = 0
-			if (iNdEx + 8) > l {
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.LineageId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
+			if m.Lineage == nil {
+				m.Lineage = &Lineage{}
+			}
+			if err := m.Lineage.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MembershipIndex", wireType)

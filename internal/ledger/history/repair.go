@@ -1,0 +1,94 @@
+package history
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+)
+
+// repairChunkBytes limits the data of one RepairMessage, which shares a connection with the log.
+const repairChunkBytes = 1 << 20
+
+// GetRepairRequest returns what to ask of a peer that holds the same history, or nil if no record is missing.
+func (s *Scrubber) GetRepairRequest() *apiv1.RepairMessage {
+	if s.pass == nil || !s.pass.isBlocked {
+		return nil
+	}
+	return &apiv1.RepairMessage{RecordIndex: s.pass.checked.recordCount, Offset: uint64(len(s.pass.received))}
+}
+
+// AnswerRepairRequest returns nil if this store lacks the record too.
+func (s *Store) AnswerRepairRequest(request *apiv1.RepairMessage) *apiv1.RepairMessage {
+	if request.Offset > MaxRecordSize+frameOverhead {
+		return nil
+	}
+	var frames []byte
+	endOffset := int(request.Offset) + repairChunkBytes
+	// The frames before an error are still useful.
+	_ = s.scanIntactRecords(request.RecordIndex, s.GetRecordCount(), func(index uint64, record []byte) error {
+		if frames = AppendFrame(frames, index, record); len(frames) >= endOffset {
+			return io.EOF
+		}
+		return nil
+	})
+	if len(frames) <= int(request.Offset) {
+		return nil
+	}
+	return &apiv1.RepairMessage{RecordIndex: request.RecordIndex, Offset: request.Offset, Data: frames[request.Offset:min(endOffset, len(frames))]}
+}
+
+// ReceiveRepair stores the complete frames that answer adds. It returns false for an answer to an earlier request.
+func (s *Scrubber) ReceiveRepair(answer *apiv1.RepairMessage) (isUsed bool, err error) {
+	request := s.GetRepairRequest()
+	if request == nil || request.RecordIndex != answer.RecordIndex || request.Offset != answer.Offset {
+		return false, nil
+	}
+	pass := s.pass
+	pass.received = append(pass.received, answer.Data...)
+	reader, intactSize := bytes.NewReader(pass.received), 0
+	var readErr error
+	for index := request.RecordIndex; index < pass.target.recordCount && readErr == nil; index++ {
+		if _, readErr = ReadFrame(reader, index); readErr == nil {
+			intactSize = len(pass.received) - reader.Len()
+		}
+	}
+	if intactSize == 0 && errors.Is(readErr, ErrTruncated) {
+		return true, nil
+	}
+	frames := pass.received[:intactSize]
+	pass.received, pass.isBlocked = nil, false
+	return true, s.restoreBytes(&s.store.records, pass.offset, frames)
+}
+
+// RepairFrom runs one pass, and takes each damaged record from frames, a copy of the history from its first record. The
+// copy may itself be damaged elsewhere.
+func (s *Scrubber) RepairFrom(frames io.Reader) error {
+	for consumedSize := int64(0); ; {
+		if isComplete, err := s.Step(repairChunkBytes); isComplete || err != nil {
+			return err
+		}
+		answer := s.GetRepairRequest()
+		if answer == nil {
+			continue
+		}
+		_, _ = io.CopyN(io.Discard, frames, s.pass.offset-consumedSize) // ReadFrame reports a copy that is too short.
+		record, err := ReadFrame(frames, answer.RecordIndex)
+		if err != nil {
+			return fmt.Errorf("the copy lacks record %d too: %w", answer.RecordIndex, err)
+		}
+		stored, err := s.store.readHashes([]int64{tlog.StoredHashIndex(0, int64(answer.RecordIndex))})
+		if err != nil || stored[0] != tlog.RecordHash(record) {
+			return errors.Join(fmt.Errorf("record %d of the copy does not have the stored hash", answer.RecordIndex), err)
+		}
+		answer.Data = AppendFrame(nil, answer.RecordIndex, record)
+		consumedSize = s.pass.offset + int64(len(answer.Data))
+		if _, err := s.ReceiveRepair(answer); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,129 @@
+package history_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/ledger/history"
+)
+
+var errNoCopy = errors.New("the peer has no copy of the record")
+
+// scrubWithPeer runs passes until no damage is known. peer may be nil.
+func scrubWithPeer(store, peer *history.Store) error {
+	for scrubber := history.NewScrubber(store); ; {
+		if isComplete, err := scrubber.Step(700); err != nil || isComplete && !store.IsDamaged() {
+			return err
+		}
+		request := scrubber.GetRepairRequest()
+		if request == nil {
+			continue
+		}
+		if peer == nil || peer.AnswerRepairRequest(request) == nil {
+			return errNoCopy
+		}
+		if _, err := scrubber.ReceiveRepair(peer.AnswerRepairRequest(request)); err != nil {
+			return err
+		}
+	}
+}
+
+func readStoreFile(t *testing.T, fileSystem vfs.FS, name string) []byte {
+	file, err := fileSystem.Open("/history/" + name)
+	require.NoError(t, err)
+	content, err := io.ReadAll(file)
+	require.NoError(t, errors.Join(err, file.Close()))
+	return content
+}
+
+func TestDamageToAnyByteIsRepairedOrRefusedAtTheStart(t *testing.T) {
+	const recordCount = 21
+	intactFileSystem := vfs.NewCrashableMem()
+	peer, refusedCount := createStore(t, intactFileSystem, recordCount), 0
+	for _, name := range []string{"records", "offsets", "hashes"} {
+		expected := readStoreFile(t, intactFileSystem, name)
+		for offset := range expected {
+			fileSystem := intactFileSystem.CrashClone(vfs.CrashCloneCfg{})
+			overwriteByte(t, fileSystem, name, int64(offset))
+			store := openStore(t, fileSystem)
+			if errors.Is(store.Rewind(buildTree(recordCount)), history.ErrCorrupt) {
+				refusedCount++
+				continue
+			}
+			require.NoError(t, scrubWithPeer(store, peer))
+			require.Equal(t, expected, readStoreFile(t, fileSystem, name), "%s after damage at offset %d", name, offset)
+		}
+	}
+	require.LessOrEqual(t, refusedCount, 4+2*8+32, "only the last length, the last two offsets and one hash are needed to start")
+}
+
+func TestDamagedStoreKeepsAppendingAndServesNoWrongValue(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	store := createStore(t, fileSystem, 100)
+	overwriteByte(t, fileSystem, "records", 6)
+	overwriteByte(t, fileSystem, "hashes", 2*32)
+	_, err := store.ReadRecord(0)
+	require.ErrorIs(t, err, history.ErrAwaitsRepair)
+	_, err = store.GetRootHash(2)
+	require.ErrorIs(t, err, history.ErrAwaitsRepair)
+	appendRecords(t, store, 120)
+	require.ErrorIs(t, scrubWithPeer(store, store), errNoCopy)
+	require.True(t, store.IsDamaged())
+
+	require.NoError(t, scrubWithPeer(store, createStore(t, vfs.NewMem(), 1)))
+	requireRecords(t, store, 120)
+	for recordCount := range uint64(121) {
+		root, err := store.GetRootHash(recordCount)
+		require.NoError(t, err)
+		require.Equal(t, buildTree(recordCount).GetRootHash(), root)
+	}
+}
+
+func TestRecordLargerThanOneMessageIsRepaired(t *testing.T) {
+	fileSystem, record := vfs.NewMem(), bytes.Repeat([]byte("settlement"), 300_000)
+	store, peer := createStore(t, fileSystem, 3), createStore(t, vfs.NewMem(), 3)
+	require.NoError(t, errors.Join(store.Append(record), peer.Append(record), store.Sync()))
+	overwriteByte(t, fileSystem, "records", 2_000_000)
+	require.NoError(t, scrubWithPeer(store, peer))
+	repaired, err := store.ReadRecord(3)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(record, repaired))
+}
+
+func TestRecordOfAnotherHistoryFailsTheStoreUntilItIsReplaced(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	store := createStore(t, fileSystem, 100)
+	var transfer bytes.Buffer
+	require.NoError(t, store.WriteRecords(&transfer, 100))
+	file, err := fileSystem.OpenReadWrite("/history/records", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.WriteAt(history.AppendFrame(nil, 0, bytes.ToUpper(createRecord(0))), 0)
+	require.NoError(t, errors.Join(err, file.Close()))
+	require.ErrorIs(t, scrubWithPeer(store, nil), history.ErrCorrupt)
+	require.ErrorIs(t, store.Append(createRecord(100)), history.ErrCorrupt)
+
+	store = openStore(t, fileSystem)
+	require.ErrorIs(t, store.Rewind(buildTree(100)), history.ErrCorrupt)
+	require.ErrorIs(t, store.ReplaceRecords(bytes.NewReader(transfer.Bytes()[:500]), buildTree(100)), history.ErrTruncated)
+	require.NoError(t, store.ReplaceRecords(&transfer, buildTree(100)))
+	requireRecords(t, store, 100)
+}
+
+func TestRepairFromACopyTakesOnlyTheDamagedRecords(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	store := createStore(t, fileSystem, 100)
+	frames := readStoreFile(t, fileSystem, "records")
+	overwriteByte(t, fileSystem, "records", 6)
+	overwriteByte(t, fileSystem, "records", 2000)
+	frames[1000] ^= 1
+	repair := func(frames []byte) error { return history.NewScrubber(store).RepairFrom(bytes.NewReader(frames)) }
+	require.ErrorContains(t, repair(history.AppendFrame(nil, 0, []byte("other"))), "does not have the stored hash")
+	require.ErrorContains(t, repair(frames[:1500]), "the copy lacks record")
+	require.NoError(t, repair(frames))
+	requireRecords(t, store, 100)
+}

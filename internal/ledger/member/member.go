@@ -1,0 +1,187 @@
+// Package member is the deterministic core of what a ledger node learns from its peers outside the log: whether its
+// history is the majority's, what time it is, and which rules each member implements. It runs the machine.Driver only
+// while a majority has confirmed the node's history.
+package member
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/beacon"
+	"github.com/streamjury/streamjury/internal/ledger/machine"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// confirmationInterval is the period of the reports of a node that waits for confirmation.
+const confirmationInterval = 100 * time.Millisecond
+
+// Config configures a Core.
+type Config struct {
+	machine.DriverConfig
+	MaxRulesVersion uint32
+	// GetRootHash returns the root of the first recordCount records of the node's history.
+	GetRootHash func(recordCount uint64) (protocol.Hash, error)
+}
+
+// Input describes a recovered node at one moment.
+type Input struct {
+	WallClock protocol.Timestamp
+	// Uptime is a monotonic clock.
+	Uptime time.Duration
+	View   machine.View
+	// Head is the history after the log entry at AppliedIndex, which is 0 if it is not known.
+	Head         *apiv1.HistoryHead
+	AppliedIndex uint64
+	IsLeader     bool
+	VoterIDs     []protocol.ReplicaID
+}
+
+// Status is immutable, and describes the last Step.
+type Status struct {
+	// IsConfirmed is true while a majority of the voters holds this node's history. Until then it must not answer.
+	IsConfirmed bool
+	// ClockOffset is the node's wall clock minus the median of the running members' clocks.
+	ClockOffset time.Duration
+	// AgreeingPeerIDs lists, in ascending order, the running peers that are known to hold the same history.
+	AgreeingPeerIDs []protocol.ReplicaID
+
+	// maxRulesVersions has an element for each member. It is 0 for one that does not report.
+	maxRulesVersions map[protocol.ReplicaID]uint32
+}
+
+// CheckRulesSupport returns a *transaction.Rejection unless every member is known to implement the rules of version.
+func (s Status) CheckRulesSupport(version uint32) error {
+	for _, id := range slices.Sorted(maps.Keys(s.maxRulesVersions)) {
+		if maxVersion := s.maxRulesVersions[id]; maxVersion == 0 {
+			return transaction.Reject(transaction.Conflict, "ledger member %d does not answer, so it may lack rules version %d", id, version)
+		} else if maxVersion < version {
+			return transaction.Reject(transaction.Conflict, "ledger member %d implements rules version %d, expected %d; upgrade it first", id, maxVersion, version)
+		}
+	}
+	return nil
+}
+
+// Core is not safe for concurrent use.
+type Core struct {
+	config Config
+	driver *machine.Driver
+	clock  limitedClock
+	peers  map[protocol.ReplicaID]*peer
+	status Status
+
+	// startHead is the history at the first Step. It includes everything that the node's own disk supplied.
+	startHead *apiv1.HistoryHead
+	// isStartConfirmed is true once a majority has held startHead.
+	isStartConfirmed bool
+	// driverReport is the driver's last broadcast. Every report repeats it, because a report replaces the previous one.
+	driverReport  []byte
+	isReportDue   bool
+	nextRequestAt time.Duration
+}
+
+// New returns the core of member config.ID.
+func New(config Config) *Core {
+	return &Core{config: config, driver: machine.NewDriver(config.DriverConfig), peers: map[protocol.ReplicaID]*peer{}}
+}
+
+// GetStatus returns the status as of the last Step.
+func (c *Core) GetStatus() Status { return c.status }
+
+// Receive accepts a payload from an authenticated member. It returns a repair message to the caller.
+func (c *Core) Receive(uptime time.Duration, from protocol.ReplicaID, payload []byte) (*apiv1.RepairMessage, error) {
+	report := new(apiv1.MemberReport)
+	if err := report.UnmarshalVT(payload); err != nil {
+		return nil, fmt.Errorf("decode report of member %d: %w", from, err)
+	}
+	if report.Repair != nil {
+		return report.Repair, nil
+	}
+	if c.peers[from] == nil {
+		c.peers[from] = new(peer)
+	}
+	c.peers[from].record(uptime, report)
+	// An unconfirmed node reports on its own timer, so two of them do not answer each other without end.
+	c.isReportDue = c.isReportDue || report.AwaitsConfirmation && c.status.IsConfirmed
+	return nil, c.driver.ReceiveReport(from, payload)
+}
+
+// EncodeRepair returns the payload that carries message. Send it only to one of Status.AgreeingPeerIDs, or in answer.
+func EncodeRepair(message *apiv1.RepairMessage) []byte {
+	encoded, _ := (&apiv1.MemberReport{Repair: message}).MarshalVT() // The generated encoder has no failure path.
+	return encoded
+}
+
+// Step is machine.Driver.Step. After an error that wraps history.ErrDiverged the node must stop.
+func (c *Core) Step(input Input) (actions machine.Actions, err error) {
+	now := c.clock.advance(input.WallClock, input.Uptime, input.View.Time.Add(-c.driver.GetMaxClockLead()))
+	running := c.listRunningPeers(input.Uptime)
+	isConfirmed, err := c.compareHistories(input, running)
+	c.status = c.newStatus(input, now, running, isConfirmed)
+	if err != nil {
+		return actions, err
+	}
+	if isConfirmed {
+		if actions, err = c.driver.Step(now, input.View, input.IsLeader); actions.Broadcast != nil {
+			c.driverReport, c.isReportDue = actions.Broadcast, true
+		}
+	} else {
+		if input.Uptime >= c.nextRequestAt {
+			c.nextRequestAt, c.isReportDue = input.Uptime+confirmationInterval, true
+		}
+		actions.Timeout = c.nextRequestAt - input.Uptime
+	}
+	if c.isReportDue {
+		c.isReportDue, actions.Broadcast = false, c.encodeReport(input, now)
+	}
+	return actions, err
+}
+
+// encodeReport relies on protobuf's rule that concatenated messages are merged.
+func (c *Core) encodeReport(input Input, now protocol.Timestamp) []byte {
+	own, _ := (&apiv1.MemberReport{
+		ClockMs: int64(now), Head: input.Head, AppliedIndex: input.AppliedIndex, AwaitsConfirmation: !c.status.IsConfirmed,
+		MaxRulesVersion: c.config.MaxRulesVersion,
+	}).MarshalVT() // The generated encoder has no failure path.
+	return slices.Concat(c.driverReport, own)
+}
+
+// listRunningPeers returns, in ascending order, the peers that have missed at most one report.
+func (c *Core) listRunningPeers(uptime time.Duration) []protocol.ReplicaID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.peers)), func(id protocol.ReplicaID) bool {
+		return uptime-c.peers[id].receivedAt > c.driver.GetMaxClockLead()
+	})
+}
+
+func (c *Core) newStatus(input Input, now protocol.Timestamp, running []protocol.ReplicaID, isConfirmed bool) Status {
+	status := Status{IsConfirmed: isConfirmed, maxRulesVersions: c.collectRulesVersions(input, running)}
+	clocks := []protocol.Timestamp{now}
+	for _, id := range running {
+		peer := c.peers[id]
+		clocks = append(clocks, protocol.Timestamp(peer.latest.ClockMs).Add(input.Uptime-peer.receivedAt))
+		if peer.latest.Head != nil && peer.agreedRecordCount >= c.startHead.RecordCount && !peer.contradicts {
+			status.AgreeingPeerIDs = append(status.AgreeingPeerIDs, id)
+		}
+	}
+	slices.Sort(clocks)
+	status.ClockOffset = input.WallClock.Sub(clocks[len(clocks)/2])
+	return status
+}
+
+func (c *Core) collectRulesVersions(input Input, running []protocol.ReplicaID) map[protocol.ReplicaID]uint32 {
+	memberIDs := slices.Clone(input.VoterIDs)
+	for _, participant := range beacon.ListParticipants(input.View.BeaconState) {
+		memberIDs = append(memberIDs, protocol.ReplicaID(participant.Id))
+	}
+	versions := map[protocol.ReplicaID]uint32{}
+	for _, id := range memberIDs {
+		if versions[id] = 0; slices.Contains(running, id) {
+			versions[id] = max(c.peers[id].latest.MaxRulesVersion, 1)
+		}
+	}
+	versions[c.config.ID] = c.config.MaxRulesVersion
+	return versions
+}

@@ -1,0 +1,76 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/state"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// screenSigners answers, without writing to the log, each transaction that is a repeat, expires too early or too
+// late, or has a signer that is unknown or cannot pay. It selects those of the rest whose fees are covered. A recorded
+// result is final wherever it is read, but a refusal is right only on a current state.
+func (s *service) screenSigners(ctx context.Context, batch *submission) error {
+	if s.screenOnState(batch, false) {
+		if err := s.passBarrier(ctx); err != nil {
+			return err
+		}
+		s.screenOnState(batch, true)
+	}
+	if index := slices.Index(batch.acknowledgements, nil); index >= 0 && len(batch.selectedIndexes) == 0 {
+		s.metrics.refusals.WithLabelValues("pending_fees").Inc()
+		return newError(connect.CodeResourceExhausted, "signer %s cannot pay for more than its pending transactions", batch.checked[index].Signer)
+	}
+	return nil
+}
+
+func (s *service) screenOnState(batch *submission, isCurrent bool) (needsCurrentState bool) {
+	now := protocol.NewTimestamp(s.getLatestClock())
+	s.ledger.read(func(ledger *state.State) {
+		for index, checked := range batch.checked {
+			if batch.acknowledgements[index] != nil {
+				continue
+			}
+			if result := ledger.GetRepeatResult(checked); result != nil {
+				batch.acknowledgements[index] = &apiv1.Acknowledgement{Result: result}
+				continue
+			}
+			batch.classes[index] = classifySigner(ledger, checked.Signer)
+			if refusal := s.findRefusal(ledger, checked, batch.classes[index], now); refusal != nil && isCurrent {
+				batch.reject(index, refusal)
+			} else if refusal != nil {
+				needsCurrentState = true
+			}
+		}
+		if !needsCurrentState {
+			batch.selectedIndexes, batch.reservedUnits = s.submitter.fees.reserve(ledger, batch)
+		}
+	})
+	return needsCurrentState
+}
+
+func (s *service) findRefusal(ledger *state.State, checked transaction.Checked, class signerClass, now protocol.Timestamp) error {
+	if class == unknownSigner {
+		return transaction.Reject(transaction.Unauthorized, "signer %s has no account and no role on this ledger", checked.Signer)
+	}
+	if err := cmp.Or(ledger.CheckExpiry(checked.Body), transaction.CheckLifetime(checked.Body, now), ledger.CheckFee(checked)); err != nil {
+		return err
+	}
+	if activation := checked.Body.GetActivateRules(); activation != nil {
+		return s.rounds.status.Load().CheckRulesSupport(activation.Version)
+	}
+	return nil
+}
+
+// getLatestClock returns the later of this host's clock and the members' median, so that one slow clock refuses no
+// transaction.
+func (s *service) getLatestClock() time.Time {
+	return s.config.Now().Add(max(0, -s.rounds.status.Load().ClockOffset))
+}
