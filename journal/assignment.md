@@ -52,3 +52,65 @@ Two rules first treated any open case as an audit in progress: no maintenance, n
 honest relays always have a case waiting, so colluders could have blocked both for good. They now need a panel or
 evidence. The same review found that flags could be chained to keep a leaving relay on its streams; its notice now ends
 with the verdict, before another flag can be applied.
+
+## Rules 2: balancing pay
+
+Everything above describes rules 1, which balance reported traffic and give every relay the same chance. That let 15% of the
+stake, split into 300 minimum-stake relays beside 85 others, take 78% of the pay. A relay that joined eight equal ones stayed at 1% of
+their pay, and an unfunded stream with a large traffic estimate pushed every paid stream off its relays. The figures below come
+from `go test ./internal/ledger/state -v -run 'SplitStake|EqualRelays'`, with the constants edited for each alternative.
+
+### Fixing the inputs
+
+Ledger nodes know a round's randomness before its reveal is applied. Freezing stakes alone, the first idea, is not enough: in
+`TestEntriesAfterTheSealCannotChangeTheDraw`, another relay's maintenance, a join or a new stream changes the winner under rules 1 as
+well. Skipping a draw whose inputs changed would give every participant a veto. So the seal copies all inputs into the state, and the
+draw is a function of that copy. A later entry can only void an assignment, which its winner could also give up afterwards.
+
+The copy sums the loads from scratch, so top-ups, reports and updates need no bookkeeping. That costs time. At 6,000 relays and 40,000 streams, in three
+alternating runs of `BenchmarkState` on a machine with a load average above 100:
+
+| | rules 1 | rules 2 |
+|---|---|---|
+| Mean round without a vacancy | 0.008 to 0.010 ms | 1.0 to 1.2 ms, nearly all in the one review of 30 rounds |
+| Round with a vacancy | not measured | 11 to 13 ms |
+| Assigning every position at once | 253 to 314 ms | 579 to 806 ms |
+| Settlement, the court's records included | 26 to 32 ms | 52 to 55 ms |
+
+At ten times that scale, assigning every position in one round took 15 s, and a round with a vacancy 122 ms.
+
+### The cap by stake
+
+The cartel's share of pay and of positions after six epochs, with 1,000 streams:
+
+| Cap on pay | Cap on positions | equal pay | log-normal pay | the same, cartel joins first |
+|---|---|---|---|---|
+| rules 1 | | 78%, 78% | 79%, 78% | 95%, 95% |
+| 3 x stake share | none | 42%, 42% | 44%, 60% | 44%, 78% |
+| 2 x | none | 29%, 29% | 30%, 47% | 30%, 70% |
+| 2.5 x | 2.5 x | 36%, 36% | 36%, 36% | 32%, 39% |
+| **2 x** | **2.5 x** | **29%, 29%** | **29%, 36%** | **26%, 39%** |
+
+A cap on pay alone leaves small relays with many cheap positions, and a stream's safety depends on positions. 2.5 x on pay also
+meets the limit of 40%, but has no margin for absent honest stake. Comparing loads without the added position, rather than with it,
+was expected to favor small relays. It made little difference to pay (30% in all three columns).
+
+The cap has a price. With stakes in Zipf order at exponent 1, the least paid of 6,000 relays gets 0.21 of the mean, and at exponent 0.6
+0.82. A relay with under 40% of the mean stake gets nothing while there are fewer positions than relays.
+
+### Moves
+
+Lowest pay divided by highest among equal relays, in the sixth epoch:
+
+| Relays, and late joiners | rules 1 | moves of 2% an epoch | **moves of 12.5%** |
+|---|---|---|---|
+| 8 + 1, equal streams | 0.01 | 0.93 | **0.94** |
+| 40, log-normal pay | 0.47 | 1.00 | **1.00** |
+| 40 + 4, log-normal pay | 0.03 | 0.91 | **0.92** |
+| 20 + 20, equal streams | 0.04 | at most 0.11 | **0.91** |
+| 10 + 30, log-normal pay | 0.01 | at most 0.11 | **0.93** |
+
+The higher limit costs nothing in a balanced pool: after 20 relays join 20, 578 routes change in the first epoch, 198 in the second, and none later.
+
+Capacity and stake reductions first took effect at once. Reading the result as a dropper showed the mistake: declaring a capacity of 1 would shed
+every stream within a review, and with them everyone entitled to accuse it. Both now wait.

@@ -58,3 +58,15 @@ against a replica that is restored from snapshots. Six planted bugs: pay beyond 
 double payment, a wrong period start, presence lost on restore, and a route change not announced. The model caught five.
 It missed pay to an ejected relay, because its histories rarely reached a verdict and then a settlement; with an action
 that does both it catches that one too.
+
+## Rules 2: carried rounding, and movements
+
+Cancelling errors within one settlement was not enough: equal epochs repeat the same choice, and a relay that earned 4/3 an epoch
+received 15 instead of 20 in 15 epochs. Rounding `earned` has the same fault: a stream that pays 1 for three positions, with one
+filled, never paid. Both errors are now carried to the next settlement, and the relay receives 20.
+
+Statements need every movement of money. Deriving them from transactions and settlements would repeat the fee, release and
+verdict rules outside the state machine, so the state machine emits them, each with a source and a destination. A settlement has one movement for each
+sponsor rather than for each stream, whose figures its charges already hold. A transfer takes 2.3 to 2.5 µs to apply instead of 1.4 to 1.5 µs, which
+includes an encoding that only the benchmark's entry point adds. `TestRandomHistoriesRestoreAndReconcile` adds the movements up and compares
+every holding with a snapshot.

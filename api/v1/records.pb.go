@@ -148,7 +148,7 @@ type Sponsor struct {
 	PreviousServiceKey []byte `protobuf:"bytes,5,opt,name=previous_service_key,json=previousServiceKey,proto3" json:"previous_service_key,omitempty"`
 	// True when the sponsor may neither file sentinel records nor withhold pay.
 	Restricted bool `protobuf:"varint,6,opt,name=restricted,proto3" json:"restricted,omitempty"`
-	// For each issuer, the time of its last empty ReportAudiences. Empty until the first.
+	// For each issuer, the time of its last empty ReportAudiences. Empty until the first. Watches do not follow it.
 	IssuerHeartbeatsMs []int64 `protobuf:"varint,7,rep,packed,name=issuer_heartbeats_ms,json=issuerHeartbeatsMs,proto3" json:"issuer_heartbeats_ms,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -340,12 +340,17 @@ type Relay struct {
 	// The subscriptions that the relay can serve; 0 selects the default of 16,000.
 	Capacity uint32 `protobuf:"varint,19,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// The part of stake that returns to the owner at the start of unbonding_stake_epoch, or of the first later epoch
-	// without an open case. Until then it can be slashed, but counts neither for juries nor for assignment.
+	// without an open case. Until then it can be slashed, and counts for assignment but not for juries.
 	UnbondingStake      uint64          `protobuf:"varint,20,opt,name=unbonding_stake,json=unbondingStake,proto3" json:"unbonding_stake,omitempty"`
 	UnbondingStakeEpoch uint64          `protobuf:"varint,21,opt,name=unbonding_stake_epoch,json=unbondingStakeEpoch,proto3" json:"unbonding_stake_epoch,omitempty"`
 	Penalties           *RelayPenalties `protobuf:"bytes,22,opt,name=penalties,proto3" json:"penalties,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A lower capacity that takes effect at the start of next_capacity_epoch; 0 for none.
+	NextCapacity      uint32 `protobuf:"varint,23,opt,name=next_capacity,json=nextCapacity,proto3" json:"next_capacity,omitempty"`
+	NextCapacityEpoch uint64 `protobuf:"varint,24,opt,name=next_capacity_epoch,json=nextCapacityEpoch,proto3" json:"next_capacity_epoch,omitempty"`
+	// The node key before its last replacement; empty if there was none.
+	PreviousNodeKey []byte `protobuf:"bytes,25,opt,name=previous_node_key,json=previousNodeKey,proto3" json:"previous_node_key,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Relay) Reset() {
@@ -528,6 +533,27 @@ func (x *Relay) GetUnbondingStakeEpoch() uint64 {
 func (x *Relay) GetPenalties() *RelayPenalties {
 	if x != nil {
 		return x.Penalties
+	}
+	return nil
+}
+
+func (x *Relay) GetNextCapacity() uint32 {
+	if x != nil {
+		return x.NextCapacity
+	}
+	return 0
+}
+
+func (x *Relay) GetNextCapacityEpoch() uint64 {
+	if x != nil {
+		return x.NextCapacityEpoch
+	}
+	return 0
+}
+
+func (x *Relay) GetPreviousNodeKey() []byte {
+	if x != nil {
+		return x.PreviousNodeKey
 	}
 	return nil
 }
@@ -1851,7 +1877,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"serviceKey\x12)\n" +
 	"\x10issuer_addresses\x18\x02 \x03(\tR\x0fissuerAddresses\x12-\n" +
 	"\x12sentinel_addresses\x18\x03 \x03(\tR\x11sentinelAddresses\x12 \n" +
-	"\vendorsement\x18\x04 \x01(\fR\vendorsement\"\x83\x06\n" +
+	"\vendorsement\x18\x04 \x01(\fR\vendorsement\"\x84\a\n" +
 	"\x05Relay\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1b\n" +
 	"\towner_key\x18\x02 \x01(\fR\bownerKey\x12\x19\n" +
@@ -1878,7 +1904,10 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\bcapacity\x18\x13 \x01(\rR\bcapacity\x12'\n" +
 	"\x0funbonding_stake\x18\x14 \x01(\x04R\x0eunbondingStake\x122\n" +
 	"\x15unbonding_stake_epoch\x18\x15 \x01(\x04R\x13unbondingStakeEpoch\x12;\n" +
-	"\tpenalties\x18\x16 \x01(\v2\x1d.streamjury.v1.RelayPenaltiesR\tpenalties\"\xa0\x01\n" +
+	"\tpenalties\x18\x16 \x01(\v2\x1d.streamjury.v1.RelayPenaltiesR\tpenalties\x12#\n" +
+	"\rnext_capacity\x18\x17 \x01(\rR\fnextCapacity\x12.\n" +
+	"\x13next_capacity_epoch\x18\x18 \x01(\x04R\x11nextCapacityEpoch\x12*\n" +
+	"\x11previous_node_key\x18\x19 \x01(\fR\x0fpreviousNodeKey\"\xa0\x01\n" +
 	"\rRelayEndpoint\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x19\n" +
 	"\bnode_key\x18\x02 \x01(\fR\anodeKey\x12\x18\n" +

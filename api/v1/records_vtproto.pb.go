@@ -115,6 +115,8 @@ func (m *Relay) CloneVT() *Relay {
 	r.UnbondingStake = m.UnbondingStake
 	r.UnbondingStakeEpoch = m.UnbondingStakeEpoch
 	r.Penalties = m.Penalties.CloneVT()
+	r.NextCapacity = m.NextCapacity
+	r.NextCapacityEpoch = m.NextCapacityEpoch
 	if rhs := m.OwnerKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -124,6 +126,11 @@ func (m *Relay) CloneVT() *Relay {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.NodeKey = tmpBytes
+	}
+	if rhs := m.PreviousNodeKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.PreviousNodeKey = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -665,6 +672,15 @@ func (this *Relay) EqualVT(that *Relay) bool {
 		return false
 	}
 	if !this.Penalties.EqualVT(that.Penalties) {
+		return false
+	}
+	if this.NextCapacity != that.NextCapacity {
+		return false
+	}
+	if this.NextCapacityEpoch != that.NextCapacityEpoch {
+		return false
+	}
+	if string(this.PreviousNodeKey) != string(that.PreviousNodeKey) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1465,6 +1481,29 @@ func (m *Relay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PreviousNodeKey) > 0 {
+		i -= len(m.PreviousNodeKey)
+		copy(dAtA[i:], m.PreviousNodeKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PreviousNodeKey)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xca
+	}
+	if m.NextCapacityEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextCapacityEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.NextCapacity != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextCapacity))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.Penalties != nil {
 		size, err := m.Penalties.MarshalToSizedBufferVT(dAtA[:i])
@@ -2835,6 +2874,16 @@ func (m *Relay) SizeVT() (n int) {
 	}
 	if m.Penalties != nil {
 		l = m.Penalties.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NextCapacity != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextCapacity))
+	}
+	if m.NextCapacityEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextCapacityEpoch))
+	}
+	l = len(m.PreviousNodeKey)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4327,6 +4376,78 @@ func (m *Relay) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Penalties.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextCapacity", wireType)
+			}
+			m.NextCapacity = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextCapacity |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextCapacityEpoch", wireType)
+			}
+			m.NextCapacityEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextCapacityEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousNodeKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousNodeKey = append(m.PreviousNodeKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.PreviousNodeKey == nil {
+				m.PreviousNodeKey = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -1914,7 +1914,7 @@ type UpdateRelay struct {
 	RelayId      uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
 	Address      string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	WebsocketUrl string                 `protobuf:"bytes,3,opt,name=websocket_url,json=websocketUrl,proto3" json:"websocket_url,omitempty"`
-	// See Relay.capacity.
+	// See Relay.capacity. After the launch a lower one waits, as Relay.next_capacity, and any other cancels that.
 	Capacity      uint32 `protobuf:"varint,4,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

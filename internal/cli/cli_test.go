@@ -52,7 +52,7 @@ func TestExitCodesAndMessagesNameTheCause(t *testing.T) {
 func TestRequestKeyMakesRetrySafe(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, ledgertest.Config{})
-	recipient := identity.GenerateKey().Public().String()
+	recipient := identity.GenerateKey().Public().FormatWithChecksum()
 	transfer := []string{"account", "transfer", "--from", f.getPath("sponsor.key"), "--to", recipient, "--amount", "5"}
 	f.StopNode(1)
 	outcome := f.run(append(transfer, "--timeout", "200ms")...)

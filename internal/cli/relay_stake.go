@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/hex"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -156,7 +157,7 @@ type relayUpdateCommand struct {
 	relaySelector
 	Address      *string `placeholder:"HOST:PORT" help:"New public address."`
 	WebsocketURL *string `placeholder:"URL" help:"New URL for browser subscribers; an empty value removes it."`
-	Capacity     *uint32 `placeholder:"COUNT" help:"New number of subscriptions that the relay can serve; 0 selects the default."`
+	Capacity     *uint32 `placeholder:"COUNT" help:"New number of subscriptions that the relay can serve; 0 selects the default. A lower one applies after the next epoch."`
 }
 
 func (c *relayUpdateCommand) Run(s *session) error {
@@ -167,7 +168,7 @@ func (c *relayUpdateCommand) Run(s *session) error {
 		return err
 	}
 	return c.changeRelay(s, func(current *apiv1.Relay) transaction.Action {
-		update := &apiv1.UpdateRelay{RelayId: current.Id, Address: current.Address, WebsocketUrl: current.WebsocketUrl, Capacity: current.Capacity}
+		update := &apiv1.UpdateRelay{RelayId: current.Id, Address: current.Address, WebsocketUrl: current.WebsocketUrl, Capacity: cmp.Or(current.NextCapacity, current.Capacity)}
 		if c.Capacity != nil {
 			update.Capacity = *c.Capacity
 		}

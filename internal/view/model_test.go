@@ -16,6 +16,7 @@ import (
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/ledger/watch"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
@@ -140,6 +141,8 @@ func TestViewsEqualTheLedgerThroughChangesAndReconnections(t *testing.T) {
 		for _, key := range nodeKeys[1:] {
 			followers = append(followers, n.follow(t, NewRelayFilter(key.Public())))
 		}
+		spareKey := statetest.DeriveKey("spare")
+		followers = append(followers, n.follow(t, NewRelayFilter(spareKey.Public())), n.follow(t, NewPublisherFilter(spareKey.Public())))
 		createStream := func(*rapid.T) {
 			order := statetest.NewOrder(fmt.Sprint("stream ", n.GetStreamCount()), 5, 100, 10_000)
 			order.Settings.ExpectedDeliveriesPerEpoch = 10_000_000
@@ -163,6 +166,20 @@ func TestViewsEqualTheLedgerThroughChangesAndReconnections(t *testing.T) {
 			"create stream": createStream,
 			"close stream": func(t *rapid.T) {
 				n.Submit(statetest.Sponsor, &apiv1.CloseStream{StreamId: rapid.Uint32Range(1, 6).Draw(t, "stream")})
+			},
+			"update stream": func(t *rapid.T) {
+				n.Submit(statetest.Sponsor, &apiv1.UpdateStreams{Updates: []*apiv1.StreamUpdate{{
+					StreamId:     rapid.Uint32Range(1, 3).Draw(t, "stream"),
+					RelayCount:   new(rapid.Uint32Range(3, 7).Draw(t, "relay count")),
+					PublisherKey: rapid.SampledFrom([]identity.PrivateKey{statetest.Publisher, spareKey}).Draw(t, "publisher").Public().Bytes(),
+				}}})
+			},
+			"replace node key": func(t *rapid.T) {
+				key := rapid.SampledFrom([]identity.PrivateKey{spareKey, nodeKeys[1], nodeKeys[2]}).Draw(t, "node key")
+				n.Submit(statetest.Owner, &apiv1.ReplaceNodeKey{
+					RelayId: rapid.Uint32Range(1, 2).Draw(t, "relay"), NodeKey: key.Public().Bytes(),
+					NodeSignature: transaction.SignJoinProof(key, n.GetNetworkID(), statetest.Owner.Public()),
+				})
 			},
 			"leave": func(t *rapid.T) { n.Submit(statetest.Owner, &apiv1.LeaveRelay{RelayId: drawRelay(t)}) },
 			"move": func(t *rapid.T) {

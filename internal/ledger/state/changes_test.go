@@ -132,6 +132,7 @@ func TestReducedStakeStaysAtRiskWhileItUnbonds(t *testing.T) {
 	network.AdvanceEpochs(4)
 	require.Equal(t, []uint64{1000, largeStake}, network.GetMembership().Stakes)
 	require.EqualValues(t, largeStake, network.GetRelay(1).Stake)
+	require.Len(t, network.GetStreamIDsOfRelay(1), 2)
 	network.AdvanceEpochs(1)
 	require.Equal(t, balance+largeStake-1000, network.GetBalance(owner.Public()))
 	require.Equal(t, []protocol.StreamID{2}, network.GetStreamIDsOfRelay(1))

@@ -98,6 +98,7 @@ func (s *State) endEpoch(settledAt protocol.Timestamp) {
 	s.liveStreams = slices.DeleteFunc(s.liveStreams, func(current *stream) bool { return !current.isLive() })
 	if isObserved {
 		s.returnDueStakes()
+		s.applyDueCapacities()
 	}
 	if s.header.Epoch == 1 {
 		s.startAbsenceRules()

@@ -14,9 +14,9 @@ func (r *relay) getBondedStake() uint64 {
 }
 
 // getQualifyingStake returns the stake that counts for assignment. It includes the flag deposits that pay has yet to
-// restore, so that a lost flag excludes no relay.
+// restore, so that a lost flag excludes no relay, and unbonding stake, so that a reduction is no way off a stream without notice.
 func (r *relay) getQualifyingStake() uint64 {
-	return r.getBondedStake() + r.Record.Penalties.GetForfeitedDeposits()
+	return r.Record.Stake + r.Record.Penalties.GetForfeitedDeposits()
 }
 
 // reduceStake restarts the unbonding period of any earlier reduction. Before the launch, stake is at no risk and returns at once.

@@ -125,9 +125,31 @@ func (s *State) updateRelay(signer identity.PublicKey, update *apiv1.UpdateRelay
 	if err := validateEndpoint(update.Address, update.WebsocketUrl); err != nil {
 		return err
 	}
-	r.Record.Address, r.Record.WebsocketUrl, r.Record.Capacity = update.Address, update.WebsocketUrl, update.Capacity
+	r.Record.Address, r.Record.WebsocketUrl = update.Address, update.WebsocketUrl
+	s.changeCapacity(r.Record, update.Capacity)
 	s.markEndpointChanged(r)
 	return nil
+}
+
+// changeCapacity makes a decrease wait for a whole epoch. A dropper could otherwise shed its streams, and with them
+// everyone who may accuse it, as soon as it is sampled.
+func (s *State) changeCapacity(record *apiv1.Relay, declared uint32) {
+	switch capacity := protocol.GetRelayCapacity(declared); {
+	case s.header.Epoch == 0 || capacity >= protocol.GetRelayCapacity(record.Capacity):
+		record.Capacity, record.NextCapacity, record.NextCapacityEpoch = declared, 0, 0
+	case capacity != record.NextCapacity:
+		record.NextCapacity, record.NextCapacityEpoch = capacity, s.header.Epoch+2
+	}
+}
+
+// applyDueCapacities runs at the start of an epoch.
+func (s *State) applyDueCapacities() {
+	for _, r := range s.relays {
+		if record := r.Record; record.NextCapacity != 0 && s.header.Epoch >= record.NextCapacityEpoch {
+			record.Capacity, record.NextCapacity, record.NextCapacityEpoch = record.NextCapacity, 0, 0
+			s.markEndpointChanged(r)
+		}
+	}
 }
 
 // replaceNodeKey is allowed during a case, because a leaked key cannot wait. Seats, flags and cases name the relay's ID.
@@ -152,7 +174,7 @@ func (s *State) replaceNodeKey(signer identity.PublicKey, replacement *apiv1.Rep
 	}
 	previousKey := identity.PublicKey(r.Record.NodeKey)
 	delete(s.relaysByNodeKey, previousKey)
-	r.Record.NodeKey, s.relaysByNodeKey[nodeKey] = nodeKey.Bytes(), r
+	r.Record.PreviousNodeKey, r.Record.NodeKey, s.relaysByNodeKey[nodeKey] = r.Record.NodeKey, nodeKey.Bytes(), r
 	s.inheritUsedFreeUnits(previousKey, nodeKey)
 	s.markEndpointChanged(r)
 	s.emitRelayEvent(r)

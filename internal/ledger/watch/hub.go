@@ -137,7 +137,9 @@ func (h *Hub) wakeAffected(changes *state.Changes) {
 }
 
 func (h *Hub) wakeRelay(id uint32) {
-	h.wakeKey(h.state.GetRelay(protocol.RelayID(id)).GetNodeKey())
+	relay := h.state.GetRelay(protocol.RelayID(id))
+	h.wakeKey(relay.GetNodeKey())
+	h.wakeKey(relay.GetPreviousNodeKey())
 }
 
 func (h *Hub) wakeKey(key []byte) {

@@ -1,0 +1,28 @@
+# Paying for time that the ledger did not see
+
+## Problem
+
+Rules 1 extend each relay's last known state over a ledger outage. With every process down for 20 epochs, a sponsor paid 60,000 for service worth 500
+(`TestUnobservedTimeCostsTheSponsorNothingWithoutEvidence`). A restore charged the whole time since the backup in the same way, and a relay that was absent
+when the outage began lost all of it.
+
+## Options (reasoned; only the last was built)
+
+| Evidence | Why not |
+|---|---|
+| None: the time is unpaid | Streams are promised to flow without the ledger, and relays would have no reason to keep that promise |
+| A keepalive before and after | A power failure looks the same |
+| The relay's claim of its uptime | Free to forge, and after a restore it pays for streams that the lost history had closed |
+| **The publisher's report** | Chosen. It sees each relay's acknowledgements for each stream, and its sponsor is already trusted about its own streams |
+
+The evidence arrives after the first seal. Delaying settlements for it would stop the ledger's time for everyone, and still miss a late publisher. The missed
+epochs are settled at once without pay, and the reported time joins the current epoch. A watermark for each position makes reports repeatable,
+and limits a leaked publisher key to paying the relays that held the positions, for the outage alone.
+
+A relay's pay clock also waits for its first keepalive after the outage. Without that, a relay that never returned would be paid whenever an epoch ended within its grace.
+The same wait closes a second case: repeated leader changes restart every relay's grace, which kept a dead majority paid for ever.
+
+## What remains
+
+Evidence that is lost is unpaid: a publisher that is not running, or a stream that closes before the report. The report shows that a relay took the publisher's traffic,
+not that it forwarded it, and receipts for a wholly unobserved epoch find no pay of that epoch to withhold.
