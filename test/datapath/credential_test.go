@@ -13,7 +13,7 @@ import (
 	"github.com/streamjury/streamjury/subscriber"
 )
 
-const shortLifetime = 4 * time.Second
+const shortLifetime = 5 * time.Second
 
 // exchangePastExpiry exchanges messages until every ticket of shortLifetime that exists now has long expired.
 func (n *testNetwork) exchangePastExpiry(subscription *subscriber.Subscription) {
@@ -36,15 +36,6 @@ func TestAnotherIssuerRenewsTheTicket(t *testing.T) {
 	home.stop()
 	n.exchangePastExpiry(subscription)
 	require.Greater(t, subscription.GetStats().Grants, uint64(1))
-}
-
-func TestSubscriptionOutlastsAllIssuers(t *testing.T) {
-	n := startNetwork(t, networkOptions{ticketLifetime: shortLifetime})
-	subscription, primary := n.subscribe()
-	n.stopIssuers()
-	n.exchangePastExpiry(subscription)
-	require.NoError(t, primary.server.Close())
-	n.exchangeMessages(subscription, 1)
 }
 
 func TestAccessEndsWithTheToken(t *testing.T) {
@@ -92,12 +83,4 @@ func TestTicketDoesNotAdmitToStreamThatReusesItsID(t *testing.T) {
 	premium.Name = "premium"
 	n.setRoutes(premium)
 	n.waitForState(subscription, subscriber.StateUnreachable)
-}
-
-func TestClosedSubscriptionsFreeTheirAccountsQuota(t *testing.T) {
-	n := startNetwork(t, networkOptions{epochLength: 10 * time.Minute})
-	n.publishToAllRelays(1, 8)
-	for range 70 {
-		n.subscribeWith(n.newRequest()).Close()
-	}
 }

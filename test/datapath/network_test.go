@@ -39,6 +39,7 @@ var tokenSecret = bytes.Repeat([]byte{7}, issuer.MinTokenSecretSize)
 // networkOptions has the product's default for each zero field, except epochLength and deadline.
 type networkOptions struct {
 	epochLength, deadline, ticketLifetime time.Duration
+	maxTicketsPerAccount                  int
 	relayLimits                           relay.Limits
 }
 
@@ -132,7 +133,8 @@ func (n *testNetwork) startIssuers(serial uint64) {
 	n.ledger.Submit(n.sponsor.Key, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_SetSponsorServices{SetSponsorServices: services}})
 	for index, listener := range listeners {
 		config := sponsornode.Config{
-			Genesis: n.ledger.Genesis, ServiceKey: serviceKey, DataDirectory: n.t.TempDir(), TicketLifetime: n.ticketLifetime, Logger: n.logger,
+			Genesis: n.ledger.Genesis, ServiceKey: serviceKey, DataDirectory: n.t.TempDir(), Logger: n.logger,
+			TicketLifetime: n.ticketLifetime, MaxTicketsPerSubject: n.maxTicketsPerAccount,
 			IssuerListener: listener, BrowserListener: n.listen(), IssuerIndex: index, Access: issuer.Access{TokenSecrets: [][]byte{tokenSecret}},
 		}
 		ctx, cancel := context.WithCancel(n.ctx)
@@ -254,8 +256,8 @@ func (n *testNetwork) requireMessages(subscription *subscriber.Subscription, exp
 
 func (n *testNetwork) requireGap(subscription *subscriber.Subscription) (gap *subscriber.GapError) {
 	n.t.Helper()
-	_, err := subscription.Next(n.ctx)
-	require.ErrorAs(n.t, err, &gap)
+	message, err := subscription.Next(n.ctx)
+	require.ErrorAs(n.t, err, &gap, "received sequence %d", message.Sequence)
 	return gap
 }
 
