@@ -84,6 +84,8 @@ func describeRelayInFull(relay *apiv1.Relay) output.Record {
 		Add("unbonding_stake", relay.UnbondingStake).
 		Add("unbonding_stake_epoch", omitZero(relay.UnbondingStakeEpoch)).
 		Add("capacity", protocol.GetRelayCapacity(relay.Capacity)).
+		Add("deducted_pay", relay.Penalties.GetDeductedPay()).
+		Add("forfeited_deposits", relay.Penalties.GetForfeitedDeposits()).
 		Add("bond", relay.Bond).
 		Add("locked_deposits", relay.LockedDeposits).
 		Add("joined_at", output.ConvertTime(relay.JoinedAtMs)).
@@ -110,7 +112,22 @@ func (c *relayShowCommand) Run(s *session) error {
 		}
 		cases = append(cases, page.Cases...)
 	}
-	return s.printRecord(describeRelayInFull(selected).Add("cases", describeAll(cases, describeCase)))
+	return s.printRecord(describeRelayInFull(selected).Add("cases", describeAll(cases, describeCase)).
+		Add("deductions", describeAll(selected.Penalties.GetDeductions(), describeDeduction)))
+}
+
+func describeDeduction(deduction *apiv1.PayDeduction) output.Record {
+	var cause any = deduction.Cause
+	if deduction.SponsorId == 0 {
+		cause = "downtime"
+	}
+	return output.NewRecord("epoch", deduction.Epoch).
+		Add("amount", deduction.Amount).
+		Add("cause", cause).
+		Add("sponsor_id", omitZero(uint64(deduction.SponsorId))).
+		Add("receipt_count", omitZero(uint64(deduction.Claim.GetReceiptCount()))).
+		Add("case_id", omitZero(deduction.CaseId)).
+		Add("down_ms", omitZero(uint64(deduction.DownMs)))
 }
 
 type relayEarningsCommand struct {

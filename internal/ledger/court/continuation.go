@@ -72,8 +72,9 @@ func (c *rules2) expireIfObsolete(waiting *apiv1.Case, service Service, isOverdu
 	case hasSafeFlags && !awaitsJury, isOverdue && len(waiting.Flags) > 0:
 		c.closeCase(waiting, apiv1.Verdict_VERDICT_EXPIRED)
 		c.continueCase(waiting, waiting.IsConfirmed)
-	case service != ServiceActive && len(waiting.Flags) == 0:
+	case service != ServiceActive && len(waiting.Flags) == 0 && uint64(c.sealedRound) > waiting.QueuedRound+c.countRounds(c.epochLength):
 		waiting.QueuedRound = uint64(c.sealedRound)
+		c.markChanged(waiting)
 	}
 }
 

@@ -162,13 +162,19 @@ func (f *fixture) advanceRounds(count int) {
 	}
 }
 
-// findCase returns a case whether it is open or closed.
-func (f *fixture) findCase(caseID protocol.CaseID) *apiv1.Case {
-	for _, event := range f.TakeChanges().Events {
+func (f *fixture) takeChanges() []protocol.CaseID {
+	changes := f.TakeChanges()
+	for _, event := range changes.Events {
 		if closed := event.GetCaseClosed(); closed != nil {
 			f.closedCases[protocol.CaseID(closed.Id)] = closed
 		}
 	}
+	return changes.CaseIDs
+}
+
+// findCase returns a case whether it is open or closed.
+func (f *fixture) findCase(caseID protocol.CaseID) *apiv1.Case {
+	f.takeChanges()
 	if closed := f.closedCases[caseID]; closed != nil {
 		return closed
 	}

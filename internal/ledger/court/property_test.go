@@ -77,6 +77,13 @@ func hasEjectingMajority(closed *apiv1.Case) bool {
 	return countSeats(last) >= 14
 }
 
+func countFlags(cases []*apiv1.Case) (flagCount int) {
+	for _, record := range cases {
+		flagCount += len(record.Flags)
+	}
+	return flagCount
+}
+
 func TestMajorityCheckerRejectsABareMajority(t *testing.T) {
 	f := newFixture(t)
 	caseID := f.startJury(flaggerID, accusedID)
@@ -103,7 +110,16 @@ func TestInvariantsHoldAndSnapshotsAreComplete(t *testing.T) {
 				}
 			}
 			operation := drawOperation(t)
+			previousCases := original.Snapshot().OpenCases
+			previousCommitted, _ := original.GetAuditBudget()
+			original.takeChanges()
 			operation(original)
+			changedIDs := original.takeChanges()
+			for _, previous := range previousCases {
+				if caseID := protocol.CaseID(previous.Id); !previous.EqualVT(original.GetCase(caseID)) {
+					require.Contains(t, changedIDs, caseID, "watchers must learn of every change")
+				}
+			}
 			operation(restored)
 			snapshot := restored.Snapshot()
 			require.True(t, snapshot.EqualVT(original.Snapshot()))
@@ -112,8 +128,10 @@ func TestInvariantsHoldAndSnapshotsAreComplete(t *testing.T) {
 			require.NoError(t, err)
 
 			hasEvidence = hasEvidence || slices.ContainsFunc(snapshot.OpenCases, func(record *apiv1.Case) bool { return len(record.SentinelEvidence) > 0 })
-			if committed, limit := original.GetAuditBudget(); !hasEvidence {
-				require.LessOrEqual(t, committed, limit, "only evidence may exceed the budget")
+			if committed, limit := original.GetAuditBudget(); !hasEvidence && committed > limit {
+				addedFlagCount := max(0, countFlags(snapshot.OpenCases)-countFlags(previousCases))
+				require.Nil(t, snapshot.PanelBudget, "nothing exceeds the budget of rules 2")
+				require.LessOrEqual(t, committed, previousCommitted+uint64(addedFlagCount), "only evidence and a flag's own message may exceed the budget")
 			}
 			require.EqualValues(t, relayCount*initialStake, original.sumMoney())
 			require.LessOrEqual(t, original.GetTreasury(), protocol.Amount(relayCount*initialStake))

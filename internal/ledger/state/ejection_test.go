@@ -69,8 +69,15 @@ func TestEjectedDropperEndsWithLessThanAtItsFirstDrop(t *testing.T) {
 		},
 		"hidden loss": func(t *testing.T, n *statetest.Network) { convictOnRecord(t, n, dropperID) },
 		"late": func(t *testing.T, n *statetest.Network) {
-			n.MustSubmit(service, newSentinelRecord(dropperID))
-			decideCase(t, n, dropperID, apiv1.Finding_FINDING_CHRONICALLY_UNAVAILABLE)
+			record, nowMs, downMs := newSentinelRecord(dropperID), int64(n.GetTime()), 2*n.GetParameters().EpochMs
+			record.Charge = apiv1.Charge_CHARGE_UNAVAILABLE
+			record.Samples.Downtime = &apiv1.DowntimePeriod{StartedAtMs: nowMs - downMs, EndedAtMs: nowMs, DownMs: downMs}
+			n.MustSubmit(service, record)
+			decideCaseWith(t, n, dropperID, func(voted *apiv1.Case) *apiv1.CastVote {
+				ballot := newBallot(voted, apiv1.Finding_FINDING_UNAVAILABLE)
+				ballot.Samples.Downtime = record.Samples.Downtime
+				return ballot
+			})
 		},
 		"leaves": func(t *testing.T, n *statetest.Network) {
 			n.MustSubmit(dropperOwner, &apiv1.LeaveRelay{RelayId: dropperID})
