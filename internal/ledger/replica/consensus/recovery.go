@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -222,9 +223,13 @@ func (c *Core) completeRound() {
 
 // evaluateRound returns the bounds that the current round's reports give, or why they give none.
 func (c *Core) evaluateRound() (term uint64, floor Position, obstacle string) {
+	for _, id := range slices.Sorted(maps.Keys(c.peers)) {
+		if compareLineages(c.peers[id].refusal.GetOtherLineage(), c.lineage) > 0 {
+			return 0, floor, c.describeRefusal(id)
+		}
+	}
 	if introduced := c.listIntroducedMembers(); len(introduced) > 0 {
-		id := introduced[0].Id
-		return 0, floor, cmp.Or(c.describeRefusal(id), fmt.Sprintf("member %d belongs to a newer membership and has not answered", id))
+		return 0, floor, fmt.Sprintf("member %d belongs to a newer membership and has not answered", introduced[0].Id)
 	}
 	membership := c.getNewestMembership()
 	if obstacle := c.describeMissingVoters(membership); obstacle != "" {

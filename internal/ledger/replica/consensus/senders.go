@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
@@ -43,8 +44,7 @@ func (c *Core) acceptSender(envelope *replicapb.Envelope) (bool, error) {
 func (c *Core) findRefusal(peer *peerState, envelope *replicapb.Envelope) *replicapb.Refusal {
 	switch required := c.membership.requirements.MachineVersion; {
 	case c.isOfOtherLineage(envelope):
-		lineage := &replicapb.Lineage{Id: c.lineage.GetId(), Name: c.lineage.GetName()}
-		return &replicapb.Refusal{Reason: &replicapb.Refusal_OtherLineage{OtherLineage: lineage}}
+		return &replicapb.Refusal{Reason: &replicapb.Refusal_OtherLineage{OtherLineage: cmp.Or(c.lineage, &replicapb.Lineage{})}}
 	case max(envelope.MachineVersion, 1) < required:
 		return &replicapb.Refusal{Reason: &replicapb.Refusal_RequiredMachineVersion{RequiredMachineVersion: required}}
 	case !peer.acceptClaim(envelope):
