@@ -45,7 +45,13 @@ These too were compared on paper.
 
 A run names its predecessor's end as exact only from a signed `RunEnd`, and only when three quarters of the relays show a
 proof. If a late relay then reveals a later message, the publisher starts another run that is marked uncertain. The same
-mechanism continues a run that has used its 2^30 numbers.
+mechanism continues a run that has used its 2^26 numbers.
+
+The ledger's time first looked like a sufficient lower bound, in whole seconds. A test that crashed a publisher and
+restarted every relay within one second showed the standby reusing its numbers. A run now holds its first batch until
+network time has passed its generation. Generations count sixteenths of a second, so that usually costs under 63 ms.
+The test still failed, because a host with a wrong clock learns the ledger's time only to within a round. Both
+publishers now take the median of the times that the relays state.
 
 A lying relay can grant one generation twice, as can a start that reaches only a minority. Each frame therefore names
 the run ID of its previous message too, which turns that case into a reported gap, for 8 bytes a batch.

@@ -81,6 +81,16 @@ func (p *Publisher) getNetworkTime() time.Time {
 	}
 }
 
+// getSharedTime prefers the relays' median, unless the ledger contradicts it, because two hosts' readings of the
+// ledger's time can differ by a round.
+func (p *Publisher) getSharedTime() (now time.Time, isKnown bool) {
+	now, isKnown = p.view.GetNetworkTime()
+	if relayTime, hasMedian := p.relayClocks.getMedian(); hasMedian && (!isKnown || relayTime.Sub(now).Abs() <= maxStatusAge) {
+		return relayTime, true
+	}
+	return now, isKnown
+}
+
 // getCachedTime returns a lower bound of network time.
 func (p *Publisher) getCachedTime() time.Time {
 	return protocol.Timestamp(p.view.GetSnapshot().Status.GetTimeMs()).Time()
@@ -88,10 +98,7 @@ func (p *Publisher) getCachedTime() time.Time {
 
 // getMinGeneration never uses this host's clock, which could put a run above all later ones.
 func (p *Publisher) getMinGeneration() wire.Generation {
-	now, isSynchronized := p.view.GetNetworkTime()
-	if !isSynchronized {
-		now = p.getCachedTime()
-	}
+	now := p.getCachedTime()
 	if stored := p.state.storedGeneration; stored <= wire.GetMaxGeneration(now) {
 		return max(stored, wire.GetMinGeneration(now))
 	}

@@ -34,6 +34,9 @@ type election struct {
 	startedAt time.Time
 	// claimAt is the end of the wait for the remaining relays; zero until enough have answered.
 	claimAt time.Time
+	// runAt, when not zero, is when network time passes the claimed generation. No batch leaves before that, so a
+	// successor that knows nothing of this run still numbers above it.
+	runAt time.Time
 	// lastProof has been verified; most relays show the same one.
 	lastProof wire.HeadProof
 	// latest is the last frame of any other run, and head the last message.
@@ -114,8 +117,12 @@ func (s *Stream) advanceElection(now time.Time) {
 			s.claimRun(now)
 		}
 	case phaseClaiming:
+		if now.Before(e.runAt) {
+			return
+		}
+		e.runAt = time.Time{}
 		if s.countFeeds(func(feed *feed) bool { return feed.followsRun }) >= requiredCount {
-			s.phase = phaseRunning
+			s.phase, s.actions.HasProgress = phaseRunning, true
 			// From here on the verifier refuses higher generations under the replaced key.
 			_, _ = s.election.verifier.VerifyFrame(s.getStatement())
 		}
@@ -126,6 +133,13 @@ func (s *Stream) claimRun(now time.Time) {
 	e := &s.election
 	e.claimCount++
 	e.claimed = max(s.config.MinGeneration, wire.MinGeneration, e.latest.GetRun().Generation+1)
+	if networkTime, isKnown := s.config.GetSharedTime(); isKnown {
+		e.claimed = max(e.claimed, wire.GetMinGeneration(networkTime))
+		// Only a stolen key or a ledger clock that was set back gives a longer lead, which must not block a takeover.
+		if lead := e.claimed.GetEndTime().Sub(networkTime); lead <= ProgressTimeout {
+			e.runAt = now.Add(lead)
+		}
+	}
 	// Three quarters overlap a majority that confirmed a later run in more than a quarter, so fewer liars cannot hide it.
 	// A relay without a proof may have restarted and forgotten that run, so it does not count.
 	e.isCertain = e.latest.Type == wire.TypeRunEnd && !e.latest.IsPreviousUncertain && e.latest.GetHead() == e.head &&

@@ -82,7 +82,7 @@ func TestRunThatALateRelayRevealsBecomesAPossibleGap(t *testing.T) {
 func TestStandbySupersedesAPublisherOfAnyGeneration(t *testing.T) {
 	w := newWorld(t)
 	first := w.startConfiguredPublisher(func(config *Config, _ *Route) {
-		config.MinGeneration = wire.GetMinGeneration(w.now.AddDate(10, 0, 0))
+		config.MinGeneration = wire.GetMinGeneration(w.now.AddDate(1, 0, 0))
 	})
 	first.publishConfirmed("a")
 
@@ -99,6 +99,20 @@ func TestStandbySupersedesAPublisherOfAnyGeneration(t *testing.T) {
 	require.ErrorIs(t, first.tryPublish("refused"), ErrSuperseded)
 	require.ErrorIs(t, errors.Join(first.warnings...), ErrSuperseded)
 	require.Equal(t, []string{"a", "<uncertain>", "b"}, w.readStream(1, wire.Position{}))
+}
+
+func TestRunsStayOrderedWhenEveryRelayAndDiskForgets(t *testing.T) {
+	w := newWorld(t)
+	w.isTimeShared = true
+	var previous wire.Generation
+	for range 20 {
+		crashed := w.startPublisher()
+		crashed.publishConfirmed("a")
+		require.Greater(t, crashed.getGeneration(), previous)
+		previous = crashed.getGeneration()
+		crashed.Stop(errClosed)
+		w.restartRelays(0, 1, 2, 3, 4)
+	}
 }
 
 func TestSimultaneousStartsNeverShareAGeneration(t *testing.T) {

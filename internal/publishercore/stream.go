@@ -50,6 +50,9 @@ type Config struct {
 	Budget *Budget
 	// GetNetworkTime dates frames and selects payload keys. No timeout depends on it.
 	GetNetworkTime func() time.Time
+	// GetSharedTime returns network time as another publisher of the stream would read it now. It orders runs, so it
+	// is unknown rather than taken from this host's clock.
+	GetSharedTime func() (now time.Time, isKnown bool)
 }
 
 // Route is what the ledger may change while a Stream runs.
@@ -209,6 +212,8 @@ func (s *Stream) GetDeadline() time.Time {
 	switch {
 	case s.phase == phaseStopped:
 		return time.Time{}
+	case s.phase == phaseClaiming && !s.election.runAt.IsZero():
+		return s.election.runAt
 	case s.builder.GetMessageCount() > 0:
 		return s.nextBatchAt
 	case s.phase != phaseRunning || s.hasBackpressure || s.history.isFull() || s.history.getSize() > wire.MaxBatchSize || s.countFeeds((*feed).isAwaitingAttach) > 0:
@@ -229,6 +234,7 @@ func (s *Stream) Tick(now time.Time) {
 	if !now.Before(s.nextBatchAt) {
 		s.sealBatch(now)
 	}
+	s.advanceElection(now)
 	if s.phase == phaseRunning && s.builder.GetMessageCount() == 0 && !now.Before(s.heartbeatAt) {
 		s.builder = wire.BatchBuilder{} // An idle stream keeps no buffer.
 		s.broadcastStatement(now, nil)
@@ -265,9 +271,12 @@ func (s *Stream) End(now time.Time, cause error) {
 	}
 }
 
-// HasEnded reports whether, after End, every relay that may be reachable has acknowledged the RunEnd.
+// HasEnded reports whether, after End, every relay has acknowledged the RunEnd, apart from those that the run never
+// reached. One that is restarting must get it too, to show it to the next publisher.
 func (s *Stream) HasEnded() bool {
-	return s.phase == phaseStopped || s.countFeeds(func(feed *feed) bool { return !feed.hasRunEnd && feed.state != feedDisconnected }) == 0
+	return s.phase == phaseStopped || s.countFeeds(func(feed *feed) bool {
+		return !feed.hasRunEnd && (feed.state != feedDisconnected || len(feed.service) > 0)
+	}) == 0
 }
 
 // Stop frees the stream's memory and sends nothing more. Publish then fails with cause.

@@ -73,10 +73,11 @@ type modelLink struct {
 
 // world runs publishers of one stream and its relays in virtual time.
 type world struct {
-	t          require.TestingT
-	now        time.Time
-	relays     [relayCount]modelRelay
-	publishers []*testPublisher
+	t            require.TestingT
+	now          time.Time
+	relays       [relayCount]modelRelay
+	publishers   []*testPublisher
+	isTimeShared bool
 }
 
 type testPublisher struct {
@@ -98,6 +99,7 @@ func (w *world) addPublisher(configure func(*Config, *Route), relays ...int) *te
 	config := Config{
 		Key: publisherKey, RunID: wire.RunID(len(w.publishers) + 1), EpochLength: epochLength, BatchInterval: batchInterval,
 		Budget: NewBudget(128 << 20), GetNetworkTime: func() time.Time { return w.now },
+		GetSharedTime: func() (time.Time, bool) { return w.now, w.isTimeShared },
 	}
 	if configure != nil {
 		configure(&config, &route)

@@ -7,7 +7,10 @@ import (
 )
 
 // A sequence number is a Generation followed by the message's index in its run, from 1.
-const indexBits = 30
+const indexBits = 26
+
+// generationsPerSecond is the rate at which network time raises the lowest generation.
+const generationsPerSecond = 16
 
 const (
 	// MaxRunLength is the most messages in one run. A publisher that reaches it starts another run.
@@ -17,7 +20,7 @@ const (
 	MinGeneration Generation = 1 << (53 - indexBits)
 	// generationLimit keeps sequence numbers within int64.
 	generationLimit Generation = 1 << (63 - indexBits)
-	// maxGenerationLead is how far a generation may be ahead of network time, in seconds.
+	// maxGenerationLead is how far a generation may be ahead of network time: about two years.
 	maxGenerationLead = 1 << 30
 )
 
@@ -48,7 +51,12 @@ func (g Generation) GetFirstSequence() protocol.Sequence { return protocol.Seque
 // GetMinGeneration returns the lowest generation for a run that starts at networkTime. It orders runs when neither
 // the relays nor the publisher's disk remember the last one.
 func GetMinGeneration(networkTime time.Time) Generation {
-	return max(MinGeneration, Generation(max(0, networkTime.Unix())))
+	return max(MinGeneration, Generation(max(0, networkTime.UnixMicro())/(1e6/generationsPerSecond)))
+}
+
+// GetEndTime returns the network time from which every new run has a generation above g.
+func (g Generation) GetEndTime() time.Time {
+	return time.UnixMicro(int64(g+1) * (1e6 / generationsPerSecond))
 }
 
 // GetMaxGeneration returns the highest generation that a relay accepts at networkTime. The limit rises with time, so

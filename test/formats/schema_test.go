@@ -68,6 +68,8 @@ func describeTypes(messages protoreflect.MessageDescriptors, enums protoreflect.
 var retiredElements = []string{
 	"CLOSE_CODE_HISTORY_LOST", "CLOSE_CODE_TICKET_IN_USE", "Fetch.follow", "Fetch.until_sequence", "Grant.lifetime_ms",
 	"Resume.heads", "Resume.stream_ids", "Subscribe.after_sequence", "Subscribe.loss_report", "Subscribe.until_sequence",
+	"AuditTicketOrder.omit_route", "ForwardReportsRequest.receipts", "ForwardReportsResponse.refusal_reasons",
+	"SentinelService.ForwardReports(ForwardReportsRequest)",
 }
 
 // An addition to the schema passes. A removal, or a change of name, number or type, fails.
