@@ -36,20 +36,41 @@ func (k PublicKey) Verify(domain Domain, network protocol.NetworkID, payload, si
 type BatchVerifier struct {
 	batch *ed25519.BatchVerifier
 	keys  KeyCache
+	// first is held back, because a batch of one signature costs more than its own verification.
+	first *heldSignature
+}
+
+type heldSignature struct {
+	key                PublicKey
+	message, signature []byte
+	// addedCount counts the calls of Add since the last Verify.
+	addedCount int
 }
 
 // NewBatchVerifier returns an empty batch that decompresses public keys through keys.
 func NewBatchVerifier(keys KeyCache) BatchVerifier {
-	return BatchVerifier{batch: ed25519.NewBatchVerifier(), keys: keys}
+	return BatchVerifier{batch: ed25519.NewBatchVerifier(), keys: keys, first: new(heldSignature)}
 }
 
 // Add appends one signature to the batch.
 func (v BatchVerifier) Add(key PublicKey, domain Domain, network protocol.NetworkID, payload, signature []byte) {
-	v.keys.verifier.Add(v.batch, key[:], encodeSignedBytes(domain, network, payload), signature)
+	first, message := v.first, encodeSignedBytes(domain, network, payload)
+	switch first.addedCount++; first.addedCount {
+	case 1:
+		first.key, first.message, first.signature = key, message, append(first.signature[:0], signature...)
+		return
+	case 2:
+		v.keys.verifier.Add(v.batch, first.key[:], first.message, first.signature)
+	}
+	v.keys.verifier.Add(v.batch, key[:], message, signature)
 }
 
 // Verify returns the validity of each signature in the order of Add, and empties the batch.
 func (v BatchVerifier) Verify() []bool {
+	first, isSingle := v.first, v.first.addedCount == 1
+	if first.addedCount = 0; isSingle {
+		return []bool{v.keys.verifier.Verify(first.key[:], first.message, first.signature)}
+	}
 	_, valid := v.batch.Verify(nil)
 	v.batch.Reset()
 	return valid

@@ -48,6 +48,7 @@ func TestBatchAndSingleVerificationAgree(t *testing.T) {
 		{"other network", key.Public(), key.Sign("test", protocol.NetworkID{3}, payload), false},
 		{"non-canonical scalar", key.Public(), addGroupOrder(genuine), false},
 		{"small-order key", neutralPoint, slices.Concat(neutralPoint[:], make([]byte, 32)), false},
+		{"key that is no point", identity.PublicKey{2}, genuine, false},
 		{"truncated", key.Public(), genuine[:63], false},
 		{"empty", key.Public(), nil, false},
 	}
@@ -59,6 +60,8 @@ func TestBatchAndSingleVerificationAgree(t *testing.T) {
 		c := cases[index]
 		require.Equal(t, c.expected, isValid, c.name)
 		require.Equal(t, c.expected, c.key.Verify("test", network, payload, c.signature), c.name)
+		batch.Add(c.key, "test", network, payload, c.signature)
+		require.Equal(t, []bool{c.expected}, batch.Verify(), c.name)
 	}
 	require.Empty(t, batch.Verify())
 }
