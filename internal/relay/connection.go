@@ -11,8 +11,14 @@ import (
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
-// maxReasonLength keeps a Close frame small when its reason quotes a client's input.
-const maxReasonLength = 256
+const (
+	// maxReasonLength keeps a Close frame small when its reason quotes a client's input.
+	maxReasonLength = 256
+	// maxRequestBytes is above the size of every frame of a subscriber or peer.
+	maxRequestBytes = 1 << 10
+	// maxFramingBytes is above what TLS and WebSocket add to one frame.
+	maxFramingBytes = 64
+)
 
 var errUnreadAnswers = newRefusal(apiv1.CloseCode_CLOSE_CODE_SLOW_READER, "client does not read the answers to its requests")
 
@@ -34,6 +40,7 @@ type connection struct {
 	role          role
 	remoteAddress net.Addr
 	onAuthorized  func()
+	quota         *eventloop.InputQuota
 	// hasSentClose is set by the Close frame, after which no frame is sent or handled.
 	hasSentClose, isReleased bool
 }
@@ -96,6 +103,9 @@ func (c *connection) HandleOpen(socket eventloop.Socket) {
 func (c *connection) HandleFrames(frames []wire.Frame) {
 	if c.hasSentClose {
 		return
+	}
+	for _, frame := range frames {
+		c.quota.Refund(min(len(frame), maxRequestBytes) + maxFramingBytes)
 	}
 	if err := c.role.handleFrames(frames); err != nil {
 		c.closeWithReason(err)

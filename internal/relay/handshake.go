@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/streamjury/streamjury/internal/relay/admission"
+	"github.com/streamjury/streamjury/internal/relay/eventloop"
 )
 
 // acceptRetryDelay is the pause after a failed accept, which usually means that file descriptors are exhausted.
@@ -15,7 +16,7 @@ const acceptRetryDelay = 100 * time.Millisecond
 
 // handshake is a connection from its acceptance until its first frame.
 type handshake struct {
-	*net.TCPConn
+	eventloop.MeteredConn
 	endpoints *Endpoints
 	slot      *admission.Handshake[*handshake]
 	// cancel closes the connection, as does handshakeTimeout, unless keepOpen was called first and returned true.
@@ -38,7 +39,7 @@ func (e *Endpoints) acceptHandshake(listener *net.TCPListener) (*handshake, erro
 		time.Sleep(acceptRetryDelay)
 	}
 	ctx, cancel := context.WithTimeout(e.ctx, handshakeTimeout)
-	h := &handshake{TCPConn: accepted, endpoints: e, cancel: cancel, done: ctx.Done()}
+	h := &handshake{MeteredConn: eventloop.NewMeteredConn(accepted), endpoints: e, cancel: cancel, done: ctx.Done()}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	var dropped *admission.Handshake[*handshake]
@@ -68,7 +69,7 @@ func (h *handshake) recordAuthorization() {
 // Close frees the handshake's slot too.
 func (h *handshake) Close() error {
 	h.cancel()
-	return h.TCPConn.Close()
+	return h.MeteredConn.Close()
 }
 
 // finish passes client to Accept, or closes the connection for cause.
@@ -79,7 +80,7 @@ func (h *handshake) finish(client *Client, cause error) {
 		return
 	}
 	defer h.releaseSlot()
-	client.onAuthorized = h.recordAuthorization
+	client.onAuthorized, client.quota = h.recordAuthorization, h.Quota
 	select {
 	case h.endpoints.clients <- client:
 	case <-h.done:

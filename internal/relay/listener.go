@@ -49,6 +49,7 @@ type Client struct {
 
 	// onAuthorized, if set, is called when the Server has accepted the client's ticket or key.
 	onAuthorized func()
+	quota        *eventloop.InputQuota
 }
 
 // ListenerConfig configures Endpoints. Key and Address are required.
@@ -197,7 +198,7 @@ func (e *Endpoints) serveTLS(config *tls.Config) {
 		if err != nil {
 			return
 		}
-		go func() { pending.finish(readTLSClient(eventloop.NewTLSConn(pending.TCPConn, config))) }()
+		go func() { pending.finish(readTLSClient(eventloop.NewTLSConn(pending.MeteredConn, config))) }()
 	}
 }
 

@@ -125,6 +125,20 @@ func TestControlFramesAndPendingRepairsAreLimited(t *testing.T) {
 	}
 }
 
+func TestBytesBeyondWhatTheFramesNeedEndTheConnection(t *testing.T) {
+	runOnBothTransports(t, func(t *testing.T, isWebSocket bool) {
+		f := newFixture(t, 1)
+		holder := f.newCredentials()
+		holder.isWebSocket = isWebSocket
+		subscriber := f.subscribeAs(0, holder, nil)
+		// Each byte gets a TLS record or WebSocket message of its own, and the frame is never complete.
+		padded := wire.EncodeControl(wire.TypeReceipt, &apiv1.Receipt{Nonce: make([]byte, 10_000)})
+		for index := 1; index < len(padded) && subscriber.WriteFrames(padded[index-1:index]) == nil; index++ {
+		}
+		f.waitUntil(0, func(s relay.Statistics) bool { return s.ConnectionCount == 0 })
+	})
+}
+
 func TestRepeatedRepairsAndBacklogsShareOneRateAndSpareOtherClients(t *testing.T) {
 	t.Parallel()
 	const floodCount = 20

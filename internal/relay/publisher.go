@@ -69,6 +69,7 @@ func (l *publisherLink) start() error {
 		return newRefusal(apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, "relay carries none of the attached streams for publisher key %s", l.key)
 	}
 	l.recordAuthorization()
+	l.quota.RemoveLimit()
 	l.shard.publishers[l] = struct{}{}
 	return nil
 }

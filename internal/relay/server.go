@@ -129,7 +129,7 @@ func (s *Server) admitClients() {
 		if err != nil {
 			return
 		}
-		c := &connection{shard: s.pickShard(), remoteAddress: client.Conn.RemoteAddr(), onAuthorized: client.onAuthorized}
+		c := &connection{shard: s.pickShard(), remoteAddress: client.Conn.RemoteAddr(), onAuthorized: client.onAuthorized, quota: client.quota}
 		if c.role, err = s.authorizeClient(c, client); err != nil {
 			c.role = refusedRole{err}
 		}

@@ -63,7 +63,7 @@ func upgradeWebSocket(response http.ResponseWriter, request *http.Request) {
 	}
 	pending := request.Context().Value(handshakeKey{}).(*handshake)
 	client := &Client{
-		Conn:        webSocketConn{websocket.NetConn(context.Background(), upgraded, websocket.MessageBinary), pending.TCPConn},
+		Conn:        webSocketConn{websocket.NetConn(context.Background(), upgraded, websocket.MessageBinary), pending.MeteredConn},
 		IsWebSocket: true, Binding: make([]byte, transport.BindingSize),
 	}
 	_, _ = rand.Read(client.Binding) // crypto/rand.Read never returns an error.
@@ -78,7 +78,7 @@ func upgradeWebSocket(response http.ResponseWriter, request *http.Request) {
 
 type webSocketConn struct {
 	net.Conn
-	accepted *net.TCPConn
+	accepted net.Conn
 }
 
 // Close closes the socket first, so that no closing handshake waits for a frozen client.

@@ -45,6 +45,7 @@ type pollSocket struct {
 	transport *memoryTransport
 	handler   Handler
 	isClosed  bool
+	quota     *InputQuota
 	// partialFrame is the start of a frame whose rest has not arrived.
 	partialFrame []byte
 	lingerTimer  *time.Timer
@@ -52,12 +53,12 @@ type pollSocket struct {
 
 // attach moves the socket from the Go runtime to the poller.
 func (p *poller) attach(secured *TLSConn, handler Handler) error {
-	descriptor, err := takeDescriptor(secured.accepted)
+	descriptor, err := takeDescriptor(secured.accepted.Conn.(syscall.Conn))
 	if err != nil {
 		return err
 	}
 	_ = secured.accepted.Close() // The duplicate keeps the socket open.
-	k := &pollSocket{poller: p, secured: secured.Conn, descriptor: int32(descriptor), transport: secured.transport, handler: handler}
+	k := &pollSocket{poller: p, secured: secured.Conn, descriptor: int32(descriptor), transport: secured.transport, handler: handler, quota: secured.accepted.Quota}
 	*k.transport = memoryTransport{output: &p.outputBuffer}
 	p.loop.mutex.Lock()
 	defer p.loop.mutex.Unlock()
@@ -200,7 +201,7 @@ func (k *pollSocket) handleEvent(events uint32) {
 }
 
 func (k *pollSocket) readInput() {
-	byteCount, err := unix.Read(int(k.descriptor), k.poller.inputBuffer)
+	byteCount, err := k.quota.readLimited(k.poller.inputBuffer, func(buffer []byte) (int, error) { return unix.Read(int(k.descriptor), buffer) })
 	if byteCount > 0 {
 		k.receiveFrames(k.poller.inputBuffer[:byteCount])
 	} else if !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EINTR) {

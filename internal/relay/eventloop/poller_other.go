@@ -2,16 +2,13 @@
 
 package eventloop
 
-import (
-	"crypto/tls"
-	"net"
-)
+import "crypto/tls"
 
 // TLSConn is the server side of a TLS connection.
 type TLSConn struct{ *tls.Conn }
 
 // NewTLSConn is tls.Server for a TCP connection that will be passed to Loop.Attach.
-func NewTLSConn(accepted *net.TCPConn, config *tls.Config) *TLSConn {
+func NewTLSConn(accepted MeteredConn, config *tls.Config) *TLSConn {
 	return &TLSConn{tls.Server(accepted, config)}
 }
 

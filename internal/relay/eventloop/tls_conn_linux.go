@@ -13,12 +13,12 @@ var errInputExhausted = os.ErrDeadlineExceeded
 // moves it to epoll. No method may be called after that.
 type TLSConn struct {
 	*tls.Conn
-	accepted  *net.TCPConn
+	accepted  MeteredConn
 	transport *memoryTransport
 }
 
 // NewTLSConn is tls.Server for a TCP connection that will be passed to Loop.Attach.
-func NewTLSConn(accepted *net.TCPConn, config *tls.Config) *TLSConn {
+func NewTLSConn(accepted MeteredConn, config *tls.Config) *TLSConn {
 	transport := &memoryTransport{Conn: accepted}
 	return &TLSConn{Conn: tls.Server(transport, config), accepted: accepted, transport: transport}
 }
