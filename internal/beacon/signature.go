@@ -74,6 +74,9 @@ func (s Scheme) checkLinearCombination(publicKey []byte, batch []SignedMessage) 
 	return s.curve.CheckPairing(hashSum, key, signatureSum)
 }
 
+// ErrOtherMessage reports that a majority's shares are not shares of the given message.
+var ErrOtherMessage = errors.New("a majority of the holders signed another message")
+
 // CombineShares returns sharing's verified signature of message, or ErrTooFewShares. It ignores invalid shares.
 func (s Scheme) CombineShares(sharing *apiv1.KeySharing, message []byte, shareByMember map[protocol.ReplicaID][]byte) ([]byte, error) {
 	threshold := GetThreshold(len(sharing.GetHolders()))
@@ -94,9 +97,13 @@ func (s Scheme) CombineShares(sharing *apiv1.KeySharing, message []byte, shareBy
 	hashed := s.curve.HashToPoint(message)
 	signature, isValid := s.interpolateSignature(polynomial, hashed, shares)
 	if !isValid {
+		shareCount := len(shares)
 		shares = slices.DeleteFunc(shares, func(signatureShare *share.PubShare) bool {
 			return !s.curve.CheckPairing(hashed, polynomial.Eval(signatureShare.I).V, signatureShare.V)
 		})
+		if shareCount-len(shares) >= threshold {
+			return nil, fmt.Errorf("%w: %w", ErrTooFewShares, ErrOtherMessage)
+		}
 		if signature, isValid = s.interpolateSignature(polynomial, hashed, shares); !isValid {
 			return nil, fmt.Errorf("%w: %d of %d are valid, threshold is %d", ErrTooFewShares, len(shares), len(shareByMember), threshold)
 		}

@@ -93,7 +93,15 @@ func Open(config Config) (*Archive, error) {
 // callPebble returns the result of call, or the fatal error that keeps it from returning.
 func (a *Archive) callPebble(call func() error) error {
 	result := make(chan error, 1)
-	go func() { result <- call() }()
+	go func() {
+		defer func() {
+			// Pebble panics with the error of a failed directory sync.
+			if reason := recover(); reason != nil {
+				a.reportFatal(fmt.Errorf("archive in %s: %v", a.config.Directory, reason))
+			}
+		}()
+		result <- call()
+	}()
 	select {
 	case err := <-result:
 		return cmp.Or(context.Cause(a.fatal), err)

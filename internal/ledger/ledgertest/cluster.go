@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -64,7 +65,8 @@ type clusterNode struct {
 	// knownMembers is set for a node that joined after genesis.
 	knownMembers []*apiv1.LedgerMember
 	// stop is nil while the node is stopped.
-	stop func() error
+	stop      func() error
+	hasFailed atomic.Bool
 }
 
 // Start returns once every node serves and the beacon has revealed a round. The network is not launched.
@@ -177,11 +179,13 @@ func (c *Cluster) StartNode(id protocol.ReplicaID) {
 		c.config.AdjustNode(id, &config)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
+	started.hasFailed.Store(false)
 	var running sync.WaitGroup
 	var err error
 	running.Go(func() {
 		if err = node.Run(ctx, config); err != nil {
 			config.Logger.Error("node stopped", "error", err)
+			started.hasFailed.Store(true)
 		}
 	})
 	started.stop = func() error {
@@ -195,6 +199,9 @@ func (c *Cluster) StartNode(id protocol.ReplicaID) {
 func (c *Cluster) StopNode(id protocol.ReplicaID) {
 	require.NoError(c.t, c.TryStopNode(id), "node %d", id)
 }
+
+// HasFailed reports whether the node's last run has ended with an error.
+func (c *Cluster) HasFailed(id protocol.ReplicaID) bool { return c.nodes[id].hasFailed.Load() }
 
 // TryStopNode is StopNode for a node that may have failed; it returns the failure.
 func (c *Cluster) TryStopNode(id protocol.ReplicaID) error {

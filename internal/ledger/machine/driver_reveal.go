@@ -7,6 +7,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/beacon"
+	"github.com/streamjury/streamjury/internal/ledger/history"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -62,7 +63,9 @@ func (d *Driver) proposeReveal(now protocol.Timestamp, view View, actions *Actio
 		return nil
 	}
 	signature, err := d.scheme.CombineShares(active, d.scheme.EncodeCheckpointMessage(checkpoint), shareByMember)
-	if err != nil {
+	if errors.Is(err, beacon.ErrOtherMessage) {
+		return fmt.Errorf("%w: sign round %d: %w", history.ErrDiverged, checkpoint.Round, err)
+	} else if err != nil {
 		return fmt.Errorf("sign round %d; the members' histories may differ: %w", checkpoint.Round, err)
 	}
 	d.lastReveal = proposal{subject: subject, proposedAt: now}

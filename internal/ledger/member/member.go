@@ -44,7 +44,8 @@ type Input struct {
 type Status struct {
 	// IsConfirmed is true while a majority of the voters holds this node's history. Until then it must not answer.
 	IsConfirmed bool
-	// ClockOffset is the node's wall clock minus the median of the running members' clocks.
+	// MedianClock is that of the running members, and ClockOffset the node's wall clock minus it.
+	MedianClock protocol.Timestamp
 	ClockOffset time.Duration
 	// AgreeingPeerIDs lists, in ascending order, the running peers that are known to hold the same history.
 	AgreeingPeerIDs []protocol.ReplicaID
@@ -167,7 +168,8 @@ func (c *Core) newStatus(input Input, now protocol.Timestamp, running []protocol
 		}
 	}
 	slices.Sort(clocks)
-	status.ClockOffset = input.WallClock.Sub(clocks[len(clocks)/2])
+	status.MedianClock = clocks[len(clocks)/2]
+	status.ClockOffset = input.WallClock.Sub(status.MedianClock)
 	return status
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -32,7 +31,7 @@ func (s *service) screenSigners(ctx context.Context, batch *submission) error {
 }
 
 func (s *service) screenOnState(batch *submission, isCurrent bool) (needsCurrentState bool) {
-	now := protocol.NewTimestamp(s.getLatestClock())
+	now := s.getLatestClock()
 	s.ledger.read(func(ledger *state.State) {
 		for index, checked := range batch.checked {
 			if batch.acknowledgements[index] != nil {
@@ -71,6 +70,6 @@ func (s *service) findRefusal(ledger *state.State, checked transaction.Checked, 
 
 // getLatestClock returns the later of this host's clock and the members' median, so that one slow clock refuses no
 // transaction.
-func (s *service) getLatestClock() time.Time {
-	return s.config.Now().Add(max(0, -s.rounds.status.Load().ClockOffset))
+func (s *service) getLatestClock() protocol.Timestamp {
+	return max(protocol.NewTimestamp(s.config.Now()), s.rounds.status.Load().MedianClock)
 }

@@ -104,7 +104,7 @@ func (s *service) checkSignatures(ctx context.Context, batch *submission) error 
 // limitSigners fails the whole call, not one transaction: a rejection would be a final answer, and an earlier copy of
 // that transaction may yet be applied.
 func (s *service) limitSigners(_ context.Context, batch *submission) error {
-	if signer, isAllowed := s.submitter.signers.charge(s.config.Now(), s.getLatestClock(), batch); !isAllowed {
+	if signer, isAllowed := s.submitter.signers.charge(s.config.Now(), s.getLatestClock().Time(), batch); !isAllowed {
 		s.metrics.refusals.WithLabelValues("transaction_rate").Inc()
 		return newError(connect.CodeResourceExhausted, "signer %s exceeds %d transactions per second", signer, s.config.Limits.TransactionsPerSecond)
 	}

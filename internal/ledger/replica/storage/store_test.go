@@ -28,7 +28,7 @@ const (
 )
 
 var (
-	updateFlag  = flag.Bool("update", false, "rewrite "+fixtureDirectory)
+	updateFlag  = flag.Bool("update", false, "rewrite "+lineageFixtureDirectory)
 	testNetwork = protocol.NetworkID{1}
 )
 
@@ -168,11 +168,6 @@ func newFixtureDisk(t *testing.T, name string, content []byte) vfs.FS {
 }
 
 func TestVersion1FixtureLoads(t *testing.T) {
-	if *updateFlag {
-		require.NoError(t, os.RemoveAll(fixtureDirectory))
-		_, err := writeHistory(vfs.Default, fixtureDirectory)
-		require.NoError(t, errors.Join(err, os.Remove(filepath.Join(fixtureDirectory, lockName))))
-	}
 	require.Equal(t, history[4], mustLoadSummary(t, newFixtureDisk(t, "unrelated", nil)))
 }
 

@@ -1,0 +1,39 @@
+package cli_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+)
+
+func TestLedgerCommandsRefuseToForkAndStatusShowsAFork(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, ledgertest.Config{NodeCount: 3})
+	requireFailure := func(expected string, arguments ...string) result {
+		outcome := f.run(arguments...)
+		require.NotZero(t, outcome.exitCode)
+		require.Contains(t, outcome.error, expected)
+		return outcome
+	}
+	backup, newDirectory := f.getPath("salvaged"), f.getPath("new")
+	requireFailure("already holds this network's history", "ledger", "init", "--data-directory", newDirectory)
+	requireFailure("another node may be using", "ledger", "salvage", "--data-directory", f.GetDirectory(3), "--out", backup)
+	requireFailure("not the data directory", "ledger", "salvage", "--data-directory", newDirectory, "--out", backup)
+	f.StopNode(3)
+	f.mustRun("ledger", "salvage", "--data-directory", f.GetDirectory(3), "--out", backup)
+	requireFailure("would fork the ledger", "ledger", "restore", "--data-directory", newDirectory, backup)
+	require.NoDirExists(t, newDirectory)
+
+	f.WipeNode(1)
+	f.WipeNode(2)
+	f.writeFile("config.toml", "genesis = 'genesis.json'\nlost_members = [3]\n")
+	restored := f.queryObject("ledger", "restore", "--data-directory", f.GetDirectory(1), "--lineage", "second", backup, backup)
+	require.Regexp(t, "^second/[0-9a-f]{16}$", restored["lineage"])
+	f.StartNode(1)
+	f.StartNode(2)
+	f.StartNode(3)
+	f.WaitUntilServing(1, 2)
+	require.Regexp(t, `(?m)^3 .* forked .* genesis/`, requireFailure("hold different histories", "ledger", "status").output)
+}

@@ -1,0 +1,140 @@
+package member_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/beacon/beacontest"
+	"github.com/streamjury/streamjury/internal/ledger/history"
+	"github.com/streamjury/streamjury/internal/ledger/machine"
+	"github.com/streamjury/streamjury/internal/ledger/machine/machinetest"
+	"github.com/streamjury/streamjury/internal/ledger/member"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+const (
+	ownHistory   = 1
+	otherHistory = 2
+)
+
+func newHead(historyID byte, recordCount uint64) *apiv1.HistoryHead {
+	root := protocol.Hash{historyID, byte(recordCount)}
+	return &apiv1.HistoryHead{RecordCount: recordCount, RootHash: root[:]}
+}
+
+// fixture is member 1 of 3, with 10 records after log entry 10.
+type fixture struct {
+	*member.Core
+	t     testing.TB
+	input member.Input
+}
+
+func newFixture(t testing.TB) *fixture {
+	initial := machinetest.NewGenesis(3, 20*time.Second)
+	ledger, err := machine.New(initial, beacontest.InsecureCurve{})
+	require.NoError(t, err)
+	core := member.New(member.Config{
+		DriverConfig:    machine.DriverConfig{Genesis: initial, ID: 1, NodeKey: machinetest.DeriveKey("member", 1), Curve: beacontest.InsecureCurve{}},
+		MaxRulesVersion: 2,
+		GetRootHash: func(recordCount uint64) (protocol.Hash, error) {
+			return protocol.Hash(newHead(ownHistory, recordCount).RootHash), nil
+		},
+	})
+	return &fixture{Core: core, t: t, input: member.Input{
+		WallClock: machinetest.StartTime, View: ledger.GetView(), Head: newHead(ownHistory, 10), AppliedIndex: 10, VoterIDs: []protocol.ReplicaID{1, 2, 3},
+	}}
+}
+
+// deliverReport returns the error of the Step after the report.
+func (f *fixture) deliverReport(from protocol.ReplicaID, report *apiv1.MemberReport) error {
+	payload, err := report.MarshalVT()
+	require.NoError(f.t, err)
+	_, err = f.Receive(f.input.Uptime, from, payload)
+	require.NoError(f.t, err)
+	_, err = f.Step(f.input)
+	return err
+}
+
+func (f *fixture) advanceTime(duration time.Duration) machine.Actions {
+	f.input.Uptime, f.input.WallClock = f.input.Uptime+duration, f.input.WallClock.Add(duration)
+	actions, err := f.Step(f.input)
+	require.NoError(f.t, err)
+	return actions
+}
+
+func TestNodeActsOnlyAfterAMajorityHoldsAllOfItsHistory(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.deliverReport(2, &apiv1.MemberReport{Head: newHead(ownHistory, 9)}))
+	require.NoError(t, f.deliverReport(4, &apiv1.MemberReport{Head: newHead(ownHistory, 10)}))
+	require.NoError(t, f.deliverReport(2, &apiv1.MemberReport{Head: newHead(ownHistory, 12), AppliedIndex: 12}))
+	require.NoError(t, f.deliverReport(2, &apiv1.MemberReport{Head: newHead(ownHistory, 20), AppliedIndex: 20}))
+	require.Empty(t, f.advanceTime(time.Second).Proposals)
+	require.False(t, f.GetStatus().IsConfirmed)
+
+	f.input.Head, f.input.AppliedIndex = newHead(ownHistory, 15), 15
+	require.NotEmpty(t, f.advanceTime(0).Proposals)
+	require.True(t, f.GetStatus().IsConfirmed)
+}
+
+func TestOnlyAMajorityWithAnotherHistoryStopsANode(t *testing.T) {
+	for name, contradiction := range map[string]*apiv1.MemberReport{
+		"other root":                      {Head: newHead(otherHistory, 10)},
+		"other root of a prefix":          {Head: newHead(otherHistory, 7)},
+		"more records after the same log": {Head: newHead(ownHistory, 11), AppliedIndex: 10},
+	} {
+		f := newFixture(t)
+		require.NoError(t, f.deliverReport(2, &apiv1.MemberReport{Head: newHead(ownHistory, 10)}), name)
+		require.NoError(t, f.deliverReport(3, contradiction), name)
+		require.True(t, f.GetStatus().IsConfirmed, name)
+		require.Equal(t, []protocol.ReplicaID{2}, f.GetStatus().AgreeingPeerIDs, name)
+		require.ErrorIs(t, f.deliverReport(2, contradiction), history.ErrDiverged, name)
+		require.False(t, f.GetStatus().IsConfirmed, name)
+	}
+}
+
+func TestRulesNeedARecentReportOfEveryMember(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.deliverReport(2, &apiv1.MemberReport{MaxRulesVersion: 2}))
+	require.ErrorContains(t, f.GetStatus().CheckRulesSupport(2), "member 3 does not answer")
+	require.NoError(t, f.deliverReport(3, &apiv1.MemberReport{}))
+	require.ErrorContains(t, f.GetStatus().CheckRulesSupport(2), "member 3 implements rules version 1")
+	require.NoError(t, f.deliverReport(3, &apiv1.MemberReport{MaxRulesVersion: 2}))
+	require.NoError(t, f.GetStatus().CheckRulesSupport(2))
+	f.advanceTime(time.Minute)
+	require.ErrorContains(t, f.GetStatus().CheckRulesSupport(2), "member 2 does not answer")
+}
+
+func TestForwardStepOfTheClockIsSpreadOverTime(t *testing.T) {
+	f := newFixture(t)
+	getReportedLead := func(duration time.Duration) time.Duration {
+		report := new(apiv1.MemberReport)
+		require.NoError(t, report.UnmarshalVT(f.advanceTime(duration).Broadcast))
+		return protocol.Timestamp(report.ClockMs).Sub(machinetest.StartTime.Add(f.input.Uptime))
+	}
+	stepClock := func(step time.Duration) { f.input.WallClock = f.input.WallClock.Add(step) }
+	require.Zero(t, getReportedLead(time.Second))
+	stepClock(-time.Hour)
+	require.Equal(t, -time.Hour, getReportedLead(time.Second))
+	stepClock(time.Hour)
+	require.Zero(t, getReportedLead(time.Second), "a step back is undone at once")
+	stepClock(time.Hour)
+	require.Equal(t, time.Minute, getReportedLead(10*time.Minute))
+	require.Equal(t, 59*time.Minute, f.GetStatus().ClockOffset)
+
+	f.input.View.Time = f.input.WallClock
+	require.InDelta(t, time.Hour, getReportedLead(time.Second), float64(5*time.Second), "a step to the ledger's time is not limited")
+}
+
+func FuzzReceive(f *testing.F) {
+	f.Add(member.EncodeRepair(&apiv1.RepairMessage{RecordIndex: 1}))
+	f.Add(newFixture(f).advanceTime(0).Broadcast)
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		core := newFixture(t)
+		_, _ = core.Receive(0, 2, payload)
+		_, err := core.Step(core.input)
+		require.NotErrorIs(t, err, history.ErrDiverged, "one member is no majority")
+	})
+}

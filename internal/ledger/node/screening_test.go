@@ -1,0 +1,141 @@
+package node_test
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
+	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+	"github.com/streamjury/streamjury/internal/ledger/machine/machinetest"
+	"github.com/streamjury/streamjury/internal/ledger/node"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+func getLogSize(t *testing.T, cluster *ledgertest.Cluster) int64 {
+	info, err := os.Stat(filepath.Join(cluster.GetDirectory(1), "replica", "log"))
+	require.NoError(t, err)
+	return info.Size()
+}
+
+func selectRules1(initial *apiv1.Genesis) { initial.FormatVersion = 1 }
+
+func newPadding(size int) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, size))
+}
+
+func TestLogGrowsOnlyByWhatIsPaidFor(t *testing.T) {
+	t.Parallel()
+	const transactionCount, paddingBytes = 100, 32 << 10
+	// Rules 1 accept padding in a signed body, which makes the entries large enough to count.
+	cluster := ledgertest.Start(t, ledgertest.Config{EpochLength: 600 * time.Second, AdjustGenesis: selectRules1})
+	unitFee := protocol.Amount(transaction.GetUnitFee(cluster.Genesis.Parameters))
+	for name, getRequestID := range map[string]func() []byte{
+		"concurrent requests":         transaction.NewRequestID,
+		"repeats with a later expiry": sync.OnceValue(transaction.NewRequestID),
+	} {
+		signer := identity.GenerateKey()
+		cluster.Fund(signer.Public(), unitFee*(paddingBytes/transaction.BytesPerFeeUnit+2))
+		startSize, ctx := getLogSize(t, cluster), cluster.NewContext()
+		var submissions sync.WaitGroup
+		for index := range transactionCount {
+			body := ledgertest.NewTransfer(cluster.AdminKey.Public(), 1)
+			body.RequestId, body.ExpiresAtMs = getRequestID(), time.Now().Add(time.Duration(120+index)*time.Second).UnixMilli()
+			body.ProtoReflect().SetUnknown(newPadding(paddingBytes))
+			submissions.Go(func() {
+				_, _ = cluster.Client.SubmitSigned(ctx, transaction.Sign(signer, cluster.Client.NetworkID(), body))
+			})
+		}
+		submissions.Wait()
+		require.NoError(t, ctx.Err(), name)
+		require.InDelta(t, paddingBytes*3/2, getLogSize(t, cluster)-startSize, paddingBytes/2, name)
+	}
+}
+
+func TestUnsignedPaddingIsNeitherReplicatedNorCharged(t *testing.T) {
+	t.Parallel()
+	cluster, signer := ledgertest.Start(t, ledgertest.Config{EpochLength: 600 * time.Second}), identity.GenerateKey()
+	cluster.Fund(signer.Public(), 1_000_000)
+	signed, err := cluster.Client.Sign(signer, ledgertest.NewTransfer(cluster.AdminKey.Public(), 1))
+	require.NoError(t, err)
+	signed.ProtoReflect().SetUnknown(newPadding(1 << 20))
+	_, err = cluster.Client.SubmitSigned(cluster.NewContext(), signed)
+	require.NoError(t, err)
+	require.Less(t, getLogSize(t, cluster), int64(1<<20))
+	require.EqualValues(t, 999_999-transaction.GetUnitFee(cluster.Genesis.Parameters), getBalance(t, cluster, signer.Public()))
+}
+
+func TestNodeWithAWrongClockAcceptsValidTransactionsAndReportsItsOffset(t *testing.T) {
+	t.Parallel()
+	var offset atomic.Int64
+	cluster := ledgertest.Start(t, ledgertest.Config{NodeCount: 3, AdjustNode: func(id protocol.ReplicaID, config *node.Config) {
+		if id == 3 {
+			config.Now = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
+		}
+	}})
+	for _, step := range []time.Duration{-15 * time.Minute, -72 * time.Hour, 72 * time.Hour} {
+		offset.Store(int64(step))
+		body := ledgertest.NewTransfer(identity.GenerateKey().Public(), 1)
+		body.ExpiresAtMs = time.Now().Add(transaction.MaxLifetime - 5*time.Minute).UnixMilli()
+		_, err := newDirectClient(cluster, 3).Submit(cluster.NewContext(), cluster.AdminKey, body)
+		require.NoError(t, err, "step of %v", step)
+		cluster.WaitUntil("the node reports its offset", func() bool {
+			return (time.Duration(cluster.GetNodeStatus(3).GetClockOffsetMs())*time.Millisecond - step).Abs() < time.Minute
+		})
+	}
+}
+
+func TestRulesAreNotActivatedWhileAMemberIsSilent(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, ledgertest.Config{NodeCount: 3, AdjustGenesis: selectRules1})
+	cluster.Submit(cluster.AdminKey, transaction.NewBody(&apiv1.ChangeLedgerMembers{
+		Add: genesis.NewMember(4, identity.GenerateKey(), cluster.GetMember(1).PeerAddress, cluster.GetMember(1).ApiAddress),
+	}))
+	activateRules := func() error {
+		_, err := cluster.Client.Submit(cluster.NewContext(), cluster.AdminKey, transaction.NewBody(&apiv1.ActivateRules{Version: 2}))
+		return err
+	}
+	requireValidExport(t, cluster, 1)
+	require.ErrorContains(t, activateRules(), "does not answer")
+	cluster.Submit(cluster.AdminKey, transaction.NewBody(&apiv1.ChangeLedgerMembers{RemoveId: 4}))
+	cluster.WaitUntil("the activation is accepted", func() bool { return activateRules() == nil })
+}
+
+func TestFullDiskAtAnyPointOfTheFirstStartIsAnError(t *testing.T) {
+	t.Parallel()
+	for allowedWriteCount, isStarted := int64(0), false; !isStarted; allowedWriteCount++ {
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel() // The node stops as soon as it has started.
+		var writeCount atomic.Int64
+		fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileClose && writeCount.Add(1) > allowedWriteCount {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		err := node.Run(ctx, node.Config{
+			Genesis: machinetest.NewGenesis(1, time.Minute), Key: machinetest.DeriveKey("member", 1), DataDirectory: "/data", FS: fileSystem,
+			APIAddress: "127.0.0.1:0", PeerAddress: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler),
+		})
+		if isStarted = writeCount.Load() <= allowedWriteCount; isStarted {
+			require.NoError(t, err)
+			require.Greater(t, allowedWriteCount, int64(20))
+		} else {
+			require.ErrorContains(t, err, syscall.ENOSPC.Error(), "after %d writes", allowedWriteCount)
+		}
+	}
+}

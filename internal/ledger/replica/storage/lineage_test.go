@@ -1,0 +1,63 @@
+package storage
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
+	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
+)
+
+const lineageFixtureDirectory = "testdata/version2"
+
+var (
+	testLineage      = &replicapb.Lineage{Id: 7, Name: "restored", StartedAtMs: 1000}
+	testIntroduction = &replicapb.Introduction{IssuerId: 2, Member: testMetadata.Membership.Members[0], Lineage: testLineage, MembershipIndex: 1, Signature: []byte{1}}
+)
+
+func loadDirectory(t *testing.T, directory string) (*Store, consensus.StoredState) {
+	store, err := Open(vfs.Default, directory, testNetwork)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, store.Close()) })
+	stored, err := store.Load(slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	return store, stored
+}
+
+func copyLineageFixture(t *testing.T) (directory string) {
+	directory = t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(lineageFixtureDirectory)))
+	return directory
+}
+
+func TestVersion2FixtureLoads(t *testing.T) {
+	if *updateFlag {
+		require.NoError(t, os.RemoveAll(lineageFixtureDirectory))
+		store, err := Open(vfs.Default, lineageFixtureDirectory, testNetwork)
+		require.NoError(t, err)
+		metadata := testMetadata
+		metadata.Lineage = testLineage
+		require.NoError(t, errors.Join(
+			store.Initialize(metadata, writeText("state ab")),
+			store.Write([]consensus.Write{{Lineage: testLineage, HardState: consensus.HardState{Term: 2}, Entries: newEntries(2, 3, "C")}}),
+			store.WriteIntroductions([]*replicapb.Introduction{testIntroduction}),
+			store.Close(), os.Remove(filepath.Join(lineageFixtureDirectory, lockName))))
+	}
+	store, stored := loadDirectory(t, copyLineageFixture(t))
+	require.True(t, testLineage.EqualVT(stored.Lineage) && testLineage.EqualVT(stored.Snapshot.Lineage))
+	require.Len(t, stored.Entries, 1)
+	require.True(t, testIntroduction.EqualVT(store.ReadIntroductions()[0]))
+}
+
+func TestSnapshotOfAnotherLineageLeavesAnEmptyReplica(t *testing.T) {
+	directory, name := copyLineageFixture(t), getSnapshotName(testMetadata.Position.Index)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, name), readFixture(t, name), 0o600))
+	_, stored := loadDirectory(t, directory)
+	require.Zero(t, stored)
+}

@@ -1,0 +1,255 @@
+// Package upgrade_test runs ledger nodes of the first release beside those of this checkout, as real processes.
+package upgrade_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/overlaytest"
+)
+
+const (
+	firstReleaseCommit = "07b094b"
+	waitTimeout        = time.Minute
+	nodeCount          = 3
+)
+
+func buildBinary(t *testing.T, sourceDirectory string, flags ...string) (path string) {
+	path = filepath.Join(t.TempDir(), "streamjury")
+	build := exec.Command("go", append(append([]string{"build", "-trimpath", "-buildvcs=false", "-o", path}, flags...), "./cmd/streamjury")...)
+	build.Dir = sourceDirectory
+	output, err := build.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return path
+}
+
+func buildFirstRelease(t *testing.T) (path string) {
+	source := t.TempDir()
+	archive := filepath.Join(source, "source.tar")
+	if output, err := exec.Command("git", "-C", "../..", "archive", "-o", archive, firstReleaseCommit).CombinedOutput(); err != nil {
+		t.Skipf("the checkout lacks commit %s: %s", firstReleaseCommit, output)
+	}
+	require.NoError(t, exec.Command("tar", "-xf", archive, "-C", source).Run())
+	return buildBinary(t, source)
+}
+
+// ledger is three node processes, and the binary that its administrator uses.
+type ledger struct {
+	t                        *testing.T
+	directory, host, account string
+	binary                   string
+	nodes                    map[int]*exec.Cmd
+}
+
+func (l *ledger) newCommand(binary string, arguments string) *exec.Cmd {
+	command := exec.CommandContext(l.t.Context(), binary, strings.Fields(arguments)...)
+	command.Dir, command.Env = l.directory, []string{"STREAMJURY_GENESIS=genesis.json", "STREAMJURY_ADMIN_KEY=admin.key"}
+	return command
+}
+
+func (l *ledger) runCommand(format string, values ...any) (string, error) {
+	var errorOutput strings.Builder
+	command := l.newCommand(l.binary, fmt.Sprintf(format, values...))
+	command.Stderr = &errorOutput
+	output, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("%s: %w: %s", command, err, &errorOutput)
+	}
+	return strings.TrimSpace(string(output)), err
+}
+
+func (l *ledger) mustRun(format string, values ...any) string {
+	l.t.Helper()
+	output, err := l.runCommand(format, values...)
+	require.NoError(l.t, err)
+	return output
+}
+
+// createLedger starts no node.
+func createLedger(t *testing.T, binary string) *ledger {
+	l := &ledger{t: t, directory: t.TempDir(), binary: binary, nodes: map[int]*exec.Cmd{}}
+	l.host = fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
+	for id := 1; id <= nodeCount; id++ {
+		l.mustRun("key generate %d.key", id)
+		member := l.mustRun("ledger describe --node-key %[1]d.key --id %[1]d --api-address %[2]s:71%[1]d0 --peer-address %[2]s:71%[1]d1", id, l.host)
+		require.NoError(t, os.WriteFile(l.getPath("%d.json", id), []byte(member), 0o600))
+	}
+	l.account = l.mustRun("key generate account.key")
+	l.mustRun("genesis create --name upgrade --epoch 3s --admin %[1]s --account %[1]s=1000000 --account %[2]s=1 --member 1.json,2.json,3.json",
+		l.mustRun("key generate admin.key"), l.account)
+	t.Cleanup(func() {
+		for id, process := range l.nodes {
+			if _ = process.Wait(); t.Failed() {
+				t.Logf("log of node %d:\n%s", id, l.readLog(id))
+			}
+		}
+	})
+	return l
+}
+
+func (l *ledger) getPath(format string, id int) string {
+	return filepath.Join(l.directory, fmt.Sprintf(format, id))
+}
+
+func (l *ledger) readLog(id int) string {
+	content, _ := os.ReadFile(l.getPath("%d.log", id))
+	return string(content)
+}
+
+func (l *ledger) stopNode(id int) {
+	if process := l.nodes[id]; process != nil {
+		_ = process.Process.Signal(syscall.SIGTERM)
+		_ = process.Wait()
+	}
+}
+
+func (l *ledger) wipeNode(id int) {
+	l.stopNode(id)
+	require.NoError(l.t, os.RemoveAll(l.getPath("data%d", id)))
+}
+
+func (l *ledger) restartNodes(binary string, ids ...int) {
+	for _, id := range ids {
+		l.stopNode(id)
+		log, err := os.Create(l.getPath("%d.log", id))
+		require.NoError(l.t, err)
+		l.nodes[id] = l.newCommand(binary, fmt.Sprintf("ledger run --node-key %[1]d.key --data-directory data%[1]d --monitor-address %[2]s:71%[1]d2", id, l.host))
+		l.nodes[id].Stderr = log
+		require.NoError(l.t, l.nodes[id].Start())
+		require.NoError(l.t, log.Close())
+	}
+}
+
+func (l *ledger) waitUntil(description string, condition func() bool) {
+	l.t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(50 * time.Millisecond) {
+		require.True(l.t, time.Now().Before(deadline), "timed out waiting until %s", description)
+	}
+}
+
+// requireAgreement makes a transfer through each node, and reads the result from every node.
+func (l *ledger) requireAgreement() {
+	l.t.Helper()
+	var balance int
+	require.NoError(l.t, json.Unmarshal([]byte(l.mustRun("account balance %s", l.account)), &balance))
+	for id := 1; id <= nodeCount; id++ {
+		l.mustRun("account transfer --from admin.key --to %s --amount 1 --members %d.json", l.account, id)
+	}
+	for id := 1; id <= nodeCount; id++ {
+		require.Equal(l.t, fmt.Sprint(balance+nodeCount), l.mustRun("account balance %s --members %d.json", l.account, id))
+	}
+}
+
+func TestRollingUpgradeFromTheFirstRelease(t *testing.T) {
+	t.Parallel()
+	first, current := buildFirstRelease(t), buildBinary(t, "../..")
+	l := createLedger(t, first)
+	l.restartNodes(first, 1, 2, 3)
+	l.mustRun("admin launch")
+	l.requireAgreement()
+	l.mustRun("export --out first.export")
+	l.mustRun("ledger backup --out first.backup")
+
+	l.binary = current
+	for _, step := range []struct {
+		id      int
+		binary  string
+		isWiped bool
+	}{{1, current, false}, {1, first, false}, {1, current, true}, {2, current, false}, {3, first, true}} {
+		if step.isWiped {
+			l.wipeNode(step.id)
+		}
+		l.restartNodes(step.binary, step.id)
+		l.requireAgreement()
+	}
+	_, err := l.runCommand("admin activate-rules 2 --members 1.json")
+	require.ErrorContains(t, err, "ledger member 3")
+	l.mustRun("export --out mixed.export")
+	require.NoError(t, l.newCommand(first, "verify mixed.export").Run())
+
+	l.restartNodes(current, 3)
+	l.waitUntil("the activation is accepted", func() bool {
+		_, err := l.runCommand("admin activate-rules 2")
+		return err == nil
+	})
+	l.waitUntil("rules 2 are active", func() bool {
+		var status map[string]any
+		require.NoError(t, json.Unmarshal([]byte(l.mustRun("status --json")), &status))
+		return status["rules_version"] == 2.0
+	})
+	l.restartNodes(first, 3)
+	l.waitUntil("the first release waits for its peers", func() bool { return strings.Contains(l.readLog(3), "awaited_voters") })
+	require.NotContains(t, l.readLog(3), "replica admitted")
+	l.restartNodes(current, 3)
+	l.requireAgreement()
+	l.mustRun("export --out upgraded.export --members 3.json")
+	l.mustRun("verify upgraded.export --extends mixed.export")
+
+	for id := 1; id <= nodeCount; id++ {
+		l.wipeNode(id)
+	}
+	l.mustRun("ledger restore --data-directory data2 first.backup")
+	l.restartNodes(current, 1, 2, 3)
+	require.Equal(t, fmt.Sprint(1+nodeCount), l.mustRun("account balance %s", l.account))
+	l.mustRun("export --out restored.export")
+	l.mustRun("verify restored.export --extends first.export")
+}
+
+func TestReleaseThatComputesOtherRecordsExitsAndChangesNothing(t *testing.T) {
+	t.Parallel()
+	first, current := buildFirstRelease(t), buildBinary(t, "../..")
+	diverging := buildBinary(t, "../..", "-overlay", overlaytest.WriteOverlay(t, overlaytest.Patch{
+		Path:        "../../internal/ledger/machine/machine.go",
+		Original:    "\tencodedOutcome, _ := ",
+		Replacement: "for _, event := range outcome.Events { if settled := event.GetEpochSettled(); settled != nil { settled.TotalPaid++ } }\nencodedOutcome, _ := ",
+	}))
+	for name, peerBinary := range map[string]string{"peers of the first release": first, "peers of this release": current} {
+		t.Run(name, func(t *testing.T) {
+			l := createLedger(t, first)
+			l.restartNodes(first, 1, 2, 3)
+			l.requireAgreement()
+			l.binary = current
+			l.checkDivergence(diverging, peerBinary)
+		})
+	}
+}
+
+func (l *ledger) checkDivergence(diverging, peerBinary string) {
+	t := l.t
+	waitForDivergence := func() {
+		l.waitUntil("node 1 notices", func() bool { return strings.Contains(l.readLog(1), "history differs from the majority") })
+		require.ErrorContains(t, l.nodes[1].Wait(), "exit status 1")
+	}
+	// A leader that diverges is the harder case, because no round is revealed that would show it.
+	l.restartNodes(diverging, 1)
+	l.waitUntil("node 1 leads", func() bool {
+		for id := 2; id <= nodeCount; id++ {
+			l.restartNodes(peerBinary, id)
+			l.requireAgreement()
+		}
+		return regexp.MustCompile(`(?m)^1 .* leader `).MatchString(l.mustRun("ledger status"))
+	})
+	l.mustRun("admin launch")
+	waitForDivergence()
+	l.mustRun("export --out before.export")
+
+	l.restartNodes(diverging, 1)
+	waitForDivergence()
+	require.NotContains(t, l.readLog(1), "and serving")
+	l.restartNodes(l.binary, 1)
+	l.requireAgreement()
+	require.Equal(t, l.mustRun("epoch show 1 --members 2.json"), l.mustRun("epoch show 1 --members 1.json"))
+	l.mustRun("export --out after.export --members 1.json")
+	l.mustRun("verify after.export --extends before.export")
+}
