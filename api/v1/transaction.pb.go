@@ -35,7 +35,7 @@ const (
 	RejectionCode_REJECTION_CODE_INSUFFICIENT_FUNDS RejectionCode = 7
 	RejectionCode_REJECTION_CODE_WRONG_STATE        RejectionCode = 8
 	RejectionCode_REJECTION_CODE_LIMIT_EXCEEDED     RejectionCode = 9
-	// The signer has neither allowance nor balance for the fee. The ledger does not remember this answer, so another
+	// The signer has neither free units nor balance for the fee. The ledger does not remember this answer, so another
 	// copy of the transaction can be applied once the signer can pay.
 	RejectionCode_REJECTION_CODE_FEE_UNPAID RejectionCode = 10
 )

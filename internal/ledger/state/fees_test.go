@@ -58,29 +58,29 @@ func TestBalanceBoundsTheRecordsAndAccountsOfAKey(t *testing.T) {
 	}
 }
 
-func TestAllowanceRenewsAndDoesNotLimitVotesOrFlags(t *testing.T) {
+func TestFreeUnitsRenewAndDoNotLimitVotesOrFlags(t *testing.T) {
 	network := launchNetwork(t, 5, largeStake, newOrder("quotes", 5, 500, 5000))
 	flag := &apiv1.FlagRelay{AccusedId: 2, Charge: apiv1.Charge_CHARGE_DROPPING}
-	exhaustAllowance := func(relayID protocol.RelayID, action transaction.Action) int {
+	exhaustFreeUnits := func(relayID protocol.RelayID, action transaction.Action) int {
 		return countRecords(t, network, statetest.DeriveNodeKey(relayID), func(int) *apiv1.TransactionBody { return network.NewBody(action) })
 	}
 	for relayID := range protocol.RelayID(5) {
-		require.Equal(t, 128, exhaustAllowance(relayID+1, &apiv1.CastVote{CaseId: 99}))
+		require.Equal(t, 128, exhaustFreeUnits(relayID+1, &apiv1.CastVote{CaseId: 99}))
 	}
 	network = forkNetwork(t, network)
-	require.Equal(t, 1, exhaustAllowance(1, flag), "only the first flag is exempt")
+	require.Equal(t, 1, exhaustFreeUnits(1, flag), "only the first flag is exempt")
 	network.MustSubmit(service, newSentinelRecord(2))
 	network.AdvanceRound()
 	voted := network.GetCase(1)
-	require.Equal(t, 1, exhaustAllowance(protocol.RelayID(voted.Panels[0].Seats[0]), newBallot(voted, apiv1.Finding_FINDING_INNOCENT)))
+	require.Equal(t, 1, exhaustFreeUnits(protocol.RelayID(voted.Panels[0].Seats[0]), newBallot(voted, apiv1.Finding_FINDING_INNOCENT)))
 	decideCase(t, network, 2, apiv1.Finding_FINDING_INNOCENT)
 
 	network.AdvanceEpochs(1)
-	require.Equal(t, 128, exhaustAllowance(1, &apiv1.CastVote{CaseId: 99}))
+	require.Equal(t, 128, exhaustFreeUnits(1, &apiv1.CastVote{CaseId: 99}))
 	require.Zero(t, network.GetStatus().Burned)
 }
 
-func TestAllowanceCoversAReportOfEachStreamOnEveryTick(t *testing.T) {
+func TestFreeUnitsCoverAReportOfEachStreamOnEveryTick(t *testing.T) {
 	const streamCount, relayCount = 300, 30
 	var orders []*apiv1.StreamOrder
 	for index := range streamCount {
