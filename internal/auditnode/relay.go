@@ -40,9 +40,17 @@ func NewRelay(config Config) (*Relay, error) {
 func (r *Relay) AddReport(route *apiv1.StreamRoute, report *apiv1.Receipt) {
 	r.auditor.meter.addMessages(kindLossReport, 1)
 	r.auditor.meter.addBytes(kindLossReport, report.SizeVT())
-	if isAboutPrimary(route, report) {
-		r.peer.sendReport(audit.LossReported{Receipt: report, HasSentinel: hasSentinel(r.auditor.View.GetSnapshot(), route.GetSponsorId())})
+	if snapshot := r.auditor.View.GetSnapshot(); isAboutPrimary(route, report) && isRecipient(route, report, snapshot.Relay.GetId()) {
+		r.peer.sendReport(audit.LossReported{Receipt: report, HasSentinel: hasSentinel(snapshot, route.GetSponsorId())})
 	}
+}
+
+// isRecipient reports whether relayID is one of the reporter's first two backups. A liar could otherwise use one report
+// right at every relay of the stream.
+func isRecipient(route *apiv1.StreamRoute, report *apiv1.Receipt, relayID uint32) bool {
+	relays := ticket.ListRelays(route, protocol.Slot(report.GetTicket().GetSlot()))
+	rank := slices.IndexFunc(relays, func(relay *apiv1.RelayEndpoint) bool { return relay.GetRelayId() == relayID })
+	return rank == 1 || rank == 2
 }
 
 func isAboutPrimary(route *apiv1.StreamRoute, report *apiv1.Receipt) bool {

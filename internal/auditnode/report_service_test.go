@@ -1,6 +1,7 @@
 package auditnode
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -47,4 +48,14 @@ func TestSentinelTakesOnlyGenuineReportsFromTheStreamsRelays(t *testing.T) {
 		_ = service.acceptReport(forwarder, genuine)
 	}
 	require.Equal(t, 2*reportsPerSecond-1, acceptedCount)
+}
+
+func TestOnlyTwoBackupsPassOnAReport(t *testing.T) {
+	route := &apiv1.StreamRoute{Relays: []*apiv1.RelayEndpoint{{RelayId: 1}, {}, {RelayId: 2}, {RelayId: 3}, {RelayId: 4}}}
+	for slot := range uint64(50) {
+		report := &apiv1.Receipt{Ticket: &apiv1.Ticket{Slot: slot}}
+		recipients := slices.DeleteFunc([]uint32{1, 2, 3, 4, 5}, func(relay uint32) bool { return !isRecipient(route, report, relay) })
+		require.Len(t, recipients, 2)
+		require.NotContains(t, recipients, ticket.GetPrimaryRelay(route, protocol.Slot(slot)).GetRelayId())
+	}
 }

@@ -95,15 +95,20 @@ func (s Stream) VerifyReceipt(receipt *apiv1.Receipt, now protocol.Timestamp) (i
 	return subscriber, checkExpiry(right.GetExpiresAtMs(), now)
 }
 
-// GetPrimaryRelay returns the first relay of route in the order of slot, or nil when every position is vacant.
-func GetPrimaryRelay(route *apiv1.StreamRoute, slot protocol.Slot) *apiv1.RelayEndpoint {
+// ListRelays returns the relays of route in the order of slot, without vacant positions: the primary, then the backups.
+func ListRelays(route *apiv1.StreamRoute, slot protocol.Slot) (relays []*apiv1.RelayEndpoint) {
 	if len(route.GetRelays()) == 0 {
 		return nil
 	}
 	for _, position := range protocol.GetPositionOrder(slot, len(route.GetRelays())) {
 		if relay := route.GetRelays()[position]; relay.GetRelayId() != 0 {
-			return relay
+			relays = append(relays, relay)
 		}
 	}
-	return nil
+	return relays
+}
+
+// GetPrimaryRelay returns the first of ListRelays, or nil when every position is vacant.
+func GetPrimaryRelay(route *apiv1.StreamRoute, slot protocol.Slot) *apiv1.RelayEndpoint {
+	return append(ListRelays(route, slot), nil)[0]
 }
