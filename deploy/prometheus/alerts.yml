@@ -23,6 +23,23 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} sees no new beacon round, so no jury is drawn and no vacancy is filled."
+      - alert: LedgerHistoryDamaged
+        expr: streamjury_ledger_history_damaged == 1
+        for: 30m
+        labels: {severity: critical}
+        annotations:
+          summary: "No peer has supplied a damaged record of {{ $labels.instance }}. Run `streamjury ledger repair`."
+      - alert: LedgerDiskAltersData
+        expr: increase(streamjury_ledger_history_repairs_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has repaired its history. Check its disk."
+      - alert: LedgerClockWrong
+        expr: abs(streamjury_ledger_clock_offset_seconds) > 10
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from the ledger's."
       - alert: SettlementLate
         expr: streamjury_ledger_settlement_delay_seconds > 10
         labels: {severity: warning}
