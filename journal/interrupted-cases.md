@@ -31,3 +31,6 @@ a relay's pay.
 ## What it costs
 A relay whose machine is lost must announce maintenance, and later serve its notice from another, or it is ejected and
 forfeits its held pay. A relay that behaves once it is flagged is still acquitted, and its flagger still pays.
+One that
+drops briefly and starts maintenance before anybody accuses it is not ejected. That pay stays held until it has served
+again, and only receipts take it away.
