@@ -77,15 +77,15 @@ var mutations = []mutation{
 	},
 	{
 		"node of an abandoned lineage is admitted", "replica/consensus/lineage.go",
-		"Membership: membership, Lineage: lineage}", "Membership: membership}", lostDataChecks + "|lineage|determinism",
+		"return c.hardState.Term == 0 }", "return true }", "lineage",
 	},
 	{
 		"salvage trusts the stored commit index", "replica/offline.go",
 		" && len(entry.Data) > 0 {", " && len(entry.Data) > 0 && entry.GetIndex() <= stored.HardState.Commit {", "restore",
 	},
 	{
-		"superseded process keeps its vote", "replica/consensus/messages.go",
-		"Generation: c.generation, ", "", lostDataChecks,
+		"superseded process keeps its vote", "replica/consensus/claims.go",
+		"recoveryState{round: 1,", "recoveryState{isAdmitted: c.recovery.isAdmitted, round: 1,", lostDataChecks + "|no unexpected error",
 	},
 	{
 		"scrubber does not write the repair", "history/repair.go",
