@@ -32,7 +32,7 @@ type Client struct {
 	config     Config
 	issuers    *issuerclient.Pool
 	signatures *signatureCache
-	dials      dialGate
+	dials      *dialGate
 }
 
 // NewClient returns a Client. It opens no connection.

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/relayclient"
 	"github.com/streamjury/streamjury/internal/relaylink"
 	"github.com/streamjury/streamjury/internal/subscribercore"
+	"github.com/streamjury/streamjury/internal/transport"
 )
 
 // link is the connection that the core has asked for at one relay.
@@ -25,7 +27,6 @@ type link struct {
 func (s *Subscription) executeOnLinkLocked(action *subscribercore.Action) {
 	switch target := s.links[action.Relay]; action.Kind {
 	case subscribercore.ActionDial:
-		s.stats.Dials++
 		s.links[action.Relay] = s.openLinkLocked(action.Relay, action.Mode)
 	case subscribercore.ActionClose:
 		target.Close()
@@ -49,8 +50,14 @@ func (s *Subscription) executeOnLinkLocked(action *subscribercore.Action) {
 func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode) *link {
 	opened := &link{relay: relay, dialedAt: s.getTime()}
 	handshake, endHandshake := context.WithCancel(s.lifetime)
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		if err := s.waitForDialSlot(ctx, handshake, opened, address); err != nil {
+			return nil, err
+		}
+		return transport.ResolveDial(s.client.config.Dial)(ctx, network, address)
+	}
 	opened.Link = relaylink.Open(s.lifetime, relaylink.Config{
-		Dial: s.client.dials.wrapDial(handshake, s.client.config.Dial), Relay: s.grant.findRelay(relay), UseWebSocket: s.request.UseWebSocket,
+		Dial: dial, Relay: s.grant.findRelay(relay), UseWebSocket: s.request.UseWebSocket,
 		Network: s.grant.stream.Network, Key: s.key, Ticket: s.ticket, Mode: mode, Verifier: s.client.signatures.getVerifier(s.grant.stream, s.grant.keys),
 		AnswerProbe: func(nonce []byte) *apiv1.Receipt { return s.answerProbe(relay, nonce) },
 		HandleEvent: func(event subscribercore.LinkEvent) {
@@ -63,21 +70,34 @@ func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode) *
 	return opened
 }
 
+// waitForDialSlot tells the core of the wait, so that it does not count toward the relay's timeouts.
+func (s *Subscription) waitForDialSlot(ctx, handshake context.Context, source *link, address string) error {
+	s.handleLinkEvent(source, subscribercore.LinkEvent{Kind: subscribercore.LinkQueued})
+	if err := s.client.dials.acquireSlot(ctx, handshake, address); err != nil {
+		return err
+	}
+	s.handleLinkEvent(source, subscribercore.LinkEvent{Kind: subscribercore.LinkDequeued})
+	return nil
+}
+
 // handleLinkEvent blocks while the queue is full, which passes the backpressure on to the relay.
 func (s *Subscription) handleLinkEvent(source *link, event subscribercore.LinkEvent) {
 	event.Frame = bytes.Clone(event.Frame)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for s.queue.isPaused && s.links[source.relay] == source {
+	for s.queue.isPaused && event.Kind != subscribercore.LinkDequeued && s.links[source.relay] == source {
 		s.queue.resumed.Wait()
 	}
 	if s.links[source.relay] != source {
 		return
 	}
-	if event.Kind == subscribercore.LinkFrame && event.Header.MessageCount == 0 {
+	switch {
+	case event.Kind == subscribercore.LinkFrame && event.Header.MessageCount == 0:
 		s.stats.Checkpoints++
-	} else if event.Kind == subscribercore.LinkInvalid {
+	case event.Kind == subscribercore.LinkInvalid:
 		s.stats.InvalidFrames++
+	case event.Kind == subscribercore.LinkDequeued:
+		s.stats.Dials++
 	}
 	source.err = event.Err
 	s.stepLocked(subscribercore.Event{Kind: subscribercore.EventLink, Relay: source.relay, Link: event})

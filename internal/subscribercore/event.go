@@ -30,7 +30,7 @@ const (
 	EventRoute
 	// EventLink is an event of the link that the last ActionDial for Relay opened: Relay, Link.
 	EventLink
-	// EventPause means that the application's queue is full. No EventLink follows until EventResume.
+	// EventPause means that the application's queue is full. The driver reads no link until EventResume.
 	EventPause
 	// EventResume ends a pause.
 	EventResume

@@ -13,6 +13,8 @@ const (
 	minLiveTime = time.Second
 	// firstRotationDelay is how long the first failing backup is kept.
 	firstRotationDelay = minResponseTimeout
+	// lateDelayFactor spaces the attempts to replace a late feed, each of which can waste one deadline of capacity.
+	lateDelayFactor = 4
 )
 
 // feedState decides which links carry the live feed.
@@ -25,7 +27,7 @@ type feedState struct {
 	liveUntil time.Time
 	// backupFailingSince is zero unless the live backup has a fault.
 	backupFailingSince time.Time
-	// rotationCount counts consecutive live backups that failed too.
+	// rotationCount counts consecutive live backups that did not help.
 	rotationCount int
 	// lateRetryAt is the next comparison of a late primary with a backup.
 	lateRetryAt time.Time
@@ -40,8 +42,11 @@ func (s *Subscription) updatePrimaryHealth(link *Link, isFirstCopy bool) {
 		}
 		feeds.primaryFault = link.fault
 	case feeds.primaryFault != FaultNone && (link.IsCurrent() || isFirstCopy):
-		feeds.primaryFault, feeds.rotationCount, feeds.hasRedialedPrimary = FaultNone, 0, false
-		s.keepBackupLive(minLiveTime)
+		feeds.primaryFault, feeds.hasRedialedPrimary = FaultNone, false
+		if link.isCurrent { // Otherwise the backup would only duplicate a backlog.
+			feeds.rotationCount = 0
+			s.keepBackupLive(minLiveTime)
+		}
 	}
 }
 
@@ -51,24 +56,53 @@ func (s *Subscription) keepBackupLive(duration time.Duration) {
 	}
 }
 
-// maintainFeeds keeps the primary live, and the first usable backup while one is needed. A backup that is slow to answer
-// does not count, so that the next is tried beside it.
+// maintainFeeds keeps the primary live, and one backup while that is needed. When a backup is slow to answer, the next
+// is tried beside it, and the first to answer stays.
 func (s *Subscription) maintainFeeds() {
 	s.rotateFailingBackup()
 	s.redialUnresponsivePrimary()
-	isPrimaryResponsive := s.ensureFeed(s.relays[0])
-	needsBackup := !isPrimaryResponsive || s.feeds.primaryFault != FaultNone || s.needsSecondAck() || !s.hasReached(s.feeds.liveUntil)
-	if s.feeds.primaryFault == FaultLate && !s.hasReached(s.feeds.lateRetryAt) {
-		needsBackup = false
-	}
-	needsBackup = needsBackup || s.config.HasLiveBackup
+	needsBackup := s.needsLiveBackup(s.ensureFeed(s.relays[0]))
+	live := s.findLiveBackup()
 	for _, relay := range s.relays[1:] {
-		if needsBackup {
+		if needsBackup && (live == nil || relay == live) {
 			needsBackup = !s.ensureFeed(relay)
 		} else if relay.link != nil && relay.link.isLive() {
-			s.setMode(relay, Mode{Start: StartRepairOnly})
+			s.stopFeed(relay)
 		}
 	}
+}
+
+func (s *Subscription) needsLiveBackup(isPrimaryResponsive bool) bool {
+	switch feeds, primary := &s.feeds, s.relays[0].link; {
+	case s.config.HasLiveBackup, !isPrimaryResponsive, s.needsSecondAck():
+		return true
+	case primary.fault == FaultLate:
+		if backup := s.findLiveBackup(); backup != nil {
+			return primary.isFailing() || backup.link.isCurrent || primary.sampledDelay > backup.link.sampledDelay+lateDelayFactor*s.route.Deadline
+		}
+		return primary.isFailing() && s.hasReached(feeds.lateRetryAt)
+	default:
+		return feeds.primaryFault != FaultNone || !s.hasReached(feeds.liveUntil)
+	}
+}
+
+// stopFeed closes a link whose dial has not begun, or that may have a backlog in flight, which a SetMode would not stop.
+func (s *Subscription) stopFeed(relay *relayState) {
+	if primary := s.relays[0].link; !relay.link.isQueued && (relay.link.isCurrent || primary != nil && primary.IsCurrent()) {
+		s.setMode(relay, Mode{Start: StartRepairOnly})
+	} else {
+		s.retireBackup(relay)
+	}
+}
+
+// retireBackup closes a live backup that did not help.
+func (s *Subscription) retireBackup(relay *relayState) {
+	if s.feeds.primaryFault == FaultLate && (relay.link.fault == FaultNone || relay.link.fault == FaultLate) {
+		s.feeds.lateRetryAt = s.now.Add(s.addJitter(s.getLateDelay()))
+	}
+	s.feeds.rotationCount++
+	relay.redialAt = s.now.Add(minLiveTime)
+	s.closeLink(relay)
 }
 
 // redialUnresponsivePrimary cuts the primary's backoff or timeout short when a backup starts to deliver. They may date
@@ -84,7 +118,7 @@ func (s *Subscription) redialUnresponsivePrimary() {
 			link.startPing(s.now)
 			s.emitAction(Action{Kind: ActionPing, Relay: primary.id})
 		}
-	case link == nil || s.hasReached(link.requestedAt.Add(link.responseTimeout)):
+	case link == nil || s.isOverdue(link, link.requestedAt):
 		s.closeLink(primary)
 		primary.redialAt, s.feeds.hasRedialedPrimary = s.now, true
 		s.feeds.primaryFault = cmp.Or(s.feeds.primaryFault, FaultDisconnected)
@@ -103,7 +137,7 @@ func (s *Subscription) ensureFeed(relay *relayState) bool {
 	if !relay.link.isLive() {
 		s.setMode(relay, mode)
 	}
-	return relay.link.hasFeed() || !s.hasReached(relay.link.requestedAt.Add(relay.link.responseTimeout))
+	return relay.link.hasFeed() || !s.isOverdue(relay.link, relay.link.requestedAt)
 }
 
 // getResumePosition asks the primary for every batch that could count as its loss, so that a close from which it
@@ -129,24 +163,28 @@ func (s *Subscription) setMode(relay *relayState, mode Mode) {
 // subscriber's own path, so the delay doubles; it stays short enough to try every relay within their retention time.
 func (s *Subscription) rotateFailingBackup() {
 	feeds, backup := &s.feeds, s.findLiveBackup()
-	if backup == nil || backup.link.fault == FaultNone {
+	if backup == nil || !backup.link.isFailing() {
 		if feeds.backupFailingSince = (time.Time{}); backup != nil && backup.link.IsCurrent() {
 			feeds.rotationCount = 0
 		}
 		return
 	}
 	feeds.backupFailingSince = getEarliest(feeds.backupFailingSince, s.now)
-	maxDelay := wire.GetRetentionTime(s.route.EpochLength) / time.Duration(2*len(s.relays))
-	if backup.link.fault == FaultLate && feeds.primaryFault == FaultLate && !s.config.HasLiveBackup {
-		// A second late feed would only add load to a path that may be congested.
-		feeds.lateRetryAt = s.now.Add(getBackoff(s.route.Deadline, feeds.rotationCount, maxDelay))
-	} else if len(s.relays) == 2 || !s.hasReached(feeds.backupFailingSince.Add(getBackoff(firstRotationDelay, feeds.rotationCount, maxDelay))) {
-		return
+	delay := getBackoff(firstRotationDelay, feeds.rotationCount, wire.GetRetentionTime(s.route.EpochLength)/time.Duration(2*len(s.relays)))
+	if backup.link.fault == FaultLate {
+		delay = s.getLateDelay()
 	}
-	feeds.backupFailingSince = time.Time{}
-	feeds.rotationCount++
-	s.relays = append(removeRelay(s.relays, backup), backup)
-	s.setMode(backup, Mode{Start: StartRepairOnly})
+	// A second late feed only adds load to a path that may be congested.
+	isRedundant := backup.link.fault == FaultLate && feeds.primaryFault == FaultLate && !s.config.HasLiveBackup
+	if isRedundant || len(s.relays) > 2 && s.hasReached(feeds.backupFailingSince.Add(delay)) {
+		feeds.backupFailingSince = time.Time{}
+		s.relays = append(removeRelay(s.relays, backup), backup)
+		s.retireBackup(backup)
+	}
+}
+
+func (s *Subscription) getLateDelay() time.Duration {
+	return getBackoff(lateDelayFactor*s.route.Deadline, s.feeds.rotationCount, wire.GetRetentionTime(s.route.EpochLength)/lateDelayFactor)
 }
 
 func (s *Subscription) findLiveBackup() *relayState {

@@ -22,6 +22,9 @@ const (
 	// arrivals then cause one ping for e^4 = 55 batches.
 	pingIntervalFactor = 4
 	minPingDelay       = time.Second
+	// A feed is catching up while its delay falls by 1/catchUpDivisor of the time, over at least catchUpInterval.
+	catchUpInterval = time.Second
+	catchUpDivisor  = 10
 )
 
 // Timing holds a stream's parameters.
@@ -45,8 +48,8 @@ type LinkConfig struct {
 
 // Link classifies the events of one connection to a relay.
 type Link struct {
-	config                              LinkConfig
-	isOpen, isClosed, isUnauthenticated bool
+	config                                        LinkConfig
+	isQueued, isOpen, isClosed, isUnauthenticated bool
 	// pendingAckCount is the number of modes that the relay has not acknowledged.
 	pendingAckCount int
 	responseTimeout time.Duration
@@ -71,6 +74,12 @@ type Link struct {
 	burstLength                int
 	// queueDelay is how long the latest frame would wait in a queue that drains at the declared rate.
 	queueDelay time.Duration
+	// sampledDelay was the feed's delay at sampledAt.
+	sampledDelay time.Duration
+	sampledAt    time.Time
+	isCatchingUp bool
+	// tolerantUntil lengthens the timeouts after a silence that ended by itself, as silences do on a busy host.
+	tolerantUntil time.Time
 }
 
 // NewLink returns the classifier of a connection whose dial starts at now.
@@ -137,6 +146,8 @@ func (l *Link) classifyEvent(now time.Time, event LinkEvent) Observation {
 		return l.checkTimers(now)
 	case event.Kind == LinkClosed:
 		return l.raiseFault(FaultDisconnected)
+	case event.Kind == LinkQueued, event.Kind == LinkDequeued:
+		l.isQueued, l.requestedAt = event.Kind == LinkQueued, now
 	case event.Kind == LinkInvalid, event.Kind == LinkAck && l.pendingAckCount == 0:
 		l.fault = FaultInvalid
 		l.invalidCount++
@@ -196,6 +207,7 @@ func (l *Link) startFeed(now time.Time, ack LinkEvent) Observation {
 		l.head.Sequence = max(l.head.Sequence, mode.After)
 	}
 	l.latest, l.declaredUntil, l.burstLength, l.backlogUntil = wire.Header{}, 0, 0, proven.Sequence
+	l.sampledAt, l.isCatchingUp = time.Time{}, false
 	l.mayPing = ack.Header.MessageCount > 0 || l.head.Sequence < proven.Sequence
 	if l.head.Sequence == proven.Sequence {
 		l.head, l.latest = proven, ack.Header
@@ -218,7 +230,10 @@ func (l *Link) classifyFrame(now time.Time, header wire.Header) (observation Obs
 		observation.Fault, observation.Missed = l.classifyOmission(header.Previous.Sequence), l.countMissed(header)
 	}
 	l.advanceFeed(now, header)
-	l.isCurrent = l.getDelay(now, header) <= l.config.Deadline
+	l.recordDelay(now, l.getDelay(now, header))
+	if l.fault == FaultSilence && observation.Fault == FaultNone {
+		l.tolerantUntil = now.Add(wire.GetHeartbeatInterval(l.config.EpochLength))
+	}
 	// A backlog is due one deadline after it was requested.
 	if l.isCurrent || now.Sub(l.feedStartedAt) <= l.config.Deadline {
 		observation.Delivered = countBatch(header)
@@ -235,6 +250,20 @@ func (l *Link) classifyFrame(now time.Time, header wire.Header) (observation Obs
 // getDelay returns the frame's age, without the time that the publisher's excess over the declared rate explains.
 func (l *Link) getDelay(now time.Time, header wire.Header) time.Duration {
 	return now.Add(l.config.ClockOffset - l.queueDelay).Sub(header.GetPublishTime())
+}
+
+func (l *Link) recordDelay(now time.Time, delay time.Duration) {
+	l.isCurrent = delay <= l.config.Deadline
+	if l.sampledAt.IsZero() {
+		l.sampledAt, l.sampledDelay = now, delay
+	} else if elapsed := now.Sub(l.sampledAt); elapsed >= catchUpInterval {
+		l.sampledAt, l.sampledDelay, l.isCatchingUp = now, delay, l.sampledDelay-delay >= elapsed/catchUpDivisor
+	}
+}
+
+// isFailing is false for a late feed that is catching up, which another relay would not do sooner.
+func (l *Link) isFailing() bool {
+	return l.fault != FaultNone && (l.fault != FaultLate || !l.isCatchingUp)
 }
 
 func (l *Link) advanceFeed(now time.Time, header wire.Header) {

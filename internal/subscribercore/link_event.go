@@ -49,6 +49,10 @@ const (
 	LinkRepairEnd
 	// LinkClosed is a failed dial, a refusal or the connection's end: Err, IsDrained, Header (as in LinkAck).
 	LinkClosed
+	// LinkQueued means that the dial waits behind others of the same host.
+	LinkQueued
+	// LinkDequeued starts a queued dial, and its timeout anew.
+	LinkDequeued
 )
 
 // LinkEvent is one decoded frame, or another event of one connection.
@@ -66,6 +70,10 @@ type LinkEvent struct {
 	// Frame and Err are opaque to a Link, and may be nil. A Subscription returns them to its driver.
 	Frame wire.Frame
 	Err   error
+}
+
+func (e LinkEvent) isFromRelay() bool {
+	return e.Kind > LinkTick && e.Kind < LinkClosed || e.Header.RunID != 0
 }
 
 // Count is an amount of traffic.

@@ -23,8 +23,10 @@ func newLinkFixture(timing Timing, isUnauthenticated bool) *linkFixture {
 	return f
 }
 
-func (f *linkFixture) newBatch() wire.Header            { return f.run.newHeader(f.now, wire.TypeBatch, 10) }
-func (f *linkFixture) newHeartbeat() wire.Header        { return f.run.newHeader(f.now, wire.TypeHeartbeat, 0) }
+func (f *linkFixture) newBatch() wire.Header { return f.run.newHeader(f.now, wire.TypeBatch, 10) }
+func (f *linkFixture) newHeartbeat() wire.Header {
+	return f.run.newHeader(f.now, wire.TypeHeartbeat, 0)
+}
 func (f *linkFixture) send(event LinkEvent) Observation { return f.Step(f.now, event) }
 
 func (f *linkFixture) sendFrame(header wire.Header) Observation {
@@ -135,4 +137,11 @@ func TestPongsAndReplaysDoNotHideSilence(t *testing.T) {
 	f.sendFrame(f.GetLatest())
 	require.Equal(t, expected, f.GetWakeTime())
 	require.Equal(t, FaultSilence, f.sendNextTick().Fault)
+}
+
+func TestQueuedDialGetsItsWholeTimeout(t *testing.T) {
+	link, dequeuedAt := NewLink(origin, LinkConfig{Timing: defaultTiming}), origin.Add(DefaultConnectTimeout-time.Millisecond)
+	link.Step(origin, LinkEvent{Kind: LinkQueued})
+	link.Step(dequeuedAt, LinkEvent{Kind: LinkDequeued})
+	require.Equal(t, dequeuedAt.Add(DefaultConnectTimeout), link.GetWakeTime())
 }

@@ -12,12 +12,19 @@ func (l *Link) GetWakeTime() time.Time {
 	case l.isClosed:
 		return time.Time{}
 	case l.isAwaitingPong && l.hasFeed() && l.fault == FaultNone:
-		return getEarliest(l.requestedAt.Add(l.responseTimeout), l.getSilenceTime())
+		return getEarliest(l.requestedAt.Add(l.getSilenceTimeout()), l.getSilenceTime())
 	case l.isAwaitingResponse():
 		return getEarliest(l.requestedAt.Add(l.config.ConnectTimeout), l.getSilenceTime())
 	default:
 		return getEarliest(l.getPingTime(), l.getSilenceTime())
 	}
+}
+
+func (l *Link) getSilenceTimeout() time.Duration {
+	if l.silentSince.Before(l.tolerantUntil) {
+		return max(l.responseTimeout, min(l.config.Deadline, l.config.ConnectTimeout)/2)
+	}
+	return l.responseTimeout
 }
 
 // getSilenceTime returns when the publisher's next signed frame is overdue.
@@ -26,7 +33,7 @@ func (l *Link) getSilenceTime() time.Time {
 	case !l.hasFeed():
 		return time.Time{}
 	case l.burstLength >= wire.BurstBatchCount:
-		return l.silentSince.Add(wire.BurstInterval + l.responseTimeout)
+		return l.silentSince.Add(wire.BurstInterval + l.getSilenceTimeout())
 	default:
 		return l.silentSince.Add(wire.GetHeartbeatInterval(l.config.EpochLength) + l.config.Deadline)
 	}
@@ -43,7 +50,7 @@ func (l *Link) checkTimers(now time.Time) (observation Observation) {
 	switch {
 	case l.isAwaitingResponse() && isDue(now, l.requestedAt.Add(l.config.ConnectTimeout)):
 		return l.raiseFault(FaultDisconnected)
-	case l.isAwaitingPong && l.hasFeed() && l.fault == FaultNone && isDue(now, l.requestedAt.Add(l.responseTimeout)):
+	case l.isAwaitingPong && l.hasFeed() && l.fault == FaultNone && isDue(now, l.requestedAt.Add(l.getSilenceTimeout())):
 		return l.raiseFault(FaultSilence)
 	case isDue(now, l.getSilenceTime()):
 		if l.fault != FaultStall {
@@ -60,7 +67,9 @@ func (l *Link) checkTimers(now time.Time) (observation Observation) {
 	return observation
 }
 
-func (l *Link) startPing(now time.Time) { l.isAwaitingPong, l.mayPing, l.requestedAt = true, false, now }
+func (l *Link) startPing(now time.Time) {
+	l.isAwaitingPong, l.mayPing, l.requestedAt = true, false, now
+}
 
 // isDue is false for the zero time, which stands for never.
 func isDue(now, dueAt time.Time) bool { return !dueAt.IsZero() && !now.Before(dueAt) }

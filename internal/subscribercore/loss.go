@@ -96,7 +96,10 @@ func (s *Subscription) recordLoss(fault Fault) {
 func (s *Subscription) settleLoss() {
 	for loss := &s.loss; len(loss.pending) > 0 && s.hasReached(loss.pending[0].dueAt); {
 		loss.pending = loss.pending[1:]
-		s.recordLoss(loss.lastFault)
+		// A dial that waits for the subscriber's own host is no failure of the primary.
+		if primary := s.relays[0]; primary.link == nil || !primary.link.isQueued {
+			s.recordLoss(loss.lastFault)
+		}
 	}
 	for epoch, end := s.getClaimEpoch(); epoch > 0 && s.hasReached(end); epoch, end = s.getClaimEpoch() {
 		s.emitClaim()

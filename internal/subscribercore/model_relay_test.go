@@ -8,6 +8,9 @@ import (
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
+// framesInFlight still pass the bottleneck after their connection is closed.
+const framesInFlight = 50
+
 // behavior is a relay's misbehavior. The zero value is honest.
 type behavior struct {
 	dropRate, corruptRate float64
@@ -34,6 +37,7 @@ type modelConnection struct {
 	position       protocol.Sequence
 	// Frames keep their order in each direction.
 	lastArrival, lastRequest, lastRepair time.Time
+	queue                                []func()
 	repairCount                          int
 }
 
@@ -71,10 +75,33 @@ func (r *modelRelay) sendEvent(connection *modelConnection, event LinkEvent, del
 	m.schedule(connection.lastArrival, func() {
 		if m.isPaused {
 			m.blocked = append(m.blocked, deliver)
-		} else {
+		} else if m.frameTime == 0 {
 			deliver()
+		} else if r.connection == connection {
+			m.enterBottleneck(connection, deliver)
 		}
 	})
+}
+
+func (m *model) enterBottleneck(connection *modelConnection, deliver func()) {
+	if connection.queue = append(connection.queue, deliver); len(connection.queue) > 1 {
+		return
+	}
+	if m.waiting = append(m.waiting, connection); len(m.waiting) == 1 {
+		m.schedule(m.now.Add(m.frameTime), m.leaveBottleneck)
+	}
+}
+
+func (m *model) leaveBottleneck() {
+	connection := m.waiting[0]
+	deliver := connection.queue[0]
+	if m.waiting, connection.queue = m.waiting[1:], connection.queue[1:]; len(connection.queue) > 0 {
+		m.waiting = append(m.waiting, connection)
+	}
+	if len(m.waiting) > 0 {
+		m.schedule(m.now.Add(m.frameTime), m.leaveBottleneck)
+	}
+	deliver()
 }
 
 func (r *modelRelay) sendLive(event LinkEvent) {
@@ -108,6 +135,7 @@ func (r *modelRelay) execute(action Action) {
 	case ActionDial:
 		r.connection = &modelConnection{lastRequest: m.now.Add(5 * oneWayDelay), isDead: r.isFrozen}
 	case ActionClose:
+		r.connection.queue = r.connection.queue[:min(len(r.connection.queue), framesInFlight)]
 		r.connection = nil
 		return
 	case ActionRepair:

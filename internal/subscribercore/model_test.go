@@ -58,17 +58,21 @@ type step struct {
 
 // model runs a Subscription against a publisher and relays in virtual time. Relay 1 is the primary.
 type model struct {
-	t      *testing.T
-	now    time.Time
-	random *rand.Rand
-	calls  []scheduledCall
-	core   *Subscription
-	route  Route
-	relays []*modelRelay
-	steps  []step
+	t            *testing.T
+	now          time.Time
+	random       *rand.Rand
+	calls        []scheduledCall
+	core         *Subscription
+	route        Route
+	relays       []*modelRelay
+	steps        []step
+	maxLinkCount int
 	// blocked holds the link events that arrive during a pause.
 	blocked  []func()
 	isPaused bool
+	// frameTime, when set, is how long each frame occupies a bottleneck that the connections share in turns.
+	frameTime time.Duration
+	waiting   []*modelConnection
 
 	run           *run
 	frame         wire.Frame
@@ -132,6 +136,13 @@ func (m *model) step(event Event) {
 			m.relays[action.Relay-1].execute(action)
 		}
 	}
+	linkCount := 0
+	for _, relay := range m.relays {
+		if relay.connection != nil {
+			linkCount++
+		}
+	}
+	m.maxLinkCount = max(m.maxLinkCount, linkCount)
 }
 
 func (m *model) setPaused(isPaused bool) {

@@ -116,6 +116,7 @@ func (m *model) runRandomFaults(honest *modelRelay, losesHistory bool) {
 		m.stopPublisher(false)
 	}
 	m.advance(wire.GetRetentionTime(epochLength))
+	require.LessOrEqual(m.t, m.maxLinkCount, 1+maxBackupLinks)
 }
 
 func TestNoMessageIsLostWhileOneRelayIsHonest(t *testing.T) {

@@ -10,6 +10,9 @@ import (
 )
 
 const (
+	// maxBackupLinks allows one backup, and one more while that is slow or lacks a batch. More would multiply the load of
+	// a subscriber whose own host or path is the cause.
+	maxBackupLinks   = 2
 	firstRedialDelay = 100 * time.Millisecond
 	// maxRedialDelay, or T/20 if that is less, bounds the time between dials of the primary.
 	maxRedialDelay = 5 * time.Second
@@ -94,7 +97,7 @@ func removeRelay(relays []*relayState, removed *relayState) []*relayState {
 // ensureLink dials relay in mode unless it has a link. It returns false while the relay may not be dialed.
 func (s *Subscription) ensureLink(relay *relayState, mode Mode) bool {
 	if relay.link == nil {
-		if !s.hasReached(relay.redialAt) {
+		if !s.hasReached(relay.redialAt) || relay != s.relays[0] && !s.reserveBackupLink(mode) {
 			return false
 		}
 		if s.now.Sub(relay.neededAt) > rules.WindowEpochs*s.route.EpochLength {
@@ -106,6 +109,33 @@ func (s *Subscription) ensureLink(relay *relayState, mode Mode) bool {
 	}
 	relay.neededAt = s.now
 	return true
+}
+
+// reserveBackupLink returns true when another backup may be dialed in mode. At the limit it closes an unused link or,
+// for a live feed, any that only repairs.
+func (s *Subscription) reserveBackupLink(mode Mode) bool {
+	var replaced *relayState
+	linkCount := 0
+	for _, relay := range s.relays[1:] {
+		if relay.link == nil {
+			continue
+		}
+		if linkCount++; !relay.link.isLive() && (len(relay.repair.requests) == 0 || mode.Start != StartRepairOnly && replaced == nil) {
+			replaced = relay
+		}
+	}
+	if linkCount >= maxBackupLinks && replaced != nil {
+		s.closeLink(replaced)
+	}
+	return linkCount < maxBackupLinks || replaced != nil
+}
+
+// isOverdue reports whether the link has taken unusually long to answer.
+func (s *Subscription) isOverdue(link *Link, waitingSince time.Time) bool {
+	if link.isQueued {
+		return s.hasReached(waitingSince.Add(link.config.ConnectTimeout / 2))
+	}
+	return s.hasReached(waitingSince.Add(link.responseTimeout))
 }
 
 func (s *Subscription) closeLink(relay *relayState) {
@@ -127,7 +157,9 @@ func (s *Subscription) failLink(relay *relayState) {
 	}
 	relay.redialAt = s.now.Add(s.addJitter(getBackoff(firstRedialDelay, relay.failureCount, limit)))
 	relay.failureCount++
-	s.recordRepairFailure(relay)
+	if !relay.link.isQueued {
+		s.recordRepairFailure(relay)
+	}
 	wasOpen := relay.link.isOpen
 	if s.closeLink(relay); wasOpen && findOpenRelay(s.relays) == nil {
 		s.forgetRepairFailures()

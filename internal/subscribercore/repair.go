@@ -58,7 +58,7 @@ func (r *repairState) forgetAbove(sequence protocol.Sequence) {
 func (s *Subscription) recordRepairProgress(relay *relayState, event LinkEvent, isFirstCopy bool) {
 	repair := &relay.repair
 	switch {
-	case event.Kind == LinkAck && relay.link.fault != FaultInvalid,
+	case event.Kind == LinkDequeued, event.Kind == LinkAck && relay.link.fault != FaultInvalid,
 		event.Kind == LinkFrame && isFirstCopy && event.Header.FirstSequence <= relay.link.backlogUntil:
 		repair.restartTimers(s.now) // A relay sends its feed's backlog before any answer.
 	case event.Kind == LinkRepairData && isFirstCopy && event.Header.FirstSequence <= s.GetHead():
@@ -107,7 +107,7 @@ func (s *Subscription) forgetRepairFailures() {
 func (s *Subscription) expireRepairs() {
 	isExpired := func(relay *relayState) bool {
 		repair := &relay.repair
-		return len(repair.requests) > 0 && (relay.isOpen() || relay != s.relays[0]) &&
+		return len(repair.requests) > 0 && !relay.link.isQueued && (relay.isOpen() || relay != s.relays[0]) &&
 			s.hasReached(repair.requests[0].sentAt.Add(repairTimeout)) && s.hasReached(repair.readyAt.Add(repairTimeout))
 	}
 	for index := slices.IndexFunc(s.relays, isExpired); index >= 0; index = slices.IndexFunc(s.relays, isExpired) {
@@ -154,5 +154,5 @@ func (s *Subscription) requestRepairs(relay *relayState) bool {
 		repair.requests, repair.requestedUntil = append(repair.requests, repairRequest{until: until, sentAt: s.now}), until
 		s.emitAction(Action{Kind: ActionRepair, Relay: relay.id, After: after, Until: until})
 	}
-	return !s.hasReached(repair.progressAt.Add(relay.link.responseTimeout))
+	return !s.isOverdue(relay.link, repair.progressAt)
 }

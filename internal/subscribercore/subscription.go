@@ -131,7 +131,7 @@ func (s *Subscription) tickLinks() {
 
 func (s *Subscription) handleLinkEvent(relay *relayState, event LinkEvent) {
 	observation := relay.link.Step(s.now, event)
-	if event.Kind != LinkTick && (event.Kind != LinkClosed || event.Header.RunID != 0) {
+	if event.isFromRelay() {
 		s.heardAt, relay.heardAt = s.now, s.now
 	}
 	if observation.ShouldPing {

@@ -127,8 +127,8 @@ var scenarios = map[string]func(*testing.T, *model){
 		m.failPrimary(Config{HasLiveBackup: true}, behavior{isFrozen: true})
 		require.Equal(t, oneWayDelay, m.getMaxDelay())
 	},
-	"frozen_backups_are_hedged": func(t *testing.T, m *model) {
-		m.setBehaviors(m.relays[1:3], behavior{isFrozen: true})
+	"frozen_backup_is_hedged": func(t *testing.T, m *model) {
+		m.relays[1].setBehavior(behavior{isFrozen: true})
 		m.failPrimary(Config{}, behavior{isDown: true})
 		require.Less(t, m.getMaxDelay(), 1500*time.Millisecond)
 	},

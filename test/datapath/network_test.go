@@ -257,7 +257,7 @@ func (n *testNetwork) requireMessages(subscription *subscriber.Subscription, exp
 func (n *testNetwork) requireGap(subscription *subscriber.Subscription) (gap *subscriber.GapError) {
 	n.t.Helper()
 	message, err := subscription.Next(n.ctx)
-	require.ErrorAs(n.t, err, &gap, "received sequence %d", message.Sequence)
+	require.ErrorAs(n.t, err, &gap, "received sequence %d; status: %s; %+v", message.Sequence, subscription.GetStatus(), subscription.GetStats())
 	return gap
 }
 
