@@ -55,3 +55,27 @@ in `consensus/recovery_test.go`.
 Seeds 30,001 to 30,100 passed at cfa2c6e with `--real-curve`. No seed has failed on unmodified code, so the evidence
 that the checks work is the planted bugs: `make ledger-mutations` caught all 15. Fourteen fail within the first ten
 seeds, and the double vote took until seed 582.
+
+## Growth, restores, clones, latent damage and upgrades
+
+At 1146da9, the new seeds 40,001 to 44,000 had no violation in 1,539,360 entries:
+
+| Fault | Count | Planted bug | First failing seed |
+|---|---|---|---|
+| Founders wiped after growth to 7 | 1,261 | Empty nodes start a history | 1 |
+| Founders rolled back | 1,366 | They ignore newer members | 1 |
+| Restores; starts on an abandoned directory | 1,193; 1,715 | That node is admitted | 11 |
+| Restores that must lose nothing | 162 | Salvage trusts the stored commit index | 49 |
+| Clones; superseded processes | 5,536; 3,821 | A superseded process keeps its vote | 9 |
+| Latent damage | 4,470 | The repair is not written | 3 |
+| Steps of all clocks | 990 | The ledger follows them | 19 |
+| Activations of rules | 2,084 | A member may lack them | 7 |
+| Downgrades | 1,716 | The old release is admitted | 30 |
+
+The earlier 15 planted bugs are still caught, the last at seed 200. Before that run, seeds failed on unmodified code for
+one product fault ([one-history](one-history.md)) and one missing step in the guide: after a restore, founders need the
+member list.
+
+My first planted clone bug sent generation 0 and ran for minutes uncaught. The simulation reads the generation to learn
+that a node has recovered, so it never injected a clone. An old release is only a declared version here; `test/upgrade`
+runs the real one.

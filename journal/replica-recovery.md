@@ -62,3 +62,8 @@ candidate's term is synced. The core holds it back.
 Because any old state is safe, storage needs no repair protocol. A bad checksum truncates the log, a bad snapshot
 empties the directory, and both are just an old disk. Only a failed checksum or a damaged history allows that. An
 intact file of another version or network stops the start, or one bad upgrade would wipe every node.
+
+## Later corrections
+
+A first start without an operator was a mistake, and so was discarding a directory for one damaged record. See
+[one-history](one-history.md) and [history-scrub](history-scrub.md).
