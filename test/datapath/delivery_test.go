@@ -45,7 +45,7 @@ func TestSubscriptionStartsWhereRequested(t *testing.T) {
 }
 
 func TestGapIsReportedThoughOneRelayIsUnreachable(t *testing.T) {
-	n := startNetwork(t, networkOptions{epochLength: 10 * time.Minute, relayLimits: relay.Limits{StreamHistoryBytes: 1 << 20}})
+	n := startNetwork(t, networkOptions{epochLength: 10 * time.Minute, relayLimits: relay.Limits{StreamHistoryBytes: 1 << 20, TotalHistoryBytes: 1 << 20}})
 	first, primary := n.subscribe()
 	first.Close()
 	request := n.newRequest()
