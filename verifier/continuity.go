@@ -7,6 +7,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/history"
+	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -17,6 +18,8 @@ type Lineage struct {
 	Name             string    `json:"name"`
 	StartTime        time.Time `json:"start_time"`
 	FirstRecordIndex uint64    `json:"first_record_index"`
+	// NewKeyHolderIDs is set if the restore discarded the beacon's key. These members generated the next one.
+	NewKeyHolderIDs []uint64 `json:"new_key_holder_ids,omitempty"`
 }
 
 // ReadCheckpoint returns the checkpoint that an export's header states. It verifies nothing.
@@ -44,6 +47,7 @@ func (r *replay) trackContinuity(entry *apiv1.Entry) {
 	if lineage := entry.GetStartLineage(); lineage != nil {
 		r.report.Lineages = append(r.report.Lineages, Lineage{
 			ID: lineage.Id, Name: lineage.Name, StartTime: protocol.Timestamp(lineage.StartedAtMs).Time(), FirstRecordIndex: lineage.FirstRecordIndex,
+			NewKeyHolderIDs: lineage.NewKeyHolderIds,
 		})
 		if len(lineage.NewKeyHolderIds) > 0 {
 			r.continuity.unvouched = lineage
@@ -51,6 +55,7 @@ func (r *replay) trackContinuity(entry *apiv1.Entry) {
 	}
 	if known := r.options.KnownCheckpoint; known != nil && known.RecordCount == r.ledger.GetRecordCount() && known.RootHash == r.ledger.GetRootHash() {
 		r.continuity.containsKnown = true
+		r.keyChain.trustCurrentState(r.ledger)
 		if r.ledger.GetBeaconState().GetActive() != nil {
 			r.continuity.unvouched = nil
 		}
@@ -71,6 +76,10 @@ func (r *replay) checkContinuity() error {
 	if lineage := r.continuity.unvouched; lineage != nil {
 		return fmt.Errorf("%w: lineage %q starts at record %d, and the export ends at checkpoint %d:%v",
 			ErrUnvouchedLineage, lineage.Name, lineage.FirstRecordIndex, r.ledger.GetRecordCount(), r.ledger.GetRootHash())
+	}
+	if r.ledger.GetState().GetRulesVersion() >= machine.ProvenRulesVersion && !r.keyChain.isTrusted {
+		return fmt.Errorf("%w: no majority of the members before the change approved a later beacon key, and the export ends at checkpoint %d:%v",
+			ErrUnvouchedMembers, r.ledger.GetRecordCount(), r.ledger.GetRootHash())
 	}
 	return nil
 }

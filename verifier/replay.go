@@ -21,6 +21,7 @@ type replay struct {
 	coveredRecordCount uint64
 	report             Report
 	continuity         continuity
+	keyChain           keyChain
 }
 
 func newReplay(ledger *machine.Machine, lastCheckpoint *apiv1.LedgerCheckpoint, options Options) *replay {
@@ -28,6 +29,7 @@ func newReplay(ledger *machine.Machine, lastCheckpoint *apiv1.LedgerCheckpoint, 
 		ledger:         ledger,
 		lastCheckpoint: lastCheckpoint,
 		options:        options,
+		keyChain:       keyChain{trustedMemberSets: [][]*apiv1.LedgerMember{ledger.GetState().GetLedgerMembers()}},
 		signatures:     newSignatureChecker(ledger.GetScheme(), options.Concurrency),
 	}
 }
@@ -72,6 +74,11 @@ func (r *replay) applyBatches(ctx context.Context, batches <-chan *recordBatch) 
 }
 
 func (r *replay) applyRecord(index uint64, entry machine.Entry, record []byte) error {
+	if seal := entry.Message.GetSealRound(); seal != nil {
+		if err := r.ledger.CheckSealTime(seal); err != nil {
+			return err
+		}
+	}
 	applied := r.ledger.ApplyDecoded(entry)
 	if applied.Ignored != nil {
 		return fmt.Errorf("the ledger would not have recorded this entry: %w", applied.Ignored)
@@ -87,6 +94,7 @@ func (r *replay) applyRecord(index uint64, entry machine.Entry, record []byte) e
 		return describeMismatch(record, applied.Record)
 	}
 	r.trackContinuity(entry.Message)
+	r.keyChain.track(r.ledger)
 	for _, event := range applied.Events {
 		r.countEvent(event)
 		if r.options.OnEvent != nil {
@@ -145,6 +153,11 @@ func (r *replay) buildReport() *Report {
 	report.GenesisHash = r.ledger.GetState().GetNetworkID()
 	report.NetworkName = r.ledger.GetState().GetGenesis().Name
 	report.BeaconPublicKey = hex.EncodeToString(r.lastCheckpoint.PublicKey)
+	for _, holder := range r.ledger.GetBeaconState().Active.Holders {
+		report.KeyHolderIDs = append(report.KeyHolderIDs, holder.Id)
+	}
+	report.RulesVersion = r.ledger.GetState().GetRulesVersion()
+	report.IsAuthenticated, report.Caveats = r.keyChain.isTrusted, r.listCaveats()
 	report.LastCheckpoint = Checkpoint{
 		Round:       r.lastCheckpoint.Round,
 		Time:        protocol.Timestamp(r.lastCheckpoint.TimeMs).Time(),

@@ -2,6 +2,7 @@ package verifier
 
 import (
 	"bytes"
+	"crypto/rand"
 	"fmt"
 	"sync"
 
@@ -60,7 +61,7 @@ func (c *signatureChecker) startBatch() {
 		for index, queued := range batch {
 			signed[index] = beacon.SignedMessage{Message: c.scheme.EncodeCheckpointMessage(queued.checkpoint), Signature: queued.checkpoint.Signature}
 		}
-		if index, err := c.scheme.VerifyBatch(publicKey, signed); err != nil {
+		if index, err := c.scheme.VerifyBatch(publicKey, signed, rand.Reader); err != nil {
 			c.recordFailure(batch[index], err)
 		}
 		return nil

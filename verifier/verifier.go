@@ -74,6 +74,15 @@ type Report struct {
 	LastCheckpoint  Checkpoint `json:"last_checkpoint"`
 	// Lineages lists where the history was started and each restore from a backup, oldest first.
 	Lineages []Lineage `json:"lineages,omitempty"`
+	// KeyHolderIDs are the ledger members of which a majority signed LastCheckpoint.
+	KeyHolderIDs []uint64 `json:"key_holder_ids"`
+	// RulesVersion is in force at LastCheckpoint.
+	RulesVersion uint32 `json:"rules_version"`
+	// IsAuthenticated is true if neither a minority of the members nor the admin can have written this history. It is
+	// false only under rules 1.
+	IsAuthenticated bool `json:"authenticated"`
+	// Caveats says, in one sentence each, what this export does not prove although others do.
+	Caveats []string `json:"caveats,omitempty"`
 
 	TransactionCount  uint64 `json:"transaction_count"`
 	RoundCount        uint64 `json:"round_count"`
@@ -103,6 +112,9 @@ var (
 	// ErrUnvouchedLineage reports a restore that discarded the beacon's key. Whoever holds one member's key can write
 	// such a history, so Options.KnownCheckpoint must be one that the new key signed.
 	ErrUnvouchedLineage = errors.New("a restore discarded the beacon's key, and no known checkpoint follows it")
+	// ErrUnvouchedMembers reports rules 2 on a history whose members changed too much under rules 1, where one key could
+	// forge such changes. Options.KnownCheckpoint must then follow those changes.
+	ErrUnvouchedMembers = errors.New("the ledger members changed under rules 1, and no known checkpoint follows the change")
 )
 
 // RecordError names the first bad record of an export. Records are numbered from 0.

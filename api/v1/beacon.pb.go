@@ -86,7 +86,15 @@ type KeySharing struct {
 	// Public polynomial; empty until enough deals are recorded. The first coefficient is the session's public key.
 	Commitments [][]byte `protobuf:"bytes,5,rep,name=commitments,proto3" json:"commitments,omitempty"`
 	// Holders that decrypted and checked their share.
-	ApproverIds   []uint64 `protobuf:"varint,6,rep,packed,name=approver_ids,json=approverIds,proto3" json:"approver_ids,omitempty"`
+	ApproverIds []uint64 `protobuf:"varint,6,rep,packed,name=approver_ids,json=approverIds,proto3" json:"approver_ids,omitempty"`
+	// True from the time when rules 2 are scheduled. Each deal then needs its proof, each step its transcript_hash, and
+	// the key a handover.
+	IsProven bool `protobuf:"varint,7,opt,name=is_proven,json=isProven,proto3" json:"is_proven,omitempty"`
+	// The first round that the previous key sealed after this one was approved. This key is not active before that round
+	// is revealed.
+	HandoverRound uint64 `protobuf:"varint,8,opt,name=handover_round,json=handoverRound,proto3" json:"handover_round,omitempty"`
+	// The members after a change that was made while no key was active. They generate the key after this one.
+	NextHolders   []*LedgerMember `protobuf:"bytes,9,rep,name=next_holders,json=nextHolders,proto3" json:"next_holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +164,27 @@ func (x *KeySharing) GetApproverIds() []uint64 {
 	return nil
 }
 
+func (x *KeySharing) GetIsProven() bool {
+	if x != nil {
+		return x.IsProven
+	}
+	return false
+}
+
+func (x *KeySharing) GetHandoverRound() uint64 {
+	if x != nil {
+		return x.HandoverRound
+	}
+	return 0
+}
+
+func (x *KeySharing) GetNextHolders() []*LedgerMember {
+	if x != nil {
+		return x.NextHolders
+	}
+	return nil
+}
+
 // QualifiedDeal is a recorded Deal.
 type QualifiedDeal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -215,8 +244,10 @@ type Deal struct {
 	Commitments [][]byte               `protobuf:"bytes,1,rep,name=commitments,proto3" json:"commitments,omitempty"`
 	// One NaCl sealed box for each holder, the dealer included.
 	EncryptedShares [][]byte `protobuf:"bytes,2,rep,name=encrypted_shares,json=encryptedShares,proto3" json:"encrypted_shares,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Proof of possession: a BLS signature by the secret of the first commitment.
+	Proof         []byte `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Deal) Reset() {
@@ -259,6 +290,13 @@ func (x *Deal) GetCommitments() [][]byte {
 func (x *Deal) GetEncryptedShares() [][]byte {
 	if x != nil {
 		return x.EncryptedShares
+	}
+	return nil
+}
+
+func (x *Deal) GetProof() []byte {
+	if x != nil {
+		return x.Proof
 	}
 	return nil
 }
@@ -378,9 +416,11 @@ type KeygenStep struct {
 	//
 	//	*KeygenStep_Deal
 	//	*KeygenStep_Response
-	Kind          isKeygenStep_Kind `protobuf_oneof:"kind"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kind isKeygenStep_Kind `protobuf_oneof:"kind"`
+	// Binds a deal to the session's holders, and a response to its deals too.
+	TranscriptHash []byte `protobuf:"bytes,4,opt,name=transcript_hash,json=transcriptHash,proto3" json:"transcript_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *KeygenStep) Reset() {
@@ -445,6 +485,13 @@ func (x *KeygenStep) GetResponse() *DealResponse {
 	return nil
 }
 
+func (x *KeygenStep) GetTranscriptHash() []byte {
+	if x != nil {
+		return x.TranscriptHash
+	}
+	return nil
+}
+
 type isKeygenStep_Kind interface {
 	isKeygenStep_Kind()
 }
@@ -468,7 +515,7 @@ const file_streamjury_v1_beacon_proto_rawDesc = "" +
 	"\x1astreamjury/v1/beacon.proto\x12\rstreamjury.v1\x1a\x1bstreamjury/v1/genesis.proto\"u\n" +
 	"\vBeaconState\x121\n" +
 	"\x06active\x18\x01 \x01(\v2\x19.streamjury.v1.KeySharingR\x06active\x123\n" +
-	"\apending\x18\x02 \x01(\v2\x19.streamjury.v1.KeySharingR\apending\"\xdb\x01\n" +
+	"\apending\x18\x02 \x01(\v2\x19.streamjury.v1.KeySharingR\apending\"\xdf\x02\n" +
 	"\n" +
 	"KeySharing\x12\x1d\n" +
 	"\n" +
@@ -476,25 +523,30 @@ const file_streamjury_v1_beacon_proto_rawDesc = "" +
 	"\aholders\x18\x02 \x03(\v2\x1b.streamjury.v1.LedgerMemberR\aholders\x122\n" +
 	"\x05deals\x18\x04 \x03(\v2\x1c.streamjury.v1.QualifiedDealR\x05deals\x12 \n" +
 	"\vcommitments\x18\x05 \x03(\fR\vcommitments\x12!\n" +
-	"\fapprover_ids\x18\x06 \x03(\x04R\vapproverIds\"U\n" +
+	"\fapprover_ids\x18\x06 \x03(\x04R\vapproverIds\x12\x1b\n" +
+	"\tis_proven\x18\a \x01(\bR\bisProven\x12%\n" +
+	"\x0ehandover_round\x18\b \x01(\x04R\rhandoverRound\x12>\n" +
+	"\fnext_holders\x18\t \x03(\v2\x1b.streamjury.v1.LedgerMemberR\vnextHolders\"U\n" +
 	"\rQualifiedDeal\x12\x1b\n" +
 	"\tdealer_id\x18\x01 \x01(\x04R\bdealerId\x12'\n" +
-	"\x04deal\x18\x03 \x01(\v2\x13.streamjury.v1.DealR\x04deal\"S\n" +
+	"\x04deal\x18\x03 \x01(\v2\x13.streamjury.v1.DealR\x04deal\"i\n" +
 	"\x04Deal\x12 \n" +
 	"\vcommitments\x18\x01 \x03(\fR\vcommitments\x12)\n" +
-	"\x10encrypted_shares\x18\x02 \x03(\fR\x0fencryptedShares\":\n" +
+	"\x10encrypted_shares\x18\x02 \x03(\fR\x0fencryptedShares\x12\x14\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\":\n" +
 	"\fDealResponse\x12*\n" +
 	"\x11invalid_dealer_id\x18\x01 \x01(\x04R\x0finvalidDealerId\"^\n" +
 	"\rKeygenMessage\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\fR\x04step\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x99\x01\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xc2\x01\n" +
 	"\n" +
 	"KeygenStep\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12)\n" +
 	"\x04deal\x18\x02 \x01(\v2\x13.streamjury.v1.DealH\x00R\x04deal\x129\n" +
-	"\bresponse\x18\x03 \x01(\v2\x1b.streamjury.v1.DealResponseH\x00R\bresponseB\x06\n" +
+	"\bresponse\x18\x03 \x01(\v2\x1b.streamjury.v1.DealResponseH\x00R\bresponse\x12'\n" +
+	"\x0ftranscript_hash\x18\x04 \x01(\fR\x0etranscriptHashB\x06\n" +
 	"\x04kindB/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
 
 var (
@@ -525,14 +577,15 @@ var file_streamjury_v1_beacon_proto_depIdxs = []int32{
 	1, // 1: streamjury.v1.BeaconState.pending:type_name -> streamjury.v1.KeySharing
 	7, // 2: streamjury.v1.KeySharing.holders:type_name -> streamjury.v1.LedgerMember
 	2, // 3: streamjury.v1.KeySharing.deals:type_name -> streamjury.v1.QualifiedDeal
-	3, // 4: streamjury.v1.QualifiedDeal.deal:type_name -> streamjury.v1.Deal
-	3, // 5: streamjury.v1.KeygenStep.deal:type_name -> streamjury.v1.Deal
-	4, // 6: streamjury.v1.KeygenStep.response:type_name -> streamjury.v1.DealResponse
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 4: streamjury.v1.KeySharing.next_holders:type_name -> streamjury.v1.LedgerMember
+	3, // 5: streamjury.v1.QualifiedDeal.deal:type_name -> streamjury.v1.Deal
+	3, // 6: streamjury.v1.KeygenStep.deal:type_name -> streamjury.v1.Deal
+	4, // 7: streamjury.v1.KeygenStep.response:type_name -> streamjury.v1.DealResponse
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_beacon_proto_init() }

@@ -43,6 +43,8 @@ func (m *KeySharing) CloneVT() *KeySharing {
 	}
 	r := new(KeySharing)
 	r.SessionId = m.SessionId
+	r.IsProven = m.IsProven
+	r.HandoverRound = m.HandoverRound
 	if rhs := m.Holders; rhs != nil {
 		tmpContainer := make([]*LedgerMember, len(rhs))
 		for k, v := range rhs {
@@ -70,6 +72,13 @@ func (m *KeySharing) CloneVT() *KeySharing {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ApproverIds = tmpContainer
+	}
+	if rhs := m.NextHolders; rhs != nil {
+		tmpContainer := make([]*LedgerMember, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.NextHolders = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -122,6 +131,11 @@ func (m *Deal) CloneVT() *Deal {
 			tmpContainer[k] = tmpBytes
 		}
 		r.EncryptedShares = tmpContainer
+	}
+	if rhs := m.Proof; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Proof = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -186,6 +200,11 @@ func (m *KeygenStep) CloneVT() *KeygenStep {
 	r.SessionId = m.SessionId
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isKeygenStep_Kind }).CloneVT()
+	}
+	if rhs := m.TranscriptHash; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.TranscriptHash = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -299,6 +318,29 @@ func (this *KeySharing) EqualVT(that *KeySharing) bool {
 			return false
 		}
 	}
+	if this.IsProven != that.IsProven {
+		return false
+	}
+	if this.HandoverRound != that.HandoverRound {
+		return false
+	}
+	if len(this.NextHolders) != len(that.NextHolders) {
+		return false
+	}
+	for i, vx := range this.NextHolders {
+		vy := that.NextHolders[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &LedgerMember{}
+			}
+			if q == nil {
+				q = &LedgerMember{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -354,6 +396,9 @@ func (this *Deal) EqualVT(that *Deal) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if string(this.Proof) != string(that.Proof) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -426,6 +471,9 @@ func (this *KeygenStep) EqualVT(that *KeygenStep) bool {
 		}
 	}
 	if this.SessionId != that.SessionId {
+		return false
+	}
+	if string(this.TranscriptHash) != string(that.TranscriptHash) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -571,6 +619,33 @@ func (m *KeySharing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.NextHolders) > 0 {
+		for iNdEx := len(m.NextHolders) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.NextHolders[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4a
+		}
+	}
+	if m.HandoverRound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandoverRound))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.IsProven {
+		i--
+		if m.IsProven {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.ApproverIds) > 0 {
 		var pksize2 int
 		for _, num := range m.ApproverIds {
@@ -709,6 +784,13 @@ func (m *Deal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Proof) > 0 {
+		i -= len(m.Proof)
+		copy(dAtA[i:], m.Proof)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Proof)))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if len(m.EncryptedShares) > 0 {
 		for iNdEx := len(m.EncryptedShares) - 1; iNdEx >= 0; iNdEx-- {
@@ -860,6 +942,13 @@ func (m *KeygenStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.TranscriptHash) > 0 {
+		i -= len(m.TranscriptHash)
+		copy(dAtA[i:], m.TranscriptHash)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TranscriptHash)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.SessionId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SessionId))
 		i--
@@ -958,6 +1047,18 @@ func (m *KeySharing) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.IsProven {
+		n += 2
+	}
+	if m.HandoverRound != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HandoverRound))
+	}
+	if len(m.NextHolders) > 0 {
+		for _, e := range m.NextHolders {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -996,6 +1097,10 @@ func (m *Deal) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.Proof)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1046,6 +1151,10 @@ func (m *KeygenStep) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	l = len(m.TranscriptHash)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1422,6 +1531,79 @@ func (m *KeySharing) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ApproverIds", wireType)
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsProven", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsProven = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandoverRound", wireType)
+			}
+			m.HandoverRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandoverRound |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextHolders", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NextHolders = append(m.NextHolders, &LedgerMember{})
+			if err := m.NextHolders[len(m.NextHolders)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1642,6 +1824,40 @@ func (m *Deal) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EncryptedShares = append(m.EncryptedShares, make([]byte, postIndex-iNdEx))
 			copy(m.EncryptedShares[len(m.EncryptedShares)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Proof", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Proof = append(m.Proof[:0], dAtA[iNdEx:postIndex]...)
+			if m.Proof == nil {
+				m.Proof = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -2001,6 +2217,40 @@ func (m *KeygenStep) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &KeygenStep_Response{Response: v}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TranscriptHash", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TranscriptHash = append(m.TranscriptHash[:0], dAtA[iNdEx:postIndex]...)
+			if m.TranscriptHash == nil {
+				m.TranscriptHash = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -947,9 +947,11 @@ func (x *AdmitSponsor) GetRestricted() bool {
 
 // ChangeLedgerMembers adds a member, removes one, or both. Signed by the admin key.
 type ChangeLedgerMembers struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Add           *LedgerMember          `protobuf:"bytes,1,opt,name=add,proto3" json:"add,omitempty"`
-	RemoveId      uint64                 `protobuf:"varint,2,opt,name=remove_id,json=removeId,proto3" json:"remove_id,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Add      *LedgerMember          `protobuf:"bytes,1,opt,name=add,proto3" json:"add,omitempty"`
+	RemoveId uint64                 `protobuf:"varint,2,opt,name=remove_id,json=removeId,proto3" json:"remove_id,omitempty"`
+	// Rules 2 need signatures of the fields above by the node keys of a majority of the beacon key's holders.
+	Approvals     [][]byte `protobuf:"bytes,3,rep,name=approvals,proto3" json:"approvals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -996,6 +998,13 @@ func (x *ChangeLedgerMembers) GetRemoveId() uint64 {
 		return x.RemoveId
 	}
 	return 0
+}
+
+func (x *ChangeLedgerMembers) GetApprovals() [][]byte {
+	if x != nil {
+		return x.Approvals
+	}
+	return nil
 }
 
 // CreateStreams is safe to repeat: an existing stream with equal settings is only funded up to total_funding.
@@ -2246,10 +2255,11 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
 	"restricted\x18\x03 \x01(\bR\n" +
-	"restricted\"a\n" +
+	"restricted\"\x7f\n" +
 	"\x13ChangeLedgerMembers\x12-\n" +
 	"\x03add\x18\x01 \x01(\v2\x1b.streamjury.v1.LedgerMemberR\x03add\x12\x1b\n" +
-	"\tremove_id\x18\x02 \x01(\x04R\bremoveId\"E\n" +
+	"\tremove_id\x18\x02 \x01(\x04R\bremoveId\x12\x1c\n" +
+	"\tapprovals\x18\x03 \x03(\fR\tapprovals\"E\n" +
 	"\rCreateStreams\x124\n" +
 	"\astreams\x18\x01 \x03(\v2\x1a.streamjury.v1.StreamOrderR\astreams\"m\n" +
 	"\vStreamOrder\x129\n" +

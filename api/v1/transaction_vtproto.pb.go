@@ -442,6 +442,15 @@ func (m *ChangeLedgerMembers) CloneVT() *ChangeLedgerMembers {
 	r := new(ChangeLedgerMembers)
 	r.Add = m.Add.CloneVT()
 	r.RemoveId = m.RemoveId
+	if rhs := m.Approvals; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Approvals = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1799,6 +1808,15 @@ func (this *ChangeLedgerMembers) EqualVT(that *ChangeLedgerMembers) bool {
 	}
 	if this.RemoveId != that.RemoveId {
 		return false
+	}
+	if len(this.Approvals) != len(that.Approvals) {
+		return false
+	}
+	for i, vx := range this.Approvals {
+		vy := that.Approvals[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3336,6 +3354,15 @@ func (m *ChangeLedgerMembers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Approvals) > 0 {
+		for iNdEx := len(m.Approvals) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Approvals[iNdEx])
+			copy(dAtA[i:], m.Approvals[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Approvals[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
 	}
 	if m.RemoveId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemoveId))
@@ -4926,6 +4953,12 @@ func (m *ChangeLedgerMembers) SizeVT() (n int) {
 	}
 	if m.RemoveId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemoveId))
+	}
+	if len(m.Approvals) > 0 {
+		for _, b := range m.Approvals {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7348,6 +7381,38 @@ func (m *ChangeLedgerMembers) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Approvals", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Approvals = append(m.Approvals, make([]byte, postIndex-iNdEx))
+			copy(m.Approvals[len(m.Approvals)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

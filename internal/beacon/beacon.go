@@ -7,7 +7,8 @@
 // node key, and resumes after a crash or a lost disk in any phase. Each change of members makes a new key.
 // docs/beacon.md describes the protocol.
 //
-// The package imports no network, disk or clock.
+// The package uses no network, disk, clock or global randomness. No function modifies a BeaconState; each returns a new
+// one, so other goroutines may keep reading an earlier state.
 package beacon
 
 import (
@@ -27,7 +28,7 @@ type Scheme struct {
 // NewScheme returns the scheme of network. A nil curve selects BLS12-381; only simulations pass another.
 func NewScheme(network protocol.NetworkID, curve Curve) Scheme {
 	if curve == nil {
-		curve = newBLS12381()
+		curve = bls12381Curve{}
 	}
 	return Scheme{curve: curve, network: network}
 }

@@ -34,6 +34,13 @@ type group struct {
 }
 
 func newGroup(t require.TestingT, curve beacon.Curve, ids ...int) *group {
+	g := newUnprovenGroup(t, curve, ids...)
+	g.state.Pending.IsProven = true
+	return g
+}
+
+// newUnprovenGroup runs the key generation of rules 1.
+func newUnprovenGroup(t require.TestingT, curve beacon.Curve, ids ...int) *group {
 	g := &group{t: t, scheme: beacon.NewScheme(testNetwork, curve), random: rand.NewChaCha8([32]byte{7})}
 	g.setMembers(ids...)
 	return g
@@ -63,7 +70,7 @@ func (g *group) applyMessage(message *apiv1.KeygenMessage) {
 	next, err := g.scheme.ApplyKeygen(g.state, message)
 	require.NoError(g.t, err)
 	require.True(g.t, previous.EqualVT(g.state), "ApplyKeygen modified its input")
-	g.state = beacon.ActivateKey(next)
+	g.state = beacon.ActivateKey(beacon.RecordSeal(next, 1))
 }
 
 // runMembers applies the steps of the given members until none has one.
@@ -113,7 +120,7 @@ func signStep(id int, step []byte) *apiv1.KeygenMessage {
 }
 
 func TestFixedVectors(t *testing.T) {
-	g := newGroup(t, nil, 1, 2, 3, 4, 5)
+	g := newUnprovenGroup(t, nil, 1, 2, 3, 4, 5)
 	g.runMembers(1, 2, 3, 4, 5)
 	signed := g.signRound(1, 1, 2, 3)
 	require.Equal(t, []string{
@@ -229,11 +236,34 @@ func TestInvalidStepsAreRejected(t *testing.T) {
 		"no deal is expected":         repeated,
 		"has 2 commitments":           g.alterDeal(1, func(deal *apiv1.Deal) { deal.Commitments = deal.Commitments[:2] }),
 		"commitment 1":                g.alterDeal(1, func(deal *apiv1.Deal) { deal.Commitments[1][50] ^= 1 }),
-		"encrypted share 0 has 0":     g.alterDeal(1, func(deal *apiv1.Deal) { deal.EncryptedShares[0] = nil }),
+		"proof of possession":         g.alterDeal(1, func(deal *apiv1.Deal) { deal.Proof = nil }),
+		"deal of member 2: proof of possession": g.alterDeal(2, func(deal *apiv1.Deal) {
+			copied := g.state.Pending.Deals[0].Deal
+			deal.Commitments, deal.Proof = copied.Commitments, copied.Proof
+		}),
+		"encrypted share 0 has 0": g.alterDeal(1, func(deal *apiv1.Deal) { deal.EncryptedShares[0] = nil }),
 	} {
 		_, err := g.scheme.ApplyKeygen(g.state, message)
 		require.ErrorContains(t, err, expectedError)
 	}
+}
+
+// A fork of the history repeats session IDs, and every export publishes the genuine steps.
+func TestStepsDoNotCountInAFork(t *testing.T) {
+	genuine := newGroup(t, beacontest.InsecureCurve{}, 1, 2, 3)
+	deal := genuine.createMessage(1)
+	genuine.applyMessage(deal)
+	genuine.applyMessage(genuine.createMessage(2))
+
+	fork := newGroup(t, beacontest.InsecureCurve{}, 1, 3, 4)
+	_, err := fork.scheme.ApplyKeygen(fork.state, deal)
+	require.ErrorContains(t, err, "other holders or deals")
+
+	fork = newGroup(t, beacontest.InsecureCurve{}, 1, 2, 3)
+	fork.applyMessage(deal)
+	fork.applyMessage(fork.createMessage(3))
+	_, err = fork.scheme.ApplyKeygen(fork.state, genuine.createMessage(1))
+	require.ErrorContains(t, err, "other holders or deals")
 }
 
 func TestWrongKeygenKeyIsReportedWithoutComplaint(t *testing.T) {
@@ -257,19 +287,22 @@ func TestAnyScheduleEndsWithOneKeyAndAShareForEveryMember(t *testing.T) {
 		allIDs := []int{1, 2, 3, 4, 5, 6, 7, 8}
 		memberIDs := allIDs[:rapid.IntRange(1, 7).Draw(t, "memberCount")]
 		g := newGroup(t, beacontest.InsecureCurve{}, memberIDs...)
+		g.state.Pending.IsProven = rapid.Bool().Draw(t, "isProven")
 		var inFlight []*apiv1.KeygenMessage
 		for range rapid.IntRange(0, 80).Draw(t, "stepCount") {
 			switch choice := rapid.IntRange(0, 20).Draw(t, "choice"); {
 			case choice == 20:
 				memberIDs = rapid.SliceOfNDistinct(rapid.SampledFrom(allIDs), 1, 7, rapid.ID).Draw(t, "memberIDs")
 				g.setMembers(memberIDs...)
+			case choice == 19:
+				g.state = beacon.RequireProofs(g.state)
 			case choice%2 == 0 || len(inFlight) == 0:
 				if message := g.createMessage(rapid.SampledFrom(allIDs).Draw(t, "id")); message != nil {
 					inFlight = slices.Insert(inFlight, 0, message)
 				}
 			default:
 				if next, err := g.scheme.ApplyKeygen(g.state, rapid.SampledFrom(inFlight).Draw(t, "message")); err == nil {
-					g.state = beacon.ActivateKey(next)
+					g.state = beacon.ActivateKey(beacon.RecordSeal(next, 1))
 				}
 			}
 		}
@@ -288,12 +321,12 @@ func TestVerifyBatchFindsFirstInvalidSignature(t *testing.T) {
 	for round := range protocol.Round(6) {
 		batch = append(batch, g.signRound(round, 1))
 	}
-	_, err := g.scheme.VerifyBatch(publicKey, batch)
+	_, err := g.scheme.VerifyBatch(publicKey, batch, g.random)
 	require.NoError(t, err)
 
 	// An unweighted sum would not notice the exchange.
 	batch[2].Signature, batch[4].Signature = batch[4].Signature, batch[2].Signature
-	index, err := g.scheme.VerifyBatch(publicKey, batch)
+	index, err := g.scheme.VerifyBatch(publicKey, batch, g.random)
 	require.ErrorIs(t, err, beacon.ErrInvalidSignature)
 	require.Equal(t, 2, index)
 
@@ -325,7 +358,7 @@ func BenchmarkRound(b *testing.B) {
 			"sign":           func() { _, _ = member.SignShare(g.state.Active, signed.Message) },
 			"combine":        func() { _, _ = g.scheme.CombineShares(g.state.Active, signed.Message, shares) },
 			"verify":         func() { _ = g.scheme.Verify(publicKey, signed) },
-			"verifyBatch128": func() { _, _ = g.scheme.VerifyBatch(publicKey, batch) },
+			"verifyBatch128": func() { _, _ = g.scheme.VerifyBatch(publicKey, batch, g.random) },
 		} {
 			b.Run(name+"/"+operation, func(b *testing.B) {
 				for b.Loop() {

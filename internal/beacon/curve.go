@@ -2,40 +2,50 @@ package beacon
 
 import (
 	"bytes"
+	"crypto/cipher"
 	"errors"
 	"fmt"
+	"math/big"
 
+	circl "github.com/cloudflare/circl/ecc/bls12381"
 	"github.com/drand/kyber"
-	bls12381 "github.com/drand/kyber-bls12381"
-	"github.com/drand/kyber/pairing"
+	bls12381 "github.com/drand/kyber/pairing/circl_bls12381"
 	"github.com/drand/kyber/share"
+	"github.com/drand/kyber/util/random"
 )
 
 // Curve is a pairing-friendly curve. Both groups have the same prime order.
 type Curve interface {
 	KeyGroup() kyber.Group
 	SignatureGroup() kyber.Group
+	// PickScalar returns a uniform scalar.
+	PickScalar(stream cipher.Stream) kyber.Scalar
 	// HashToPoint maps message to the signature group.
 	HashToPoint(message []byte) kyber.Point
 	// CheckPairing reports whether e(hashed, publicKey) = e(signature, generator of the key group).
 	CheckPairing(hashed, publicKey, signature kyber.Point) bool
 }
 
-// bls12381Curve has 48-byte signatures in G1 and 96-byte keys in G2, and hashes with the RFC 9380 suite
-// BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_.
-type bls12381Curve struct{ suite pairing.Suite }
+// hashSuite is the RFC 9380 domain separation tag of the signatures.
+const hashSuite = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_"
 
-func newBLS12381() Curve { return bls12381Curve{suite: bls12381.NewBLS12381Suite()} }
+// bls12381Curve has 48-byte signatures in G1 and 96-byte keys in G2. CIRCL implements its arithmetic.
+type bls12381Curve struct{}
 
-func (c bls12381Curve) KeyGroup() kyber.Group       { return c.suite.G2() }
-func (c bls12381Curve) SignatureGroup() kyber.Group { return c.suite.G1() }
+func (bls12381Curve) KeyGroup() kyber.Group       { return bls12381.G2 }
+func (bls12381Curve) SignatureGroup() kyber.Group { return bls12381.G1 }
 
-func (c bls12381Curve) HashToPoint(message []byte) kyber.Point {
-	return bls12381.NullKyberG1().Hash(message)
+// PickScalar avoids CIRCL's own sampler, whose result for a given stream depends on its internal representation.
+func (bls12381Curve) PickScalar(stream cipher.Stream) kyber.Scalar {
+	return bls12381.G2.Scalar().SetBytes(random.Int(new(big.Int).SetBytes(circl.Order()), stream).Bytes())
 }
 
-func (c bls12381Curve) CheckPairing(hashed, publicKey, signature kyber.Point) bool {
-	return c.suite.ValidatePairing(hashed, publicKey, signature, c.KeyGroup().Point().Base())
+func (bls12381Curve) HashToPoint(message []byte) kyber.Point {
+	return new(bls12381.G1Elt).Hash2(message, []byte(hashSuite))
+}
+
+func (bls12381Curve) CheckPairing(hashed, publicKey, signature kyber.Point) bool {
+	return bls12381.NewSuite().ValidatePairing(hashed, publicKey, signature, bls12381.G2.Point().Base())
 }
 
 func encodePoint(point kyber.Point) []byte {

@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -14,61 +15,10 @@ import (
 	"github.com/streamjury/streamjury/internal/identity"
 )
 
-// The functions in this file never modify a BeaconState; they return a new one. Other goroutines may therefore
-// keep reading an earlier state.
-
 const keygenDomain identity.Domain = "keygen"
 
 // ErrObsoleteStep reports a key generation step that is a duplicate, or that arrived after its phase ended.
 var ErrObsoleteStep = errors.New("key generation step is obsolete")
-
-// SetMembers returns the state in which members are to become the share holders. It starts a session unless they
-// already are the holders of the newest one. A nil state starts the first key generation.
-func SetMembers(state *apiv1.BeaconState, members []*apiv1.LedgerMember) *apiv1.BeaconState {
-	holders := make([]*apiv1.LedgerMember, len(members))
-	for index, member := range members {
-		holders[index] = member.CloneVT()
-	}
-	slices.SortFunc(holders, func(a, b *apiv1.LedgerMember) int { return cmp.Compare(a.Id, b.Id) })
-	if slices.EqualFunc(holders, getNewestSharing(state).GetHolders(), (*apiv1.LedgerMember).EqualVT) {
-		return state
-	}
-	return startSession(state, holders)
-}
-
-// DiscardKey returns the state in which no key is active, and members generate one in a new session.
-func DiscardKey(state *apiv1.BeaconState, members []*apiv1.LedgerMember) *apiv1.BeaconState {
-	discarded := SetMembers(nil, members)
-	discarded.Pending.SessionId = getNewestSharing(state).GetSessionId() + 1
-	return discarded
-}
-
-// ListParticipants returns the holders of the newest sharing, then the holders of the active one that are leaving.
-// A leaving holder must stay connected until the new key is active, because its share of a round may be needed.
-func ListParticipants(state *apiv1.BeaconState) []*apiv1.LedgerMember {
-	participants := slices.Clip(getNewestSharing(state).GetHolders())
-	for _, holder := range state.GetActive().GetHolders() {
-		if findHolder(participants, holder.Id) < 0 {
-			participants = append(participants, holder)
-		}
-	}
-	return participants
-}
-
-// IsApproved reports whether a majority of the pending session's holders has approved their shares.
-func IsApproved(state *apiv1.BeaconState) bool {
-	pending := state.GetPending()
-	return len(pending.GetApproverIds()) >= GetThreshold(len(pending.GetHolders()))
-}
-
-// ActivateKey returns the state in which an approved session signs, or state when there is none. Call it only while
-// no round awaits its signature: such a round could otherwise have two, one under each key.
-func ActivateKey(state *apiv1.BeaconState) *apiv1.BeaconState {
-	if !IsApproved(state) {
-		return state
-	}
-	return &apiv1.BeaconState{Active: state.Pending}
-}
 
 // ApplyKeygen returns the state after message, or an error when message changes nothing.
 func (s Scheme) ApplyKeygen(state *apiv1.BeaconState, message *apiv1.KeygenMessage) (*apiv1.BeaconState, error) {
@@ -88,6 +38,10 @@ func (s Scheme) ApplyKeygen(state *apiv1.BeaconState, message *apiv1.KeygenMessa
 	if err != nil || !nodeKey.Verify(keygenDomain, s.network, message.Step, message.Signature) {
 		return nil, fmt.Errorf("key generation step of member %d has an invalid signature", message.MemberId)
 	}
+	if sharing.IsProven && !bytes.Equal(step.TranscriptHash, hashTranscript(sharing, step)) {
+		return nil, fmt.Errorf("key generation step of member %d was made for other holders or deals than those of session %d",
+			message.MemberId, sharing.SessionId)
+	}
 	switch {
 	case step.GetDeal() != nil:
 		return s.applyDeal(state, message.MemberId, step.GetDeal())
@@ -104,7 +58,7 @@ func (s Scheme) applyDeal(state *apiv1.BeaconState, dealerID uint64, deal *apiv1
 	if !isDealExpected(state, dealerID) {
 		return nil, fmt.Errorf("%w: no deal is expected from member %d", ErrObsoleteStep, dealerID)
 	}
-	if err := s.validateDeal(deal, len(state.Pending.Holders)); err != nil {
+	if err := s.validateDeal(state.Pending, dealerID, deal); err != nil {
 		return nil, fmt.Errorf("deal of member %d: %w", dealerID, err)
 	}
 	pending := state.Pending.CloneVT()
@@ -120,7 +74,8 @@ func (s Scheme) applyDeal(state *apiv1.BeaconState, dealerID uint64, deal *apiv1
 	return &apiv1.BeaconState{Active: state.Active, Pending: pending}, nil
 }
 
-func (s Scheme) validateDeal(deal *apiv1.Deal, holderCount int) error {
+func (s Scheme) validateDeal(sharing *apiv1.KeySharing, dealerID uint64, deal *apiv1.Deal) error {
+	holderCount := len(sharing.Holders)
 	if len(deal.Commitments) != GetThreshold(holderCount) || len(deal.EncryptedShares) != holderCount {
 		return fmt.Errorf("has %d commitments and %d shares, expected %d and %d",
 			len(deal.Commitments), len(deal.EncryptedShares), GetThreshold(holderCount), holderCount)
@@ -131,8 +86,13 @@ func (s Scheme) validateDeal(deal *apiv1.Deal, holderCount int) error {
 			return fmt.Errorf("encrypted share %d has %d bytes, expected %d", index, len(encryptedShare), expectedSize)
 		}
 	}
-	_, err := s.decodePolynomial(deal.Commitments)
-	return err
+	if _, err := s.decodePolynomial(deal.Commitments); err != nil || !sharing.IsProven {
+		return err
+	}
+	if err := s.Verify(deal.Commitments[0], SignedMessage{Message: s.encodeProofMessage(sharing, dealerID, deal), Signature: deal.Proof}); err != nil {
+		return fmt.Errorf("proof of possession: %w", err)
+	}
+	return nil
 }
 
 // combineCommitments returns the public polynomial of a sharing whose deals are complete.
@@ -159,9 +119,10 @@ func applyApproval(state *apiv1.BeaconState, memberID uint64) (*apiv1.BeaconStat
 	if !isApprovalExpected(state, memberID) {
 		return nil, fmt.Errorf("%w: no approval is expected from member %d", ErrObsoleteStep, memberID)
 	}
-	pending := state.Pending.CloneVT()
-	pending.ApproverIds = append(pending.ApproverIds, memberID)
-	return &apiv1.BeaconState{Active: state.Active, Pending: pending}, nil
+	next := state.CloneVT()
+	sharing := getNewestSharing(next)
+	sharing.ApproverIds = append(sharing.ApproverIds, memberID)
+	return next, nil
 }
 
 // applyComplaint starts a new session. The dealer may deal again: members do not lie, so the fault was transient,
@@ -172,14 +133,9 @@ func applyComplaint(state *apiv1.BeaconState, dealerID uint64) (*apiv1.BeaconSta
 	if !hasDealt(sharing, dealerID) {
 		return nil, fmt.Errorf("complaint names member %d, which has no deal in session %d", dealerID, sharing.SessionId)
 	}
-	return startSession(state, sharing.Holders), nil
-}
-
-func startSession(state *apiv1.BeaconState, holders []*apiv1.LedgerMember) *apiv1.BeaconState {
-	return &apiv1.BeaconState{Active: state.GetActive(), Pending: &apiv1.KeySharing{
-		SessionId: getNewestSharing(state).GetSessionId() + 1,
-		Holders:   holders,
-	}}
+	next := startSession(state, sharing.Holders)
+	next.Pending.NextHolders = state.Pending.GetNextHolders()
+	return next, nil
 }
 
 func isDealExpected(state *apiv1.BeaconState, memberID uint64) bool {
@@ -190,8 +146,11 @@ func isDealExpected(state *apiv1.BeaconState, memberID uint64) bool {
 	return findHolder(pending.Holders, memberID) >= 0
 }
 
+// isApprovalExpected also admits a late approval of a proven key that is active. A verifier may need it to trace the key
+// to the members of the genesis.
 func isApprovalExpected(state *apiv1.BeaconState, memberID uint64) bool {
-	return len(state.GetPending().GetCommitments()) > 0 && !slices.Contains(state.Pending.ApproverIds, memberID)
+	sharing := getNewestSharing(state)
+	return (state.Pending != nil || sharing.IsProven) && len(sharing.Commitments) > 0 && !slices.Contains(sharing.ApproverIds, memberID)
 }
 
 func hasDealt(sharing *apiv1.KeySharing, memberID uint64) bool {

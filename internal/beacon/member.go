@@ -2,7 +2,6 @@ package beacon
 
 import (
 	"bytes"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -39,11 +38,8 @@ type decryptedShare struct {
 	invalidDealerID uint64
 }
 
-// NewMember returns member id of scheme's network. A nil random selects crypto/rand; only simulations pass another.
+// NewMember returns member id of scheme's network. random supplies the secrets of its deals.
 func NewMember(scheme Scheme, id protocol.ReplicaID, nodeKey identity.PrivateKey, random io.Reader) *Member {
-	if random == nil {
-		random = rand.Reader
-	}
 	decryptionKey := deriveDecryptionKey(nodeKey.Seed())
 	return &Member{
 		scheme:        scheme,
@@ -66,11 +62,11 @@ func (m *Member) CreateKeygenMessage(state *apiv1.BeaconState) (*apiv1.KeygenMes
 	}
 	sharing := getNewestSharing(state)
 	if isDealExpected(state, m.id) {
-		deal, err := m.createDeal(sharing.Holders)
+		deal, err := m.createDeal(sharing)
 		if err != nil {
 			return nil, fmt.Errorf("deal in session %d: %w", sharing.SessionId, err)
 		}
-		return m.signStep(&apiv1.KeygenStep{SessionId: sharing.SessionId, Kind: &apiv1.KeygenStep_Deal{Deal: deal}})
+		return m.signStep(sharing, &apiv1.KeygenStep{Kind: &apiv1.KeygenStep_Deal{Deal: deal}})
 	}
 	if len(sharing.GetCommitments()) == 0 || findHolder(sharing.Holders, m.id) < 0 {
 		return nil, nil
@@ -80,7 +76,7 @@ func (m *Member) CreateKeygenMessage(state *apiv1.BeaconState) (*apiv1.KeygenMes
 		return nil, err
 	}
 	response := &apiv1.DealResponse{InvalidDealerId: decrypted.invalidDealerID}
-	return m.signStep(&apiv1.KeygenStep{SessionId: sharing.SessionId, Kind: &apiv1.KeygenStep_Response{Response: response}})
+	return m.signStep(sharing, &apiv1.KeygenStep{Kind: &apiv1.KeygenStep_Response{Response: response}})
 }
 
 // SignShare returns this member's share of sharing's signature of message, or ErrNoShare.
@@ -89,11 +85,14 @@ func (m *Member) SignShare(sharing *apiv1.KeySharing, message []byte) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
-	curve := m.scheme.curve
-	return encodePoint(curve.SignatureGroup().Point().Mul(secret, curve.HashToPoint(message))), nil
+	return m.scheme.signMessage(secret, message), nil
 }
 
-func (m *Member) signStep(step *apiv1.KeygenStep) (*apiv1.KeygenMessage, error) {
+func (m *Member) signStep(sharing *apiv1.KeySharing, step *apiv1.KeygenStep) (*apiv1.KeygenMessage, error) {
+	step.SessionId = sharing.SessionId
+	if sharing.IsProven {
+		step.TranscriptHash = hashTranscript(sharing, step)
+	}
 	encoded, err := step.MarshalVT()
 	if err != nil {
 		return nil, fmt.Errorf("encode key generation step: %w", err)
@@ -103,15 +102,22 @@ func (m *Member) signStep(step *apiv1.KeygenStep) (*apiv1.KeygenMessage, error) 
 
 // createDeal shares a fresh secret. Resharing the active key would leave it with the earlier holders too, whose node
 // keys decrypt their shares from any export.
-func (m *Member) createDeal(holders []*apiv1.LedgerMember) (*apiv1.Deal, error) {
+func (m *Member) createDeal(sharing *apiv1.KeySharing) (*apiv1.Deal, error) {
 	var seed [32]byte
 	if _, err := io.ReadFull(m.random, seed[:]); err != nil {
 		return nil, fmt.Errorf("read random seed: %w", err)
 	}
 	randomStream := blake2xb.New(seed[:])
-	polynomial := share.NewPriPoly(m.scheme.curve.KeyGroup(), GetThreshold(len(holders)), nil, randomStream)
+	coefficients := make([]kyber.Scalar, GetThreshold(len(sharing.Holders)))
+	for index := range coefficients {
+		coefficients[index] = m.scheme.curve.PickScalar(randomStream)
+	}
+	polynomial := share.CoefficientsToPriPoly(m.scheme.curve.KeyGroup(), coefficients)
 	deal := &apiv1.Deal{Commitments: encodePolynomial(polynomial.Commit(nil))}
-	for index, holder := range holders {
+	if sharing.IsProven {
+		deal.Proof = m.scheme.signMessage(coefficients[0], m.scheme.encodeProofMessage(sharing, m.id, deal))
+	}
+	for index, holder := range sharing.Holders {
 		if err := ValidateKeygenKey(holder.KeygenKey); err != nil {
 			return nil, fmt.Errorf("member %d: %w", holder.Id, err)
 		}

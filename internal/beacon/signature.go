@@ -1,9 +1,10 @@
 package beacon
 
 import (
-	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/drand/kyber"
@@ -23,6 +24,10 @@ var (
 // SignedMessage is a message and its threshold signature.
 type SignedMessage struct{ Message, Signature []byte }
 
+func (s Scheme) signMessage(secret kyber.Scalar, message []byte) []byte {
+	return encodePoint(s.curve.SignatureGroup().Point().Mul(secret, s.curve.HashToPoint(message)))
+}
+
 // Verify returns an error unless signed carries a signature by publicKey.
 func (s Scheme) Verify(publicKey []byte, signed SignedMessage) error {
 	key, err := decodePoint(s.curve.KeyGroup(), publicKey)
@@ -40,9 +45,10 @@ func (s Scheme) Verify(publicKey []byte, signed SignedMessage) error {
 }
 
 // VerifyBatch returns the index and error of the first invalid signature, or a nil error. A valid batch costs one
-// pairing check of a random linear combination, which an invalid batch passes with probability 2^-64.
-func (s Scheme) VerifyBatch(publicKey []byte, batch []SignedMessage) (firstInvalidIndex int, err error) {
-	if s.checkLinearCombination(publicKey, batch) {
+// pairing check of a random linear combination, which an invalid batch passes with probability 2^-64 if the signers
+// cannot predict random.
+func (s Scheme) VerifyBatch(publicKey []byte, batch []SignedMessage, random io.Reader) (firstInvalidIndex int, err error) {
+	if s.checkLinearCombination(publicKey, batch, random) {
 		return 0, nil
 	}
 	for index, signed := range batch {
@@ -53,25 +59,35 @@ func (s Scheme) VerifyBatch(publicKey []byte, batch []SignedMessage) (firstInval
 	return 0, nil
 }
 
-func (s Scheme) checkLinearCombination(publicKey []byte, batch []SignedMessage) bool {
+func (s Scheme) checkLinearCombination(publicKey []byte, batch []SignedMessage, random io.Reader) bool {
 	key, err := decodePoint(s.curve.KeyGroup(), publicKey)
-	if err != nil {
+	weights := make([]uint64, len(batch))
+	if err != nil || binary.Read(random, binary.BigEndian, weights) != nil {
 		return false
 	}
-	group := s.curve.SignatureGroup()
-	hashSum, signatureSum := group.Point().Null(), group.Point().Null()
-	for _, signed := range batch {
-		signature, err := decodePoint(group, signed.Signature)
-		if err != nil {
+	hashes, signatures := make([]kyber.Point, len(batch)), make([]kyber.Point, len(batch))
+	for index, signed := range batch {
+		if signatures[index], err = decodePoint(s.curve.SignatureGroup(), signed.Signature); err != nil {
 			return false
 		}
-		var randomBytes [8]byte
-		_, _ = rand.Read(randomBytes[:]) // crypto/rand.Read never returns an error.
-		weight := group.Scalar().SetBytes(randomBytes[:])
-		hashSum.Add(hashSum, group.Point().Mul(weight, s.curve.HashToPoint(signed.Message)))
-		signatureSum.Add(signatureSum, group.Point().Mul(weight, signature))
+		hashes[index] = s.curve.HashToPoint(signed.Message)
 	}
-	return s.curve.CheckPairing(hashSum, key, signatureSum)
+	return s.curve.CheckPairing(s.sumWeightedPoints(hashes, weights), key, s.sumWeightedPoints(signatures, weights))
+}
+
+// sumWeightedPoints shares 64 doublings among all points. The library's multiplication runs in constant time, so it
+// spends 256 on each.
+func (s Scheme) sumWeightedPoints(points []kyber.Point, weights []uint64) kyber.Point {
+	sum := s.curve.SignatureGroup().Point().Null()
+	for mask := uint64(1) << 63; mask != 0; mask >>= 1 {
+		sum.Add(sum, sum)
+		for index, point := range points {
+			if weights[index]&mask != 0 {
+				sum.Add(sum, point)
+			}
+		}
+	}
+	return sum
 }
 
 // ErrOtherMessage reports that a majority's shares are not shares of the given message.

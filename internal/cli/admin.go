@@ -69,7 +69,7 @@ func (c *adminAdmitCommand) Run(s *session) error {
 }
 
 type adminAddMemberCommand struct {
-	adminKeyFlag
+	memberChangeFlags
 	File    string `arg:"" help:"Output of 'ledger describe' on the new node."`
 	Replace uint64 `placeholder:"ID" help:"Member to remove in the same change."`
 }
@@ -83,7 +83,7 @@ func (c *adminAddMemberCommand) Run(s *session) error {
 }
 
 type adminRemoveMemberCommand struct {
-	adminKeyFlag
+	memberChangeFlags
 	ID uint64 `arg:"" help:"Member ID."`
 }
 
@@ -91,7 +91,10 @@ func (c *adminRemoveMemberCommand) Run(s *session) error {
 	return c.changeMembers(s, &apiv1.ChangeLedgerMembers{RemoveId: c.ID})
 }
 
-func (f adminKeyFlag) changeMembers(s *session, change *apiv1.ChangeLedgerMembers) error {
+func (f memberChangeFlags) changeMembers(s *session, change *apiv1.ChangeLedgerMembers) (err error) {
+	if change.Approvals, err = f.parseApprovals(); err != nil {
+		return err
+	}
 	if _, err := f.submitAsAdmin(s, change); err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ type ledgerCommands struct {
 	Init     ledgerInitCommand     `cmd:"" help:"Start a new network's history. Run it once, on one genesis member, before that node first runs."`
 	Run      ledgerRunCommand      `cmd:"" help:"Run a ledger node. The nodes generate the beacon key among themselves."`
 	Status   ledgerStatusCommand   `cmd:"" help:"Ask each ledger node about itself, and compare their histories. It works without a majority."`
+	Approve  ledgerApproveCommand  `cmd:"" help:"Print this member's approval of a change of members, for the admin. It needs no network."`
 	Backup   ledgerBackupCommand   `cmd:"" help:"Download a backup, with the admin key or a ledger node's key."`
 	Repair   ledgerRepairCommand   `cmd:"" help:"Rewrite the damaged history records of a stopped node, when no peer holds them."`
 	Salvage  ledgerSalvageCommand  `cmd:"" help:"Write a backup from the data directory of a stopped node."`

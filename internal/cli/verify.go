@@ -74,6 +74,9 @@ func (f genesisHashFlag) verifyExport(s *session, path string, callbacks verifie
 	if err != nil {
 		return nil, false, fmt.Errorf("verification of %s failed: %w", path, err)
 	}
+	for _, caveat := range report.Caveats {
+		_, _ = fmt.Fprintln(s.streams.Error, "caveat:", caveat)
+	}
 	return report, f.GenesisHash != protocol.Hash{}, nil
 }
 
@@ -95,8 +98,11 @@ func (c *verifyCommand) Run(s *session) error {
 		Add("network_name", report.NetworkName).
 		Add("genesis_hash", report.GenesisHash).
 		Add("genesis_pinned", isPinned).
+		Add("authenticated", report.IsAuthenticated).
+		Add("rules_version", report.RulesVersion).
 		Add("lineages", strings.Join(lineages, ", ")).
 		Add("beacon_public_key", report.BeaconPublicKey).
+		Add("key_holder_ids", report.KeyHolderIDs).
 		Add("checkpoint_round", report.LastCheckpoint.Round).
 		Add("checkpoint_time", report.LastCheckpoint.Time).
 		Add("checkpoint_root_hash", report.LastCheckpoint.RootHash).

@@ -62,6 +62,5 @@ func TestCoresAndTheirDependenciesAreDeterministic(t *testing.T) {
 	// These generate secrets and request IDs for drivers.
 	require.Equal(t, map[string][]string{
 		"internal/identity/key.go": {"rand.Read"}, "internal/ledger/transaction/transaction.go": {"rand.Read"},
-		"internal/beacon/member.go": {"rand.Reader"}, "internal/beacon/signature.go": {"rand.Read"},
 	}, uses)
 }

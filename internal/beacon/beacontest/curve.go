@@ -22,6 +22,11 @@ func (InsecureCurve) KeyGroup() kyber.Group { return group{} }
 // SignatureGroup implements beacon.Curve.
 func (InsecureCurve) SignatureGroup() kyber.Group { return group{} }
 
+// PickScalar implements beacon.Curve.
+func (InsecureCurve) PickScalar(stream cipher.Stream) kyber.Scalar {
+	return group{}.Scalar().Pick(stream)
+}
+
 // HashToPoint implements beacon.Curve.
 func (InsecureCurve) HashToPoint(message []byte) kyber.Point {
 	digest := sha256.Sum256(message)

@@ -23,6 +23,7 @@ import (
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/node"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -220,12 +221,16 @@ func (c *Cluster) WipeNode(id protocol.ReplicaID) {
 }
 
 // ReplaceMember starts a new node and makes it a member in place of removedID, which may be 0. The removed node keeps
-// running. It does not wait for the new beacon key.
+// running. Only running nodes approve. It does not wait for the new beacon key.
 func (c *Cluster) ReplaceMember(removedID protocol.ReplicaID) protocol.ReplicaID {
 	added := c.createNode()
-	c.Submit(c.AdminKey, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_ChangeLedgerMembers{
-		ChangeLedgerMembers: &apiv1.ChangeLedgerMembers{Add: added.member, RemoveId: uint64(removedID)},
-	}})
+	change := &apiv1.ChangeLedgerMembers{Add: added.member, RemoveId: uint64(removedID)}
+	for _, approver := range c.nodes {
+		if approver.stop != nil {
+			transaction.ApproveMemberChange(change, genesis.GetNetworkID(c.Genesis), approver.key)
+		}
+	}
+	c.Submit(c.AdminKey, transaction.NewBody(change))
 	network, err := c.Client.GetNetwork(c.NewContext())
 	require.NoError(c.t, err)
 	added.knownMembers = network.Members

@@ -38,8 +38,9 @@ type DriverConfig struct {
 	Genesis *apiv1.Genesis
 	ID      protocol.ReplicaID
 	NodeKey identity.PrivateKey
-	// Curve and Random default to BLS12-381 and crypto/rand. Only simulations set them.
-	Curve  beacon.Curve
+	// Curve defaults to BLS12-381. Only simulations set it.
+	Curve beacon.Curve
+	// Random supplies the secrets of this member's deals.
 	Random io.Reader
 }
 

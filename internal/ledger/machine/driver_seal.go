@@ -24,8 +24,8 @@ func (d *Driver) proposeSeal(now protocol.Timestamp, view View, actions *Actions
 		return
 	}
 	dueAt := view.Time.Add(d.roundLength)
-	// An approved key becomes active once every sealed round is revealed.
-	isPaused := len(view.UnsignedCheckpoints) >= maxUnrevealedRounds || beacon.IsApproved(view.BeaconState)
+	// The next key becomes active once every sealed round is revealed.
+	isPaused := len(view.UnsignedCheckpoints) >= maxUnrevealedRounds || beacon.IsKeyReady(view.BeaconState)
 	switch {
 	case view.SealedRound == 0:
 		dueAt = sealTime

@@ -88,6 +88,11 @@ func (c *cluster) advanceTime(duration time.Duration) {
 }
 
 func (c *cluster) submitAsAdmin(body *apiv1.TransactionBody) {
+	if change := body.GetChangeLedgerMembers(); change != nil {
+		for _, holder := range beacon.ListKeyHolders(c.machine.GetBeaconState()) {
+			transaction.ApproveMemberChange(change, c.machine.GetState().GetNetworkID(), machinetest.DeriveKey("member", int(holder.Id)))
+		}
+	}
 	body.RequestId, body.ExpiresAtMs = transaction.DeriveRequestID(body.String()), int64(c.now.Add(time.Minute))
 	signed := transaction.Sign(machinetest.DeriveKey("admin", 0), c.machine.GetState().GetNetworkID(), body)
 	require.NoError(c.t, transaction.GetResultError(c.applyEntry(machine.EncodeTransaction(signed)).Result))

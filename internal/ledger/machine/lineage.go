@@ -43,16 +43,3 @@ func (m *Machine) startLineage(lineage *apiv1.Lineage) error {
 	m.lineages = append(slices.Clip(m.lineages), lineage)
 	return nil
 }
-
-// activateReplacementKey ends the key generation that follows a discarded key. The new key signs the rounds that the
-// discarded one never did.
-func (m *Machine) activateReplacementKey() {
-	if m.beaconState = beacon.ActivateKey(m.beaconState); m.beaconState.Active == nil {
-		return
-	}
-	m.unsignedCheckpoints = slices.Clone(m.unsignedCheckpoints)
-	for index, checkpoint := range m.unsignedCheckpoints {
-		m.unsignedCheckpoints[index] = checkpoint.CloneVT()
-		m.unsignedCheckpoints[index].PublicKey = beacon.GetPublicKey(m.beaconState)
-	}
-}

@@ -18,6 +18,9 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
+// ProvenRulesVersion is the first version of the rules with proven beacon keys and a minimum length of rounds.
+const ProvenRulesVersion = 2
+
 // Machine is a deterministic function of the genesis and the entries applied so far. Its getters may run
 // concurrently with each other, but not with Apply.
 //
@@ -53,11 +56,13 @@ func New(genesis *apiv1.Genesis, curve beacon.Curve) (*Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Machine{
+	created := &Machine{
 		scheme:      beacon.NewScheme(ledgerState.GetNetworkID(), curve),
 		state:       ledgerState,
 		beaconState: beacon.SetMembers(nil, genesis.Members),
-	}, nil
+	}
+	created.advanceRotation()
+	return created, nil
 }
 
 // Apply applies one encoded apiv1.Entry. No input makes it fail: an invalid entry is ignored.
@@ -71,6 +76,7 @@ func (m *Machine) Apply(encoded []byte) Applied {
 
 // ApplyDecoded is Apply for a result of DecodeEntry.
 func (m *Machine) ApplyDecoded(entry Entry) Applied {
+	m.state.SetBeaconState(m.beaconState)
 	outcome, err := m.executeEntry(entry)
 	if err != nil {
 		return Applied{Outcome: outcome, Ignored: err}
@@ -89,12 +95,9 @@ func (m *Machine) ApplyDecoded(entry Entry) Applied {
 			RootHash:    rootHash[:],
 			PublicKey:   beacon.GetPublicKey(m.beaconState),
 		})
+		m.beaconState = beacon.RecordSeal(m.beaconState, seal.Round)
 	}
-	if len(m.unsignedCheckpoints) == 0 {
-		m.beaconState = beacon.ActivateKey(m.beaconState)
-	} else if m.beaconState.Active == nil {
-		m.activateReplacementKey()
-	}
+	m.advanceRotation()
 	return applied
 }
 
@@ -141,10 +144,27 @@ func (m *Machine) sealRound(seal *apiv1.SealRound) (state.Outcome, error) {
 	if expectedRound := uint64(m.state.GetSealedRound()) + 1; seal.GetRound() != expectedRound {
 		return state.Outcome{}, fmt.Errorf("seal is for round %d, expected %d", seal.GetRound(), expectedRound)
 	}
+	if m.state.GetRulesVersion() >= ProvenRulesVersion {
+		if err := m.CheckSealTime(seal); err != nil {
+			return state.Outcome{}, err
+		}
+	}
 	if seal.NewLeader {
 		m.state.RecordInterruption()
 	}
 	return m.state.SealRound(protocol.Timestamp(seal.TimeMs)), nil
+}
+
+// CheckSealTime returns an error for a next seal that ends its round early. Voting periods and absence count rounds, so
+// early seals would shorten them. No release proposes such a seal, but rules 1 apply one.
+func (m *Machine) CheckSealTime(seal *apiv1.SealRound) error {
+	previousMs, roundMs, epochEndMs := int64(m.state.GetTime()), m.state.GetParameters().RoundMs, int64(m.state.GetNextEpochEnd())
+	isFullRound := seal.GetTimeMs() > previousMs && seal.GetTimeMs()-previousMs >= roundMs
+	if isFullRound || m.state.GetSealedRound() == 0 || epochEndMs != 0 && seal.GetTimeMs() >= epochEndMs {
+		return nil
+	}
+	return fmt.Errorf("seal of round %d has time_ms %d, expected at least round_ms %d after %d, or the end of an epoch",
+		seal.GetRound(), seal.GetTimeMs(), roundMs, previousMs)
 }
 
 func (m *Machine) revealRound(reveal *apiv1.RevealRound) (state.Outcome, error) {

@@ -1,6 +1,7 @@
 package member_test
 
 import (
+	"crypto/rand"
 	"testing"
 	"time"
 
@@ -37,7 +38,7 @@ func newFixture(t testing.TB) *fixture {
 	ledger, err := machine.New(initial, beacontest.InsecureCurve{})
 	require.NoError(t, err)
 	core := member.New(member.Config{
-		DriverConfig:    machine.DriverConfig{Genesis: initial, ID: 1, NodeKey: machinetest.DeriveKey("member", 1), Curve: beacontest.InsecureCurve{}},
+		DriverConfig:    machine.DriverConfig{Genesis: initial, ID: 1, NodeKey: machinetest.DeriveKey("member", 1), Curve: beacontest.InsecureCurve{}, Random: rand.Reader},
 		MaxRulesVersion: 2,
 		GetRootHash: func(recordCount uint64) (protocol.Hash, error) {
 			return protocol.Hash(newHead(ownHistory, recordCount).RootHash), nil

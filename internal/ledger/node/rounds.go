@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"sync/atomic"
@@ -47,7 +48,7 @@ type roundRunner struct {
 func newRoundRunner(config *Config, id protocol.ReplicaID, ledger *sharedLedger) *roundRunner {
 	r := &roundRunner{
 		core: member.New(member.Config{
-			DriverConfig:    machine.DriverConfig{Genesis: config.Genesis, ID: id, NodeKey: config.Key},
+			DriverConfig:    machine.DriverConfig{Genesis: config.Genesis, ID: id, NodeKey: config.Key, Random: rand.Reader},
 			MaxRulesVersion: state.MaxRulesVersion, GetRootHash: ledger.GetHistory().GetRootHash,
 		}),
 		ledger:        ledger,

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/beacon"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
@@ -11,6 +12,9 @@ import (
 
 // maxLaunchDelayMs catches a launch time in the wrong unit.
 const maxLaunchDelayMs = 366 * 24 * 3600 * 1000
+
+// maxApprovalCount has room for the holders of two consecutive beacon keys.
+const maxApprovalCount = 2 * genesis.MaxMembers
 
 // GetAdminKey returns the current admin key, which need not be that of the genesis.
 func (s *State) GetAdminKey() identity.PublicKey {
@@ -86,9 +90,38 @@ func (s *State) changeLedgerMembers(signer identity.PublicKey, change *apiv1.Cha
 	if err := genesis.ValidateMembers(members); err != nil {
 		return err
 	}
+	if s.rules.needsMemberApprovals {
+		if err := s.checkMemberApprovals(change); err != nil {
+			return err
+		}
+	}
 	s.header.Members = members
 	s.header.LastMemberId = max(s.header.LastMemberId, added.GetId())
 	s.pending.Changes.LedgerMembers = true
+	return nil
+}
+
+// checkMemberApprovals keeps the admin from giving the beacon's key to nodes of its own, or to a minority of the members.
+func (s *State) checkMemberApprovals(change *apiv1.ChangeLedgerMembers) error {
+	if len(change.Approvals) > maxApprovalCount {
+		return transaction.Reject(transaction.LimitExceeded, "approvals has %d elements, limit is %d", len(change.Approvals), maxApprovalCount)
+	}
+	holders := s.header.Members
+	if s.beaconState != nil {
+		holders = beacon.ListKeyHolders(s.beaconState)
+	}
+	var holderIDs, approverIDs []uint64
+	for _, holder := range holders {
+		holderIDs = append(holderIDs, holder.Id)
+		if transaction.HasMemberApproval(change, s.networkID, identity.PublicKey(holder.NodeKey)) {
+			approverIDs = append(approverIDs, holder.Id)
+		}
+	}
+	if threshold := beacon.GetThreshold(len(holders)); len(approverIDs) < threshold {
+		return transaction.Reject(transaction.Unauthorized,
+			"approvals of this change are from members %v, expected %d of members %v; 'ledger approve' prints a member's approval",
+			approverIDs, threshold, holderIDs)
+	}
 	return nil
 }
 

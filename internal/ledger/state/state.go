@@ -56,6 +56,9 @@ type State struct {
 	starvedStreams     idSet[protocol.StreamID]
 	totals             totals
 
+	// beaconState belongs to the machine. It is nil in a simulation that has no beacon.
+	beaconState *apiv1.BeaconState
+
 	// pending collects the effects of the entry that is being applied.
 	pending          Outcome
 	pendingMovements []*apiv1.Movement
@@ -142,3 +145,6 @@ func lookUp[Element any, ID ~uint32](elements []*Element, id ID) *Element {
 	}
 	return elements[id-1]
 }
+
+// SetBeaconState gives the rules the immutable state of key generation as of the next entry.
+func (s *State) SetBeaconState(beaconState *apiv1.BeaconState) { s.beaconState = beaconState }

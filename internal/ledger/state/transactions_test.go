@@ -133,6 +133,7 @@ func TestCreateStreamsIsRepeatable(t *testing.T) {
 func TestChangeLedgerMembers(t *testing.T) {
 	network := statetest.NewNetwork(t, epochLength)
 	change := &apiv1.ChangeLedgerMembers{Add: genesis.NewMember(2, unknownSigner, "a:1", "a:2"), RemoveId: 1}
+	transaction.ApproveMemberChange(change, network.GetNetworkID(), statetest.DeriveKey("ledger 1"))
 	require.True(t, network.ApplyTransaction(admin.Public(), network.NewBody(change)).Changes.LedgerMembers)
 	require.Len(t, network.GetLedgerMembers(), 1)
 	require.True(t, change.Add.EqualVT(network.GetLedgerMembers()[0]))

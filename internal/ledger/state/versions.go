@@ -2,6 +2,7 @@ package state
 
 import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/beacon"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 )
@@ -45,6 +46,8 @@ type ruleSet struct {
 	omitsRejectionReasons bool
 	// recordsMovements adds a money_moved event to each entry that moves money.
 	recordsMovements bool
+	// needsMemberApprovals rejects a change of ledger members that the holders of the beacon's key have not approved.
+	needsMemberApprovals bool
 }
 
 // getRuleSet returns nil for a version that this release does not implement.
@@ -87,6 +90,7 @@ func getRuleSet(version uint32) *ruleSet {
 			recordsReportTimes:     true,
 			omitsRejectionReasons:  true,
 			recordsMovements:       true,
+			needsMemberApprovals:   true,
 		}
 	}
 	return nil
@@ -138,9 +142,10 @@ func (s *State) scheduleRules(activation *apiv1.ActivateRules) {
 }
 
 // activateScheduledRules runs between two epochs, or in any seal before the launch, so no epoch is paid by two versions.
+// It waits for a proven beacon key, so that no draw under the new rules uses a key that one dealer may have chosen.
 func (s *State) activateScheduledRules() {
 	version := s.header.NextRulesVersion
-	if version == 0 {
+	if version == 0 || s.beaconState != nil && !beacon.IsUpgradeComplete(s.beaconState) {
 		return
 	}
 	s.header.RulesVersion, s.header.NextRulesVersion, s.rules = version, 0, getRuleSet(version)

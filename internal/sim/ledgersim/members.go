@@ -9,6 +9,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/state"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
 )
 
 const minMemberCount = 3
@@ -45,6 +46,9 @@ func (f *faultInjector) changeMembers() {
 	f.isChangingMembers = true
 	f.membershipChangeCount++
 	w.record("membership change", "add", change.Add.GetId(), "remove", change.RemoveId)
+	for _, approver := range w.listMembers() {
+		transaction.ApproveMemberChange(change, genesis.GetNetworkID(w.genesis), approver.key)
+	}
 	body := &apiv1.TransactionBody{Action: &apiv1.TransactionBody_ChangeLedgerMembers{ChangeLedgerMembers: change}}
 	w.workload.submit(w.workload.admin, body, func() { f.isChangingMembers = false })
 }
