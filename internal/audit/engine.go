@@ -89,7 +89,7 @@ func (e *engine) scheduleSuspect(now time.Time, audited *suspect) {
 	if !e.isAudited(audited) {
 		return
 	}
-	interval := 2 * getRefreshInterval(e.config.EpochLength)
+	interval := e.config.EpochLength / 8
 	delayS := e.config.Random.ExpFloat64() / audited.updateRates(now, e.config.EpochLength)
 	if audited.opensAtWake = delayS < interval.Seconds(); audited.opensAtWake {
 		interval = max(1, scaleDuration(time.Second, delayS))
@@ -99,7 +99,7 @@ func (e *engine) scheduleSuspect(now time.Time, audited *suspect) {
 }
 
 func (e *engine) wakeSuspect(now time.Time, audited *suspect) {
-	short, long := &audited.samplers[shortSampler], &audited.samplers[longSampler]
+	short, long := &audited.samplers[freshSampler], &audited.samplers[agedSampler]
 	switch {
 	case audited.isCleared(now, e.config.EpochLength):
 		e.removeSuspect(audited)
@@ -112,7 +112,7 @@ func (e *engine) wakeSuspect(now time.Time, audited *suspect) {
 			due.waitingRates = append(due.waitingRates, due.samplesPerS)
 		}
 		e.openSamples(now, due)
-		fallthrough
+		e.refreshTarget(now, audited, now.Add(-audited.allowances.periodLength))
 	case len(audited.streams) == 0 && (short.score > 0 || audited.policy.BaseRate > 0):
 		e.refreshTarget(now, audited, now.Add(-getRefreshInterval(e.config.EpochLength)))
 	}
@@ -139,7 +139,7 @@ func (e *engine) applyTarget(now time.Time, fetched TargetFetched) {
 	}
 	audited.targetAt = requestedAt
 	audited.setTarget(fetched, e.sponsor, e.config.EpochLength)
-	audited.recordTraffic(now, nil, e.config.EpochLength)
+	audited.allowances.recordDeliveries(now, unreportedGrowth*audited.deliveries)
 	for _, sample := range unverified {
 		e.verifySample(now, audited, sample)
 	}
@@ -160,7 +160,7 @@ func (e *engine) openSamples(now time.Time, due *sampler) {
 		return
 	}
 	count := len(due.waitingRates)
-	if due == &audited.samplers[shortSampler] {
+	if due == &audited.samplers[freshSampler] {
 		count = max(count, audited.policy.TicketCount)
 	}
 	request := FetchTickets{Relay: audited.relay, Case: audited.caseID, Orders: make([]TicketOrder, count), sampler: due}
@@ -211,6 +211,7 @@ func (e *engine) applySample(now time.Time, sample *Sample) {
 	if !e.isAudited(audited) {
 		return
 	}
+	audited.decayScores(now, e.config.EpochLength)
 	sample.sampler.updateScore(sample)
 	if sample.isConclusive() {
 		audited.recordTraffic(now, sample, e.config.EpochLength)
@@ -237,6 +238,7 @@ func (e *engine) verifySample(now time.Time, audited *suspect, sample *Sample) {
 			audited.unverified = append(audited.unverified, sample)
 		}
 	case !hasDowntime || !audited.isAbsent && audited.hasStream(sample.Stream):
+		audited.allowances.recordDeliveries(now, unreportedGrowth*audited.deliveries)
 		audited.addEvidence(sample, e.config.EpochLength)
 		e.judgeSample(now, audited, sample)
 	}

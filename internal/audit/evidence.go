@@ -12,8 +12,6 @@ import (
 const (
 	periodsPerEpoch = 2
 	testCount       = periodsPerEpoch * rules.WindowEpochs
-	// productCount is the number of products of one fault class over all samplers of a suspect. Their mean is an e-value.
-	productCount = len(windowClasses) * testCount * int(measureCount) * len(penalties)
 )
 
 // allowances holds, for each recent period, the most deliveries that an honest relay may lose in a window of one epoch
@@ -23,6 +21,8 @@ type allowances struct {
 	periodLength time.Duration
 	lastPeriod   int
 	counts       [testCount]float64
+	// unreported is the allowance for the deliveries that the latest report may lack.
+	unreported float64
 }
 
 func (a *allowances) getPeriod(at time.Time) int { return int(at.Sub(a.startedAt) / a.periodLength) }
@@ -36,12 +36,13 @@ func (a *allowances) recordDeliveries(now time.Time, deliveries float64) {
 	a.lastPeriod, a.counts[period%testCount] = period, max(a.counts[period%testCount], count)
 }
 
-// sumSince returns the allowance of the whole epochs that cover the time from the start of firstPeriod.
+// sumSince returns the allowance of the whole epochs that cover the time from the start of firstPeriod. The last
+// deliveries of each are reported in the period after it.
 func (a *allowances) sumSince(firstPeriod int) (sum float64) {
 	for period := firstPeriod; period <= a.lastPeriod; period += periodsPerEpoch {
-		sum += max(a.counts[period%testCount], a.counts[min(period+1, a.lastPeriod)%testCount])
+		sum += max(a.counts[period%testCount], a.counts[min(period+1, a.lastPeriod)%testCount], a.counts[min(period+2, a.lastPeriod)%testCount])
 	}
-	return sum
+	return sum + a.unreported
 }
 
 // evidence is the e-process of one sampler.
@@ -51,7 +52,11 @@ func (a *allowances) sumSince(firstPeriod int) (sum float64) {
 // whatever the pattern of loss and however the sampling rate changes. For a relay within its allowance, the product
 // divided by exp(k) for each epoch is then bounded by a supermartingale. docs/guarantees.md has the derivation.
 type evidence struct {
-	tests [testCount]test
+	// weights are the shares of the measures in the e-value. isBrief halves the share of each later test, for an audit
+	// that is expected to end within the first.
+	weights [measureCount]float64
+	isBrief bool
+	tests   [testCount]test
 	// restartedAt excludes the samples that an earlier accusation of the class has used.
 	restartedAt [classCount]time.Time
 }
@@ -96,15 +101,19 @@ func (e *evidence) getLogValue(class faultClass, allowed *allowances) float64 {
 			continue
 		}
 		allowanceCount := allowed.sumSince(current.period) / current.allowance
-		for _, logProducts := range current.logProducts[class] {
+		testWeight := 1.0 / testCount
+		if e.isBrief {
+			testWeight = math.Ldexp(1, -1-current.period)
+		}
+		for measure, logProducts := range current.logProducts[class] {
 			for index, logProduct := range logProducts {
 				if logProduct > 0 {
-					sum += math.Exp(min(maxLogTerm, logProduct-penalties[index]*allowanceCount))
+					sum += testWeight * e.weights[measure] * math.Exp(min(maxLogTerm, logProduct-penalties[index]*allowanceCount))
 				}
 			}
 		}
 	}
-	return math.Log(sum / float64(productCount))
+	return math.Log(sum / float64(len(penalties)))
 }
 
 // restartClasses discards the evidence of firstClass and of the classes that include it.

@@ -11,11 +11,16 @@ const probeMessages = 2 * exchangeMessages
 
 // Peer audits the other relays of a relay's streams. It sends probes through them, takes their subscribers' loss
 // reports, and flags a relay whose samples fail.
-type Peer struct{ watcher }
+type Peer struct {
+	watcher
+	// forwarding pays for the reports that go to a sentinel, so that no check can starve them.
+	forwarding budget
+}
 
 // NewPeer returns the Core of relay config.Self. It has no budget until the first NetworkUpdated.
 func NewPeer(config Config) *Peer {
-	peer := &Peer{newWatcher(config, &peerPolicy, probeMessages)}
+	peer := &Peer{watcher: newWatcher(config, &peerPolicy, probeMessages)}
+	peer.forwarding = peer.budget
 	peer.judgeSample = peer.flagIfProved
 	return peer
 }
@@ -30,6 +35,7 @@ func (p *Peer) Step(now time.Time, event Event) []Action {
 	switch event := event.(type) {
 	case NetworkUpdated:
 		p.applyNetwork(now, event)
+		p.forwarding.capacity = p.getCapacity(event.Status, forwardingShare*float64(event.WatchedDeliveries))
 	case LossReported:
 		p.applyLossReport(now, event)
 	case ProbeEnded:
@@ -52,13 +58,14 @@ func (p *Peer) applyLossReport(now time.Time, report LossReported) {
 	}
 	if !report.HasSentinel {
 		p.budget.spendMessages(now, 1)
-	} else if p.config.Random.Float64() < 2*p.budget.getFill(now) {
-		p.budget.spendMessages(now, 1+exchangeMessages)
+	} else if p.config.Random.Float64() < 2*p.forwarding.getFill(now) {
+		p.forwarding.spendMessages(now, 1+exchangeMessages)
 		p.actions = append(p.actions, ForwardReport{Receipt: report.Receipt})
 	}
 }
 
 var watchedCheckShare = 0.1
+var forwardingShare = 0.001
 
 func (p *Peer) flagIfProved(now time.Time, audited *suspect, sample *Sample) {
 	if !sample.hasLoss() {

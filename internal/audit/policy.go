@@ -7,18 +7,24 @@ import (
 )
 
 type windowClass struct {
-	MaxEpochs, MeanMessages float64
+	AgeEpochs, MaxEpochs, MeanMessages float64
+	Weights                            [measureCount]float64
 }
 
-var windowClasses = [...]windowClass{{0.05, 6}, {0.35, 1024}}
+var X = [...]float64{0.05, 3, 0.04, 32, 0.01, 0.03, 0.04, 200}
+var windowClasses = [...]windowClass{{0, 0.12, 6, [2]float64{0.6, 0.2}}, {0.25, 0.12, 24, [2]float64{0.1, 0.1}}}
 
-var penalties = [...]float64{3, 12, 48}
+var penalties = [...]float64{4, 16, 64}
 
 type policy struct {
 	LogThreshold                                                   float64
-	ReportScore, MaxScore, MaxDowntimeScore                        float64
+	ReportScore, MaxScore, DowntimeShare                           float64
 	BaseRate, ScoreRate, ComplaintRate, LongShare                  float64
-	FillExponent                                                   float64
+	FillExponent, SearchExponent, ScoreExponent, ScoreDecay        float64
+	UrgentFill, MinCapacity                                        float64
+	MinFailures                                                    uint32
+	IsBrief                                                        bool
+	FullScore                                                      float64
 	TicketCount                                                    int
 	TicketMessages                                                 float64
 	BudgetShare, WatchedBudgetShare, BucketEpochs, BackgroundShare float64
@@ -26,23 +32,23 @@ type policy struct {
 }
 
 var sentinelPolicy = policy{
-	LogThreshold: math.Log(rules.RecordThreshold), ReportScore: 15, MaxScore: 20, MaxDowntimeScore: 2,
-	ScoreRate: 4000, ComplaintRate: 15000, LongShare: 1, FillExponent: 2, TicketCount: 1,
+	LogThreshold: math.Log(rules.RecordThreshold), ReportScore: 200, ScoreDecay: 6, UrgentFill: 0.5, MaxScore: 20, FullScore: 8, DowntimeShare: 0.15,
+	ScoreRate: 40000, ComplaintRate: 200, LongShare: 0.15, FillExponent: 1, SearchExponent: 3, ScoreExponent: 3, TicketCount: 1,
 	WatchedBudgetShare: 0.0057, BucketEpochs: 0.5, BackgroundShare: 0.03,
 }
 var peerPolicy = policy{
-	LogThreshold: 0, ReportScore: 50, MaxScore: 4, MaxDowntimeScore: 1,
-	ScoreRate: 600, FillExponent: 2, TicketCount: 8, TicketMessages: 2,
-	BudgetShare: 0.0025, WatchedBudgetShare: 0.0012, BucketEpochs: 3, BackgroundShare: 0.15,
+	LogThreshold: -3, MinFailures: 4, MinCapacity: 300, SearchExponent: 10, ReportScore: 150, MaxScore: 6, FullScore: 3, DowntimeShare: 0.5,
+	ScoreRate: 800, ScoreExponent: 0.3, TicketCount: 8, TicketMessages: 2,
+	BudgetShare: 0.002, WatchedBudgetShare: 0.0002, BucketEpochs: 3, BackgroundShare: 0.15,
 }
 var jurorPolicy = policy{
-	LogThreshold: math.Log(250), MaxScore: 4, MaxDowntimeScore: 1,
-	BaseRate: 1, ScoreRate: 0.5, LongShare: 0.25, FillExponent: 1, TicketCount: 24, TicketMessages: 2, Epochs: 1,
+	LogThreshold: math.Log(250), MaxScore: 6, FullScore: 3, DowntimeShare: 1,
+	BaseRate: 1, ScoreRate: 0.7, LongShare: 0.25, ScoreExponent: 1, TicketCount: 24, TicketMessages: 2, Epochs: 1,
 }
 var screeningPolicy = policy{
-	LogThreshold: -3, MaxScore: 4, MaxDowntimeScore: 1,
-	BaseRate: 4, ScoreRate: 1, FillExponent: 1, TicketCount: 24, TicketMessages: 2, Epochs: 0.5,
+	LogThreshold: -5, MinFailures: 2, MaxScore: 6, FullScore: 3, DowntimeShare: 1,
+	BaseRate: 3, ScoreRate: 0, ScoreExponent: 1, TicketCount: 24, TicketMessages: 2, Epochs: 0.5,
 }
 var confirmationPolicy = policy{
-	BaseRate: 600, FillExponent: 1, TicketCount: 12, TicketMessages: 2, Epochs: 1.0 / 60,
+	BaseRate: 600, MaxScore: 1, FullScore: 1, IsBrief: true, TicketCount: 12, TicketMessages: 2, Epochs: 1.0 / 120,
 }

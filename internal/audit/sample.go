@@ -67,9 +67,13 @@ type Sample struct {
 	latest           wire.Header
 	servedHead       protocol.Sequence
 	firstPublishedAt time.Time
+	// runStart is the time from which lost messages are not yet counted.
+	runStart time.Time
 	// isAnchored is true when the last frame arrived inside the window, and isWindowOver once none can.
 	isAnchored, isWindowOver bool
-	hasInvalidFrame          bool
+	// isAwaitingHead is true from the Ping that ends the window to its Pong.
+	isAwaitingHead  bool
+	hasInvalidFrame bool
 	// statedCount is the part of the current run of lost messages that Pongs have shown.
 	statedCount uint64
 	outage      outage
@@ -93,8 +97,8 @@ func (s *Sample) Tick(now time.Time) []LinkAction {
 	if s.openedAt.IsZero() {
 		s.openedAt = now
 		mode := subscribercore.Mode{Start: subscribercore.StartNew}
-		if s.window.delay > 0 {
-			mode.Start, s.switchAt = subscribercore.StartRepairOnly, now.Add(s.window.delay)
+		if s.window.isBackup {
+			mode.Start, s.switchAt = subscribercore.StartRepairOnly, now.Add(s.window.age)
 		}
 		s.link = s.openLink(now, protocol.RelayID(s.Target.GetRelayId()), mode)
 	}
@@ -140,7 +144,12 @@ func (s *Sample) observeTarget(now time.Time, event subscribercore.LinkEvent) {
 		s.extendOutage(now, fault)
 	case event.Kind == subscribercore.LinkAck && s.windowStart.IsZero() && s.switchAt.IsZero():
 		s.windowStart, s.latest, s.servedHead = now, event.Header, event.Header.GetHead().Sequence
+		if !s.window.isBackup {
+			s.windowStart = now.Add(s.window.age)
+		}
+		s.runStart = now
 	}
+	s.isAwaitingHead = s.isAwaitingHead && event.Kind != subscribercore.LinkPong && s.link.Link != nil
 }
 
 func (s *Sample) observeFrame(now time.Time, header wire.Header, observation subscribercore.Observation) {
@@ -150,6 +159,11 @@ func (s *Sample) observeFrame(now time.Time, header wire.Header, observation sub
 	s.latest, s.statedCount, s.hasInvalidFrame = header, 0, false
 	if observation.Fault == subscribercore.FaultLate || observation.Late.Batches > 0 {
 		s.extendOutage(now, subscribercore.FaultLate)
+		return
+	}
+	if s.runStart = now; now.Before(s.windowStart) {
+		s.servedHead = header.GetHead().Sequence
+		s.endOutage(now)
 		return
 	}
 	if s.servedAt.IsZero() {
@@ -167,11 +181,25 @@ func (s *Sample) observeFrame(now time.Time, header wire.Header, observation sub
 // recordLoss counts a run of runLength lost messages, without the part that a Pong has already shown.
 func (s *Sample) recordLoss(now time.Time, fault subscribercore.Fault, runLength uint64) {
 	count, class := float64(runLength-min(runLength, s.statedCount)), getFaultClass(fault)
-	if s.isAnchored {
+	isConcealed := !s.outage.referenceAt.IsZero()
+	if s.window.endsWithPing && !isConcealed {
+		if !s.isWindowOver || s.isAwaitingHead {
+			s.loss[measureAnchored][class] += count
+		}
+	} else if s.isAnchored {
 		s.loss[measureAnchored][class] += count
 	}
-	if span := s.getOpeningSpan(); s.delivered.frames == 0 && now.Sub(s.windowStart) <= span {
-		s.loss[measureOpening][class] += count * s.window.duration.Seconds() / span.Seconds()
+	// A run that a control has seen the relay conceal may end after the span.
+	if isConcealed || now.Sub(s.windowStart) <= s.getOpeningSpan() {
+		s.recordOpeningLoss(now, class, count)
+	}
+	s.runStart = now
+}
+
+// recordOpeningLoss scales the count messages that were lost from runStart to now.
+func (s *Sample) recordOpeningLoss(now time.Time, class faultClass, count float64) {
+	if s.delivered.frames == 0 && !now.Before(s.windowStart) {
+		s.loss[measureOpening][class] += count * s.window.duration.Seconds() / max(s.getOpeningSpan(), now.Sub(s.runStart)).Seconds()
 	}
 }
 
@@ -195,19 +223,25 @@ func (s *Sample) advanceState(now time.Time) []LinkAction {
 	}
 	// The relay and each control may need a dial and a silence. No relay can hold the sample for longer.
 	relayCount := time.Duration(1 + len(s.Ticket.Controls))
-	timeoutAt := s.openedAt.Add(s.window.delay + s.window.duration + relayCount*(s.getSilenceTimeout()+subscribercore.DefaultConnectTimeout))
+	timeoutAt := s.openedAt.Add(s.window.age + s.window.duration + relayCount*(s.getSilenceTimeout()+subscribercore.DefaultConnectTimeout))
 	s.wakeAt = getEarliest(timeoutAt, s.switchAt)
 	if !s.windowStart.IsZero() && !s.isWindowOver {
 		s.isWindowOver = s.awaitTime(now, s.windowStart.Add(s.window.duration))
+		if s.isAwaitingHead = s.isWindowOver && s.window.endsWithPing && s.link.Link != nil && s.link.IsOpen(); s.isAwaitingHead {
+			s.sendRequest(&s.link, PingLink, subscribercore.Mode{})
+		}
 	}
 	var isComplete bool
 	if s.outage.fault != subscribercore.FaultNone {
 		isComplete = s.advanceOutage(now)
-	} else if s.isWindowOver && !s.isAnchored {
+	} else if s.isWindowOver && s.window.endsWithPing && s.hasLoss() {
+		isComplete = !s.isAwaitingHead
+	} else if s.isWindowOver && !s.isAnchored && !s.isAwaitingHead {
 		isOpeningClean := !s.servedAt.IsZero() && s.loss[measureOpening] == [classCount]float64{}
 		isComplete = s.delivered.frames > 0 || isOpeningClean || s.awaitTime(now, s.windowStart.Add(s.getOpeningSpan()))
 	}
-	if isComplete || isDue(now, timeoutAt) {
+	isOverrun := now.Before(s.windowStart) && s.link.received.frames > s.window.maxBatches+2*s.window.countMessages(s.window.age)
+	if isComplete || isOverrun || isDue(now, timeoutAt) {
 		s.closeLink(now, &s.link)
 		s.closeLink(now, &s.outage.control)
 		s.endedAt = now

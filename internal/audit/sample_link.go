@@ -96,6 +96,10 @@ func (s *Sample) classifyEvent(now time.Time, l *link, event subscribercore.Link
 		batch := cost{messages: float64(observation.Delivered.Messages + observation.Late.Messages), frames: float64(observation.Delivered.Batches + observation.Late.Batches)}
 		l.received.add(batch, 1)
 		s.cost.add(batch, 1)
+	case observation.ShouldPing && observation.Fault == subscribercore.FaultNone && s.window.age == 0:
+		// These pings only speed up a subscriber's repairs. A relay that spares the links without them spares new links,
+		// which aged samples expose.
+		l.Step(now, subscribercore.LinkEvent{Kind: subscribercore.LinkPong})
 	case observation.ShouldPing:
 		s.sendRequest(l, PingLink, subscribercore.Mode{})
 	}

@@ -59,16 +59,16 @@ func (s *Sample) endOutage(now time.Time) {
 func (s *Sample) advanceOutage(now time.Time) bool {
 	o := &s.outage
 	switch {
-	case s.window.delay > 0: // A full relay may displace a backup link.
+	case s.window.isBackup && (o.fault == subscribercore.FaultDisconnected && s.windowStart.IsZero()): // A full relay may displace a backup link.
 		return true
 	case !o.referenceAt.IsZero():
 		if s.awaitTime(now, o.confirmAt) {
-			s.recordOutage(now)
+			s.recordOutage()
 			return true
 		} else if !o.reference.IsAfter(s.latest) {
 			return true
 		}
-	case s.servedAt.IsZero() || s.isWindowOver:
+	case s.isWindowOver || s.servedAt.IsZero() && (s.windowStart.IsZero() || s.awaitTime(now, s.windowStart)):
 		o.redialAt = time.Time{}
 		return o.control.Link == nil && s.awaitTime(now, o.controlAt) && !s.openControl(now)
 	}
@@ -112,13 +112,16 @@ func (s *Sample) observeControl(now time.Time, event subscribercore.LinkEvent) {
 		o.reference, o.referenceAt, o.confirmAt = event.Header, now, now.Add(s.timing.Deadline)
 		if s.link.Link == nil {
 			o.redialAt, o.confirmAt = now.Add(s.timing.Deadline/2), o.confirmAt.Add(o.control.handshakeDuration)
+		} else if o.fault == subscribercore.FaultSilence {
+			// Silence costs nothing to wait out. If it ends in a skip, it was a relay fault.
+			o.confirmAt = o.confirmAt.Add(s.getSilenceTimeout())
 		}
 	}
 	s.closeLink(now, &o.control)
 }
 
 // recordOutage counts a confirmed outage.
-func (s *Sample) recordOutage(now time.Time) {
+func (s *Sample) recordOutage() {
 	class, head := getFaultClass(s.outage.fault), s.outage.reference.GetHead().Sequence
 	firstOwed := max(s.servedHead+protocol.Sequence(s.statedCount)+1, wire.GetGeneration(head).GetFirstSequence())
 	missingCount := float64(head + 1 - min(head+1, firstOwed))
@@ -126,10 +129,10 @@ func (s *Sample) recordOutage(now time.Time) {
 	case s.isAnchored:
 		s.loss[measureAnchored][class] += missingCount
 	case !s.servedAt.IsZero():
-	case s.windowStart.IsZero() || s.outage.fault == subscribercore.FaultLate:
+	case s.windowStart.IsZero() || s.outage.fault != subscribercore.FaultSilence:
 		// The relay was down at a random instant, which stands for the whole window.
 		s.loss[measureOpening][class] += s.window.meanMessages
 	default:
-		s.loss[measureOpening][class] += missingCount * s.window.duration.Seconds() / max(s.getOpeningSpan(), now.Sub(s.windowStart)).Seconds()
+		s.recordOpeningLoss(s.outage.referenceAt, class, missingCount)
 	}
 }

@@ -20,19 +20,37 @@ const (
 
 // window is the part of a sample that is fixed before it opens.
 type window struct {
-	// delay is the time for which the sample waits as a repair-only backup link.
-	delay, duration          time.Duration
+	// age is the time from the subscription to the window. A backup link spends it without a live feed.
+	age, duration time.Duration
+	isBackup      bool
+	// endsWithPing makes the relay state its head, which is sooner than the next frame of a slow stream.
+	endsWithPing bool
+	// meanMessages is the window's content at the reported rate, and maxBatches ends it early.
 	meanMessages, maxBatches float64
 	// weightSum is the sampler's sum of subscribers / duration, in 1/s, when the stream was drawn.
 	weightSum float64
 }
 
-// estimateCost counts the subscription, the window, the batch that ends it, and those in flight at the close.
+func (w window) countMessages(duration time.Duration) float64 {
+	return w.meanMessages * duration.Seconds() / w.duration.Seconds()
+}
+
+// getBackupProbability bounds the mean cost of ageing at any rate. Some samples always age on the live feed, because
+// a relay may serve its backup links better.
+func (w window) getBackupProbability() float64 {
+	return max(0, 1-X[3]/w.countMessages(w.age))
+}
+
+// estimateCost counts the subscription, the live time, the batch that ends the window, and those in flight at the close.
 func (w window) estimateCost() cost {
-	seconds := (w.duration + typicalRoundTrip).Seconds()
-	messages := w.meanMessages * seconds / w.duration.Seconds()
-	estimate := newCost(exchangeMessages + 1)
-	estimate.add(cost{messages: messages, frames: min(messages, maxBatchesPerS*seconds)}, 1)
+	live, estimate := w.age+w.duration+typicalRoundTrip, newCost(exchangeMessages+1)
+	if w.isBackup {
+		live, estimate = live-w.age, newCost(2*exchangeMessages+1)
+	}
+	if w.endsWithPing {
+		estimate.add(newCost(exchangeMessages), 1)
+	}
+	estimate.add(cost{messages: w.countMessages(live), frames: min(w.countMessages(live), maxBatchesPerS*live.Seconds())}, 1)
 	return estimate
 }
 
@@ -45,6 +63,8 @@ type sampler struct {
 	score float64
 	// samplesPerS is the rate at which the suspect's next opening was drawn.
 	samplesPerS float64
+	// isUrgent trades cost for delay on slow streams: shorter windows, which end with a Ping.
+	isUrgent bool
 
 	// cumulativeWeights is parallel to suspect.streams.
 	cumulativeWeights []float64
@@ -68,10 +88,15 @@ type plannedSample struct {
 
 func (s *sampler) getWindow(stream *apiv1.AuditStream, epochLength time.Duration) window {
 	messagesPerEpoch := float64(stream.GetMessagesPerEpoch())
-	duration := max(minWindow, scaleDuration(epochLength, min(s.class.MaxEpochs, s.class.MeanMessages/messagesPerEpoch)))
+	maxEpochs := s.class.MaxEpochs
+	if s.isUrgent {
+		maxEpochs = X[6]
+	}
+	duration := max(minWindow, scaleDuration(epochLength, min(maxEpochs, s.class.MeanMessages/messagesPerEpoch)))
 	return window{
-		duration: duration, meanMessages: messagesPerEpoch * duration.Seconds() / epochLength.Seconds(),
-		maxBatches: maxBurstFactor * s.class.MeanMessages,
+		age: scaleDuration(epochLength, s.class.AgeEpochs), duration: duration, meanMessages: messagesPerEpoch * duration.Seconds() / epochLength.Seconds(),
+		endsWithPing: s.isUrgent && messagesPerEpoch < X[7],
+		maxBatches:   maxBurstFactor * s.class.MeanMessages,
 	}
 }
 
@@ -84,7 +109,9 @@ func (s *sampler) planStreams(epochLength time.Duration) {
 		planned := s.getWindow(stream, epochLength)
 		weight := float64(stream.GetSubscriberCount()) / planned.duration.Seconds()
 		weightSum += weight
-		costSum.add(planned.estimateCost(), weight)
+		costSum.add(planned.estimateCost(), weight*(1-planned.getBackupProbability()))
+		planned.isBackup = true
+		costSum.add(planned.estimateCost(), weight*planned.getBackupProbability())
 		s.cumulativeWeights = append(s.cumulativeWeights, weightSum)
 	}
 	if weightSum > 0 {
@@ -92,17 +119,13 @@ func (s *sampler) planStreams(epochLength time.Duration) {
 	}
 }
 
-// drawOrder draws the next sample's stream. A window that its cost keeps from reaching old age waits for the rest of
-// the time as a backup link, which is free. Half do not, because a relay may serve its backup links better.
 func (s *sampler) drawOrder(epochLength time.Duration, random *rand.Rand) TicketOrder {
 	weightSum := s.cumulativeWeights[len(s.cumulativeWeights)-1]
 	index, _ := slices.BinarySearch(s.cumulativeWeights, random.Float64()*weightSum)
 	order := TicketOrder{Stream: s.suspect.streams[index], window: s.getWindow(s.suspect.streams[index], epochLength)}
 	order.window.weightSum = weightSum
-	delay := scaleDuration(epochLength, s.class.MaxEpochs) - order.window.duration
-	if s == &s.suspect.samplers[longSampler] && delay > order.window.duration && random.IntN(2) == 0 {
-		order.IsBackup, order.window.delay = true, delay
-	}
+	order.IsBackup = random.Float64() < order.window.getBackupProbability()
+	order.window.isBackup = order.IsBackup
 	return order
 }
 

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
@@ -14,8 +15,8 @@ import (
 
 // The indexes of windowClasses.
 const (
-	shortSampler = iota
-	longSampler
+	freshSampler = iota
+	agedSampler
 )
 
 // scoreDrift is what one delivered batch takes from a score, about 0.04, when a lost one adds 1. The score is then the
@@ -43,6 +44,7 @@ type suspect struct {
 	// a time constant of one epoch.
 	complaintShare float64
 	complainedAt   time.Time
+	scoredAt       time.Time
 	// suspectedAt is the time of the last complaint or failed sample.
 	suspectedAt time.Time
 	// pausedUntil stops new samples, and accusedAt spaces the accusations of each class.
@@ -82,6 +84,11 @@ func (s *suspect) setTarget(fetched TargetFetched, sponsor protocol.SponsorID, e
 			s.streams = append(s.streams, stream)
 		}
 	}
+	if s.policy.IsBrief && len(s.streams) > 0 {
+		s.streams = []*apiv1.AuditStream{slices.MaxFunc(s.streams, func(a, b *apiv1.AuditStream) int {
+			return cmp.Compare(a.GetMessagesPerEpoch(), b.GetMessagesPerEpoch())
+		})}
+	}
 	for index := range s.samplers {
 		s.samplers[index].planStreams(epochLength)
 	}
@@ -97,7 +104,7 @@ func (s *suspect) getComplaintShare(now time.Time, epochLength time.Duration) fl
 
 // isCleared reports whether the audit may end: every test has expired, or nothing is sampled and no sample has failed.
 func (s *suspect) isCleared(now time.Time, epochLength time.Duration) bool {
-	isIdle := s.samplers[shortSampler].samplesPerS+s.policy.BaseRate == 0 && s.missCount+s.unavailableCount == 0
+	isIdle := s.samplers[freshSampler].samplesPerS+s.policy.BaseRate == 0 && s.missCount+s.unavailableCount == 0
 	elapsed := now.Sub(s.suspectedAt)
 	return elapsed > rules.WindowEpochs*epochLength || isIdle && elapsed > s.allowances.periodLength
 }
@@ -110,57 +117,70 @@ func (s *suspect) getThrottle(now time.Time) float64 {
 // addComplaint takes a report that stands for share of the relay's service. It adds less to the score when the budget
 // is short, so that a crowd of honest suspects yields to those whose samples fail.
 func (s *suspect) addComplaint(now time.Time, share float64, epochLength time.Duration) {
-	s.complaintShare, s.complainedAt, s.suspectedAt = min(1, s.getComplaintShare(now, epochLength)+share), now, now
-	short := &s.samplers[shortSampler]
-	short.score = min(s.policy.MaxScore, short.score+s.policy.ReportScore*share*s.getThrottle(now))
+	share = min(share, X[5])
+	s.decayScores(now, epochLength)
+	s.complaintShare, s.complainedAt, s.suspectedAt = s.getComplaintShare(now, epochLength)+share, now, now
+	for index := range s.samplers {
+		current := &s.samplers[index]
+		current.score = min(s.policy.MaxScore, current.score+s.policy.ReportScore*share*math.Pow(s.budget.getFill(now), s.policy.SearchExponent))
+	}
 }
 
 // updateRates sets each sampler's rate, and returns their sum in samples per second.
 func (s *suspect) updateRates(now time.Time, epochLength time.Duration) (sum float64) {
-	share := s.getComplaintShare(now, epochLength)
+	s.decayScores(now, epochLength)
+	odds := math.Pow(s.getComplaintShare(now, epochLength)/X[0], X[1])
+	searchRate := (s.policy.BaseRate + s.policy.ComplaintRate*odds/(1+odds)) * math.Pow(s.budget.getFill(now), s.policy.SearchExponent)
+	scoreRate := s.policy.ScoreRate * s.getThrottle(now)
+	if s.unavailableCount > 2*s.missCount {
+		scoreRate *= s.policy.DowntimeShare
+	}
 	for index := range s.samplers {
 		current := &s.samplers[index]
-		if current.samplesPerS = 0; len(s.streams) == 0 || now.Before(s.pausedUntil) {
+		if current.samplesPerS = 0; len(s.streams) == 0 || s.budget.refillTime == 0 && s.budget.fill < s.budget.getShare(current.meanCost) || now.Before(s.pausedUntil) {
 			continue
 		}
-		// The cube leaves almost nothing to a relay about which only liars and bad links complain.
-		framesPerEpoch := s.policy.BaseRate + s.policy.ComplaintRate*share*share*share
-		if index == longSampler {
-			framesPerEpoch *= s.policy.LongShare
+		if isUrgent := index == freshSampler && s.policy.UrgentFill > 0 && current.score > s.policy.FullScore*0.75 && scoreRate > s.policy.UrgentFill*s.policy.ScoreRate; isUrgent != current.isUrgent {
+			current.isUrgent = isUrgent
+			current.planStreams(epochLength)
 		}
-		framesPerEpoch = (framesPerEpoch + s.policy.ScoreRate*current.score) * s.rateScale * s.getThrottle(now)
+		framesPerEpoch := (searchRate + scoreRate*math.Pow(min(1, current.score/s.policy.FullScore), s.policy.ScoreExponent)) * s.rateScale
+		if index == agedSampler {
+			framesPerEpoch *= s.policy.LongShare * max(0, 1-s.samplers[freshSampler].score/s.policy.FullScore)
+		}
 		current.samplesPerS = framesPerEpoch / max(1, s.budget.capacity.frames) / s.budget.getShare(current.meanCost) / epochLength.Seconds()
 		sum += current.samplesPerS
 	}
 	return sum
 }
 
-// updateScore applies one sample. Downtime ejects only after more than an epoch, so it gains nothing from a high rate.
-func (s *sampler) updateScore(sample *Sample) {
-	limits, batchSize := s.suspect.policy, max(1, sample.delivered.messages)/max(1, sample.delivered.frames)
-	score := s.score + sample.getLoss(classRelay)/batchSize - scoreDrift*sample.delivered.frames
-	score = max(score, min(limits.MaxDowntimeScore, score+sample.getDowntimeLoss()/batchSize))
-	if !sample.hasLoss() && sample.delivered.frames == 0 {
-		score -= scoreDrift * emptySampleWeight
+func (s *suspect) decayScores(now time.Time, epochLength time.Duration) {
+	factor := math.Exp(-s.policy.ScoreDecay * now.Sub(s.scoredAt).Seconds() / epochLength.Seconds())
+	for index := range s.samplers {
+		s.samplers[index].score *= factor
 	}
-	s.score = min(limits.MaxScore, max(0, score))
+	s.scoredAt = now
+}
+
+// updateScore applies one sample.
+func (s *sampler) updateScore(sample *Sample) {
+	batchSize := max(1, sample.delivered.messages) / max(1, sample.delivered.frames)
+	lostCount := (sample.getLoss(classRelay) + sample.getDowntimeLoss()) / batchSize
+	s.score = min(s.suspect.policy.MaxScore, max(0, s.score+lostCount-X[2]*max(emptySampleWeight, sample.delivered.frames)))
 }
 
 var emptySampleWeight = 0.25
 
-// recordTraffic bounds the deliveries of the last epoch by the reported ones, plus those that recent samples show for
-// the time that reports lag. A relay whose traffic has just risen a hundredfold gets its larger allowance at once.
+// recordTraffic estimates from recent samples the deliveries of the time that reports lag. A relay whose traffic has
+// just risen a hundredfold then gets its larger allowance at once.
 func (s *suspect) recordTraffic(now time.Time, sample *Sample, epochLength time.Duration) {
-	lag := 2*getRefreshInterval(epochLength) + reportDelay
-	if sample != nil {
-		messages := sample.delivered.messages
-		if span := sample.latest.GetPublishTime().Sub(sample.firstPublishedAt); sample.delivered.frames > sample.window.maxBatches {
-			messages *= max(1, sample.window.duration.Seconds()/max(span, minWindow).Seconds())
-		}
-		decay := math.Exp(-now.Sub(s.rateAt).Seconds() / lag.Seconds())
-		s.rateSum, s.rateWeight, s.rateAt = s.rateSum*decay+messages*sample.window.weightSum, s.rateWeight*decay+1, now
+	lag, messages := 2*getRefreshInterval(epochLength)+reportDelay, sample.delivered.messages
+	if span := sample.latest.GetPublishTime().Sub(sample.firstPublishedAt); sample.delivered.frames > sample.window.maxBatches {
+		messages *= max(1, sample.window.duration.Seconds()/max(span, minWindow).Seconds())
 	}
-	s.allowances.recordDeliveries(now, unreportedGrowth*s.deliveries+s.rateSum/max(1, s.rateWeight)*lag.Seconds())
+	decay := math.Exp(-now.Sub(s.rateAt).Seconds() / lag.Seconds())
+	s.rateSum, s.rateWeight, s.rateAt = s.rateSum*decay+messages*sample.window.weightSum, s.rateWeight*decay+1, now
+	s.allowances.unreported = rules.AllowedLoss * s.rateSum / s.rateWeight * lag.Seconds()
 }
 
 // addEvidence takes a conclusive sample.
@@ -177,8 +197,9 @@ func (s *suspect) addEvidence(sample *Sample, epochLength time.Duration) {
 		} else {
 			s.unavailableCount++
 		}
+		s.complaintShare, s.complainedAt = s.getComplaintShare(sample.endedAt, epochLength)+X[4], sample.endedAt
 		if current.evidence == nil {
-			current.evidence = new(evidence)
+			current.evidence = &evidence{weights: current.class.Weights, isBrief: s.policy.Epochs > 0}
 		}
 		current.evidence.addSample(sample, &s.allowances)
 	}
@@ -204,7 +225,7 @@ func (s *suspect) findProof(now time.Time, logThreshold float64, epochLength tim
 				continue
 			}
 			found := proof{class: class, logValue: current.evidence.getLogValue(class, &s.allowances)}
-			if found.logValue < logThreshold {
+			if found.logValue < logThreshold || s.missCount+s.unavailableCount < s.policy.MinFailures {
 				continue
 			} else if class == classRelay {
 				return found, true

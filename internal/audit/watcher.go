@@ -47,14 +47,24 @@ func newWatcher(config Config, parameters *policy, backgroundMessages float64) w
 // GetWakeTime implements Core.
 func (w *watcher) GetWakeTime() time.Time { return getEarliest(w.getWakeTime(), w.backgroundAt) }
 
-// applyNetwork sizes the bucket so that its capacity and its refill together stay within the policy's share of any
-// rules.WindowEpochs.
+// getCapacity sizes a bucket so that its capacity and its refill together average perEpoch over rules.WindowEpochs.
+func (w *watcher) getCapacity(status *apiv1.NetworkStatus, perEpoch float64) cost {
+	capacity := perEpoch * rules.WindowEpochs * w.policy.BucketEpochs / (rules.WindowEpochs + w.policy.BucketEpochs)
+	total := max(1, status.GetDeliveriesPerEpoch())
+	capped := rules.CapBudgetedDeliveries(total, int(status.GetActiveRelayCount()))
+	return cost{messages: capacity, frames: capacity * float64(capped) / float64(total)}
+}
+
 func (w *watcher) applyNetwork(now time.Time, network NetworkUpdated) {
 	perEpoch := w.policy.BudgetShare*float64(network.UnwatchedDeliveries) + w.policy.WatchedBudgetShare*float64(network.WatchedDeliveries)
-	capacity := perEpoch * rules.WindowEpochs * w.policy.BucketEpochs / (rules.WindowEpochs + w.policy.BucketEpochs)
-	total := max(1, network.Status.GetDeliveriesPerEpoch())
-	capped := rules.CapBudgetedDeliveries(total, int(network.Status.GetActiveRelayCount()))
-	w.budget.capacity, w.positions = cost{messages: capacity, frames: capacity * float64(capped) / float64(total)}, network.Positions
+	w.budget.capacity, w.positions = w.getCapacity(network.Status, perEpoch), network.Positions
+	least := w.policy.MinCapacity * float64(network.UnwatchedDeliveries) / float64(max(1, network.UnwatchedDeliveries+network.WatchedDeliveries))
+	factor := max(1, least/max(1, w.budget.capacity.frames))
+	w.budget.capacity.add(w.budget.capacity, factor-1)
+	w.budget.refillTime = scaleDuration(w.config.EpochLength, w.policy.BucketEpochs*factor)
+	if w.budget.updatedAt.IsZero() {
+		w.budget.fill, w.budget.updatedAt = 0.8, now
+	}
 	w.scheduleBackground(now)
 }
 
@@ -77,6 +87,9 @@ func (w *watcher) drawBackground(now time.Time) (Position, bool) {
 
 // admitReporter reports whether receipt is the first of its subscriber key in two to three epochs.
 func (w *watcher) admitReporter(now time.Time, receipt *apiv1.Receipt) bool {
+	if w.budget.capacity.messages == 0 {
+		return false
+	}
 	if now.Sub(w.reportersAt) >= w.config.EpochLength || len(w.reporters[0]) >= maxReporters {
 		w.reporters, w.reportersAt = [...]map[uint64]struct{}{{}, w.reporters[0], w.reporters[1]}, now
 	}

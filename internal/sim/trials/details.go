@@ -29,7 +29,7 @@ func writeDetails(output io.Writer, name string, result *world.Result) {
 
 	rows := map[string][]*world.DropperResult{}
 	for _, dropper := range result.Droppers {
-		label := strings.TrimSpace(getDropperLabel(dropper.Table) + " " + string(dropper.Table.Variant))
+		label := strings.TrimSpace(getDropperLabel(dropper) + " " + string(dropper.Table.Variant))
 		rows[label] = append(rows[label], dropper)
 	}
 	for _, label := range slices.Sorted(maps.Keys(rows)) {

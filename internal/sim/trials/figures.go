@@ -26,10 +26,14 @@ const (
 )
 
 // getDropperLabel names a dropper's row.
-func getDropperLabel(table scenario.Dropper) string {
+func getDropperLabel(dropper *world.DropperResult) string {
+	table := dropper.Table
 	label := fmt.Sprintf("%s %.0f%%", table.Strategy, 100*table.DropFraction)
 	if table.Selection != scenario.SelectAny {
 		label += " " + string(table.Selection)
+	}
+	if dropper.ShowsOnlyPathFaults {
+		label += " (path faults)"
 	}
 	return label
 }
@@ -44,7 +48,7 @@ func hasRequiredOutcome(dropper *world.DropperResult, window time.Duration) bool
 	isHeld := dropper.MaxLoss < adversary.MinDropperLoss
 	isUnpaid := dropper.IsEjected() || dropper.KeptPay < dropper.AssignedPay && dropper.KeptPay <= dropper.EarnedPay+withholdingDeductible*dropper.AssignedPay
 	switch {
-	case required.ForbidsSlash && dropper.IsSlashed, required.RequiresNetLoss && dropper.NetGain >= 0, required.RequiresUnpaid && !isUnpaid:
+	case required.ForbidsSlash && dropper.IsSlashed, required.RequiresNetLoss && dropper.KeptPay-dropper.EarnedPay >= dropper.Penalty, required.RequiresUnpaid && !isUnpaid:
 		return false
 	default:
 		return !required.RequiresEjection || isEjectedWithin(dropper, window) || required.AcceptsHeld && isHeld || required.AcceptsUnpaid && isUnpaid
@@ -77,7 +81,7 @@ func (e *experiment) listDropperFigures(results []*world.Result, window time.Dur
 	var all []*world.DropperResult
 	for _, result := range results {
 		for _, dropper := range result.Droppers {
-			if label := getDropperLabel(dropper.Table); dropper.OwedPerS > 0 {
+			if label := getDropperLabel(dropper); dropper.OwedPerS > 0 {
 				rows[label], all = append(rows[label], dropper), append(all, dropper)
 			}
 		}
@@ -123,7 +127,7 @@ func (e *experiment) listRowFigures(label string, droppers []*world.DropperResul
 		}
 		figures = []Figure{
 			{
-				Measure: fmt.Sprintf("%s: required outcome, %d trials", label, len(droppers)), Unit: UnitPercent, Target: e.getSuccessTarget(table),
+				Measure: fmt.Sprintf("%s: required outcome, %d trials", label, len(droppers)), Unit: UnitPercent, Target: e.getSuccessTarget(droppers[0]),
 				Estimate: estimateRate(droppers, func(dropper *world.DropperResult) bool { return hasRequiredOutcome(dropper, window) }),
 			},
 			{Measure: label + ": ejection p50", Unit: UnitSeconds, Estimate: estimateQuantile(delays, 0.5)},

@@ -96,8 +96,8 @@ func TestFiguresDetectEachViolation(t *testing.T) {
 			Table:      scenario.Dropper{Strategy: scenario.StrategyRandom, DropFraction: 0.1, Selection: scenario.SelectAny},
 			HasDropped: true, OwedPerS: 50, Requirement: adversary.Requirement{RequiresEjection: true}, EjectionDelay: window + 1, NetGain: 1,
 		}},
-		Seconds:           []world.SecondResult{{Deliveries: 1000, AuditMessages: 11}},
-		Verdicts:          map[apiv1.Verdict]int{apiv1.Verdict_VERDICT_EJECTED: 1},
+		Seconds:         []world.SecondResult{{Deliveries: 1000, AuditMessages: 11}},
+		Verdicts:        map[apiv1.Verdict]int{apiv1.Verdict_VERDICT_EJECTED: 1},
 		HonestPayRatios: []float64{0.98}, WrongRecordCount: 1, FalseFlagCount: 1, CartelNetGain: 1,
 	}
 	broken.JuriesByWrongCount[0], broken.JuriesByWrongCount[8] = 1000, 1

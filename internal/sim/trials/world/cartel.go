@@ -25,8 +25,8 @@ func (w *world) startCartel() {
 	w.startFalseReports()
 }
 
-// startFalseReports makes each liar report an honest primary at every chance, each time to a random relay of its
-// stream. A subscriber with a bad link blames its primary as often as its policy allows, which is the worst case.
+// startFalseReports makes each liar report an honest primary at every chance, through any relay that
+// accepts it. A subscriber with a bad link blames its primary as often as its policy allows, which is the worst case.
 func (w *world) startFalseReports() {
 	var targetPositions []*position
 	for _, member := range w.relays {
@@ -36,11 +36,16 @@ func (w *world) startFalseReports() {
 	}
 	startReports := func(framed *position, interval time.Duration, isLiar bool) {
 		id := w.random.Uint64()
-		w.scheduleEvery(w.now+w.drawDelay(interval), interval, func() {
-			if framed.relay != nil && (!isLiar || framed.relay.isHonest()) {
+		var report func()
+		report = func() {
+			if framed.relay != nil && (!isLiar || framed.relay.isHonest()) && w.getReportShare(framed, id) > 0 {
 				w.sendReport(framed, id, isLiar)
+				w.scheduleAfter(interval, report)
+			} else {
+				w.scheduleAfter(max(interval, w.epochLength), report)
 			}
-		})
+		}
+		w.scheduleAfter(w.drawDelay(subscribercore.ReportIntervalEpochs*w.epochLength), report)
 	}
 	for index := w.scenario.Subscribers.Count; index < w.audience.CountSubscribers(); index++ {
 		liar := w.audience.GetSubscriber(index)

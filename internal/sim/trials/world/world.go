@@ -21,7 +21,7 @@ import (
 // Config describes one run.
 type Config struct {
 	Scenario *scenario.Scenario
-	// Traffic must have the streams, warm-up and duration of Scenario. Its seed may differ.
+	// Traffic must have the streams and warm-up of Scenario, and at least its duration. Its seed may differ.
 	Traffic *Traffic
 	// Seed fixes what a scenario's seed does not: the beacon and the auditors' samples.
 	Seed uint64
@@ -79,7 +79,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		roundTrip:   time.Millisecond + scenario.Seconds(config.Scenario.Network.SiteRTTMs/1000).Duration(),
 		relaysByID:  []*relay{nil},
 	}
-	w.result, w.withholdingLimit = newResult(len(w.traffic.seconds)+w.traffic.firstSecond), float64(w.audience.GetWithholdingLimit())
+	w.result, w.withholdingLimit = newResult(int(w.scenario.Run.DurationS)), float64(w.audience.GetWithholdingLimit())
 	if err := w.startLedger(); err != nil {
 		return nil, err
 	}
@@ -89,7 +89,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	w.startAuditors()
 	w.startWithholding()
 	w.batchesUntilLoss = w.drawLossGap()
-	for index, frames := range w.traffic.seconds {
+	for index, frames := range w.traffic.seconds[:len(w.result.Seconds)-w.traffic.firstSecond] {
 		second := time.Duration(w.traffic.firstSecond+index) * time.Second
 		for _, published := range frames {
 			w.advanceTo(second + time.Duration(published.offset))
