@@ -229,7 +229,7 @@ func (e *engine) verifySample(now time.Time, audited *suspect, sample *Sample) {
 	if hasDowntime {
 		oldest = sample.endedAt
 	} else if sample.hasLoss() {
-		oldest = sample.endedAt.Add(-getRefreshInterval(e.config.EpochLength))
+		oldest = sample.endedAt.Add(-e.config.EpochLength / targetsPerEpoch)
 	}
 	switch {
 	case !e.isAudited(audited):

@@ -11,7 +11,7 @@ type windowClass struct {
 	Weights                            [measureCount]float64
 }
 
-var X = [...]float64{0.05, 3, 0.04, 32, 0.01, 0.03, 0.04, 200}
+var X = [...]float64{0.05, 3, 0.04, 32, 0.02, 0.03, 0.04, 200}
 var windowClasses = [...]windowClass{{0, 0.12, 6, [2]float64{0.6, 0.2}}, {0.25, 0.12, 24, [2]float64{0.1, 0.1}}}
 
 var penalties = [...]float64{4, 16, 64}
@@ -32,9 +32,9 @@ type policy struct {
 }
 
 var sentinelPolicy = policy{
-	LogThreshold: math.Log(rules.RecordThreshold), ReportScore: 200, ScoreDecay: 6, UrgentFill: 0.5, MaxScore: 20, FullScore: 8, DowntimeShare: 0.15,
-	ScoreRate: 40000, ComplaintRate: 200, LongShare: 0.15, FillExponent: 1, SearchExponent: 3, ScoreExponent: 3, TicketCount: 1,
-	WatchedBudgetShare: 0.0057, BucketEpochs: 0.5, BackgroundShare: 0.03,
+	LogThreshold: math.Log(rules.RecordThreshold), ReportScore: 200, ScoreDecay: 6, UrgentFill: 0.16, MaxScore: 20, FullScore: 8, DowntimeShare: 0.08,
+	ScoreRate: 70000, ComplaintRate: 500, LongShare: 0.15, FillExponent: 2, SearchExponent: 1.5, ScoreExponent: 3, TicketCount: 1,
+	WatchedBudgetShare: 0.0057, BucketEpochs: 1, BackgroundShare: 0.03,
 }
 var peerPolicy = policy{
 	LogThreshold: -3, MinFailures: 4, MinCapacity: 300, SearchExponent: 10, ReportScore: 150, MaxScore: 6, FullScore: 3, DowntimeShare: 0.5,
@@ -43,7 +43,7 @@ var peerPolicy = policy{
 }
 var jurorPolicy = policy{
 	LogThreshold: math.Log(250), MaxScore: 6, FullScore: 3, DowntimeShare: 1,
-	BaseRate: 1, ScoreRate: 0.7, LongShare: 0.25, ScoreExponent: 1, TicketCount: 24, TicketMessages: 2, Epochs: 1,
+	BaseRate: 1.5, ScoreRate: 0.5, LongShare: 0.15, ScoreExponent: 1, TicketCount: 24, TicketMessages: 2, Epochs: 1,
 }
 var screeningPolicy = policy{
 	LogThreshold: -5, MinFailures: 2, MaxScore: 6, FullScore: 3, DowntimeShare: 1,

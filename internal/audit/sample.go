@@ -71,9 +71,7 @@ type Sample struct {
 	runStart time.Time
 	// isAnchored is true when the last frame arrived inside the window, and isWindowOver once none can.
 	isAnchored, isWindowOver bool
-	// isAwaitingHead is true from the Ping that ends the window to its Pong.
-	isAwaitingHead  bool
-	hasInvalidFrame bool
+	hasInvalidFrame          bool
 	// statedCount is the part of the current run of lost messages that Pongs have shown.
 	statedCount uint64
 	outage      outage
@@ -149,7 +147,6 @@ func (s *Sample) observeTarget(now time.Time, event subscribercore.LinkEvent) {
 		}
 		s.runStart = now
 	}
-	s.isAwaitingHead = s.isAwaitingHead && event.Kind != subscribercore.LinkPong && s.link.Link != nil
 }
 
 func (s *Sample) observeFrame(now time.Time, header wire.Header, observation subscribercore.Observation) {
@@ -181,16 +178,11 @@ func (s *Sample) observeFrame(now time.Time, header wire.Header, observation sub
 // recordLoss counts a run of runLength lost messages, without the part that a Pong has already shown.
 func (s *Sample) recordLoss(now time.Time, fault subscribercore.Fault, runLength uint64) {
 	count, class := float64(runLength-min(runLength, s.statedCount)), getFaultClass(fault)
-	isConcealed := !s.outage.referenceAt.IsZero()
-	if s.window.endsWithPing && !isConcealed {
-		if !s.isWindowOver || s.isAwaitingHead {
-			s.loss[measureAnchored][class] += count
-		}
-	} else if s.isAnchored {
+	if s.isAnchored {
 		s.loss[measureAnchored][class] += count
 	}
 	// A run that a control has seen the relay conceal may end after the span.
-	if isConcealed || now.Sub(s.windowStart) <= s.getOpeningSpan() {
+	if !s.outage.referenceAt.IsZero() || now.Sub(s.windowStart) <= s.getOpeningSpan() {
 		s.recordOpeningLoss(now, class, count)
 	}
 	s.runStart = now
@@ -227,16 +219,11 @@ func (s *Sample) advanceState(now time.Time) []LinkAction {
 	s.wakeAt = getEarliest(timeoutAt, s.switchAt)
 	if !s.windowStart.IsZero() && !s.isWindowOver {
 		s.isWindowOver = s.awaitTime(now, s.windowStart.Add(s.window.duration))
-		if s.isAwaitingHead = s.isWindowOver && s.window.endsWithPing && s.link.Link != nil && s.link.IsOpen(); s.isAwaitingHead {
-			s.sendRequest(&s.link, PingLink, subscribercore.Mode{})
-		}
 	}
 	var isComplete bool
 	if s.outage.fault != subscribercore.FaultNone {
 		isComplete = s.advanceOutage(now)
-	} else if s.isWindowOver && s.window.endsWithPing && s.hasLoss() {
-		isComplete = !s.isAwaitingHead
-	} else if s.isWindowOver && !s.isAnchored && !s.isAwaitingHead {
+	} else if s.isWindowOver && !s.isAnchored {
 		isOpeningClean := !s.servedAt.IsZero() && s.loss[measureOpening] == [classCount]float64{}
 		isComplete = s.delivered.frames > 0 || isOpeningClean || s.awaitTime(now, s.windowStart.Add(s.getOpeningSpan()))
 	}

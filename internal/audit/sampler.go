@@ -23,8 +23,6 @@ type window struct {
 	// age is the time from the subscription to the window. A backup link spends it without a live feed.
 	age, duration time.Duration
 	isBackup      bool
-	// endsWithPing makes the relay state its head, which is sooner than the next frame of a slow stream.
-	endsWithPing bool
 	// meanMessages is the window's content at the reported rate, and maxBatches ends it early.
 	meanMessages, maxBatches float64
 	// weightSum is the sampler's sum of subscribers / duration, in 1/s, when the stream was drawn.
@@ -46,9 +44,6 @@ func (w window) estimateCost() cost {
 	live, estimate := w.age+w.duration+typicalRoundTrip, newCost(exchangeMessages+1)
 	if w.isBackup {
 		live, estimate = live-w.age, newCost(2*exchangeMessages+1)
-	}
-	if w.endsWithPing {
-		estimate.add(newCost(exchangeMessages), 1)
 	}
 	estimate.add(cost{messages: w.countMessages(live), frames: min(w.countMessages(live), maxBatchesPerS*live.Seconds())}, 1)
 	return estimate
@@ -95,8 +90,7 @@ func (s *sampler) getWindow(stream *apiv1.AuditStream, epochLength time.Duration
 	duration := max(minWindow, scaleDuration(epochLength, min(maxEpochs, s.class.MeanMessages/messagesPerEpoch)))
 	return window{
 		age: scaleDuration(epochLength, s.class.AgeEpochs), duration: duration, meanMessages: messagesPerEpoch * duration.Seconds() / epochLength.Seconds(),
-		endsWithPing: s.isUrgent && messagesPerEpoch < X[7],
-		maxBatches:   maxBurstFactor * s.class.MeanMessages,
+		maxBatches: maxBurstFactor * s.class.MeanMessages,
 	}
 }
 

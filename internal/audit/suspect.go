@@ -24,9 +24,10 @@ const (
 var scoreDrift = math.Log((1-rules.AllowedLoss)/(1-rules.EjectedLoss)) / math.Log(rules.EjectedLoss/rules.AllowedLoss)
 
 // Publishers and issuers report a rise of a tenth within T/20. The ledger needs up to reportDelay to show it, and the
-// auditor's copy may be another T/20 old.
+// auditor's copy may be another T/120 old.
 const (
 	unreportedGrowth = 1.1
+	targetsPerEpoch  = 120
 	reportDelay      = 2 * time.Second
 )
 
@@ -174,7 +175,7 @@ var emptySampleWeight = 0.25
 // recordTraffic estimates from recent samples the deliveries of the time that reports lag. A relay whose traffic has
 // just risen a hundredfold then gets its larger allowance at once.
 func (s *suspect) recordTraffic(now time.Time, sample *Sample, epochLength time.Duration) {
-	lag, messages := 2*getRefreshInterval(epochLength)+reportDelay, sample.delivered.messages
+	lag, messages := getRefreshInterval(epochLength)+reportDelay+epochLength/targetsPerEpoch, sample.delivered.messages
 	if span := sample.latest.GetPublishTime().Sub(sample.firstPublishedAt); sample.delivered.frames > sample.window.maxBatches {
 		messages *= max(1, sample.window.duration.Seconds()/max(span, minWindow).Seconds())
 	}
