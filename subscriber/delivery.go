@@ -58,10 +58,12 @@ type delivery struct {
 // deliveryQueue holds what the core has delivered and Next has not taken.
 type deliveryQueue struct {
 	deliveries []delivery
-	size       int
-	wake       signal
-	isPaused   bool
-	resumed    sync.Cond
+	// initial backs deliveries while the reader keeps up, so that the array of a backlog is freed.
+	initial  [2]delivery
+	size     int
+	wake     signal
+	isPaused bool
+	resumed  sync.Cond
 	// missingKey is the last payload key that a grant lacked, from missingKeySince on.
 	missingKey      payloadkey.ID
 	missingKeySince time.Time
@@ -78,10 +80,10 @@ func (q *deliveryQueue) push(next delivery) {
 
 func (q *deliveryQueue) removeFirst() {
 	q.size -= subscribercore.GetQueuedSize(q.deliveries[0].frame)
-	if q.deliveries[0] = (delivery{}); len(q.deliveries) == 1 {
-		q.deliveries = q.deliveries[:0] // A reader that keeps up reuses the array.
-	} else {
-		q.deliveries = q.deliveries[1:]
+	q.deliveries[0] = delivery{}
+	if q.deliveries = q.deliveries[1:]; len(q.deliveries) == 0 {
+		clear(q.initial[:])
+		q.deliveries = q.initial[:0]
 	}
 }
 

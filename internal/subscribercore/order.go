@@ -112,7 +112,9 @@ func (s *Subscription) deliverBatches() {
 		order.bufferedBytes -= GetQueuedSize(batch.frame)
 		takenCount++
 	}
-	order.buffer = slices.Delete(order.buffer, 0, takenCount)
+	if order.buffer = slices.Delete(order.buffer, 0, takenCount); len(order.buffer) == 0 && cap(order.buffer) > maxReusedLength {
+		order.buffer = nil
+	}
 	if order.isLatestPending && s.checkContinuity(order.latest) != wire.Missing {
 		order.isLatestPending = false
 	}

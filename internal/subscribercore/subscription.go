@@ -11,6 +11,9 @@ import (
 // drainTimeout is the time without a new batch after which a closed stream ends. It covers two attempts at a relay.
 const drainTimeout = 2 * DefaultConnectTimeout
 
+// maxReusedLength keeps the arrays that a backlog has grown from staying allocated.
+const maxReusedLength = 16
+
 // Config holds a Subscription's options.
 type Config struct {
 	// Mode is StartNew, StartAfter or StartLatest.
@@ -63,7 +66,9 @@ func (s *Subscription) GetHead() protocol.Sequence { return s.order.head.Sequenc
 // Step handles one event at the monotonic time now. The actions are valid until the next call. The Subscription keeps
 // the Frame of a batch.
 func (s *Subscription) Step(now time.Time, event Event) []Action {
-	clear(s.actions)
+	if clear(s.actions); cap(s.actions) > maxReusedLength {
+		s.actions = nil
+	}
 	s.now, s.wakeAt, s.actions = now, time.Time{}, s.actions[:0]
 	if s.hasEnded {
 		return nil

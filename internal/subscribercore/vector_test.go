@@ -58,6 +58,8 @@ func encodeValue(value any) any {
 		return len(typed)
 	}
 	switch reflected := reflect.ValueOf(value); reflected.Kind() {
+	case reflect.Pointer:
+		return encodeValue(reflected.Elem().Interface())
 	case reflect.Struct:
 		fields := map[string]any{}
 		for field, fieldValue := range reflected.Fields() {
