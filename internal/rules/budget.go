@@ -31,3 +31,13 @@ const (
 	// ConnectionSeatMessages pays for the control relays, and for as many attempts to reach the accused.
 	ConnectionSeatMessages = 4 * ControlRelayCount
 )
+
+// GetMinAuditedDeliveries returns the deliveries per epoch that a network needs to eject one random dropper at a time
+// (P3). A conviction costs the same number of messages at any size: about 3,000 for a sentinel, and 20,000 for peers
+// and panels. docs/guarantees.md has the measurements. The ledger does not read this value.
+func GetMinAuditedDeliveries(hasSentinel bool) uint64 {
+	if hasSentinel {
+		return 240_000
+	}
+	return 3_000_000
+}
