@@ -2,15 +2,18 @@ package client
 
 import (
 	"fmt"
-	"os"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/inputfile"
 	"github.com/streamjury/streamjury/internal/keyfile"
 )
 
+// maxGenesisSize holds half a million initial accounts.
+const maxGenesisSize = 64 << 20
+
 // LoadGenesis reads and validates the genesis file at path.
 func LoadGenesis(path string) (*apiv1.Genesis, error) {
-	encoded, err := os.ReadFile(path)
+	encoded, err := inputfile.Read(path, maxGenesisSize)
 	if err != nil {
 		return nil, err
 	}

@@ -1053,9 +1053,12 @@ func (x *CreateStreams) GetStreams() []*StreamOrder {
 }
 
 type StreamOrder struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Settings      *StreamSettings        `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
-	TotalFunding  uint64                 `protobuf:"varint,2,opt,name=total_funding,json=totalFunding,proto3" json:"total_funding,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Settings     *StreamSettings        `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	TotalFunding uint64                 `protobuf:"varint,2,opt,name=total_funding,json=totalFunding,proto3" json:"total_funding,omitempty"`
+	// Rules 2. When set, the transaction is rejected as a conflict unless the order costs exactly this. A sender that
+	// planned from a query thereby knows what it paid.
+	ExpectedCost  *uint64 `protobuf:"varint,3,opt,name=expected_cost,json=expectedCost,proto3,oneof" json:"expected_cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1100,6 +1103,13 @@ func (x *StreamOrder) GetSettings() *StreamSettings {
 func (x *StreamOrder) GetTotalFunding() uint64 {
 	if x != nil {
 		return x.TotalFunding
+	}
+	return 0
+}
+
+func (x *StreamOrder) GetExpectedCost() uint64 {
+	if x != nil && x.ExpectedCost != nil {
+		return *x.ExpectedCost
 	}
 	return 0
 }
@@ -1924,9 +1934,13 @@ type UpdateRelay struct {
 	Address      string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	WebsocketUrl string                 `protobuf:"bytes,3,opt,name=websocket_url,json=websocketUrl,proto3" json:"websocket_url,omitempty"`
 	// See Relay.capacity. After the launch a lower one waits, as Relay.next_capacity, and any other cancels that.
-	Capacity      uint32 `protobuf:"varint,4,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Capacity uint32 `protobuf:"varint,4,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	// Rules 2. Each keeps the current value in place of the one above, so that concurrent updates do not undo each other.
+	KeepsAddress      bool `protobuf:"varint,5,opt,name=keeps_address,json=keepsAddress,proto3" json:"keeps_address,omitempty"`
+	KeepsWebsocketUrl bool `protobuf:"varint,6,opt,name=keeps_websocket_url,json=keepsWebsocketUrl,proto3" json:"keeps_websocket_url,omitempty"`
+	KeepsCapacity     bool `protobuf:"varint,7,opt,name=keeps_capacity,json=keepsCapacity,proto3" json:"keeps_capacity,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *UpdateRelay) Reset() {
@@ -1985,6 +1999,27 @@ func (x *UpdateRelay) GetCapacity() uint32 {
 		return x.Capacity
 	}
 	return 0
+}
+
+func (x *UpdateRelay) GetKeepsAddress() bool {
+	if x != nil {
+		return x.KeepsAddress
+	}
+	return false
+}
+
+func (x *UpdateRelay) GetKeepsWebsocketUrl() bool {
+	if x != nil {
+		return x.KeepsWebsocketUrl
+	}
+	return false
+}
+
+func (x *UpdateRelay) GetKeepsCapacity() bool {
+	if x != nil {
+		return x.KeepsCapacity
+	}
+	return false
 }
 
 // SetMaintenance is signed by the owner key or the node key.
@@ -2261,10 +2296,12 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\tremove_id\x18\x02 \x01(\x04R\bremoveId\x12\x1c\n" +
 	"\tapprovals\x18\x03 \x03(\fR\tapprovals\"E\n" +
 	"\rCreateStreams\x124\n" +
-	"\astreams\x18\x01 \x03(\v2\x1a.streamjury.v1.StreamOrderR\astreams\"m\n" +
+	"\astreams\x18\x01 \x03(\v2\x1a.streamjury.v1.StreamOrderR\astreams\"\xa9\x01\n" +
 	"\vStreamOrder\x129\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1d.streamjury.v1.StreamSettingsR\bsettings\x12#\n" +
-	"\rtotal_funding\x18\x02 \x01(\x04R\ftotalFunding\"B\n" +
+	"\rtotal_funding\x18\x02 \x01(\x04R\ftotalFunding\x12(\n" +
+	"\rexpected_cost\x18\x03 \x01(\x04H\x00R\fexpectedCost\x88\x01\x01B\x10\n" +
+	"\x0e_expected_cost\"B\n" +
 	"\vTopUpStream\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\"*\n" +
@@ -2324,12 +2361,15 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\x0eReplaceNodeKey\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x19\n" +
 	"\bnode_key\x18\x02 \x01(\fR\anodeKey\x12%\n" +
-	"\x0enode_signature\x18\x03 \x01(\fR\rnodeSignature\"\x83\x01\n" +
+	"\x0enode_signature\x18\x03 \x01(\fR\rnodeSignature\"\xff\x01\n" +
 	"\vUpdateRelay\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12#\n" +
 	"\rwebsocket_url\x18\x03 \x01(\tR\fwebsocketUrl\x12\x1a\n" +
-	"\bcapacity\x18\x04 \x01(\rR\bcapacity\"E\n" +
+	"\bcapacity\x18\x04 \x01(\rR\bcapacity\x12#\n" +
+	"\rkeeps_address\x18\x05 \x01(\bR\fkeepsAddress\x12.\n" +
+	"\x13keeps_websocket_url\x18\x06 \x01(\bR\x11keepsWebsocketUrl\x12%\n" +
+	"\x0ekeeps_capacity\x18\a \x01(\bR\rkeepsCapacity\"E\n" +
 	"\x0eSetMaintenance\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x18\n" +
 	"\aenabled\x18\x02 \x01(\bR\aenabled\"'\n" +
@@ -2493,6 +2533,7 @@ func file_streamjury_v1_transaction_proto_init() {
 		(*TransactionBody_WithholdPay)(nil),
 		(*TransactionBody_ReportDeliveryQuality)(nil),
 	}
+	file_streamjury_v1_transaction_proto_msgTypes[9].OneofWrappers = []any{}
 	file_streamjury_v1_transaction_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -492,6 +492,10 @@ func (m *StreamOrder) CloneVT() *StreamOrder {
 	r := new(StreamOrder)
 	r.Settings = m.Settings.CloneVT()
 	r.TotalFunding = m.TotalFunding
+	if rhs := m.ExpectedCost; rhs != nil {
+		tmpVal := *rhs
+		r.ExpectedCost = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -842,6 +846,9 @@ func (m *UpdateRelay) CloneVT() *UpdateRelay {
 	r.Address = m.Address
 	r.WebsocketUrl = m.WebsocketUrl
 	r.Capacity = m.Capacity
+	r.KeepsAddress = m.KeepsAddress
+	r.KeepsWebsocketUrl = m.KeepsWebsocketUrl
+	r.KeepsCapacity = m.KeepsCapacity
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1873,6 +1880,9 @@ func (this *StreamOrder) EqualVT(that *StreamOrder) bool {
 	if this.TotalFunding != that.TotalFunding {
 		return false
 	}
+	if p, q := this.ExpectedCost, that.ExpectedCost; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2303,6 +2313,15 @@ func (this *UpdateRelay) EqualVT(that *UpdateRelay) bool {
 		return false
 	}
 	if this.Capacity != that.Capacity {
+		return false
+	}
+	if this.KeepsAddress != that.KeepsAddress {
+		return false
+	}
+	if this.KeepsWebsocketUrl != that.KeepsWebsocketUrl {
+		return false
+	}
+	if this.KeepsCapacity != that.KeepsCapacity {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3457,6 +3476,11 @@ func (m *StreamOrder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpectedCost != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ExpectedCost))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.TotalFunding != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TotalFunding))
 		i--
@@ -4262,6 +4286,36 @@ func (m *UpdateRelay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepsCapacity {
+		i--
+		if m.KeepsCapacity {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.KeepsWebsocketUrl {
+		i--
+		if m.KeepsWebsocketUrl {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.KeepsAddress {
+		i--
+		if m.KeepsAddress {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Capacity != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Capacity))
 		i--
@@ -4993,6 +5047,9 @@ func (m *StreamOrder) SizeVT() (n int) {
 	if m.TotalFunding != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TotalFunding))
 	}
+	if m.ExpectedCost != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ExpectedCost))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5301,6 +5358,15 @@ func (m *UpdateRelay) SizeVT() (n int) {
 	}
 	if m.Capacity != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Capacity))
+	}
+	if m.KeepsAddress {
+		n += 2
+	}
+	if m.KeepsWebsocketUrl {
+		n += 2
+	}
+	if m.KeepsCapacity {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7604,6 +7670,26 @@ func (m *StreamOrder) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedCost", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpectedCost = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9607,6 +9693,66 @@ func (m *UpdateRelay) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsAddress", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsAddress = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsWebsocketUrl", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsWebsocketUrl = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsCapacity", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsCapacity = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

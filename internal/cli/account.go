@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"fmt"
-
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/identity"
@@ -54,12 +52,4 @@ func (c *accountTransferCommand) Run(s *session) error {
 		return err
 	}
 	return s.printRecord(output.NewRecord("transferred", c.Amount).Add("to", c.To.key))
-}
-
-// reportApplied wraps the error of a query that follows an acknowledged transaction, so that nobody repeats it.
-func reportApplied(err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("the transaction was applied, but its result could not be shown: %w", err)
 }

@@ -100,7 +100,7 @@ func (f memberChangeFlags) changeMembers(s *session, change *apiv1.ChangeLedgerM
 	}
 	network, err := s.getNetwork()
 	if err != nil {
-		return reportApplied(err)
+		return err
 	}
 	return output.WriteList(s.streams.Output, s.getFormat(), output.IterateRecords(describeAll(network.Members, describeMember)))
 }
@@ -116,7 +116,7 @@ func (c *adminActivateRulesCommand) Run(s *session) error {
 	}
 	network, err := s.getNetwork()
 	if err != nil {
-		return reportApplied(err)
+		return err
 	}
 	return s.printRecord(output.NewRecord("rules_version", network.Status.RulesVersion).Add("next_rules_version", omitZero(network.Status.NextRulesVersion)))
 }

@@ -131,6 +131,10 @@ func Run(ctx context.Context, arguments []string, streams Streams) (exitCode int
 	if err = parsed.Run(current); err == nil {
 		return exitSuccess
 	}
+	if current.isApplied { // Any other exit code would make a script pay again.
+		fmt.Fprintf(streams.Error, "streamjury: the transaction was applied, but its result could not be shown: %v\n", err)
+		return exitSuccess
+	}
 	fmt.Fprintf(streams.Error, "streamjury: %v\n", err)
 	if ctx.Err() != nil {
 		return exitInterrupted

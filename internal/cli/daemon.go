@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"net"
 	"net/url"
+	"os/signal"
+	"syscall"
 
 	"golang.org/x/net/proxy"
 	"golang.org/x/sync/errgroup"
@@ -23,13 +25,23 @@ const (
 
 type serveFunc func(ctx context.Context, logger *slog.Logger, health *monitor.Monitor) error
 
+// detachDaemon makes the process independent of its terminal and of the reader of its log.
+func (s *session) detachDaemon() (logger *slog.Logger, drainLog func()) {
+	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
+	queue := startLogQueue(s.streams.Error, func(lineCount uint64) {
+		s.newLogger().Warn("log lines were dropped, because their reader was too slow", "line_count", lineCount)
+	})
+	return s.newLoggerTo(queue), queue.drain
+}
+
 // runDaemon runs serve beside its monitor until a signal arrives or either fails.
 func (f monitorFlag) runDaemon(s *session, defaultAddress string, serve serveFunc) error {
 	listener, err := listenOn("monitor-address", cmp.Or(f.MonitorAddress, defaultAddress))
 	if err != nil {
 		return err
 	}
-	logger := s.newLogger()
+	logger, drainLog := s.detachDaemon()
+	defer drainLog()
 	health := monitor.New(logger)
 	logger.Info("daemon is starting", "monitor_address", listener.Addr().String())
 	ctx, cancel := context.WithCancel(s.ctx)

@@ -22,6 +22,8 @@ func (c *dashboardCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
+	logger, drainLog := s.detachDaemon()
+	defer drainLog()
 	fmt.Fprintf(s.streams.Output, "The dashboard is at http://%s\n", listener.Addr())
-	return dashboard.Run(s.ctx, dashboard.Config{Client: ledger, Listener: listener, Logger: s.newLogger()})
+	return dashboard.Run(s.ctx, dashboard.Config{Client: ledger, Listener: listener, Logger: logger})
 }

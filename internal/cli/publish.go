@@ -7,7 +7,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/streamlist"
@@ -28,6 +30,7 @@ func (c *publishCommand) Validate() error { return wire.ValidateSubject(c.Subjec
 
 // Run succeeds only when a majority of the stream's relays has confirmed every line that it read.
 func (c *publishCommand) Run(s *session) error {
+	signal.Ignore(syscall.SIGPIPE) // A closed log must not discard the lines that were read.
 	c.Stream = streamlist.NormalizeName(c.Stream)
 	sender, err := c.openPublisher(s)
 	if err != nil {

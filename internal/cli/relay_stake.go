@@ -77,7 +77,7 @@ func (c *relayJoinCommand) Run(s *session) error {
 func (s *session) printChangedRelay(relayID uint32) error {
 	changed, err := query(s, (*client.Client).GetRelay, protocol.RelayID(relayID))
 	if err != nil {
-		return reportApplied(err)
+		return err
 	}
 	return s.printRecord(describeRelayInFull(changed))
 }
@@ -169,6 +169,7 @@ func (c *relayUpdateCommand) Run(s *session) error {
 	}
 	return c.changeRelay(s, func(current *apiv1.Relay) transaction.Action {
 		update := &apiv1.UpdateRelay{RelayId: current.Id, Address: current.Address, WebsocketUrl: current.WebsocketUrl, Capacity: cmp.Or(current.NextCapacity, current.Capacity)}
+		update.KeepsAddress, update.KeepsWebsocketUrl, update.KeepsCapacity = c.Address == nil, c.WebsocketURL == nil, c.Capacity == nil
 		if c.Capacity != nil {
 			update.Capacity = *c.Capacity
 		}

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"time"
 
@@ -34,6 +35,8 @@ type session struct {
 	streams Streams
 	ledger  *client.Client
 	hasKey  bool
+	// isApplied is true when the ledger has applied the latest transaction.
+	isApplied bool
 }
 
 func (s *session) close() {
@@ -42,14 +45,16 @@ func (s *session) close() {
 	}
 }
 
-func (s *session) newLogger() *slog.Logger {
+func (s *session) newLogger() *slog.Logger { return s.newLoggerTo(s.streams.Error) }
+
+func (s *session) newLoggerTo(output io.Writer) *slog.Logger {
 	var level slog.Level
 	_ = level.UnmarshalText([]byte(s.LogLevel)) // kong has checked the value.
 	options := &slog.HandlerOptions{Level: level}
 	if s.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(s.streams.Error, options))
+		return slog.New(slog.NewJSONHandler(output, options))
 	}
-	return slog.New(slog.NewTextHandler(s.streams.Error, options))
+	return slog.New(slog.NewTextHandler(output, options))
 }
 
 func (s *session) connect() (*client.Client, error) { return s.connectAs(identity.PrivateKey{}) }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"os"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -9,9 +8,13 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/inputfile"
 	"github.com/streamjury/streamjury/internal/keyfile"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 )
+
+// maxMemberFileSize is a hundred times the size of a member file.
+const maxMemberFileSize = 64 << 10
 
 func newMissingSettingError(flagName string) error {
 	key := strings.ReplaceAll(flagName, "-", "_")
@@ -40,7 +43,7 @@ func (s *session) loadGenesis() (*apiv1.Genesis, error) {
 func loadMembers(paths []string) (members []*apiv1.LedgerMember, err error) {
 	for _, path := range paths {
 		member := new(apiv1.LedgerMember)
-		encoded, err := os.ReadFile(path)
+		encoded, err := inputfile.Read(path, maxMemberFileSize)
 		if err == nil {
 			err = protojson.Unmarshal(encoded, member)
 		}

@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"os/signal"
+	"syscall"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -22,11 +24,14 @@ func (s *session) submit(signer identity.PrivateKey, action transaction.Action) 
 }
 
 func (s *session) submitBody(signer identity.PrivateKey, body *apiv1.TransactionBody) ([]uint64, error) {
+	s.isApplied = false
+	signal.Ignore(syscall.SIGPIPE) // A closed output must not hide the outcome.
 	if _, err := s.connectAs(signer); err != nil {
 		return nil, err
 	}
 	return query(s, func(ledger *client.Client, ctx context.Context, body *apiv1.TransactionBody) ([]uint64, error) {
 		acknowledgement, err := ledger.Submit(ctx, signer, body)
+		s.isApplied = err == nil
 		return acknowledgement.GetResult().GetIds(), err
 	}, body)
 }

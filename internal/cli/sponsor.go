@@ -63,7 +63,7 @@ func (c *sponsorRegisterCommand) Run(s *session) error {
 	}
 	registered, err := query(s, (*client.Client).GetSponsorByKey, key.Public())
 	if err != nil {
-		return reportApplied(err)
+		return err
 	}
 	return s.printRecord(describeSponsor(registered).Add("service_key", c.Service))
 }

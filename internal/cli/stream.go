@@ -83,11 +83,11 @@ func describeStreamWithChanges(stream *apiv1.Stream, network *apiv1.Network) out
 func (s *session) printChangedStream(streamID uint32) error {
 	stream, err := query(s, (*client.Client).GetStream, protocol.StreamID(streamID))
 	if err != nil {
-		return reportApplied(err)
+		return err
 	}
 	network, err := s.getNetwork()
 	if err != nil {
-		return reportApplied(err)
+		return err
 	}
 	return s.printRecord(describeStreamWithChanges(stream, network))
 }

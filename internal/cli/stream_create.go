@@ -2,12 +2,12 @@ package cli
 
 import (
 	"fmt"
-	"os"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/inputfile"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/output"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -66,7 +66,11 @@ func (c *streamCreateCommand) Run(s *session) error {
 	if err := state.ValidateStreamSettings(settings); err != nil {
 		return usageError{err}
 	}
-	ids, err := s.submit(key, &apiv1.CreateStreams{Streams: []*apiv1.StreamOrder{{Settings: settings, TotalFunding: c.Funding}}})
+	orders := []*apiv1.StreamOrder{{Settings: settings, TotalFunding: c.Funding}}
+	if err := warnAboutVacancies(s, orders); err != nil {
+		return err
+	}
+	ids, err := s.submit(key, &apiv1.CreateStreams{Streams: orders})
 	if err != nil {
 		return err
 	}
@@ -92,12 +96,15 @@ func (c *streamImportCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	orders, err := c.readOrders()
+	orders, err := c.readOrders(s)
 	if err != nil {
 		return err
 	}
 	plan, err := planImport(s, key.Public(), orders)
 	if err != nil {
+		return err
+	}
+	if err := warnAboutVacancies(s, orders); err != nil {
 		return err
 	}
 	if !c.DryRun {
@@ -117,21 +124,48 @@ func (c *streamImportCommand) Run(s *session) error {
 		Add("dry_run", c.DryRun))
 }
 
-func (c *streamImportCommand) readOrders() ([]*apiv1.StreamOrder, error) {
+func (c *streamImportCommand) readOrders(s *session) ([]*apiv1.StreamOrder, error) {
 	defaults, err := c.getSettings()
 	if err != nil {
 		return nil, err
 	}
-	file, err := os.Open(c.File)
+	content, err := inputfile.Read(c.File, streamlist.MaxFileSize)
 	if err != nil {
 		return nil, usageError{err}
 	}
-	defer file.Close()
-	orders, err := streamlist.Read(file, defaults)
+	orders, warnings, err := streamlist.Parse(content, defaults)
 	if err != nil {
 		return nil, newUsageError("%s: %w", c.File, err)
 	}
+	for _, warning := range warnings {
+		fmt.Fprintf(s.streams.Error, "warning: %s: %s\n", c.File, warning)
+	}
 	return orders, nil
+}
+
+// warnAboutVacancies names the orders for which too few active relays have the minimum stake.
+func warnAboutVacancies(s *session, orders []*apiv1.StreamOrder) error {
+	var stakes []uint64
+	for relay, err := range listItems(s, (*client.Client).ListRelays, &apiv1.ListRelaysRequest{}, (*apiv1.ListRelaysResponse).GetRelays) {
+		if err != nil {
+			return err
+		}
+		if relay.Status == apiv1.RelayStatus_RELAY_STATUS_ACTIVE {
+			stakes = append(stakes, relay.Stake+relay.Penalties.GetForfeitedDeposits())
+		}
+	}
+	slices.Sort(stakes)
+	countQualified := func(order *apiv1.StreamOrder) int {
+		unqualifiedCount, _ := slices.BinarySearch(stakes, order.Settings.MinRelayStake)
+		return len(stakes) - unqualifiedCount
+	}
+	vacant := slices.DeleteFunc(slices.Clone(orders), func(order *apiv1.StreamOrder) bool { return countQualified(order) >= int(order.Settings.RelayCount) })
+	if len(vacant) > 0 {
+		worst := slices.MinFunc(vacant, func(a, b *apiv1.StreamOrder) int { return countQualified(a) - countQualified(b) })
+		fmt.Fprintf(s.streams.Error, "warning: too few relays qualify for %d of %d streams: %q needs %d with a stake of %d, and %d are active\n",
+			len(vacant), len(orders), worst.Settings.Name, worst.Settings.RelayCount, worst.Settings.MinRelayStake, countQualified(worst))
+	}
+	return nil
 }
 
 func planImport(s *session, sponsorKey identity.PublicKey, orders []*apiv1.StreamOrder) (*importPlan, error) {
@@ -150,8 +184,9 @@ func planImport(s *session, sponsorKey identity.PublicKey, orders []*apiv1.Strea
 		} else if stream.TotalFunded >= order.TotalFunding {
 			continue
 		}
+		order.ExpectedCost = new(order.TotalFunding - stream.GetTotalFunded())
 		plan.orders = append(plan.orders, order)
-		if plan.cost, err = plan.cost.Add(protocol.Amount(order.TotalFunding - stream.GetTotalFunded())); err != nil {
+		if plan.cost, err = plan.cost.Add(protocol.Amount(*order.ExpectedCost)); err != nil {
 			return nil, newUsageError("sum of funding: %w", err)
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -20,8 +19,8 @@ import (
 
 	"github.com/alecthomas/kong"
 	"github.com/pelletier/go-toml/v2"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+
+	"github.com/streamjury/streamjury/internal/inputfile"
 )
 
 const maxFileSize = 1 << 20
@@ -71,17 +70,9 @@ func ListSettings(application *kong.Application) map[string]*kong.Flag {
 }
 
 func readFile(path string, settings map[string]*kong.Flag) (map[string]any, error) {
-	file, err := os.Open(path)
+	content, err := inputfile.Read(path, maxFileSize)
 	if err != nil {
 		return nil, err
-	}
-	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxFileSize+1))
-	if err != nil {
-		return nil, err
-	}
-	if len(content) > maxFileSize {
-		return nil, fmt.Errorf("file is larger than the limit of %d bytes", maxFileSize)
 	}
 	return decodeValues(content, filepath.Dir(path), settings)
 }

@@ -6,6 +6,9 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"unicode"
+
+	"github.com/agnivade/levenshtein"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
@@ -55,19 +58,37 @@ var knownColumns = []*column{
 // ignoredTitles name the columns that may hold anything.
 var ignoredTitles = []string{"", "note", "notes", "comment", "comments", "description"}
 
-// newUnknownColumn ignores text but refuses a number or a key. That could be a setting under a misspelled title,
-// and a stream that was created with the default in its place cannot be changed.
-func newUnknownColumn(title string) *column {
+// newUnknownColumn ignores text, and warns once about a number or a key. It refuses those when the title resembles that of
+// a setting that the file lacks, since the streams would silently get its default.
+func (l *layout) newUnknownColumn(title string) *column {
+	similarIndex := slices.IndexFunc(knownColumns, func(known *column) bool {
+		return !slices.Contains(l.columns, known) && isSimilarTitle(title, known.name)
+	})
+	hasWarned := false
 	return &column{name: fmt.Sprintf("unknown column %.40q", title), assign: func(_ *apiv1.StreamOrder, value cell) error {
-		if _, keyErr := identity.ParsePublicKey(value.text); keyErr != nil && !numberPattern.MatchString(value.text) {
+		if _, keyErr := identity.ParsePublicKey(value.text); hasWarned || keyErr != nil && !numberPattern.MatchString(value.text) {
 			return nil
 		}
-		var names []string
-		for _, known := range knownColumns {
-			names = append(names, known.name)
+		if similarIndex >= 0 {
+			return fmt.Errorf("%q could be a setting; rename the column to %s, or to notes", value.text, knownColumns[similarIndex].name)
 		}
-		return fmt.Errorf("%q could be a setting; rename the column to notes, or to one of %s", value.text, strings.Join(names, ", "))
+		l.warnings, hasWarned = append(l.warnings, fmt.Sprintf("column %.40q is not a setting and is ignored", title)), true
+		return nil
 	}}
+}
+
+// isSimilarTitle reports whether title, or most of its words, match the column's name or one of its words: as a prefix, or
+// up to one typing error in four characters.
+func isSimilarTitle(title, columnName string) bool {
+	nameParts := append(strings.Split(columnName, "_"), normalizeTitle(columnName))
+	isPart := func(word string) bool {
+		return slices.ContainsFunc(nameParts, func(part string) bool {
+			return strings.HasPrefix(word, part) && len(part) > 2 || len(word) <= 2*len(part) && levenshtein.ComputeDistance(word, part) <= (len(part)+1)/4
+		})
+	}
+	words := strings.FieldsFunc(strings.ToLower(title), func(character rune) bool { return !unicode.IsLetter(character) })
+	matchCount := len(words) - len(slices.DeleteFunc(slices.Clone(words), isPart))
+	return isPart(normalizeTitle(title)) || 2*matchCount > len(words)
 }
 
 // layout is a file's header. A nil element of columns is ignored.
@@ -75,6 +96,7 @@ type layout struct {
 	line      int
 	separator rune
 	columns   []*column
+	warnings  []string
 }
 
 var titlePunctuation = strings.NewReplacer(" ", "", "\u00a0", "", "_", "", "-", "", "(", "", ")", "")
@@ -121,7 +143,7 @@ func findHeader(content []byte) (*layout, []byte, error) {
 func (l *layout) checkTitles(titles []string) error {
 	for index, found := range l.columns {
 		if found == nil && !slices.Contains(ignoredTitles, normalizeTitle(titles[index])) {
-			l.columns[index] = newUnknownColumn(titles[index])
+			l.columns[index] = l.newUnknownColumn(titles[index])
 		}
 		if found != nil && slices.Index(l.columns, found) != index {
 			return fmt.Errorf("column %s appears twice", found.name)

@@ -9,9 +9,8 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"unicode/utf8"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 	"golang.org/x/text/unicode/norm"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -21,21 +20,24 @@ import (
 // MaxFileSize holds several hundred thousand rows with every column.
 const MaxFileSize = 64 << 20
 
-// Read returns one order for each row. An optional column that is missing or empty takes its value from defaults.
-func Read(reader io.Reader, defaults *apiv1.StreamSettings) ([]*apiv1.StreamOrder, error) {
-	content, err := io.ReadAll(io.LimitReader(transform.NewReader(reader, unicode.BOMOverride(transform.Nop)), MaxFileSize+1))
-	if err != nil {
-		return nil, err
-	}
-	if len(content) > MaxFileSize {
-		return nil, fmt.Errorf("file is larger than the limit of %d bytes", MaxFileSize)
-	}
+// Parse returns one order for each row. An optional column that is missing or empty takes its value from defaults.
+func Parse(content []byte, defaults *apiv1.StreamSettings) (orders []*apiv1.StreamOrder, warnings []string, err error) {
 	content = bytes.ReplaceAll(bytes.ReplaceAll(content, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
+	lineNumber := 0
+	for line := range bytes.Lines(content) {
+		if lineNumber++; !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0 {
+			return nil, nil, fmt.Errorf("line %d is not UTF-8 text; save the file with the type \"CSV UTF-8\"", lineNumber)
+		}
+	}
 	layout, body, err := findHeader(content)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	orders, err = parseRows(layout, body, defaults)
+	return orders, layout.warnings, err
+}
 
+func parseRows(layout *layout, body []byte, defaults *apiv1.StreamSettings) ([]*apiv1.StreamOrder, error) {
 	var orders []*apiv1.StreamOrder
 	lineByName := make(map[string]int)
 	rows := newRowReader(body, layout.separator)

@@ -2,6 +2,8 @@ package streamlist_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -10,6 +12,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/inputfile"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/streamlist"
 )
@@ -19,8 +22,31 @@ const (
 	clean  = header + "quotes,5000,1500000,7\nZürich,300,900,\n"
 )
 
-func readList(content string) ([]*apiv1.StreamOrder, error) {
-	return streamlist.Read(strings.NewReader(content), &apiv1.StreamSettings{RelayCount: 5, DeadlineMs: 5000, PublisherKey: make([]byte, 32)})
+var defaults = &apiv1.StreamSettings{RelayCount: 5, DeadlineMs: 5000, PublisherKey: make([]byte, 32)}
+
+func readList(t *testing.T, content string) ([]*apiv1.StreamOrder, error) {
+	path := filepath.Join(t.TempDir(), "streams.csv")
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	text, err := inputfile.Read(path, streamlist.MaxFileSize)
+	require.NoError(t, err)
+	orders, _, err := streamlist.Parse(text, defaults)
+	return orders, err
+}
+
+func TestUnknownNumericColumnIsAWarningUnlessItResemblesASetting(t *testing.T) {
+	parseWithTitle := func(title string) ([]string, error) {
+		_, warnings, err := streamlist.Parse([]byte("name,pay_per_epoch,funding,"+title+"\na,1,1,9\nb,1,1,9"), defaults)
+		return warnings, err
+	}
+	for _, title := range []string{"Cost center", "ID", "year", "Subscriber count", "priority", "Pay 2026"} {
+		warnings, err := parseWithTitle(title)
+		require.NoError(t, err, title)
+		require.Equal(t, []string{fmt.Sprintf("column %q is not a setting and is ignored", title)}, warnings)
+	}
+	for _, title := range []string{"relays", "realy_count", "Deadline (s)", "dedline", "min stake", "Minimum stake", "stake", "publisher"} {
+		_, err := parseWithTitle(title)
+		require.ErrorContains(t, err, "could be a setting", title)
+	}
 }
 
 func TestVariantsGiveTheSameOrders(t *testing.T) {
@@ -39,7 +65,7 @@ func TestVariantsGiveTheSameOrders(t *testing.T) {
 		"spaces":            "name, pay_per_epoch, funding, relay_count\n quotes , 5000, \"1500000\", 7\nZürich, 300, 900\n",
 		"extra columns":     ",funding,notes,name,relay_count,pay_per_epoch,,\n0,1500000,\"two\nlines\",quotes,7,5000,,\n1,900,,Zürich,,300,,\n",
 	} {
-		orders, err := readList(content)
+		orders, err := readList(t, content)
 		require.NoError(t, err, name)
 		var summary []string
 		for _, order := range orders {
@@ -65,10 +91,10 @@ func TestErrorNamesLineAndCause(t *testing.T) {
 		header + "a,,1\n":                            "line 2: pay_per_epoch is empty",
 		header + "a,5,000,900,7\n":                   "line 2: value \"7\" is beyond the header's 4 columns",
 		header + "a,1,1,4294967301\n":                "line 2: relay_count: 4294967301 is above the limit",
-		header + "Z\xfcrich,1,1\n":                   "line 2: name \"Z\\xfcrich\" has a control character or is not UTF-8",
+		header + "Z\xfcrich,1,1\n":                   `line 2 is not UTF-8 text; save the file with the type "CSV UTF-8"`,
 		header + "a,1,1\n\"b,1,1\nc,1,1\n":           "line 3: extraneous or missing \"",
 	} {
-		_, err := readList(content)
+		_, err := readList(t, content)
 		assert.ErrorContains(t, err, expected)
 	}
 }
@@ -76,7 +102,7 @@ func TestErrorNamesLineAndCause(t *testing.T) {
 func FuzzRead(f *testing.F) {
 	f.Add(clean)
 	f.Fuzz(func(t *testing.T, content string) {
-		orders, _ := readList(content)
+		orders, _ := readList(t, content)
 		for _, order := range orders {
 			require.NoError(t, state.ValidateStreamSettings(order.Settings))
 		}

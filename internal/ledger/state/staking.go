@@ -125,8 +125,15 @@ func (s *State) updateRelay(signer identity.PublicKey, update *apiv1.UpdateRelay
 	if err := validateEndpoint(update.Address, update.WebsocketUrl); err != nil {
 		return err
 	}
-	r.Record.Address, r.Record.WebsocketUrl = update.Address, update.WebsocketUrl
-	s.changeCapacity(r.Record, update.Capacity)
+	if !update.KeepsAddress {
+		r.Record.Address = update.Address
+	}
+	if !update.KeepsWebsocketUrl {
+		r.Record.WebsocketUrl = update.WebsocketUrl
+	}
+	if !update.KeepsCapacity {
+		s.changeCapacity(r.Record, update.Capacity)
+	}
 	s.markEndpointChanged(r)
 	return nil
 }

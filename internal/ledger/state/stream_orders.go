@@ -95,6 +95,9 @@ func (s *State) validateOrders(owner *sponsor, orders []*apiv1.StreamOrder) (cos
 		} else {
 			funding = existing.getMissingFunding(order)
 		}
+		if order.ExpectedCost != nil && funding != *order.ExpectedCost {
+			return 0, 0, transaction.Reject(transaction.Conflict, "stream %q costs %d, expected %d: another transaction has changed it", name, funding, *order.ExpectedCost)
+		}
 		if cost, err = cost.Add(protocol.Amount(funding)); err != nil {
 			return 0, 0, transaction.Reject(transaction.InsufficientFunds, "sum of total_funding: %v", err)
 		}

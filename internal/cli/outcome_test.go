@@ -1,0 +1,82 @@
+package cli_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/cli"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+)
+
+type fullDisk struct{}
+
+func (fullDisk) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
+
+func TestAppliedTransferSucceedsThoughItsOutputFails(t *testing.T) {
+	f := newFixture(t, ledgertest.Config{})
+	recipient := identity.GenerateKey().Public()
+	var errorOutput bytes.Buffer
+	arguments := []string{"account", "transfer", "--from", f.getPath("sponsor.key"), "--to", recipient.FormatWithChecksum(), "--amount", "5000", "--config", f.getPath("config.toml")}
+	require.Zero(t, cli.Run(t.Context(), arguments, cli.Streams{Output: fullDisk{}, Error: &errorOutput}))
+	require.Contains(t, errorOutput.String(), "was applied")
+	require.Equal(t, "5000\n", f.mustRun("account", "balance", recipient.String()))
+}
+
+func (f *fixture) runConcurrently(commands ...[]string) []result {
+	results := make([]result, len(commands))
+	var running sync.WaitGroup
+	for index, arguments := range commands {
+		running.Go(func() { results[index] = f.run(slices.Clone(arguments)...) })
+	}
+	running.Wait()
+	return results
+}
+
+func TestRacingImportsReportTheirCostOnce(t *testing.T) {
+	f := newFixture(t, ledgertest.Config{})
+	command := []string{"stream", "import", f.writeFile("streams.csv", "name,pay_per_epoch,funding\nquotes,5,700\n"), "--json"}
+	reportedCost := 0
+	for _, outcome := range f.runConcurrently(slices.Repeat([][]string{command}, 6)...) {
+		var summary struct{ Cost int }
+		if require.Contains(t, outcome.error, "too few relays qualify"); outcome.exitCode != 0 {
+			require.Contains(t, outcome.error, "another transaction has changed it")
+			continue
+		}
+		require.NoError(t, json.Unmarshal([]byte(outcome.output), &summary))
+		reportedCost += summary.Cost
+	}
+	require.Equal(t, 700, reportedCost)
+}
+
+func TestRacingRelayUpdatesBothTakeEffect(t *testing.T) {
+	f := newFixture(t, ledgertest.Config{})
+	f.Submit(f.sponsor, f.Client.NewJoinRelay(f.sponsor.Public(), identity.GenerateKey(), "127.0.0.1:1", 10_000))
+	newUpdate := func(flag string) []string {
+		return []string{"relay", "update", "--relay-id", "1", "--owner-key", f.getPath("sponsor.key"), flag}
+	}
+	for _, outcome := range f.runConcurrently(newUpdate("--address=127.0.0.1:2"), newUpdate("--websocket-url=wss://relay.invalid"), newUpdate("--capacity=20000")) {
+		require.Zero(t, outcome.exitCode, outcome.error)
+	}
+	updated, err := f.Client.GetRelay(f.NewContext(), 1)
+	require.NoError(t, err)
+	require.Equal(t, []any{"127.0.0.1:2", "wss://relay.invalid", uint32(20_000)}, []any{updated.Address, updated.WebsocketUrl, updated.Capacity})
+}
+
+func TestOversizedInputFilesAreRefused(t *testing.T) {
+	f := newFixture(t, ledgertest.Config{})
+	path := f.writeFile("huge", "")
+	require.NoError(t, os.Truncate(path, 8<<30))
+	for _, arguments := range [][]string{{"status", "--genesis", path}, {"status", "--members", path}, {"stream", "import", path}} {
+		outcome := f.run(arguments...)
+		require.Equal(t, 2, outcome.exitCode)
+		require.Contains(t, outcome.error, "larger than the limit")
+	}
+}
