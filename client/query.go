@@ -40,6 +40,11 @@ func (c *Client) GetNetwork(ctx context.Context) (*apiv1.Network, error) {
 	return network, c.SetMembers(network.Members)
 }
 
+// GetNetworkStanding returns the current traffic and health of one sponsor's streams, or of all for sponsorID 0.
+func (c *Client) GetNetworkStanding(ctx context.Context, sponsorID SponsorID) (*apiv1.NetworkStanding, error) {
+	return call(ctx, c, service.GetNetworkStanding, &apiv1.GetNetworkStandingRequest{SponsorId: uint32(sponsorID)})
+}
+
 // GetBalance returns the spendable money of key, which is 0 for a key that the ledger does not know.
 func (c *Client) GetBalance(ctx context.Context, key PublicKey) (Amount, error) {
 	account, err := call(ctx, c, service.GetAccount, &apiv1.GetAccountRequest{Key: key.Bytes()})
@@ -111,6 +116,11 @@ func (c *Client) GetCase(ctx context.Context, id CaseID) (*apiv1.Case, error) {
 	return call(ctx, c, service.GetCase, &apiv1.GetCaseRequest{Id: uint64(id)})
 }
 
+// GetCaseLoss returns everything that a case has cost its accused.
+func (c *Client) GetCaseLoss(ctx context.Context, id CaseID) (*apiv1.CaseLoss, error) {
+	return call(ctx, c, service.GetCaseLoss, &apiv1.GetCaseRequest{Id: uint64(id)})
+}
+
 // ListCases returns one page of open or of closed cases, newest first.
 func (c *Client) ListCases(ctx context.Context, request *apiv1.ListCasesRequest) (*apiv1.ListCasesResponse, error) {
 	return call(ctx, c, service.ListCases, request)
@@ -144,6 +154,26 @@ func (c *Client) ListEarnings(ctx context.Context, request *apiv1.ListEarningsRe
 // ListStatementLines returns one page of a sponsor's or a stream's charges by epoch.
 func (c *Client) ListStatementLines(ctx context.Context, request *apiv1.ListStatementLinesRequest) (*apiv1.ListStatementLinesResponse, error) {
 	return call(ctx, c, service.ListStatementLines, request)
+}
+
+// ListStatementColumns returns one large page of the lines of ListStatementLines, without their lists of relays.
+func (c *Client) ListStatementColumns(ctx context.Context, request *apiv1.ListStatementLinesRequest) (*apiv1.StatementColumns, error) {
+	return call(ctx, c, service.ListStatementColumns, request)
+}
+
+// GetAccountStatement returns a key's opening and closing holdings for a period, and its movements summed by kind.
+func (c *Client) GetAccountStatement(ctx context.Context, request *apiv1.GetAccountStatementRequest) (*apiv1.AccountStatement, error) {
+	return call(ctx, c, service.GetAccountStatement, request)
+}
+
+// ListMovements returns one page of the lines that GetAccountStatement sums.
+func (c *Client) ListMovements(ctx context.Context, request *apiv1.ListMovementsRequest) (*apiv1.ListMovementsResponse, error) {
+	return call(ctx, c, service.ListMovements, request)
+}
+
+// ListRelayQuality returns one page of the delivery quality that sponsors reported.
+func (c *Client) ListRelayQuality(ctx context.Context, request *apiv1.ListRelayQualityRequest) (*apiv1.ListRelayQualityResponse, error) {
+	return call(ctx, c, service.ListRelayQuality, request)
 }
 
 // GetCheckpoint returns the newest threshold-signed checkpoint of the history.

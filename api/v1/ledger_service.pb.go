@@ -21,6 +21,138 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RelaySort int32
+
+const (
+	// By ID, which also breaks the ties of every other order.
+	RelaySort_RELAY_SORT_UNSPECIFIED RelaySort = 0
+	// Within a status, present relays come first.
+	RelaySort_RELAY_SORT_STATUS       RelaySort = 1
+	RelaySort_RELAY_SORT_ADDRESS      RelaySort = 2
+	RelaySort_RELAY_SORT_STAKE        RelaySort = 3
+	RelaySort_RELAY_SORT_STREAM_COUNT RelaySort = 4
+	RelaySort_RELAY_SORT_TOTAL_PAID   RelaySort = 5
+	RelaySort_RELAY_SORT_HELD_PAY     RelaySort = 6
+)
+
+// Enum value maps for RelaySort.
+var (
+	RelaySort_name = map[int32]string{
+		0: "RELAY_SORT_UNSPECIFIED",
+		1: "RELAY_SORT_STATUS",
+		2: "RELAY_SORT_ADDRESS",
+		3: "RELAY_SORT_STAKE",
+		4: "RELAY_SORT_STREAM_COUNT",
+		5: "RELAY_SORT_TOTAL_PAID",
+		6: "RELAY_SORT_HELD_PAY",
+	}
+	RelaySort_value = map[string]int32{
+		"RELAY_SORT_UNSPECIFIED":  0,
+		"RELAY_SORT_STATUS":       1,
+		"RELAY_SORT_ADDRESS":      2,
+		"RELAY_SORT_STAKE":        3,
+		"RELAY_SORT_STREAM_COUNT": 4,
+		"RELAY_SORT_TOTAL_PAID":   5,
+		"RELAY_SORT_HELD_PAY":     6,
+	}
+)
+
+func (x RelaySort) Enum() *RelaySort {
+	p := new(RelaySort)
+	*p = x
+	return p
+}
+
+func (x RelaySort) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RelaySort) Descriptor() protoreflect.EnumDescriptor {
+	return file_streamjury_v1_ledger_service_proto_enumTypes[0].Descriptor()
+}
+
+func (RelaySort) Type() protoreflect.EnumType {
+	return &file_streamjury_v1_ledger_service_proto_enumTypes[0]
+}
+
+func (x RelaySort) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RelaySort.Descriptor instead.
+func (RelaySort) EnumDescriptor() ([]byte, []int) {
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{0}
+}
+
+type StreamSort int32
+
+const (
+	// By ID, which also breaks the ties of every other order.
+	StreamSort_STREAM_SORT_UNSPECIFIED StreamSort = 0
+	// By the most urgent problem, then by runway. Healthy streams follow, and those that are not open are last.
+	StreamSort_STREAM_SORT_URGENCY        StreamSort = 1
+	StreamSort_STREAM_SORT_NAME           StreamSort = 2
+	StreamSort_STREAM_SORT_SERVING_RELAYS StreamSort = 3
+	StreamSort_STREAM_SORT_PAY            StreamSort = 4
+	StreamSort_STREAM_SORT_DEPOSIT        StreamSort = 5
+	StreamSort_STREAM_SORT_RUNWAY         StreamSort = 6
+	StreamSort_STREAM_SORT_SUBSCRIBERS    StreamSort = 7
+	StreamSort_STREAM_SORT_DELIVERIES     StreamSort = 8
+)
+
+// Enum value maps for StreamSort.
+var (
+	StreamSort_name = map[int32]string{
+		0: "STREAM_SORT_UNSPECIFIED",
+		1: "STREAM_SORT_URGENCY",
+		2: "STREAM_SORT_NAME",
+		3: "STREAM_SORT_SERVING_RELAYS",
+		4: "STREAM_SORT_PAY",
+		5: "STREAM_SORT_DEPOSIT",
+		6: "STREAM_SORT_RUNWAY",
+		7: "STREAM_SORT_SUBSCRIBERS",
+		8: "STREAM_SORT_DELIVERIES",
+	}
+	StreamSort_value = map[string]int32{
+		"STREAM_SORT_UNSPECIFIED":    0,
+		"STREAM_SORT_URGENCY":        1,
+		"STREAM_SORT_NAME":           2,
+		"STREAM_SORT_SERVING_RELAYS": 3,
+		"STREAM_SORT_PAY":            4,
+		"STREAM_SORT_DEPOSIT":        5,
+		"STREAM_SORT_RUNWAY":         6,
+		"STREAM_SORT_SUBSCRIBERS":    7,
+		"STREAM_SORT_DELIVERIES":     8,
+	}
+)
+
+func (x StreamSort) Enum() *StreamSort {
+	p := new(StreamSort)
+	*p = x
+	return p
+}
+
+func (x StreamSort) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StreamSort) Descriptor() protoreflect.EnumDescriptor {
+	return file_streamjury_v1_ledger_service_proto_enumTypes[1].Descriptor()
+}
+
+func (StreamSort) Type() protoreflect.EnumType {
+	return &file_streamjury_v1_ledger_service_proto_enumTypes[1]
+}
+
+func (x StreamSort) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StreamSort.Descriptor instead.
+func (StreamSort) EnumDescriptor() ([]byte, []int) {
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{1}
+}
+
 type SubmitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Transactions  []*Transaction         `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
@@ -543,6 +675,51 @@ func (x *Network) GetLineages() []*Lineage {
 	return nil
 }
 
+type GetNetworkStandingRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unless 0, only this sponsor's streams count.
+	SponsorId     uint32 `protobuf:"varint,1,opt,name=sponsor_id,json=sponsorId,proto3" json:"sponsor_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetNetworkStandingRequest) Reset() {
+	*x = GetNetworkStandingRequest{}
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetNetworkStandingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetNetworkStandingRequest) ProtoMessage() {}
+
+func (x *GetNetworkStandingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetNetworkStandingRequest.ProtoReflect.Descriptor instead.
+func (*GetNetworkStandingRequest) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GetNetworkStandingRequest) GetSponsorId() uint32 {
+	if x != nil {
+		return x.SponsorId
+	}
+	return 0
+}
+
 type GetAccountRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -552,7 +729,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[8]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +741,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[8]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +754,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetAccountRequest) GetKey() []byte {
@@ -601,7 +778,7 @@ type GetSponsorRequest struct {
 
 func (x *GetSponsorRequest) Reset() {
 	*x = GetSponsorRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[9]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +790,7 @@ func (x *GetSponsorRequest) String() string {
 func (*GetSponsorRequest) ProtoMessage() {}
 
 func (x *GetSponsorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[9]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +803,7 @@ func (x *GetSponsorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSponsorRequest.ProtoReflect.Descriptor instead.
 func (*GetSponsorRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetSponsorRequest) GetSelector() isGetSponsorRequest_Selector {
@@ -699,7 +876,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[10]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +888,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[10]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +901,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Page) GetSize() uint32 {
@@ -750,7 +927,7 @@ type ListSponsorsRequest struct {
 
 func (x *ListSponsorsRequest) Reset() {
 	*x = ListSponsorsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[11]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +939,7 @@ func (x *ListSponsorsRequest) String() string {
 func (*ListSponsorsRequest) ProtoMessage() {}
 
 func (x *ListSponsorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[11]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +952,7 @@ func (x *ListSponsorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSponsorsRequest.ProtoReflect.Descriptor instead.
 func (*ListSponsorsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListSponsorsRequest) GetPage() *Page {
@@ -796,7 +973,7 @@ type ListSponsorsResponse struct {
 
 func (x *ListSponsorsResponse) Reset() {
 	*x = ListSponsorsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[12]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +985,7 @@ func (x *ListSponsorsResponse) String() string {
 func (*ListSponsorsResponse) ProtoMessage() {}
 
 func (x *ListSponsorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[12]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +998,7 @@ func (x *ListSponsorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSponsorsResponse.ProtoReflect.Descriptor instead.
 func (*ListSponsorsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListSponsorsResponse) GetSponsors() []*Sponsor {
@@ -851,7 +1028,7 @@ type GetRelayRequest struct {
 
 func (x *GetRelayRequest) Reset() {
 	*x = GetRelayRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[13]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +1040,7 @@ func (x *GetRelayRequest) String() string {
 func (*GetRelayRequest) ProtoMessage() {}
 
 func (x *GetRelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[13]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +1053,7 @@ func (x *GetRelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRelayRequest.ProtoReflect.Descriptor instead.
 func (*GetRelayRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetRelayRequest) GetSelector() isGetRelayRequest_Selector {
@@ -920,19 +1097,21 @@ func (*GetRelayRequest_Id) isGetRelayRequest_Selector() {}
 
 func (*GetRelayRequest_NodeKey) isGetRelayRequest_Selector() {}
 
-// ListRelaysRequest lists by ascending ID. A filter with its zero value matches everything.
+// ListRelaysRequest lists in ascending order. A filter with its zero value matches everything.
 type ListRelaysRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Page          *Page                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
 	Status        RelayStatus            `protobuf:"varint,2,opt,name=status,proto3,enum=streamjury.v1.RelayStatus" json:"status,omitempty"`
 	OwnerKey      []byte                 `protobuf:"bytes,3,opt,name=owner_key,json=ownerKey,proto3" json:"owner_key,omitempty"`
+	Order         RelaySort              `protobuf:"varint,4,opt,name=order,proto3,enum=streamjury.v1.RelaySort" json:"order,omitempty"`
+	Descending    bool                   `protobuf:"varint,5,opt,name=descending,proto3" json:"descending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRelaysRequest) Reset() {
 	*x = ListRelaysRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[14]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1123,7 @@ func (x *ListRelaysRequest) String() string {
 func (*ListRelaysRequest) ProtoMessage() {}
 
 func (x *ListRelaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[14]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1136,7 @@ func (x *ListRelaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRelaysRequest.ProtoReflect.Descriptor instead.
 func (*ListRelaysRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListRelaysRequest) GetPage() *Page {
@@ -981,6 +1160,20 @@ func (x *ListRelaysRequest) GetOwnerKey() []byte {
 	return nil
 }
 
+func (x *ListRelaysRequest) GetOrder() RelaySort {
+	if x != nil {
+		return x.Order
+	}
+	return RelaySort_RELAY_SORT_UNSPECIFIED
+}
+
+func (x *ListRelaysRequest) GetDescending() bool {
+	if x != nil {
+		return x.Descending
+	}
+	return false
+}
+
 type ListRelaysResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Relays        []*Relay               `protobuf:"bytes,1,rep,name=relays,proto3" json:"relays,omitempty"`
@@ -993,7 +1186,7 @@ type ListRelaysResponse struct {
 
 func (x *ListRelaysResponse) Reset() {
 	*x = ListRelaysResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[15]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1198,7 @@ func (x *ListRelaysResponse) String() string {
 func (*ListRelaysResponse) ProtoMessage() {}
 
 func (x *ListRelaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[15]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1211,7 @@ func (x *ListRelaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRelaysResponse.ProtoReflect.Descriptor instead.
 func (*ListRelaysResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListRelaysResponse) GetRelays() []*Relay {
@@ -1055,7 +1248,7 @@ type GetStreamRequest struct {
 
 func (x *GetStreamRequest) Reset() {
 	*x = GetStreamRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[16]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1260,7 @@ func (x *GetStreamRequest) String() string {
 func (*GetStreamRequest) ProtoMessage() {}
 
 func (x *GetStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[16]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1273,7 @@ func (x *GetStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStreamRequest.ProtoReflect.Descriptor instead.
 func (*GetStreamRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetStreamRequest) GetId() uint32 {
@@ -1104,7 +1297,7 @@ func (x *GetStreamRequest) GetSponsorId() uint32 {
 	return 0
 }
 
-// ListStreamsRequest lists by ascending ID. A filter with its zero value matches everything.
+// ListStreamsRequest lists in ascending order. A filter with its zero value matches everything.
 type ListStreamsRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Page         *Page                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
@@ -1112,15 +1305,19 @@ type ListStreamsRequest struct {
 	RelayId      uint32                 `protobuf:"varint,3,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
 	PublisherKey []byte                 `protobuf:"bytes,4,opt,name=publisher_key,json=publisherKey,proto3" json:"publisher_key,omitempty"`
 	Status       StreamStatus           `protobuf:"varint,5,opt,name=status,proto3,enum=streamjury.v1.StreamStatus" json:"status,omitempty"`
-	// Matches streams whose deposit covers fewer epochs than this.
+	// Matches open streams whose runway is shorter than this many epochs.
 	RunwayBelowEpochs uint32 `protobuf:"varint,6,opt,name=runway_below_epochs,json=runwayBelowEpochs,proto3" json:"runway_below_epochs,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Matches open streams with a problem.
+	Unhealthy     bool       `protobuf:"varint,7,opt,name=unhealthy,proto3" json:"unhealthy,omitempty"`
+	Order         StreamSort `protobuf:"varint,8,opt,name=order,proto3,enum=streamjury.v1.StreamSort" json:"order,omitempty"`
+	Descending    bool       `protobuf:"varint,9,opt,name=descending,proto3" json:"descending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListStreamsRequest) Reset() {
 	*x = ListStreamsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[17]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1329,7 @@ func (x *ListStreamsRequest) String() string {
 func (*ListStreamsRequest) ProtoMessage() {}
 
 func (x *ListStreamsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[17]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1342,7 @@ func (x *ListStreamsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStreamsRequest.ProtoReflect.Descriptor instead.
 func (*ListStreamsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListStreamsRequest) GetPage() *Page {
@@ -1190,6 +1387,27 @@ func (x *ListStreamsRequest) GetRunwayBelowEpochs() uint32 {
 	return 0
 }
 
+func (x *ListStreamsRequest) GetUnhealthy() bool {
+	if x != nil {
+		return x.Unhealthy
+	}
+	return false
+}
+
+func (x *ListStreamsRequest) GetOrder() StreamSort {
+	if x != nil {
+		return x.Order
+	}
+	return StreamSort_STREAM_SORT_UNSPECIFIED
+}
+
+func (x *ListStreamsRequest) GetDescending() bool {
+	if x != nil {
+		return x.Descending
+	}
+	return false
+}
+
 type ListStreamsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Streams       []*Stream              `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
@@ -1201,7 +1419,7 @@ type ListStreamsResponse struct {
 
 func (x *ListStreamsResponse) Reset() {
 	*x = ListStreamsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[18]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1431,7 @@ func (x *ListStreamsResponse) String() string {
 func (*ListStreamsResponse) ProtoMessage() {}
 
 func (x *ListStreamsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[18]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1444,7 @@ func (x *ListStreamsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStreamsResponse.ProtoReflect.Descriptor instead.
 func (*ListStreamsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListStreamsResponse) GetStreams() []*Stream {
@@ -1259,7 +1477,7 @@ type GetAuditTargetRequest struct {
 
 func (x *GetAuditTargetRequest) Reset() {
 	*x = GetAuditTargetRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[19]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1489,7 @@ func (x *GetAuditTargetRequest) String() string {
 func (*GetAuditTargetRequest) ProtoMessage() {}
 
 func (x *GetAuditTargetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[19]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1502,7 @@ func (x *GetAuditTargetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditTargetRequest.ProtoReflect.Descriptor instead.
 func (*GetAuditTargetRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetAuditTargetRequest) GetRelayId() uint32 {
@@ -1303,7 +1521,7 @@ type GetCaseRequest struct {
 
 func (x *GetCaseRequest) Reset() {
 	*x = GetCaseRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[20]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1533,7 @@ func (x *GetCaseRequest) String() string {
 func (*GetCaseRequest) ProtoMessage() {}
 
 func (x *GetCaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[20]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1546,7 @@ func (x *GetCaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCaseRequest.ProtoReflect.Descriptor instead.
 func (*GetCaseRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{20}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetCaseRequest) GetId() uint64 {
@@ -1344,7 +1562,7 @@ type ListCasesRequest struct {
 	Page      *Page                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
 	Closed    bool                   `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
 	AccusedId uint32                 `protobuf:"varint,3,opt,name=accused_id,json=accusedId,proto3" json:"accused_id,omitempty"`
-	// For closed cases only.
+	// For closed cases only. VERDICT_EJECTED also matches VERDICT_EJECTED_AND_SLASHED.
 	Verdict Verdict `protobuf:"varint,4,opt,name=verdict,proto3,enum=streamjury.v1.Verdict" json:"verdict,omitempty"`
 	// For open cases only.
 	Status        CaseStatus `protobuf:"varint,5,opt,name=status,proto3,enum=streamjury.v1.CaseStatus" json:"status,omitempty"`
@@ -1354,7 +1572,7 @@ type ListCasesRequest struct {
 
 func (x *ListCasesRequest) Reset() {
 	*x = ListCasesRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[21]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1584,7 @@ func (x *ListCasesRequest) String() string {
 func (*ListCasesRequest) ProtoMessage() {}
 
 func (x *ListCasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[21]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1597,7 @@ func (x *ListCasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCasesRequest.ProtoReflect.Descriptor instead.
 func (*ListCasesRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{21}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListCasesRequest) GetPage() *Page {
@@ -1429,7 +1647,7 @@ type ListCasesResponse struct {
 
 func (x *ListCasesResponse) Reset() {
 	*x = ListCasesResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[22]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1659,7 @@ func (x *ListCasesResponse) String() string {
 func (*ListCasesResponse) ProtoMessage() {}
 
 func (x *ListCasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[22]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1672,7 @@ func (x *ListCasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCasesResponse.ProtoReflect.Descriptor instead.
 func (*ListCasesResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{22}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListCasesResponse) GetCases() []*Case {
@@ -1490,7 +1708,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[23]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1720,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[23]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1733,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{23}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SearchRequest) GetQuery() string {
@@ -1544,7 +1762,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[24]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1774,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[24]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1787,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{24}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SearchResponse) GetRelays() []*Relay {
@@ -1609,7 +1827,7 @@ type GetMembershipRequest struct {
 
 func (x *GetMembershipRequest) Reset() {
 	*x = GetMembershipRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[25]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1839,7 @@ func (x *GetMembershipRequest) String() string {
 func (*GetMembershipRequest) ProtoMessage() {}
 
 func (x *GetMembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[25]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1852,7 @@ func (x *GetMembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMembershipRequest.ProtoReflect.Descriptor instead.
 func (*GetMembershipRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{25}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetMembershipRequest) GetEpoch() uint64 {
@@ -1655,7 +1873,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[26]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1885,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[26]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1898,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{26}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetSettlementRequest) GetEpoch() uint64 {
@@ -1708,7 +1926,7 @@ type EpochRange struct {
 
 func (x *EpochRange) Reset() {
 	*x = EpochRange{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[27]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1938,7 @@ func (x *EpochRange) String() string {
 func (*EpochRange) ProtoMessage() {}
 
 func (x *EpochRange) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[27]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1951,7 @@ func (x *EpochRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRange.ProtoReflect.Descriptor instead.
 func (*EpochRange) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{27}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EpochRange) GetFirstEpoch() uint64 {
@@ -1760,7 +1978,7 @@ type ListEpochSummariesRequest struct {
 
 func (x *ListEpochSummariesRequest) Reset() {
 	*x = ListEpochSummariesRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[28]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1990,7 @@ func (x *ListEpochSummariesRequest) String() string {
 func (*ListEpochSummariesRequest) ProtoMessage() {}
 
 func (x *ListEpochSummariesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[28]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +2003,7 @@ func (x *ListEpochSummariesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochSummariesRequest.ProtoReflect.Descriptor instead.
 func (*ListEpochSummariesRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{28}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListEpochSummariesRequest) GetPage() *Page {
@@ -1818,13 +2036,16 @@ type EpochSummary struct {
 	ClosedCaseCount uint32 `protobuf:"varint,9,opt,name=closed_case_count,json=closedCaseCount,proto3" json:"closed_case_count,omitempty"`
 	EjectionCount   uint32 `protobuf:"varint,10,opt,name=ejection_count,json=ejectionCount,proto3" json:"ejection_count,omitempty"`
 	SlashedAmount   uint64 `protobuf:"varint,11,opt,name=slashed_amount,json=slashedAmount,proto3" json:"slashed_amount,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// See Settlement. For an epoch of rules 1 it is status.deliveries_per_epoch, whose age is unknown.
+	DeliveriesPerEpoch uint64 `protobuf:"varint,12,opt,name=deliveries_per_epoch,json=deliveriesPerEpoch,proto3" json:"deliveries_per_epoch,omitempty"`
+	UnobservedMs       int64  `protobuf:"varint,13,opt,name=unobserved_ms,json=unobservedMs,proto3" json:"unobserved_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *EpochSummary) Reset() {
 	*x = EpochSummary{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[29]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +2057,7 @@ func (x *EpochSummary) String() string {
 func (*EpochSummary) ProtoMessage() {}
 
 func (x *EpochSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[29]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +2070,7 @@ func (x *EpochSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochSummary.ProtoReflect.Descriptor instead.
 func (*EpochSummary) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{29}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EpochSummary) GetEpoch() uint64 {
@@ -1929,6 +2150,20 @@ func (x *EpochSummary) GetSlashedAmount() uint64 {
 	return 0
 }
 
+func (x *EpochSummary) GetDeliveriesPerEpoch() uint64 {
+	if x != nil {
+		return x.DeliveriesPerEpoch
+	}
+	return 0
+}
+
+func (x *EpochSummary) GetUnobservedMs() int64 {
+	if x != nil {
+		return x.UnobservedMs
+	}
+	return 0
+}
+
 type ListEpochSummariesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By ascending epoch.
@@ -1940,7 +2175,7 @@ type ListEpochSummariesResponse struct {
 
 func (x *ListEpochSummariesResponse) Reset() {
 	*x = ListEpochSummariesResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[30]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2187,7 @@ func (x *ListEpochSummariesResponse) String() string {
 func (*ListEpochSummariesResponse) ProtoMessage() {}
 
 func (x *ListEpochSummariesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[30]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2200,7 @@ func (x *ListEpochSummariesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochSummariesResponse.ProtoReflect.Descriptor instead.
 func (*ListEpochSummariesResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{30}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListEpochSummariesResponse) GetSummaries() []*EpochSummary {
@@ -1988,13 +2223,15 @@ type ListEarningsRequest struct {
 	RelayId        uint32                 `protobuf:"varint,2,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
 	Epochs         *EpochRange            `protobuf:"bytes,3,opt,name=epochs,proto3" json:"epochs,omitempty"`
 	IncludeStreams bool                   `protobuf:"varint,4,opt,name=include_streams,json=includeStreams,proto3" json:"include_streams,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Adds the epochs since the relay joined in which it had no payment and no other income.
+	IncludeUnpaid bool `protobuf:"varint,5,opt,name=include_unpaid,json=includeUnpaid,proto3" json:"include_unpaid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListEarningsRequest) Reset() {
 	*x = ListEarningsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[31]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2243,7 @@ func (x *ListEarningsRequest) String() string {
 func (*ListEarningsRequest) ProtoMessage() {}
 
 func (x *ListEarningsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[31]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2256,7 @@ func (x *ListEarningsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEarningsRequest.ProtoReflect.Descriptor instead.
 func (*ListEarningsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{31}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListEarningsRequest) GetPage() *Page {
@@ -2050,7 +2287,14 @@ func (x *ListEarningsRequest) GetIncludeStreams() bool {
 	return false
 }
 
-// Earning is one relay's pay for one epoch.
+func (x *ListEarningsRequest) GetIncludeUnpaid() bool {
+	if x != nil {
+		return x.IncludeUnpaid
+	}
+	return false
+}
+
+// Earning is one relay's income for one epoch, and what it has since lost of it.
 type Earning struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Epoch   uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -2058,13 +2302,28 @@ type Earning struct {
 	// Parallel lists, filled on request: stream_ids[i] paid stream_amounts[i].
 	StreamIds     []uint32 `protobuf:"varint,3,rep,packed,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty"`
 	StreamAmounts []uint64 `protobuf:"varint,4,rep,packed,name=stream_amounts,json=streamAmounts,proto3" json:"stream_amounts,omitempty"`
+	SeatFees      uint64   `protobuf:"varint,5,opt,name=seat_fees,json=seatFees,proto3" json:"seat_fees,omitempty"`
+	FlagRewards   uint64   `protobuf:"varint,6,opt,name=flag_rewards,json=flagRewards,proto3" json:"flag_rewards,omitempty"`
+	// Burned by sponsors' claims, by verdicts on downtime, and by an ejection, which takes the newest income first.
+	WithheldAmount  uint64 `protobuf:"varint,7,opt,name=withheld_amount,json=withheldAmount,proto3" json:"withheld_amount,omitempty"`
+	DowntimeAmount  uint64 `protobuf:"varint,8,opt,name=downtime_amount,json=downtimeAmount,proto3" json:"downtime_amount,omitempty"`
+	ForfeitedAmount uint64 `protobuf:"varint,9,opt,name=forfeited_amount,json=forfeitedAmount,proto3" json:"forfeited_amount,omitempty"`
+	// payment.amount, seat_fees and flag_rewards, less those three.
+	NetAmount uint64 `protobuf:"varint,10,opt,name=net_amount,json=netAmount,proto3" json:"net_amount,omitempty"`
+	// The parts of withheld_amount and downtime_amount: one for each sponsor and cause, and one for each case.
+	Deductions []*PayDeduction `protobuf:"bytes,11,rep,name=deductions,proto3" json:"deductions,omitempty"`
+	// The streams that paid the relay, and those of them whose deposit covered only a part of the pay.
+	PayingStreamCount      uint32 `protobuf:"varint,12,opt,name=paying_stream_count,json=payingStreamCount,proto3" json:"paying_stream_count,omitempty"`
+	UnderfundedStreamCount uint32 `protobuf:"varint,13,opt,name=underfunded_stream_count,json=underfundedStreamCount,proto3" json:"underfunded_stream_count,omitempty"`
+	// See Settlement.
+	UnobservedMs  int64 `protobuf:"varint,14,opt,name=unobserved_ms,json=unobservedMs,proto3" json:"unobserved_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Earning) Reset() {
 	*x = Earning{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[32]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2335,7 @@ func (x *Earning) String() string {
 func (*Earning) ProtoMessage() {}
 
 func (x *Earning) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[32]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2348,7 @@ func (x *Earning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Earning.ProtoReflect.Descriptor instead.
 func (*Earning) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{32}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Earning) GetEpoch() uint64 {
@@ -2120,6 +2379,76 @@ func (x *Earning) GetStreamAmounts() []uint64 {
 	return nil
 }
 
+func (x *Earning) GetSeatFees() uint64 {
+	if x != nil {
+		return x.SeatFees
+	}
+	return 0
+}
+
+func (x *Earning) GetFlagRewards() uint64 {
+	if x != nil {
+		return x.FlagRewards
+	}
+	return 0
+}
+
+func (x *Earning) GetWithheldAmount() uint64 {
+	if x != nil {
+		return x.WithheldAmount
+	}
+	return 0
+}
+
+func (x *Earning) GetDowntimeAmount() uint64 {
+	if x != nil {
+		return x.DowntimeAmount
+	}
+	return 0
+}
+
+func (x *Earning) GetForfeitedAmount() uint64 {
+	if x != nil {
+		return x.ForfeitedAmount
+	}
+	return 0
+}
+
+func (x *Earning) GetNetAmount() uint64 {
+	if x != nil {
+		return x.NetAmount
+	}
+	return 0
+}
+
+func (x *Earning) GetDeductions() []*PayDeduction {
+	if x != nil {
+		return x.Deductions
+	}
+	return nil
+}
+
+func (x *Earning) GetPayingStreamCount() uint32 {
+	if x != nil {
+		return x.PayingStreamCount
+	}
+	return 0
+}
+
+func (x *Earning) GetUnderfundedStreamCount() uint32 {
+	if x != nil {
+		return x.UnderfundedStreamCount
+	}
+	return 0
+}
+
+func (x *Earning) GetUnobservedMs() int64 {
+	if x != nil {
+		return x.UnobservedMs
+	}
+	return 0
+}
+
 type ListEarningsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By ascending epoch.
@@ -2131,7 +2460,7 @@ type ListEarningsResponse struct {
 
 func (x *ListEarningsResponse) Reset() {
 	*x = ListEarningsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[33]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2472,7 @@ func (x *ListEarningsResponse) String() string {
 func (*ListEarningsResponse) ProtoMessage() {}
 
 func (x *ListEarningsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[33]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2485,7 @@ func (x *ListEarningsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEarningsResponse.ProtoReflect.Descriptor instead.
 func (*ListEarningsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{33}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListEarningsResponse) GetEarnings() []*Earning {
@@ -2186,7 +2515,7 @@ type ListStatementLinesRequest struct {
 
 func (x *ListStatementLinesRequest) Reset() {
 	*x = ListStatementLinesRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[34]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2527,7 @@ func (x *ListStatementLinesRequest) String() string {
 func (*ListStatementLinesRequest) ProtoMessage() {}
 
 func (x *ListStatementLinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[34]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2540,7 @@ func (x *ListStatementLinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStatementLinesRequest.ProtoReflect.Descriptor instead.
 func (*ListStatementLinesRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{34}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListStatementLinesRequest) GetPage() *Page {
@@ -2254,7 +2583,7 @@ type StatementLine struct {
 
 func (x *StatementLine) Reset() {
 	*x = StatementLine{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[35]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2595,7 @@ func (x *StatementLine) String() string {
 func (*StatementLine) ProtoMessage() {}
 
 func (x *StatementLine) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[35]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2608,7 @@ func (x *StatementLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementLine.ProtoReflect.Descriptor instead.
 func (*StatementLine) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{35}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StatementLine) GetEpoch() uint64 {
@@ -2314,7 +2643,7 @@ type ListStatementLinesResponse struct {
 
 func (x *ListStatementLinesResponse) Reset() {
 	*x = ListStatementLinesResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[36]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2655,7 @@ func (x *ListStatementLinesResponse) String() string {
 func (*ListStatementLinesResponse) ProtoMessage() {}
 
 func (x *ListStatementLinesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[36]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2668,7 @@ func (x *ListStatementLinesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStatementLinesResponse.ProtoReflect.Descriptor instead.
 func (*ListStatementLinesResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{36}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListStatementLinesResponse) GetLines() []*StatementLine {
@@ -2356,6 +2685,406 @@ func (x *ListStatementLinesResponse) GetNextPageToken() string {
 	return ""
 }
 
+// StatementColumns holds statement lines as parallel lists.
+type StatementColumns struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Epochs          []uint64               `protobuf:"varint,1,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	StreamIds       []uint32               `protobuf:"varint,2,rep,packed,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty"`
+	StreamNames     []string               `protobuf:"bytes,3,rep,name=stream_names,json=streamNames,proto3" json:"stream_names,omitempty"`
+	Amounts         []uint64               `protobuf:"varint,4,rep,packed,name=amounts,proto3" json:"amounts,omitempty"`
+	Shortfalls      []uint64               `protobuf:"varint,5,rep,packed,name=shortfalls,proto3" json:"shortfalls,omitempty"`
+	DepositsAfter   []uint64               `protobuf:"varint,6,rep,packed,name=deposits_after,json=depositsAfter,proto3" json:"deposits_after,omitempty"`
+	PaidRelayCounts []uint32               `protobuf:"varint,7,rep,packed,name=paid_relay_counts,json=paidRelayCounts,proto3" json:"paid_relay_counts,omitempty"`
+	NextPageToken   string                 `protobuf:"bytes,8,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *StatementColumns) Reset() {
+	*x = StatementColumns{}
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatementColumns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatementColumns) ProtoMessage() {}
+
+func (x *StatementColumns) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatementColumns.ProtoReflect.Descriptor instead.
+func (*StatementColumns) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *StatementColumns) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+func (x *StatementColumns) GetStreamIds() []uint32 {
+	if x != nil {
+		return x.StreamIds
+	}
+	return nil
+}
+
+func (x *StatementColumns) GetStreamNames() []string {
+	if x != nil {
+		return x.StreamNames
+	}
+	return nil
+}
+
+func (x *StatementColumns) GetAmounts() []uint64 {
+	if x != nil {
+		return x.Amounts
+	}
+	return nil
+}
+
+func (x *StatementColumns) GetShortfalls() []uint64 {
+	if x != nil {
+		return x.Shortfalls
+	}
+	return nil
+}
+
+func (x *StatementColumns) GetDepositsAfter() []uint64 {
+	if x != nil {
+		return x.DepositsAfter
+	}
+	return nil
+}
+
+func (x *StatementColumns) GetPaidRelayCounts() []uint32 {
+	if x != nil {
+		return x.PaidRelayCounts
+	}
+	return nil
+}
+
+func (x *StatementColumns) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type GetAccountStatementRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// An end_ms of 0 means no end.
+	Period        *Period `protobuf:"bytes,2,opt,name=period,proto3" json:"period,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAccountStatementRequest) Reset() {
+	*x = GetAccountStatementRequest{}
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAccountStatementRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAccountStatementRequest) ProtoMessage() {}
+
+func (x *GetAccountStatementRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAccountStatementRequest.ProtoReflect.Descriptor instead.
+func (*GetAccountStatementRequest) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *GetAccountStatementRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *GetAccountStatementRequest) GetPeriod() *Period {
+	if x != nil {
+		return x.Period
+	}
+	return nil
+}
+
+type ListMovementsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Page  *Page                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	Key   []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// An end_ms of 0 means no end.
+	Period *Period `protobuf:"bytes,3,opt,name=period,proto3" json:"period,omitempty"`
+	// Lists the lines of AccountStatement.withheld_pay in place of those of the holdings.
+	Withheld      bool `protobuf:"varint,4,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMovementsRequest) Reset() {
+	*x = ListMovementsRequest{}
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMovementsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMovementsRequest) ProtoMessage() {}
+
+func (x *ListMovementsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMovementsRequest.ProtoReflect.Descriptor instead.
+func (*ListMovementsRequest) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *ListMovementsRequest) GetPage() *Page {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *ListMovementsRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ListMovementsRequest) GetPeriod() *Period {
+	if x != nil {
+		return x.Period
+	}
+	return nil
+}
+
+func (x *ListMovementsRequest) GetWithheld() bool {
+	if x != nil {
+		return x.Withheld
+	}
+	return false
+}
+
+type ListMovementsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first.
+	Movements     []*DatedMovement `protobuf:"bytes,1,rep,name=movements,proto3" json:"movements,omitempty"`
+	NextPageToken string           `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMovementsResponse) Reset() {
+	*x = ListMovementsResponse{}
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMovementsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMovementsResponse) ProtoMessage() {}
+
+func (x *ListMovementsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMovementsResponse.ProtoReflect.Descriptor instead.
+func (*ListMovementsResponse) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *ListMovementsResponse) GetMovements() []*DatedMovement {
+	if x != nil {
+		return x.Movements
+	}
+	return nil
+}
+
+func (x *ListMovementsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+// ListRelayQualityRequest lists one relay by ascending epoch. With relay_id 0 it lists, by ascending ID, the relays
+// with pay or a report in the last epoch of the range.
+type ListRelayQualityRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Page    *Page                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	RelayId uint32                 `protobuf:"varint,2,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	Epochs  *EpochRange            `protobuf:"bytes,3,opt,name=epochs,proto3" json:"epochs,omitempty"`
+	// Matches any of these; empty matches all.
+	Assessments   []QualityAssessment `protobuf:"varint,4,rep,packed,name=assessments,proto3,enum=streamjury.v1.QualityAssessment" json:"assessments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRelayQualityRequest) Reset() {
+	*x = ListRelayQualityRequest{}
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRelayQualityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRelayQualityRequest) ProtoMessage() {}
+
+func (x *ListRelayQualityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRelayQualityRequest.ProtoReflect.Descriptor instead.
+func (*ListRelayQualityRequest) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *ListRelayQualityRequest) GetPage() *Page {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *ListRelayQualityRequest) GetRelayId() uint32 {
+	if x != nil {
+		return x.RelayId
+	}
+	return 0
+}
+
+func (x *ListRelayQualityRequest) GetEpochs() *EpochRange {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+func (x *ListRelayQualityRequest) GetAssessments() []QualityAssessment {
+	if x != nil {
+		return x.Assessments
+	}
+	return nil
+}
+
+type ListRelayQualityResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Qualities     []*RelayQuality        `protobuf:"bytes,1,rep,name=qualities,proto3" json:"qualities,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRelayQualityResponse) Reset() {
+	*x = ListRelayQualityResponse{}
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRelayQualityResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRelayQualityResponse) ProtoMessage() {}
+
+func (x *ListRelayQualityResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRelayQualityResponse.ProtoReflect.Descriptor instead.
+func (*ListRelayQualityResponse) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *ListRelayQualityResponse) GetQualities() []*RelayQuality {
+	if x != nil {
+		return x.Qualities
+	}
+	return nil
+}
+
+func (x *ListRelayQualityResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
 type GetCheckpointRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2364,7 +3093,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[37]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +3105,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[37]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +3118,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{37}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{44}
 }
 
 type GetInclusionProofRequest struct {
@@ -2401,7 +3130,7 @@ type GetInclusionProofRequest struct {
 
 func (x *GetInclusionProofRequest) Reset() {
 	*x = GetInclusionProofRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[38]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +3142,7 @@ func (x *GetInclusionProofRequest) String() string {
 func (*GetInclusionProofRequest) ProtoMessage() {}
 
 func (x *GetInclusionProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[38]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +3155,7 @@ func (x *GetInclusionProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInclusionProofRequest.ProtoReflect.Descriptor instead.
 func (*GetInclusionProofRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{38}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetInclusionProofRequest) GetRecordIndex() uint64 {
@@ -2444,7 +3173,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[39]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +3185,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[39]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +3198,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{39}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{46}
 }
 
 type ExportRequest struct {
@@ -2480,7 +3209,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[40]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +3221,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[40]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +3234,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{40}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{47}
 }
 
 // FileChunk is the next part of a file.
@@ -2518,7 +3247,7 @@ type FileChunk struct {
 
 func (x *FileChunk) Reset() {
 	*x = FileChunk{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[41]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +3259,7 @@ func (x *FileChunk) String() string {
 func (*FileChunk) ProtoMessage() {}
 
 func (x *FileChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[41]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +3272,7 @@ func (x *FileChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChunk.ProtoReflect.Descriptor instead.
 func (*FileChunk) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{41}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *FileChunk) GetData() []byte {
@@ -2572,7 +3301,7 @@ type WatchFilter struct {
 
 func (x *WatchFilter) Reset() {
 	*x = WatchFilter{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +3313,7 @@ func (x *WatchFilter) String() string {
 func (*WatchFilter) ProtoMessage() {}
 
 func (x *WatchFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +3326,7 @@ func (x *WatchFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchFilter.ProtoReflect.Descriptor instead.
 func (*WatchFilter) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{42}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *WatchFilter) GetRole() isWatchFilter_Role {
@@ -2687,7 +3416,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +3428,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +3441,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{43}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *WatchRequest) GetFilter() *WatchFilter {
@@ -2763,7 +3492,7 @@ type WatchUpdate struct {
 
 func (x *WatchUpdate) Reset() {
 	*x = WatchUpdate{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +3504,7 @@ func (x *WatchUpdate) String() string {
 func (*WatchUpdate) ProtoMessage() {}
 
 func (x *WatchUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +3517,7 @@ func (x *WatchUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchUpdate.ProtoReflect.Descriptor instead.
 func (*WatchUpdate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{44}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *WatchUpdate) GetVersion() uint64 {
@@ -2885,7 +3614,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2897,7 +3626,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2910,7 +3639,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{45}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Selection) GetStreamIds() []uint32 {
@@ -2939,7 +3668,7 @@ type WatchEventsRequest struct {
 
 func (x *WatchEventsRequest) Reset() {
 	*x = WatchEventsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2951,7 +3680,7 @@ func (x *WatchEventsRequest) String() string {
 func (*WatchEventsRequest) ProtoMessage() {}
 
 func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2964,7 +3693,7 @@ func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsRequest.ProtoReflect.Descriptor instead.
 func (*WatchEventsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{46}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *WatchEventsRequest) GetFirstSequence() uint64 {
@@ -2993,7 +3722,7 @@ type WatchEventsResponse struct {
 
 func (x *WatchEventsResponse) Reset() {
 	*x = WatchEventsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3734,7 @@ func (x *WatchEventsResponse) String() string {
 func (*WatchEventsResponse) ProtoMessage() {}
 
 func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3747,7 @@ func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsResponse.ProtoReflect.Descriptor instead.
 func (*WatchEventsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{47}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *WatchEventsResponse) GetEvents() []*Event {
@@ -3043,7 +3772,7 @@ type KeepAliveRequest struct {
 
 func (x *KeepAliveRequest) Reset() {
 	*x = KeepAliveRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3055,7 +3784,7 @@ func (x *KeepAliveRequest) String() string {
 func (*KeepAliveRequest) ProtoMessage() {}
 
 func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3068,7 +3797,7 @@ func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveRequest.ProtoReflect.Descriptor instead.
 func (*KeepAliveRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{48}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{55}
 }
 
 type KeepAliveResponse struct {
@@ -3079,7 +3808,7 @@ type KeepAliveResponse struct {
 
 func (x *KeepAliveResponse) Reset() {
 	*x = KeepAliveResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3091,7 +3820,7 @@ func (x *KeepAliveResponse) String() string {
 func (*KeepAliveResponse) ProtoMessage() {}
 
 func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3104,14 +3833,14 @@ func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveResponse.ProtoReflect.Descriptor instead.
 func (*KeepAliveResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{49}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{56}
 }
 
 var File_streamjury_v1_ledger_service_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\n" +
-	"\"streamjury/v1/ledger_service.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/entry.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"O\n" +
+	"\"streamjury/v1/ledger_service.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/books.proto\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/entry.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"O\n" +
 	"\rSubmitRequest\x12>\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1a.streamjury.v1.TransactionR\ftransactions\"\\\n" +
 	"\x0eSubmitResponse\x12J\n" +
@@ -3153,7 +3882,10 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\amembers\x18\x03 \x03(\v2\x1b.streamjury.v1.LedgerMemberR\amembers\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12*\n" +
 	"\x11beacon_public_key\x18\x05 \x01(\fR\x0fbeaconPublicKey\x122\n" +
-	"\blineages\x18\x06 \x03(\v2\x16.streamjury.v1.LineageR\blineages\"%\n" +
+	"\blineages\x18\x06 \x03(\v2\x16.streamjury.v1.LineageR\blineages\":\n" +
+	"\x19GetNetworkStandingRequest\x12\x1d\n" +
+	"\n" +
+	"sponsor_id\x18\x01 \x01(\rR\tsponsorId\"%\n" +
 	"\x11GetAccountRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"[\n" +
 	"\x11GetSponsorRequest\x12\x10\n" +
@@ -3174,11 +3906,15 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rH\x00R\x02id\x12\x1b\n" +
 	"\bnode_key\x18\x02 \x01(\fH\x00R\anodeKeyB\n" +
 	"\n" +
-	"\bselector\"\x8d\x01\n" +
+	"\bselector\"\xdd\x01\n" +
 	"\x11ListRelaysRequest\x12'\n" +
 	"\x04page\x18\x01 \x01(\v2\x13.streamjury.v1.PageR\x04page\x122\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1a.streamjury.v1.RelayStatusR\x06status\x12\x1b\n" +
-	"\towner_key\x18\x03 \x01(\fR\bownerKey\"\x8b\x01\n" +
+	"\towner_key\x18\x03 \x01(\fR\bownerKey\x12.\n" +
+	"\x05order\x18\x04 \x01(\x0e2\x18.streamjury.v1.RelaySortR\x05order\x12\x1e\n" +
+	"\n" +
+	"descending\x18\x05 \x01(\bR\n" +
+	"descending\"\x8b\x01\n" +
 	"\x12ListRelaysResponse\x12,\n" +
 	"\x06relays\x18\x01 \x03(\v2\x14.streamjury.v1.RelayR\x06relays\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1f\n" +
@@ -3188,7 +3924,7 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"sponsor_id\x18\x03 \x01(\rR\tsponsorId\"\x81\x02\n" +
+	"sponsor_id\x18\x03 \x01(\rR\tsponsorId\"\xf0\x02\n" +
 	"\x12ListStreamsRequest\x12'\n" +
 	"\x04page\x18\x01 \x01(\v2\x13.streamjury.v1.PageR\x04page\x12\x1d\n" +
 	"\n" +
@@ -3196,7 +3932,12 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\brelay_id\x18\x03 \x01(\rR\arelayId\x12#\n" +
 	"\rpublisher_key\x18\x04 \x01(\fR\fpublisherKey\x123\n" +
 	"\x06status\x18\x05 \x01(\x0e2\x1b.streamjury.v1.StreamStatusR\x06status\x12.\n" +
-	"\x13runway_below_epochs\x18\x06 \x01(\rR\x11runwayBelowEpochs\"\x8f\x01\n" +
+	"\x13runway_below_epochs\x18\x06 \x01(\rR\x11runwayBelowEpochs\x12\x1c\n" +
+	"\tunhealthy\x18\a \x01(\bR\tunhealthy\x12/\n" +
+	"\x05order\x18\b \x01(\x0e2\x19.streamjury.v1.StreamSortR\x05order\x12\x1e\n" +
+	"\n" +
+	"descending\x18\t \x01(\bR\n" +
+	"descending\"\x8f\x01\n" +
 	"\x13ListStreamsResponse\x12/\n" +
 	"\astreams\x18\x01 \x03(\v2\x15.streamjury.v1.StreamR\astreams\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1f\n" +
@@ -3239,7 +3980,7 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"last_epoch\x18\x02 \x01(\x04R\tlastEpoch\"w\n" +
 	"\x19ListEpochSummariesRequest\x12'\n" +
 	"\x04page\x18\x01 \x01(\v2\x13.streamjury.v1.PageR\x04page\x121\n" +
-	"\x06epochs\x18\x02 \x01(\v2\x19.streamjury.v1.EpochRangeR\x06epochs\"\xbe\x03\n" +
+	"\x06epochs\x18\x02 \x01(\v2\x19.streamjury.v1.EpochRangeR\x06epochs\"\x95\x04\n" +
 	"\fEpochSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
 	"\fepoch_end_ms\x18\x02 \x01(\x03R\n" +
@@ -3254,21 +3995,38 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x11closed_case_count\x18\t \x01(\rR\x0fclosedCaseCount\x12%\n" +
 	"\x0eejection_count\x18\n" +
 	" \x01(\rR\rejectionCount\x12%\n" +
-	"\x0eslashed_amount\x18\v \x01(\x04R\rslashedAmount\"\x7f\n" +
+	"\x0eslashed_amount\x18\v \x01(\x04R\rslashedAmount\x120\n" +
+	"\x14deliveries_per_epoch\x18\f \x01(\x04R\x12deliveriesPerEpoch\x12#\n" +
+	"\runobserved_ms\x18\r \x01(\x03R\funobservedMs\"\x7f\n" +
 	"\x1aListEpochSummariesResponse\x129\n" +
 	"\tsummaries\x18\x01 \x03(\v2\x1b.streamjury.v1.EpochSummaryR\tsummaries\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb5\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xdc\x01\n" +
 	"\x13ListEarningsRequest\x12'\n" +
 	"\x04page\x18\x01 \x01(\v2\x13.streamjury.v1.PageR\x04page\x12\x19\n" +
 	"\brelay_id\x18\x02 \x01(\rR\arelayId\x121\n" +
 	"\x06epochs\x18\x03 \x01(\v2\x19.streamjury.v1.EpochRangeR\x06epochs\x12'\n" +
-	"\x0finclude_streams\x18\x04 \x01(\bR\x0eincludeStreams\"\x97\x01\n" +
+	"\x0finclude_streams\x18\x04 \x01(\bR\x0eincludeStreams\x12%\n" +
+	"\x0einclude_unpaid\x18\x05 \x01(\bR\rincludeUnpaid\"\xbf\x04\n" +
 	"\aEarning\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\apayment\x18\x02 \x01(\v2\x16.streamjury.v1.PaymentR\apayment\x12\x1d\n" +
 	"\n" +
 	"stream_ids\x18\x03 \x03(\rR\tstreamIds\x12%\n" +
-	"\x0estream_amounts\x18\x04 \x03(\x04R\rstreamAmounts\"r\n" +
+	"\x0estream_amounts\x18\x04 \x03(\x04R\rstreamAmounts\x12\x1b\n" +
+	"\tseat_fees\x18\x05 \x01(\x04R\bseatFees\x12!\n" +
+	"\fflag_rewards\x18\x06 \x01(\x04R\vflagRewards\x12'\n" +
+	"\x0fwithheld_amount\x18\a \x01(\x04R\x0ewithheldAmount\x12'\n" +
+	"\x0fdowntime_amount\x18\b \x01(\x04R\x0edowntimeAmount\x12)\n" +
+	"\x10forfeited_amount\x18\t \x01(\x04R\x0fforfeitedAmount\x12\x1d\n" +
+	"\n" +
+	"net_amount\x18\n" +
+	" \x01(\x04R\tnetAmount\x12;\n" +
+	"\n" +
+	"deductions\x18\v \x03(\v2\x1b.streamjury.v1.PayDeductionR\n" +
+	"deductions\x12.\n" +
+	"\x13paying_stream_count\x18\f \x01(\rR\x11payingStreamCount\x128\n" +
+	"\x18underfunded_stream_count\x18\r \x01(\rR\x16underfundedStreamCount\x12#\n" +
+	"\runobserved_ms\x18\x0e \x01(\x03R\funobservedMs\"r\n" +
 	"\x14ListEarningsResponse\x122\n" +
 	"\bearnings\x18\x01 \x03(\v2\x16.streamjury.v1.EarningR\bearnings\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb3\x01\n" +
@@ -3285,6 +4043,37 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x06charge\x18\x03 \x01(\v2\x1b.streamjury.v1.StreamChargeR\x06charge\"x\n" +
 	"\x1aListStatementLinesResponse\x122\n" +
 	"\x05lines\x18\x01 \x03(\v2\x1c.streamjury.v1.StatementLineR\x05lines\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xa1\x02\n" +
+	"\x10StatementColumns\x12\x16\n" +
+	"\x06epochs\x18\x01 \x03(\x04R\x06epochs\x12\x1d\n" +
+	"\n" +
+	"stream_ids\x18\x02 \x03(\rR\tstreamIds\x12!\n" +
+	"\fstream_names\x18\x03 \x03(\tR\vstreamNames\x12\x18\n" +
+	"\aamounts\x18\x04 \x03(\x04R\aamounts\x12\x1e\n" +
+	"\n" +
+	"shortfalls\x18\x05 \x03(\x04R\n" +
+	"shortfalls\x12%\n" +
+	"\x0edeposits_after\x18\x06 \x03(\x04R\rdepositsAfter\x12*\n" +
+	"\x11paid_relay_counts\x18\a \x03(\rR\x0fpaidRelayCounts\x12&\n" +
+	"\x0fnext_page_token\x18\b \x01(\tR\rnextPageToken\"]\n" +
+	"\x1aGetAccountStatementRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
+	"\x06period\x18\x02 \x01(\v2\x15.streamjury.v1.PeriodR\x06period\"\x9c\x01\n" +
+	"\x14ListMovementsRequest\x12'\n" +
+	"\x04page\x18\x01 \x01(\v2\x13.streamjury.v1.PageR\x04page\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12-\n" +
+	"\x06period\x18\x03 \x01(\v2\x15.streamjury.v1.PeriodR\x06period\x12\x1a\n" +
+	"\bwithheld\x18\x04 \x01(\bR\bwithheld\"{\n" +
+	"\x15ListMovementsResponse\x12:\n" +
+	"\tmovements\x18\x01 \x03(\v2\x1c.streamjury.v1.DatedMovementR\tmovements\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xd4\x01\n" +
+	"\x17ListRelayQualityRequest\x12'\n" +
+	"\x04page\x18\x01 \x01(\v2\x13.streamjury.v1.PageR\x04page\x12\x19\n" +
+	"\brelay_id\x18\x02 \x01(\rR\arelayId\x121\n" +
+	"\x06epochs\x18\x03 \x01(\v2\x19.streamjury.v1.EpochRangeR\x06epochs\x12B\n" +
+	"\vassessments\x18\x04 \x03(\x0e2 .streamjury.v1.QualityAssessmentR\vassessments\"}\n" +
+	"\x18ListRelayQualityResponse\x129\n" +
+	"\tqualities\x18\x01 \x03(\v2\x1b.streamjury.v1.RelayQualityR\tqualities\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x16\n" +
 	"\x14GetCheckpointRequest\"=\n" +
 	"\x18GetInclusionProofRequest\x12!\n" +
@@ -3332,14 +4121,34 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x14.streamjury.v1.EventR\x06events\x12#\n" +
 	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\"\x12\n" +
 	"\x10KeepAliveRequest\"\x13\n" +
-	"\x11KeepAliveResponse2\xc2\x11\n" +
+	"\x11KeepAliveResponse*\xbd\x01\n" +
+	"\tRelaySort\x12\x1a\n" +
+	"\x16RELAY_SORT_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11RELAY_SORT_STATUS\x10\x01\x12\x16\n" +
+	"\x12RELAY_SORT_ADDRESS\x10\x02\x12\x14\n" +
+	"\x10RELAY_SORT_STAKE\x10\x03\x12\x1b\n" +
+	"\x17RELAY_SORT_STREAM_COUNT\x10\x04\x12\x19\n" +
+	"\x15RELAY_SORT_TOTAL_PAID\x10\x05\x12\x17\n" +
+	"\x13RELAY_SORT_HELD_PAY\x10\x06*\xf7\x01\n" +
+	"\n" +
+	"StreamSort\x12\x1b\n" +
+	"\x17STREAM_SORT_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13STREAM_SORT_URGENCY\x10\x01\x12\x14\n" +
+	"\x10STREAM_SORT_NAME\x10\x02\x12\x1e\n" +
+	"\x1aSTREAM_SORT_SERVING_RELAYS\x10\x03\x12\x13\n" +
+	"\x0fSTREAM_SORT_PAY\x10\x04\x12\x17\n" +
+	"\x13STREAM_SORT_DEPOSIT\x10\x05\x12\x16\n" +
+	"\x12STREAM_SORT_RUNWAY\x10\x06\x12\x1b\n" +
+	"\x17STREAM_SORT_SUBSCRIBERS\x10\a\x12\x1a\n" +
+	"\x16STREAM_SORT_DELIVERIES\x10\b2\xf0\x15\n" +
 	"\rLedgerService\x12E\n" +
 	"\x06Submit\x12\x1c.streamjury.v1.SubmitRequest\x1a\x1d.streamjury.v1.SubmitResponse\x12O\n" +
 	"\rGetNodeStatus\x12#.streamjury.v1.GetNodeStatusRequest\x1a\x19.streamjury.v1.NodeStatus\x12F\n" +
 	"\n" +
 	"GetGenesis\x12 .streamjury.v1.GetGenesisRequest\x1a\x16.streamjury.v1.Genesis\x12F\n" +
 	"\n" +
-	"GetNetwork\x12 .streamjury.v1.GetNetworkRequest\x1a\x16.streamjury.v1.Network\x12F\n" +
+	"GetNetwork\x12 .streamjury.v1.GetNetworkRequest\x1a\x16.streamjury.v1.Network\x12^\n" +
+	"\x12GetNetworkStanding\x12(.streamjury.v1.GetNetworkStandingRequest\x1a\x1e.streamjury.v1.NetworkStanding\x12F\n" +
 	"\n" +
 	"GetAccount\x12 .streamjury.v1.GetAccountRequest\x1a\x16.streamjury.v1.Account\x12F\n" +
 	"\n" +
@@ -3352,14 +4161,19 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x0eGetStreamRoute\x12\x1f.streamjury.v1.GetStreamRequest\x1a\x1a.streamjury.v1.StreamRoute\x12T\n" +
 	"\vListStreams\x12!.streamjury.v1.ListStreamsRequest\x1a\".streamjury.v1.ListStreamsResponse\x12R\n" +
 	"\x0eGetAuditTarget\x12$.streamjury.v1.GetAuditTargetRequest\x1a\x1a.streamjury.v1.AuditTarget\x12=\n" +
-	"\aGetCase\x12\x1d.streamjury.v1.GetCaseRequest\x1a\x13.streamjury.v1.Case\x12N\n" +
+	"\aGetCase\x12\x1d.streamjury.v1.GetCaseRequest\x1a\x13.streamjury.v1.Case\x12E\n" +
+	"\vGetCaseLoss\x12\x1d.streamjury.v1.GetCaseRequest\x1a\x17.streamjury.v1.CaseLoss\x12N\n" +
 	"\tListCases\x12\x1f.streamjury.v1.ListCasesRequest\x1a .streamjury.v1.ListCasesResponse\x12E\n" +
 	"\x06Search\x12\x1c.streamjury.v1.SearchRequest\x1a\x1d.streamjury.v1.SearchResponse\x12O\n" +
 	"\rGetMembership\x12#.streamjury.v1.GetMembershipRequest\x1a\x19.streamjury.v1.Membership\x12O\n" +
 	"\rGetSettlement\x12#.streamjury.v1.GetSettlementRequest\x1a\x19.streamjury.v1.Settlement\x12i\n" +
 	"\x12ListEpochSummaries\x12(.streamjury.v1.ListEpochSummariesRequest\x1a).streamjury.v1.ListEpochSummariesResponse\x12W\n" +
 	"\fListEarnings\x12\".streamjury.v1.ListEarningsRequest\x1a#.streamjury.v1.ListEarningsResponse\x12i\n" +
-	"\x12ListStatementLines\x12(.streamjury.v1.ListStatementLinesRequest\x1a).streamjury.v1.ListStatementLinesResponse\x12U\n" +
+	"\x12ListStatementLines\x12(.streamjury.v1.ListStatementLinesRequest\x1a).streamjury.v1.ListStatementLinesResponse\x12a\n" +
+	"\x14ListStatementColumns\x12(.streamjury.v1.ListStatementLinesRequest\x1a\x1f.streamjury.v1.StatementColumns\x12a\n" +
+	"\x13GetAccountStatement\x12).streamjury.v1.GetAccountStatementRequest\x1a\x1f.streamjury.v1.AccountStatement\x12Z\n" +
+	"\rListMovements\x12#.streamjury.v1.ListMovementsRequest\x1a$.streamjury.v1.ListMovementsResponse\x12c\n" +
+	"\x10ListRelayQuality\x12&.streamjury.v1.ListRelayQualityRequest\x1a'.streamjury.v1.ListRelayQualityResponse\x12U\n" +
 	"\rGetCheckpoint\x12#.streamjury.v1.GetCheckpointRequest\x1a\x1f.streamjury.v1.LedgerCheckpoint\x12[\n" +
 	"\x11GetInclusionProof\x12'.streamjury.v1.GetInclusionProofRequest\x1a\x1d.streamjury.v1.InclusionProof\x12B\n" +
 	"\x06Backup\x12\x1c.streamjury.v1.BackupRequest\x1a\x18.streamjury.v1.FileChunk0\x01\x12B\n" +
@@ -3380,194 +4194,235 @@ func file_streamjury_v1_ledger_service_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_ledger_service_proto_rawDescData
 }
 
-var file_streamjury_v1_ledger_service_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_streamjury_v1_ledger_service_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_streamjury_v1_ledger_service_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_streamjury_v1_ledger_service_proto_goTypes = []any{
-	(*SubmitRequest)(nil),              // 0: streamjury.v1.SubmitRequest
-	(*SubmitResponse)(nil),             // 1: streamjury.v1.SubmitResponse
-	(*Acknowledgement)(nil),            // 2: streamjury.v1.Acknowledgement
-	(*GetNodeStatusRequest)(nil),       // 3: streamjury.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),                 // 4: streamjury.v1.NodeStatus
-	(*GetGenesisRequest)(nil),          // 5: streamjury.v1.GetGenesisRequest
-	(*GetNetworkRequest)(nil),          // 6: streamjury.v1.GetNetworkRequest
-	(*Network)(nil),                    // 7: streamjury.v1.Network
-	(*GetAccountRequest)(nil),          // 8: streamjury.v1.GetAccountRequest
-	(*GetSponsorRequest)(nil),          // 9: streamjury.v1.GetSponsorRequest
-	(*Page)(nil),                       // 10: streamjury.v1.Page
-	(*ListSponsorsRequest)(nil),        // 11: streamjury.v1.ListSponsorsRequest
-	(*ListSponsorsResponse)(nil),       // 12: streamjury.v1.ListSponsorsResponse
-	(*GetRelayRequest)(nil),            // 13: streamjury.v1.GetRelayRequest
-	(*ListRelaysRequest)(nil),          // 14: streamjury.v1.ListRelaysRequest
-	(*ListRelaysResponse)(nil),         // 15: streamjury.v1.ListRelaysResponse
-	(*GetStreamRequest)(nil),           // 16: streamjury.v1.GetStreamRequest
-	(*ListStreamsRequest)(nil),         // 17: streamjury.v1.ListStreamsRequest
-	(*ListStreamsResponse)(nil),        // 18: streamjury.v1.ListStreamsResponse
-	(*GetAuditTargetRequest)(nil),      // 19: streamjury.v1.GetAuditTargetRequest
-	(*GetCaseRequest)(nil),             // 20: streamjury.v1.GetCaseRequest
-	(*ListCasesRequest)(nil),           // 21: streamjury.v1.ListCasesRequest
-	(*ListCasesResponse)(nil),          // 22: streamjury.v1.ListCasesResponse
-	(*SearchRequest)(nil),              // 23: streamjury.v1.SearchRequest
-	(*SearchResponse)(nil),             // 24: streamjury.v1.SearchResponse
-	(*GetMembershipRequest)(nil),       // 25: streamjury.v1.GetMembershipRequest
-	(*GetSettlementRequest)(nil),       // 26: streamjury.v1.GetSettlementRequest
-	(*EpochRange)(nil),                 // 27: streamjury.v1.EpochRange
-	(*ListEpochSummariesRequest)(nil),  // 28: streamjury.v1.ListEpochSummariesRequest
-	(*EpochSummary)(nil),               // 29: streamjury.v1.EpochSummary
-	(*ListEpochSummariesResponse)(nil), // 30: streamjury.v1.ListEpochSummariesResponse
-	(*ListEarningsRequest)(nil),        // 31: streamjury.v1.ListEarningsRequest
-	(*Earning)(nil),                    // 32: streamjury.v1.Earning
-	(*ListEarningsResponse)(nil),       // 33: streamjury.v1.ListEarningsResponse
-	(*ListStatementLinesRequest)(nil),  // 34: streamjury.v1.ListStatementLinesRequest
-	(*StatementLine)(nil),              // 35: streamjury.v1.StatementLine
-	(*ListStatementLinesResponse)(nil), // 36: streamjury.v1.ListStatementLinesResponse
-	(*GetCheckpointRequest)(nil),       // 37: streamjury.v1.GetCheckpointRequest
-	(*GetInclusionProofRequest)(nil),   // 38: streamjury.v1.GetInclusionProofRequest
-	(*BackupRequest)(nil),              // 39: streamjury.v1.BackupRequest
-	(*ExportRequest)(nil),              // 40: streamjury.v1.ExportRequest
-	(*FileChunk)(nil),                  // 41: streamjury.v1.FileChunk
-	(*WatchFilter)(nil),                // 42: streamjury.v1.WatchFilter
-	(*WatchRequest)(nil),               // 43: streamjury.v1.WatchRequest
-	(*WatchUpdate)(nil),                // 44: streamjury.v1.WatchUpdate
-	(*Selection)(nil),                  // 45: streamjury.v1.Selection
-	(*WatchEventsRequest)(nil),         // 46: streamjury.v1.WatchEventsRequest
-	(*WatchEventsResponse)(nil),        // 47: streamjury.v1.WatchEventsResponse
-	(*KeepAliveRequest)(nil),           // 48: streamjury.v1.KeepAliveRequest
-	(*KeepAliveResponse)(nil),          // 49: streamjury.v1.KeepAliveResponse
-	(*Transaction)(nil),                // 50: streamjury.v1.Transaction
-	(*TransactionResult)(nil),          // 51: streamjury.v1.TransactionResult
-	(*NetworkStatus)(nil),              // 52: streamjury.v1.NetworkStatus
-	(*Lineage)(nil),                    // 53: streamjury.v1.Lineage
-	(*HistoryHead)(nil),                // 54: streamjury.v1.HistoryHead
-	(*Parameters)(nil),                 // 55: streamjury.v1.Parameters
-	(*LedgerMember)(nil),               // 56: streamjury.v1.LedgerMember
-	(*Sponsor)(nil),                    // 57: streamjury.v1.Sponsor
-	(RelayStatus)(0),                   // 58: streamjury.v1.RelayStatus
-	(*Relay)(nil),                      // 59: streamjury.v1.Relay
-	(StreamStatus)(0),                  // 60: streamjury.v1.StreamStatus
-	(*Stream)(nil),                     // 61: streamjury.v1.Stream
-	(Verdict)(0),                       // 62: streamjury.v1.Verdict
-	(CaseStatus)(0),                    // 63: streamjury.v1.CaseStatus
-	(*Case)(nil),                       // 64: streamjury.v1.Case
-	(*Payment)(nil),                    // 65: streamjury.v1.Payment
-	(*StreamCharge)(nil),               // 66: streamjury.v1.StreamCharge
-	(*StreamRoute)(nil),                // 67: streamjury.v1.StreamRoute
-	(*Event)(nil),                      // 68: streamjury.v1.Event
-	(*Genesis)(nil),                    // 69: streamjury.v1.Genesis
-	(*Account)(nil),                    // 70: streamjury.v1.Account
-	(*AuditTarget)(nil),                // 71: streamjury.v1.AuditTarget
-	(*Membership)(nil),                 // 72: streamjury.v1.Membership
-	(*Settlement)(nil),                 // 73: streamjury.v1.Settlement
-	(*LedgerCheckpoint)(nil),           // 74: streamjury.v1.LedgerCheckpoint
-	(*InclusionProof)(nil),             // 75: streamjury.v1.InclusionProof
+	(RelaySort)(0),                     // 0: streamjury.v1.RelaySort
+	(StreamSort)(0),                    // 1: streamjury.v1.StreamSort
+	(*SubmitRequest)(nil),              // 2: streamjury.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 3: streamjury.v1.SubmitResponse
+	(*Acknowledgement)(nil),            // 4: streamjury.v1.Acknowledgement
+	(*GetNodeStatusRequest)(nil),       // 5: streamjury.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),                 // 6: streamjury.v1.NodeStatus
+	(*GetGenesisRequest)(nil),          // 7: streamjury.v1.GetGenesisRequest
+	(*GetNetworkRequest)(nil),          // 8: streamjury.v1.GetNetworkRequest
+	(*Network)(nil),                    // 9: streamjury.v1.Network
+	(*GetNetworkStandingRequest)(nil),  // 10: streamjury.v1.GetNetworkStandingRequest
+	(*GetAccountRequest)(nil),          // 11: streamjury.v1.GetAccountRequest
+	(*GetSponsorRequest)(nil),          // 12: streamjury.v1.GetSponsorRequest
+	(*Page)(nil),                       // 13: streamjury.v1.Page
+	(*ListSponsorsRequest)(nil),        // 14: streamjury.v1.ListSponsorsRequest
+	(*ListSponsorsResponse)(nil),       // 15: streamjury.v1.ListSponsorsResponse
+	(*GetRelayRequest)(nil),            // 16: streamjury.v1.GetRelayRequest
+	(*ListRelaysRequest)(nil),          // 17: streamjury.v1.ListRelaysRequest
+	(*ListRelaysResponse)(nil),         // 18: streamjury.v1.ListRelaysResponse
+	(*GetStreamRequest)(nil),           // 19: streamjury.v1.GetStreamRequest
+	(*ListStreamsRequest)(nil),         // 20: streamjury.v1.ListStreamsRequest
+	(*ListStreamsResponse)(nil),        // 21: streamjury.v1.ListStreamsResponse
+	(*GetAuditTargetRequest)(nil),      // 22: streamjury.v1.GetAuditTargetRequest
+	(*GetCaseRequest)(nil),             // 23: streamjury.v1.GetCaseRequest
+	(*ListCasesRequest)(nil),           // 24: streamjury.v1.ListCasesRequest
+	(*ListCasesResponse)(nil),          // 25: streamjury.v1.ListCasesResponse
+	(*SearchRequest)(nil),              // 26: streamjury.v1.SearchRequest
+	(*SearchResponse)(nil),             // 27: streamjury.v1.SearchResponse
+	(*GetMembershipRequest)(nil),       // 28: streamjury.v1.GetMembershipRequest
+	(*GetSettlementRequest)(nil),       // 29: streamjury.v1.GetSettlementRequest
+	(*EpochRange)(nil),                 // 30: streamjury.v1.EpochRange
+	(*ListEpochSummariesRequest)(nil),  // 31: streamjury.v1.ListEpochSummariesRequest
+	(*EpochSummary)(nil),               // 32: streamjury.v1.EpochSummary
+	(*ListEpochSummariesResponse)(nil), // 33: streamjury.v1.ListEpochSummariesResponse
+	(*ListEarningsRequest)(nil),        // 34: streamjury.v1.ListEarningsRequest
+	(*Earning)(nil),                    // 35: streamjury.v1.Earning
+	(*ListEarningsResponse)(nil),       // 36: streamjury.v1.ListEarningsResponse
+	(*ListStatementLinesRequest)(nil),  // 37: streamjury.v1.ListStatementLinesRequest
+	(*StatementLine)(nil),              // 38: streamjury.v1.StatementLine
+	(*ListStatementLinesResponse)(nil), // 39: streamjury.v1.ListStatementLinesResponse
+	(*StatementColumns)(nil),           // 40: streamjury.v1.StatementColumns
+	(*GetAccountStatementRequest)(nil), // 41: streamjury.v1.GetAccountStatementRequest
+	(*ListMovementsRequest)(nil),       // 42: streamjury.v1.ListMovementsRequest
+	(*ListMovementsResponse)(nil),      // 43: streamjury.v1.ListMovementsResponse
+	(*ListRelayQualityRequest)(nil),    // 44: streamjury.v1.ListRelayQualityRequest
+	(*ListRelayQualityResponse)(nil),   // 45: streamjury.v1.ListRelayQualityResponse
+	(*GetCheckpointRequest)(nil),       // 46: streamjury.v1.GetCheckpointRequest
+	(*GetInclusionProofRequest)(nil),   // 47: streamjury.v1.GetInclusionProofRequest
+	(*BackupRequest)(nil),              // 48: streamjury.v1.BackupRequest
+	(*ExportRequest)(nil),              // 49: streamjury.v1.ExportRequest
+	(*FileChunk)(nil),                  // 50: streamjury.v1.FileChunk
+	(*WatchFilter)(nil),                // 51: streamjury.v1.WatchFilter
+	(*WatchRequest)(nil),               // 52: streamjury.v1.WatchRequest
+	(*WatchUpdate)(nil),                // 53: streamjury.v1.WatchUpdate
+	(*Selection)(nil),                  // 54: streamjury.v1.Selection
+	(*WatchEventsRequest)(nil),         // 55: streamjury.v1.WatchEventsRequest
+	(*WatchEventsResponse)(nil),        // 56: streamjury.v1.WatchEventsResponse
+	(*KeepAliveRequest)(nil),           // 57: streamjury.v1.KeepAliveRequest
+	(*KeepAliveResponse)(nil),          // 58: streamjury.v1.KeepAliveResponse
+	(*Transaction)(nil),                // 59: streamjury.v1.Transaction
+	(*TransactionResult)(nil),          // 60: streamjury.v1.TransactionResult
+	(*NetworkStatus)(nil),              // 61: streamjury.v1.NetworkStatus
+	(*Lineage)(nil),                    // 62: streamjury.v1.Lineage
+	(*HistoryHead)(nil),                // 63: streamjury.v1.HistoryHead
+	(*Parameters)(nil),                 // 64: streamjury.v1.Parameters
+	(*LedgerMember)(nil),               // 65: streamjury.v1.LedgerMember
+	(*Sponsor)(nil),                    // 66: streamjury.v1.Sponsor
+	(RelayStatus)(0),                   // 67: streamjury.v1.RelayStatus
+	(*Relay)(nil),                      // 68: streamjury.v1.Relay
+	(StreamStatus)(0),                  // 69: streamjury.v1.StreamStatus
+	(*Stream)(nil),                     // 70: streamjury.v1.Stream
+	(Verdict)(0),                       // 71: streamjury.v1.Verdict
+	(CaseStatus)(0),                    // 72: streamjury.v1.CaseStatus
+	(*Case)(nil),                       // 73: streamjury.v1.Case
+	(*Payment)(nil),                    // 74: streamjury.v1.Payment
+	(*PayDeduction)(nil),               // 75: streamjury.v1.PayDeduction
+	(*StreamCharge)(nil),               // 76: streamjury.v1.StreamCharge
+	(*Period)(nil),                     // 77: streamjury.v1.Period
+	(*DatedMovement)(nil),              // 78: streamjury.v1.DatedMovement
+	(QualityAssessment)(0),             // 79: streamjury.v1.QualityAssessment
+	(*RelayQuality)(nil),               // 80: streamjury.v1.RelayQuality
+	(*StreamRoute)(nil),                // 81: streamjury.v1.StreamRoute
+	(*Event)(nil),                      // 82: streamjury.v1.Event
+	(*Genesis)(nil),                    // 83: streamjury.v1.Genesis
+	(*NetworkStanding)(nil),            // 84: streamjury.v1.NetworkStanding
+	(*Account)(nil),                    // 85: streamjury.v1.Account
+	(*AuditTarget)(nil),                // 86: streamjury.v1.AuditTarget
+	(*CaseLoss)(nil),                   // 87: streamjury.v1.CaseLoss
+	(*Membership)(nil),                 // 88: streamjury.v1.Membership
+	(*Settlement)(nil),                 // 89: streamjury.v1.Settlement
+	(*AccountStatement)(nil),           // 90: streamjury.v1.AccountStatement
+	(*LedgerCheckpoint)(nil),           // 91: streamjury.v1.LedgerCheckpoint
+	(*InclusionProof)(nil),             // 92: streamjury.v1.InclusionProof
 }
 var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
-	50, // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
-	2,  // 1: streamjury.v1.SubmitResponse.acknowledgements:type_name -> streamjury.v1.Acknowledgement
-	51, // 2: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
-	52, // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
-	53, // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
-	54, // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
-	52, // 6: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
-	55, // 7: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
-	56, // 8: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
-	53, // 9: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
-	10, // 10: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
-	57, // 11: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	10, // 12: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
-	58, // 13: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
-	59, // 14: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
-	10, // 15: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
-	60, // 16: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
-	61, // 17: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
-	10, // 18: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
-	62, // 19: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
-	63, // 20: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
-	64, // 21: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
-	59, // 22: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
-	61, // 23: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
-	57, // 24: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	64, // 25: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
-	10, // 26: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
-	27, // 27: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	52, // 28: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
-	29, // 29: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
-	10, // 30: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
-	27, // 31: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
-	65, // 32: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
-	32, // 33: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
-	10, // 34: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
-	27, // 35: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	66, // 36: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
-	35, // 37: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
-	42, // 38: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
-	52, // 39: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
-	56, // 40: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
-	59, // 41: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
-	57, // 42: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
-	67, // 43: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
-	64, // 44: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
-	45, // 45: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
-	68, // 46: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
-	0,  // 47: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
-	3,  // 48: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
-	5,  // 49: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
-	6,  // 50: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
-	8,  // 51: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
-	9,  // 52: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
-	11, // 53: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
-	13, // 54: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
-	14, // 55: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
-	16, // 56: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
-	16, // 57: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
-	17, // 58: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
-	19, // 59: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
-	20, // 60: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
-	21, // 61: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
-	23, // 62: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
-	25, // 63: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
-	26, // 64: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
-	28, // 65: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
-	31, // 66: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
-	34, // 67: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
-	37, // 68: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
-	38, // 69: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
-	39, // 70: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
-	40, // 71: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
-	43, // 72: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
-	46, // 73: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
-	48, // 74: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
-	1,  // 75: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
-	4,  // 76: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
-	69, // 77: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
-	7,  // 78: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
-	70, // 79: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
-	57, // 80: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
-	12, // 81: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
-	59, // 82: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
-	15, // 83: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
-	61, // 84: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
-	67, // 85: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
-	18, // 86: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
-	71, // 87: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
-	64, // 88: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
-	22, // 89: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
-	24, // 90: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
-	72, // 91: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
-	73, // 92: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
-	30, // 93: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
-	33, // 94: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
-	36, // 95: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
-	74, // 96: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
-	75, // 97: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
-	41, // 98: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
-	41, // 99: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
-	44, // 100: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
-	47, // 101: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
-	49, // 102: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
-	75, // [75:103] is the sub-list for method output_type
-	47, // [47:75] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	59, // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
+	4,  // 1: streamjury.v1.SubmitResponse.acknowledgements:type_name -> streamjury.v1.Acknowledgement
+	60, // 2: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
+	61, // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
+	62, // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
+	63, // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
+	61, // 6: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
+	64, // 7: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
+	65, // 8: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
+	62, // 9: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
+	13, // 10: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
+	66, // 11: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	13, // 12: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
+	67, // 13: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
+	0,  // 14: streamjury.v1.ListRelaysRequest.order:type_name -> streamjury.v1.RelaySort
+	68, // 15: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
+	13, // 16: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
+	69, // 17: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
+	1,  // 18: streamjury.v1.ListStreamsRequest.order:type_name -> streamjury.v1.StreamSort
+	70, // 19: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
+	13, // 20: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
+	71, // 21: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
+	72, // 22: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
+	73, // 23: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
+	68, // 24: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
+	70, // 25: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
+	66, // 26: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	73, // 27: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
+	13, // 28: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
+	30, // 29: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	61, // 30: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
+	32, // 31: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
+	13, // 32: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
+	30, // 33: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
+	74, // 34: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
+	75, // 35: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
+	35, // 36: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
+	13, // 37: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
+	30, // 38: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	76, // 39: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
+	38, // 40: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
+	77, // 41: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
+	13, // 42: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
+	77, // 43: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
+	78, // 44: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
+	13, // 45: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
+	30, // 46: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
+	79, // 47: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
+	80, // 48: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
+	51, // 49: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
+	61, // 50: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
+	65, // 51: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
+	68, // 52: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
+	66, // 53: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
+	81, // 54: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
+	73, // 55: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
+	54, // 56: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
+	82, // 57: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
+	2,  // 58: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
+	5,  // 59: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
+	7,  // 60: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
+	8,  // 61: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
+	10, // 62: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
+	11, // 63: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
+	12, // 64: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
+	14, // 65: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
+	16, // 66: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
+	17, // 67: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
+	19, // 68: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
+	19, // 69: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
+	20, // 70: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
+	22, // 71: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
+	23, // 72: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
+	23, // 73: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
+	24, // 74: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
+	26, // 75: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
+	28, // 76: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
+	29, // 77: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
+	31, // 78: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
+	34, // 79: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
+	37, // 80: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
+	37, // 81: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
+	41, // 82: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
+	42, // 83: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
+	44, // 84: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
+	46, // 85: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
+	47, // 86: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
+	48, // 87: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
+	49, // 88: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
+	52, // 89: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
+	55, // 90: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
+	57, // 91: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
+	3,  // 92: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
+	6,  // 93: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
+	83, // 94: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
+	9,  // 95: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
+	84, // 96: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
+	85, // 97: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
+	66, // 98: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
+	15, // 99: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
+	68, // 100: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
+	18, // 101: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
+	70, // 102: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
+	81, // 103: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
+	21, // 104: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
+	86, // 105: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
+	73, // 106: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
+	87, // 107: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
+	25, // 108: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
+	27, // 109: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
+	88, // 110: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
+	89, // 111: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
+	33, // 112: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
+	36, // 113: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
+	39, // 114: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
+	40, // 115: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
+	90, // 116: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
+	43, // 117: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
+	45, // 118: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
+	91, // 119: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
+	92, // 120: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
+	50, // 121: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
+	50, // 122: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
+	53, // 123: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
+	56, // 124: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
+	58, // 125: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
+	92, // [92:126] is the sub-list for method output_type
+	58, // [58:92] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_ledger_service_proto_init() }
@@ -3575,22 +4430,23 @@ func file_streamjury_v1_ledger_service_proto_init() {
 	if File_streamjury_v1_ledger_service_proto != nil {
 		return
 	}
+	file_streamjury_v1_books_proto_init()
 	file_streamjury_v1_court_proto_init()
 	file_streamjury_v1_entry_proto_init()
 	file_streamjury_v1_event_proto_init()
 	file_streamjury_v1_genesis_proto_init()
 	file_streamjury_v1_records_proto_init()
 	file_streamjury_v1_transaction_proto_init()
-	file_streamjury_v1_ledger_service_proto_msgTypes[9].OneofWrappers = []any{
+	file_streamjury_v1_ledger_service_proto_msgTypes[10].OneofWrappers = []any{
 		(*GetSponsorRequest_Id)(nil),
 		(*GetSponsorRequest_Key)(nil),
 		(*GetSponsorRequest_Name)(nil),
 	}
-	file_streamjury_v1_ledger_service_proto_msgTypes[13].OneofWrappers = []any{
+	file_streamjury_v1_ledger_service_proto_msgTypes[14].OneofWrappers = []any{
 		(*GetRelayRequest_Id)(nil),
 		(*GetRelayRequest_NodeKey)(nil),
 	}
-	file_streamjury_v1_ledger_service_proto_msgTypes[42].OneofWrappers = []any{
+	file_streamjury_v1_ledger_service_proto_msgTypes[49].OneofWrappers = []any{
 		(*WatchFilter_RelayNodeKey)(nil),
 		(*WatchFilter_SponsorKey)(nil),
 		(*WatchFilter_PublisherKey)(nil),
@@ -3600,13 +4456,14 @@ func file_streamjury_v1_ledger_service_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_ledger_service_proto_rawDesc), len(file_streamjury_v1_ledger_service_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   50,
+			NumEnums:      2,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_streamjury_v1_ledger_service_proto_goTypes,
 		DependencyIndexes: file_streamjury_v1_ledger_service_proto_depIdxs,
+		EnumInfos:         file_streamjury_v1_ledger_service_proto_enumTypes,
 		MessageInfos:      file_streamjury_v1_ledger_service_proto_msgTypes,
 	}.Build()
 	File_streamjury_v1_ledger_service_proto = out.File

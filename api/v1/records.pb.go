@@ -137,6 +137,76 @@ func (StreamStatus) EnumDescriptor() ([]byte, []int) {
 	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{1}
 }
 
+// StreamProblem is ordered by falling urgency.
+type StreamProblem int32
+
+const (
+	StreamProblem_STREAM_PROBLEM_UNSPECIFIED StreamProblem = 0
+	// Every position is vacant or has an absent relay.
+	StreamProblem_STREAM_PROBLEM_NO_RELAY StreamProblem = 1
+	// The relays have earned the whole deposit.
+	StreamProblem_STREAM_PROBLEM_UNFUNDED   StreamProblem = 2
+	StreamProblem_STREAM_PROBLEM_LOW_RUNWAY StreamProblem = 3
+	// The publisher, or the issuer, has stopped reporting or has never reported.
+	StreamProblem_STREAM_PROBLEM_NO_PUBLISHER StreamProblem = 4
+	StreamProblem_STREAM_PROBLEM_NO_ISSUER    StreamProblem = 5
+	// Some positions are vacant or have an absent relay.
+	StreamProblem_STREAM_PROBLEM_MISSING_RELAYS StreamProblem = 6
+	// Rules 1 keep no report times, so the publisher or the issuer may have stopped.
+	StreamProblem_STREAM_PROBLEM_UNCONFIRMED StreamProblem = 7
+)
+
+// Enum value maps for StreamProblem.
+var (
+	StreamProblem_name = map[int32]string{
+		0: "STREAM_PROBLEM_UNSPECIFIED",
+		1: "STREAM_PROBLEM_NO_RELAY",
+		2: "STREAM_PROBLEM_UNFUNDED",
+		3: "STREAM_PROBLEM_LOW_RUNWAY",
+		4: "STREAM_PROBLEM_NO_PUBLISHER",
+		5: "STREAM_PROBLEM_NO_ISSUER",
+		6: "STREAM_PROBLEM_MISSING_RELAYS",
+		7: "STREAM_PROBLEM_UNCONFIRMED",
+	}
+	StreamProblem_value = map[string]int32{
+		"STREAM_PROBLEM_UNSPECIFIED":    0,
+		"STREAM_PROBLEM_NO_RELAY":       1,
+		"STREAM_PROBLEM_UNFUNDED":       2,
+		"STREAM_PROBLEM_LOW_RUNWAY":     3,
+		"STREAM_PROBLEM_NO_PUBLISHER":   4,
+		"STREAM_PROBLEM_NO_ISSUER":      5,
+		"STREAM_PROBLEM_MISSING_RELAYS": 6,
+		"STREAM_PROBLEM_UNCONFIRMED":    7,
+	}
+)
+
+func (x StreamProblem) Enum() *StreamProblem {
+	p := new(StreamProblem)
+	*p = x
+	return p
+}
+
+func (x StreamProblem) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StreamProblem) Descriptor() protoreflect.EnumDescriptor {
+	return file_streamjury_v1_records_proto_enumTypes[2].Descriptor()
+}
+
+func (StreamProblem) Type() protoreflect.EnumType {
+	return &file_streamjury_v1_records_proto_enumTypes[2]
+}
+
+func (x StreamProblem) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StreamProblem.Descriptor instead.
+func (StreamProblem) EnumDescriptor() ([]byte, []int) {
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{2}
+}
+
 // Sponsor funds streams and admits their subscribers.
 type Sponsor struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -776,8 +846,12 @@ type Stream struct {
 	UnweightedSubscriberCount uint32 `protobuf:"varint,19,opt,name=unweighted_subscriber_count,json=unweightedSubscriberCount,proto3" json:"unweighted_subscriber_count,omitempty"`
 	// The share of subscriber_counts that connects over WebSocket.
 	WebsocketPercent uint32 `protobuf:"varint,20,opt,name=websocket_percent,json=websocketPercent,proto3" json:"websocket_percent,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The share of the pay that subscribers' tokens can withhold, as the issuer last reported it. It affects no decision.
+	CoveredPercent uint32 `protobuf:"varint,21,opt,name=covered_percent,json=coveredPercent,proto3" json:"covered_percent,omitempty"`
+	// Set in the answer to a query, for an open stream.
+	Standing      *StreamStanding `protobuf:"bytes,22,opt,name=standing,proto3" json:"standing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stream) Reset() {
@@ -950,6 +1024,137 @@ func (x *Stream) GetWebsocketPercent() uint32 {
 	return 0
 }
 
+func (x *Stream) GetCoveredPercent() uint32 {
+	if x != nil {
+		return x.CoveredPercent
+	}
+	return 0
+}
+
+func (x *Stream) GetStanding() *StreamStanding {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
+}
+
+// StreamStanding is what holds for an open stream at the ledger's time.
+type StreamStanding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Most urgent first; empty for a healthy stream.
+	Problems []StreamProblem `protobuf:"varint,1,rep,packed,name=problems,proto3,enum=streamjury.v1.StreamProblem" json:"problems,omitempty"`
+	// The positions that have a present relay, in ascending order.
+	ServingPositions []uint32 `protobuf:"varint,2,rep,packed,name=serving_positions,json=servingPositions,proto3" json:"serving_positions,omitempty"`
+	// Whether Stream.messages_per_epoch and subscriber_count still hold. Otherwise they are as old as their reports.
+	IsRateCurrent     bool `protobuf:"varint,3,opt,name=is_rate_current,json=isRateCurrent,proto3" json:"is_rate_current,omitempty"`
+	IsAudienceCurrent bool `protobuf:"varint,4,opt,name=is_audience_current,json=isAudienceCurrent,proto3" json:"is_audience_current,omitempty"`
+	// All ticket holders in the issuer's last report, unweighted ones included.
+	SubscriberCount uint64 `protobuf:"varint,5,opt,name=subscriber_count,json=subscriberCount,proto3" json:"subscriber_count,omitempty"`
+	// The rate times the counted subscribers of the serving positions, while both reports are current.
+	DeliveriesPerEpoch uint64 `protobuf:"varint,6,opt,name=deliveries_per_epoch,json=deliveriesPerEpoch,proto3" json:"deliveries_per_epoch,omitempty"`
+	// The same product when the publisher may be running, but a report is not current.
+	UnconfirmedDeliveriesPerEpoch uint64 `protobuf:"varint,7,opt,name=unconfirmed_deliveries_per_epoch,json=unconfirmedDeliveriesPerEpoch,proto3" json:"unconfirmed_deliveries_per_epoch,omitempty"`
+	// How long the deposit, less what relays have earned in this epoch, pays for all positions; at most 100 years.
+	RunwayMs int64 `protobuf:"varint,8,opt,name=runway_ms,json=runwayMs,proto3" json:"runway_ms,omitempty"`
+	// The end of the runway; 0 without a launch time or a runway.
+	FundedUntilMs int64 `protobuf:"varint,9,opt,name=funded_until_ms,json=fundedUntilMs,proto3" json:"funded_until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamStanding) Reset() {
+	*x = StreamStanding{}
+	mi := &file_streamjury_v1_records_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamStanding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamStanding) ProtoMessage() {}
+
+func (x *StreamStanding) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_records_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamStanding.ProtoReflect.Descriptor instead.
+func (*StreamStanding) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *StreamStanding) GetProblems() []StreamProblem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+func (x *StreamStanding) GetServingPositions() []uint32 {
+	if x != nil {
+		return x.ServingPositions
+	}
+	return nil
+}
+
+func (x *StreamStanding) GetIsRateCurrent() bool {
+	if x != nil {
+		return x.IsRateCurrent
+	}
+	return false
+}
+
+func (x *StreamStanding) GetIsAudienceCurrent() bool {
+	if x != nil {
+		return x.IsAudienceCurrent
+	}
+	return false
+}
+
+func (x *StreamStanding) GetSubscriberCount() uint64 {
+	if x != nil {
+		return x.SubscriberCount
+	}
+	return 0
+}
+
+func (x *StreamStanding) GetDeliveriesPerEpoch() uint64 {
+	if x != nil {
+		return x.DeliveriesPerEpoch
+	}
+	return 0
+}
+
+func (x *StreamStanding) GetUnconfirmedDeliveriesPerEpoch() uint64 {
+	if x != nil {
+		return x.UnconfirmedDeliveriesPerEpoch
+	}
+	return 0
+}
+
+func (x *StreamStanding) GetRunwayMs() int64 {
+	if x != nil {
+		return x.RunwayMs
+	}
+	return 0
+}
+
+func (x *StreamStanding) GetFundedUntilMs() int64 {
+	if x != nil {
+		return x.FundedUntilMs
+	}
+	return 0
+}
+
 // StreamRoute is the part of a stream that the data path needs.
 type StreamRoute struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -981,7 +1186,7 @@ type StreamRoute struct {
 
 func (x *StreamRoute) Reset() {
 	*x = StreamRoute{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[6]
+	mi := &file_streamjury_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1198,7 @@ func (x *StreamRoute) String() string {
 func (*StreamRoute) ProtoMessage() {}
 
 func (x *StreamRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[6]
+	mi := &file_streamjury_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1211,7 @@ func (x *StreamRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRoute.ProtoReflect.Descriptor instead.
 func (*StreamRoute) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StreamRoute) GetStreamId() uint32 {
@@ -1132,7 +1337,7 @@ type AuditTarget struct {
 
 func (x *AuditTarget) Reset() {
 	*x = AuditTarget{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[7]
+	mi := &file_streamjury_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1349,7 @@ func (x *AuditTarget) String() string {
 func (*AuditTarget) ProtoMessage() {}
 
 func (x *AuditTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[7]
+	mi := &file_streamjury_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1362,7 @@ func (x *AuditTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditTarget.ProtoReflect.Descriptor instead.
 func (*AuditTarget) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AuditTarget) GetRelay() *RelayEndpoint {
@@ -1195,7 +1400,7 @@ type AuditStream struct {
 
 func (x *AuditStream) Reset() {
 	*x = AuditStream{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[8]
+	mi := &file_streamjury_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1412,7 @@ func (x *AuditStream) String() string {
 func (*AuditStream) ProtoMessage() {}
 
 func (x *AuditStream) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[8]
+	mi := &file_streamjury_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1425,7 @@ func (x *AuditStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditStream.ProtoReflect.Descriptor instead.
 func (*AuditStream) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AuditStream) GetStreamId() uint32 {
@@ -1315,7 +1520,8 @@ type NetworkStatus struct {
 	OpenStreamCount  uint32 `protobuf:"varint,9,opt,name=open_stream_count,json=openStreamCount,proto3" json:"open_stream_count,omitempty"`
 	OpenCaseCount    uint32 `protobuf:"varint,10,opt,name=open_case_count,json=openCaseCount,proto3" json:"open_case_count,omitempty"`
 	TotalStake       uint64 `protobuf:"varint,11,opt,name=total_stake,json=totalStake,proto3" json:"total_stake,omitempty"`
-	// Sum of the reported deliveries of all streams; the audit budget is a fraction of it.
+	// Sum of the last reports of all streams, however old; the audit budget is a fraction of it. NetworkStanding has the
+	// current traffic.
 	DeliveriesPerEpoch uint64 `protobuf:"varint,12,opt,name=deliveries_per_epoch,json=deliveriesPerEpoch,proto3" json:"deliveries_per_epoch,omitempty"`
 	// True while more than 15% of stake is absent.
 	SharedOutage bool `protobuf:"varint,13,opt,name=shared_outage,json=sharedOutage,proto3" json:"shared_outage,omitempty"`
@@ -1339,7 +1545,7 @@ type NetworkStatus struct {
 
 func (x *NetworkStatus) Reset() {
 	*x = NetworkStatus{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[9]
+	mi := &file_streamjury_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1557,7 @@ func (x *NetworkStatus) String() string {
 func (*NetworkStatus) ProtoMessage() {}
 
 func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[9]
+	mi := &file_streamjury_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1570,7 @@ func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus.ProtoReflect.Descriptor instead.
 func (*NetworkStatus) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NetworkStatus) GetTimeMs() int64 {
@@ -1525,7 +1731,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[10]
+	mi := &file_streamjury_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1743,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[10]
+	mi := &file_streamjury_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1756,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Period) GetStartMs() int64 {
@@ -1584,14 +1790,16 @@ type Settlement struct {
 	UnobservedMs int64 `protobuf:"varint,8,opt,name=unobserved_ms,json=unobservedMs,proto3" json:"unobserved_ms,omitempty"`
 	// True when the charges, or their lists of relays, were too large for one record and are left out. Payments and
 	// movements are always complete.
-	Abridged      bool `protobuf:"varint,9,opt,name=abridged,proto3" json:"abridged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Abridged bool `protobuf:"varint,9,opt,name=abridged,proto3" json:"abridged,omitempty"`
+	// The sum of StreamStanding.deliveries_per_epoch at the epoch's end; 0 under rules 1.
+	DeliveriesPerEpoch uint64 `protobuf:"varint,10,opt,name=deliveries_per_epoch,json=deliveriesPerEpoch,proto3" json:"deliveries_per_epoch,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[11]
+	mi := &file_streamjury_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1811,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[11]
+	mi := &file_streamjury_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1824,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Settlement) GetEpoch() uint64 {
@@ -1682,6 +1890,13 @@ func (x *Settlement) GetAbridged() bool {
 	return false
 }
 
+func (x *Settlement) GetDeliveriesPerEpoch() uint64 {
+	if x != nil {
+		return x.DeliveriesPerEpoch
+	}
+	return 0
+}
+
 // Payment is one relay's net pay for one epoch.
 type Payment struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1697,7 +1912,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[12]
+	mi := &file_streamjury_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1924,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[12]
+	mi := &file_streamjury_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1937,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Payment) GetRelayId() uint32 {
@@ -1773,7 +1988,7 @@ type StreamCharge struct {
 
 func (x *StreamCharge) Reset() {
 	*x = StreamCharge{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[13]
+	mi := &file_streamjury_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +2000,7 @@ func (x *StreamCharge) String() string {
 func (*StreamCharge) ProtoMessage() {}
 
 func (x *StreamCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[13]
+	mi := &file_streamjury_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +2013,7 @@ func (x *StreamCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCharge.ProtoReflect.Descriptor instead.
 func (*StreamCharge) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StreamCharge) GetStreamId() uint32 {
@@ -1924,7 +2139,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\x06 \x01(\x03R\n" +
 	"deadlineMs\x12A\n" +
 	"\x1dexpected_deliveries_per_epoch\x18\a \x01(\x04R\x1aexpectedDeliveriesPerEpoch\x125\n" +
-	"\x17declared_messages_per_s\x18\b \x01(\rR\x14declaredMessagesPerS\"\xc1\x06\n" +
+	"\x17declared_messages_per_s\x18\b \x01(\rR\x14declaredMessagesPerS\"\xa5\a\n" +
 	"\x06Stream\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
 	"\n" +
@@ -1948,7 +2163,19 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x13rate_reported_at_ms\x18\x11 \x01(\x03R\x10rateReportedAtMs\x125\n" +
 	"\x17audience_reported_at_ms\x18\x12 \x01(\x03R\x14audienceReportedAtMs\x12>\n" +
 	"\x1bunweighted_subscriber_count\x18\x13 \x01(\rR\x19unweightedSubscriberCount\x12+\n" +
-	"\x11websocket_percent\x18\x14 \x01(\rR\x10websocketPercent\"\x8d\x05\n" +
+	"\x11websocket_percent\x18\x14 \x01(\rR\x10websocketPercent\x12'\n" +
+	"\x0fcovered_percent\x18\x15 \x01(\rR\x0ecoveredPercent\x129\n" +
+	"\bstanding\x18\x16 \x01(\v2\x1d.streamjury.v1.StreamStandingR\bstanding\"\xba\x03\n" +
+	"\x0eStreamStanding\x128\n" +
+	"\bproblems\x18\x01 \x03(\x0e2\x1c.streamjury.v1.StreamProblemR\bproblems\x12+\n" +
+	"\x11serving_positions\x18\x02 \x03(\rR\x10servingPositions\x12&\n" +
+	"\x0fis_rate_current\x18\x03 \x01(\bR\risRateCurrent\x12.\n" +
+	"\x13is_audience_current\x18\x04 \x01(\bR\x11isAudienceCurrent\x12)\n" +
+	"\x10subscriber_count\x18\x05 \x01(\x04R\x0fsubscriberCount\x120\n" +
+	"\x14deliveries_per_epoch\x18\x06 \x01(\x04R\x12deliveriesPerEpoch\x12G\n" +
+	" unconfirmed_deliveries_per_epoch\x18\a \x01(\x04R\x1dunconfirmedDeliveriesPerEpoch\x12\x1b\n" +
+	"\trunway_ms\x18\b \x01(\x03R\brunwayMs\x12&\n" +
+	"\x0ffunded_until_ms\x18\t \x01(\x03R\rfundedUntilMs\"\x8d\x05\n" +
 	"\vStreamRoute\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1d\n" +
 	"\n" +
@@ -2016,7 +2243,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\tadmin_key\x18\x15 \x01(\fR\badminKey\":\n" +
 	"\x06Period\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x15\n" +
-	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\"\xe9\x02\n" +
+	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\"\x9b\x03\n" +
 	"\n" +
 	"Settlement\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
@@ -2029,7 +2256,9 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\acharges\x18\x06 \x03(\v2\x1b.streamjury.v1.StreamChargeR\acharges\x124\n" +
 	"\x06status\x18\a \x01(\v2\x1c.streamjury.v1.NetworkStatusR\x06status\x12#\n" +
 	"\runobserved_ms\x18\b \x01(\x03R\funobservedMs\x12\x1a\n" +
-	"\babridged\x18\t \x01(\bR\babridged\"m\n" +
+	"\babridged\x18\t \x01(\bR\babridged\x120\n" +
+	"\x14deliveries_per_epoch\x18\n" +
+	" \x01(\x04R\x12deliveriesPerEpoch\"m\n" +
 	"\aPayment\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x12\n" +
@@ -2057,7 +2286,16 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x19STREAM_STATUS_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12STREAM_STATUS_OPEN\x10\x01\x12\x19\n" +
 	"\x15STREAM_STATUS_CLOSING\x10\x02\x12\x18\n" +
-	"\x14STREAM_STATUS_CLOSED\x10\x03B/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
+	"\x14STREAM_STATUS_CLOSED\x10\x03*\x8a\x02\n" +
+	"\rStreamProblem\x12\x1e\n" +
+	"\x1aSTREAM_PROBLEM_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17STREAM_PROBLEM_NO_RELAY\x10\x01\x12\x1b\n" +
+	"\x17STREAM_PROBLEM_UNFUNDED\x10\x02\x12\x1d\n" +
+	"\x19STREAM_PROBLEM_LOW_RUNWAY\x10\x03\x12\x1f\n" +
+	"\x1bSTREAM_PROBLEM_NO_PUBLISHER\x10\x04\x12\x1c\n" +
+	"\x18STREAM_PROBLEM_NO_ISSUER\x10\x05\x12!\n" +
+	"\x1dSTREAM_PROBLEM_MISSING_RELAYS\x10\x06\x12\x1e\n" +
+	"\x1aSTREAM_PROBLEM_UNCONFIRMED\x10\aB/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
 
 var (
 	file_streamjury_v1_records_proto_rawDescOnce sync.Once
@@ -2071,45 +2309,49 @@ func file_streamjury_v1_records_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_records_proto_rawDescData
 }
 
-var file_streamjury_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_streamjury_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_streamjury_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_streamjury_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_streamjury_v1_records_proto_goTypes = []any{
 	(RelayStatus)(0),        // 0: streamjury.v1.RelayStatus
 	(StreamStatus)(0),       // 1: streamjury.v1.StreamStatus
-	(*Sponsor)(nil),         // 2: streamjury.v1.Sponsor
-	(*SponsorServices)(nil), // 3: streamjury.v1.SponsorServices
-	(*Relay)(nil),           // 4: streamjury.v1.Relay
-	(*RelayEndpoint)(nil),   // 5: streamjury.v1.RelayEndpoint
-	(*StreamSettings)(nil),  // 6: streamjury.v1.StreamSettings
-	(*Stream)(nil),          // 7: streamjury.v1.Stream
-	(*StreamRoute)(nil),     // 8: streamjury.v1.StreamRoute
-	(*AuditTarget)(nil),     // 9: streamjury.v1.AuditTarget
-	(*AuditStream)(nil),     // 10: streamjury.v1.AuditStream
-	(*NetworkStatus)(nil),   // 11: streamjury.v1.NetworkStatus
-	(*Period)(nil),          // 12: streamjury.v1.Period
-	(*Settlement)(nil),      // 13: streamjury.v1.Settlement
-	(*Payment)(nil),         // 14: streamjury.v1.Payment
-	(*StreamCharge)(nil),    // 15: streamjury.v1.StreamCharge
-	(*RelayPenalties)(nil),  // 16: streamjury.v1.RelayPenalties
+	(StreamProblem)(0),      // 2: streamjury.v1.StreamProblem
+	(*Sponsor)(nil),         // 3: streamjury.v1.Sponsor
+	(*SponsorServices)(nil), // 4: streamjury.v1.SponsorServices
+	(*Relay)(nil),           // 5: streamjury.v1.Relay
+	(*RelayEndpoint)(nil),   // 6: streamjury.v1.RelayEndpoint
+	(*StreamSettings)(nil),  // 7: streamjury.v1.StreamSettings
+	(*Stream)(nil),          // 8: streamjury.v1.Stream
+	(*StreamStanding)(nil),  // 9: streamjury.v1.StreamStanding
+	(*StreamRoute)(nil),     // 10: streamjury.v1.StreamRoute
+	(*AuditTarget)(nil),     // 11: streamjury.v1.AuditTarget
+	(*AuditStream)(nil),     // 12: streamjury.v1.AuditStream
+	(*NetworkStatus)(nil),   // 13: streamjury.v1.NetworkStatus
+	(*Period)(nil),          // 14: streamjury.v1.Period
+	(*Settlement)(nil),      // 15: streamjury.v1.Settlement
+	(*Payment)(nil),         // 16: streamjury.v1.Payment
+	(*StreamCharge)(nil),    // 17: streamjury.v1.StreamCharge
+	(*RelayPenalties)(nil),  // 18: streamjury.v1.RelayPenalties
 }
 var file_streamjury_v1_records_proto_depIdxs = []int32{
-	3,  // 0: streamjury.v1.Sponsor.services:type_name -> streamjury.v1.SponsorServices
+	4,  // 0: streamjury.v1.Sponsor.services:type_name -> streamjury.v1.SponsorServices
 	0,  // 1: streamjury.v1.Relay.status:type_name -> streamjury.v1.RelayStatus
-	16, // 2: streamjury.v1.Relay.penalties:type_name -> streamjury.v1.RelayPenalties
-	6,  // 3: streamjury.v1.Stream.settings:type_name -> streamjury.v1.StreamSettings
+	18, // 2: streamjury.v1.Relay.penalties:type_name -> streamjury.v1.RelayPenalties
+	7,  // 3: streamjury.v1.Stream.settings:type_name -> streamjury.v1.StreamSettings
 	1,  // 4: streamjury.v1.Stream.status:type_name -> streamjury.v1.StreamStatus
-	5,  // 5: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
-	5,  // 6: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
-	10, // 7: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
-	12, // 8: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
-	14, // 9: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
-	15, // 10: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
-	11, // 11: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 5: streamjury.v1.Stream.standing:type_name -> streamjury.v1.StreamStanding
+	2,  // 6: streamjury.v1.StreamStanding.problems:type_name -> streamjury.v1.StreamProblem
+	6,  // 7: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
+	6,  // 8: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
+	12, // 9: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
+	14, // 10: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
+	16, // 11: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
+	17, // 12: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
+	13, // 13: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_records_proto_init() }
@@ -2123,8 +2365,8 @@ func file_streamjury_v1_records_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_records_proto_rawDesc), len(file_streamjury_v1_records_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   14,
+			NumEnums:      3,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -218,6 +218,8 @@ func (m *Stream) CloneVT() *Stream {
 	r.AudienceReportedAtMs = m.AudienceReportedAtMs
 	r.UnweightedSubscriberCount = m.UnweightedSubscriberCount
 	r.WebsocketPercent = m.WebsocketPercent
+	r.CoveredPercent = m.CoveredPercent
+	r.Standing = m.Standing.CloneVT()
 	if rhs := m.RelayIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -241,6 +243,39 @@ func (m *Stream) CloneVT() *Stream {
 }
 
 func (m *Stream) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *StreamStanding) CloneVT() *StreamStanding {
+	if m == nil {
+		return (*StreamStanding)(nil)
+	}
+	r := new(StreamStanding)
+	r.IsRateCurrent = m.IsRateCurrent
+	r.IsAudienceCurrent = m.IsAudienceCurrent
+	r.SubscriberCount = m.SubscriberCount
+	r.DeliveriesPerEpoch = m.DeliveriesPerEpoch
+	r.UnconfirmedDeliveriesPerEpoch = m.UnconfirmedDeliveriesPerEpoch
+	r.RunwayMs = m.RunwayMs
+	r.FundedUntilMs = m.FundedUntilMs
+	if rhs := m.Problems; rhs != nil {
+		tmpContainer := make([]StreamProblem, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Problems = tmpContainer
+	}
+	if rhs := m.ServingPositions; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ServingPositions = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *StreamStanding) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -442,6 +477,7 @@ func (m *Settlement) CloneVT() *Settlement {
 	r.Status = m.Status.CloneVT()
 	r.UnobservedMs = m.UnobservedMs
 	r.Abridged = m.Abridged
+	r.DeliveriesPerEpoch = m.DeliveriesPerEpoch
 	if rhs := m.Payments; rhs != nil {
 		tmpContainer := make([]*Payment, len(rhs))
 		for k, v := range rhs {
@@ -842,11 +878,72 @@ func (this *Stream) EqualVT(that *Stream) bool {
 	if this.WebsocketPercent != that.WebsocketPercent {
 		return false
 	}
+	if this.CoveredPercent != that.CoveredPercent {
+		return false
+	}
+	if !this.Standing.EqualVT(that.Standing) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Stream) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Stream)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *StreamStanding) EqualVT(that *StreamStanding) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.Problems) != len(that.Problems) {
+		return false
+	}
+	for i, vx := range this.Problems {
+		vy := that.Problems[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.ServingPositions) != len(that.ServingPositions) {
+		return false
+	}
+	for i, vx := range this.ServingPositions {
+		vy := that.ServingPositions[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.IsRateCurrent != that.IsRateCurrent {
+		return false
+	}
+	if this.IsAudienceCurrent != that.IsAudienceCurrent {
+		return false
+	}
+	if this.SubscriberCount != that.SubscriberCount {
+		return false
+	}
+	if this.DeliveriesPerEpoch != that.DeliveriesPerEpoch {
+		return false
+	}
+	if this.UnconfirmedDeliveriesPerEpoch != that.UnconfirmedDeliveriesPerEpoch {
+		return false
+	}
+	if this.RunwayMs != that.RunwayMs {
+		return false
+	}
+	if this.FundedUntilMs != that.FundedUntilMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *StreamStanding) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*StreamStanding)
 	if !ok {
 		return false
 	}
@@ -1195,6 +1292,9 @@ func (this *Settlement) EqualVT(that *Settlement) bool {
 		return false
 	}
 	if this.Abridged != that.Abridged {
+		return false
+	}
+	if this.DeliveriesPerEpoch != that.DeliveriesPerEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1821,6 +1921,25 @@ func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Standing != nil {
+		size, err := m.Standing.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb2
+	}
+	if m.CoveredPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CoveredPercent))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.WebsocketPercent != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WebsocketPercent))
 		i--
@@ -1967,6 +2086,125 @@ func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *StreamStanding) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *StreamStanding) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *StreamStanding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FundedUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FundedUntilMs))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.RunwayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunwayMs))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.UnconfirmedDeliveriesPerEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedDeliveriesPerEpoch))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.DeliveriesPerEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliveriesPerEpoch))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.SubscriberCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubscriberCount))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.IsAudienceCurrent {
+		i--
+		if m.IsAudienceCurrent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.IsRateCurrent {
+		i--
+		if m.IsRateCurrent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.ServingPositions) > 0 {
+		var pksize2 int
+		for _, num := range m.ServingPositions {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.ServingPositions {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Problems) > 0 {
+		var pksize4 int
+		for _, num := range m.Problems {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num1 := range m.Problems {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -2496,6 +2734,11 @@ func (m *Settlement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeliveriesPerEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliveriesPerEpoch))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Abridged {
 		i--
@@ -3030,6 +3273,58 @@ func (m *Stream) SizeVT() (n int) {
 	if m.WebsocketPercent != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WebsocketPercent))
 	}
+	if m.CoveredPercent != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CoveredPercent))
+	}
+	if m.Standing != nil {
+		l = m.Standing.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *StreamStanding) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Problems) > 0 {
+		l = 0
+		for _, e := range m.Problems {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.ServingPositions) > 0 {
+		l = 0
+		for _, e := range m.ServingPositions {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IsRateCurrent {
+		n += 2
+	}
+	if m.IsAudienceCurrent {
+		n += 2
+	}
+	if m.SubscriberCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SubscriberCount))
+	}
+	if m.DeliveriesPerEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeliveriesPerEpoch))
+	}
+	if m.UnconfirmedDeliveriesPerEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedDeliveriesPerEpoch))
+	}
+	if m.RunwayMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunwayMs))
+	}
+	if m.FundedUntilMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FundedUntilMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3303,6 +3598,9 @@ func (m *Settlement) SizeVT() (n int) {
 	}
 	if m.Abridged {
 		n += 2
+	}
+	if m.DeliveriesPerEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeliveriesPerEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5445,6 +5743,392 @@ func (m *Stream) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoveredPercent", wireType)
+			}
+			m.CoveredPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CoveredPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Standing", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Standing == nil {
+				m.Standing = &StreamStanding{}
+			}
+			if err := m.Standing.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *StreamStanding) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: StreamStanding: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: StreamStanding: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType == 0 {
+				var v StreamProblem
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= StreamProblem(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Problems = append(m.Problems, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				if elementCount != 0 && len(m.Problems) == 0 {
+					m.Problems = make([]StreamProblem, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v StreamProblem
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= StreamProblem(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Problems = append(m.Problems, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Problems", wireType)
+			}
+		case 2:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.ServingPositions = append(m.ServingPositions, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.ServingPositions) == 0 {
+					m.ServingPositions = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.ServingPositions = append(m.ServingPositions, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServingPositions", wireType)
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRateCurrent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRateCurrent = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAudienceCurrent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAudienceCurrent = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubscriberCount", wireType)
+			}
+			m.SubscriberCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SubscriberCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeliveriesPerEpoch", wireType)
+			}
+			m.DeliveriesPerEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeliveriesPerEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedDeliveriesPerEpoch", wireType)
+			}
+			m.UnconfirmedDeliveriesPerEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedDeliveriesPerEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunwayMs", wireType)
+			}
+			m.RunwayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunwayMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FundedUntilMs", wireType)
+			}
+			m.FundedUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FundedUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7193,6 +7877,25 @@ func (m *Settlement) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Abridged = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeliveriesPerEpoch", wireType)
+			}
+			m.DeliveriesPerEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeliveriesPerEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

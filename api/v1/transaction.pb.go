@@ -1612,8 +1612,10 @@ type Audience struct {
 	// See Stream.unweighted_subscriber_count and Stream.websocket_percent.
 	UnweightedCount  uint32 `protobuf:"varint,3,opt,name=unweighted_count,json=unweightedCount,proto3" json:"unweighted_count,omitempty"`
 	WebsocketPercent uint32 `protobuf:"varint,4,opt,name=websocket_percent,json=websocketPercent,proto3" json:"websocket_percent,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// See Stream.covered_percent.
+	CoveredPercent uint32 `protobuf:"varint,5,opt,name=covered_percent,json=coveredPercent,proto3" json:"covered_percent,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Audience) Reset() {
@@ -1670,6 +1672,13 @@ func (x *Audience) GetUnweightedCount() uint32 {
 func (x *Audience) GetWebsocketPercent() uint32 {
 	if x != nil {
 		return x.WebsocketPercent
+	}
+	return 0
+}
+
+func (x *Audience) GetCoveredPercent() uint32 {
+	if x != nil {
+		return x.CoveredPercent
 	}
 	return 0
 }
@@ -2339,12 +2348,13 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\x12messages_per_epoch\x18\x02 \x03(\x04R\x10messagesPerEpoch\"k\n" +
 	"\x0fReportAudiences\x125\n" +
 	"\taudiences\x18\x01 \x03(\v2\x17.streamjury.v1.AudienceR\taudiences\x12!\n" +
-	"\fissuer_index\x18\x02 \x01(\rR\vissuerIndex\"\xac\x01\n" +
+	"\fissuer_index\x18\x02 \x01(\rR\vissuerIndex\"\xd5\x01\n" +
 	"\bAudience\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12+\n" +
 	"\x11subscriber_counts\x18\x02 \x03(\rR\x10subscriberCounts\x12)\n" +
 	"\x10unweighted_count\x18\x03 \x01(\rR\x0funweightedCount\x12+\n" +
-	"\x11websocket_percent\x18\x04 \x01(\rR\x10websocketPercent\"\xbe\x01\n" +
+	"\x11websocket_percent\x18\x04 \x01(\rR\x10websocketPercent\x12'\n" +
+	"\x0fcovered_percent\x18\x05 \x01(\rR\x0ecoveredPercent\"\xbe\x01\n" +
 	"\tJoinRelay\x12\x19\n" +
 	"\bnode_key\x18\x01 \x01(\fR\anodeKey\x12%\n" +
 	"\x0enode_signature\x18\x02 \x01(\fR\rnodeSignature\x12\x18\n" +

@@ -728,6 +728,7 @@ func (m *Audience) CloneVT() *Audience {
 	r.StreamId = m.StreamId
 	r.UnweightedCount = m.UnweightedCount
 	r.WebsocketPercent = m.WebsocketPercent
+	r.CoveredPercent = m.CoveredPercent
 	if rhs := m.SubscriberCounts; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2182,6 +2183,9 @@ func (this *Audience) EqualVT(that *Audience) bool {
 		return false
 	}
 	if this.WebsocketPercent != that.WebsocketPercent {
+		return false
+	}
+	if this.CoveredPercent != that.CoveredPercent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4009,6 +4013,11 @@ func (m *Audience) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CoveredPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CoveredPercent))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.WebsocketPercent != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WebsocketPercent))
 		i--
@@ -5249,6 +5258,9 @@ func (m *Audience) SizeVT() (n int) {
 	}
 	if m.WebsocketPercent != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WebsocketPercent))
+	}
+	if m.CoveredPercent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CoveredPercent))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8999,6 +9011,25 @@ func (m *Audience) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WebsocketPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoveredPercent", wireType)
+			}
+			m.CoveredPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CoveredPercent |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

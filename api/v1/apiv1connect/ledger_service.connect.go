@@ -44,6 +44,9 @@ const (
 	// LedgerServiceGetNetworkProcedure is the fully-qualified name of the LedgerService's GetNetwork
 	// RPC.
 	LedgerServiceGetNetworkProcedure = "/streamjury.v1.LedgerService/GetNetwork"
+	// LedgerServiceGetNetworkStandingProcedure is the fully-qualified name of the LedgerService's
+	// GetNetworkStanding RPC.
+	LedgerServiceGetNetworkStandingProcedure = "/streamjury.v1.LedgerService/GetNetworkStanding"
 	// LedgerServiceGetAccountProcedure is the fully-qualified name of the LedgerService's GetAccount
 	// RPC.
 	LedgerServiceGetAccountProcedure = "/streamjury.v1.LedgerService/GetAccount"
@@ -71,6 +74,9 @@ const (
 	LedgerServiceGetAuditTargetProcedure = "/streamjury.v1.LedgerService/GetAuditTarget"
 	// LedgerServiceGetCaseProcedure is the fully-qualified name of the LedgerService's GetCase RPC.
 	LedgerServiceGetCaseProcedure = "/streamjury.v1.LedgerService/GetCase"
+	// LedgerServiceGetCaseLossProcedure is the fully-qualified name of the LedgerService's GetCaseLoss
+	// RPC.
+	LedgerServiceGetCaseLossProcedure = "/streamjury.v1.LedgerService/GetCaseLoss"
 	// LedgerServiceListCasesProcedure is the fully-qualified name of the LedgerService's ListCases RPC.
 	LedgerServiceListCasesProcedure = "/streamjury.v1.LedgerService/ListCases"
 	// LedgerServiceSearchProcedure is the fully-qualified name of the LedgerService's Search RPC.
@@ -90,6 +96,18 @@ const (
 	// LedgerServiceListStatementLinesProcedure is the fully-qualified name of the LedgerService's
 	// ListStatementLines RPC.
 	LedgerServiceListStatementLinesProcedure = "/streamjury.v1.LedgerService/ListStatementLines"
+	// LedgerServiceListStatementColumnsProcedure is the fully-qualified name of the LedgerService's
+	// ListStatementColumns RPC.
+	LedgerServiceListStatementColumnsProcedure = "/streamjury.v1.LedgerService/ListStatementColumns"
+	// LedgerServiceGetAccountStatementProcedure is the fully-qualified name of the LedgerService's
+	// GetAccountStatement RPC.
+	LedgerServiceGetAccountStatementProcedure = "/streamjury.v1.LedgerService/GetAccountStatement"
+	// LedgerServiceListMovementsProcedure is the fully-qualified name of the LedgerService's
+	// ListMovements RPC.
+	LedgerServiceListMovementsProcedure = "/streamjury.v1.LedgerService/ListMovements"
+	// LedgerServiceListRelayQualityProcedure is the fully-qualified name of the LedgerService's
+	// ListRelayQuality RPC.
+	LedgerServiceListRelayQualityProcedure = "/streamjury.v1.LedgerService/ListRelayQuality"
 	// LedgerServiceGetCheckpointProcedure is the fully-qualified name of the LedgerService's
 	// GetCheckpoint RPC.
 	LedgerServiceGetCheckpointProcedure = "/streamjury.v1.LedgerService/GetCheckpoint"
@@ -118,6 +136,8 @@ type LedgerServiceClient interface {
 	// GetGenesis works without a majority.
 	GetGenesis(context.Context, *v1.GetGenesisRequest) (*v1.Genesis, error)
 	GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.Network, error)
+	// GetNetworkStanding visits every stream, so it costs as much as a filtered list.
+	GetNetworkStanding(context.Context, *v1.GetNetworkStandingRequest) (*v1.NetworkStanding, error)
 	GetAccount(context.Context, *v1.GetAccountRequest) (*v1.Account, error)
 	GetSponsor(context.Context, *v1.GetSponsorRequest) (*v1.Sponsor, error)
 	ListSponsors(context.Context, *v1.ListSponsorsRequest) (*v1.ListSponsorsResponse, error)
@@ -128,6 +148,7 @@ type LedgerServiceClient interface {
 	ListStreams(context.Context, *v1.ListStreamsRequest) (*v1.ListStreamsResponse, error)
 	GetAuditTarget(context.Context, *v1.GetAuditTargetRequest) (*v1.AuditTarget, error)
 	GetCase(context.Context, *v1.GetCaseRequest) (*v1.Case, error)
+	GetCaseLoss(context.Context, *v1.GetCaseRequest) (*v1.CaseLoss, error)
 	ListCases(context.Context, *v1.ListCasesRequest) (*v1.ListCasesResponse, error)
 	Search(context.Context, *v1.SearchRequest) (*v1.SearchResponse, error)
 	GetMembership(context.Context, *v1.GetMembershipRequest) (*v1.Membership, error)
@@ -135,6 +156,12 @@ type LedgerServiceClient interface {
 	ListEpochSummaries(context.Context, *v1.ListEpochSummariesRequest) (*v1.ListEpochSummariesResponse, error)
 	ListEarnings(context.Context, *v1.ListEarningsRequest) (*v1.ListEarningsResponse, error)
 	ListStatementLines(context.Context, *v1.ListStatementLinesRequest) (*v1.ListStatementLinesResponse, error)
+	// ListStatementColumns is ListStatementLines for bulk reads. It ignores page.size.
+	ListStatementColumns(context.Context, *v1.ListStatementLinesRequest) (*v1.StatementColumns, error)
+	// GetAccountStatement and ListMovements need rules 2.
+	GetAccountStatement(context.Context, *v1.GetAccountStatementRequest) (*v1.AccountStatement, error)
+	ListMovements(context.Context, *v1.ListMovementsRequest) (*v1.ListMovementsResponse, error)
+	ListRelayQuality(context.Context, *v1.ListRelayQualityRequest) (*v1.ListRelayQualityResponse, error)
 	// GetCheckpoint returns the newest threshold-signed checkpoint of the history.
 	GetCheckpoint(context.Context, *v1.GetCheckpointRequest) (*v1.LedgerCheckpoint, error)
 	// GetInclusionProof waits, for about one round at most, until a signed checkpoint covers the record.
@@ -186,6 +213,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceGetNetworkProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetNetwork")),
+			connect.WithClientOptions(opts...),
+		),
+		getNetworkStanding: connect.NewClient[v1.GetNetworkStandingRequest, v1.NetworkStanding](
+			httpClient,
+			baseURL+LedgerServiceGetNetworkStandingProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetNetworkStanding")),
 			connect.WithClientOptions(opts...),
 		),
 		getAccount: connect.NewClient[v1.GetAccountRequest, v1.Account](
@@ -248,6 +281,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("GetCase")),
 			connect.WithClientOptions(opts...),
 		),
+		getCaseLoss: connect.NewClient[v1.GetCaseRequest, v1.CaseLoss](
+			httpClient,
+			baseURL+LedgerServiceGetCaseLossProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetCaseLoss")),
+			connect.WithClientOptions(opts...),
+		),
 		listCases: connect.NewClient[v1.ListCasesRequest, v1.ListCasesResponse](
 			httpClient,
 			baseURL+LedgerServiceListCasesProcedure,
@@ -288,6 +327,30 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceListStatementLinesProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("ListStatementLines")),
+			connect.WithClientOptions(opts...),
+		),
+		listStatementColumns: connect.NewClient[v1.ListStatementLinesRequest, v1.StatementColumns](
+			httpClient,
+			baseURL+LedgerServiceListStatementColumnsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListStatementColumns")),
+			connect.WithClientOptions(opts...),
+		),
+		getAccountStatement: connect.NewClient[v1.GetAccountStatementRequest, v1.AccountStatement](
+			httpClient,
+			baseURL+LedgerServiceGetAccountStatementProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetAccountStatement")),
+			connect.WithClientOptions(opts...),
+		),
+		listMovements: connect.NewClient[v1.ListMovementsRequest, v1.ListMovementsResponse](
+			httpClient,
+			baseURL+LedgerServiceListMovementsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListMovements")),
+			connect.WithClientOptions(opts...),
+		),
+		listRelayQuality: connect.NewClient[v1.ListRelayQualityRequest, v1.ListRelayQualityResponse](
+			httpClient,
+			baseURL+LedgerServiceListRelayQualityProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListRelayQuality")),
 			connect.WithClientOptions(opts...),
 		),
 		getCheckpoint: connect.NewClient[v1.GetCheckpointRequest, v1.LedgerCheckpoint](
@@ -337,34 +400,40 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // ledgerServiceClient implements LedgerServiceClient.
 type ledgerServiceClient struct {
-	submit             *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
-	getNodeStatus      *connect.Client[v1.GetNodeStatusRequest, v1.NodeStatus]
-	getGenesis         *connect.Client[v1.GetGenesisRequest, v1.Genesis]
-	getNetwork         *connect.Client[v1.GetNetworkRequest, v1.Network]
-	getAccount         *connect.Client[v1.GetAccountRequest, v1.Account]
-	getSponsor         *connect.Client[v1.GetSponsorRequest, v1.Sponsor]
-	listSponsors       *connect.Client[v1.ListSponsorsRequest, v1.ListSponsorsResponse]
-	getRelay           *connect.Client[v1.GetRelayRequest, v1.Relay]
-	listRelays         *connect.Client[v1.ListRelaysRequest, v1.ListRelaysResponse]
-	getStream          *connect.Client[v1.GetStreamRequest, v1.Stream]
-	getStreamRoute     *connect.Client[v1.GetStreamRequest, v1.StreamRoute]
-	listStreams        *connect.Client[v1.ListStreamsRequest, v1.ListStreamsResponse]
-	getAuditTarget     *connect.Client[v1.GetAuditTargetRequest, v1.AuditTarget]
-	getCase            *connect.Client[v1.GetCaseRequest, v1.Case]
-	listCases          *connect.Client[v1.ListCasesRequest, v1.ListCasesResponse]
-	search             *connect.Client[v1.SearchRequest, v1.SearchResponse]
-	getMembership      *connect.Client[v1.GetMembershipRequest, v1.Membership]
-	getSettlement      *connect.Client[v1.GetSettlementRequest, v1.Settlement]
-	listEpochSummaries *connect.Client[v1.ListEpochSummariesRequest, v1.ListEpochSummariesResponse]
-	listEarnings       *connect.Client[v1.ListEarningsRequest, v1.ListEarningsResponse]
-	listStatementLines *connect.Client[v1.ListStatementLinesRequest, v1.ListStatementLinesResponse]
-	getCheckpoint      *connect.Client[v1.GetCheckpointRequest, v1.LedgerCheckpoint]
-	getInclusionProof  *connect.Client[v1.GetInclusionProofRequest, v1.InclusionProof]
-	backup             *connect.Client[v1.BackupRequest, v1.FileChunk]
-	export             *connect.Client[v1.ExportRequest, v1.FileChunk]
-	watch              *connect.Client[v1.WatchRequest, v1.WatchUpdate]
-	watchEvents        *connect.Client[v1.WatchEventsRequest, v1.WatchEventsResponse]
-	keepAlive          *connect.Client[v1.KeepAliveRequest, v1.KeepAliveResponse]
+	submit               *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
+	getNodeStatus        *connect.Client[v1.GetNodeStatusRequest, v1.NodeStatus]
+	getGenesis           *connect.Client[v1.GetGenesisRequest, v1.Genesis]
+	getNetwork           *connect.Client[v1.GetNetworkRequest, v1.Network]
+	getNetworkStanding   *connect.Client[v1.GetNetworkStandingRequest, v1.NetworkStanding]
+	getAccount           *connect.Client[v1.GetAccountRequest, v1.Account]
+	getSponsor           *connect.Client[v1.GetSponsorRequest, v1.Sponsor]
+	listSponsors         *connect.Client[v1.ListSponsorsRequest, v1.ListSponsorsResponse]
+	getRelay             *connect.Client[v1.GetRelayRequest, v1.Relay]
+	listRelays           *connect.Client[v1.ListRelaysRequest, v1.ListRelaysResponse]
+	getStream            *connect.Client[v1.GetStreamRequest, v1.Stream]
+	getStreamRoute       *connect.Client[v1.GetStreamRequest, v1.StreamRoute]
+	listStreams          *connect.Client[v1.ListStreamsRequest, v1.ListStreamsResponse]
+	getAuditTarget       *connect.Client[v1.GetAuditTargetRequest, v1.AuditTarget]
+	getCase              *connect.Client[v1.GetCaseRequest, v1.Case]
+	getCaseLoss          *connect.Client[v1.GetCaseRequest, v1.CaseLoss]
+	listCases            *connect.Client[v1.ListCasesRequest, v1.ListCasesResponse]
+	search               *connect.Client[v1.SearchRequest, v1.SearchResponse]
+	getMembership        *connect.Client[v1.GetMembershipRequest, v1.Membership]
+	getSettlement        *connect.Client[v1.GetSettlementRequest, v1.Settlement]
+	listEpochSummaries   *connect.Client[v1.ListEpochSummariesRequest, v1.ListEpochSummariesResponse]
+	listEarnings         *connect.Client[v1.ListEarningsRequest, v1.ListEarningsResponse]
+	listStatementLines   *connect.Client[v1.ListStatementLinesRequest, v1.ListStatementLinesResponse]
+	listStatementColumns *connect.Client[v1.ListStatementLinesRequest, v1.StatementColumns]
+	getAccountStatement  *connect.Client[v1.GetAccountStatementRequest, v1.AccountStatement]
+	listMovements        *connect.Client[v1.ListMovementsRequest, v1.ListMovementsResponse]
+	listRelayQuality     *connect.Client[v1.ListRelayQualityRequest, v1.ListRelayQualityResponse]
+	getCheckpoint        *connect.Client[v1.GetCheckpointRequest, v1.LedgerCheckpoint]
+	getInclusionProof    *connect.Client[v1.GetInclusionProofRequest, v1.InclusionProof]
+	backup               *connect.Client[v1.BackupRequest, v1.FileChunk]
+	export               *connect.Client[v1.ExportRequest, v1.FileChunk]
+	watch                *connect.Client[v1.WatchRequest, v1.WatchUpdate]
+	watchEvents          *connect.Client[v1.WatchEventsRequest, v1.WatchEventsResponse]
+	keepAlive            *connect.Client[v1.KeepAliveRequest, v1.KeepAliveResponse]
 }
 
 // Submit calls streamjury.v1.LedgerService.Submit.
@@ -397,6 +466,15 @@ func (c *ledgerServiceClient) GetGenesis(ctx context.Context, req *v1.GetGenesis
 // GetNetwork calls streamjury.v1.LedgerService.GetNetwork.
 func (c *ledgerServiceClient) GetNetwork(ctx context.Context, req *v1.GetNetworkRequest) (*v1.Network, error) {
 	response, err := c.getNetwork.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetNetworkStanding calls streamjury.v1.LedgerService.GetNetworkStanding.
+func (c *ledgerServiceClient) GetNetworkStanding(ctx context.Context, req *v1.GetNetworkStandingRequest) (*v1.NetworkStanding, error) {
+	response, err := c.getNetworkStanding.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -493,6 +571,15 @@ func (c *ledgerServiceClient) GetCase(ctx context.Context, req *v1.GetCaseReques
 	return nil, err
 }
 
+// GetCaseLoss calls streamjury.v1.LedgerService.GetCaseLoss.
+func (c *ledgerServiceClient) GetCaseLoss(ctx context.Context, req *v1.GetCaseRequest) (*v1.CaseLoss, error) {
+	response, err := c.getCaseLoss.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListCases calls streamjury.v1.LedgerService.ListCases.
 func (c *ledgerServiceClient) ListCases(ctx context.Context, req *v1.ListCasesRequest) (*v1.ListCasesResponse, error) {
 	response, err := c.listCases.CallUnary(ctx, connect.NewRequest(req))
@@ -556,6 +643,42 @@ func (c *ledgerServiceClient) ListStatementLines(ctx context.Context, req *v1.Li
 	return nil, err
 }
 
+// ListStatementColumns calls streamjury.v1.LedgerService.ListStatementColumns.
+func (c *ledgerServiceClient) ListStatementColumns(ctx context.Context, req *v1.ListStatementLinesRequest) (*v1.StatementColumns, error) {
+	response, err := c.listStatementColumns.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetAccountStatement calls streamjury.v1.LedgerService.GetAccountStatement.
+func (c *ledgerServiceClient) GetAccountStatement(ctx context.Context, req *v1.GetAccountStatementRequest) (*v1.AccountStatement, error) {
+	response, err := c.getAccountStatement.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListMovements calls streamjury.v1.LedgerService.ListMovements.
+func (c *ledgerServiceClient) ListMovements(ctx context.Context, req *v1.ListMovementsRequest) (*v1.ListMovementsResponse, error) {
+	response, err := c.listMovements.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListRelayQuality calls streamjury.v1.LedgerService.ListRelayQuality.
+func (c *ledgerServiceClient) ListRelayQuality(ctx context.Context, req *v1.ListRelayQualityRequest) (*v1.ListRelayQualityResponse, error) {
+	response, err := c.listRelayQuality.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetCheckpoint calls streamjury.v1.LedgerService.GetCheckpoint.
 func (c *ledgerServiceClient) GetCheckpoint(ctx context.Context, req *v1.GetCheckpointRequest) (*v1.LedgerCheckpoint, error) {
 	response, err := c.getCheckpoint.CallUnary(ctx, connect.NewRequest(req))
@@ -612,6 +735,8 @@ type LedgerServiceHandler interface {
 	// GetGenesis works without a majority.
 	GetGenesis(context.Context, *v1.GetGenesisRequest) (*v1.Genesis, error)
 	GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.Network, error)
+	// GetNetworkStanding visits every stream, so it costs as much as a filtered list.
+	GetNetworkStanding(context.Context, *v1.GetNetworkStandingRequest) (*v1.NetworkStanding, error)
 	GetAccount(context.Context, *v1.GetAccountRequest) (*v1.Account, error)
 	GetSponsor(context.Context, *v1.GetSponsorRequest) (*v1.Sponsor, error)
 	ListSponsors(context.Context, *v1.ListSponsorsRequest) (*v1.ListSponsorsResponse, error)
@@ -622,6 +747,7 @@ type LedgerServiceHandler interface {
 	ListStreams(context.Context, *v1.ListStreamsRequest) (*v1.ListStreamsResponse, error)
 	GetAuditTarget(context.Context, *v1.GetAuditTargetRequest) (*v1.AuditTarget, error)
 	GetCase(context.Context, *v1.GetCaseRequest) (*v1.Case, error)
+	GetCaseLoss(context.Context, *v1.GetCaseRequest) (*v1.CaseLoss, error)
 	ListCases(context.Context, *v1.ListCasesRequest) (*v1.ListCasesResponse, error)
 	Search(context.Context, *v1.SearchRequest) (*v1.SearchResponse, error)
 	GetMembership(context.Context, *v1.GetMembershipRequest) (*v1.Membership, error)
@@ -629,6 +755,12 @@ type LedgerServiceHandler interface {
 	ListEpochSummaries(context.Context, *v1.ListEpochSummariesRequest) (*v1.ListEpochSummariesResponse, error)
 	ListEarnings(context.Context, *v1.ListEarningsRequest) (*v1.ListEarningsResponse, error)
 	ListStatementLines(context.Context, *v1.ListStatementLinesRequest) (*v1.ListStatementLinesResponse, error)
+	// ListStatementColumns is ListStatementLines for bulk reads. It ignores page.size.
+	ListStatementColumns(context.Context, *v1.ListStatementLinesRequest) (*v1.StatementColumns, error)
+	// GetAccountStatement and ListMovements need rules 2.
+	GetAccountStatement(context.Context, *v1.GetAccountStatementRequest) (*v1.AccountStatement, error)
+	ListMovements(context.Context, *v1.ListMovementsRequest) (*v1.ListMovementsResponse, error)
+	ListRelayQuality(context.Context, *v1.ListRelayQualityRequest) (*v1.ListRelayQualityResponse, error)
 	// GetCheckpoint returns the newest threshold-signed checkpoint of the history.
 	GetCheckpoint(context.Context, *v1.GetCheckpointRequest) (*v1.LedgerCheckpoint, error)
 	// GetInclusionProof waits, for about one round at most, until a signed checkpoint covers the record.
@@ -676,6 +808,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceGetNetworkProcedure,
 		svc.GetNetwork,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetNetwork")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetNetworkStandingHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetNetworkStandingProcedure,
+		svc.GetNetworkStanding,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetNetworkStanding")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetAccountHandler := connect.NewUnaryHandlerSimple(
@@ -738,6 +876,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("GetCase")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceGetCaseLossHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetCaseLossProcedure,
+		svc.GetCaseLoss,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetCaseLoss")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceListCasesHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceListCasesProcedure,
 		svc.ListCases,
@@ -778,6 +922,30 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceListStatementLinesProcedure,
 		svc.ListStatementLines,
 		connect.WithSchema(ledgerServiceMethods.ByName("ListStatementLines")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceListStatementColumnsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceListStatementColumnsProcedure,
+		svc.ListStatementColumns,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListStatementColumns")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetAccountStatementHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetAccountStatementProcedure,
+		svc.GetAccountStatement,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetAccountStatement")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceListMovementsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceListMovementsProcedure,
+		svc.ListMovements,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListMovements")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceListRelayQualityHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceListRelayQualityProcedure,
+		svc.ListRelayQuality,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListRelayQuality")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetCheckpointHandler := connect.NewUnaryHandlerSimple(
@@ -832,6 +1000,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetGenesisHandler.ServeHTTP(w, r)
 		case LedgerServiceGetNetworkProcedure:
 			ledgerServiceGetNetworkHandler.ServeHTTP(w, r)
+		case LedgerServiceGetNetworkStandingProcedure:
+			ledgerServiceGetNetworkStandingHandler.ServeHTTP(w, r)
 		case LedgerServiceGetAccountProcedure:
 			ledgerServiceGetAccountHandler.ServeHTTP(w, r)
 		case LedgerServiceGetSponsorProcedure:
@@ -852,6 +1022,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetAuditTargetHandler.ServeHTTP(w, r)
 		case LedgerServiceGetCaseProcedure:
 			ledgerServiceGetCaseHandler.ServeHTTP(w, r)
+		case LedgerServiceGetCaseLossProcedure:
+			ledgerServiceGetCaseLossHandler.ServeHTTP(w, r)
 		case LedgerServiceListCasesProcedure:
 			ledgerServiceListCasesHandler.ServeHTTP(w, r)
 		case LedgerServiceSearchProcedure:
@@ -866,6 +1038,14 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceListEarningsHandler.ServeHTTP(w, r)
 		case LedgerServiceListStatementLinesProcedure:
 			ledgerServiceListStatementLinesHandler.ServeHTTP(w, r)
+		case LedgerServiceListStatementColumnsProcedure:
+			ledgerServiceListStatementColumnsHandler.ServeHTTP(w, r)
+		case LedgerServiceGetAccountStatementProcedure:
+			ledgerServiceGetAccountStatementHandler.ServeHTTP(w, r)
+		case LedgerServiceListMovementsProcedure:
+			ledgerServiceListMovementsHandler.ServeHTTP(w, r)
+		case LedgerServiceListRelayQualityProcedure:
+			ledgerServiceListRelayQualityHandler.ServeHTTP(w, r)
 		case LedgerServiceGetCheckpointProcedure:
 			ledgerServiceGetCheckpointHandler.ServeHTTP(w, r)
 		case LedgerServiceGetInclusionProofProcedure:
@@ -903,6 +1083,10 @@ func (UnimplementedLedgerServiceHandler) GetGenesis(context.Context, *v1.GetGene
 
 func (UnimplementedLedgerServiceHandler) GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.Network, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.LedgerService.GetNetwork is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetNetworkStanding(context.Context, *v1.GetNetworkStandingRequest) (*v1.NetworkStanding, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.LedgerService.GetNetworkStanding is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetAccount(context.Context, *v1.GetAccountRequest) (*v1.Account, error) {
@@ -945,6 +1129,10 @@ func (UnimplementedLedgerServiceHandler) GetCase(context.Context, *v1.GetCaseReq
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.LedgerService.GetCase is not implemented"))
 }
 
+func (UnimplementedLedgerServiceHandler) GetCaseLoss(context.Context, *v1.GetCaseRequest) (*v1.CaseLoss, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.LedgerService.GetCaseLoss is not implemented"))
+}
+
 func (UnimplementedLedgerServiceHandler) ListCases(context.Context, *v1.ListCasesRequest) (*v1.ListCasesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.LedgerService.ListCases is not implemented"))
 }
@@ -971,6 +1159,22 @@ func (UnimplementedLedgerServiceHandler) ListEarnings(context.Context, *v1.ListE
 
 func (UnimplementedLedgerServiceHandler) ListStatementLines(context.Context, *v1.ListStatementLinesRequest) (*v1.ListStatementLinesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.LedgerService.ListStatementLines is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListStatementColumns(context.Context, *v1.ListStatementLinesRequest) (*v1.StatementColumns, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.LedgerService.ListStatementColumns is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetAccountStatement(context.Context, *v1.GetAccountStatementRequest) (*v1.AccountStatement, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.LedgerService.GetAccountStatement is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListMovements(context.Context, *v1.ListMovementsRequest) (*v1.ListMovementsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.LedgerService.ListMovements is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListRelayQuality(context.Context, *v1.ListRelayQualityRequest) (*v1.ListRelayQualityResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.LedgerService.ListRelayQuality is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetCheckpoint(context.Context, *v1.GetCheckpointRequest) (*v1.LedgerCheckpoint, error) {

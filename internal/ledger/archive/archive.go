@@ -1,5 +1,5 @@
 // Package archive indexes the events of the ledger's history in Pebble, for the queries that the replicated state
-// cannot answer: closed cases, settlements, earnings, statements and the event stream.
+// cannot answer: closed cases, settlements, earnings, statements, delivery quality and the event stream.
 //
 // Everything in it derives from the history, and is written off the path that applies entries. It is therefore never
 // synced: a node rebuilds a lost tail, or an archive that is damaged, outdated or of another history, from its own history.
@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -55,6 +56,9 @@ type Archive struct {
 	fatal       context.Context
 	reportFatal context.CancelCauseFunc
 
+	// cachedTotals holds the latest totals of recently used books, uncommitted ones included. Only Run uses it.
+	cachedTotals map[Book]*apiv1.AccountStatement
+
 	mutex   sync.Mutex
 	pending []span
 	// targetCount is the end of the last span that was queued.
@@ -73,6 +77,7 @@ type span struct{ start, end uint64 }
 // Open opens the archive, or replaces it with an empty one when it is unusable.
 func Open(config Config) (*Archive, error) {
 	archive := &Archive{config: config, failures: make(chan error, 1), advanced: make(chan struct{}), queued: make(chan struct{}, 1)}
+	archive.cachedTotals = map[Book]*apiv1.AccountStatement{}
 	archive.fatal, archive.reportFatal = context.WithCancelCause(context.Background())
 	if err := archive.callPebble(archive.openDatabase); archive.fatal.Err() != nil {
 		return nil, err

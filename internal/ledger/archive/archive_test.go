@@ -117,6 +117,15 @@ func collectPages[Element any](t *testing.T, size int, list func(archive.Page) (
 	}
 }
 
+func listStatementLines(
+	source *archive.Archive, sponsorID protocol.SponsorID, streamID protocol.StreamID, epochs *apiv1.EpochRange, page archive.Page,
+) (lines []*apiv1.StatementLine, nextCursor uint64, err error) {
+	nextCursor, err = source.VisitCharges(sponsorID, streamID, epochs, page, func(epoch uint64, charge *apiv1.StreamCharge) {
+		lines = append(lines, &apiv1.StatementLine{Epoch: epoch, Charge: charge.CloneVT()})
+	})
+	return lines, nextCursor, err
+}
+
 func TestEventsAreNumberedAlikeAfterARestartThatReplaysThem(t *testing.T) {
 	history, fs := newHistory(), vfs.NewMem()
 	first, closeFirst := openArchive(t, fs, history)
@@ -153,6 +162,8 @@ func TestListClosedCasesFiltersAndPagesNewestFirst(t *testing.T) {
 	require.Len(t, listIDs(2, 0), caseCount/2)
 	require.Equal(t, []uint64{30, 27, 24, 21, 18, 15, 12, 9, 6, 3}, listIDs(0, slashed))
 	require.Equal(t, []uint64{27, 21, 15, 9, 3}, listIDs(2, slashed))
+	require.Equal(t, listIDs(0, slashed), listIDs(0, apiv1.Verdict_VERDICT_EJECTED))
+	require.Equal(t, listIDs(2, slashed), listIDs(2, apiv1.Verdict_VERDICT_EJECTED))
 	require.Empty(t, listIDs(3, 0))
 
 	closed, err := filled.GetClosedCase(9)
@@ -167,7 +178,7 @@ func TestStatementsAndEarningsCoverEachChargeOnce(t *testing.T) {
 	filled, epochs := newFilledArchive(t), &apiv1.EpochRange{FirstEpoch: 2, LastEpoch: 4}
 	listLines := func(sponsorID protocol.SponsorID, streamID protocol.StreamID, size int) []*apiv1.StatementLine {
 		return collectPages(t, size, func(page archive.Page) ([]*apiv1.StatementLine, uint64, error) {
-			return filled.ListStatementLines(sponsorID, streamID, epochs, page)
+			return listStatementLines(filled, sponsorID, streamID, epochs, page)
 		})
 	}
 	lines := listLines(1, 0, 127)
@@ -180,7 +191,7 @@ func TestStatementsAndEarningsCoverEachChargeOnce(t *testing.T) {
 	require.Empty(t, listLines(2, 512, 1))
 
 	earnings := collectPages(t, 2, func(page archive.Page) ([]*apiv1.Earning, uint64, error) {
-		return filled.ListEarnings(33, epochs, page)
+		return filled.ListEarnings(&apiv1.Relay{Id: 33}, epochs, page)
 	})
 	require.Len(t, earnings, 3)
 	for index, earning := range earnings {

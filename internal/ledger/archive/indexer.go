@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/ledger/history"
 	"github.com/streamjury/streamjury/internal/retry"
 )
@@ -90,7 +91,7 @@ func (a *Archive) matchHistory() (isKept bool, err error) {
 }
 
 func (a *Archive) indexSpans(ctx context.Context, spans []span) error {
-	writer := recordWriter{batch: a.database.NewBatch()}
+	writer := recordWriter{archive: a, batch: a.database.NewBatch(), epochEndsMs: map[uint64]int64{}}
 	defer writer.batch.Close()
 	writer.progress, _ = a.getProgress()
 	for _, records := range spans {
@@ -105,6 +106,7 @@ func (a *Archive) indexSpans(ctx context.Context, spans []span) error {
 			return errors.Join(err, ctx.Err())
 		})
 		if err != nil {
+			clear(a.cachedTotals) // They include the records of the discarded batch.
 			return err
 		}
 	}
@@ -122,8 +124,11 @@ func decodeEvents(encoded []byte) ([]*apiv1.Event, error) {
 
 // recordWriter builds the batch for consecutive records.
 type recordWriter struct {
+	archive     *Archive
 	batch       *pebble.Batch
 	recordIndex uint64
+	// epochEndsMs holds the end of each epoch that the record settles.
+	epochEndsMs map[uint64]int64
 	progress    progress
 	err         error
 }
@@ -131,6 +136,7 @@ type recordWriter struct {
 func (w *recordWriter) addRecord(index uint64, record []byte) error {
 	events, err := decodeEvents(record)
 	w.recordIndex, w.progress.RecordCount = index, index+1
+	clear(w.epochEndsMs)
 	for _, event := range events {
 		w.addEvent(event)
 	}
@@ -148,6 +154,9 @@ func (a *Archive) commitBatch(writer *recordWriter) (err error) {
 		return err
 	}
 	writer.batch.Reset()
+	if len(a.cachedTotals) > maxCachedBooks {
+		clear(a.cachedTotals)
+	}
 	a.setProgress(writer.progress)
 	return nil
 }
@@ -177,7 +186,20 @@ func (w *recordWriter) addEvent(event *apiv1.Event) {
 		w.addSummary(settlement)
 		w.addEarnings(settlement)
 		w.addCharges(settlement)
-		settlement.Charges = nil
+		settlement.Charges, w.progress.SettledEpoch, w.epochEndsMs[settlement.Epoch] = nil, settlement.Epoch, settlement.EpochEndMs
+	case *apiv1.Event_MoneyMoved:
+		w.addMovements(event.TimeMs, kind.MoneyMoved.Movements)
+		w.addCourtIncome(sequence, kind.MoneyMoved.Movements)
+	case *apiv1.Event_Court:
+		w.addCourtEvent(sequence, kind.Court)
+	case *apiv1.Event_RulesActivated:
+		if kind.RulesActivated.Version == 2 {
+			w.progress.BooksStartMs = event.TimeMs
+		}
+	case *apiv1.Event_RelayChanged: // Rules 1 record no movement for a forfeit.
+		if kind.RelayChanged.Status == apiv1.RelayStatus_RELAY_STATUS_EJECTED {
+			w.set(encodeKey(forfeitTable, uint64(kind.RelayChanged.Id), w.progress.SettledEpoch+1), nil)
+		}
 	}
 	w.setMessage(encodeKey(eventTable, sequence), event)
 }
@@ -189,7 +211,8 @@ func (w *recordWriter) addClosedCase(sequence uint64, closed *apiv1.Case) {
 	w.set(encodeKey(caseByVerdictTable, uint64(closed.Verdict), closed.Id), value)
 	w.progress.ClosedCaseCount++
 	w.progress.SlashedAmount += closed.SlashedAmount
-	if closed.Verdict == apiv1.Verdict_VERDICT_EJECTED || closed.Verdict == apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED {
+	if court.IsEjection(closed.Verdict) {
+		w.set(encodeKey(caseByVerdictTable, uint64(apiv1.Verdict_VERDICT_EJECTED), closed.Id), value)
 		w.progress.EjectionCount++
 	}
 }
@@ -205,6 +228,11 @@ func (w *recordWriter) addSummary(settlement *apiv1.Settlement) {
 		ClosedCaseCount:    w.progress.ClosedCaseCount,
 		EjectionCount:      w.progress.EjectionCount,
 		SlashedAmount:      w.progress.SlashedAmount,
+		DeliveriesPerEpoch: settlement.DeliveriesPerEpoch,
+		UnobservedMs:       settlement.UnobservedMs,
+	}
+	if settlement.Status.GetRulesVersion() < 2 {
+		summary.DeliveriesPerEpoch = settlement.Status.GetDeliveriesPerEpoch()
 	}
 	for _, payment := range settlement.Payments {
 		if payment.Amount > 0 {
@@ -216,40 +244,6 @@ func (w *recordWriter) addSummary(settlement *apiv1.Settlement) {
 	}
 	w.setMessage(encodeKey(summaryTable, settlement.Epoch), summary)
 	w.progress.ClosedCaseCount, w.progress.EjectionCount, w.progress.SlashedAmount = 0, 0, 0
-}
-
-func (w *recordWriter) addEarnings(settlement *apiv1.Settlement) {
-	earnings := make(map[uint32]*apiv1.Earning, len(settlement.Payments))
-	groups := map[uint32]*apiv1.ListEarningsResponse{}
-	for _, payment := range settlement.Payments {
-		earning := &apiv1.Earning{Epoch: settlement.Epoch, Payment: payment}
-		earnings[payment.RelayId] = earning
-		group := getOrCreate(groups, payment.RelayId/relaysPerValue)
-		group.Earnings = append(group.Earnings, earning)
-	}
-	for _, charge := range settlement.Charges {
-		for index, relayID := range charge.RelayIds {
-			if earning := earnings[relayID]; earning != nil {
-				earning.StreamIds = append(earning.StreamIds, charge.StreamId)
-				earning.StreamAmounts = append(earning.StreamAmounts, charge.RelayAmounts[index])
-			}
-		}
-	}
-	for groupIndex, group := range groups {
-		w.setMessage(encodeKey(earningTable, uint64(groupIndex), settlement.Epoch), group)
-	}
-}
-
-func (w *recordWriter) addCharges(settlement *apiv1.Settlement) {
-	type groupKey struct{ sponsorID, groupIndex uint32 }
-	groups := map[groupKey]*apiv1.Settlement{}
-	for _, charge := range settlement.Charges {
-		group := getOrCreate(groups, groupKey{charge.SponsorId, charge.StreamId / streamsPerValue})
-		group.Charges = append(group.Charges, charge)
-	}
-	for key, group := range groups {
-		w.setMessage(encodeKey(chargeTable, uint64(key.sponsorID), settlement.Epoch, uint64(key.groupIndex)), group)
-	}
 }
 
 func getOrCreate[Key comparable, Value any](values map[Key]*Value, key Key) *Value {

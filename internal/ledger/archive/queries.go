@@ -5,6 +5,7 @@ import (
 	"math"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/figures"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -83,7 +84,7 @@ func (a *Archive) ListClosedCases(accusedID protocol.RelayID, verdict apiv1.Verd
 	}
 	last := append(prefix[:len(prefix):len(prefix)], encodeNumbers(cmp.Or(page.Cursor, math.MaxUint64))...)
 	err = a.scan(prefix, last, descending, func(key, value []byte) (bool, error) {
-		if verdict != apiv1.Verdict_VERDICT_UNSPECIFIED && decodeNumber(value, 1) != uint64(verdict) {
+		if !figures.MatchesVerdict(verdict, apiv1.Verdict(decodeNumber(value, 1))) {
 			return true, nil
 		}
 		if len(cases) == page.Size {
@@ -115,67 +116,4 @@ func (a *Archive) ListEpochSummaries(epochs *apiv1.EpochRange, page Page) (summa
 		return true, summary.UnmarshalVT(value)
 	})
 	return summaries, nextCursor, err
-}
-
-// ListEarnings lists a relay's pay, with its streams, by ascending epoch. A page covers at most page.Size epochs, so
-// it may be short, or empty, and still have a successor.
-func (a *Archive) ListEarnings(relayID protocol.RelayID, epochs *apiv1.EpochRange, page Page) (earnings []*apiv1.Earning, nextCursor uint64, err error) {
-	first, last := resolveEpochs(epochs, page.Cursor)
-	groupIndex, epochCount := uint64(relayID/relaysPerValue), 0
-	err = a.scan(encodeKey(earningTable, groupIndex, first), encodeKey(earningTable, groupIndex, last), ascending, func(key, value []byte) (bool, error) {
-		if epochCount++; epochCount > page.Size {
-			nextCursor = decodeNumber(key, 1)
-			return false, nil
-		}
-		group := &apiv1.ListEarningsResponse{}
-		err := group.UnmarshalVT(value)
-		for _, earning := range group.Earnings {
-			if earning.Payment.GetRelayId() == uint32(relayID) {
-				earnings = append(earnings, earning)
-			}
-		}
-		return true, err
-	})
-	return earnings, nextCursor, err
-}
-
-// ListStatementLines lists a sponsor's charges by ascending epoch and stream ID, without stream names. A streamID of 0
-// matches every stream. The cursor is epoch << 32 | stream ID.
-func (a *Archive) ListStatementLines(sponsorID protocol.SponsorID, streamID protocol.StreamID, epochs *apiv1.EpochRange, page Page) (lines []*apiv1.StatementLine, nextCursor uint64, err error) {
-	first, last := resolveEpochs(epochs, page.Cursor>>32)
-	addGroup := func(epoch uint64, encoded []byte) (bool, error) {
-		group := &apiv1.Settlement{}
-		if err := group.UnmarshalVT(encoded); err != nil {
-			return false, err
-		}
-		for _, charge := range group.Charges {
-			switch cursor := epoch<<32 | uint64(charge.StreamId); {
-			case cursor < page.Cursor || streamID != 0 && charge.StreamId != uint32(streamID):
-			case len(lines) == page.Size:
-				nextCursor = cursor
-				return false, nil
-			default:
-				lines = append(lines, &apiv1.StatementLine{Epoch: epoch, Charge: charge})
-			}
-		}
-		return true, nil
-	}
-	if streamID != 0 {
-		err = a.scan(encodeKey(settlementTable, first), encodeKey(settlementTable, last), ascending, func(key, _ []byte) (bool, error) {
-			epoch := decodeNumber(key, 0)
-			encoded, err := a.getValue(encodeKey(chargeTable, uint64(sponsorID), epoch, uint64(streamID/streamsPerValue)))
-			if err != nil {
-				return false, err
-			}
-			return addGroup(epoch, encoded)
-		})
-		return lines, nextCursor, err
-	}
-	var firstGroup uint64
-	if first == page.Cursor>>32 {
-		firstGroup = page.Cursor & math.MaxUint32 / streamsPerValue
-	}
-	firstKey, lastKey := encodeKey(chargeTable, uint64(sponsorID), first, firstGroup), encodeKey(chargeTable, uint64(sponsorID), last, math.MaxUint64)
-	err = a.scan(firstKey, lastKey, ascending, func(key, value []byte) (bool, error) { return addGroup(decodeNumber(key, 1), value) })
-	return lines, nextCursor, err
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -72,4 +73,20 @@ func (a *Archive) scan(first, last []byte, order direction, visit func(key, valu
 		}
 	}
 	return nil
+}
+
+// scanEpochs visits the decoded values whose keys continue prefix with an epoch from first to last.
+func scanEpochs[Message any, Pointer interface {
+	*Message
+	UnmarshalVT([]byte) error
+}](a *Archive, prefix []byte, first, last uint64, visit func(epoch uint64, message Pointer)) error {
+	firstKey, lastKey := slices.Concat(prefix, encodeNumbers(first)), slices.Concat(prefix, encodeNumbers(last, math.MaxUint64))
+	return a.scan(firstKey, lastKey, ascending, func(key, value []byte) (bool, error) {
+		message := Pointer(new(Message))
+		if err := message.UnmarshalVT(value); err != nil {
+			return false, err
+		}
+		visit(decodeNumber(key, len(prefix)/8), message)
+		return true, nil
+	})
 }

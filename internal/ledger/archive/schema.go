@@ -27,13 +27,20 @@ const (
 	caseByVerdictTable                  // (verdict, case ID) -> sequence, verdict
 	earningTable                        // (relay ID / relaysPerValue, epoch) -> ListEarningsResponse
 	chargeTable                         // (sponsor ID, epoch, stream ID / streamsPerValue) -> Settlement with charges only
+	movementTable                       // (book, line count after the value) -> ListMovementsResponse
+	totalsTable                         // (book, time, record count) -> AccountStatement with the sums since the book's start
+	courtEventTable                     // (relay ID / relaysPerValue, epoch, sequence) -> CourtEvent with those relays only
+	courtIncomeTable                    // (relay ID, epoch, sequence, index) -> movement kind, amount
+	forfeitTable                        // (relay ID, epoch of a forfeit) -> nothing
+	caseDeductionTable                  // (case ID, sequence, index) -> amount
 )
 
 // Grouping makes a full-scale settlement about 400 writes instead of 46,000, at a few tens of microseconds to
 // decode one group.
 const (
-	relaysPerValue  = 32
-	streamsPerValue = 256
+	relaysPerValue    = 32
+	streamsPerValue   = 256
+	movementsPerValue = 128
 )
 
 func encodeKey(prefix table, numbers ...uint64) []byte {
@@ -61,9 +68,12 @@ type progress struct {
 	FormatVersion uint64
 	Network       protocol.NetworkID
 	// RecordCount is the length of the history's indexed prefix, and RootHash its root.
-	RecordCount uint64
-	RootHash    protocol.Hash
-	EventCount  uint64
+	RecordCount  uint64
+	RootHash     protocol.Hash
+	EventCount   uint64
+	SettledEpoch uint64
+	// BooksStartMs is the time of the activation of rules 2, and LastMovementMs the date of the last movement.
+	BooksStartMs, LastMovementMs int64
 	// Totals since the last settlement.
 	ClosedCaseCount uint32
 	EjectionCount   uint32

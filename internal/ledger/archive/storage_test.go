@@ -59,7 +59,7 @@ func checkContent(t *testing.T, opened *archive.Archive) error {
 		events = append(events, batch...)
 		require.True(t, slices.EqualFunc(expected[:len(events)], events, (*apiv1.Event).EqualVT))
 	}
-	lines, _, err := opened.ListStatementLines(1, 0, nil, archive.Page{Size: epochCount * streamCount})
+	lines, _, err := listStatementLines(opened, 1, 0, nil, archive.Page{Size: epochCount * streamCount})
 	if err == nil {
 		require.Len(t, lines, epochCount*streamCount/2)
 	}

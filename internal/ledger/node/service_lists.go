@@ -3,9 +3,14 @@ package node
 import (
 	"bytes"
 	"context"
+	"iter"
 	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/figures"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
@@ -22,7 +27,7 @@ func (s *service) ListSponsors(ctx context.Context, request *apiv1.ListSponsorsR
 }
 
 func (s *service) ListRelays(ctx context.Context, request *apiv1.ListRelaysRequest) (*apiv1.ListRelaysResponse, error) {
-	selected, err := parsePage(request.Page)
+	selected, err := parseOrderedPage(request.Page, request.Order, request.Descending)
 	if err != nil {
 		return nil, err
 	}
@@ -38,13 +43,36 @@ func (s *service) ListRelays(ctx context.Context, request *apiv1.ListRelaysReque
 		if request.Status != apiv1.RelayStatus_RELAY_STATUS_UNSPECIFIED {
 			matches = filterIDs(matches, func(id protocol.RelayID) bool { return ledger.GetRelay(id).Status == request.Status })
 		}
-		ids, nextToken, totalCount := cutPage(selected, matches)
+		ids, nextToken, totalCount := cutOrderedPage(selected, matches, func(id protocol.RelayID) sortKey {
+			return getRelaySortKey(request.Order, ledger.GetRelay(id))
+		})
 		return &apiv1.ListRelaysResponse{Relays: getRecords(ids, ledger.GetRelay), NextPageToken: nextToken, TotalCount: totalCount}, nil
 	})
 }
 
+func getRelaySortKey(order apiv1.RelaySort, relay *apiv1.Relay) (key sortKey) {
+	switch order {
+	case apiv1.RelaySort_RELAY_SORT_UNSPECIFIED:
+	case apiv1.RelaySort_RELAY_SORT_STATUS:
+		if key.number = 2 * uint64(relay.Status); relay.Absent {
+			key.number++
+		}
+	case apiv1.RelaySort_RELAY_SORT_ADDRESS:
+		key.text = relay.Address
+	case apiv1.RelaySort_RELAY_SORT_STAKE:
+		key.number = relay.Stake
+	case apiv1.RelaySort_RELAY_SORT_STREAM_COUNT:
+		key.number = uint64(relay.StreamCount)
+	case apiv1.RelaySort_RELAY_SORT_TOTAL_PAID:
+		key.number = relay.TotalPaid
+	case apiv1.RelaySort_RELAY_SORT_HELD_PAY:
+		key.number = relay.HeldPay
+	}
+	return key
+}
+
 func (s *service) ListStreams(ctx context.Context, request *apiv1.ListStreamsRequest) (*apiv1.ListStreamsResponse, error) {
-	selected, err := parsePage(request.Page)
+	selected, err := parseOrderedPage(request.Page, request.Order, request.Descending)
 	if err != nil {
 		return nil, err
 	}
@@ -54,25 +82,72 @@ func (s *service) ListStreams(ctx context.Context, request *apiv1.ListStreamsReq
 		}
 	}
 	return scanState(ctx, s, func(ledger *state.State) (*apiv1.ListStreamsResponse, error) {
-		candidates := iterateIDs[protocol.StreamID](ledger.GetStreamCount())
+		candidates := iterateStreamIDs(ledger, request.SponsorId)
 		if request.RelayId != 0 {
 			candidates = slices.Values(ledger.GetStreamIDsOfRelay(protocol.RelayID(request.RelayId)))
-		} else if request.SponsorId != 0 {
-			candidates = slices.Values(ledger.GetStreamIDsOfSponsor(protocol.SponsorID(request.SponsorId)))
 		}
-		// Only these filters need a copy of every candidate.
-		if request.Status != 0 || request.RunwayBelowEpochs != 0 || len(request.PublisherKey) > 0 || request.RelayId != 0 {
-			candidates = filterIDs(candidates, func(id protocol.StreamID) bool { return matchesStreamFilter(request, ledger.GetStream(id)) })
+		// Only these filters need to read every candidate.
+		if request.Status != 0 || request.RunwayBelowEpochs != 0 || len(request.PublisherKey) > 0 || request.RelayId != 0 || request.Unhealthy {
+			candidates = filterIDs(candidates, func(id protocol.StreamID) bool {
+				return matchesStreamFilter(request, figures.AssessStream(ledger, id), ledger.GetParameters().EpochMs)
+			})
 		}
-		ids, nextToken, totalCount := cutPage(selected, candidates)
-		return &apiv1.ListStreamsResponse{Streams: getRecords(ids, ledger.GetStream), NextPageToken: nextToken, TotalCount: totalCount}, nil
+		ids, nextToken, totalCount := cutOrderedPage(selected, candidates, func(id protocol.StreamID) sortKey {
+			return getStreamSortKey(request.Order, figures.AssessStream(ledger, id))
+		})
+		return &apiv1.ListStreamsResponse{Streams: getStreams(ledger, ids), NextPageToken: nextToken, TotalCount: totalCount}, nil
 	})
 }
 
-func matchesStreamFilter(filter *apiv1.ListStreamsRequest, stream *apiv1.Stream) bool {
-	pay := stream.Settings.PayPerEpoch
-	return (filter.SponsorId == 0 || filter.SponsorId == stream.SponsorId) &&
-		(filter.Status == apiv1.StreamStatus_STREAM_STATUS_UNSPECIFIED || filter.Status == stream.Status) &&
-		(len(filter.PublisherKey) == 0 || bytes.Equal(filter.PublisherKey, stream.Settings.PublisherKey)) &&
-		(filter.RunwayBelowEpochs == 0 || pay > 0 && stream.Deposit/pay < uint64(filter.RunwayBelowEpochs))
+func (s *service) GetNetworkStanding(ctx context.Context, request *apiv1.GetNetworkStandingRequest) (*apiv1.NetworkStanding, error) {
+	return scanState(ctx, s, func(ledger *state.State) (*apiv1.NetworkStanding, error) {
+		if int64(request.SponsorId) > int64(ledger.GetSponsorCount()) {
+			return nil, newError(connect.CodeNotFound, "sponsor %d", request.SponsorId)
+		}
+		return figures.AssessNetwork(ledger, iterateStreamIDs(ledger, request.SponsorId)), nil
+	})
+}
+
+// iterateStreamIDs yields every stream for sponsorID 0.
+func iterateStreamIDs(ledger *state.State, sponsorID uint32) iter.Seq[protocol.StreamID] {
+	if sponsorID == 0 {
+		return iterateIDs[protocol.StreamID](ledger.GetStreamCount())
+	}
+	return slices.Values(ledger.GetStreamIDsOfSponsor(protocol.SponsorID(sponsorID)))
+}
+
+func getStreams(ledger *state.State, ids []protocol.StreamID) []*apiv1.Stream {
+	return getRecords(ids, func(id protocol.StreamID) *apiv1.Stream { return figures.GetStream(ledger, id) })
+}
+
+func matchesStreamFilter(filter *apiv1.ListStreamsRequest, stream figures.Stream, epochMs int64) bool {
+	record := stream.Record
+	return (filter.SponsorId == 0 || filter.SponsorId == record.SponsorId) &&
+		(filter.Status == apiv1.StreamStatus_STREAM_STATUS_UNSPECIFIED || filter.Status == record.Status) &&
+		(len(filter.PublisherKey) == 0 || bytes.Equal(filter.PublisherKey, record.Settings.PublisherKey)) &&
+		(filter.RunwayBelowEpochs == 0 || stream.IsOpen() && stream.RunwayMs < int64(filter.RunwayBelowEpochs)*epochMs) &&
+		(!filter.Unhealthy || stream.HasProblem())
+}
+
+func getStreamSortKey(order apiv1.StreamSort, stream figures.Stream) (key sortKey) {
+	switch order {
+	case apiv1.StreamSort_STREAM_SORT_UNSPECIFIED:
+	case apiv1.StreamSort_STREAM_SORT_URGENCY:
+		key.number = stream.GetUrgencyRank()
+	case apiv1.StreamSort_STREAM_SORT_NAME:
+		key.text = strings.ToLower(stream.Record.Settings.Name)
+	case apiv1.StreamSort_STREAM_SORT_SERVING_RELAYS:
+		key.number = uint64(stream.CountServingRelays())
+	case apiv1.StreamSort_STREAM_SORT_PAY:
+		key.number = stream.Record.Settings.PayPerEpoch
+	case apiv1.StreamSort_STREAM_SORT_DEPOSIT:
+		key.number = stream.Record.Deposit
+	case apiv1.StreamSort_STREAM_SORT_RUNWAY:
+		key.number = uint64(stream.RunwayMs)
+	case apiv1.StreamSort_STREAM_SORT_SUBSCRIBERS:
+		key.number = stream.SubscriberCount
+	case apiv1.StreamSort_STREAM_SORT_DELIVERIES:
+		key.number = stream.Deliveries
+	}
+	return key
 }

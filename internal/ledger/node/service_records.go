@@ -7,6 +7,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/beacon"
+	"github.com/streamjury/streamjury/internal/figures"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
@@ -73,7 +74,7 @@ func (s *service) GetStream(ctx context.Context, request *apiv1.GetStreamRequest
 		if err != nil {
 			return nil, err
 		}
-		return requireFound(ledger.GetStream(id), "stream %d", id)
+		return requireFound(figures.GetStream(ledger, id), "stream %d", id)
 	})
 }
 

@@ -37,7 +37,7 @@ func (s *service) Search(ctx context.Context, request *apiv1.SearchRequest) (*ap
 			return query.matchesText(relay.Address) || query.matchesKey(relay.NodeKey) || query.matchesKey(relay.OwnerKey)
 		})
 		streamIDs := findMatches(query, ledger.GetStreamCount(), func(id protocol.StreamID) bool {
-			settings := ledger.GetStream(id).Settings
+			settings := ledger.ObserveStream(id).Record.Settings
 			return query.matchesText(settings.Name) || query.matchesKey(settings.PublisherKey)
 		})
 		sponsorIDs := findMatches(query, ledger.GetSponsorCount(), func(id protocol.SponsorID) bool {
@@ -46,7 +46,7 @@ func (s *service) Search(ctx context.Context, request *apiv1.SearchRequest) (*ap
 		})
 		return &apiv1.SearchResponse{
 			Relays:   getRecords(relayIDs, ledger.GetRelay),
-			Streams:  getRecords(streamIDs, ledger.GetStream),
+			Streams:  getStreams(ledger, streamIDs),
 			Sponsors: getRecords(sponsorIDs, ledger.GetSponsor),
 		}, nil
 	})

@@ -75,6 +75,9 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 		UnobservedMs: s.countUnobservedMs(s.header.TimeMs-s.parameters.EpochMs, s.header.TimeMs),
 		Charges:      make([]*apiv1.StreamCharge, len(builder.charges)),
 	}
+	if s.rules.recordsReportTimes {
+		settlement.DeliveriesPerEpoch = s.sumCurrentDeliveries()
+	}
 	for index := range builder.charges {
 		settlement.Charges[index] = &builder.charges[index]
 	}

@@ -69,10 +69,13 @@ func (s *State) reportAudiences(signer identity.PublicKey, report *apiv1.ReportA
 		if audience.WebsocketPercent > 100 {
 			return transaction.Reject(transaction.Malformed, "websocket_percent of stream %d is %d, expected at most 100", audience.StreamId, audience.WebsocketPercent)
 		}
+		if audience.CoveredPercent > 100 {
+			return transaction.Reject(transaction.Malformed, "covered_percent of stream %d is %d, expected at most 100", audience.StreamId, audience.CoveredPercent)
+		}
 	}
 	for _, audience := range audiences {
 		if reported := lookUp(s.streams, audience.StreamId); reported.isOpen() {
-			reported.Record.AudienceReportedAtMs = s.getReportTimeMs()
+			reported.Record.AudienceReportedAtMs, reported.Record.CoveredPercent = s.getReportTimeMs(), audience.CoveredPercent
 			reported.Record.UnweightedSubscriberCount, reported.Record.WebsocketPercent = audience.UnweightedCount, audience.WebsocketPercent
 			s.setTraffic(reported, reported.Record.MessagesPerEpoch, slices.Clone(audience.SubscriberCounts))
 		}
@@ -93,11 +96,16 @@ func (s *State) recordIssuerHeartbeat(owner *sponsor, issuerIndex uint32) error 
 // addHeartbeats completes the report times in a copy of a stream's record. A heartbeat itself touches no stream, so
 // that it takes constant time.
 func (s *State) addHeartbeats(record *apiv1.Stream) *apiv1.Stream {
-	record.RateReportedAtMs = max(record.RateReportedAtMs, s.publishers[identity.PublicKey(record.Settings.PublisherKey)].GetHeartbeatMs())
-	if heartbeats := lookUp(s.sponsors, record.SponsorId).IssuerHeartbeatsMs; len(heartbeats) > 0 {
-		record.AudienceReportedAtMs = max(record.AudienceReportedAtMs, heartbeats[int(record.Id)%len(heartbeats)])
-	}
+	record.RateReportedAtMs, record.AudienceReportedAtMs = s.getConfirmationTimesMs(record)
 	return record
+}
+
+func (s *State) getConfirmationTimesMs(record *apiv1.Stream) (rateMs, audienceMs int64) {
+	if heartbeats := lookUp(s.sponsors, record.SponsorId).IssuerHeartbeatsMs; len(heartbeats) > 0 {
+		audienceMs = heartbeats[int(record.Id)%len(heartbeats)]
+	}
+	rateMs = s.publishers[identity.PublicKey(record.Settings.PublisherKey)].GetHeartbeatMs()
+	return max(rateMs, record.RateReportedAtMs), max(audienceMs, record.AudienceReportedAtMs)
 }
 
 func (s *State) getReportTimeMs() int64 {

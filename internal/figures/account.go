@@ -1,0 +1,36 @@
+package figures
+
+import (
+	"bytes"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/state"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// Holdings is one key's money by kind.
+type Holdings map[apiv1.HoldingKind]uint64
+
+// GetHoldings sums the key's present money over all of its relays and streams.
+func GetHoldings(ledger *state.State, key identity.PublicKey) Holdings {
+	holdings := Holdings{apiv1.HoldingKind_HOLDING_KIND_BALANCE: uint64(ledger.GetBalance(key))}
+	for _, id := range ledger.GetRelayIDsByOwner(key) {
+		relay := ledger.GetRelay(id)
+		holdings[apiv1.HoldingKind_HOLDING_KIND_STAKE] += relay.Stake
+		holdings[apiv1.HoldingKind_HOLDING_KIND_BOND] += relay.Bond
+		holdings[apiv1.HoldingKind_HOLDING_KIND_HELD_PAY] += relay.HeldPay
+	}
+	for _, id := range ledger.GetStreamIDsOfSponsor(GetOwnSponsorID(ledger, key)) {
+		holdings[apiv1.HoldingKind_HOLDING_KIND_DEPOSIT] += ledger.ObserveStream(id).Record.Deposit
+	}
+	return holdings
+}
+
+// GetOwnSponsorID returns 0 unless key is a sponsor's own key. A service key owns no deposit.
+func GetOwnSponsorID(ledger *state.State, key identity.PublicKey) protocol.SponsorID {
+	if id := ledger.GetSponsorIDByKey(key); bytes.Equal(ledger.GetSponsor(id).GetKey(), key[:]) {
+		return id
+	}
+	return 0
+}

@@ -1,0 +1,176 @@
+package archive
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// forfeitScanEpochs is how many epochs one step of the search for forfeited income reads. One step usually suffices.
+const forfeitScanEpochs = 16
+
+func (w *recordWriter) addEarnings(settlement *apiv1.Settlement) {
+	earnings := make(map[uint32]*apiv1.Earning, len(settlement.Payments))
+	groups := map[uint32]*apiv1.ListEarningsResponse{}
+	for _, payment := range settlement.Payments {
+		earning := &apiv1.Earning{Epoch: settlement.Epoch, Payment: payment}
+		earnings[payment.RelayId] = earning
+		group := getOrCreate(groups, payment.RelayId/relaysPerValue)
+		group.Earnings = append(group.Earnings, earning)
+	}
+	for _, charge := range settlement.Charges {
+		for index, relayID := range charge.RelayIds {
+			if earning := earnings[relayID]; earning != nil {
+				earning.StreamIds = append(earning.StreamIds, charge.StreamId)
+				earning.StreamAmounts = append(earning.StreamAmounts, charge.RelayAmounts[index])
+				earning.PayingStreamCount++
+				earning.UnderfundedStreamCount += uint32(min(charge.Shortfall, 1))
+			}
+		}
+	}
+	for groupIndex, group := range groups {
+		w.setMessage(encodeKey(earningTable, uint64(groupIndex), settlement.Epoch), group)
+	}
+}
+
+// addCourtIncome indexes the movements that change a relay's earnings but that no other event states.
+func (w *recordWriter) addCourtIncome(sequence uint64, movements []*apiv1.Movement) {
+	for index, movement := range movements {
+		if kind := movement.Kind; kind == apiv1.MovementKind_MOVEMENT_KIND_SEAT_FEE || kind == apiv1.MovementKind_MOVEMENT_KIND_FLAG_REWARD {
+			key := encodeKey(courtIncomeTable, uint64(movement.Destination.GetRelayId()), movement.Epoch, sequence, uint64(index))
+			w.set(key, encodeNumbers(uint64(kind), movement.Amount))
+		}
+		if movement.Kind == apiv1.MovementKind_MOVEMENT_KIND_PAY_FORFEIT {
+			w.set(encodeKey(forfeitTable, uint64(movement.Source.GetRelayId()), movement.Epoch), nil)
+		}
+	}
+}
+
+// addCourtEvent splits the event by group of relays and by epoch.
+func (w *recordWriter) addCourtEvent(sequence uint64, event *apiv1.CourtEvent) {
+	type partKey struct{ groupIndex, epoch uint64 }
+	parts := map[partKey]*apiv1.CourtEvent{}
+	for index, deduction := range event.Deductions {
+		part := getOrCreate(parts, partKey{uint64(deduction.RelayId / relaysPerValue), deduction.Epoch})
+		part.Deductions = append(part.Deductions, deduction)
+		if deduction.CaseId != 0 {
+			w.set(encodeKey(caseDeductionTable, deduction.CaseId, sequence, uint64(index)), encodeNumbers(deduction.Amount))
+		}
+	}
+	for _, quality := range event.DeliveryQuality.GetRelays() {
+		part := getOrCreate(parts, partKey{uint64(quality.RelayId / relaysPerValue), event.DeliveryQuality.Epoch})
+		part.SponsorId, part.DeliveryQuality = event.SponsorId, &apiv1.ReportDeliveryQuality{Relays: append(part.DeliveryQuality.GetRelays(), quality)}
+	}
+	for key, part := range parts {
+		w.setMessage(encodeKey(courtEventTable, key.groupIndex, key.epoch, sequence), part)
+	}
+}
+
+// SumCaseDeductions returns the pay that a case took for downtime.
+func (a *Archive) SumCaseDeductions(id protocol.CaseID) (amount uint64, err error) {
+	err = a.scan(encodeKey(caseDeductionTable, uint64(id)), encodeKey(caseDeductionTable, uint64(id), math.MaxUint64), ascending,
+		func(_, value []byte) (bool, error) { amount += decodeNumber(value, 0); return true, nil })
+	return amount, err
+}
+
+// cutEpochPage returns the settled epochs of one page. There are none when first exceeds last.
+func (a *Archive) cutEpochPage(epochs *apiv1.EpochRange, page Page) (first, last, nextCursor uint64) {
+	current, _ := a.getProgress()
+	first, last = resolveEpochs(epochs, max(page.Cursor, 1))
+	if last = min(last, current.SettledEpoch); first <= last && last-first >= uint64(page.Size) {
+		return first, first + uint64(page.Size) - 1, first + uint64(page.Size)
+	}
+	return first, last, 0
+}
+
+// ListEarnings lists a relay's income, with its streams, for each settled epoch of the page. relay must be the record
+// of the state that the archive has reached.
+func (a *Archive) ListEarnings(relay *apiv1.Relay, epochs *apiv1.EpochRange, page Page) ([]*apiv1.Earning, uint64, error) {
+	first, last, nextCursor := a.cutEpochPage(epochs, page)
+	if first > last {
+		return nil, 0, nil
+	}
+	earnings, readErr := a.readEarnings(relay.Id, first, last)
+	forfeits, err := a.attributeForfeits(relay, first)
+	for _, earning := range earnings {
+		earning.ForfeitedAmount = min(earning.NetAmount, forfeits[earning.Epoch])
+		earning.NetAmount -= earning.ForfeitedAmount
+	}
+	return earnings, nextCursor, errors.Join(readErr, err)
+}
+
+// attributeForfeits divides the relay's forfeited pay among the epochs from firstEpoch on. Held pay is released oldest
+// first, so what an ejection finds is the newest income.
+func (a *Archive) attributeForfeits(relay *apiv1.Relay, firstEpoch uint64) (map[uint64]uint64, error) {
+	var last uint64
+	err := a.scan(encodeKey(forfeitTable, uint64(relay.Id)), encodeKey(forfeitTable, uint64(relay.Id), math.MaxUint64), descending,
+		func(key, _ []byte) (bool, error) { last = decodeNumber(key, 1); return false, nil })
+	forfeits := map[uint64]uint64{}
+	for remaining := relay.ForfeitedPay; remaining > 0 && last >= firstEpoch && err == nil; {
+		var earnings []*apiv1.Earning
+		earnings, err = a.readEarnings(relay.Id, last-min(last-firstEpoch, forfeitScanEpochs), last)
+		for _, earning := range slices.Backward(earnings) {
+			forfeits[earning.Epoch] = min(remaining, earning.NetAmount)
+			remaining, last = remaining-forfeits[earning.Epoch], earning.Epoch-1
+		}
+	}
+	return forfeits, err
+}
+
+// readEarnings returns an element for each epoch from first to last, before any forfeit.
+func (a *Archive) readEarnings(relayID uint32, first, last uint64) ([]*apiv1.Earning, error) {
+	earnings, groupIndex := make([]*apiv1.Earning, last-first+1), uint64(relayID/relaysPerValue)
+	for index := range earnings {
+		earnings[index] = &apiv1.Earning{Epoch: first + uint64(index), Payment: &apiv1.Payment{RelayId: relayID}}
+	}
+	paymentErr := scanEpochs(a, encodeKey(earningTable, groupIndex), first, last, func(epoch uint64, group *apiv1.ListEarningsResponse) {
+		for _, earning := range group.Earnings {
+			if earning.Payment.GetRelayId() == relayID {
+				earnings[epoch-first] = earning
+			}
+		}
+	})
+	summaryErr := scanEpochs(a, encodeKey(summaryTable), first, last, func(epoch uint64, summary *apiv1.EpochSummary) {
+		earnings[epoch-first].UnobservedMs = summary.UnobservedMs
+	})
+	deductionErr := scanEpochs(a, encodeKey(courtEventTable, groupIndex), first, last, func(epoch uint64, event *apiv1.CourtEvent) {
+		for _, deduction := range event.Deductions {
+			if deduction.RelayId == relayID && deduction.Amount > 0 {
+				addDeduction(earnings[epoch-first], deduction)
+			}
+		}
+	})
+	incomeErr := a.scan(encodeKey(courtIncomeTable, uint64(relayID), first), encodeKey(courtIncomeTable, uint64(relayID), last, math.MaxUint64), ascending,
+		func(key, value []byte) (bool, error) {
+			if earning := earnings[decodeNumber(key, 1)-first]; decodeNumber(value, 0) == uint64(apiv1.MovementKind_MOVEMENT_KIND_SEAT_FEE) {
+				earning.SeatFees += decodeNumber(value, 1)
+			} else {
+				earning.FlagRewards += decodeNumber(value, 1)
+			}
+			return true, nil
+		})
+	for _, earning := range earnings {
+		earning.NetAmount = earning.Payment.Amount + earning.SeatFees + earning.FlagRewards - earning.WithheldAmount - earning.DowntimeAmount
+	}
+	return earnings, errors.Join(paymentErr, summaryErr, deductionErr, incomeErr)
+}
+
+// addDeduction merges the deductions of one sponsor and cause, or of one case. The later one has the whole claim.
+func addDeduction(earning *apiv1.Earning, added *apiv1.PayDeduction) {
+	if added.SponsorId == 0 {
+		earning.DowntimeAmount += added.Amount
+	} else {
+		earning.WithheldAmount += added.Amount
+	}
+	for index, earlier := range earning.Deductions {
+		if earlier.SponsorId == added.SponsorId && earlier.Cause == added.Cause && earlier.CaseId == added.CaseId {
+			added.Amount += earlier.Amount
+			earning.Deductions[index] = added
+			return
+		}
+	}
+	earning.Deductions = append(earning.Deductions, added)
+}

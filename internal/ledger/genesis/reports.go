@@ -1,0 +1,12 @@
+package genesis
+
+import "time"
+
+// ConfirmationsPerEpoch is how often a running publisher or issuer confirms reports that have not changed.
+const ConfirmationsPerEpoch = 4
+
+// GetReportLifetime returns how long a traffic report counts as current. It allows for half an interval of failed
+// attempts, and 5 s to reach another ledger node.
+func GetReportLifetime(epochLength time.Duration) time.Duration {
+	return epochLength/ConfirmationsPerEpoch*3/2 + 5*time.Second
+}

@@ -1,0 +1,213 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/figures"
+	"github.com/streamjury/streamjury/internal/ledger/archive"
+	"github.com/streamjury/streamjury/internal/ledger/state"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// statementColumnsPageSize keeps a page near 1 MB, and under 8 MB with the longest names.
+const statementColumnsPageSize = 32_768
+
+// checkPeriod refuses a period that is malformed, or for which the history has no movements at all.
+func (s *service) checkPeriod(period *apiv1.Period, rulesVersion uint32) error {
+	switch startMs, endMs, booksStartMs := period.GetStartMs(), period.GetEndMs(), s.ledger.archive.GetBooksStartMs(); {
+	case startMs < 0 || endMs != 0 && endMs < startMs:
+		return newError(connect.CodeInvalidArgument, "period has start_ms %d and end_ms %d, expected 0 <= start_ms <= end_ms", startMs, endMs)
+	case rulesVersion < 2:
+		return newError(connect.CodeInvalidArgument, "ledger rules 1 record no movements; account statements begin with the activation of rules 2")
+	case endMs != 0 && endMs < booksStartMs:
+		return newError(connect.CodeInvalidArgument, "period ends before %s, when the ledger began to record movements", time.UnixMilli(booksStartMs).UTC().Format(time.RFC3339))
+	}
+	return nil
+}
+
+func (s *service) GetAccountStatement(ctx context.Context, request *apiv1.GetAccountStatementRequest) (*apiv1.AccountStatement, error) {
+	key, err := parseKey("key", request.Key)
+	if err != nil {
+		return nil, err
+	}
+	var sponsorID protocol.SponsorID
+	var rulesVersion uint32
+	present, err := scanState(ctx, s, func(ledger *state.State) (*archive.Present, error) {
+		sponsorID, rulesVersion = figures.GetOwnSponsorID(ledger, key), ledger.GetRulesVersion()
+		return &archive.Present{TimeMs: int64(ledger.GetTime()), RecordCount: s.ledger.getRecordCount(), Holdings: figures.GetHoldings(ledger, key)}, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return queryArchive(ctx, s, func(events *archive.Archive) (*apiv1.AccountStatement, error) {
+		if err := s.checkPeriod(request.Period, rulesVersion); err != nil {
+			return nil, err
+		}
+		statement, err := events.GetStatement(archive.Book{Key: key}, request.Period, *present)
+		statement.Period.StartMs = min(max(statement.Period.StartMs, s.config.Genesis.CreatedAtMs), statement.Period.EndMs)
+		if err != nil || sponsorID == 0 {
+			return statement, err
+		}
+		claims, err := events.GetStatement(archive.Book{SponsorID: sponsorID}, request.Period, *present)
+		statement.WithheldPay = claims.WithheldPay
+		return statement, err
+	})
+}
+
+func (s *service) ListMovements(ctx context.Context, request *apiv1.ListMovementsRequest) (*apiv1.ListMovementsResponse, error) {
+	key, err := parseKey("key", request.Key)
+	if err != nil {
+		return nil, err
+	}
+	var rulesVersion uint32
+	book, err := queryState(ctx, s, func(ledger *state.State) (*archive.Book, error) {
+		if rulesVersion = ledger.GetRulesVersion(); !request.Withheld {
+			return &archive.Book{Key: key}, nil
+		}
+		sponsor, err := requireFound(ledger.GetSponsor(figures.GetOwnSponsorID(ledger, key)), "sponsor with key %s", key)
+		return &archive.Book{SponsorID: protocol.SponsorID(sponsor.GetId())}, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	movements, nextToken, err := listArchive(ctx, s, request.Page, func(events *archive.Archive, page archive.Page) ([]*apiv1.DatedMovement, uint64, error) {
+		if err := s.checkPeriod(request.Period, rulesVersion); err != nil {
+			return nil, 0, err
+		}
+		return events.ListMovements(*book, request.Period, page)
+	})
+	return &apiv1.ListMovementsResponse{Movements: movements, NextPageToken: nextToken}, err
+}
+
+func (s *service) getRelayByID(ctx context.Context, id uint32) (*apiv1.Relay, error) {
+	return s.GetRelay(ctx, &apiv1.GetRelayRequest{Selector: &apiv1.GetRelayRequest_Id{Id: id}})
+}
+
+func (s *service) ListEarnings(ctx context.Context, request *apiv1.ListEarningsRequest) (*apiv1.ListEarningsResponse, error) {
+	relay, err := s.getRelayByID(ctx, request.RelayId)
+	if err != nil {
+		return nil, err
+	}
+	calendar := figures.Calendar{LaunchTimeMs: s.ledger.summary.Load().status.LaunchTimeMs, EpochMs: s.config.Genesis.Parameters.EpochMs}
+	epochs := &apiv1.EpochRange{FirstEpoch: max(request.Epochs.GetFirstEpoch(), calendar.GetEpoch(relay.JoinedAtMs)), LastEpoch: request.Epochs.GetLastEpoch()}
+	earnings, nextToken, err := listArchive(ctx, s, request.Page, func(events *archive.Archive, page archive.Page) ([]*apiv1.Earning, uint64, error) {
+		return events.ListEarnings(relay, epochs, page)
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.ledger.read(func(ledger *state.State) {
+		if ledger.GetRelay(protocol.RelayID(relay.Id)).GetForfeitedPay() != relay.ForfeitedPay {
+			err = newError(connect.CodeUnavailable, "relay %d forfeited pay during the query", relay.Id)
+		}
+	})
+	if !request.IncludeUnpaid {
+		earnings = slices.DeleteFunc(earnings, func(earning *apiv1.Earning) bool {
+			return earning.Payment.Amount+earning.SeatFees+earning.FlagRewards == 0 && earning.Payment.UnpaidMs == 0
+		})
+	}
+	if !request.IncludeStreams {
+		for _, earning := range earnings {
+			earning.StreamIds, earning.StreamAmounts = nil, nil
+		}
+	}
+	return &apiv1.ListEarningsResponse{Earnings: earnings, NextPageToken: nextToken}, err
+}
+
+func (s *service) ListRelayQuality(ctx context.Context, request *apiv1.ListRelayQualityRequest) (*apiv1.ListRelayQualityResponse, error) {
+	if count, limit := len(request.Assessments), len(apiv1.QualityAssessment_name); count > limit {
+		return nil, newError(connect.CodeInvalidArgument, "assessments has %d elements, limit is %d", count, limit)
+	}
+	relayCount, err := queryState(ctx, s, func(ledger *state.State) (*int, error) { return new(ledger.GetRelayCount()), nil })
+	if err != nil {
+		return nil, err
+	}
+	if int64(request.RelayId) > int64(*relayCount) {
+		return nil, newError(connect.CodeNotFound, "relay %d", request.RelayId)
+	}
+	qualities, nextToken, err := listArchive(ctx, s, request.Page, func(events *archive.Archive, page archive.Page) ([]*apiv1.RelayQuality, uint64, error) {
+		return events.ListRelayQuality(request, *relayCount, page)
+	})
+	return &apiv1.ListRelayQualityResponse{Qualities: qualities, NextPageToken: nextToken}, err
+}
+
+func (s *service) GetCaseLoss(ctx context.Context, request *apiv1.GetCaseRequest) (*apiv1.CaseLoss, error) {
+	record, err := s.GetCase(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	accused, err := s.getRelayByID(ctx, record.AccusedId)
+	if err != nil {
+		return nil, err
+	}
+	return queryArchive(ctx, s, func(events *archive.Archive) (*apiv1.CaseLoss, error) {
+		downtimePay, err := events.SumCaseDeductions(protocol.CaseID(record.Id))
+		return figures.GetCaseLoss(record, accused, downtimePay), err
+	})
+}
+
+// visitCharges visits the requested page of a statement. A pageSize other than 0 replaces the request's.
+func (s *service) visitCharges(
+	ctx context.Context, request *apiv1.ListStatementLinesRequest, pageSize int, visit func(epoch uint64, charge *apiv1.StreamCharge),
+) (nextToken string, err error) {
+	sponsor, err := queryState(ctx, s, func(ledger *state.State) (*apiv1.Sponsor, error) {
+		sponsorID := request.SponsorId
+		if request.StreamId != 0 {
+			stream := ledger.GetStream(protocol.StreamID(request.StreamId))
+			if stream == nil || sponsorID != 0 && sponsorID != stream.SponsorId {
+				return nil, newError(connect.CodeNotFound, "stream %d with sponsor_id filter %d", request.StreamId, sponsorID)
+			}
+			sponsorID = stream.SponsorId
+		} else if sponsorID == 0 {
+			return nil, newError(connect.CodeInvalidArgument, "sponsor_id and stream_id are both 0, expected at least one")
+		}
+		return requireFound(ledger.GetSponsor(protocol.SponsorID(sponsorID)), "sponsor %d", sponsorID)
+	})
+	if err != nil {
+		return "", err
+	}
+	_, nextToken, err = listArchive(ctx, s, request.Page, func(events *archive.Archive, page archive.Page) ([]struct{}, uint64, error) {
+		page.Size = cmp.Or(pageSize, page.Size)
+		nextCursor, err := events.VisitCharges(protocol.SponsorID(sponsor.Id), protocol.StreamID(request.StreamId), request.Epochs, page, visit)
+		return nil, nextCursor, err
+	})
+	return nextToken, err
+}
+
+func (s *service) ListStatementLines(ctx context.Context, request *apiv1.ListStatementLinesRequest) (*apiv1.ListStatementLinesResponse, error) {
+	var lines []*apiv1.StatementLine
+	nextToken, err := s.visitCharges(ctx, request, 0, func(epoch uint64, charge *apiv1.StreamCharge) {
+		lines = append(lines, &apiv1.StatementLine{Epoch: epoch, Charge: charge.CloneVT()})
+	})
+	s.ledger.read(func(ledger *state.State) {
+		for _, line := range lines {
+			line.StreamName = ledger.GetStreamName(protocol.StreamID(line.Charge.StreamId))
+		}
+	})
+	return &apiv1.ListStatementLinesResponse{Lines: lines, NextPageToken: nextToken}, err
+}
+
+func (s *service) ListStatementColumns(ctx context.Context, request *apiv1.ListStatementLinesRequest) (_ *apiv1.StatementColumns, err error) {
+	columns := &apiv1.StatementColumns{}
+	columns.NextPageToken, err = s.visitCharges(ctx, request, statementColumnsPageSize, func(epoch uint64, charge *apiv1.StreamCharge) {
+		columns.Epochs = append(columns.Epochs, epoch)
+		columns.StreamIds = append(columns.StreamIds, charge.StreamId)
+		columns.Amounts = append(columns.Amounts, charge.Amount)
+		columns.Shortfalls = append(columns.Shortfalls, charge.Shortfall)
+		columns.DepositsAfter = append(columns.DepositsAfter, charge.DepositAfter)
+		columns.PaidRelayCounts = append(columns.PaidRelayCounts, uint32(len(charge.RelayIds)))
+	})
+	columns.StreamNames = make([]string, len(columns.StreamIds))
+	s.ledger.read(func(ledger *state.State) {
+		for index, id := range columns.StreamIds {
+			columns.StreamNames[index] = ledger.GetStreamName(protocol.StreamID(id))
+		}
+	})
+	return columns, err
+}

@@ -1,0 +1,80 @@
+package state
+
+import (
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// StreamObservation is what the ledger knows about a stream at its present time.
+type StreamObservation struct {
+	// Record is shared with the state, so the caller must neither modify nor retain it. It is nil for an unknown ID.
+	Record *apiv1.Stream
+	// ServingPositions has bit p set when position p has a present relay.
+	ServingPositions uint64
+	// ServedDeliveries is the last reported deliveries per epoch of those positions.
+	ServedDeliveries uint64
+	// ServedMs is the service that the next settlement will charge for so far, summed over the relays.
+	ServedMs int64
+
+	RateReportedAtMs, AudienceReportedAtMs int64
+	// HasReportTimes is false under rules 1, where no report is known to be current.
+	HasReportTimes, IsRateCurrent, IsAudienceCurrent bool
+}
+
+// ObserveStream allocates nothing, so a query can call it for every stream.
+func (s *State) ObserveStream(id protocol.StreamID) StreamObservation {
+	observed := lookUp(s.streams, id)
+	if observed == nil {
+		return StreamObservation{}
+	}
+	result := StreamObservation{Record: observed.Record, HasReportTimes: s.rules.recordsReportTimes}
+	result.RateReportedAtMs, result.AudienceReportedAtMs = s.getConfirmationTimesMs(observed.Record)
+	result.IsRateCurrent, result.IsAudienceCurrent = s.isReportCurrent(result.RateReportedAtMs), s.isReportCurrent(result.AudienceReportedAtMs)
+	for position, relayID := range observed.Record.RelayIds {
+		holder := lookUp(s.relays, relayID)
+		if holder == nil {
+			continue
+		}
+		if !holder.Record.Absent {
+			result.ServingPositions |= 1 << position
+			result.ServedDeliveries += observed.getPositionDeliveries(position)
+		}
+		if s.header.Epoch > 0 {
+			result.ServedMs += holder.getPaidMsAt(s.header.TimeMs) - observed.PeriodStarts[position]
+		}
+	}
+	for _, ended := range observed.EndedPeriods {
+		result.ServedMs += ended.PaidMs
+	}
+	return result
+}
+
+// GetStreamName returns "" for an unknown ID.
+func (s *State) GetStreamName(id protocol.StreamID) string {
+	if found := lookUp(s.streams, id); found != nil {
+		return found.Record.Settings.Name
+	}
+	return ""
+}
+
+func (s *State) isReportCurrent(reportedAtMs int64) bool {
+	return reportedAtMs != 0 && s.header.TimeMs-reportedAtMs <= genesis.GetReportLifetime(protocol.GetEpochLength(s.parameters)).Milliseconds()
+}
+
+func (s *State) sumCurrentDeliveries() (deliveries uint64) {
+	for _, live := range s.liveStreams {
+		if observed := s.ObserveStream(live.getID()); observed.IsRateCurrent && observed.IsAudienceCurrent {
+			deliveries += observed.ServedDeliveries
+		}
+	}
+	return deliveries
+}
+
+// getPaidMsAt returns what advanceClock would make the paid time of a relay that holds a position.
+func (r *relay) getPaidMsAt(timeMs int64) int64 {
+	if r.Record.Absent || r.AwaitsContact {
+		return r.PaidMs
+	}
+	return r.PaidMs + max(0, timeMs-r.ClockAtMs)
+}
