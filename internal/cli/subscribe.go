@@ -6,8 +6,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -16,9 +14,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
+	"github.com/streamjury/streamjury/internal/inputfile"
 	"github.com/streamjury/streamjury/subscriber"
 )
 
@@ -109,15 +105,7 @@ func (c *subscribeCommand) newRequest(s *session) (request subscriber.Request, e
 }
 
 func readTokenFile(path string) (string, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return "", err
-	}
-	defer file.Close()
-	token, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxTokenFileSize+1))
-	if len(token) > maxTokenFileSize {
-		return "", fmt.Errorf("%s is larger than %d bytes, so it is no token", path, maxTokenFileSize)
-	}
+	token, err := inputfile.Read(path, maxTokenFileSize)
 	return strings.TrimSpace(string(token)), err
 }
 

@@ -18,5 +18,5 @@ func TestTokenFileIsReadAsEditorsSaveItAndIsBounded(t *testing.T) {
 	}
 	require.NoError(t, os.Truncate(path, 8<<30))
 	_, err := readTokenFile(path)
-	require.ErrorContains(t, err, "larger than 65536 bytes")
+	require.ErrorContains(t, err, "limit of 65536 bytes")
 }

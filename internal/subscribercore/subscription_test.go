@@ -157,6 +157,29 @@ var scenarios = map[string]func(*testing.T, *model){
 		m.requireNoGap()
 		require.Len(t, m.listActions(ActionReport), 1)
 	},
+	"late_backup_is_closed": func(t *testing.T, m *model) {
+		m.subscribe(Config{})
+		m.advance(2 * deadline)
+		m.publisherSkew = -deadline - time.Second
+		m.publishBatches(20, time.Second)
+		require.Equal(t, StatusLate, m.core.GetStatus())
+		require.Equal(t, 2, m.countDials())
+		require.Nil(t, m.relays[1].connection)
+	},
+	"excess_rate_is_not_late": func(t *testing.T, m *model) {
+		m.route.DeclaredRate = 1
+		m.subscribe(Config{})
+		m.relays[0].setBehavior(behavior{liveDelay: deadline + time.Second})
+		m.publishBatches(5, fastInterval)
+		m.advance(2 * deadline)
+		m.requireNoGap()
+		require.Empty(t, m.listActions(ActionFault))
+	},
+	"evicted_batches_are_requested_again": func(t *testing.T, m *model) {
+		m.frame = make(wire.Frame, maxBufferedBytes/4)
+		m.failPrimary(Config{}, behavior{dropRate: 0.2})
+		require.Greater(t, m.core.GetCounters().RepairedMessages, 3*m.getLostCount(), "evicted batches are not the primary's loss")
+	},
 	"gap_with_unreachable_relay": func(t *testing.T, m *model) {
 		m.publishBatches(3, time.Second)
 		m.discardHistory()
