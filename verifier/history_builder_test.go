@@ -152,6 +152,10 @@ func (b *historyBuilder) sealRound(elapsedMs int64) error {
 
 func (b *historyBuilder) runRoundWithSigner(elapsedMs int64, signMessage signer) {
 	require.NoError(b.t, b.sealRound(elapsedMs))
+	b.revealRounds(signMessage)
+}
+
+func (b *historyBuilder) revealRounds(signMessage signer) {
 	for _, checkpoint := range b.GetView().UnsignedCheckpoints {
 		reveal := &apiv1.RevealRound{Round: checkpoint.Round, Signature: signMessage(b.GetScheme().EncodeCheckpointMessage(checkpoint))}
 		require.NoError(b.t, b.applyEntry(&apiv1.Entry{Kind: &apiv1.Entry_RevealRound{RevealRound: reveal}}))
@@ -206,10 +210,14 @@ func (b *historyBuilder) getKnownCheckpoint() *verifier.Checkpoint {
 	return &verifier.Checkpoint{RecordCount: b.GetCheckpoint().RecordCount, RootHash: verifier.Hash(b.GetCheckpoint().RootHash)}
 }
 
-func (b *historyBuilder) verifyExport(known *verifier.Checkpoint) (*verifier.Report, error) {
+func (b *historyBuilder) encodeExport() []byte {
 	header := &apiv1.ExportHeader{Genesis: b.GetState().GetGenesis(), Checkpoint: b.GetCheckpoint()}
 	encoded, _ := (&parsedExport{t: b.t, header: header, records: b.records[:header.Checkpoint.RecordCount]}).encode()
-	return verifier.Verify(b.t.Context(), bytes.NewReader(encoded), verifier.Options{GenesisHash: b.GetState().GetNetworkID(), KnownCheckpoint: known})
+	return encoded
+}
+
+func (b *historyBuilder) verifyExport(known *verifier.Checkpoint) (*verifier.Report, error) {
+	return verifier.Verify(b.t.Context(), bytes.NewReader(b.encodeExport()), verifier.Options{GenesisHash: b.GetState().GetNetworkID(), KnownCheckpoint: known})
 }
 
 func (b *historyBuilder) requireAuthenticated(known *verifier.Checkpoint) *verifier.Report {

@@ -3,9 +3,7 @@ package verifier_test
 import (
 	"bytes"
 	"context"
-	"flag"
 	"fmt"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -18,10 +16,6 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/machine/machinetest"
 	"github.com/streamjury/streamjury/verifier"
 )
-
-var updateFixtures = flag.Bool("update", false, "rewrite the fixtures in testdata")
-
-const fixturePath = "testdata/v1.export"
 
 func runSmallLedger(t testing.TB) *machinetest.Ledger {
 	ledger := machinetest.NewLedger(t, 10*time.Second, vfs.NewMem(), "/history")
@@ -250,18 +244,6 @@ func TestForgedExportNamesTheRecord(t *testing.T) {
 			require.Less(t, recordError.LastIndex-recordError.Index, uint64(50)) // The first round has 40 records.
 		})
 	}
-}
-
-// The fixture also pins the ledger's rules: a change that alters any outcome needs a new genesis format version.
-func TestFixtureVerifies(t *testing.T) {
-	if *updateFixtures {
-		encoded, _ := parseExport(t, runSmallLedger(t)).encode()
-		require.NoError(t, os.WriteFile(fixturePath, encoded, 0o644))
-	}
-	encoded, err := os.ReadFile(fixturePath)
-	require.NoError(t, err)
-	_, err = verifier.Verify(t.Context(), bytes.NewReader(encoded), verifier.Options{})
-	require.NoError(t, err, "before a release, rewrite the fixture with: go test ./verifier -run Fixture -update")
 }
 
 func FuzzVerify(f *testing.F) {

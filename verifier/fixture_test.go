@@ -1,0 +1,88 @@
+package verifier_test
+
+import (
+	"bufio"
+	"bytes"
+	"flag"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/ledger/history"
+	"github.com/streamjury/streamjury/internal/ledger/machine"
+	"github.com/streamjury/streamjury/verifier"
+)
+
+var updateFixtures = flag.Bool("update", false, "rewrite the version 2 fixtures in testdata")
+
+// readFixture first replaces the file with the result of create if -update is set. create is nil for a released version.
+func readFixture(t *testing.T, name string, create func() []byte) []byte {
+	if *updateFixtures && create != nil {
+		require.NoError(t, os.WriteFile("testdata/"+name, create(), 0o644))
+	}
+	content, err := os.ReadFile("testdata/" + name)
+	require.NoError(t, err)
+	return content
+}
+
+func verifyFixture(t *testing.T, export []byte) *verifier.Report {
+	report, err := verifier.Verify(t.Context(), bytes.NewReader(export), verifier.Options{})
+	require.NoError(t, err, "released rules must not change; for unreleased ones run: go test ./verifier -run Fixture -update")
+	return report
+}
+
+func TestVersion1FixtureVerifiesWithCaveats(t *testing.T) {
+	report := verifyFixture(t, readFixture(t, "v1.export", nil))
+	require.EqualValues(t, 1, report.RulesVersion)
+	require.False(t, report.IsAuthenticated)
+	require.Len(t, report.Caveats, 2)
+}
+
+func TestVersion2FixtureVerifies(t *testing.T) {
+	report := verifyFixture(t, readFixture(t, "v2.export", func() []byte {
+		encoded, _ := parseExport(t, runSmallLedger(t)).encode()
+		return encoded
+	}))
+	require.True(t, report.IsAuthenticated)
+	require.Empty(t, report.Caveats)
+	require.Positive(t, report.EjectionCount)
+	require.Positive(t, report.TotalPaid)
+}
+
+// The history has an activation, a restore and a change of members. The snapshot is from the seal of that change's handover.
+func TestUpgradedFixtureReplaysToItsSnapshotAndContinues(t *testing.T) {
+	builder := startHistory(t, 1)
+	builder.activateRules2(1, 2)
+	builder.startLineage()
+	builder.changeMembers(4, 3, 1, 2)
+	builder.generateKey(1, 4)
+	require.NoError(t, builder.sealRound(roundMs))
+	encodeSnapshot := func() []byte {
+		var encoded bytes.Buffer
+		require.NoError(t, builder.CaptureSnapshot().Write(&encoded))
+		return encoded.Bytes()
+	}
+	snapshot := readFixture(t, "upgraded-v2.snapshot", encodeSnapshot)
+	builder.revealRounds(builder.newThresholdSigner(builder.GetBeaconState().Active, 1, 2))
+	export := readFixture(t, "upgraded-v2.export", builder.encodeExport)
+	require.True(t, verifyFixture(t, export).IsAuthenticated)
+
+	reader := bytes.NewReader(export)
+	header, err := history.ReadExportHeader(reader)
+	require.NoError(t, err)
+	builder.records = nil
+	for index := range header.Checkpoint.RecordCount {
+		record, err := history.ReadFrame(reader, index)
+		require.NoError(t, err)
+		builder.records = append(builder.records, record)
+	}
+	builder = builder.forkHistory()
+	require.Equal(t, snapshot, encodeSnapshot())
+
+	builder.Machine, err = machine.ReadSnapshot(header.Genesis, nil, bufio.NewReader(bytes.NewReader(snapshot)))
+	require.NoError(t, err)
+	builder.revealRounds(builder.newThresholdSigner(builder.GetBeaconState().Active, 2, 3))
+	builder.runRound(2, 4)
+	require.Equal(t, []uint64{1, 2, 4}, builder.requireAuthenticated(nil).KeyHolderIDs)
+}
