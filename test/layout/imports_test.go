@@ -38,6 +38,7 @@ func findDependencies(t *testing.T, path string, forbidden *regexp.Regexp) []str
 func TestPublicPackagesLeaveOutHeavyDependencies(t *testing.T) {
 	for path, forbidden := range map[string]*regexp.Regexp{
 		"subscriber": regexp.MustCompile(`ledger/court|internal/beacon|bls12|pebble`),
+		"verifier":   regexp.MustCompile(`pebble|raft`),
 	} {
 		require.NotEmpty(t, findDependencies(t, "cmd/streamjury", forbidden))
 		require.Empty(t, findDependencies(t, path, forbidden), path)

@@ -29,7 +29,7 @@ const (
 	maxPendingSpans = 1024
 )
 
-// History is the source of the records. history.Store implements it.
+// History is the source of the records. historystore.Store implements it.
 type History interface {
 	ScanRecords(startIndex, endIndex uint64, visit func(index uint64, record []byte) error) error
 	GetRootHash(recordCount uint64) (protocol.Hash, error)

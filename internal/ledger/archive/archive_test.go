@@ -13,6 +13,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/archive"
 	ledgerhistory "github.com/streamjury/streamjury/internal/ledger/history"
+	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -30,7 +31,7 @@ func (h *memoryHistory) getRecordCount() uint64 { return 2 * uint64(len(h.events
 
 func (h *memoryHistory) GetRootHash(recordCount uint64) (protocol.Hash, error) {
 	if recordCount > h.getRecordCount() {
-		return protocol.Hash{}, ledgerhistory.ErrOutOfRange
+		return protocol.Hash{}, historystore.ErrOutOfRange
 	}
 	var tree ledgerhistory.Tree
 	err := h.ScanRecords(0, recordCount, func(_ uint64, record []byte) error {

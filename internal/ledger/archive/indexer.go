@@ -11,7 +11,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/court"
-	"github.com/streamjury/streamjury/internal/ledger/history"
+	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/retry"
 )
 
@@ -66,7 +66,7 @@ func (a *Archive) indexPending(ctx context.Context) error {
 	}
 	for {
 		err := a.indexSpans(ctx, spans)
-		if !errors.Is(err, history.ErrOutOfRange) && !errors.Is(err, history.ErrAwaitsRepair) {
+		if !errors.Is(err, historystore.ErrOutOfRange) && !errors.Is(err, historystore.ErrAwaitsRepair) {
 			return err
 		}
 		if err := retry.Sleep(ctx, historyRetryDelay); err != nil {

@@ -18,17 +18,6 @@ const (
 	headerFrameIndex  = math.MaxUint64
 )
 
-// WriteExport writes an export of the records that checkpoint covers. It may run concurrently with Append.
-func (s *Store) WriteExport(writer io.Writer, genesis *apiv1.Genesis, checkpoint *apiv1.LedgerCheckpoint) error {
-	if len(checkpoint.GetSignature()) == 0 {
-		return errors.New("export needs a signed checkpoint, and no beacon round is revealed yet")
-	}
-	if err := WriteExportHeader(writer, &apiv1.ExportHeader{Genesis: genesis, Checkpoint: checkpoint}); err != nil {
-		return err
-	}
-	return s.WriteRecords(writer, checkpoint.RecordCount)
-}
-
 // WriteExportHeader writes everything that precedes an export's first record.
 func WriteExportHeader(writer io.Writer, header *apiv1.ExportHeader) error {
 	encoded, err := header.MarshalVT()
@@ -41,7 +30,7 @@ func WriteExportHeader(writer io.Writer, header *apiv1.ExportHeader) error {
 
 // ReadExportHeader reads everything that precedes an export's first record. ReadFrame then reads the records.
 func ReadExportHeader(reader io.Reader) (*apiv1.ExportHeader, error) {
-	magic, err := readBytes(reader, len(exportMagic))
+	magic, err := ReadBytes(reader, len(exportMagic))
 	switch {
 	case err != nil:
 		return nil, err

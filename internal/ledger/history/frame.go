@@ -15,14 +15,14 @@ import (
 //
 // The checksum covers the record's index, so it also locates a removed, repeated or reordered record.
 const (
-	lengthSize    = 4
+	LengthSize    = 4
 	checksumSize  = 4
-	frameOverhead = lengthSize + checksumSize
+	FrameOverhead = LengthSize + checksumSize
 
 	// MaxRecordSize fits the settlement of about two million streams.
 	MaxRecordSize = 256 << 20
-	// ioBufferSize is the unit of sequential reads and writes.
-	ioBufferSize = 256 << 10
+	// IOBufferSize is the unit of sequential reads and writes.
+	IOBufferSize = 256 << 10
 )
 
 var (
@@ -47,7 +47,7 @@ func AppendFrame(buffer []byte, index uint64, record []byte) []byte {
 
 // ReadFrame returns the record at index in a new buffer.
 func ReadFrame(reader io.Reader, index uint64) ([]byte, error) {
-	header, err := readBytes(reader, lengthSize)
+	header, err := ReadBytes(reader, LengthSize)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +55,7 @@ func ReadFrame(reader io.Reader, index uint64) ([]byte, error) {
 	if length > MaxRecordSize {
 		return nil, fmt.Errorf("%w: length is %d bytes, the limit is %d", ErrDamaged, length, MaxRecordSize)
 	}
-	body, err := readBytes(reader, int(length)+checksumSize)
+	body, err := ReadBytes(reader, int(length)+checksumSize)
 	if err != nil {
 		return nil, err
 	}
@@ -66,12 +66,12 @@ func ReadFrame(reader io.Reader, index uint64) ([]byte, error) {
 	return record, nil
 }
 
-// readBytes grows its buffer as data arrives, so that a false length cannot allocate much more than the input.
-func readBytes(reader io.Reader, size int) ([]byte, error) {
+// ReadBytes grows its buffer as data arrives, so that a false length cannot allocate much more than the input.
+func ReadBytes(reader io.Reader, size int) ([]byte, error) {
 	var buffer []byte
 	for len(buffer) < size {
 		start := len(buffer)
-		step := min(size-start, max(ioBufferSize, 3*start))
+		step := min(size-start, max(IOBufferSize, 3*start))
 		buffer = slices.Grow(buffer, step)[:start+step]
 		_, err := io.ReadFull(reader, buffer[start:])
 		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {

@@ -1,6 +1,5 @@
-// Package history keeps the ledger's history as an RFC 6962 Merkle log: the tree that the state machine extends,
-// the store that holds every record on disk, inclusion proofs, and the export format. docs/verification.md
-// describes the formats.
+// Package history defines the ledger's history as an RFC 6962 Merkle log: the tree that the state machine extends,
+// the frames of its records, inclusion proofs, and the export format. docs/verification.md describes the formats.
 package history
 
 import (
@@ -36,17 +35,18 @@ func NewTree(recordCount uint64, subtreeHashes [][]byte) (Tree, error) {
 	return Tree{recordCount: recordCount, subtreeHashes: hashes}, err
 }
 
-func (t *Tree) clone() Tree { return Tree{t.recordCount, slices.Clone(t.subtreeHashes)} }
+// Clone returns a tree that later calls of Append do not modify.
+func (t *Tree) Clone() Tree { return Tree{t.recordCount, slices.Clone(t.subtreeHashes)} }
 
 // Append adds record as the next leaf, and returns the leaf's hash.
 func (t *Tree) Append(record []byte) protocol.Hash {
 	hash := tlog.RecordHash(record)
-	t.appendLeaf(hash, func(tlog.Hash) {})
+	t.AppendLeaf(hash, func(tlog.Hash) {})
 	return protocol.Hash(hash)
 }
 
-// appendLeaf passes each new hash to store, in the order of tlog.StoredHashIndex.
-func (t *Tree) appendLeaf(hash tlog.Hash, store func(tlog.Hash)) {
+// AppendLeaf passes each new hash to store, in the order of tlog.StoredHashIndex.
+func (t *Tree) AppendLeaf(hash tlog.Hash, store func(tlog.Hash)) {
 	store(hash)
 	for range bits.TrailingZeros64(^t.recordCount) {
 		last := len(t.subtreeHashes) - 1
@@ -75,7 +75,7 @@ func (t *Tree) GetRootHash() protocol.Hash {
 }
 
 // GetSubtreeHashes returns a copy of the roots of the maximal complete subtrees, largest first.
-func (t *Tree) GetSubtreeHashes() [][]byte { return encodeHashes(t.subtreeHashes) }
+func (t *Tree) GetSubtreeHashes() [][]byte { return EncodeHashes(t.subtreeHashes) }
 
 // CheckInclusion returns an error unless proof links its record to its checkpoint's root. The caller checks the
 // checkpoint's signature.
@@ -102,7 +102,8 @@ func CheckInclusion(proof *apiv1.InclusionProof) error {
 // maxRecordCount keeps file offsets, and tlog's search for a power of two, within int64.
 const maxRecordCount = 1 << 56
 
-func encodeHashes(hashes []tlog.Hash) [][]byte {
+// EncodeHashes returns the protobuf form of hashes.
+func EncodeHashes(hashes []tlog.Hash) [][]byte {
 	encoded := make([][]byte, len(hashes))
 	for index, hash := range hashes {
 		encoded[index] = hash[:]

@@ -14,6 +14,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/history"
+	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
@@ -112,7 +113,7 @@ func RepairDirectory(initial *apiv1.Genesis, dataDirectory string, logger *slog.
 		if _, _, err := replica.LoadState(ledger, log, logger); err != nil {
 			return err
 		}
-		scrubber := history.NewScrubber(ledger.GetHistory())
+		scrubber := historystore.NewScrubber(ledger.GetHistory())
 		defer func() { repairCount = scrubber.RepairCount }()
 		return scrubber.RepairFrom(frames)
 	})

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/ledger/history"
+	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/member"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -32,8 +32,8 @@ type peerRepair struct {
 
 // scrubRunner paces the history's Scrubber, and exchanges damaged records with the peers.
 type scrubRunner struct {
-	store    *history.Store
-	scrubber *history.Scrubber
+	store    *historystore.Store
+	scrubber *historystore.Scrubber
 	rounds   *roundRunner
 	replica  *replica.Replica
 	metrics  *metrics
@@ -46,7 +46,7 @@ type scrubRunner struct {
 func newScrubRunner(api *service) *scrubRunner {
 	store := api.ledger.GetHistory()
 	return &scrubRunner{
-		store: store, scrubber: history.NewScrubber(store), rounds: api.rounds, replica: api.replica, metrics: api.metrics,
+		store: store, scrubber: historystore.NewScrubber(store), rounds: api.rounds, replica: api.replica, metrics: api.metrics,
 		logger: api.config.Logger, interval: api.config.ScrubInterval,
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/ledger/history"
+	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
 	"github.com/streamjury/streamjury/internal/ledger/replica/storage"
@@ -101,7 +101,7 @@ func (w *world) salvageNewest(images []*vfs.MemFS) (newest io.Reader) {
 	for _, image := range images {
 		ledger, store := w.openOffline(image.CrashClone(vfs.CrashCloneCfg{}))
 		backup := new(bytes.Buffer)
-		if err := ledger.Salvage(store, w.logger, backup); errors.Is(err, history.ErrAwaitsRepair) || ledger.GetMachine().GetRecordCount() == 0 {
+		if err := ledger.Salvage(store, w.logger, backup); errors.Is(err, historystore.ErrAwaitsRepair) || ledger.GetMachine().GetRecordCount() == 0 {
 			return nil
 		} else {
 			w.requireNoError(err)

@@ -88,7 +88,7 @@ var mutations = []mutation{
 		"recoveryState{round: 1,", "recoveryState{isAdmitted: c.recovery.isAdmitted, round: 1,", lostDataChecks + "|no unexpected error",
 	},
 	{
-		"scrubber does not write the repair", "history/repair.go",
+		"scrubber does not write the repair", "historystore/repair.go",
 		"pass.offset, frames)", "pass.offset, frames[:0])", "liveness",
 	},
 	{

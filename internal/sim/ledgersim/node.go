@@ -11,7 +11,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/beacon"
 	"github.com/streamjury/streamjury/internal/identity"
-	"github.com/streamjury/streamjury/internal/ledger/history"
+	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
 	"github.com/streamjury/streamjury/internal/ledger/member"
@@ -118,7 +118,7 @@ func (p *process) open() (err error) {
 		return err
 	}
 	p.isAbandoned = stored.Lineage != nil && stored.Lineage.Id != w.model.lineageID
-	p.scrubber = history.NewScrubber(p.machine.GetHistory())
+	p.scrubber = historystore.NewScrubber(p.machine.GetHistory())
 	p.setApplied(stored.Snapshot)
 	p.synced.add(stored.HardState, stored.Snapshot.Position, stored.Entries)
 	var driverSeed [32]byte

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/ledger/history"
+	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
 	"github.com/streamjury/streamjury/internal/ledger/member"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
@@ -41,7 +41,7 @@ type process struct {
 	driverStepAt    time.Duration
 	pausedUntil     time.Duration
 
-	scrubber   *history.Scrubber
+	scrubber   *historystore.Scrubber
 	isScrubbed bool
 
 	// isAbandoned and lacksActiveRules each mean that the process must take no part in consensus.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/streamjury/streamjury/internal/ledger/history"
+	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
@@ -54,7 +54,7 @@ func (p *process) sendSnapshot(offer *replicapb.Envelope) {
 	w, to := p.world, p.world.getNode(offer.To)
 	p.startCapture(replica.ScopeFull, func(capture replica.Capture) {
 		var encoded bytes.Buffer
-		if err := capture.Encode(&encoded, w.networkID); errors.Is(err, history.ErrAwaitsRepair) {
+		if err := capture.Encode(&encoded, w.networkID); errors.Is(err, historystore.ErrAwaitsRepair) {
 			p.core.ReportTransfer(to.id, false)
 			return
 		} else if err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/streamjury/streamjury/internal/beacon"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/history"
+	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -33,13 +35,18 @@ type Config struct {
 type Machine struct {
 	config  Config
 	machine *machine.Machine
-	store   *history.Store
+	store   *historystore.Store
 
 	members []replica.Member
 	// membersSource is the beacon state that members was computed from.
-	membersSource *apiv1.BeaconState
-	// verifiedCheckpoint is the last one whose signature Verify has checked.
-	verifiedCheckpoint *apiv1.LedgerCheckpoint
+	membersSource     *apiv1.BeaconState
+	unverifiedReveals []reveal
+}
+
+// reveal is a signed checkpoint, and the index of the record that holds its signature.
+type reveal struct {
+	checkpoint  *apiv1.LedgerCheckpoint
+	recordIndex uint64
 }
 
 var _ replica.StateMachine = (*Machine)(nil)
@@ -53,7 +60,7 @@ func Open(config Config) (*Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	store, err := history.OpenStore(config.FS, config.Directory)
+	store, err := historystore.OpenStore(config.FS, config.Directory)
 	if err != nil {
 		return nil, err
 	}
@@ -67,13 +74,19 @@ func (m *Machine) Close() error { return m.store.Close() }
 func (m *Machine) GetMachine() *machine.Machine { return m.machine }
 
 // GetHistory returns the history store, for reading only.
-func (m *Machine) GetHistory() *history.Store { return m.store }
+func (m *Machine) GetHistory() *historystore.Store { return m.store }
 
 // Apply implements replica.StateMachine. Each result is a machine.Applied.
 func (m *Machine) Apply(_ uint64, commands [][]byte) ([]any, error) {
 	results := make([]any, len(commands))
 	for index, command := range commands {
+		previousCheckpoint := m.machine.GetCheckpoint()
 		applied := m.machine.Apply(command)
+		if checkpoint := m.machine.GetCheckpoint(); checkpoint != previousCheckpoint {
+			// The signers of checkpoint have verified the reveals that it covers, so a long replay needs few pairings.
+			isCovered := func(earlier reveal) bool { return earlier.recordIndex < checkpoint.RecordCount }
+			m.unverifiedReveals = append(slices.DeleteFunc(m.unverifiedReveals, isCovered), reveal{checkpoint, applied.RecordIndex})
+		}
 		if applied.Record != nil {
 			if err := m.store.AppendHashed(applied.Record, applied.RecordHash); err != nil {
 				return nil, err
@@ -87,16 +100,14 @@ func (m *Machine) Apply(_ uint64, commands [][]byte) ([]any, error) {
 // Verify implements replica.StateMachine. A revealed round is a majority's signature of its own history, so it is valid
 // here only if this node has computed the same records.
 func (m *Machine) Verify() error {
-	checkpoint, scheme := m.machine.GetCheckpoint(), m.machine.GetScheme()
-	if checkpoint == nil || checkpoint == m.verifiedCheckpoint {
-		return nil
+	for scheme := m.machine.GetScheme(); len(m.unverifiedReveals) > 0; m.unverifiedReveals = m.unverifiedReveals[1:] {
+		checkpoint := m.unverifiedReveals[0].checkpoint
+		signed := beacon.SignedMessage{Message: scheme.EncodeCheckpointMessage(checkpoint), Signature: checkpoint.Signature}
+		if err := scheme.Verify(checkpoint.PublicKey, signed); err != nil {
+			return fmt.Errorf("%w: the signature of round %d does not cover its %d records with root %x: %w",
+				history.ErrDiverged, checkpoint.Round, checkpoint.RecordCount, checkpoint.RootHash, err)
+		}
 	}
-	signed := beacon.SignedMessage{Message: scheme.EncodeCheckpointMessage(checkpoint), Signature: checkpoint.Signature}
-	if err := scheme.Verify(checkpoint.PublicKey, signed); err != nil {
-		return fmt.Errorf("%w: the signature of round %d does not cover its %d records with root %x: %w",
-			history.ErrDiverged, checkpoint.Round, checkpoint.RecordCount, checkpoint.RootHash, err)
-	}
-	m.verifiedCheckpoint = checkpoint
 	return nil
 }
 
@@ -123,14 +134,21 @@ func (m *Machine) Reset() error {
 	if err != nil {
 		return err
 	}
-	m.machine = initial
+	m.replaceMachine(initial)
 	return m.store.Clear()
+}
+
+func (m *Machine) replaceMachine(next *machine.Machine) {
+	m.machine, m.unverifiedReveals = next, nil
+	if checkpoint := next.GetCheckpoint(); checkpoint != nil {
+		m.unverifiedReveals = []reveal{{checkpoint, next.GetRecordCount() - 1}}
+	}
 }
 
 // A snapshot is a machine.Snapshot, followed in the full scope by the frame of every record.
 type snapshot struct {
 	state machine.Snapshot
-	store *history.Store
+	store *historystore.Store
 	scope replica.SnapshotScope
 }
 
@@ -166,7 +184,7 @@ func (m *Machine) Restore(input io.Reader) error {
 		}
 	}
 	if err == nil {
-		m.machine = restored
+		m.replaceMachine(restored)
 	}
 	return err
 }

@@ -2,7 +2,6 @@ package durable_test
 
 import (
 	"bytes"
-	"flag"
 	"os"
 	"testing"
 	"time"
@@ -11,13 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/beacon"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
 	"github.com/streamjury/streamjury/internal/ledger/machine/machinetest"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
 )
-
-var updateFixtures = flag.Bool("update", false, "rewrite the fixtures in testdata")
 
 func runLedger(t *testing.T, fileSystem vfs.FS) *machinetest.Ledger {
 	ledger := machinetest.NewLedger(t, time.Minute, fileSystem, "/history")
@@ -80,23 +78,39 @@ func TestLocalSnapshotWithoutItsHistoryIsCorrupt(t *testing.T) {
 	require.NoError(t, wiped.Restore(saveSnapshot(t, ledger, replica.ScopeFull)))
 }
 
-func TestSnapshotFixtureRestores(t *testing.T) {
-	const genesisPath, snapshotPath = "testdata/genesis.json", "testdata/full-v1.snapshot"
-	if *updateFixtures {
-		ledger := runLedger(t, vfs.NewMem())
-		encoded, err := genesis.Encode(ledger.Genesis)
+// A leader that could hide an invalid reveal behind a valid one would choose that round's randomness.
+func TestInvalidRevealIsFoundBeforeAValidOneOfTheSameBatch(t *testing.T) {
+	ledger := runLedger(t, vfs.NewMem())
+	applyEntry := func(entry *apiv1.Entry) {
+		encoded, err := entry.MarshalVT()
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(genesisPath, encoded, 0o644))
-		require.NoError(t, os.WriteFile(snapshotPath, saveSnapshot(t, ledger, replica.ScopeFull).Bytes(), 0o644))
+		ledger.ApplyEntry(encoded)
 	}
-	encoded, err := os.ReadFile(genesisPath)
+	for round := range uint64(2) {
+		timeMs := int64(ledger.GetMachine().GetView().Time) + ledger.Genesis.Parameters.RoundMs
+		applyEntry(&apiv1.Entry{Kind: &apiv1.Entry_SealRound{SealRound: &apiv1.SealRound{Round: 4 + round, TimeMs: timeMs}}})
+	}
+	require.NoError(t, ledger.Verify())
+	scheme, view := ledger.GetMachine().GetScheme(), ledger.GetMachine().GetView()
+	signature, err := beacon.NewMember(scheme, 1, machinetest.DeriveKey("member", 1), nil).
+		SignShare(view.BeaconState.Active, scheme.EncodeCheckpointMessage(view.UnsignedCheckpoints[1]))
+	require.NoError(t, err)
+	for round := range uint64(2) {
+		applyEntry(&apiv1.Entry{Kind: &apiv1.Entry_RevealRound{RevealRound: &apiv1.RevealRound{Round: 4 + round, Signature: signature}}})
+	}
+	require.ErrorContains(t, ledger.Verify(), "signature of round 4")
+}
+
+func TestSnapshotFixtureRestores(t *testing.T) {
+	encoded, err := os.ReadFile("testdata/genesis.json")
 	require.NoError(t, err)
 	initial, err := genesis.Decode(encoded)
 	require.NoError(t, err)
-	snapshot, err := os.ReadFile(snapshotPath)
+	snapshot, err := os.ReadFile("testdata/full-v1.snapshot")
 	require.NoError(t, err)
 	restored := openMachine(t, initial, vfs.NewMem())
 	require.NoError(t, restored.Restore(bytes.NewReader(snapshot)))
+	require.NoError(t, restored.Verify())
 	require.EqualValues(t, 3, restored.GetMachine().GetCheckpoint().Round)
 	require.EqualValues(t, 8, restored.GetHistory().GetRecordCount())
 }

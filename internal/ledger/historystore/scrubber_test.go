@@ -1,4 +1,4 @@
-package history_test
+package historystore_test
 
 import (
 	"bytes"
@@ -10,13 +10,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/streamjury/streamjury/internal/ledger/history"
+	"github.com/streamjury/streamjury/internal/ledger/historystore"
 )
 
 var errNoCopy = errors.New("the peer has no copy of the record")
 
 // scrubWithPeer runs passes until no damage is known. peer may be nil.
-func scrubWithPeer(store, peer *history.Store) error {
-	for scrubber := history.NewScrubber(store); ; {
+func scrubWithPeer(store, peer *historystore.Store) error {
+	for scrubber := historystore.NewScrubber(store); ; {
 		if isComplete, err := scrubber.Step(700); err != nil || isComplete && !store.IsDamaged() {
 			return err
 		}
@@ -51,7 +52,7 @@ func TestDamageToAnyByteIsRepairedOrRefusedAtTheStart(t *testing.T) {
 			fileSystem := intactFileSystem.CrashClone(vfs.CrashCloneCfg{})
 			overwriteByte(t, fileSystem, name, int64(offset))
 			store := openStore(t, fileSystem)
-			if errors.Is(store.Rewind(buildTree(recordCount)), history.ErrCorrupt) {
+			if errors.Is(store.Rewind(buildTree(recordCount)), historystore.ErrCorrupt) {
 				refusedCount++
 				continue
 			}
@@ -68,9 +69,9 @@ func TestDamagedStoreKeepsAppendingAndServesNoWrongValue(t *testing.T) {
 	overwriteByte(t, fileSystem, "records", 6)
 	overwriteByte(t, fileSystem, "hashes", 2*32)
 	_, err := store.ReadRecord(0)
-	require.ErrorIs(t, err, history.ErrAwaitsRepair)
+	require.ErrorIs(t, err, historystore.ErrAwaitsRepair)
 	_, err = store.GetRootHash(2)
-	require.ErrorIs(t, err, history.ErrAwaitsRepair)
+	require.ErrorIs(t, err, historystore.ErrAwaitsRepair)
 	appendRecords(t, store, 120)
 	require.ErrorIs(t, scrubWithPeer(store, store), errNoCopy)
 	require.True(t, store.IsDamaged())
@@ -104,11 +105,11 @@ func TestRecordOfAnotherHistoryFailsTheStoreUntilItIsReplaced(t *testing.T) {
 	require.NoError(t, err)
 	_, err = file.WriteAt(history.AppendFrame(nil, 0, bytes.ToUpper(createRecord(0))), 0)
 	require.NoError(t, errors.Join(err, file.Close()))
-	require.ErrorIs(t, scrubWithPeer(store, nil), history.ErrCorrupt)
-	require.ErrorIs(t, store.Append(createRecord(100)), history.ErrCorrupt)
+	require.ErrorIs(t, scrubWithPeer(store, nil), historystore.ErrCorrupt)
+	require.ErrorIs(t, store.Append(createRecord(100)), historystore.ErrCorrupt)
 
 	store = openStore(t, fileSystem)
-	require.ErrorIs(t, store.Rewind(buildTree(100)), history.ErrCorrupt)
+	require.ErrorIs(t, store.Rewind(buildTree(100)), historystore.ErrCorrupt)
 	require.ErrorIs(t, store.ReplaceRecords(bytes.NewReader(transfer.Bytes()[:500]), buildTree(100)), history.ErrTruncated)
 	require.NoError(t, store.ReplaceRecords(&transfer, buildTree(100)))
 	requireRecords(t, store, 100)
@@ -121,7 +122,7 @@ func TestRepairFromACopyTakesOnlyTheDamagedRecords(t *testing.T) {
 	overwriteByte(t, fileSystem, "records", 6)
 	overwriteByte(t, fileSystem, "records", 2000)
 	frames[1000] ^= 1
-	repair := func(frames []byte) error { return history.NewScrubber(store).RepairFrom(bytes.NewReader(frames)) }
+	repair := func(frames []byte) error { return historystore.NewScrubber(store).RepairFrom(bytes.NewReader(frames)) }
 	require.ErrorContains(t, repair(history.AppendFrame(nil, 0, []byte("other"))), "does not have the stored hash")
 	require.ErrorContains(t, repair(frames[:1500]), "the copy lacks record")
 	require.NoError(t, repair(frames))

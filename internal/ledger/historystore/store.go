@@ -1,7 +1,9 @@
-package history
+// Package historystore keeps every record of a node's history on disk, and finds and repairs damage to them.
+package historystore
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/streamjury/streamjury/internal/ledger/history"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -39,7 +42,7 @@ type Store struct {
 
 	mutex                    sync.Mutex
 	records, offsets, hashes appendFile
-	tree                     Tree
+	tree                     history.Tree
 	failure                  error
 	// generation counts the calls that replaced the content.
 	generation uint64
@@ -86,7 +89,7 @@ func (s *Store) Clear() error {
 	for _, file := range s.listFiles() {
 		file.setSize(0)
 	}
-	s.tree, s.failure = Tree{}, nil
+	s.tree, s.failure = history.Tree{}, nil
 	s.generation++
 	marker, err := s.fs.Create(s.getMarkerPath(), vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -100,19 +103,19 @@ func (s *Store) Append(record []byte) error {
 	return s.AppendHashed(record, protocol.Hash(tlog.RecordHash(record)))
 }
 
-// AppendHashed is Append for a record whose hash Tree.Append has returned.
+// AppendHashed is Append for a record whose hash history.Tree.Append has returned.
 func (s *Store) AppendHashed(record []byte, leafHash protocol.Hash) error {
-	if len(record) > MaxRecordSize {
-		return fmt.Errorf("record has %d bytes, the limit is %d", len(record), MaxRecordSize)
+	if len(record) > history.MaxRecordSize {
+		return fmt.Errorf("record has %d bytes, the limit is %d", len(record), history.MaxRecordSize)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.failure != nil {
 		return s.failure
 	}
-	s.records.buffer = AppendFrame(s.records.buffer, s.tree.recordCount, record)
+	s.records.buffer = history.AppendFrame(s.records.buffer, s.tree.GetRecordCount(), record)
 	s.indexRecordLocked(tlog.Hash(leafHash))
-	if len(s.records.buffer) < ioBufferSize {
+	if len(s.records.buffer) < history.IOBufferSize {
 		return nil
 	}
 	return s.flushLocked()
@@ -133,7 +136,7 @@ func (s *Store) Sync() error {
 
 // Rewind sets the store's length to that of expected, whose records an earlier Sync made durable.
 // It returns ErrCorrupt when their end is missing or differs. Any other damage is left to a Scrubber.
-func (s *Store) Rewind(expected *Tree) error {
+func (s *Store) Rewind(expected *history.Tree) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.rewindLocked(expected); err != nil {
@@ -142,19 +145,19 @@ func (s *Store) Rewind(expected *Tree) error {
 	return s.failure
 }
 
-func (s *Store) rewindLocked(expected *Tree) error {
+func (s *Store) rewindLocked(expected *history.Tree) error {
 	if err := s.flushLocked(); err != nil {
 		return err
 	}
 	if _, err := s.fs.Stat(s.getMarkerPath()); err != nil {
 		return err
 	}
-	recordCount := expected.recordCount
+	recordCount := expected.GetRecordCount()
 	endOffset, err := s.findEndOffset(expected)
 	if err != nil {
 		return err
 	}
-	s.tree = expected.clone()
+	s.tree = expected.Clone()
 	s.generation++
 	s.records.setSize(endOffset)
 	s.offsets.setSize(int64(recordCount) * offsetSize)
@@ -163,21 +166,21 @@ func (s *Store) rewindLocked(expected *Tree) error {
 }
 
 // findEndOffset returns the size of the frames of expected. It needs only the last offsets and one hash to be intact.
-func (s *Store) findEndOffset(expected *Tree) (int64, error) {
-	if expected.recordCount == 0 {
+func (s *Store) findEndOffset(expected *history.Tree) (int64, error) {
+	if expected.GetRecordCount() == 0 {
 		return 0, nil
 	}
-	stored, treeErr := s.readTree(expected.recordCount)
-	startOffset, startErr := s.readStartOffset(expected.recordCount - 1)
-	endOffset, endErr := s.readStartOffset(expected.recordCount)
-	length, lengthErr := readBytes(s.newRecordReader(startOffset), lengthSize)
+	stored, treeErr := s.readTree(expected.GetRecordCount())
+	startOffset, startErr := s.readStartOffset(expected.GetRecordCount() - 1)
+	endOffset, endErr := s.readStartOffset(expected.GetRecordCount())
+	length, lengthErr := history.ReadBytes(s.newRecordReader(startOffset), history.LengthSize)
 	if err := errors.Join(treeErr, startErr, endErr, lengthErr); err != nil {
 		return 0, err
 	}
-	if last := len(stored.subtreeHashes) - 1; stored.subtreeHashes[last] != expected.subtreeHashes[last] {
-		return 0, fmt.Errorf("the last of %d records are not the snapshot's", expected.recordCount)
+	if hashes := stored.GetSubtreeHashes(); !bytes.Equal(hashes[len(hashes)-1], expected.GetSubtreeHashes()[len(hashes)-1]) {
+		return 0, fmt.Errorf("the last of %d records are not the snapshot's", expected.GetRecordCount())
 	}
-	if frameSize := int64(binary.BigEndian.Uint32(length)) + frameOverhead; frameSize != endOffset-startOffset {
+	if frameSize := int64(binary.BigEndian.Uint32(length)) + history.FrameOverhead; frameSize != endOffset-startOffset {
 		return 0, fmt.Errorf("the last frame has %d bytes, but its offsets are %d and %d", frameSize, startOffset, endOffset)
 	}
 	return endOffset, nil
@@ -189,13 +192,13 @@ func getHashesSize(recordCount uint64) int64 {
 
 // ReplaceRecords replaces the store's content with the output of another store's WriteRecords, and syncs it.
 // Histories share their prefixes, so a crash part-way leaves the records of an earlier snapshot intact.
-func (s *Store) ReplaceRecords(reader io.Reader, expected *Tree) error {
+func (s *Store) ReplaceRecords(reader io.Reader, expected *history.Tree) error {
 	if err := s.Clear(); err != nil {
 		return err
 	}
-	reader = bufio.NewReaderSize(reader, ioBufferSize)
-	for index := range expected.recordCount {
-		record, err := ReadFrame(reader, index)
+	reader = bufio.NewReaderSize(reader, history.IOBufferSize)
+	for index := range expected.GetRecordCount() {
+		record, err := history.ReadFrame(reader, index)
 		if err != nil {
 			return fmt.Errorf("receive record %d: %w", index, err)
 		}
@@ -209,9 +212,9 @@ func (s *Store) ReplaceRecords(reader io.Reader, expected *Tree) error {
 	return s.Sync()
 }
 
-func compareTrees(actual, expected *Tree) error {
+func compareTrees(actual, expected *history.Tree) error {
 	if actual.GetRootHash() != expected.GetRootHash() {
-		return fmt.Errorf("root of %d records is %v, expected %v", actual.recordCount, actual.GetRootHash(), expected.GetRootHash())
+		return fmt.Errorf("root of %d records is %v, expected %v", actual.GetRecordCount(), actual.GetRootHash(), expected.GetRootHash())
 	}
 	return nil
 }
@@ -219,14 +222,14 @@ func compareTrees(actual, expected *Tree) error {
 // indexRecordLocked adds the offset and the hashes of the record that ends the records file.
 func (s *Store) indexRecordLocked(leafHash tlog.Hash) {
 	s.offsets.buffer = binary.BigEndian.AppendUint64(s.offsets.buffer, uint64(s.records.getSize()))
-	s.tree.appendLeaf(leafHash, func(hash tlog.Hash) { s.hashes.buffer = append(s.hashes.buffer, hash[:]...) })
+	s.tree.AppendLeaf(leafHash, func(hash tlog.Hash) { s.hashes.buffer = append(s.hashes.buffer, hash[:]...) })
 }
 
 // flush makes every appended record readable, and returns their number.
 func (s *Store) flush() (recordCount uint64, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.tree.recordCount, s.flushLocked()
+	return s.tree.GetRecordCount(), s.flushLocked()
 }
 
 func (s *Store) flushLocked() error {

@@ -1,4 +1,4 @@
-package history
+package historystore
 
 import (
 	"bytes"
@@ -7,6 +7,8 @@ import (
 	"fmt"
 
 	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/streamjury/streamjury/internal/ledger/history"
 )
 
 // ErrAwaitsRepair reports a read that met damage. The store keeps working, and a Scrubber repairs the damage.
@@ -39,10 +41,10 @@ type Scrubber struct {
 
 type scrubPass struct {
 	// target, generation and damageCount are the store's at the start of the pass.
-	target                  Tree
+	target                  history.Tree
 	generation, damageCount uint64
 	// checked is the tree of the records before offset.
-	checked Tree
+	checked history.Tree
 	offset  int64
 	// isBlocked is true while the record at offset is damaged. received is the start of its replacement.
 	isBlocked bool
@@ -59,20 +61,20 @@ func (s *Scrubber) Step(maxBytes int64) (isComplete bool, err error) {
 		return false, err
 	}
 	pass, store := s.pass, s.store
-	firstIndex, endOffset, reader := pass.checked.recordCount, pass.offset+maxBytes, store.newRecordReader(pass.offset)
+	firstIndex, endOffset, reader := pass.checked.GetRecordCount(), pass.offset+maxBytes, store.newRecordReader(pass.offset)
 	var offsets, hashes []byte
-	for pass.checked.recordCount < pass.target.recordCount && pass.offset < endOffset {
-		record, err := ReadFrame(reader, pass.checked.recordCount)
+	for pass.checked.GetRecordCount() < pass.target.GetRecordCount() && pass.offset < endOffset {
+		record, err := history.ReadFrame(reader, pass.checked.GetRecordCount())
 		if pass.isBlocked = err != nil; pass.isBlocked {
 			_ = store.reportDamage(err)
 			break
 		}
-		pass.offset, pass.received = pass.offset+int64(len(record)+frameOverhead), nil
+		pass.offset, pass.received = pass.offset+int64(len(record)+history.FrameOverhead), nil
 		offsets = binary.BigEndian.AppendUint64(offsets, uint64(pass.offset))
-		pass.checked.appendLeaf(tlog.RecordHash(record), func(hash tlog.Hash) { hashes = append(hashes, hash[:]...) })
+		pass.checked.AppendLeaf(tlog.RecordHash(record), func(hash tlog.Hash) { hashes = append(hashes, hash[:]...) })
 	}
 	err = errors.Join(s.restoreBytes(&store.offsets, int64(firstIndex)*offsetSize, offsets), s.restoreBytes(&store.hashes, getHashesSize(firstIndex), hashes))
-	if err != nil || pass.checked.recordCount < pass.target.recordCount {
+	if err != nil || pass.checked.GetRecordCount() < pass.target.GetRecordCount() {
 		return false, err
 	}
 	return true, s.completePass()
@@ -86,7 +88,7 @@ func (s *Scrubber) preparePass() error {
 	if s.pass != nil && s.pass.generation == store.generation {
 		return store.failure
 	}
-	s.pass = &scrubPass{target: store.tree.clone(), generation: store.generation, damageCount: store.damageCount}
+	s.pass = &scrubPass{target: store.tree.Clone(), generation: store.generation, damageCount: store.damageCount}
 	return store.flushLocked()
 }
 

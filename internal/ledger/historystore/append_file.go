@@ -1,4 +1,4 @@
-package history
+package historystore
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 

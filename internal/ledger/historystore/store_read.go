@@ -1,4 +1,4 @@
-package history
+package historystore
 
 import (
 	"bufio"
@@ -13,6 +13,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/history"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -23,13 +24,13 @@ var ErrOutOfRange = errors.New("record index is out of range")
 func (s *Store) GetRecordCount() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.tree.recordCount
+	return s.tree.GetRecordCount()
 }
 
 // GetRootHash returns the root of the first recordCount records, after checking it against the current root.
 func (s *Store) GetRootHash(recordCount uint64) (protocol.Hash, error) {
 	s.mutex.Lock()
-	totalCount, totalRoot, err := int64(s.tree.recordCount), tlog.Hash(s.tree.GetRootHash()), s.flushLocked()
+	totalCount, totalRoot, err := int64(s.tree.GetRecordCount()), tlog.Hash(s.tree.GetRootHash()), s.flushLocked()
 	s.mutex.Unlock()
 	switch {
 	case err != nil || recordCount == 0:
@@ -91,7 +92,7 @@ func (s *Store) scanIntactRecords(startIndex, endIndex uint64, visit func(index 
 	}
 	reader := s.newRecordReader(startOffset)
 	for index := startIndex; index < endIndex; index++ {
-		record, err := ReadFrame(reader, index)
+		record, err := history.ReadFrame(reader, index)
 		if err != nil {
 			return s.reportDamage(fmt.Errorf("record %d: %w", index, err))
 		}
@@ -106,10 +107,10 @@ func (s *Store) scanIntactRecords(startIndex, endIndex uint64, visit func(index 
 // returns false. visit may append that same record.
 func (s *Store) ScanSurplusRecords(visit func(record []byte) bool) {
 	s.mutex.Lock()
-	index, reader := s.tree.recordCount, s.newRecordReader(s.records.getSize())
+	index, reader := s.tree.GetRecordCount(), s.newRecordReader(s.records.getSize())
 	s.mutex.Unlock()
 	for ; ; index++ {
-		if record, err := ReadFrame(reader, index); err != nil || !visit(record) {
+		if record, err := history.ReadFrame(reader, index); err != nil || !visit(record) {
 			return
 		}
 	}
@@ -117,9 +118,9 @@ func (s *Store) ScanSurplusRecords(visit func(record []byte) bool) {
 
 // WriteRecords writes the frames of the first recordCount records.
 func (s *Store) WriteRecords(writer io.Writer, recordCount uint64) error {
-	buffered := bufio.NewWriterSize(writer, ioBufferSize)
+	buffered := bufio.NewWriterSize(writer, history.IOBufferSize)
 	err := s.ScanRecords(0, recordCount, func(index uint64, record []byte) error {
-		_, err := buffered.Write(AppendFrame(buffered.AvailableBuffer(), index, record))
+		_, err := buffered.Write(history.AppendFrame(buffered.AvailableBuffer(), index, record))
 		return err
 	})
 	if err != nil {
@@ -141,8 +142,8 @@ func (s *Store) ProveInclusion(index uint64, checkpoint *apiv1.LedgerCheckpoint)
 	if err != nil {
 		return nil, s.reportDamage(err)
 	}
-	proof := &apiv1.InclusionProof{RecordIndex: index, Record: record, Hashes: encodeHashes(path), Checkpoint: checkpoint}
-	if err := CheckInclusion(proof); err != nil {
+	proof := &apiv1.InclusionProof{RecordIndex: index, Record: record, Hashes: history.EncodeHashes(path), Checkpoint: checkpoint}
+	if err := history.CheckInclusion(proof); err != nil {
 		return nil, s.reportDamage(err)
 	}
 	return proof, nil
@@ -159,7 +160,7 @@ func (s *Store) readStartOffset(index uint64) (int64, error) {
 	if index == 0 {
 		return 0, nil
 	}
-	encoded, err := readBytes(io.NewSectionReader(s.offsets.file, int64(index-1)*offsetSize, offsetSize), offsetSize)
+	encoded, err := history.ReadBytes(io.NewSectionReader(s.offsets.file, int64(index-1)*offsetSize, offsetSize), offsetSize)
 	if err != nil {
 		return 0, fmt.Errorf("offset of record %d: %w", index, err)
 	}
@@ -169,7 +170,7 @@ func (s *Store) readStartOffset(index uint64) (int64, error) {
 func (s *Store) readHashes(storedIndexes []int64) ([]tlog.Hash, error) {
 	hashes := make([]tlog.Hash, len(storedIndexes))
 	for index, storedIndex := range storedIndexes {
-		encoded, err := readBytes(io.NewSectionReader(s.hashes.file, storedIndex*tlog.HashSize, tlog.HashSize), tlog.HashSize)
+		encoded, err := history.ReadBytes(io.NewSectionReader(s.hashes.file, storedIndex*tlog.HashSize, tlog.HashSize), tlog.HashSize)
 		if err != nil {
 			return nil, fmt.Errorf("stored hash %d: %w", storedIndex, err)
 		}
@@ -179,7 +180,7 @@ func (s *Store) readHashes(storedIndexes []int64) ([]tlog.Hash, error) {
 }
 
 // readTree returns the tree of the first recordCount records.
-func (s *Store) readTree(recordCount uint64) (Tree, error) {
+func (s *Store) readTree(recordCount uint64) (history.Tree, error) {
 	var storedIndexes []int64
 	for level := bits.Len64(recordCount) - 1; level >= 0; level-- {
 		if recordCount>>level&1 == 1 {
@@ -187,5 +188,19 @@ func (s *Store) readTree(recordCount uint64) (Tree, error) {
 		}
 	}
 	hashes, err := s.readHashes(storedIndexes)
-	return Tree{recordCount: recordCount, subtreeHashes: hashes}, err
+	if err != nil {
+		return history.Tree{}, err
+	}
+	return history.NewTree(recordCount, history.EncodeHashes(hashes))
+}
+
+// WriteExport writes an export of the records that checkpoint covers. It may run concurrently with Append.
+func (s *Store) WriteExport(writer io.Writer, genesis *apiv1.Genesis, checkpoint *apiv1.LedgerCheckpoint) error {
+	if len(checkpoint.GetSignature()) == 0 {
+		return errors.New("export needs a signed checkpoint, and no beacon round is revealed yet")
+	}
+	if err := history.WriteExportHeader(writer, &apiv1.ExportHeader{Genesis: genesis, Checkpoint: checkpoint}); err != nil {
+		return err
+	}
+	return s.WriteRecords(writer, checkpoint.RecordCount)
 }

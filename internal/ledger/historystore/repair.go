@@ -1,4 +1,4 @@
-package history
+package historystore
 
 import (
 	"bytes"
@@ -9,6 +9,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/history"
 )
 
 // repairChunkBytes limits the data of one RepairMessage, which shares a connection with the log.
@@ -19,19 +20,19 @@ func (s *Scrubber) GetRepairRequest() *apiv1.RepairMessage {
 	if s.pass == nil || !s.pass.isBlocked {
 		return nil
 	}
-	return &apiv1.RepairMessage{RecordIndex: s.pass.checked.recordCount, Offset: uint64(len(s.pass.received))}
+	return &apiv1.RepairMessage{RecordIndex: s.pass.checked.GetRecordCount(), Offset: uint64(len(s.pass.received))}
 }
 
 // AnswerRepairRequest returns nil if this store lacks the record too.
 func (s *Store) AnswerRepairRequest(request *apiv1.RepairMessage) *apiv1.RepairMessage {
-	if request.Offset > MaxRecordSize+frameOverhead {
+	if request.Offset > history.MaxRecordSize+history.FrameOverhead {
 		return nil
 	}
 	var frames []byte
 	endOffset := int(request.Offset) + repairChunkBytes
 	// The frames before an error are still useful.
 	_ = s.scanIntactRecords(request.RecordIndex, s.GetRecordCount(), func(index uint64, record []byte) error {
-		if frames = AppendFrame(frames, index, record); len(frames) >= endOffset {
+		if frames = history.AppendFrame(frames, index, record); len(frames) >= endOffset {
 			return io.EOF
 		}
 		return nil
@@ -52,12 +53,12 @@ func (s *Scrubber) ReceiveRepair(answer *apiv1.RepairMessage) (isUsed bool, err 
 	pass.received = append(pass.received, answer.Data...)
 	reader, intactSize := bytes.NewReader(pass.received), 0
 	var readErr error
-	for index := request.RecordIndex; index < pass.target.recordCount && readErr == nil; index++ {
-		if _, readErr = ReadFrame(reader, index); readErr == nil {
+	for index := request.RecordIndex; index < pass.target.GetRecordCount() && readErr == nil; index++ {
+		if _, readErr = history.ReadFrame(reader, index); readErr == nil {
 			intactSize = len(pass.received) - reader.Len()
 		}
 	}
-	if intactSize == 0 && errors.Is(readErr, ErrTruncated) {
+	if intactSize == 0 && errors.Is(readErr, history.ErrTruncated) {
 		return true, nil
 	}
 	frames := pass.received[:intactSize]
@@ -76,8 +77,8 @@ func (s *Scrubber) RepairFrom(frames io.Reader) error {
 		if answer == nil {
 			continue
 		}
-		_, _ = io.CopyN(io.Discard, frames, s.pass.offset-consumedSize) // ReadFrame reports a copy that is too short.
-		record, err := ReadFrame(frames, answer.RecordIndex)
+		_, _ = io.CopyN(io.Discard, frames, s.pass.offset-consumedSize) // history.ReadFrame reports a copy that is too short.
+		record, err := history.ReadFrame(frames, answer.RecordIndex)
 		if err != nil {
 			return fmt.Errorf("the copy lacks record %d too: %w", answer.RecordIndex, err)
 		}
@@ -85,7 +86,7 @@ func (s *Scrubber) RepairFrom(frames io.Reader) error {
 		if err != nil || stored[0] != tlog.RecordHash(record) {
 			return errors.Join(fmt.Errorf("record %d of the copy does not have the stored hash", answer.RecordIndex), err)
 		}
-		answer.Data = AppendFrame(nil, answer.RecordIndex, record)
+		answer.Data = history.AppendFrame(nil, answer.RecordIndex, record)
 		consumedSize = s.pass.offset + int64(len(answer.Data))
 		if _, err := s.ReceiveRepair(answer); err != nil {
 			return err
