@@ -1,4 +1,5 @@
-// Package upgrade_test runs ledger nodes of the first release beside those of this checkout, as real processes.
+// Package upgrade_test runs ledger nodes of the first release beside those of this checkout, as real processes, and
+// continues the networks that the first release stored in testdata.
 package upgrade_test
 
 import (
@@ -49,12 +50,13 @@ type ledger struct {
 	t                        *testing.T
 	directory, host, account string
 	binary                   string
+	environment              []string
 	nodes                    map[int]*exec.Cmd
 }
 
 func (l *ledger) newCommand(binary string, arguments string) *exec.Cmd {
 	command := exec.CommandContext(l.t.Context(), binary, strings.Fields(arguments)...)
-	command.Dir, command.Env = l.directory, []string{"STREAMJURY_GENESIS=genesis.json", "STREAMJURY_ADMIN_KEY=admin.key"}
+	command.Dir, command.Env = l.directory, l.environment
 	return command
 }
 
@@ -78,8 +80,8 @@ func (l *ledger) mustRun(format string, values ...any) string {
 
 // createLedger starts no node.
 func createLedger(t *testing.T, binary string) *ledger {
-	l := &ledger{t: t, directory: t.TempDir(), binary: binary, nodes: map[int]*exec.Cmd{}}
-	l.host = fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
+	l := newLedger(t, fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250)))
+	l.binary = binary
 	for id := 1; id <= nodeCount; id++ {
 		l.mustRun("key generate %d.key", id)
 		member := l.mustRun("ledger describe --node-key %[1]d.key --id %[1]d --api-address %[2]s:71%[1]d0 --peer-address %[2]s:71%[1]d1", id, l.host)
@@ -88,6 +90,14 @@ func createLedger(t *testing.T, binary string) *ledger {
 	l.account = l.mustRun("key generate account.key")
 	l.mustRun("genesis create --name upgrade --epoch 3s --admin %[1]s --account %[1]s=1000000 --account %[2]s=1 --member 1.json,2.json,3.json",
 		l.mustRun("key generate admin.key"), l.account)
+	return l
+}
+
+func newLedger(t *testing.T, host string) *ledger {
+	l := &ledger{
+		t: t, directory: t.TempDir(), host: host, nodes: map[int]*exec.Cmd{},
+		environment: []string{"STREAMJURY_GENESIS=genesis.json", "STREAMJURY_ADMIN_KEY=admin.key"},
+	}
 	t.Cleanup(func() {
 		for id, process := range l.nodes {
 			if _ = process.Wait(); t.Failed() {
@@ -122,13 +132,16 @@ func (l *ledger) wipeNode(id int) {
 func (l *ledger) restartNodes(binary string, ids ...int) {
 	for _, id := range ids {
 		l.stopNode(id)
-		log, err := os.Create(l.getPath("%d.log", id))
-		require.NoError(l.t, err)
-		l.nodes[id] = l.newCommand(binary, fmt.Sprintf("ledger run --node-key %[1]d.key --data-directory data%[1]d --monitor-address %[2]s:71%[1]d2", id, l.host))
-		l.nodes[id].Stderr = log
-		require.NoError(l.t, l.nodes[id].Start())
-		require.NoError(l.t, log.Close())
+		l.startProcess(id, l.newCommand(binary, fmt.Sprintf("ledger run --node-key %[1]d.key --data-directory data%[1]d --monitor-address %[2]s:71%[1]d2", id, l.host)))
 	}
+}
+
+func (l *ledger) startProcess(id int, command *exec.Cmd) {
+	log, err := os.Create(l.getPath("%d.log", id))
+	require.NoError(l.t, err)
+	l.nodes[id], command.Stdout, command.Stderr = command, log, log
+	require.NoError(l.t, command.Start())
+	require.NoError(l.t, log.Close())
 }
 
 func (l *ledger) waitUntil(description string, condition func() bool) {
@@ -149,6 +162,18 @@ func (l *ledger) requireAgreement() {
 	for id := 1; id <= nodeCount; id++ {
 		require.Equal(l.t, fmt.Sprint(balance+nodeCount), l.mustRun("account balance %s --members %d.json", l.account, id))
 	}
+}
+
+func (l *ledger) activateRules2() {
+	l.waitUntil("the activation is accepted", func() bool {
+		_, err := l.runCommand("admin activate-rules 2")
+		return err == nil
+	})
+	l.waitUntil("rules 2 are active", func() bool {
+		var status map[string]any
+		require.NoError(l.t, json.Unmarshal([]byte(l.mustRun("status --json")), &status))
+		return status["rules_version"] == 2.0
+	})
 }
 
 func TestRollingUpgradeFromTheFirstRelease(t *testing.T) {
@@ -179,15 +204,7 @@ func TestRollingUpgradeFromTheFirstRelease(t *testing.T) {
 	require.NoError(t, l.newCommand(first, "verify mixed.export").Run())
 
 	l.restartNodes(current, 3)
-	l.waitUntil("the activation is accepted", func() bool {
-		_, err := l.runCommand("admin activate-rules 2")
-		return err == nil
-	})
-	l.waitUntil("rules 2 are active", func() bool {
-		var status map[string]any
-		require.NoError(t, json.Unmarshal([]byte(l.mustRun("status --json")), &status))
-		return status["rules_version"] == 2.0
-	})
+	l.activateRules2()
 	l.restartNodes(first, 3)
 	l.waitUntil("the first release waits for its peers", func() bool { return strings.Contains(l.readLog(3), "awaited_voters") })
 	require.NotContains(t, l.readLog(3), "replica admitted")
