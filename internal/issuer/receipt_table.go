@@ -58,6 +58,13 @@ func (t *receiptTable) recordAudience(epoch protocol.Epoch, route *apiv1.StreamR
 	record.billedSum, record.tickCount, t.streams[epoch][stream] = record.billedSum+uint64(billedCount), record.tickCount+1, record
 }
 
+func (t *receiptTable) hasRoute(epoch protocol.Epoch, route *apiv1.StreamRoute) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	record := t.streams[epoch][protocol.StreamID(route.GetStreamId())]
+	return record != nil && slices.Contains(record.routes, route)
+}
+
 // addReceipt takes a verified receipt of holder that covers epochShare of its epoch.
 func (t *receiptTable) addReceipt(receipt *apiv1.WithholdingReceipt, holder lease, epochShare float64) error {
 	t.mutex.Lock()

@@ -45,6 +45,7 @@ func (i *Issuer) SubmitReceipt(_ context.Context, request *apiv1.SubmitReceiptRe
 	}
 	holder, duration, err := i.audiences.claimTime(receipt, subscriber, schedule.GetEnd(epoch-1), min(now, schedule.GetEnd(epoch)))
 	if err == nil {
+		i.recordNewRoute(schedule.GetEpoch(now), route)
 		err = i.receipts.addReceipt(receipt, holder, duration.Seconds()/i.epochLength.Seconds())
 	}
 	if err != nil {
@@ -102,11 +103,22 @@ func (i *Issuer) getSchedule(routes *routeTable) protocol.EpochSchedule {
 // time, and the claims have as long again to reach their accounts' issuers.
 func (i *Issuer) getReceiptDelay() time.Duration { return i.epochLength / 2 }
 
+func (r *routeTable) allowsWithholding() bool {
+	return r.Status.GetRulesVersion() >= 2 && !r.GetOwnSponsor().GetRestricted() && len(r.getIssuerAddresses()) > 0
+}
+
+// recordNewRoute admits a receipt that precedes the first tick of its epoch or route.
+func (i *Issuer) recordNewRoute(epoch protocol.Epoch, route *apiv1.StreamRoute) {
+	if routes := i.getRoutes(); routes.allowsWithholding() && routes.isHome(protocol.StreamID(route.GetStreamId())) && !i.receipts.hasRoute(epoch, route) {
+		i.receipts.recordAudience(epoch, route, i.audiences.countBilled(route))
+	}
+}
+
 // advanceWithholding records the audiences, and starts in tasks the transfers that are due. Claims that a failure loses
 // withhold nothing.
 func (i *Issuer) advanceWithholding(ctx context.Context, tasks *sync.WaitGroup, routes *routeTable, now protocol.Timestamp) {
 	schedule := i.getSchedule(routes)
-	if routes.Status.GetRulesVersion() < 2 || routes.GetOwnSponsor().GetRestricted() || len(routes.getIssuerAddresses()) == 0 {
+	if !routes.allowsWithholding() {
 		return
 	}
 	for stream, route := range routes.Routes {
