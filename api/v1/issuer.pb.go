@@ -225,8 +225,11 @@ type Grant struct {
 	// Above 0 for a billed account: the least probability, in millionths, with which it sends a withholding receipt for an
 	// epoch with any loss. It is high where one subscription's part is a large share of a relay's pay.
 	MinReceiptMillionths uint32 `protobuf:"varint,12,opt,name=min_receipt_millionths,json=minReceiptMillionths,proto3" json:"min_receipt_millionths,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// For a WebSocket subscriber, which may be unable to pin a TLS key: the service key's signature of the ticket, time_ms,
+	// and the route's publisher keys, sponsor key and endorsement.
+	KeysSignature []byte `protobuf:"bytes,13,opt,name=keys_signature,json=keysSignature,proto3" json:"keys_signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -334,6 +337,13 @@ func (x *Grant) GetMinReceiptMillionths() uint32 {
 		return x.MinReceiptMillionths
 	}
 	return 0
+}
+
+func (x *Grant) GetKeysSignature() []byte {
+	if x != nil {
+		return x.KeysSignature
+	}
+	return nil
 }
 
 type PayloadKey struct {
@@ -962,7 +972,7 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x13IssueTicketResponse\x12,\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.streamjury.v1.GrantH\x00R\x05grant\x12+\n" +
 	"\x10redirect_address\x18\x02 \x01(\tH\x00R\x0fredirectAddressB\t\n" +
-	"\aoutcome\"\xf8\x03\n" +
+	"\aoutcome\"\x9f\x04\n" +
 	"\x05Grant\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\fR\tnetworkId\x12\x19\n" +
@@ -976,7 +986,8 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x0elaunch_time_ms\x18\n" +
 	" \x01(\x03R\flaunchTimeMs\x12=\n" +
 	"\freport_right\x18\v \x01(\v2\x1a.streamjury.v1.ReportRightR\vreportRight\x124\n" +
-	"\x16min_receipt_millionths\x18\f \x01(\rR\x14minReceiptMillionthsJ\x04\b\x05\x10\x06\".\n" +
+	"\x16min_receipt_millionths\x18\f \x01(\rR\x14minReceiptMillionths\x12%\n" +
+	"\x0ekeys_signature\x18\r \x01(\fR\rkeysSignatureJ\x04\b\x05\x10\x06\".\n" +
 	"\n" +
 	"PayloadKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +

@@ -113,6 +113,11 @@ func (m *Grant) CloneVT() *Grant {
 		}
 		r.PayloadKeys = tmpContainer
 	}
+	if rhs := m.KeysSignature; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.KeysSignature = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -535,6 +540,9 @@ func (this *Grant) EqualVT(that *Grant) bool {
 		return false
 	}
 	if this.MinReceiptMillionths != that.MinReceiptMillionths {
+		return false
+	}
+	if string(this.KeysSignature) != string(that.KeysSignature) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1057,6 +1065,13 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.KeysSignature) > 0 {
+		i -= len(m.KeysSignature)
+		copy(dAtA[i:], m.KeysSignature)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KeysSignature)))
+		i--
+		dAtA[i] = 0x6a
 	}
 	if m.MinReceiptMillionths != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinReceiptMillionths))
@@ -1823,6 +1838,10 @@ func (m *Grant) SizeVT() (n int) {
 	}
 	if m.MinReceiptMillionths != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinReceiptMillionths))
+	}
+	l = len(m.KeysSignature)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2735,6 +2754,40 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeysSignature", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeysSignature = append(m.KeysSignature[:0], dAtA[iNdEx:postIndex]...)
+			if m.KeysSignature == nil {
+				m.KeysSignature = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -106,6 +106,9 @@ func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, ro
 	if accessDuration > leaseDuration {
 		grant.ReserveTicket = stream.Issue(i.config.ServiceKey, terms.slot, subscriber, now.Add(accessDuration))
 	}
+	if request.GetWebsocket() {
+		stream.SignGrantKeys(i.config.ServiceKey, grant)
+	}
 	if reportDraw < terms.reportProbability {
 		grant.ReportRight = &apiv1.ReportRight{ExpiresAtMs: int64(renewal.expiresAt), ShareMillionths: uint32(terms.reportShare * ticket.Million)}
 		stream.SignReportRight(i.config.ServiceKey, grant.Ticket, grant.ReportRight)
