@@ -27,7 +27,7 @@ test:
 
 # Needs npm and Chromium; CHROMIUM may name the program.
 test-browser:
-	cd web/subscriber && npm ci && npm run build
+	cd web/subscriber && npm ci && npm run build && npm test
 	go test -tags browser -count 1 -run Browser ./internal/dashboard ./test/datapath
 
 # A count, because a run that ends by time can fail with "context deadline exceeded" and no failing input.

@@ -3,265 +3,296 @@
 package datapath_test
 
 import (
-	"context"
-	"encoding/json"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
-	"strconv"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/browsertest"
-	"github.com/streamjury/streamjury/internal/failover"
-	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
-	"github.com/streamjury/streamjury/internal/protocol"
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/issuer"
 	"github.com/streamjury/streamjury/internal/relay"
 	"github.com/streamjury/streamjury/publisher"
 )
 
-// browserPage runs the bundle of web/subscriber, which `make test-browser` builds, on an origin of its own.
-type browserPage struct {
-	*testNetwork
-	tab context.Context
-}
+var longEpochOptions = networkOptions{epochLength: 10 * time.Minute}
 
-// browserDelivery is an element of the list in testdata/subscriber.html.
-type browserDelivery struct {
-	Sequence  string           `json:"sequence"`
-	Payload   string           `json:"payload"`
-	RelayID   protocol.RelayID `json:"relayId"`
-	LostCount int              `json:"lostCount"`
-}
-
-func openBrowserPage(t *testing.T) *browserPage { return openTimedBrowserPage(t, defaultTiming) }
-
-func openTimedBrowserPage(t *testing.T, timing networkTiming) *browserPage {
-	page := &browserPage{testNetwork: startTimedNetwork(t, timing), tab: browsertest.Start(t)}
-	require.FileExists(t, "../../web/subscriber/dist/subscriber.js", "run `make test-browser`")
-	files := http.NewServeMux()
-	files.Handle("/", http.FileServer(http.Dir("testdata")))
-	files.Handle("/dist/", http.FileServer(http.Dir("../../web/subscriber")))
-	server := httptest.NewServer(files)
-	t.Cleanup(server.Close)
-	browsertest.Run(page.tab, t, chromedp.Navigate(server.URL+"/subscriber.html"))
-	return page
-}
-
-// tryOpen returns the error of Subscription.open, or "". overrides replace the default options.
-func (p *browserPage) tryOpen(overrides map[string]any) string {
-	defaults := map[string]any{"issuerUrl": p.issuerURLs, "streamName": streamName, "token": p.newRequest(streamName).Token, "afterSequence": "0"}
-	options, err := json.Marshal([]map[string]any{defaults, overrides})
-	require.NoError(p.t, err)
-	return browsertest.Run(p.tab, p.t, chromedp.Evaluate[string](fmt.Sprintf("openSubscription(Object.assign(...%s))", options), chromedp.EvalAwaitPromise))
-}
-
-func (p *browserPage) runScript(script string) {
-	browsertest.Run(p.tab, p.t, chromedp.Evaluate[bool]("void ("+script+"), true"))
-}
-
-func (p *browserPage) waitUntil(expression string) {
-	p.t.Helper()
-	browsertest.Run(p.tab, p.t, chromedp.Poll[bool]("Boolean("+expression+")",
-		chromedp.WithPollingInterval(10*time.Millisecond), chromedp.WithPollingTimeout(ledgertest.Timeout)))
-}
-
-// startReading subscribes, and returns the relay that delivers a first message.
-func (p *browserPage) startReading() protocol.RelayID {
-	require.Empty(p.t, p.tryOpen(nil))
-	p.runScript("readSubscription()")
-	return p.requirePayloads(p.publishMessages(1, 8)).RelayID
-}
-
-func (p *browserPage) takeDeliveries(count int) []browserDelivery {
-	p.t.Helper()
-	p.waitUntil(fmt.Sprintf("deliveries.length >= %d", count))
-	return browsertest.Run(p.tab, p.t, chromedp.Evaluate[[]browserDelivery](fmt.Sprintf("deliveries.splice(0, %d)", count)))
-}
-
-// requirePayloads fails unless exactly the expected payloads come next. It returns the last delivery.
-func (p *browserPage) requirePayloads(expected [][]byte) browserDelivery {
-	p.t.Helper()
-	deliveries := p.takeDeliveries(len(expected))
-	for index, delivery := range deliveries {
-		require.Equal(p.t, string(expected[index]), delivery.Payload)
-	}
-	return deliveries[len(deliveries)-1]
-}
-
-func TestBrowserGetsEveryMessageFromMisbehavingRelay(t *testing.T) {
-	for name, decide := range listMisbehaviors() {
+func TestBrowserGetsEveryMessageAndKeepsMisbehavingPrimary(t *testing.T) {
+	misbehaviors := listMisbehaviors()
+	misbehaviors["drops 10 percent"] = newRandomDropper(0.1)
+	for name, misbehavior := range misbehaviors {
 		t.Run(name, func(t *testing.T) {
-			p := openBrowserPage(t)
-			primary := p.startReading()
-			index := 0
-			numbered := func(delivery relay.Delivery) relay.Decision { index++; return decide(index, delivery.Frame) }
-			p.relays[primary].decide.Store(&numbered)
+			p := openBrowserPage(startNetwork(t, networkOptions{}))
+			primary := p.startReading(nil)
+			primary.setFilter(misbehavior)
+			p.ledger.WaitUntil("a backup receives a loss report", func() bool {
+				p.exchangeBatches(21)
+				return len(p.lossReports) > 0
+			})
+			report := (<-p.lossReports).Receipt // A relay has verified its signature.
+			require.EqualValues(t, primary.id, report.GetRelayId())
+			require.True(t, report.GetWebsocket())
 
-			p.requirePayloads(p.publishMessages(100, 8))
-			select {
-			case report := <-p.lossReports: // A Go relay has verified its signature.
-				require.Equal(t, uint32(primary), report.Receipt.GetRelayId())
-			case <-p.ctx.Done():
-				require.Fail(t, "no relay received a loss report")
-			}
-			require.NotEqual(t, primary, p.requirePayloads(p.publishMessages(1, 8)).RelayID)
+			p.setFilters(dropFrame)
+			primary.setFilter(nil)
+			require.Equal(t, primary.id, p.exchangeBatches(1).RelayID)
 		})
 	}
 }
 
-func TestBrowserRepairsFirstMessageAndStaysAtItsRelay(t *testing.T) {
-	p := openBrowserPage(t)
+func TestBrowserRepairsWithoutIterationOrDialForEachGap(t *testing.T) {
+	p := openBrowserPage(startNetwork(t, networkOptions{}))
 	require.Empty(t, p.tryOpen(nil))
-	p.runScript("readSubscription()")
-	for _, dropper := range p.relays {
-		deliveryCount := 0
-		dropFirstAndFifth := func(relay.Delivery) relay.Decision {
-			if deliveryCount++; deliveryCount == 1 || deliveryCount == 5 {
-				return relay.Decision{Action: relay.ActionDrop}
-			}
-			return relay.Decision{}
-		}
-		dropper.decide.Store(&dropFirstAndFifth)
-	}
-	p.requirePayloads(p.publishMessages(10, 8))
-	p.waitUntil("subscription.statistics.repairedMessageCount === 2 && subscription.statistics.failoverCount === 0")
-}
-
-func TestBrowserLeavesStoppedAndStalledRelays(t *testing.T) {
-	p := openBrowserPage(t)
-	primary := p.startReading()
-	require.NoError(t, p.relays[primary].server.Close())
-	second := p.requirePayloads(p.publishMessages(50, 8)).RelayID
-	require.NotEqual(t, primary, second)
-
-	p.relays[second].isStalled.Store(true)
-	p.waitUntil("subscription.statistics.failoverCount >= 2")
-	require.NotContains(t, []protocol.RelayID{primary, second}, p.requirePayloads(p.publishMessages(1, 8)).RelayID)
-}
-
-func TestBrowserSignsReceiptAndSurvivesPublisherRestart(t *testing.T) {
-	p := openBrowserPage(t)
-	primary := p.startReading()
-	receipt, err := p.relays[primary%relayCount+1].server.SendProbe(p.ctx, p.stream, primary, 0)
-	require.NoError(t, err)
-	require.Equal(t, uint32(1), receipt.GetReceivedCount())
-
-	p.stopIssuers()
-	require.NoError(t, p.publisher.Close())
-	p.openPublisher()
-	p.requirePayloads(p.publishMessages(3, publisher.MaxPayloadSize))
-	p.runScript("subscription.close()")
-	p.waitUntil("window.hasEnded")
-}
-
-func TestBrowserResumesAfterItsBufferOverflows(t *testing.T) {
-	p := openBrowserPage(t)
-	require.Empty(t, p.tryOpen(nil))
-	var payloads [][]byte
-	for range 8 { // 6.4 MiB: more than the page buffers, less than a relay retains.
-		payloads = append(payloads, p.publishMessages(50, publisher.MaxPayloadSize)...)
-	}
+	p.setFilters(listMisbehaviors()["drops every fifth"])
+	payloads := p.publishBatches(201)
+	p.waitUntil("subscription.statistics.messageCount === 201")
+	require.Positive(t, p.getStatistic("repairedMessageCount"))
+	require.Less(t, p.getStatistic("dialCount"), 20)
 	p.runScript("readSubscription()")
 	p.requirePayloads(payloads)
 }
 
-func TestBrowserReportsMessagesPastRetentionAsGap(t *testing.T) {
-	p := openBrowserPage(t)
-	p.startReading()
-	last := p.requirePayloads(p.publishMessages(1, 8))
-	p.runScript("subscription.close()")
+func TestBrowserReturnsToRestartedPrimary(t *testing.T) {
+	for name, script := range socketScripts {
+		t.Run(name, func(t *testing.T) {
+			p := openBrowserPage(startNetwork(t, networkOptions{}))
+			p.runScript(script)
+			primary := p.startReading(nil)
+			require.NoError(t, primary.server.Close())
+			require.NotEqual(t, primary.id, p.exchangeBatches(50).RelayID)
+			p.restartRelays(primary)
+			countSubscriptions := func() (count int) {
+				for _, connected := range p.relays {
+					count += connected.server.GetStatistics().SubscriptionCount
+				}
+				return count
+			}
+			p.ledger.WaitUntil("only the primary is connected", func() bool { return p.exchangeBatches(1).RelayID == primary.id && countSubscriptions() == 1 })
+			p.closeSubscription()
+			p.ledger.WaitUntil("no relay is connected", func() bool { return countSubscriptions() == 0 })
+		})
+	}
+}
+
+func TestBrowserLiveBackupCarriesSecondCopy(t *testing.T) {
+	p := openBrowserPage(startNetwork(t, networkOptions{}))
+	primary := p.startReading(browserOptions{"liveBackup": true})
+	p.ledger.WaitUntil("both feeds deliver", func() bool {
+		p.exchangeBatches(10)
+		return p.getStatistic("duplicateMessageCount") >= 10
+	})
+	primary.setFilter(dropFrame)
+	repairedCount := p.getStatistic("repairedMessageCount")
+	p.exchangeBatches(50)
+	require.Equal(t, repairedCount, p.getStatistic("repairedMessageCount"))
+}
+
+func TestBrowserSelectsSubjectsAndStart(t *testing.T) {
+	p := openBrowserPage(startNetwork(t, networkOptions{}))
+	earlier := p.publishToAllRelays(20, 8)
+	p.startReading(browserOptions{"startAtLatest": true})
+	require.Equal(t, p.lastSequence, p.requirePayloads(earlier[19:]).Sequence)
+	p.closeSubscription()
+	p.startReading(browserOptions{"afterSequence": fmt.Sprint(p.lastSequence - 5)})
+	p.requirePayloads(earlier[15:])
+	p.closeSubscription()
+	p.startReading(browserOptions{"afterSequence": fmt.Sprint(p.lastSequence + 1000)})
+	p.waitUntil("statuses.at(-1).state === 'ahead'")
+	p.closeSubscription()
+
+	p.startReading(browserOptions{"subjects": []string{"eq.*", "fx.>"}})
+	for _, subject := range []string{"", "eq", "eq.AAPL", "eq.AAPL.bid", "bond.US", "fx.EUR.USD"} {
+		_, err := p.publisher.PublishWithSubject(p.ctx, p.stream, subject, []byte(subject))
+		require.NoError(t, err)
+	}
+	require.Equal(t, "fx.EUR.USD", p.requirePayloads([][]byte{[]byte("eq.AAPL"), []byte("fx.EUR.USD")}).Subject)
+}
+
+func TestBrowserReportsGapThoughOneRelayIsUnreachable(t *testing.T) {
+	p := openBrowserPage(startNetwork(t, networkOptions{epochLength: 10 * time.Minute, relayLimits: relay.Limits{StreamHistoryBytes: 1 << 20, TotalHistoryBytes: 1 << 20}}))
+	primary := p.startReading(nil)
+	after := p.exchangeBatches(1).Sequence
+	p.closeSubscription()
+	payloads := p.publishToAllRelays(400, publisher.MaxPayloadSize)
+	for _, trimmed := range p.relays {
+		p.ledger.WaitUntil("the history is trimmed", func() bool { return trimmed.server.GetStatistics().HistoryBytes < 2<<20 })
+	}
+	p.relays[primary.id%relayCount+1].setFilter(dropFrame)
+
+	p.startReading(browserOptions{"afterSequence": fmt.Sprint(after)})
+	gap := p.takeDeliveries(1)[0]
+	require.Equal(t, browserDelivery{Kind: "gap", After: after, Through: gap.Through}, gap)
+	require.Less(t, int(gap.Through-after), len(payloads))
+	p.requirePayloads(payloads[gap.Through-after:])
+}
+
+func TestBrowserBurstReachesReaderThatPauses(t *testing.T) {
+	for name, script := range socketScripts {
+		t.Run(name, func(t *testing.T) {
+			p := openBrowserPage(startNetwork(t, networkOptions{}))
+			p.runScript(script)
+			require.Empty(t, p.tryOpen(nil))
+			payloads := make([][]byte, 4000)
+			for index := range payloads {
+				payloads[index] = fmt.Appendf(nil, "%0*d", 8<<10, index)
+			}
+			published := make(chan error, 1)
+			go func() {
+				var err error
+				for index := 0; index < len(payloads) && err == nil; index++ {
+					_, err = p.publisher.Publish(p.ctx, p.stream, payloads[index])
+				}
+				published <- err
+			}()
+			p.waitUntil("subscription.statistics.byteCount > 3 << 20")
+			require.Never(t, func() bool { return p.getStatistic("byteCount") > 5<<20 }, time.Second, 50*time.Millisecond)
+			p.runScript("readSubscription()")
+			p.requirePayloads(payloads)
+			require.NoError(t, <-published)
+			require.Zero(t, p.getStatistic("lossReportCount"))
+		})
+	}
+}
+
+func TestBrowserDeliversClosedStreamToItsEnd(t *testing.T) {
+	for name, script := range socketScripts {
+		t.Run(name, func(t *testing.T) {
+			p := openBrowserPage(startNetwork(t, networkOptions{}))
+			p.runScript(script)
+			require.Empty(t, p.tryOpen(nil))
+			payloads := p.publishMessages(7000, 1000)
+			p.ledger.Submit(p.sponsor.Key, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_CloseStream{CloseStream: &apiv1.CloseStream{StreamId: uint32(p.stream)}}})
+			p.setRoutes()
+			p.runScript("readSubscription()")
+			p.requirePayloads(payloads)
+			p.waitUntil("window.endReason?.startsWith('unknown-stream')")
+			require.Zero(t, evaluateScript[int](p, "deliveries.length"))
+		})
+	}
+}
+
+func TestBrowserCleanRestartCostsNoGapAndNoDial(t *testing.T) {
+	p := openBrowserPage(startNetwork(t, longEpochOptions))
+	p.publishToAllRelays(1, 8)
+	p.startReading(nil)
+	p.exchangeBatches(1)
+	p.stopIssuers()
+	dialCount := p.getStatistic("dialCount")
+	for range 3 {
+		require.NoError(t, p.publisher.Close())
+		p.waitUntil("subscription.status.state === 'no-publisher'")
+		p.openStandby()
+		p.exchangeBatches(2)
+	}
+	require.Equal(t, dialCount, p.getStatistic("dialCount"))
+}
+
+func TestBrowserResumeAfterLossOfAllStateReportsGap(t *testing.T) {
+	p := openBrowserPage(startNetwork(t, networkOptions{}))
+	path := p.moveToFaultyPath()
+	p.publishMessages(22, 8)
+	after, lostSequence := p.lastSequence-21, p.lastSequence
+	path.disconnect()
+	p.restartRelays(slices.Collect(maps.Values(p.relays))...)
+	p.openStandby()
+	payloads := p.publishMessages(2, 8)
+
+	p.startReading(browserOptions{"afterSequence": fmt.Sprint(after)})
+	gap := p.takeDeliveries(1)[0]
+	require.Equal(t, after, gap.After)
+	require.GreaterOrEqual(t, gap.Through, lostSequence)
+	p.requirePayloads(payloads)
+}
+
+func TestBrowserIgnoresStepOfWallClock(t *testing.T) {
+	p := openBrowserPage(startNetwork(t, networkOptions{}))
+	primary := p.startReading(nil)
+	p.runScript(`window.Date = class extends Date {
+		constructor(time = Date.now()) { super(time); }
+		static now() { return super.now() + 3600_000; }
+	}`)
+	p.exchangeBatchesFor(2*p.deadline + time.Second)
+	p.waitUntil("delaysMs.at(-1) > 3000_000 && subscription.status.state === 'live'")
+	require.Zero(t, p.getStatistic("lossReportCount"))
+
+	receipt, err := p.relays[primary.id%relayCount+1].server.SendProbe(p.ctx, p.stream, primary.id, 0)
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now(), time.UnixMilli(receipt.GetSignedAtMs()), time.Minute)
+	require.EqualValues(t, p.lastSequence, receipt.GetHead())
+	require.Zero(t, receipt.GetMissedCount())
+	require.Nil(t, receipt.GetReportRight(), "the primary must not learn who may report it")
+}
+
+func TestBrowserBlockedEventLoopAccusesNobody(t *testing.T) {
+	p := openBrowserPage(startNetwork(t, networkOptions{}))
+	p.startReading(nil)
+	p.exchangeBatches(20)
+	blockedUntil := time.Now().Add(2 * p.deadline)
+	p.runScript(fmt.Sprintf("setTimeout(() => { while (Date.now() < %d); })", blockedUntil.UnixMilli()))
 	var payloads [][]byte
-	for range 8 {
-		payloads = append(payloads, p.publishMessages(100, publisher.MaxPayloadSize)...)
+	p.ledger.WaitUntil("the event loop runs again", func() bool {
+		payloads = append(payloads, p.publishBatches(1)...)
+		return time.Now().After(blockedUntil)
+	})
+	p.requirePayloads(payloads)
+	p.exchangeBatchesFor(p.deadline + time.Second)
+	require.Zero(t, p.getStatistic("lossReportCount"))
+}
+
+func TestBrowserWithholdsPayOnlyWhenBilled(t *testing.T) {
+	p := openBrowserPage(startNetwork(t, longEpochOptions))
+	p.ledger.Launch()
+	billedToken := p.newToken(issuer.Claims{WithholdingLimit: 10})
+	for _, test := range []struct {
+		options       browserOptions
+		expectedCount int
+	}{{nil, 0}, {browserOptions{"token": billedToken, "disableReceipts": true}, 0}, {browserOptions{"token": billedToken}, 1}} {
+		p.startReading(test.options).setFilter(filterBatches(dropFrame))
+		payloads := p.publishBatches(10)
+		p.restartPublisher()
+		p.requirePayloads(payloads)
+		p.closeSubscription()
+		require.Equal(t, test.expectedCount, p.getStatistic("withholdingReceiptCount"))
 	}
-	require.Empty(t, p.tryOpen(map[string]any{"afterSequence": last.Sequence}))
-	p.runScript("readSubscription()")
-	lostCount := p.takeDeliveries(1)[0].LostCount
-	require.Positive(t, lostCount)
-	p.requirePayloads(payloads[lostCount:])
 }
 
-func TestBrowserErrorsNameTheirCause(t *testing.T) {
-	p := openBrowserPage(t)
-	require.Regexp(t, "^AccessError: .*token", p.tryOpen(map[string]any{"token": ""}))
-	require.Regexp(t, `^AccessError: .*"missing"`, p.tryOpen(map[string]any{"streamName": "missing"}))
-	require.Contains(t, p.tryOpen(map[string]any{"issuerUrl": p.issuerURLs[(int(p.stream)+1)%shardCount]}), "no shard in issuerUrl serves")
+func TestBrowserAnnouncesEachWait(t *testing.T) {
+	p := openBrowserPage(startNetwork(t, networkOptions{}))
+	p.startReading(nil)
+	p.waitUntil("statuses.at(-1)?.state === 'live'")
+	require.NoError(t, p.publisher.Close())
+	p.waitUntil("statuses.at(-1).state === 'no-publisher'")
+	for _, stopped := range p.relays {
+		require.NoError(t, stopped.server.Close())
+	}
+	p.waitUntil("statuses.at(-1).state === 'unreachable' && statuses.at(-1).cause.message.includes('ws://')")
+	p.closeSubscription()
+	p.waitUntil("window.endReason === 'closed'")
 }
 
-func TestBrowserLeavesRelayThatSendsNoNewMessage(t *testing.T) {
-	for name, startTactic := range listRetentionTactics() {
-		t.Run(name, func(t *testing.T) {
-			p := openBrowserPage(t)
-			primary := p.startReading()
-			first, err := strconv.ParseUint(p.requirePayloads(p.publishMessages(1, 8)).Sequence, 10, 64)
-			require.NoError(t, err)
-			startTactic(p.testNetwork, p.relays[primary])
-			p.publishMessages(3, 8)
-			last := p.takeDeliveries(3)[2]
-			require.Equal(t, fmt.Sprint(first+3), last.Sequence)
-			require.NotEqual(t, primary, last.RelayID)
-			p.waitUntil("subscription.statistics.failoverCount > 0")
+// BenchmarkBrowserDelivery publishes 5,000 messages a second for 10 s through a primary that drops a share of the batches.
+func BenchmarkBrowserDelivery(b *testing.B) {
+	const messageCount, interval = 50_000, 200 * time.Microsecond
+	for _, loss := range []float64{0, 0.1, 1} {
+		b.Run(fmt.Sprint("loss=", loss), func(b *testing.B) {
+			p := openBrowserPage(newNetwork(b, longEpochOptions))
+			p.startReading(nil).setFilter(newRandomDropper(loss))
+			payloads, start := make([][]byte, messageCount), time.Now()
+			for index := range payloads {
+				time.Sleep(time.Until(start.Add(time.Duration(index) * interval)))
+				payloads[index] = fmt.Appendf(nil, "%0200d", index)
+				_, err := p.publisher.Publish(p.ctx, p.stream, payloads[index])
+				require.NoError(b, err)
+			}
+			p.waitUntil(fmt.Sprint("deliveries.length >= ", messageCount))
+			p.requirePayloads(payloads)
+			delaysMs := slices.Sorted(slices.Values(evaluateScript[[]float64](p, "delaysMs")))
+			b.ReportMetric(delaysMs[messageCount/2], "p50-ms")
+			b.ReportMetric(delaysMs[messageCount*99/100], "p99-ms")
+			b.ReportMetric(100*float64(p.getStatistic("duplicateMessageCount"))/messageCount, "duplicate-%")
+			b.ReportMetric(float64(p.getStatistic("dialCount")), "dials")
 		})
 	}
-}
-
-func TestBrowserRepairWaitsForRelaysThatAreBehind(t *testing.T) {
-	p := openBrowserPage(t)
-	pauses := p.reopenPausablePublisher()
-	p.requirePayloads(p.publishAheadToDropper(pauses, p.startReading()))
-}
-
-func TestBrowserLeavesLateRelayAndReturnsToIt(t *testing.T) {
-	p := openTimedBrowserPage(t, shortDeadlineTiming)
-	primary := p.startReading()
-	getCurrentRelay := func() protocol.RelayID { return p.requirePayloads(p.publishMessages(1, 8)).RelayID }
-	p.relays[primary].delayMessages()
-	p.ledger.WaitUntil("the subscriber moves", func() bool { return getCurrentRelay() != primary })
-	p.relays[primary].decide.Store(nil)
-	p.ledger.WaitUntil("the subscriber returns", func() bool { return getCurrentRelay() == primary })
-}
-
-func TestBrowserOutlastsItsFirstTicket(t *testing.T) {
-	p := openTimedBrowserPage(t, shortTicketTiming)
-	p.startReading()
-	p.repeatPastTicketExpiry(func() { p.requirePayloads(p.publishMessages(1, 8)) })
-}
-
-func TestBrowserLosesNoMessageSilently(t *testing.T) {
-	for name, runScenario := range listWithholdingScenarios() {
-		t.Run(name, func(t *testing.T) {
-			p := openBrowserPage(t)
-			runScenario(p.testNetwork, func(after protocol.Sequence) requireFunc {
-				require.Empty(t, p.tryOpen(map[string]any{"afterSequence": fmt.Sprint(after)}))
-				p.runScript("readSubscription()")
-				return func(expected [][]byte) protocol.RelayID { return p.requirePayloads(expected).RelayID }
-			})
-		})
-	}
-}
-
-func TestBrowserReportsOneOfSeveralOutages(t *testing.T) {
-	p := openTimedBrowserPage(t, longEpochTiming)
-	p.startReading()
-	p.stopRelaysInTurn(func(expected [][]byte) protocol.RelayID { return p.requirePayloads(expected).RelayID })
-	p.waitUntil("subscription.statistics.lossReportCount === 1")
-}
-
-func TestBrowserKeepsItsLateRelayWhileNoOtherAnswers(t *testing.T) {
-	p := openTimedBrowserPage(t, shortDeadlineTiming)
-	primary := p.startReading()
-	for id, assigned := range p.relays {
-		if id != primary {
-			require.NoError(t, assigned.server.Close())
-		}
-	}
-	p.relays[primary].delayMessages()
-	for range 2 * failover.MaxLateCount {
-		p.requirePayloads(p.publishMessages(1, 8))
-	}
-	p.waitUntil("subscription.statistics.failoverCount === 0")
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -108,9 +109,13 @@ func (n *testNetwork) setRoutes(routes ...*apiv1.StreamRoute) {
 	}
 }
 
-func (n *testNetwork) listen() net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(n.t, err)
+// listen chooses a port when address is empty.
+func (n *testNetwork) listen(address string) (listener net.Listener) {
+	n.ledger.WaitUntil("the address is free", func() bool {
+		var err error
+		listener, err = net.Listen("tcp", cmp.Or(address, "127.0.0.1:0"))
+		return err == nil
+	})
 	return listener
 }
 
@@ -123,11 +128,7 @@ func (n *testNetwork) startIssuers(serial uint64) {
 	}
 	var listeners [issuerCount]net.Listener
 	for index := range listeners {
-		n.ledger.WaitUntil("the issuer's address is free", func() bool {
-			var err error
-			listeners[index], err = net.Listen("tcp", cmp.Or(n.issuers[index].address, "127.0.0.1:0"))
-			return err == nil
-		})
+		listeners[index] = n.listen(n.issuers[index].address)
 		services.IssuerAddresses = append(services.IssuerAddresses, listeners[index].Addr().String())
 	}
 	n.ledger.Submit(n.sponsor.Key, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_SetSponsorServices{SetSponsorServices: services}})
@@ -135,7 +136,8 @@ func (n *testNetwork) startIssuers(serial uint64) {
 		config := sponsornode.Config{
 			Genesis: n.ledger.Genesis, ServiceKey: serviceKey, DataDirectory: n.t.TempDir(), Logger: n.logger,
 			TicketLifetime: n.ticketLifetime, MaxTicketsPerSubject: n.maxTicketsPerAccount,
-			IssuerListener: listener, BrowserListener: n.listen(), IssuerIndex: index, Access: issuer.Access{TokenSecrets: [][]byte{tokenSecret}},
+			IssuerListener: listener, BrowserListener: n.listen(strings.TrimPrefix(n.issuers[index].browserURL, "http://")),
+			IssuerIndex: index, Access: issuer.Access{TokenSecrets: [][]byte{tokenSecret}},
 		}
 		ctx, cancel := context.WithCancel(n.ctx)
 		var daemon sync.WaitGroup

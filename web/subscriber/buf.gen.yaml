@@ -5,7 +5,15 @@ inputs:
     types:
       - streamjury.v1.IssuerService.IssueTicket
       - streamjury.v1.IssuerService.ReleaseTicket
+      - streamjury.v1.IssuerService.SubmitReceipt
+      - streamjury.v1.ServiceKeyEndorsement
+      - streamjury.v1.Receipt
       - streamjury.v1.Challenge
+      - streamjury.v1.Renew
+      - streamjury.v1.Repair
+      - streamjury.v1.RepairData
+      - streamjury.v1.RepairEnd
+      - streamjury.v1.Gap
       - streamjury.v1.Subscribe
       - streamjury.v1.SubscribeAck
       - streamjury.v1.Status

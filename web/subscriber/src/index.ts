@@ -1,4 +1,3 @@
-export type { Gap, Message } from "./delivery.js";
-export { AccessError, type IssuerOptions } from "./issuer.js";
-export type { Statistics, SubscribeOptions } from "./session.js";
+export type { Gap, Message, State, Statistics, Status, SubscribeOptions } from "./api.js";
+export { AccessError } from "./api.js";
 export { Subscription } from "./subscription.js";

@@ -6,15 +6,15 @@ import type { GenFile, GenMessage, GenService } from "@bufbuild/protobuf/codegen
 import { fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
 import type { StreamRoute } from "./records_pb.js";
 import { file_streamjury_v1_records } from "./records_pb.js";
-import type { Ticket } from "./stream_pb.js";
-import { file_streamjury_v1_stream } from "./stream_pb.js";
+import type { ReportRight, Ticket, WithholdingReceipt } from "./ticket_pb.js";
+import { file_streamjury_v1_ticket } from "./ticket_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file streamjury/v1/issuer.proto.
  */
 export const file_streamjury_v1_issuer: GenFile = /*@__PURE__*/
-  fileDesc("ChpzdHJlYW1qdXJ5L3YxL2lzc3Vlci5wcm90bxINc3RyZWFtanVyeS52MSJQChJJc3N1ZVRpY2tldFJlcXVlc3QSEwoLc3RyZWFtX25hbWUYASABKAkSFgoOc3Vic2NyaWJlcl9rZXkYAiABKAwSDQoFdG9rZW4YAyABKAkiYwoTSXNzdWVUaWNrZXRSZXNwb25zZRIlCgVncmFudBgBIAEoCzIULnN0cmVhbWp1cnkudjEuR3JhbnRIABIaChByZWRpcmVjdF9hZGRyZXNzGAIgASgJSABCCQoHb3V0Y29tZSKUAQoFR3JhbnQSEgoKbmV0d29ya19pZBgBIAEoDBIQCghlcG9jaF9tcxgCIAEoAxIlCgZ0aWNrZXQYAyABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldBIpCgVyb3V0ZRgEIAEoCzIaLnN0cmVhbWp1cnkudjEuU3RyZWFtUm91dGUSEwoLbGlmZXRpbWVfbXMYBSABKAMiUAoUUmVsZWFzZVRpY2tldFJlcXVlc3QSJQoGdGlja2V0GAEgASgLMhUuc3RyZWFtanVyeS52MS5UaWNrZXQSEQoJc2lnbmF0dXJlGAIgASgMIhcKFVJlbGVhc2VUaWNrZXRSZXNwb25zZTLBAQoNSXNzdWVyU2VydmljZRJUCgtJc3N1ZVRpY2tldBIhLnN0cmVhbWp1cnkudjEuSXNzdWVUaWNrZXRSZXF1ZXN0GiIuc3RyZWFtanVyeS52MS5Jc3N1ZVRpY2tldFJlc3BvbnNlEloKDVJlbGVhc2VUaWNrZXQSIy5zdHJlYW1qdXJ5LnYxLlJlbGVhc2VUaWNrZXRSZXF1ZXN0GiQuc3RyZWFtanVyeS52MS5SZWxlYXNlVGlja2V0UmVzcG9uc2VCL1otZ2l0aHViLmNvbS9zdHJlYW1qdXJ5L3N0cmVhbWp1cnkvYXBpL3YxO2FwaXYxYgZwcm90bzM", [file_streamjury_v1_records, file_streamjury_v1_stream]);
+  fileDesc("ChpzdHJlYW1qdXJ5L3YxL2lzc3Vlci5wcm90bxINc3RyZWFtanVyeS52MSLDAQoSSXNzdWVUaWNrZXRSZXF1ZXN0EhMKC3N0cmVhbV9uYW1lGAEgASgJEhYKDnN1YnNjcmliZXJfa2V5GAIgASgMEg0KBXRva2VuGAMgASgJEhQKDHdpcmVfdmVyc2lvbhgEIAEoDRIYChByZWZ1c2VzX3JlZGlyZWN0GAUgASgIEi4KD3ByZXZpb3VzX3RpY2tldBgGIAEoCzIVLnN0cmVhbWp1cnkudjEuVGlja2V0EhEKCXdlYnNvY2tldBgHIAEoCCJjChNJc3N1ZVRpY2tldFJlc3BvbnNlEiUKBWdyYW50GAEgASgLMhQuc3RyZWFtanVyeS52MS5HcmFudEgAEhoKEHJlZGlyZWN0X2FkZHJlc3MYAiABKAlIAEIJCgdvdXRjb21lIo0DCgVHcmFudBISCgpuZXR3b3JrX2lkGAEgASgMEhAKCGVwb2NoX21zGAIgASgDEiUKBnRpY2tldBgDIAEoCzIVLnN0cmVhbWp1cnkudjEuVGlja2V0EikKBXJvdXRlGAQgASgLMhouc3RyZWFtanVyeS52MS5TdHJlYW1Sb3V0ZRItCg5yZXNlcnZlX3RpY2tldBgGIAEoCzIVLnN0cmVhbWp1cnkudjEuVGlja2V0Eg8KB3RpbWVfbXMYByABKAMSEwoLcmVuZXdfYXRfbXMYCCABKAMSLwoMcGF5bG9hZF9rZXlzGAkgAygLMhkuc3RyZWFtanVyeS52MS5QYXlsb2FkS2V5EhYKDmxhdW5jaF90aW1lX21zGAogASgDEjAKDHJlcG9ydF9yaWdodBgLIAEoCzIaLnN0cmVhbWp1cnkudjEuUmVwb3J0UmlnaHQSHgoWbWluX3JlY2VpcHRfbWlsbGlvbnRocxgMIAEoDRIWCg5rZXlzX3NpZ25hdHVyZRgNIAEoDEoECAUQBiIlCgpQYXlsb2FkS2V5EgoKAmlkGAEgASgGEgsKA2tleRgCIAEoDCJQChRSZWxlYXNlVGlja2V0UmVxdWVzdBIlCgZ0aWNrZXQYASABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldBIRCglzaWduYXR1cmUYAiABKAwiFwoVUmVsZWFzZVRpY2tldFJlc3BvbnNlIkoKFFN1Ym1pdFJlY2VpcHRSZXF1ZXN0EjIKB3JlY2VpcHQYASABKAsyIS5zdHJlYW1qdXJ5LnYxLldpdGhob2xkaW5nUmVjZWlwdCIXChVTdWJtaXRSZWNlaXB0UmVzcG9uc2UynQIKDUlzc3VlclNlcnZpY2USVAoLSXNzdWVUaWNrZXQSIS5zdHJlYW1qdXJ5LnYxLklzc3VlVGlja2V0UmVxdWVzdBoiLnN0cmVhbWp1cnkudjEuSXNzdWVUaWNrZXRSZXNwb25zZRJaCg1SZWxlYXNlVGlja2V0EiMuc3RyZWFtanVyeS52MS5SZWxlYXNlVGlja2V0UmVxdWVzdBokLnN0cmVhbWp1cnkudjEuUmVsZWFzZVRpY2tldFJlc3BvbnNlEloKDVN1Ym1pdFJlY2VpcHQSIy5zdHJlYW1qdXJ5LnYxLlN1Ym1pdFJlY2VpcHRSZXF1ZXN0GiQuc3RyZWFtanVyeS52MS5TdWJtaXRSZWNlaXB0UmVzcG9uc2VCL1otZ2l0aHViLmNvbS9zdHJlYW1qdXJ5L3N0cmVhbWp1cnkvYXBpL3YxO2FwaXYxYgZwcm90bzM", [file_streamjury_v1_records, file_streamjury_v1_ticket]);
 
 /**
  * @generated from message streamjury.v1.IssueTicketRequest
@@ -36,6 +36,34 @@ export type IssueTicketRequest = Message<"streamjury.v1.IssueTicketRequest"> & {
    * @generated from field: string token = 3;
    */
   token: string;
+
+  /**
+   * Must be 2. An older client is told to upgrade.
+   *
+   * @generated from field: uint32 wire_version = 4;
+   */
+  wireVersion: number;
+
+  /**
+   * True when the stream's home issuer is unreachable: this issuer then answers with a grant, not a redirect.
+   *
+   * @generated from field: bool refuses_redirect = 5;
+   */
+  refusesRedirect: boolean;
+
+  /**
+   * In a renewal, a ticket of the previous grant.
+   *
+   * @generated from field: streamjury.v1.Ticket previous_ticket = 6;
+   */
+  previousTicket?: Ticket | undefined;
+
+  /**
+   * True when the subscriber connects to relays by WebSocket. Auditors use each transport as often as subscribers do.
+   *
+   * @generated from field: bool websocket = 7;
+   */
+  websocket: boolean;
 };
 
 /**
@@ -60,7 +88,7 @@ export type IssueTicketResponse = Message<"streamjury.v1.IssueTicketResponse"> &
     case: "grant";
   } | {
     /**
-     * The address of the issuer shard that serves the stream.
+     * The address of the stream's home issuer, which counts its audience.
      *
      * @generated from field: string redirect_address = 2;
      */
@@ -93,6 +121,8 @@ export type Grant = Message<"streamjury.v1.Grant"> & {
   epochMs: bigint;
 
   /**
+   * The ticket to show. It lasts about two epochs, and no longer than the token.
+   *
    * @generated from field: streamjury.v1.Ticket ticket = 3;
    */
   ticket?: Ticket | undefined;
@@ -103,11 +133,63 @@ export type Grant = Message<"streamjury.v1.Grant"> & {
   route?: StreamRoute | undefined;
 
   /**
-   * Remaining lifetime of the ticket, so that renewal does not depend on the subscriber's clock.
+   * The ticket to show when the first is about to expire and no issuer answers. It lasts as long as the token, 24 hours
+   * at most, and is absent when the first does too.
    *
-   * @generated from field: int64 lifetime_ms = 5;
+   * @generated from field: streamjury.v1.Ticket reserve_ticket = 6;
    */
-  lifetimeMs: bigint;
+  reserveTicket?: Ticket | undefined;
+
+  /**
+   * Network time when the grant was issued.
+   *
+   * @generated from field: int64 time_ms = 7;
+   */
+  timeMs: bigint;
+
+  /**
+   * When to request the next grant, in network time.
+   *
+   * @generated from field: int64 renew_at_ms = 8;
+   */
+  renewAtMs: bigint;
+
+  /**
+   * The keys from the oldest retained batch until the last ticket expires.
+   *
+   * @generated from field: repeated streamjury.v1.PayloadKey payload_keys = 9;
+   */
+  payloadKeys: PayloadKey[];
+
+  /**
+   * The start of epoch 1 in network time, or 0 when the network is not launched. Epoch e ends e * epoch_ms later.
+   *
+   * @generated from field: int64 launch_time_ms = 10;
+   */
+  launchTimeMs: bigint;
+
+  /**
+   * Present when the subscriber may report loss.
+   *
+   * @generated from field: streamjury.v1.ReportRight report_right = 11;
+   */
+  reportRight?: ReportRight | undefined;
+
+  /**
+   * Above 0 for a billed account: the least probability, in millionths, with which it sends a withholding receipt for an
+   * epoch with any loss. It is high where one subscription's part is a large share of a relay's pay.
+   *
+   * @generated from field: uint32 min_receipt_millionths = 12;
+   */
+  minReceiptMillionths: number;
+
+  /**
+   * For a WebSocket subscriber, which may be unable to pin a TLS key: the service key's signature of the ticket, time_ms,
+   * and the route's publisher keys, sponsor key and endorsement.
+   *
+   * @generated from field: bytes keys_signature = 13;
+   */
+  keysSignature: Uint8Array;
 };
 
 /**
@@ -116,6 +198,28 @@ export type Grant = Message<"streamjury.v1.Grant"> & {
  */
 export const GrantSchema: GenMessage<Grant> = /*@__PURE__*/
   messageDesc(file_streamjury_v1_issuer, 2);
+
+/**
+ * @generated from message streamjury.v1.PayloadKey
+ */
+export type PayloadKey = Message<"streamjury.v1.PayloadKey"> & {
+  /**
+   * @generated from field: fixed64 id = 1;
+   */
+  id: bigint;
+
+  /**
+   * @generated from field: bytes key = 2;
+   */
+  key: Uint8Array;
+};
+
+/**
+ * Describes the message streamjury.v1.PayloadKey.
+ * Use `create(PayloadKeySchema)` to create a new message.
+ */
+export const PayloadKeySchema: GenMessage<PayloadKey> = /*@__PURE__*/
+  messageDesc(file_streamjury_v1_issuer, 3);
 
 /**
  * @generated from message streamjury.v1.ReleaseTicketRequest
@@ -139,7 +243,7 @@ export type ReleaseTicketRequest = Message<"streamjury.v1.ReleaseTicketRequest">
  * Use `create(ReleaseTicketRequestSchema)` to create a new message.
  */
 export const ReleaseTicketRequestSchema: GenMessage<ReleaseTicketRequest> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_issuer, 3);
+  messageDesc(file_streamjury_v1_issuer, 4);
 
 /**
  * @generated from message streamjury.v1.ReleaseTicketResponse
@@ -152,16 +256,47 @@ export type ReleaseTicketResponse = Message<"streamjury.v1.ReleaseTicketResponse
  * Use `create(ReleaseTicketResponseSchema)` to create a new message.
  */
 export const ReleaseTicketResponseSchema: GenMessage<ReleaseTicketResponse> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_issuer, 4);
+  messageDesc(file_streamjury_v1_issuer, 5);
 
 /**
- * IssuerService is a sponsor's ticket issuer. Clients pin its TLS key to the sponsor's service key.
+ * @generated from message streamjury.v1.SubmitReceiptRequest
+ */
+export type SubmitReceiptRequest = Message<"streamjury.v1.SubmitReceiptRequest"> & {
+  /**
+   * @generated from field: streamjury.v1.WithholdingReceipt receipt = 1;
+   */
+  receipt?: WithholdingReceipt | undefined;
+};
+
+/**
+ * Describes the message streamjury.v1.SubmitReceiptRequest.
+ * Use `create(SubmitReceiptRequestSchema)` to create a new message.
+ */
+export const SubmitReceiptRequestSchema: GenMessage<SubmitReceiptRequest> = /*@__PURE__*/
+  messageDesc(file_streamjury_v1_issuer, 6);
+
+/**
+ * @generated from message streamjury.v1.SubmitReceiptResponse
+ */
+export type SubmitReceiptResponse = Message<"streamjury.v1.SubmitReceiptResponse"> & {
+};
+
+/**
+ * Describes the message streamjury.v1.SubmitReceiptResponse.
+ * Use `create(SubmitReceiptResponseSchema)` to create a new message.
+ */
+export const SubmitReceiptResponseSchema: GenMessage<SubmitReceiptResponse> = /*@__PURE__*/
+  messageDesc(file_streamjury_v1_issuer, 7);
+
+/**
+ * IssuerService is a sponsor's ticket issuer. Its TLS key is the sponsor's service key, and its certificate carries the
+ * sponsor key's endorsement.
  *
  * @generated from service streamjury.v1.IssuerService
  */
 export const IssuerService: GenService<{
   /**
-   * IssueTicket issues or renews the ticket of one subscriber key. A renewal keeps the slot.
+   * IssueTicket issues or renews the tickets of one subscriber key. A renewal keeps the slot.
    *
    * @generated from rpc streamjury.v1.IssuerService.IssueTicket
    */
@@ -179,6 +314,16 @@ export const IssuerService: GenService<{
     methodKind: "unary";
     input: typeof ReleaseTicketRequestSchema;
     output: typeof ReleaseTicketResponseSchema;
+  },
+  /**
+   * SubmitReceipt accepts one receipt for each subscription, relay and epoch, until half an epoch after that epoch's end.
+   *
+   * @generated from rpc streamjury.v1.IssuerService.SubmitReceipt
+   */
+  submitReceipt: {
+    methodKind: "unary";
+    input: typeof SubmitReceiptRequestSchema;
+    output: typeof SubmitReceiptResponseSchema;
   },
 }> = /*@__PURE__*/
   serviceDesc(file_streamjury_v1_issuer, 0);

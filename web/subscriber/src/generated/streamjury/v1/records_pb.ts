@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file streamjury/v1/records.proto.
  */
 export const file_streamjury_v1_records: GenFile = /*@__PURE__*/
-  fileDesc("ChtzdHJlYW1qdXJ5L3YxL3JlY29yZHMucHJvdG8SDXN0cmVhbWp1cnkudjEiWwoNUmVsYXlFbmRwb2ludBIQCghyZWxheV9pZBgBIAEoDRIQCghub2RlX2tleRgCIAEoDBIPCgdhZGRyZXNzGAMgASgJEhUKDXdlYnNvY2tldF91cmwYBCABKAki4AEKC1N0cmVhbVJvdXRlEhEKCXN0cmVhbV9pZBgBIAEoDRISCgpzcG9uc29yX2lkGAIgASgNEgwKBG5hbWUYAyABKAkSFQoNcHVibGlzaGVyX2tleRgEIAEoDBITCgtzZXJ2aWNlX2tleRgFIAEoDBIWCg5pc3N1ZXJfYWRkcmVzcxgGIAEoCRITCgtkZWFkbGluZV9tcxgHIAEoAxIVCg1yb3V0ZV92ZXJzaW9uGAggASgEEiwKBnJlbGF5cxgJIAMoCzIcLnN0cmVhbWp1cnkudjEuUmVsYXlFbmRwb2ludEIvWi1naXRodWIuY29tL3N0cmVhbWp1cnkvc3RyZWFtanVyeS9hcGkvdjE7YXBpdjFiBnByb3RvMw");
+  fileDesc("ChtzdHJlYW1qdXJ5L3YxL3JlY29yZHMucHJvdG8SDXN0cmVhbWp1cnkudjEibQoNUmVsYXlFbmRwb2ludBIQCghyZWxheV9pZBgBIAEoDRIQCghub2RlX2tleRgCIAEoDBIPCgdhZGRyZXNzGAMgASgJEhUKDXdlYnNvY2tldF91cmwYBCABKAkSEAoIY2FwYWNpdHkYBSABKA0ipgMKC1N0cmVhbVJvdXRlEhEKCXN0cmVhbV9pZBgBIAEoDRISCgpzcG9uc29yX2lkGAIgASgNEgwKBG5hbWUYAyABKAkSFQoNcHVibGlzaGVyX2tleRgEIAEoDBITCgtzZXJ2aWNlX2tleRgFIAEoDBIWCg5pc3N1ZXJfYWRkcmVzcxgGIAEoCRITCgtkZWFkbGluZV9tcxgHIAEoAxIVCg1yb3V0ZV92ZXJzaW9uGAggASgEEiwKBnJlbGF5cxgJIAMoCzIcLnN0cmVhbWp1cnkudjEuUmVsYXlFbmRwb2ludBITCgtzcG9uc29yX2tleRgKIAEoDBIfChdzZXJ2aWNlX2tleV9lbmRvcnNlbWVudBgLIAEoDBIcChRwcmV2aW91c19zZXJ2aWNlX2tleRgMIAEoDBIeChZwcmV2aW91c19wdWJsaXNoZXJfa2V5GA0gASgMEhgKEGlzc3Vlcl9hZGRyZXNzZXMYDiADKAkSFQoNcGF5X3Blcl9lcG9jaBgPIAEoBBIfChdkZWNsYXJlZF9tZXNzYWdlc19wZXJfcxgQIAEoDUIvWi1naXRodWIuY29tL3N0cmVhbWp1cnkvc3RyZWFtanVyeS9hcGkvdjE7YXBpdjFiBnByb3RvMw");
 
 /**
  * RelayEndpoint is what a client needs to connect to a relay. relay_id is 0 for a vacant position.
@@ -37,6 +37,13 @@ export type RelayEndpoint = Message<"streamjury.v1.RelayEndpoint"> & {
    * @generated from field: string websocket_url = 4;
    */
   websocketUrl: string;
+
+  /**
+   * See Relay.capacity.
+   *
+   * @generated from field: uint32 capacity = 5;
+   */
+  capacity: number;
 };
 
 /**
@@ -100,6 +107,49 @@ export type StreamRoute = Message<"streamjury.v1.StreamRoute"> & {
    * @generated from field: repeated streamjury.v1.RelayEndpoint relays = 9;
    */
   relays: RelayEndpoint[];
+
+  /**
+   * @generated from field: bytes sponsor_key = 10;
+   */
+  sponsorKey: Uint8Array;
+
+  /**
+   * See SponsorServices.endorsement.
+   *
+   * @generated from field: bytes service_key_endorsement = 11;
+   */
+  serviceKeyEndorsement: Uint8Array;
+
+  /**
+   * Each key before its last replacement; empty if there was none.
+   *
+   * @generated from field: bytes previous_service_key = 12;
+   */
+  previousServiceKey: Uint8Array;
+
+  /**
+   * @generated from field: bytes previous_publisher_key = 13;
+   */
+  previousPublisherKey: Uint8Array;
+
+  /**
+   * All of the sponsor's issuers, issuer_address included.
+   *
+   * @generated from field: repeated string issuer_addresses = 14;
+   */
+  issuerAddresses: string[];
+
+  /**
+   * @generated from field: uint64 pay_per_epoch = 15;
+   */
+  payPerEpoch: bigint;
+
+  /**
+   * See StreamSettings.
+   *
+   * @generated from field: uint32 declared_messages_per_s = 16;
+   */
+  declaredMessagesPerS: number;
 };
 
 /**

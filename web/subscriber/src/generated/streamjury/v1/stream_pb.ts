@@ -4,54 +4,15 @@
 
 import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
+import type { Ticket } from "./ticket_pb.js";
+import { file_streamjury_v1_ticket } from "./ticket_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file streamjury/v1/stream.proto.
  */
 export const file_streamjury_v1_stream: GenFile = /*@__PURE__*/
-  fileDesc("ChpzdHJlYW1qdXJ5L3YxL3N0cmVhbS5wcm90bxINc3RyZWFtanVyeS52MSJrCgZUaWNrZXQSEQoJc3RyZWFtX2lkGAEgASgNEgwKBHNsb3QYAiABKAYSFgoOc3Vic2NyaWJlcl9rZXkYAyABKAwSFQoNZXhwaXJlc19hdF9tcxgEIAEoAxIRCglzaWduYXR1cmUYBSABKAwiHAoJQ2hhbGxlbmdlEg8KB2JpbmRpbmcYASABKAwingEKCVN1YnNjcmliZRIlCgZ0aWNrZXQYASABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldBINCgVwcm9vZhgCIAEoDBIWCg5hZnRlcl9zZXF1ZW5jZRgDIAEoBBIWCg51bnRpbF9zZXF1ZW5jZRgEIAEoBBIrCgtsb3NzX3JlcG9ydBgFIAEoCzIWLnN0cmVhbWp1cnkudjEuUmVjZWlwdCJBCgxTdWJzY3JpYmVBY2sSDAoEaGVhZBgBIAEoBBIPCgdzdGFsbGVkGAIgASgIEhIKCmhlYWRfcHJvb2YYAyABKAwiGQoGU3RhdHVzEg8KB3N0YWxsZWQYASABKAgiFQoEUGluZxINCgVub25jZRgBIAEoBCI0CgRQb25nEg0KBW5vbmNlGAEgASgEEgwKBGhlYWQYAiABKAQSDwoHc3RhbGxlZBgDIAEoCCI/CgVDbG9zZRImCgRjb2RlGAEgASgOMhguc3RyZWFtanVyeS52MS5DbG9zZUNvZGUSDgoGcmVhc29uGAIgASgJIjcKBVByb2JlEhEKCXN0cmVhbV9pZBgBIAEoDRIMCgRzbG90GAIgASgGEg0KBW5vbmNlGAMgASgMIugBCgdSZWNlaXB0EiUKBnRpY2tldBgBIAEoCzIVLnN0cmVhbWp1cnkudjEuVGlja2V0EhAKCHJlbGF5X2lkGAIgASgNEg0KBW5vbmNlGAMgASgMEhYKDnJlY2VpdmVkX2NvdW50GAQgASgNEhQKDG1pc3NlZF9jb3VudBgFIAEoDRIMCgRoZWFkGAYgASgEEhQKDHNpZ25lZF9hdF9tcxgHIAEoAxITCgt1bmF2YWlsYWJsZRgIIAEoCBIRCglzaWduYXR1cmUYCSABKAwSGwoTc3Vic2NyaXB0aW9uX2FnZV9tcxgKIAEoAyrDAgoJQ2xvc2VDb2RlEhoKFkNMT1NFX0NPREVfVU5TUEVDSUZJRUQQABIXChNDTE9TRV9DT0RFX0NPTVBMRVRFEAESGAoUQ0xPU0VfQ09ERV9NQUxGT1JNRUQQAhIbChdDTE9TRV9DT0RFX1VOQVVUSE9SSVpFRBADEh0KGUNMT1NFX0NPREVfVElDS0VUX0VYUElSRUQQBBIcChhDTE9TRV9DT0RFX1RJQ0tFVF9JTl9VU0UQBRIbChdDTE9TRV9DT0RFX05PVF9BU1NJR05FRBAGEhoKFkNMT1NFX0NPREVfU0xPV19SRUFERVIQBxIZChVDTE9TRV9DT0RFX09WRVJMT0FERUQQCBIcChhDTE9TRV9DT0RFX1NIVVRUSU5HX0RPV04QCRIbChdDTE9TRV9DT0RFX0hJU1RPUllfTE9TVBAKQi9aLWdpdGh1Yi5jb20vc3RyZWFtanVyeS9zdHJlYW1qdXJ5L2FwaS92MTthcGl2MWIGcHJvdG8z");
-
-/**
- * Ticket admits one subscriber key to one stream.
- *
- * @generated from message streamjury.v1.Ticket
- */
-export type Ticket = Message<"streamjury.v1.Ticket"> & {
-  /**
-   * @generated from field: uint32 stream_id = 1;
-   */
-  streamId: number;
-
-  /**
-   * @generated from field: fixed64 slot = 2;
-   */
-  slot: bigint;
-
-  /**
-   * @generated from field: bytes subscriber_key = 3;
-   */
-  subscriberKey: Uint8Array;
-
-  /**
-   * @generated from field: int64 expires_at_ms = 4;
-   */
-  expiresAtMs: bigint;
-
-  /**
-   * By the sponsor's service key, over the other fields.
-   *
-   * @generated from field: bytes signature = 5;
-   */
-  signature: Uint8Array;
-};
-
-/**
- * Describes the message streamjury.v1.Ticket.
- * Use `create(TicketSchema)` to create a new message.
- */
-export const TicketSchema: GenMessage<Ticket> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_stream, 0);
+  fileDesc("ChpzdHJlYW1qdXJ5L3YxL3N0cmVhbS5wcm90bxINc3RyZWFtanVyeS52MSIcCglDaGFsbGVuZ2USDwoHYmluZGluZxgBIAEoDCJ7CglTdWJzY3JpYmUSJQoGdGlja2V0GAEgASgLMhUuc3RyZWFtanVyeS52MS5UaWNrZXQSDQoFcHJvb2YYAiABKAwSJAoEbW9kZRgDIAEoCzIWLnN0cmVhbWp1cnkudjEuU2V0TW9kZRISCgpoZWFkX3Byb29mGAQgASgMIkYKB1NldE1vZGUSIwoFc3RhcnQYASABKA4yFC5zdHJlYW1qdXJ5LnYxLlN0YXJ0EhYKDmFmdGVyX3NlcXVlbmNlGAIgASgEIlkKDFN1YnNjcmliZUFjaxIMCgRoZWFkGAEgASgEEg8KB3N0YWxsZWQYAiABKAgSEgoKaGVhZF9wcm9vZhgDIAEoDBIWCg5hZnRlcl9zZXF1ZW5jZRgEIAEoBCIuCgVSZW5ldxIlCgZ0aWNrZXQYASABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldCJMCgZSZXBhaXISEgoKcmVxdWVzdF9pZBgBIAEoBBIWCg5hZnRlcl9zZXF1ZW5jZRgCIAEoBBIWCg51bnRpbF9zZXF1ZW5jZRgDIAEoBCIvCgpSZXBhaXJEYXRhEhIKCnJlcXVlc3RfaWQYASABKAQSDQoFZnJhbWUYAiABKAwiLQoJUmVwYWlyRW5kEhIKCnJlcXVlc3RfaWQYASABKAQSDAoEaGVhZBgCIAEoBCI1CgNHYXASFgoOYWZ0ZXJfc2VxdWVuY2UYASABKAQSFgoOdW50aWxfc2VxdWVuY2UYAiABKAQiGQoGU3RhdHVzEg8KB3N0YWxsZWQYASABKAgiFQoEUGluZxINCgVub25jZRgBIAEoBCI0CgRQb25nEg0KBW5vbmNlGAEgASgEEgwKBGhlYWQYAiABKAQSDwoHc3RhbGxlZBgDIAEoCCJTCgVDbG9zZRImCgRjb2RlGAEgASgOMhguc3RyZWFtanVyeS52MS5DbG9zZUNvZGUSDgoGcmVhc29uGAIgASgJEhIKCmhlYWRfcHJvb2YYAyABKAwiNwoFUHJvYmUSEQoJc3RyZWFtX2lkGAEgASgNEgwKBHNsb3QYAiABKAYSDQoFbm9uY2UYAyABKAwqUAoFU3RhcnQSDQoJU1RBUlRfTkVXEAASDwoLU1RBUlRfQUZURVIQARIQCgxTVEFSVF9MQVRFU1QQAhIVChFTVEFSVF9SRVBBSVJfT05MWRADKugCCglDbG9zZUNvZGUSGgoWQ0xPU0VfQ09ERV9VTlNQRUNJRklFRBAAEhcKE0NMT1NFX0NPREVfQ09NUExFVEUQARIYChRDTE9TRV9DT0RFX01BTEZPUk1FRBACEhsKF0NMT1NFX0NPREVfVU5BVVRIT1JJWkVEEAMSHQoZQ0xPU0VfQ09ERV9USUNLRVRfRVhQSVJFRBAEEhsKF0NMT1NFX0NPREVfTk9UX0FTU0lHTkVEEAYSGgoWQ0xPU0VfQ09ERV9TTE9XX1JFQURFUhAHEhkKFUNMT1NFX0NPREVfT1ZFUkxPQURFRBAIEhwKGENMT1NFX0NPREVfU0hVVFRJTkdfRE9XThAJEhcKE0NMT1NFX0NPREVfUkVQTEFDRUQQCxIYChRDTE9TRV9DT0RFX0RJU1BMQUNFRBAMEh8KG0NMT1NFX0NPREVfVVBHUkFERV9SRVFVSVJFRBANIgQIBRAFIgQIChAKQi9aLWdpdGh1Yi5jb20vc3RyZWFtanVyeS9zdHJlYW1qdXJ5L2FwaS92MTthcGl2MWIGcHJvdG8z", [file_streamjury_v1_ticket]);
 
 /**
  * Challenge is the relay's first frame on a WebSocket connection, where TLS keying material is not available.
@@ -70,13 +31,14 @@ export type Challenge = Message<"streamjury.v1.Challenge"> & {
  * Use `create(ChallengeSchema)` to create a new message.
  */
 export const ChallengeSchema: GenMessage<Challenge> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_stream, 1);
+  messageDesc(file_streamjury_v1_stream, 0);
 
 /**
- * Subscribe opens the connection's only subscription. The relay answers with SubscribeAck or Close.
+ * Subscribe opens a subscriber's connection. The relay answers with SubscribeAck or Close. A subscriber key holds one
+ * connection for each stream at a relay: a new one replaces the old.
  *
- * After SubscribeAck the relay sends, in sequence order, the backlog and then live messages. Every later Message,
- * Checkpoint and Pong states a head, and is queued behind every message up to that head.
+ * Afterward the subscriber may send SetMode, Renew, Repair, Ping and Receipt. A Receipt with a nonce answers a Probe,
+ * and one without is a loss report about another relay.
  *
  * @generated from message streamjury.v1.Subscribe
  */
@@ -94,26 +56,17 @@ export type Subscribe = Message<"streamjury.v1.Subscribe"> & {
   proof: Uint8Array;
 
   /**
-   * When not 0, the backlog holds the retained messages above this sequence number.
-   *
-   * @generated from field: uint64 after_sequence = 3;
+   * @generated from field: streamjury.v1.SetMode mode = 3;
    */
-  afterSequence: bigint;
+  mode?: SetMode | undefined;
 
   /**
-   * When not 0, this is a repair: the relay sends the backlog up to this sequence number, then Close(COMPLETE).
-   * A repair does not count as a second use of the ticket.
+   * Optional: the head proof of the latest frame that the subscriber has. A restarted relay learns from it which runs
+   * are superseded.
    *
-   * @generated from field: uint64 until_sequence = 4;
+   * @generated from field: bytes head_proof = 4;
    */
-  untilSequence: bigint;
-
-  /**
-   * Optional: loss that the subscriber saw at another relay.
-   *
-   * @generated from field: streamjury.v1.Receipt loss_report = 5;
-   */
-  lossReport?: Receipt | undefined;
+  headProof: Uint8Array;
 };
 
 /**
@@ -121,36 +74,68 @@ export type Subscribe = Message<"streamjury.v1.Subscribe"> & {
  * Use `create(SubscribeSchema)` to create a new message.
  */
 export const SubscribeSchema: GenMessage<Subscribe> = /*@__PURE__*/
+  messageDesc(file_streamjury_v1_stream, 1);
+
+/**
+ * SetMode ends the connection's live feed, if it has one, and starts another. The relay answers with SubscribeAck.
+ *
+ * The live feed consists of Batch, Heartbeat, RunEnd, Gap, Status, Probe and Pong frames. Batches are in sequence order,
+ * and none is omitted unless a Gap says so. A frame that states a head follows every batch up to that head. A Heartbeat
+ * or RunEnd is omitted when a later signed frame is already due.
+ *
+ * @generated from message streamjury.v1.SetMode
+ */
+export type SetMode = Message<"streamjury.v1.SetMode"> & {
+  /**
+   * @generated from field: streamjury.v1.Start start = 1;
+   */
+  start: Start;
+
+  /**
+   * @generated from field: uint64 after_sequence = 2;
+   */
+  afterSequence: bigint;
+};
+
+/**
+ * Describes the message streamjury.v1.SetMode.
+ * Use `create(SetModeSchema)` to create a new message.
+ */
+export const SetModeSchema: GenMessage<SetMode> = /*@__PURE__*/
   messageDesc(file_streamjury_v1_stream, 2);
 
 /**
- * SubscribeAck accepts a subscription.
+ * SubscribeAck answers Subscribe and SetMode. The frames behind it belong to the new mode.
  *
  * @generated from message streamjury.v1.SubscribeAck
  */
 export type SubscribeAck = Message<"streamjury.v1.SubscribeAck"> & {
   /**
-   * The relay's head at this moment; 0 when the stream has none. The backlog ends here.
-   *
    * @generated from field: uint64 head = 1;
    */
   head: bigint;
 
   /**
-   * True when the relay cannot claim to be current.
+   * As in Status.
    *
    * @generated from field: bool stalled = 2;
    */
   stalled: boolean;
 
   /**
-   * A Message or Checkpoint frame with the SHA-256 of its payload in place of the payload; empty when the relay has
-   * neither. On a subscription its sequence number is at least head. On a repair it is the last message up to
-   * until_sequence, provided that no later one exists or that a jump follows it.
+   * The head proof of the relay's latest signed frame. It is empty when there is none, and head is then 0.
    *
    * @generated from field: bytes head_proof = 3;
    */
   headProof: Uint8Array;
+
+  /**
+   * The live feed starts above this sequence number. When it exceeds the requested one, the relay does not retain the
+   * messages between the two.
+   *
+   * @generated from field: uint64 after_sequence = 4;
+   */
+  afterSequence: bigint;
 };
 
 /**
@@ -161,12 +146,138 @@ export const SubscribeAckSchema: GenMessage<SubscribeAck> = /*@__PURE__*/
   messageDesc(file_streamjury_v1_stream, 3);
 
 /**
- * Status reports a change of SubscribeAck.stalled.
+ * Renew replaces the connection's ticket by one for the same stream and subscriber key. There is no answer, except
+ * Close for an invalid ticket. The relay closes a connection when its ticket expires.
+ *
+ * @generated from message streamjury.v1.Renew
+ */
+export type Renew = Message<"streamjury.v1.Renew"> & {
+  /**
+   * @generated from field: streamjury.v1.Ticket ticket = 1;
+   */
+  ticket?: Ticket | undefined;
+};
+
+/**
+ * Describes the message streamjury.v1.Renew.
+ * Use `create(RenewSchema)` to create a new message.
+ */
+export const RenewSchema: GenMessage<Renew> = /*@__PURE__*/
+  messageDesc(file_streamjury_v1_stream, 4);
+
+/**
+ * Repair requests the retained batches of a range. The relay answers the requests in order, each with any number of
+ * RepairData frames and one RepairEnd, and only while the live feed has nothing due. At most 64 may be unanswered.
+ *
+ * @generated from message streamjury.v1.Repair
+ */
+export type Repair = Message<"streamjury.v1.Repair"> & {
+  /**
+   * @generated from field: uint64 request_id = 1;
+   */
+  requestId: bigint;
+
+  /**
+   * @generated from field: uint64 after_sequence = 2;
+   */
+  afterSequence: bigint;
+
+  /**
+   * @generated from field: uint64 until_sequence = 3;
+   */
+  untilSequence: bigint;
+};
+
+/**
+ * Describes the message streamjury.v1.Repair.
+ * Use `create(RepairSchema)` to create a new message.
+ */
+export const RepairSchema: GenMessage<Repair> = /*@__PURE__*/
+  messageDesc(file_streamjury_v1_stream, 5);
+
+/**
+ * @generated from message streamjury.v1.RepairData
+ */
+export type RepairData = Message<"streamjury.v1.RepairData"> & {
+  /**
+   * @generated from field: uint64 request_id = 1;
+   */
+  requestId: bigint;
+
+  /**
+   * One whole Batch frame.
+   *
+   * @generated from field: bytes frame = 2;
+   */
+  frame: Uint8Array;
+};
+
+/**
+ * Describes the message streamjury.v1.RepairData.
+ * Use `create(RepairDataSchema)` to create a new message.
+ */
+export const RepairDataSchema: GenMessage<RepairData> = /*@__PURE__*/
+  messageDesc(file_streamjury_v1_stream, 6);
+
+/**
+ * RepairEnd states that the relay has sent every batch that it retains of the requested range.
+ *
+ * @generated from message streamjury.v1.RepairEnd
+ */
+export type RepairEnd = Message<"streamjury.v1.RepairEnd"> & {
+  /**
+   * @generated from field: uint64 request_id = 1;
+   */
+  requestId: bigint;
+
+  /**
+   * The relay's head. Messages above it may still reach the relay; missing ones up to it will not.
+   *
+   * @generated from field: uint64 head = 2;
+   */
+  head: bigint;
+};
+
+/**
+ * Describes the message streamjury.v1.RepairEnd.
+ * Use `create(RepairEndSchema)` to create a new message.
+ */
+export const RepairEndSchema: GenMessage<RepairEnd> = /*@__PURE__*/
+  messageDesc(file_streamjury_v1_stream, 7);
+
+/**
+ * Gap declares that the relay never received the range's messages. The live feed continues above it.
+ *
+ * @generated from message streamjury.v1.Gap
+ */
+export type Gap = Message<"streamjury.v1.Gap"> & {
+  /**
+   * @generated from field: uint64 after_sequence = 1;
+   */
+  afterSequence: bigint;
+
+  /**
+   * @generated from field: uint64 until_sequence = 2;
+   */
+  untilSequence: bigint;
+};
+
+/**
+ * Describes the message streamjury.v1.Gap.
+ * Use `create(GapSchema)` to create a new message.
+ */
+export const GapSchema: GenMessage<Gap> = /*@__PURE__*/
+  messageDesc(file_streamjury_v1_stream, 8);
+
+/**
+ * Status declares a change on the live feed.
  *
  * @generated from message streamjury.v1.Status
  */
 export type Status = Message<"streamjury.v1.Status"> & {
   /**
+   * True while the relay cannot claim to be current: it hears neither the highest run nor a peer that does.
+   *
    * @generated from field: bool stalled = 1;
    */
   stalled: boolean;
@@ -177,10 +288,13 @@ export type Status = Message<"streamjury.v1.Status"> & {
  * Use `create(StatusSchema)` to create a new message.
  */
 export const StatusSchema: GenMessage<Status> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_stream, 4);
+  messageDesc(file_streamjury_v1_stream, 9);
 
 /**
- * Ping is answered by Pong on any kind of connection.
+ * Ping is answered by Pong. Any client may send it, and the relay sends it to a silent publisher.
+ *
+ * Apart from Repair, a subscriber or peer may send a burst of 128 frames, and then 2 a second and 1 for each batch of
+ * its stream.
  *
  * @generated from message streamjury.v1.Ping
  */
@@ -196,7 +310,7 @@ export type Ping = Message<"streamjury.v1.Ping"> & {
  * Use `create(PingSchema)` to create a new message.
  */
 export const PingSchema: GenMessage<Ping> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_stream, 5);
+  messageDesc(file_streamjury_v1_stream, 10);
 
 /**
  * @generated from message streamjury.v1.Pong
@@ -208,6 +322,8 @@ export type Pong = Message<"streamjury.v1.Pong"> & {
   nonce: bigint;
 
   /**
+   * To a subscriber or peer: the relay's head when the Ping arrived, and its status.
+   *
    * @generated from field: uint64 head = 2;
    */
   head: bigint;
@@ -223,10 +339,10 @@ export type Pong = Message<"streamjury.v1.Pong"> & {
  * Use `create(PongSchema)` to create a new message.
  */
 export const PongSchema: GenMessage<Pong> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_stream, 6);
+  messageDesc(file_streamjury_v1_stream, 11);
 
 /**
- * Close is the relay's last frame on a connection.
+ * Close is the relay's last frame on a connection. Its type and its first two fields are the same in every version.
  *
  * @generated from message streamjury.v1.Close
  */
@@ -240,6 +356,13 @@ export type Close = Message<"streamjury.v1.Close"> & {
    * @generated from field: string reason = 2;
    */
   reason: string;
+
+  /**
+   * With NOT_ASSIGNED, for a stream that the relay carried: the head proof of its latest signed frame.
+   *
+   * @generated from field: bytes head_proof = 3;
+   */
+  headProof: Uint8Array;
 };
 
 /**
@@ -247,12 +370,12 @@ export type Close = Message<"streamjury.v1.Close"> & {
  * Use `create(CloseSchema)` to create a new message.
  */
 export const CloseSchema: GenMessage<Close> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_stream, 7);
+  messageDesc(file_streamjury_v1_stream, 12);
 
 /**
- * Probe asks for a receipt. A stream peer sends it to a relay, which forwards it, in order with the messages, to
- * its subscriber whose slot is the first at or after slot (wrapping around), and returns that subscriber's Receipt.
- * A relay with no subscriber on the stream answers Close(COMPLETE).
+ * Probe asks for a receipt. A stream peer sends it to a relay, which forwards it on the live feed whose ticket's slot
+ * is the first at or after slot (wrapping around), and returns that subscriber's Receipt. A relay with no live feed on
+ * the stream answers Close(COMPLETE).
  *
  * @generated from message streamjury.v1.Probe
  */
@@ -278,82 +401,48 @@ export type Probe = Message<"streamjury.v1.Probe"> & {
  * Use `create(ProbeSchema)` to create a new message.
  */
 export const ProbeSchema: GenMessage<Probe> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_stream, 8);
+  messageDesc(file_streamjury_v1_stream, 13);
 
 /**
- * Receipt is a subscriber's statement about one relay. It answers a Probe or, without a nonce, reports loss.
+ * Start selects where the live feed begins.
  *
- * @generated from message streamjury.v1.Receipt
+ * @generated from enum streamjury.v1.Start
  */
-export type Receipt = Message<"streamjury.v1.Receipt"> & {
+export enum Start {
   /**
-   * @generated from field: streamjury.v1.Ticket ticket = 1;
-   */
-  ticket?: Ticket | undefined;
-
-  /**
-   * @generated from field: uint32 relay_id = 2;
-   */
-  relayId: number;
-
-  /**
-   * @generated from field: bytes nonce = 3;
-   */
-  nonce: Uint8Array;
-
-  /**
-   * Messages received from and missed at relay_id since the subscriber's previous loss report.
-   * received_count is 0 in the report of a forged message.
+   * Above the relay's head.
    *
-   * @generated from field: uint32 received_count = 4;
+   * @generated from enum value: START_NEW = 0;
    */
-  receivedCount: number;
+  NEW = 0,
 
   /**
-   * @generated from field: uint32 missed_count = 5;
-   */
-  missedCount: number;
-
-  /**
-   * The subscriber's head.
+   * Above SetMode.after_sequence, or at the oldest retained batch if that is later.
    *
-   * @generated from field: uint64 head = 6;
+   * @generated from enum value: START_AFTER = 1;
    */
-  head: bigint;
+  AFTER = 1,
 
   /**
-   * @generated from field: int64 signed_at_ms = 7;
-   */
-  signedAtMs: bigint;
-
-  /**
-   * True when the relay was unreachable, stalled or silent while another relay had newer messages.
+   * At the latest retained batch, or above the head if there is none.
    *
-   * @generated from field: bool unavailable = 8;
+   * @generated from enum value: START_LATEST = 2;
    */
-  unavailable: boolean;
+  LATEST = 2,
 
   /**
-   * By the ticket's subscriber key, over the other fields.
+   * There is no live feed: the relay sends only answers.
    *
-   * @generated from field: bytes signature = 9;
+   * @generated from enum value: START_REPAIR_ONLY = 3;
    */
-  signature: Uint8Array;
-
-  /**
-   * Time since the subscriber connected to relay_id.
-   *
-   * @generated from field: int64 subscription_age_ms = 10;
-   */
-  subscriptionAgeMs: bigint;
-};
+  REPAIR_ONLY = 3,
+}
 
 /**
- * Describes the message streamjury.v1.Receipt.
- * Use `create(ReceiptSchema)` to create a new message.
+ * Describes the enum streamjury.v1.Start.
  */
-export const ReceiptSchema: GenMessage<Receipt> = /*@__PURE__*/
-  messageDesc(file_streamjury_v1_stream, 9);
+export const StartSchema: GenEnum<Start> = /*@__PURE__*/
+  enumDesc(file_streamjury_v1_stream, 0);
 
 /**
  * @generated from enum streamjury.v1.CloseCode
@@ -365,7 +454,7 @@ export enum CloseCode {
   UNSPECIFIED = 0,
 
   /**
-   * The repair or fetch is complete.
+   * A probe has ended, or there is no subscriber to probe or publisher to follow.
    *
    * @generated from enum value: CLOSE_CODE_COMPLETE = 1;
    */
@@ -387,18 +476,16 @@ export enum CloseCode {
   TICKET_EXPIRED = 4,
 
   /**
-   * @generated from enum value: CLOSE_CODE_TICKET_IN_USE = 5;
-   */
-  TICKET_IN_USE = 5,
-
-  /**
-   * The relay does not, or no longer, carry the stream; the subscriber refreshes its route.
+   * The relay does not, or no longer, carry the stream; the client refreshes its route. A live feed has then sent
+   * everything up to the relay's head.
    *
    * @generated from enum value: CLOSE_CODE_NOT_ASSIGNED = 6;
    */
   NOT_ASSIGNED = 6,
 
   /**
+   * The client's next batch has left the relay's history, or the client does not read its answers.
+   *
    * @generated from enum value: CLOSE_CODE_SLOW_READER = 7;
    */
   SLOW_READER = 7,
@@ -414,16 +501,30 @@ export enum CloseCode {
   SHUTTING_DOWN = 9,
 
   /**
-   * The relay lacks messages that are due on this subscription, and closes it in place of skipping them.
+   * The same key has opened another connection for the stream.
    *
-   * @generated from enum value: CLOSE_CODE_HISTORY_LOST = 10;
+   * @generated from enum value: CLOSE_CODE_REPLACED = 11;
    */
-  HISTORY_LOST = 10,
+  REPLACED = 11,
+
+  /**
+   * The relay is full, and has admitted a subscription of higher priority.
+   *
+   * @generated from enum value: CLOSE_CODE_DISPLACED = 12;
+   */
+  DISPLACED = 12,
+
+  /**
+   * The client offered only an older version of the protocol.
+   *
+   * @generated from enum value: CLOSE_CODE_UPGRADE_REQUIRED = 13;
+   */
+  UPGRADE_REQUIRED = 13,
 }
 
 /**
  * Describes the enum streamjury.v1.CloseCode.
  */
 export const CloseCodeSchema: GenEnum<CloseCode> = /*@__PURE__*/
-  enumDesc(file_streamjury_v1_stream, 0);
+  enumDesc(file_streamjury_v1_stream, 1);
 

@@ -1,0 +1,93 @@
+export interface SubscribeOptions {
+  /** The browser endpoints of the sponsor's issuers. With several, the subscription fails over among them. */
+  issuerUrl: string | string[];
+  streamName: string;
+  /** The sponsor's access token, or a function that is called before each ticket request. */
+  token?: string | (() => string | Promise<string>);
+  /** The sponsor key or the service key, in hexadecimal. Without it, whoever answers at issuerUrl is trusted. */
+  pinnedKey?: string;
+  /** Selects the messages whose subject matches a pattern, such as "eq.*" or "fx.>". The whole stream is still received. */
+  subjects?: string[];
+  /** Resumes after a message received earlier. By default the subscription starts at the next message. */
+  afterSequence?: bigint;
+  /** Starts with the stream's latest message, if a relay retains it. */
+  startAtLatest?: boolean;
+  /**
+   * Receives the stream from two relays at all times, so that the failure of one causes no stall. It is off by default
+   * because it doubles the traffic; turn it on where a stall of a second matters. See journal/primary-and-backup.md.
+   */
+  liveBackup?: boolean;
+  /** Withholds receipts and loss reports, which help the network find dropping relays. */
+  disableReceipts?: boolean;
+  /** How long open retries while no issuer or no relay answers. The default is 20 seconds. */
+  openTimeoutMs?: number;
+  /** Receives each change of Status that lasts. The default logs every state but "live" with console.warn. */
+  onStatus?: (status: Status) => void;
+  /** Closes the subscription. */
+  signal?: AbortSignal;
+}
+
+/** One verified message. */
+export interface Message {
+  kind: "message";
+  /** Increases by 1 while the publisher runs, and jumps forward at a restart. It exceeds Number.MAX_SAFE_INTEGER. */
+  sequence: bigint;
+  /** The publisher's reading of the network's clock. */
+  publishedAt: Date;
+  /** Empty when the message has none. */
+  subject: string;
+  /** The payloads of one batch share an ArrayBuffer. */
+  payload: Uint8Array<ArrayBuffer>;
+  /** The relay that delivered this copy. */
+  relayId: number;
+}
+
+/** The messages above after and up to through are lost. The subscription continues. */
+export interface Gap {
+  kind: "gap";
+  after: bigint;
+  through: bigint;
+  /** The range may have had no message, as after a publisher's crash. */
+  isUncertain: boolean;
+  /** Set when the messages arrived but could not be decrypted. */
+  cause?: Error;
+}
+
+/** A subscription leaves every state but "ended" by itself, once its cause is removed. */
+export type State = "live" | "unreachable" | "repairing" | "ahead" | "no-publisher" | "late" | "awaiting-key" | "ended";
+
+export interface Status {
+  state: State;
+  cause?: Error;
+}
+
+export interface Statistics {
+  /** The relay that is paid for this subscription now, or 0. */
+  primaryRelayId: number;
+  /** First copies, whatever their subjects. */
+  messageCount: number;
+  byteCount: number;
+  duplicateMessageCount: number;
+  repairedMessageCount: number;
+  /** Connections to relays. */
+  dialCount: number;
+  /** The times that the primary began to fail. */
+  failoverCount: number;
+  grantCount: number;
+  /** Answers to probes. */
+  receiptCount: number;
+  lossReportCount: number;
+  withholdingReceiptCount: number;
+}
+
+/** The issuer refused the token, has no open stream of that name, or cannot prove that it acts for pinnedKey. */
+export class AccessError extends Error {
+  override readonly name = "AccessError";
+
+  constructor(
+    readonly reason: "denied" | "unknown-stream" | "untrusted",
+    message: string,
+  ) {
+    super(message);
+  }
+}

@@ -1,0 +1,157 @@
+import { Start } from "../generated/streamjury/v1/stream_pb.js";
+import { distantPast, type Duration, getBackoff, getRetentionTime, second, type Time } from "../time.js";
+import { getLower, type Sequence } from "../wire/sequence.js";
+import { ActionKind } from "./event.js";
+import { Fault } from "./fault.js";
+import { type Link, minResponseTimeout } from "./link.js";
+import type { Mode } from "./link_event.js";
+import { closeLink, demoteBackup, ensureLink, isOverdue, type LinkedRelay, type RelayState } from "./relays.js";
+import type { Core } from "./state.js";
+
+/** Keeps a primary that alternates between failing and serving from exceeding a backup's frame limit. */
+const minLiveTime = second;
+/** How long the first failing backup is kept. */
+const firstRotationDelay = minResponseTimeout;
+/** Spaces the attempts to replace a late feed, each of which can waste one deadline of capacity. */
+const lateDelayFactor = 4;
+
+/** Decides which links carry the live feed. */
+export class FeedState {
+  /** Outlasts the link that showed it, so that a primary does not recover merely by reconnecting. */
+  primaryFault = Fault.None;
+  /** The primary has been dialed on a path that a backup has shown to work. */
+  hasRedialedPrimary = false;
+  /** Keeps the backup live after the primary has recovered. */
+  liveUntil = distantPast;
+  backupFailingSince: Time | undefined;
+  /** Counts consecutive live backups that did not help. */
+  rotationCount = 0;
+  /** The next comparison of a late primary with a backup. */
+  lateRetryAt = distantPast;
+}
+
+export function updatePrimaryHealth(core: Core, link: Link, isFirstCopy: boolean): void {
+  const { feeds } = core;
+  if (link.fault !== Fault.None) {
+    if (feeds.primaryFault === Fault.None) core.counters.failoverCount++;
+    feeds.primaryFault = link.fault;
+  } else if (feeds.primaryFault !== Fault.None && (link.isCurrent || isFirstCopy)) {
+    feeds.primaryFault = Fault.None;
+    feeds.hasRedialedPrimary = false;
+    if (!link.isOnTime) return; // The backup would only duplicate a backlog.
+    feeds.rotationCount = 0;
+    keepBackupLive(core, minLiveTime);
+  }
+}
+
+export function keepBackupLive(core: Core, duration: Duration): void {
+  core.feeds.liveUntil = Math.max(core.feeds.liveUntil, core.now + duration);
+}
+
+/** Keeps the primary live, and one backup while that is needed. Beside a slow backup the next is tried, and the first to answer stays. */
+export function maintainFeeds(core: Core): void {
+  rotateFailingBackup(core);
+  redialUnresponsivePrimary(core);
+  let needsBackup = needsLiveBackup(core, ensureFeed(core, core.primary));
+  const live = findLiveBackup(core);
+  for (const relay of core.backups) {
+    if (needsBackup && (!live || relay === live)) needsBackup = !ensureFeed(core, relay);
+    else if (relay.hasLink() && relay.link.isLive) stopFeed(core, relay);
+  }
+}
+
+function needsLiveBackup(core: Core, isPrimaryResponsive: boolean): boolean {
+  if (core.config.hasLiveBackup || !isPrimaryResponsive || core.start.needsSecondAck) return true;
+  const primary = core.primary.link;
+  if (primary?.fault !== Fault.Late) return core.feeds.primaryFault !== Fault.None || !core.hasReached(core.feeds.liveUntil);
+  const backup = findLiveBackup(core)?.link;
+  if (!backup) return primary.isFailing && core.hasReached(core.feeds.lateRetryAt);
+  return primary.isFailing || backup.isOnTime || primary.sampledDelay > backup.sampledDelay + lateDelayFactor * core.timing.deadline;
+}
+
+/** Closes a link that may have a backlog in flight, which a SetMode would not stop. */
+function stopFeed(core: Core, relay: LinkedRelay): void {
+  if (relay.link.isOnTime || core.primary.link?.isCurrent) setMode(core, relay, { start: Start.REPAIR_ONLY });
+  else retireBackup(core, relay);
+}
+
+/** Closes a live backup that did not help. */
+function retireBackup(core: Core, relay: LinkedRelay): void {
+  if (core.feeds.primaryFault === Fault.Late && (relay.link.fault === Fault.None || relay.link.fault === Fault.Late)) {
+    core.feeds.lateRetryAt = core.now + core.addJitter(getLateDelay(core));
+  }
+  core.feeds.rotationCount++;
+  relay.redialAt = core.now + minLiveTime;
+  closeLink(core, relay);
+}
+
+/** Ends the primary's backoff or timeout when a backup starts to deliver. They may date from an outage of the subscriber. */
+function redialUnresponsivePrimary(core: Core): void {
+  const { feeds, primary } = core;
+  if (feeds.hasRedialedPrimary) {
+    feeds.hasRedialedPrimary = core.hasOpenLink;
+    return;
+  }
+  const [oldest] = core.loss.pending;
+  const { link } = primary;
+  if (!oldest) return;
+  if (link && !link.isAwaitingResponse) {
+    if (primary.heardAt >= oldest.arrivedAt || !isOverdue(core, link, oldest.arrivedAt)) return;
+    link.startPing(core.now);
+    core.emitAction({ kind: ActionKind.Ping, relay: primary.id });
+  } else if (!link || isOverdue(core, link, link.requestedAt)) {
+    closeLink(core, primary);
+    primary.redialAt = core.now;
+    feeds.hasRedialedPrimary = true;
+    feeds.primaryFault ||= Fault.Disconnected;
+  }
+}
+
+/** Returns false when the relay may not be dialed, or is slow to start the feed. */
+function ensureFeed(core: Core, relay: RelayState): boolean {
+  const mode: Mode = core.start.isFixed ? { start: Start.AFTER, after: getResumePosition(core, relay) } : core.config.mode;
+  if (!ensureLink(core, relay, mode)) return false;
+  if (!relay.link.isLive) setMode(core, relay, mode);
+  return relay.link.hasFeed || !isOverdue(core, relay.link, relay.link.requestedAt);
+}
+
+/** Asks the primary for every batch that could count as its loss, so that a close from which it resumes in time costs it nothing. */
+function getResumePosition(core: Core, relay: RelayState): Sequence {
+  return relay === core.primary ? getLower(core.loss.pending[0]?.header.previous.sequence ?? core.head, core.head) : core.order.knownHead;
+}
+
+function setMode(core: Core, relay: LinkedRelay, mode: Mode): void {
+  relay.link.setMode(core.now, mode);
+  relay.neededAt = core.now;
+  core.emitAction({ kind: ActionKind.SetMode, relay: relay.id, mode });
+}
+
+/** Replaces a live backup that fails too. The delay doubles, but stays short enough to try every relay within the retention time. */
+function rotateFailingBackup(core: Core): void {
+  const { feeds, relays } = core;
+  const backup = findLiveBackup(core);
+  if (!backup?.link.isFailing) {
+    feeds.backupFailingSince = undefined;
+    if (backup?.link.isCurrent) feeds.rotationCount = 0;
+    return;
+  }
+  feeds.backupFailingSince ??= core.now;
+  const isLate = backup.link.fault === Fault.Late;
+  const maxDelay = getRetentionTime(core.timing.epochLength) / (2 * relays.length);
+  const delay = isLate ? getLateDelay(core) : getBackoff(firstRotationDelay, feeds.rotationCount, maxDelay);
+  // A second late feed only adds load to a path that may be congested.
+  const isRedundant = isLate && feeds.primaryFault === Fault.Late && !core.config.hasLiveBackup;
+  if (isRedundant || (relays.length > 2 && core.hasReached(feeds.backupFailingSince + delay))) {
+    feeds.backupFailingSince = undefined;
+    demoteBackup(core, backup);
+    retireBackup(core, backup);
+  }
+}
+
+function getLateDelay({ timing, feeds }: Core): Duration {
+  return getBackoff(lateDelayFactor * timing.deadline, feeds.rotationCount, getRetentionTime(timing.epochLength) / lateDelayFactor);
+}
+
+function findLiveBackup(core: Core): LinkedRelay | undefined {
+  return core.backups.filter((relay) => relay.hasLink()).find(({ link }) => link.hasFeed);
+}

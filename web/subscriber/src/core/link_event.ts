@@ -1,0 +1,54 @@
+import type { Start } from "../generated/streamjury/v1/stream_pb.js";
+import type { Frame } from "../wire/frame.js";
+import type { Header } from "../wire/header.js";
+import type { Sequence } from "../wire/sequence.js";
+
+/** What a link asks of its relay. */
+export type Mode = { start: Start.AFTER; after: Sequence } | { start: Exclude<Start, Start.AFTER>; after?: undefined };
+
+export enum LinkEventKind {
+  Tick,
+  Ack,
+  /** A Batch, Heartbeat or RunEnd of the live feed. */
+  Frame,
+  /** A frame that failed decoding or verification. */
+  Invalid,
+  Gap,
+  Status,
+  Pong,
+  RepairData,
+  /** Ends the answer to the oldest unanswered Repair. */
+  RepairEnd,
+  /** A failed dial, a refusal or the connection's end. With isDrained the relay no longer carries the stream. */
+  Closed,
+}
+
+/** Every header is empty or has a verified signature. The sequence numbers are the relay's unsigned claims. */
+export type LinkEvent =
+  | { kind: LinkEventKind.Tick }
+  | AckEvent
+  | FrameEvent
+  | { kind: LinkEventKind.Invalid; error?: Error }
+  | { kind: LinkEventKind.Gap; after: Sequence; until: Sequence }
+  | { kind: LinkEventKind.Status; isStalled: boolean }
+  | { kind: LinkEventKind.Pong | LinkEventKind.RepairEnd; head: Sequence }
+  | { kind: LinkEventKind.Closed; header: Header; isDrained: boolean; error?: Error };
+
+export interface AckEvent {
+  kind: LinkEventKind.Ack;
+  header: Header;
+  after: Sequence;
+  isStalled: boolean;
+  /** Others than the relay can alter the connection's frames. */
+  isUnauthenticated: boolean;
+}
+
+export interface FrameEvent {
+  kind: LinkEventKind.Frame | LinkEventKind.RepairData;
+  header: Header;
+  frame: Frame;
+}
+
+export function isFromRelay(event: LinkEvent): boolean {
+  return event.kind === LinkEventKind.Closed ? event.header.runId !== 0n : event.kind !== LinkEventKind.Tick;
+}

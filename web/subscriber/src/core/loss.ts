@@ -1,0 +1,127 @@
+import { ejectedLossPercent } from "../rules.js";
+import { millisecond, type Time } from "../time.js";
+import type { Header } from "../wire/header.js";
+import type { Sequence } from "../wire/sequence.js";
+import { ActionKind, type RelayId } from "./event.js";
+import { Fault } from "./fault.js";
+import { keepBackupLive } from "./feeds.js";
+import type { Link } from "./link.js";
+import { type LinkEvent, LinkEventKind } from "./link_event.js";
+import { createService, LossPolicy, type Service } from "./loss_policy.js";
+import type { LinkedRelay } from "./relays.js";
+import { searchBatches } from "./sorted.js";
+import type { Core } from "./state.js";
+
+/** Bounds the batches that a primary may still deliver in time. Further ones are not counted. */
+const maxPendingBatches = 1 << 14;
+/** How many batches of a slow stream a backup carries after a loss: twice the mean distance between losses at the ejected rate. */
+const liveBatchCount = (2 * 100) / ejectedLossPercent;
+
+/** A batch that a backup delivered. It is the primary's loss unless the primary delivers it before dueAt. */
+interface PendingBatch {
+  header: Header;
+  arrivedAt: Time;
+  dueAt: Time;
+}
+
+/** Finds the batches that the primary lacked and a backup delivered. */
+export class LossState {
+  readonly policy: LossPolicy;
+  /** The start of the time that the next Claim covers. */
+  since: Time;
+  pending: PendingBatch[] = [];
+  lastFault = Fault.None;
+  /** The primary's feed last omitted batches, up to omittedUntil, with omissionFault. */
+  omissionFault = Fault.None;
+  omittedUntil: Sequence = 0n;
+
+  constructor(
+    core: Core,
+    /** 0 while there is no primary. */
+    readonly relay: RelayId,
+  ) {
+    this.since = core.now;
+    this.policy = new LossPolicy(core.now, core.timing.epochLength, core.config.random);
+  }
+}
+
+/** Returns what a receipt says about relay. Only the primary owes deliveries. */
+export function getService({ loss }: Core, relay: RelayId): Service {
+  return relay === loss.relay ? { ...loss.policy.service } : createService();
+}
+
+export function startLossRecord(core: Core, primary: RelayId): void {
+  if (core.loss.relay !== 0) emitClaim(core);
+  core.loss = new LossState(core, primary);
+}
+
+export function recordPrimaryFault({ loss }: Core, event: LinkEvent, fault: Fault): void {
+  if (fault === Fault.None) return;
+  loss.lastFault = fault;
+  if (event.kind === LinkEventKind.Frame && fault !== Fault.Late) {
+    loss.omittedUntil = event.header.previous.sequence;
+    loss.omissionFault = fault;
+  }
+}
+
+/**
+ * Leaves out what the subscriber's own path or buffer may have lost: a backup's copy counts against the primary only if
+ * the primary omitted it, the copy came in time, or the primary answers pings and sends no batch.
+ */
+export function attributeBatch(core: Core, relay: LinkedRelay, header: Header, isFirstCopy: boolean): void {
+  const { loss, now, primary, timing } = core;
+  const { index, exists: isPending } = searchBatches(loss.pending, header.firstSequence);
+  const isNew = isFirstCopy && header.firstSequence > core.order.evictedUntil;
+  if (relay === primary) {
+    if (isPending) loss.pending.splice(index, 1);
+    if (isPending || isNew) loss.policy.recordDelivery(now);
+  } else if (isNew && header.firstSequence <= loss.omittedUntil) {
+    recordLoss(core, loss.omissionFault);
+  } else if (isNew && loss.pending.length < maxPendingBatches && (relay.link.getDelay(now, header) <= timing.deadline || isWithholding(primary.link))) {
+    loss.pending.splice(index, 0, { header, arrivedAt: now, dueAt: now + timing.deadline + relay.link.queueDelay });
+  }
+}
+
+function isWithholding(link: Link | undefined): boolean {
+  return link !== undefined && !link.isAwaitingResponse && (link.fault === Fault.Silence || link.fault === Fault.Stall);
+}
+
+function recordLoss(core: Core, fault: Fault): void {
+  const { policy } = core.loss;
+  const backup = core.backups.find((relay) => relay.isOpen);
+  if (policy.recordLoss(core.now, fault) && core.route.mayReport && backup) {
+    core.emitAction({ kind: ActionKind.Report, relay: backup.id, service: policy.takeReport(core.now) });
+  }
+  // On a slow stream the next frame reveals an omission too late for a repair.
+  const liveTime = liveBatchCount * (core.primary.link?.meanInterval ?? 0);
+  if (liveTime > core.timing.deadline) keepBackupLive(core, liveTime);
+}
+
+/** Counts the pending batches that are overdue, and closes the record of an epoch that has ended. */
+export function settleLoss(core: Core): void {
+  const { loss } = core;
+  while (loss.pending[0] && core.hasReached(loss.pending[0].dueAt)) {
+    loss.pending.shift();
+    recordLoss(core, loss.lastFault);
+  }
+  for (let claimed = getClaimEpoch(core); claimed && core.hasReached(claimed.end); claimed = getClaimEpoch(core)) emitClaim(core);
+}
+
+/** Returns the epoch that the next Claim belongs to, or undefined before the network's launch. */
+function getClaimEpoch({ route, timing, loss }: Core): { epoch: number; end: Time } | undefined {
+  if (route.launchTimeMs === 0) return undefined;
+  const launchedAt = route.launchTimeMs * millisecond - timing.clockOffset;
+  const epoch = Math.max(Math.floor((loss.since - launchedAt) / timing.epochLength) + 1, 1);
+  return { epoch, end: launchedAt + epoch * timing.epochLength };
+}
+
+export function emitClaim(core: Core): void {
+  const claimed = getClaimEpoch(core);
+  if (!claimed) return;
+  const end = Math.min(claimed.end, core.now);
+  const loss = core.loss.policy.endEpoch();
+  if (loss.lossCount + loss.outageCount > 0) {
+    core.emitAction({ kind: ActionKind.Claim, relay: core.loss.relay, claim: { epoch: claimed.epoch, duration: end - core.loss.since, loss } });
+  }
+  core.loss.since = end;
+}

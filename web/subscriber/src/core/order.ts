@@ -1,0 +1,150 @@
+import type { Frame } from "../wire/frame.js";
+import { classifyHeader, type Continuity, emptyHeader, getHead, type Header, isAfter } from "../wire/header.js";
+import { createPosition, getHigher, getLower, type Sequence } from "../wire/sequence.js";
+import { ActionKind, type RelayId } from "./event.js";
+import { type FrameEvent, type LinkEvent, LinkEventKind } from "./link_event.js";
+import { attributeBatch } from "./loss.js";
+import type { LinkedRelay } from "./relays.js";
+import { searchBatches } from "./sorted.js";
+import type { Core } from "./state.js";
+
+/** Bounds the batches that wait for an earlier one. Those beyond it are requested again later. */
+const maxBufferedBytes = 16 << 20;
+/** Approximates the memory of a queued batch beyond its frame. */
+export const batchOverhead = 256;
+
+export function getQueuedSize(frame: Frame): number {
+  return frame.length + batchOverhead;
+}
+
+interface BufferedBatch {
+  header: Header;
+  frame: Frame;
+  relay: RelayId;
+}
+
+/** Puts the batches of all links in order. */
+export class OrderState {
+  head = createPosition(0n);
+  /** The highest signed position that a live feed has passed. Only a repair supplies what is missing below. */
+  knownHead: Sequence = 0n;
+  /** Sorted. Messages are missing before its first batch. */
+  buffer: BufferedBatch[] = [];
+  bufferedBytes = 0;
+  /** The end of the highest batch that did not fit in the buffer. */
+  evictedUntil: Sequence = 0n;
+  /** The latest signed frame or proof. isLatestPending is true until the head has reached it. */
+  latest = emptyHeader;
+  isLatestPending = false;
+  /** The application knows that messages between uncertainAfter and uncertainBefore may be lost. */
+  uncertainAfter: Sequence = 0n;
+  uncertainBefore: Sequence = 0n;
+
+  get hasMissing(): boolean {
+    return this.knownHead > this.head.sequence;
+  }
+
+  /** Returns false for a duplicate. */
+  insertBatch(batch: BufferedBatch): boolean {
+    const { index, exists } = searchBatches(this.buffer, batch.header.firstSequence);
+    if (exists || classifyHeader(batch.header, this.head) === "stale") return false;
+    this.buffer.splice(index, 0, batch);
+    this.bufferedBytes += getQueuedSize(batch.frame);
+    return true;
+  }
+
+  /** Yields the missing ranges above floor, in order. It omits the range above the buffer while that is half full. */
+  *listMissing(floor: Sequence): Generator<{ after: Sequence; until: Sequence }> {
+    let after = getHigher(floor, this.head.sequence);
+    for (let { index } = searchBatches(this.buffer, after + 1n); index < this.buffer.length; index++) {
+      const { header } = this.buffer[index]!;
+      if (header.previous.sequence > after) yield { after, until: header.previous.sequence };
+      after = getHead(header).sequence;
+    }
+    if (this.knownHead > after && this.bufferedBytes < maxBufferedBytes / 2) yield { after, until: this.knownHead };
+  }
+}
+
+/** Takes what a link event proves or carries. Returns true for the first copy of a batch. */
+export function acceptEvent(core: Core, relay: LinkedRelay, event: LinkEvent): boolean {
+  if (!("header" in event) || event.header.runId === 0n) return false;
+  const { order } = core;
+  let passed = getHead(event.header).sequence;
+  if (passed > getHead(order.latest).sequence) core.hasFinalHead = false;
+  if (isAfter(event.header, order.latest)) {
+    order.latest = event.header;
+    order.isLatestPending = true;
+  }
+  // Without a feed on this link, that of another is about to deliver these messages.
+  if (event.kind === LinkEventKind.Ack) passed = relay.link.hasFeed ? getLower(passed, event.after) : 0n;
+  order.knownHead = getHigher(order.knownHead, passed);
+  if (!core.start.isFixed) return false;
+  const isBatch = (event.kind === LinkEventKind.Frame || event.kind === LinkEventKind.RepairData) && event.header.messageCount > 0;
+  const isFirstCopy = isBatch && acceptBatch(core, relay, event);
+  deliverBatches(core);
+  evictBatches(core);
+  return isFirstCopy;
+}
+
+function acceptBatch(core: Core, relay: LinkedRelay, { kind, header, frame }: FrameEvent): boolean {
+  const isFirstCopy = core.order.insertBatch({ header, frame, relay: relay.id });
+  if (!isFirstCopy) core.counters.duplicateMessageCount += header.messageCount;
+  else if (kind === LinkEventKind.RepairData) core.counters.repairedMessageCount += header.messageCount;
+  attributeBatch(core, relay, header, isFirstCopy);
+  return isFirstCopy;
+}
+
+function deliverBatches(core: Core): void {
+  const { order } = core;
+  let takenCount = 0;
+  for (const batch of order.buffer) {
+    const continuity = checkContinuity(core, batch.header);
+    if (continuity === "missing") break;
+    if (continuity !== "stale") {
+      core.emitAction({ kind: ActionKind.Deliver, ...batch, after: core.head });
+      order.head = getHead(batch.header);
+      core.extendDrain();
+    }
+    order.bufferedBytes -= getQueuedSize(batch.frame);
+    takenCount++;
+  }
+  order.buffer.splice(0, takenCount);
+  order.isLatestPending &&= checkContinuity(core, order.latest) === "missing";
+}
+
+/** Compares header with the head, and reports a possible gap between them once. */
+function checkContinuity(core: Core, header: Header): Continuity {
+  const { order, head } = core;
+  const continuity = classifyHeader(header, order.head);
+  if (continuity === "uncertain" && (head !== order.uncertainAfter || header.firstSequence > order.uncertainBefore)) {
+    order.uncertainAfter = head;
+    order.uncertainBefore = header.firstSequence;
+    core.emitAction({ kind: ActionKind.Gap, after: head, until: getHigher(header.firstSequence - 1n, head), isUncertain: true });
+  }
+  return continuity;
+}
+
+/** Discards the highest batches, so that those which can be delivered first always fit. */
+function evictBatches({ order, relays }: Core): void {
+  while (order.bufferedBytes > maxBufferedBytes) {
+    const evicted = order.buffer.pop()!;
+    order.bufferedBytes -= getQueuedSize(evicted.frame);
+    order.evictedUntil = getHigher(order.evictedUntil, getHead(evicted.header).sequence);
+    const bufferEnd = getHead(order.buffer.at(-1)!.header).sequence;
+    for (const { repair } of relays) {
+      repair.forgetAbove(bufferEnd);
+      repair.failedUntil = getLower(repair.failedUntil, bufferEnd);
+    }
+  }
+}
+
+/** Reports every missing range up to limit as a gap, and delivers the batches behind it. */
+export function skipMissing(core: Core, limit: Sequence): void {
+  while (core.head < limit) {
+    const until = getLower(limit, core.order.buffer[0]?.header.previous.sequence ?? limit);
+    // At head 0 no relay knew the stream when the subscription started, so the range may precede it.
+    core.emitAction({ kind: ActionKind.Gap, after: core.head, until, isUncertain: core.head === 0n });
+    core.order.head = createPosition(until);
+    deliverBatches(core);
+  }
+}

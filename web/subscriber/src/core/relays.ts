@@ -1,0 +1,131 @@
+import { Start } from "../generated/streamjury/v1/stream_pb.js";
+import { windowEpochs } from "../rules.js";
+import { distantPast, getBackoff, getHeartbeatInterval, millisecond, second, type Time } from "../time.js";
+import { ActionKind, type RelayId, type Route } from "./event.js";
+import { defaultConnectTimeout, Link } from "./link.js";
+import type { Mode } from "./link_event.js";
+import { startLossRecord } from "./loss.js";
+import { forgetRepairFailures, recordRepairFailure, RepairState } from "./repair.js";
+import type { Core } from "./state.js";
+
+/** One backup, and one more while that is slow or lacks a batch. More would multiply the load of a subscriber that is itself the cause. */
+const maxBackupLinks = 2;
+const firstRedialDelay = 100 * millisecond;
+/** This, or a twentieth of an epoch if that is less, bounds the time between dials of the primary. */
+const maxRedialDelay = 5 * second;
+/** Bounds the growth of the connect timeout, which lets a very slow path connect in the end. */
+const maxTimeoutFactor = 3;
+
+export class RelayState {
+  /** Undefined while there is no connection or dial. */
+  link: Link | undefined;
+  dialedAt = distantPast;
+  heardAt = distantPast;
+  /** Counts consecutive links that failed early. */
+  failureCount = 0;
+  redialAt = distantPast;
+  /** The last use as a backup. */
+  neededAt = distantPast;
+  /** The number of recent clean periods. */
+  idleCloseCount = 0;
+  readonly repair = new RepairState();
+
+  constructor(readonly id: RelayId) {}
+
+  get isOpen(): boolean {
+    return this.link?.isOpen ?? false;
+  }
+
+  hasLink(): this is LinkedRelay {
+    return this.link !== undefined;
+  }
+}
+
+export type LinkedRelay = RelayState & { link: Link };
+
+/** Keeps the links and the order of the relays that remain. */
+export function setRoute(core: Core, route: Route): void {
+  const relays: RelayState[] = [];
+  for (const relay of core.relays) {
+    if (route.hasNewKeys || !route.relays.includes(relay.id)) closeLink(core, relay);
+    else relays.push(relay);
+    if (relay.link) relay.link.timing = route.timing;
+  }
+  for (const id of route.relays) {
+    if (!relays.some((relay) => relay.id === id)) relays.push(new RelayState(id));
+  }
+  const primaryId = route.relays[0] ?? 0;
+  core.relays = [...relays.filter(({ id }) => id === primaryId), ...relays.filter(({ id }) => id !== primaryId)];
+  core.route = route;
+  core.drainingSince = undefined; // A stream that has a route is open.
+  if (core.loss.relay === 0 || primaryId !== core.loss.relay) startLossRecord(core, primaryId);
+}
+
+/** Dials relay in mode unless it has a link. Returns false while the relay may not be dialed. */
+export function ensureLink(core: Core, relay: RelayState, mode: Mode): relay is LinkedRelay {
+  if (!relay.link) {
+    if (!core.hasReached(relay.redialAt) || (relay !== core.primary && !reserveBackupLink(core, mode))) return false;
+    if (core.now - relay.neededAt > windowEpochs * core.timing.epochLength) relay.idleCloseCount = 0;
+    const timeout = defaultConnectTimeout * Math.min(1 + Math.trunc(relay.failureCount / 2), maxTimeoutFactor);
+    relay.link = new Link(core.now, core.timing, mode, timeout);
+    relay.dialedAt = core.now;
+    core.emitAction({ kind: ActionKind.Dial, relay: relay.id, mode });
+  }
+  relay.neededAt = core.now;
+  return true;
+}
+
+/** Returns true when another backup may be dialed. At the limit it closes an unused link or, for a live feed, any that only repairs. */
+function reserveBackupLink(core: Core, mode: Mode): boolean {
+  const linked = core.backups.filter((relay) => relay.hasLink());
+  if (linked.length < maxBackupLinks) return true;
+  const repairing = linked.filter(({ link }) => !link.isLive);
+  const replaced = repairing.findLast(({ repair }) => repair.requests.length === 0) ?? (mode.start === Start.REPAIR_ONLY ? undefined : repairing[0]);
+  if (replaced) closeLink(core, replaced);
+  return replaced !== undefined;
+}
+
+/** Reports whether link has taken unusually long to answer. */
+export function isOverdue(core: Core, link: Link, waitingSince: Time): boolean {
+  return core.hasReached(waitingSince + link.responseTimeout);
+}
+
+export function closeLink(core: Core, relay: RelayState): void {
+  if (!relay.link) return;
+  relay.link = undefined;
+  relay.repair.requests = [];
+  relay.repair.requestedUntil = relay.repair.exhaustedUntil;
+  core.emitAction({ kind: ActionKind.Close, relay: relay.id });
+}
+
+export function demoteBackup(core: Core, backup: RelayState): void {
+  core.relays = [...core.relays.filter((relay) => relay !== backup), backup];
+}
+
+/** Closes the relay's link, delays its next dial, and puts a backup behind the others. */
+export function failLink(core: Core, relay: LinkedRelay): void {
+  const wasOpen = relay.isOpen;
+  let limit = Math.min(core.timing.epochLength / 20, maxRedialDelay);
+  if (wasOpen && core.now - relay.dialedAt > maxRedialDelay) relay.failureCount = 0;
+  if (relay !== core.primary) {
+    demoteBackup(core, relay);
+    limit *= core.relays.length - 1; // All backups together are dialed as often as the primary.
+  }
+  relay.redialAt = core.now + core.addJitter(getBackoff(firstRedialDelay, relay.failureCount, limit));
+  relay.failureCount++;
+  recordRepairFailure(core, relay);
+  closeLink(core, relay);
+  if (wasOpen && !core.hasOpenLink) forgetRepairFailures(core);
+}
+
+/** Closes a backup after a clean period, which doubles each time that the backup is needed again. */
+export function closeIdleBackups(core: Core): void {
+  const { epochLength } = core.timing;
+  for (const relay of core.backups) {
+    if (relay.link && core.hasReached(relay.neededAt + getBackoff(getHeartbeatInterval(epochLength), relay.idleCloseCount, epochLength))) {
+      relay.idleCloseCount++;
+      relay.failureCount = 0;
+      closeLink(core, relay);
+    }
+  }
+}

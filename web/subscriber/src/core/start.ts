@@ -1,0 +1,62 @@
+import { Start } from "../generated/streamjury/v1/stream_pb.js";
+import { distantFuture, getHeartbeatInterval } from "../time.js";
+import { emptyHeader, getHead, isAfter } from "../wire/header.js";
+import { createPosition, getHigher, type Position, type Sequence } from "../wire/sequence.js";
+import { ActionKind } from "./event.js";
+import { Fault } from "./fault.js";
+import { type Link, minResponseTimeout } from "./link.js";
+import { type LinkEvent, LinkEventKind } from "./link_event.js";
+import type { Core } from "./state.js";
+
+/** Bounds the wait for a second relay when the first could not show that it is current. */
+const secondAckTimeout = 4 * minResponseTimeout;
+
+/** Finds the position at which a subscription starts. Only a signed frame can set it, so a relay cannot move it above the stream's head. */
+export class StartState {
+  isFixed = false;
+  /** The acknowledgement with the latest head proof. */
+  best = { header: emptyHeader, after: 0n };
+  firstAckAt = distantFuture;
+
+  get needsSecondAck(): boolean {
+    return !this.isFixed && this.firstAckAt !== distantFuture;
+  }
+}
+
+export function considerStart(core: Core, link: Link, event: LinkEvent): void {
+  const { mode } = core.config;
+  if (event.kind === LinkEventKind.Ack && mode.start === Start.AFTER) {
+    fixStart(core, createPosition(mode.after), 0n);
+  } else if (event.kind === LinkEventKind.Frame && link.isCurrent && mode.start === Start.NEW) {
+    fixStart(core, event.header.previous, event.header.firstSequence);
+  } else if (event.kind === LinkEventKind.Ack) {
+    if (isAfter(event.header, core.start.best.header)) core.start.best = event;
+    const maxAge = getHeartbeatInterval(core.timing.epochLength) + core.timing.deadline;
+    if (link.fault === Fault.None && link.getDelay(core.now, event.header) <= maxAge) startAtBestProof(core);
+    core.start.firstAckAt = Math.min(core.start.firstAckAt, core.now);
+  }
+}
+
+export function maintainStart(core: Core): void {
+  if (!core.start.needsSecondAck) return;
+  const openCount = core.relays.filter((relay) => relay.isOpen).length;
+  if (openCount >= Math.min(2, core.relays.length) || core.hasReached(core.start.firstAckAt + secondAckTimeout)) startAtBestProof(core);
+}
+
+function startAtBestProof(core: Core): void {
+  const { header, after } = core.start.best;
+  const head = getHead(header);
+  const includesLatest = core.config.mode.start === Start.LATEST && after < head.sequence;
+  fixStart(core, includesLatest ? { ...head, sequence: head.sequence - 1n } : head, header.firstSequence);
+}
+
+/** Starts above head. A run that began at or below runStart did so before the subscription, and is no gap. */
+function fixStart(core: Core, head: Position, runStart: Sequence): void {
+  const { order } = core;
+  core.start.isFixed = true;
+  order.head = head;
+  order.knownHead = getHigher(order.knownHead, head.sequence);
+  order.uncertainAfter = head.sequence;
+  order.uncertainBefore = runStart;
+  core.emitAction({ kind: ActionKind.Start, after: head.sequence });
+}

@@ -1,0 +1,121 @@
+// The port of internal/subscribercore, file by file, without what only auditors and clients with many subscriptions use.
+// It reads no clock and opens no socket.
+
+import { distantFuture, type Time } from "../time.js";
+import { getHead } from "../wire/header.js";
+import { getHigher, maxSequence } from "../wire/sequence.js";
+import { type Action, ActionKind, type Event, EventKind } from "./event.js";
+import { Fault } from "./fault.js";
+import { maintainFeeds, updatePrimaryHealth } from "./feeds.js";
+import { defaultConnectTimeout } from "./link.js";
+import { isFromRelay, type LinkEvent, LinkEventKind } from "./link_event.js";
+import { emitClaim, recordPrimaryFault, settleLoss } from "./loss.js";
+import { acceptEvent, skipMissing } from "./order.js";
+import { closeIdleBackups, closeLink, failLink, type RelayState, setRoute } from "./relays.js";
+import { expireRepairs, maintainRepairs, recordRepairProgress } from "./repair.js";
+import { considerStart, maintainStart } from "./start.js";
+import type { Core } from "./state.js";
+
+/** The time without a new batch after which a closed stream ends. It covers two attempts at a relay. */
+const drainTimeout = 2 * defaultConnectTimeout;
+
+/** Handles one event. Events only update state; reconcileLinks then derives the links, modes and requests that it calls for. */
+export function stepCore(core: Core, now: Time, event: Event): Action[] {
+  if (core.hasEnded) return [];
+  core.now = now;
+  core.wakeAt = distantFuture;
+  core.actions = [];
+  settleLoss(core);
+  handleEvent(core, event);
+  if (!core.isPaused && !core.hasEnded) reconcileLinks(core);
+  return core.actions;
+}
+
+function handleEvent(core: Core, event: Event): void {
+  switch (event.kind) {
+    case EventKind.Route:
+      return setRoute(core, event.route);
+    case EventKind.Link:
+      return handleLinkEvent(core, core.relays.find(({ id }) => id === event.relay), event.link);
+    case EventKind.Pause:
+      core.isPaused = true;
+      core.loss.pending = [];
+      return;
+    case EventKind.Resume:
+      return resumeReading(core);
+    case EventKind.StreamClosed:
+      core.drainingSince ??= core.now;
+      return;
+    case EventKind.Close:
+      return endSubscription(core);
+    case EventKind.Tick:
+      if (core.isPaused) return;
+      for (const relay of [...core.relays]) handleLinkEvent(core, relay, { kind: LinkEventKind.Tick });
+  }
+}
+
+function reconcileLinks(core: Core): void {
+  if (core.relays.length > 0) {
+    maintainStart(core);
+    expireRepairs(core);
+    maintainFeeds(core);
+    maintainRepairs(core);
+    closeIdleBackups(core);
+    settleLoss(core);
+  }
+  for (const { link } of core.relays) {
+    if (link) core.wakeAt = Math.min(core.wakeAt, link.getWakeTime());
+  }
+  maintainDrain(core);
+}
+
+function handleLinkEvent(core: Core, relay: RelayState | undefined, event: LinkEvent): void {
+  if (!relay?.hasLink()) return;
+  const { fault, shouldPing } = relay.link.step(core.now, event);
+  if (isFromRelay(event)) core.heardAt = relay.heardAt = core.now;
+  if (shouldPing) core.emitAction({ kind: ActionKind.Ping, relay: relay.id });
+  if (fault !== Fault.None) core.emitAction({ kind: ActionKind.Fault, relay: relay.id, fault });
+  if (!core.start.isFixed) considerStart(core, relay.link, event);
+  const isPrimary = relay === core.primary;
+  if (isPrimary) recordPrimaryFault(core, event, fault);
+  const isFirstCopy = acceptEvent(core, relay, event);
+  recordRepairProgress(core, relay, event, isFirstCopy);
+  if (isPrimary) updatePrimaryHealth(core, relay.link, isFirstCopy && event.kind === LinkEventKind.Frame);
+  if (event.kind === LinkEventKind.Closed) {
+    core.hasFinalHead ||= event.isDrained || (event.header.runId !== 0n && getHead(event.header).sequence >= core.head);
+  }
+  if (fault === Fault.Disconnected) failLink(core, relay);
+}
+
+function resumeReading(core: Core): void {
+  core.isPaused = false;
+  core.extendDrain();
+  for (const { link, repair } of core.relays) {
+    if (!link) continue;
+    link.restartTimers(core.now);
+    repair.restartTimers(core.now);
+  }
+}
+
+/** Ends a closed stream once no relay has more to give, and reports what may be missing. */
+function maintainDrain(core: Core): void {
+  if (core.drainingSince === undefined) return;
+  const finalHead = getHigher(core.order.knownHead, getHead(core.order.latest).sequence);
+  const mayHaveMore = core.relays.some((relay) => relay.failureCount === 0 || relay.isOpen);
+  const isComplete = core.hasFinalHead && !mayHaveMore && core.head >= finalHead;
+  if (!isComplete && !core.hasReached(core.drainingSince + drainTimeout)) return;
+  if (core.start.isFixed) {
+    skipMissing(core, finalHead);
+    if (!core.hasFinalHead) core.emitAction({ kind: ActionKind.Gap, after: core.head, until: maxSequence, isUncertain: true });
+  }
+  endSubscription(core);
+}
+
+function endSubscription(core: Core): void {
+  for (const relay of core.relays) closeLink(core, relay);
+  emitClaim(core);
+  core.emitAction({ kind: ActionKind.End });
+  core.hasEnded = true;
+  core.wakeAt = distantFuture;
+  core.order.buffer = [];
+}

@@ -1,0 +1,44 @@
+import { distantFuture, type Duration, millisecond, type Time } from "../time.js";
+
+/** setTimeout fires at once for a longer delay. */
+const maxTimeoutMs = 2 ** 31 - 1;
+
+/** Reads the monotonic clock, which no step of the wall clock affects. */
+export function getTime(): Time {
+  return Math.round(performance.now() * millisecond);
+}
+
+/** Calls back once for each schedule, and never early. */
+export class Timer {
+  dueAt = distantFuture;
+  private handle: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(private readonly callback: () => void) {}
+
+  schedule(dueAt: Time): void {
+    clearTimeout(this.handle);
+    this.dueAt = dueAt;
+    if (dueAt === distantFuture) return;
+    const delayMs = Math.ceil((dueAt - getTime()) / millisecond);
+    this.handle = setTimeout(() => this.handleTimeout(), Math.min(Math.max(delayMs, 0), maxTimeoutMs));
+  }
+
+  cancel(): void {
+    this.schedule(distantFuture);
+  }
+
+  private handleTimeout(): void {
+    if (getTime() < this.dueAt) return this.schedule(this.dueAt);
+    this.dueAt = distantFuture;
+    this.callback();
+  }
+}
+
+/** Rejects with createError's result unless promise settles within timeout. */
+export function applyTimeout<Result>(promise: Result | Promise<Result>, timeout: Duration, createError: () => Error): Promise<Result> {
+  return new Promise((resolve, reject) => {
+    const timer = new Timer(() => reject(createError()));
+    timer.schedule(getTime() + timeout);
+    void Promise.resolve(promise).then(resolve, reject).finally(() => timer.cancel());
+  });
+}

@@ -1,0 +1,81 @@
+import type { Gap, Message } from "../api.js";
+import type { DeliverAction } from "../core/event.js";
+import { batchOverhead, getQueuedSize } from "../core/order.js";
+import { distantPast, millisecond, second } from "../time.js";
+import type { BatchMessage, Decrypter } from "../wire/batch.js";
+import { getHead } from "../wire/header.js";
+import { getHigher } from "../wire/sequence.js";
+import { matchesPattern, type Pattern } from "../wire/subject.js";
+import { getTime } from "./clock.js";
+import { convertToError } from "./errors.js";
+import type { Grant } from "./grant.js";
+
+// The queue is full at maxQueuedBytes, until it has fallen to resumeQueuedBytes. The difference is small, so that a relay
+// sees a slow reader keep reading.
+const maxQueuedBytes = 4 << 20;
+const resumeQueuedBytes = maxQueuedBytes - (64 << 10);
+/** Bounds the batches that are decrypted concurrently. */
+const maxTakenBytes = 64 << 10;
+/** How long an issuer may lag behind a publisher that uses a new key. */
+const payloadKeyTimeout = 15 * second;
+
+interface QueuedBatch extends DeliverAction {
+  /** Kept with the batch, because a later grant may no longer have the key. */
+  decrypter: Decrypter | undefined;
+}
+
+/** Holds the gaps and encrypted batches that the core has delivered and the application has not taken. */
+export class DeliveryQueue {
+  isFull = false;
+  /** The first batch has a payload key that the grant lacks. */
+  isAwaitingKey = false;
+  private readonly entries: (QueuedBatch | Gap)[] = [];
+  private size = 0;
+  private missingKey = { id: -1n, since: distantPast };
+
+  constructor(private readonly patterns: Pattern[]) {}
+
+  addEntry(entry: QueuedBatch | Gap): void {
+    this.entries.push(entry);
+    this.size += getEntrySize(entry);
+    this.isFull ||= this.size >= maxQueuedBytes;
+  }
+
+  /** Removes the first entries, and starts to decrypt them. With mayAwaitKey it stops at a batch whose key a later grant may have. */
+  takeDeliveries(grant: Grant, mayAwaitKey: boolean): Promise<(Message | Gap)[]>[] {
+    const taken: Promise<(Message | Gap)[]>[] = [];
+    const targetSize = this.size - maxTakenBytes;
+    for (const entry of this.entries) {
+      if (entry.kind !== "gap") entry.decrypter ??= grant.decrypters.get(entry.header.keyId);
+      this.isAwaitingKey = mayAwaitKey && entry.kind !== "gap" && !entry.decrypter && this.shouldAwaitKey(grant, entry.header.keyId);
+      if (this.isAwaitingKey || this.size <= targetSize) break;
+      taken.push(entry.kind === "gap" ? Promise.resolve([entry]) : this.openBatch(entry));
+      this.size -= getEntrySize(entry);
+    }
+    this.entries.splice(0, taken.length);
+    this.isFull &&= this.size > resumeQueuedBytes;
+    return taken;
+  }
+
+  private shouldAwaitKey(grant: Grant, id: bigint): boolean {
+    if (this.missingKey.id !== id) this.missingKey = { id, since: getTime() };
+    return grant.receivedAt - this.missingKey.since < payloadKeyTimeout;
+  }
+
+  private async openBatch({ header, frame, after, relay, decrypter }: QueuedBatch): Promise<(Message | Gap)[]> {
+    const isSelected = ({ sequence, subject }: BatchMessage) => sequence > after && this.patterns.some((pattern) => matchesPattern(pattern, subject));
+    try {
+      if (!decrypter) throw new Error(`the issuer does not grant payload key ${header.keyId}`);
+      const messages = await decrypter.decryptBatch(header, frame);
+      const publishedAtMs = header.publishedAtMicros / millisecond;
+      return messages.filter(isSelected).map((message) => ({ kind: "message", ...message, publishedAt: new Date(publishedAtMs), relayId: relay }));
+    } catch (cause) {
+      const through = getHead(header).sequence;
+      return [{ kind: "gap", after: getHigher(after, header.firstSequence - 1n), through, isUncertain: false, cause: convertToError(cause) }];
+    }
+  }
+}
+
+function getEntrySize(entry: QueuedBatch | Gap): number {
+  return entry.kind === "gap" ? batchOverhead : getQueuedSize(entry.frame);
+}

@@ -1,0 +1,235 @@
+import type { AccessError, Gap, Message, State, Statistics, Status } from "../api.js";
+import { type Action, ActionKind, type Event, EventKind, type RelayId } from "../core/event.js";
+import { Fault } from "../core/fault.js";
+import type { LinkEvent, Mode } from "../core/link_event.js";
+import { getService } from "../core/loss.js";
+import type { Service } from "../core/loss_policy.js";
+import { Core } from "../core/state.js";
+import { getCoreStatus } from "../core/status.js";
+import { stepCore } from "../core/subscription.js";
+import { CloseCode } from "../generated/streamjury/v1/stream_pb.js";
+import { millisecond } from "../time.js";
+import type { SubscriberKey } from "../wire/identity.js";
+import { applyTimeout, getTime, Timer } from "./clock.js";
+import { Condition } from "./condition.js";
+import { DeliveryQueue } from "./delivery_queue.js";
+import { joinErrors, wrapError } from "./errors.js";
+import type { Grant } from "./grant.js";
+import { GrantKeeper } from "./grant_keeper.js";
+import { IssuerSession } from "./issuer.js";
+import type { Settings } from "./options.js";
+import { Receipts, type Statement } from "./receipts.js";
+import { CloseError, RelayLink } from "./relay_link.js";
+import { StatusWatcher } from "./status_watcher.js";
+
+/** Passes the events of sockets, timers and the issuer to the core, and executes its actions. */
+export class Driver {
+  private readonly core: Core;
+  private readonly issuer: IssuerSession;
+  private readonly keeper: GrantKeeper;
+  private readonly receipts: Receipts;
+  private readonly queue: DeliveryQueue;
+  private readonly watcher: StatusWatcher;
+  private readonly links = new Map<RelayId, RelayLink>();
+  private readonly timer = new Timer(() => this.handleEvent({ kind: EventKind.Tick }));
+  /** Notified after each event. */
+  private readonly changed = new Condition();
+  /** Removes the event listeners at close. */
+  private readonly lifetime = new AbortController();
+  private readonly counters = { messageCount: 0, byteCount: 0, dialCount: 0, grantCount: 0 };
+  private linkError: Error | undefined;
+  /** What the iteration throws after the last message. */
+  private refusal: AccessError | undefined;
+  private closed: Promise<void> | undefined;
+
+  constructor(
+    private readonly settings: Settings,
+    private readonly key: SubscriberKey,
+  ) {
+    this.core = new Core({ mode: settings.mode, hasLiveBackup: settings.liveBackup ?? false, random: Math.random });
+    this.issuer = new IssuerSession(settings, key);
+    this.keeper = new GrantKeeper(this.issuer, {
+      handleGrant: (grant) => this.handleGrant(grant),
+      handleTicket: (ticket) => this.links.forEach((link) => link.renewTicket(ticket)),
+      handleRefusal: (refusal) => this.handleRefusal(refusal),
+    });
+    this.receipts = new Receipts(key, this.keeper, this.issuer);
+    this.queue = new DeliveryQueue(settings.patterns);
+    this.watcher = new StatusWatcher(settings, () => this.getStatus());
+  }
+
+  /** Resolves once the core has fixed its start. */
+  async start(): Promise<void> {
+    const { signal, streamName, openTimeout } = this.settings;
+    signal?.throwIfAborted();
+    const untilClose = { signal: this.lifetime.signal };
+    signal?.addEventListener("abort", () => void this.close(), untilClose);
+    // Without a release, each reload would count in the stream's audience until its ticket expires.
+    addEventListener("pagehide", () => void this.issuer.releaseTicket(), untilClose);
+    addEventListener("pageshow", ({ persisted }) => persisted && this.keeper.refreshGrant("urgent"), untilClose);
+    this.keeper.start();
+    this.observeState();
+    const context = `subscription to ${JSON.stringify(streamName)} did not open within ${openTimeout / millisecond} ms`;
+    try {
+      await applyTimeout(this.waitForStart(), openTimeout, () => wrapError(context, this.getStatus().cause ?? `no ${this.keeper.hasGrant ? "relay" : "issuer"} has answered`));
+    } catch (error) {
+      void this.close();
+      throw error;
+    }
+  }
+
+  async *readDeliveries(): AsyncGenerator<Message | Gap, void> {
+    try {
+      while (!this.closed) {
+        const batches = this.queue.takeDeliveries(this.keeper.credentials.grant, !this.core.hasEnded || this.refusal?.reason === "denied");
+        if (this.core.isPaused && !this.queue.isFull) this.handleEvent({ kind: EventKind.Resume });
+        if (this.queue.isAwaitingKey) this.keeper.refreshGrant("urgent");
+        this.observeState();
+        if (batches.length === 0) {
+          if (this.core.hasEnded) throw this.refusal;
+          await this.changed.wait();
+        }
+        for (const batch of batches) {
+          for (const delivery of await batch) {
+            if (this.closed) return;
+            yield delivery;
+          }
+        }
+      }
+    } finally {
+      void this.close();
+    }
+  }
+
+  close(): Promise<void> {
+    this.lifetime.abort();
+    this.handleEvent({ kind: EventKind.Close });
+    this.closed ??= this.receipts.flushReceipts().then(() => this.issuer.releaseTicket());
+    return this.closed;
+  }
+
+  getStatus(): Status {
+    const state = this.getState();
+    if (state === "ended") return { state, cause: this.refusal };
+    if (state === "awaiting-key") return { state, cause: this.keeper.error };
+    return state === "unreachable" ? { state, cause: joinErrors([this.linkError, this.keeper.error]) } : { state };
+  }
+
+  getStatistics(): Statistics {
+    return { primaryRelayId: this.primaryRelayId, ...this.counters, ...this.core.counters, ...this.receipts.counters };
+  }
+
+  private get primaryRelayId(): RelayId {
+    return this.core.route.relays[0] ?? 0;
+  }
+
+  private getState(): State {
+    if (this.core.hasEnded) return "ended";
+    return this.queue.isAwaitingKey ? "awaiting-key" : getCoreStatus(this.core);
+  }
+
+  private observeState(): void {
+    this.watcher.observeState(this.getState(), this.counters.messageCount);
+  }
+
+  private async waitForStart(): Promise<void> {
+    while (!this.core.start.isFixed) {
+      if (this.core.hasEnded) throw this.refusal ?? this.settings.signal?.reason;
+      await this.changed.wait();
+    }
+  }
+
+  private handleGrant(grant: Grant): void {
+    this.counters.grantCount++;
+    this.refusal = undefined;
+    const route = grant.createCoreRoute(this.settings.disableReceipts ?? false);
+    if (route.relays.length === 0) {
+      this.linkError = new Error("no relay is assigned to the stream");
+      this.keeper.refreshGrant("urgent");
+    }
+    this.handleEvent({ kind: EventKind.Route, route });
+  }
+
+  private handleRefusal(refusal: AccessError): void {
+    this.refusal ??= refusal;
+    this.handleEvent({ kind: this.keeper.hasGrant && refusal.reason === "unknown-stream" ? EventKind.StreamClosed : EventKind.Close });
+  }
+
+  private handleEvent(event: Event): void {
+    const cause = event.kind === EventKind.Link && "error" in event.link ? event.link.error : undefined;
+    for (const action of stepCore(this.core, getTime(), event)) this.executeAction(action, cause);
+    if (this.queue.isFull && !this.core.isPaused && !this.core.hasEnded) this.handleEvent({ kind: EventKind.Pause });
+    // Most events postpone the wake time. An early tick is cheaper than a timer operation for each.
+    if (this.core.wakeAt < this.timer.dueAt) this.timer.schedule(this.core.wakeAt);
+    this.observeState();
+    this.changed.notifyAll();
+  }
+
+  private executeAction(action: Action, cause: Error | undefined): void {
+    const link = "relay" in action ? this.links.get(action.relay) : undefined;
+    switch (action.kind) {
+      case ActionKind.Dial:
+        return this.openLink(action.relay, action.mode);
+      case ActionKind.Close:
+        this.links.delete(action.relay);
+        return link?.close();
+      case ActionKind.SetMode:
+        return link?.setMode(action.mode);
+      case ActionKind.Ping:
+        return link?.sendPing();
+      case ActionKind.Repair:
+        return link?.requestRepair(action.after, action.until);
+      case ActionKind.Report:
+        return void this.receipts.signLossReport(this.createStatement(this.primaryRelayId, action.service)).then((report) => link?.sendReceipt(report));
+      case ActionKind.Deliver:
+        this.counters.messageCount += action.header.messageCount;
+        this.counters.byteCount += action.frame.length;
+        return this.queue.addEntry({ ...action, decrypter: this.keeper.credentials.grant.decrypters.get(action.header.keyId) });
+      case ActionKind.Gap:
+        return this.queue.addEntry({ kind: "gap", after: action.after, through: action.until, isUncertain: action.isUncertain });
+      case ActionKind.Fault:
+        return this.handleFault(action.relay, action.fault, cause);
+      case ActionKind.Claim:
+        if (!this.settings.disableReceipts) this.receipts.scheduleClaim(action.relay, action.claim);
+        return;
+      case ActionKind.End:
+        this.timer.cancel();
+        return this.keeper.stop();
+    }
+  }
+
+  private openLink(relayId: RelayId, mode: Mode): void {
+    const { grant, ticket } = this.keeper.credentials;
+    const link: RelayLink = new RelayLink({
+      relay: grant.route.relays.find((relay) => relay.relayId === relayId)!,
+      grant,
+      ticket,
+      key: this.key,
+      mode,
+      handleEvent: (event) => this.handleLinkEvent(relayId, link, event),
+      answerProbe: async (nonce) =>
+        this.settings.disableReceipts ? undefined : this.receipts.signProbeAnswer(this.createStatement(relayId, getService(this.core, relayId)), nonce),
+    });
+    this.links.set(relayId, link);
+    this.counters.dialCount++;
+  }
+
+  /** Waits while the queue is full, which passes the backpressure on to the socket. */
+  private async handleLinkEvent(relay: RelayId, source: RelayLink, event: LinkEvent): Promise<void> {
+    while (this.core.isPaused && this.links.get(relay) === source) await this.changed.wait();
+    if (this.links.get(relay) === source) this.handleEvent({ kind: EventKind.Link, relay, link: event });
+  }
+
+  private handleFault(relayId: RelayId, fault: Fault, cause: Error | undefined): void {
+    if (!cause && fault !== Fault.Disconnected) return;
+    this.linkError = wrapError(`relay ${relayId}`, cause ?? "no answer before the timeout");
+    if (cause instanceof CloseError && cause.close.code === CloseCode.TICKET_EXPIRED) this.keeper.showReserveTicket();
+    // When no relay serves the subscription, the likely cause is a new route, service key or publisher key.
+    const isBackupInvalid = fault !== Fault.Disconnected && (relayId !== this.primaryRelayId || this.core.relays.length === 1);
+    this.keeper.refreshGrant(isBackupInvalid || !this.core.hasOpenLink ? "urgent" : "due");
+  }
+
+  private createStatement(relayId: RelayId, service: Service): Statement {
+    return { relayId, service, head: this.core.head, dialedAt: this.links.get(relayId)?.dialedAt };
+  }
+}

@@ -1,0 +1,83 @@
+import type { Route } from "../core/event.js";
+import type { Grant as GrantMessage } from "../generated/streamjury/v1/issuer_pb.js";
+import type { StreamRoute } from "../generated/streamjury/v1/records_pb.js";
+import type { Ticket } from "../generated/streamjury/v1/ticket_pb.js";
+import { type Duration, millisecond, type Time } from "../time.js";
+import { Decrypter } from "../wire/batch.js";
+import { areBytesEqual } from "../wire/bytes.js";
+import { PublicKey, publicKeySize } from "../wire/identity.js";
+import { getPositionOrder } from "../wire/relay_order.js";
+import { createStream, encodeTicket, type Stream } from "../wire/ticket.js";
+import { Verifier } from "../wire/verifier.js";
+
+/** An issuer's well-formed grant, with its times on the monotonic clock. */
+export class Grant {
+  readonly epochLength: Duration;
+  /** Network time minus the monotonic clock. */
+  readonly clockOffset: Duration;
+  readonly renewAt: Time;
+  /** When to show the reserve ticket: half way from the due renewal to the short ticket's expiry. */
+  readonly reserveAt: Time;
+  /** When the last of the tickets expires. */
+  readonly expiresAt: Time;
+  readonly verifier: Verifier;
+  /** By payload key ID. */
+  readonly decrypters = new Map<bigint, Decrypter>();
+  private readonly hasNewKeys: boolean;
+
+  private constructor(
+    readonly message: GrantMessage,
+    readonly route: StreamRoute,
+    readonly ticket: Ticket,
+    readonly stream: Stream,
+    readonly receivedAt: Time,
+    previous: Grant | undefined,
+  ) {
+    this.epochLength = Number(message.epochMs) * millisecond;
+    this.clockOffset = Number(message.timeMs) * millisecond - receivedAt;
+    const convertTime = (networkTimeMs: bigint) => Number(networkTimeMs) * millisecond - this.clockOffset;
+    this.renewAt = convertTime(message.renewAtMs);
+    this.reserveAt = convertTime((message.renewAtMs + ticket.expiresAtMs) / 2n);
+    this.expiresAt = convertTime((message.reserveTicket ?? ticket).expiresAtMs);
+
+    const keyNames = ["publisherKey", "previousPublisherKey", "serviceKey"] as const;
+    this.hasNewKeys = previous !== undefined && keyNames.some((name) => !areBytesEqual(route[name], previous.route[name]));
+    this.verifier = previous && !this.hasNewKeys ? previous.verifier : new Verifier(stream, route.publisherKey, route.previousPublisherKey);
+
+    // The issuer may no longer have the keys of a replaced secret, so they stay for the hours that this grant covers.
+    const hours = new Set(message.payloadKeys.map(({ id }) => getKeyHour(id)));
+    for (const [id, decrypter] of previous?.decrypters ?? []) {
+      if (hours.has(getKeyHour(id))) this.decrypters.set(id, decrypter);
+    }
+    for (const { id, key } of message.payloadKeys) this.decrypters.set(id, new Decrypter(key.slice()));
+  }
+
+  static async decode(message: GrantMessage, receivedAt: Time, previous: Grant | undefined): Promise<Grant> {
+    const { route, ticket, epochMs } = message;
+    if (!ticket || route?.publisherKey.length !== publicKeySize || route.relays.length === 0 || epochMs <= 0n) {
+      throw new Error("malformed grant: expected a ticket, a publisher key, relay positions and a positive epoch_ms");
+    }
+    const stream = await createStream(message.networkId, route);
+    if (ticket.streamId !== stream.id || !(await new PublicKey(route.serviceKey).verifySignature(encodeTicket(stream, ticket), ticket.signature))) {
+      throw new Error(`malformed grant: the service key did not sign the ticket for stream ${stream.id}`);
+    }
+    return new Grant(message, route, ticket, stream, receivedAt, previous);
+  }
+
+  createCoreRoute(disableReceipts: boolean): Route {
+    const { route, message, epochLength, clockOffset } = this;
+    return {
+      timing: { epochLength, clockOffset, deadline: Number(route.deadlineMs) * millisecond, declaredRate: route.declaredMessagesPerS },
+      relays: getPositionOrder(this.ticket.slot, route.relays.length)
+        .map((position) => route.relays[position]!.relayId)
+        .filter((id) => id !== 0),
+      launchTimeMs: Number(message.launchTimeMs),
+      mayReport: message.reportRight !== undefined && !disableReceipts,
+      hasNewKeys: this.hasNewKeys,
+    };
+  }
+}
+
+function getKeyHour(keyId: bigint): bigint {
+  return BigInt.asUintN(32, keyId);
+}

@@ -1,0 +1,115 @@
+import { AccessError } from "../api.js";
+import type { Ticket } from "../generated/streamjury/v1/ticket_pb.js";
+import { distantPast, getBackoff, millisecond, second } from "../time.js";
+import { getTime, Timer } from "./clock.js";
+import { convertToError } from "./errors.js";
+import type { Grant } from "./grant.js";
+import type { IssuerSession } from "./issuer.js";
+
+/** The first delay between two ticket requests. It doubles while they change nothing. */
+const minGrantInterval = 250 * millisecond;
+/** Bounds that delay while delivery depends on a new grant. Otherwise the bound is a quarter of an epoch. */
+const maxUrgentGrantInterval = 5 * second;
+
+export interface GrantListener {
+  handleGrant(grant: Grant): void;
+  /** Receives the ticket that links must show from now on. */
+  handleTicket(ticket: Ticket): void;
+  /** Receives a refusal after which no ticket gives access to new messages. */
+  handleRefusal(refusal: AccessError): void;
+}
+
+/** Obtains and renews a subscription's grant in the background. */
+export class GrantKeeper {
+  /** The failure of the last request. */
+  error: Error | undefined;
+
+  private current: { grant: Grant; ticket: Ticket } | undefined;
+  private isRequesting = false;
+  private answeredAt = distantPast;
+  /** Counts consecutive requests that failed, or came early and changed nothing. */
+  private attemptCount = 0;
+  /** Set after a fault that a changed route or key would explain. */
+  private refresh: "due" | "urgent" | undefined;
+  private readonly renewalTimer = new Timer(() => void this.requestGrant());
+  private readonly reserveTimer = new Timer(() => this.showReserveTicket());
+  private readonly lifetime = new AbortController();
+
+  constructor(
+    private readonly issuer: IssuerSession,
+    private readonly listener: GrantListener,
+  ) {}
+
+  get hasGrant(): boolean {
+    return this.current !== undefined;
+  }
+
+  /** The latest grant, and the one of its tickets to show. */
+  get credentials(): { readonly grant: Grant; readonly ticket: Ticket } {
+    if (!this.current) throw new Error("the subscription has no grant yet");
+    return this.current;
+  }
+
+  start(): void {
+    void this.requestGrant();
+  }
+
+  stop(): void {
+    this.lifetime.abort();
+    this.renewalTimer.cancel();
+    this.reserveTimer.cancel();
+  }
+
+  /** Asks for a grant before its renewal is due. */
+  refreshGrant(priority: "due" | "urgent"): void {
+    if (this.refresh === priority || this.refresh === "urgent") return;
+    this.refresh = priority;
+    this.scheduleRenewal();
+  }
+
+  showReserveTicket(): void {
+    const ticket = this.current?.grant.message.reserveTicket;
+    if (!this.current || !ticket || ticket === this.current.ticket) return;
+    this.current.ticket = ticket;
+    this.listener.handleTicket(ticket);
+  }
+
+  private async requestGrant(): Promise<void> {
+    this.isRequesting = true;
+    const result = await this.issuer.requestGrant(this.lifetime.signal).catch(convertToError);
+    this.isRequesting = false;
+    if (this.lifetime.signal.aborted) return;
+    this.answeredAt = getTime();
+    this.attemptCount++;
+    if (result instanceof Error) this.handleFailure(result);
+    else this.replaceGrant(result);
+    this.scheduleRenewal();
+  }
+
+  /** After a refusal of the token the present tickets serve until they expire. */
+  private handleFailure(error: Error): void {
+    this.error = error;
+    if (!(error instanceof AccessError)) return;
+    if (!this.current || error.reason === "unknown-stream" || (error.reason === "denied" && this.answeredAt > this.current.grant.expiresAt)) {
+      this.listener.handleRefusal(error);
+    }
+  }
+
+  private replaceGrant(grant: Grant): void {
+    if (!this.refresh || grant.route.routeVersion !== this.current?.grant.route.routeVersion) this.attemptCount = 0;
+    this.current = { grant, ticket: grant.ticket };
+    this.error = this.refresh = undefined;
+    this.reserveTimer.schedule(grant.reserveAt);
+    this.listener.handleTicket(grant.ticket);
+    this.listener.handleGrant(grant);
+  }
+
+  private scheduleRenewal(): void {
+    if (this.isRequesting || this.lifetime.signal.aborted) return;
+    const grant = this.current?.grant;
+    let limit = grant ? Math.max(grant.epochLength / 4, second) : maxUrgentGrantInterval;
+    if (this.refresh === "urgent") limit = Math.min(limit, maxUrgentGrantInterval);
+    const earliest = this.answeredAt + getBackoff(minGrantInterval, this.attemptCount, limit) * (1 - Math.random() / 2);
+    this.renewalTimer.schedule(grant && !this.refresh ? Math.max(earliest, grant.renewAt) : earliest);
+  }
+}

@@ -1,0 +1,51 @@
+import type { SubscribeOptions } from "../api.js";
+import type { Mode } from "../core/link_event.js";
+import { Start } from "../generated/streamjury/v1/stream_pb.js";
+import { type Duration, millisecond } from "../time.js";
+import { maxSequence } from "../wire/sequence.js";
+import { parsePattern, type Pattern } from "../wire/subject.js";
+
+const defaultOpenTimeoutMs = 20_000;
+
+/** Validated SubscribeOptions. */
+export interface Settings extends Pick<SubscribeOptions, "streamName" | "token" | "liveBackup" | "disableReceipts" | "onStatus" | "signal"> {
+  issuerUrls: string[];
+  pinnedKey: Uint8Array | undefined;
+  patterns: Pattern[];
+  mode: Mode;
+  openTimeout: Duration;
+}
+
+export function parseOptions(options: SubscribeOptions): Settings {
+  const { issuerUrl, streamName, pinnedKey, subjects = [], openTimeoutMs = defaultOpenTimeoutMs } = options;
+  const issuerUrls = [issuerUrl].flat();
+  checkOption(issuerUrls.length > 0 && issuerUrls.every(isText), "issuerUrl", issuerUrl, "one or more URLs");
+  checkOption(isText(streamName), "streamName", streamName, "a name");
+  checkOption(pinnedKey === undefined || /^[0-9a-f]{64}$/i.test(pinnedKey), "pinnedKey", pinnedKey, "64 hexadecimal digits");
+  checkOption(Array.isArray(subjects), "subjects", subjects, "an array of patterns");
+  checkOption(openTimeoutMs > 0, "openTimeoutMs", openTimeoutMs, "a positive number");
+  return {
+    ...options,
+    issuerUrls,
+    pinnedKey: pinnedKey === undefined ? undefined : Uint8Array.from(pinnedKey.matchAll(/../g), ([digits]) => parseInt(digits, 16)),
+    patterns: (subjects.length > 0 ? subjects : [""]).map(parsePattern),
+    mode: parseMode(options),
+    openTimeout: openTimeoutMs * millisecond,
+  };
+}
+
+function parseMode({ afterSequence = 0n, startAtLatest }: SubscribeOptions): Mode {
+  // A number has already lost the low bits of a sequence number.
+  checkOption(typeof afterSequence === "bigint" && afterSequence >= 0n && afterSequence <= maxSequence, "afterSequence", afterSequence, "the bigint of a message");
+  checkOption(!startAtLatest || afterSequence === 0n, "afterSequence", afterSequence, "none with startAtLatest");
+  if (startAtLatest) return { start: Start.LATEST };
+  return afterSequence === 0n ? { start: Start.NEW } : { start: Start.AFTER, after: afterSequence };
+}
+
+function isText(value: unknown): boolean {
+  return typeof value === "string" && value !== "";
+}
+
+function checkOption(isValid: boolean, name: string, value: unknown, expected: string): void {
+  if (!isValid) throw new TypeError(`${name} is ${typeof value} "${value}", expected ${expected}`);
+}

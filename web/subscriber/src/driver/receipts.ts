@@ -1,0 +1,105 @@
+import { create } from "@bufbuild/protobuf";
+import { Code, ConnectError } from "@connectrpc/connect";
+import type { Claim, RelayId } from "../core/event.js";
+import { drawWithheldShares, type Service } from "../core/loss_policy.js";
+import { type Receipt, ReceiptSchema, type WithholdingReceipt, WithholdingReceiptSchema } from "../generated/streamjury/v1/ticket_pb.js";
+import { type Duration, millisecond, type Time } from "../time.js";
+import type { SubscriberKey } from "../wire/identity.js";
+import type { Sequence } from "../wire/sequence.js";
+import { encodeReceipt } from "../wire/ticket.js";
+import { getTime, Timer } from "./clock.js";
+import type { GrantKeeper } from "./grant_keeper.js";
+import type { IssuerSession } from "./issuer.js";
+
+/** These attempts, within a quarter of an epoch, end before the issuer stops accepting a receipt. */
+const maxReceiptAttempts = 4;
+const maxUint32 = 2 ** 32 - 1;
+const transportFailures = [Code.Unknown, Code.Unavailable, Code.DeadlineExceeded];
+
+/** What a subscription states about one relay. */
+export interface Statement {
+  relayId: RelayId;
+  service: Service;
+  head: Sequence;
+  dialedAt: Time | undefined;
+}
+
+/** Signs probe answers and loss reports, and sends withholding receipts. */
+export class Receipts {
+  readonly counters = { receiptCount: 0, lossReportCount: 0, withholdingReceiptCount: 0 };
+  private readonly scheduled = new Map<WithholdingReceipt, Timer>();
+  private submitted: Promise<unknown> = Promise.resolve();
+  private isFlushed = false;
+
+  constructor(
+    private readonly key: SubscriberKey,
+    private readonly keeper: GrantKeeper,
+    private readonly issuer: IssuerSession,
+  ) {}
+
+  signProbeAnswer(statement: Statement, nonce: Uint8Array): Promise<Receipt> {
+    this.counters.receiptCount++;
+    return this.signReceipt(statement, { nonce });
+  }
+
+  signLossReport(statement: Statement): Promise<Receipt> {
+    this.counters.lossReportCount++;
+    return this.signReceipt(statement, { reportRight: this.keeper.credentials.grant.message.reportRight });
+  }
+
+  /** Submits the receipt, if one is drawn, at a random time, because the epochs of all subscribers end at once. */
+  scheduleClaim(relayId: RelayId, { epoch, duration, loss }: Claim): void {
+    const shares = drawWithheldShares(loss, this.keeper.credentials.grant.message.minReceiptMillionths, Math.random());
+    if (!shares) return;
+    const receipt = create(WithholdingReceiptSchema, { ...shares, relayId, epoch: BigInt(epoch), durationMs: convertToMs(duration) });
+    this.scheduleReceipt(receipt, Math.random(), maxReceiptAttempts);
+  }
+
+  /** Submits the scheduled receipts at once. It is the last call. */
+  async flushReceipts(): Promise<void> {
+    this.isFlushed = true;
+    await Promise.all([this.submitted, ...Array.from(this.scheduled.keys(), (receipt) => this.submitReceipt(receipt, 1))]);
+  }
+
+  private scheduleReceipt(receipt: WithholdingReceipt, windowShare: number, attemptLimit: number): void {
+    const timer = new Timer(() => (this.submitted = this.submitted.then(() => this.submitReceipt(receipt, attemptLimit))));
+    timer.schedule(getTime() + (windowShare * this.keeper.credentials.grant.epochLength) / 4);
+    this.scheduled.set(receipt, timer);
+  }
+
+  private async submitReceipt(receipt: WithholdingReceipt, attemptLimit: number): Promise<void> {
+    this.scheduled.get(receipt)?.cancel();
+    if (!this.scheduled.delete(receipt)) return;
+    try {
+      await this.issuer.submitReceipt(receipt);
+      this.counters.withholdingReceiptCount++;
+    } catch (cause) {
+      if (this.isFlushed || attemptLimit === 1 || !transportFailures.includes(ConnectError.from(cause).code)) return;
+      this.keeper.refreshGrant("urgent"); // The next attempt goes to the issuer that answers.
+      this.scheduleReceipt(receipt, 1 / maxReceiptAttempts, attemptLimit - 1);
+    }
+  }
+
+  private async signReceipt({ relayId, service, head, dialedAt }: Statement, purpose: Pick<Receipt, "nonce"> | Pick<Receipt, "reportRight">): Promise<Receipt> {
+    const { grant, ticket } = this.keeper.credentials;
+    const now = getTime();
+    const receipt = create(ReceiptSchema, {
+      ...purpose,
+      ticket,
+      relayId,
+      head,
+      receivedCount: Math.min(service.receivedCount, maxUint32),
+      missedCount: Math.min(service.missedCount, maxUint32),
+      unavailable: service.isUnavailable,
+      signedAtMs: convertToMs(now + grant.clockOffset),
+      subscriptionAgeMs: convertToMs(now - (dialedAt ?? now)),
+      websocket: true,
+    });
+    receipt.signature = await this.key.signBytes(encodeReceipt(grant.stream, ticket, receipt));
+    return receipt;
+  }
+}
+
+function convertToMs(duration: Duration): bigint {
+  return BigInt(Math.trunc(duration / millisecond));
+}

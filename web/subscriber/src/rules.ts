@@ -1,0 +1,6 @@
+// The tolerances of internal/rules that a subscriber needs.
+
+export const allowedLossPercent = 1;
+export const ejectedLossPercent = 10;
+export const windowEpochs = 3;
+export const withholdingMultiplier = 5;

@@ -1,0 +1,61 @@
+// A batch's plaintext is, for each message: subject length (1) | payload length (2) | subject | payload.
+// It is encrypted with AES-256-GCM under a key of the run, with the batch number as the nonce.
+
+import { type Bytes, concatenateBytes, createView, encodeInteger, encodeText } from "./bytes.js";
+import { type Frame, InvalidFrameError } from "./frame.js";
+import { ciphertextOffset, type Header, isSameRun, messageOverhead } from "./header.js";
+import { getGeneration, type Sequence } from "./sequence.js";
+
+const maxPayloadSize = 16 << 10;
+const cipherLabel = "streamjury/v2/run-key";
+const subjectDecoder = new TextDecoder("utf-8", { ignoreBOM: true });
+
+export interface BatchMessage {
+  sequence: Sequence;
+  /** Empty when the message has none. */
+  subject: string;
+  /** The payloads of one batch share an ArrayBuffer. */
+  payload: Bytes;
+}
+
+/** Decrypts the batches of one payload key. */
+export class Decrypter {
+  private lastRun: { header: Header; key: Promise<CryptoKey> } | undefined;
+
+  constructor(private readonly payloadKey: Bytes) {}
+
+  /** Every subscriber has the payload key, so only a Verifier shows that the publisher sent frame. */
+  async decryptBatch(header: Header, frame: Frame): Promise<BatchMessage[]> {
+    if (!this.lastRun || !isSameRun(this.lastRun.header, header)) this.lastRun = { header, key: this.deriveRunKey(header) };
+    const iv = concatenateBytes(new Uint8Array(8), encodeInteger(header.batchNumber, 4));
+    const plaintext = await crypto.subtle.decrypt({ name: "AES-GCM", iv }, await this.lastRun.key, frame.subarray(ciphertextOffset)).catch((cause) => {
+      throw new Error(`payload key ${header.keyId} does not decrypt the batch at sequence ${header.firstSequence}`, { cause });
+    });
+    return decodeMessages(header, new Uint8Array(plaintext));
+  }
+
+  private async deriveRunKey(header: Header): Promise<CryptoKey> {
+    const info = concatenateBytes(encodeText(cipherLabel), encodeInteger(getGeneration(header.firstSequence), 8), encodeInteger(header.runId, 8));
+    const secret = await crypto.subtle.importKey("raw", this.payloadKey, "HKDF", false, ["deriveKey"]);
+    const derivation = { name: "HKDF", hash: "SHA-256", salt: new Uint8Array(), info };
+    return crypto.subtle.deriveKey(derivation, secret, { name: "AES-GCM", length: 256 }, false, ["decrypt"]);
+  }
+}
+
+function decodeMessages(header: Header, plaintext: Bytes): BatchMessage[] {
+  const view = createView(plaintext);
+  const messages: BatchMessage[] = [];
+  let offset = 0;
+  for (let sequence = header.firstSequence; offset + messageOverhead <= plaintext.length; sequence++) {
+    const payloadOffset = offset + messageOverhead + view.getUint8(offset);
+    const end = payloadOffset + view.getUint16(offset + 1);
+    if (end > plaintext.length || end - payloadOffset > maxPayloadSize) break;
+    const subject = subjectDecoder.decode(plaintext.subarray(offset + messageOverhead, payloadOffset));
+    messages.push({ sequence, subject, payload: plaintext.subarray(payloadOffset, end) });
+    offset = end;
+  }
+  if (offset < plaintext.length || messages.length !== header.messageCount) {
+    throw new InvalidFrameError(`plaintext has ${messages.length} messages and ${plaintext.length - offset} more bytes, expected ${header.messageCount} messages`);
+  }
+  return messages;
+}

@@ -1,0 +1,75 @@
+// The signed bytes of internal/ticket.
+
+import { fromBinary } from "@bufbuild/protobuf";
+import type { StreamRoute } from "../generated/streamjury/v1/records_pb.js";
+import { type Receipt, ServiceKeyEndorsementSchema, type Ticket, type WithholdingReceipt } from "../generated/streamjury/v1/ticket_pb.js";
+import { type Bytes, concatenateBytes, encodeInteger, encodeText, hashBytes } from "./bytes.js";
+import { encodeSignedBytes, PublicKey } from "./identity.js";
+
+/** Identifies a stream in every signature. Another stream with a reused id has another scope. */
+export interface Stream {
+  networkId: Uint8Array;
+  id: number;
+  scope: Bytes;
+}
+
+export async function createStream(networkId: Uint8Array, route: Pick<StreamRoute, "sponsorId" | "streamId" | "name">): Promise<Stream> {
+  const fields = [networkId, encodeInteger(route.sponsorId, 4), encodeInteger(route.streamId, 4), encodeText(route.name)];
+  return { networkId, id: route.streamId, scope: await hashBytes(concatenateBytes(encodeText("streamjury/v2/stream"), ...fields)) };
+}
+
+function encodeWithTicket(domain: string, stream: Stream, ticket: Ticket, fields: Uint8Array[]): Bytes {
+  const holder = [stream.scope, encodeInteger(ticket.slot, 8), encodeInteger(ticket.expiresAtMs, 8), ticket.subscriberKey];
+  return encodeSignedBytes(domain, stream.networkId, ...holder, ...fields);
+}
+
+export function encodeTicket(stream: Stream, ticket: Ticket): Bytes {
+  return encodeWithTicket("ticket.2", stream, ticket, []);
+}
+
+export function encodeGrantKeys(stream: Stream, ticket: Ticket, timeMs: bigint, route: StreamRoute): Bytes {
+  const keys = [route.publisherKey, route.previousPublisherKey, route.sponsorKey, route.serviceKeyEndorsement];
+  return encodeWithTicket("grant-keys", stream, ticket, [encodeInteger(timeMs, 8), ...keys.flatMap((key) => [encodeInteger(key.length, 4), key])]);
+}
+
+export function encodeProof(stream: Stream, relayKey: Uint8Array, binding: Uint8Array): Bytes {
+  return encodeSignedBytes("ticket-proof", stream.networkId, relayKey, binding);
+}
+
+export function encodeRelease(stream: Stream, ticket: Ticket): Bytes {
+  return encodeSignedBytes("ticket-release", stream.networkId, ticket.signature);
+}
+
+export function encodeReceipt(stream: Stream, ticket: Ticket, receipt: Receipt): Bytes {
+  return encodeWithTicket("receipt.2", stream, ticket, [
+    encodeInteger(receipt.relayId, 4),
+    encodeInteger(receipt.receivedCount, 4),
+    encodeInteger(receipt.missedCount, 4),
+    encodeInteger(receipt.head, 8),
+    encodeInteger(receipt.signedAtMs, 8),
+    encodeInteger(receipt.subscriptionAgeMs, 8),
+    encodeInteger((receipt.unavailable ? 1 : 0) | (receipt.websocket ? 2 : 0), 1),
+    receipt.nonce,
+  ]);
+}
+
+export function encodeWithholdingReceipt(stream: Stream, ticket: Ticket, receipt: WithholdingReceipt): Bytes {
+  return encodeWithTicket("withholding-receipt", stream, ticket, [
+    encodeInteger(receipt.relayId, 4),
+    encodeInteger(receipt.epoch, 8),
+    encodeInteger(receipt.durationMs, 8),
+    encodeInteger(receipt.lossMillionths, 4),
+    encodeInteger(receipt.outageMillionths, 4),
+  ]);
+}
+
+/** Returns the serial with which sponsorKey endorsed the route's service key, or undefined if it did not. */
+export async function verifyEndorsement(route: StreamRoute, sponsorKey: Uint8Array): Promise<bigint | undefined> {
+  try {
+    const { networkId, serial, signature } = fromBinary(ServiceKeyEndorsementSchema, route.serviceKeyEndorsement);
+    const signedBytes = encodeSignedBytes("service-key", networkId, route.serviceKey, encodeInteger(serial, 8));
+    return (await new PublicKey(sponsorKey).verifySignature(signedBytes, signature)) ? serial : undefined;
+  } catch {
+    return undefined; // The ledger stores the endorsement without decoding it.
+  }
+}

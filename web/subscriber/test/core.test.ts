@@ -1,0 +1,74 @@
+// Replays the vectors that the Go core wrote, in the format of their README.md.
+
+import assert from "node:assert/strict";
+import { readdirSync, readFileSync } from "node:fs";
+import { test } from "node:test";
+import type { Event } from "../src/core/event.js";
+import { drawWithheldShares } from "../src/core/loss_policy.js";
+import { Core } from "../src/core/state.js";
+import { type CoreStatus, getCoreStatus } from "../src/core/status.js";
+import { stepCore } from "../src/core/subscription.js";
+import { Start } from "../src/generated/streamjury/v1/stream_pb.js";
+import { distantFuture } from "../src/time.js";
+import { emptyHeader } from "../src/wire/header.js";
+
+const directory = process.env.VECTOR_DIRECTORY ?? "../../internal/subscribercore/testdata";
+const statuses: CoreStatus[] = ["live", "unreachable", "repairing", "ahead", "no-publisher", "late"];
+const frameContent = new Uint8Array(1 << 24);
+
+function readLines(name: string): string[] {
+  return readFileSync(`${directory}/${name}`, "utf8").trimEnd().split("\n");
+}
+
+function parseLine(line: string) {
+  return JSON.parse(line.replaceAll('ID"', 'Id"'), (_, value) => (typeof value === "string" ? BigInt(value) : value));
+}
+
+/** Restores the fields with a zero value, which a vector omits. */
+function decodeEvent({ kind = 0, relay, link = {}, route = {} }: ReturnType<typeof parseLine>): Event {
+  const header = { ...emptyHeader, ...link.header, previous: { ...emptyHeader.previous, ...link.header?.previous } };
+  return {
+    kind,
+    relay,
+    link: { kind: 0, after: 0n, until: 0n, head: 0n, ...link, header, frame: frameContent.subarray(0, link.frame ?? 0) },
+    route: { relays: [], ...route, launchTimeMs: route.launchTime ?? 0, timing: { declaredRate: 0, clockOffset: 0, ...route.timing } },
+  };
+}
+
+/** Returns undefined for a zero value. */
+function encodeValue(value: unknown): unknown {
+  if (value instanceof Uint8Array) return value.length;
+  if (typeof value === "number") return Math.trunc(value) || undefined;
+  if (typeof value !== "object" || value === null) return value || undefined;
+  const fields = Object.entries(value).map(([name, field]) => [name, encodeValue(field)]).filter(([, field]) => field !== undefined);
+  return fields.length > 0 ? Object.fromEntries(fields) : undefined;
+}
+
+function replayVector(lines: string[]): void {
+  const [{ mode, hasLiveBackup = false }, ...steps] = lines.map(parseLine);
+  const core = new Core({ mode: { start: Start.NEW, after: mode?.start === Start.AFTER ? 0n : undefined, ...mode }, hasLiveBackup, random: () => 0.5 });
+  assert.ok(steps.length > 0);
+  for (const [index, { now, event, ...expected }] of steps.entries()) {
+    const actions = stepCore(core, now, decodeEvent(event)).map(encodeValue);
+    const wakeAt = core.wakeAt === distantFuture ? 0 : Math.trunc(core.wakeAt);
+    const lineNumber = index + 2;
+    assert.deepEqual({ lineNumber, actions, wakeAt, status: statuses.indexOf(getCoreStatus(core)) }, { lineNumber, ...expected });
+  }
+}
+
+for (const name of readdirSync(directory).filter((fileName) => fileName.endsWith(".jsonl"))) {
+  test(`core matches ${name}`, () => replayVector(readLines(name)));
+}
+
+test("a vector with another action fails", () => {
+  const altered = readLines("start_at_latest.jsonl").map((line) => line.replace('"kind":7', '"kind":8'));
+  assert.throws(() => replayVector(altered), assert.AssertionError);
+});
+
+test("a withholding receipt's expected shares equal the claim", () => {
+  const loss = { totalCount: 64, outageCount: 11, lossCount: 1 };
+  assert.deepEqual(drawWithheldShares(loss, 1, 0.24), { lossMillionths: 312_500, outageMillionths: 687_500 });
+  assert.equal(drawWithheldShares(loss, 1, 0.25), undefined);
+  assert.deepEqual(drawWithheldShares(loss, 1_000_000, 0.99), { lossMillionths: 78_125, outageMillionths: 171_875 });
+  assert.equal(drawWithheldShares(loss, 0, 0), undefined);
+});

@@ -1,0 +1,109 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { fromBinary } from "@bufbuild/protobuf";
+import { StreamRouteSchema } from "../src/generated/streamjury/v1/records_pb.js";
+import { ReceiptSchema, WithholdingReceiptSchema } from "../src/generated/streamjury/v1/ticket_pb.js";
+import { Decrypter } from "../src/wire/batch.js";
+import { InvalidFrameError, protocolName, splitFrame } from "../src/wire/frame.js";
+import { classifyHeader, decodeHeader } from "../src/wire/header.js";
+import { PublicKey, SubscriberKey } from "../src/wire/identity.js";
+import { getPositionOrder } from "../src/wire/relay_order.js";
+import { getGeneration } from "../src/wire/sequence.js";
+import { matchesPattern, parsePattern } from "../src/wire/subject.js";
+import { createStream, encodeReceipt, encodeRelease, encodeTicket, encodeWithholdingReceipt, verifyEndorsement } from "../src/wire/ticket.js";
+import { Verifier } from "../src/wire/verifier.js";
+
+const readVectors = (name: string) => JSON.parse(readFileSync(`../../test/formats/testdata/${name}`, "utf8"));
+const decodeHex = (text: string) => Uint8Array.from(Buffer.from(text, "hex"));
+const decodePosition = (position: { sequence: string; run_id: string }) => ({ sequence: BigInt(position.sequence), runId: BigInt(position.run_id) });
+
+const wire = readVectors("wire-v2.json");
+const stream = await createStream(decodeHex(wire.network_id), { sponsorId: wire.sponsor_id, streamId: wire.stream_id, name: wire.stream_name });
+const verifier = new Verifier(stream, decodeHex(wire.publisher_key), new Uint8Array());
+
+test("protocol name and stream scope match", () => {
+  assert.deepEqual([protocolName, stream.scope], [wire.protocol, decodeHex(wire.scope)]);
+});
+
+const decrypter = new Decrypter(decodeHex(wire.payload_key));
+for (const name of Object.keys(wire.frames)) {
+  test(`frame ${name} verifies and decrypts`, async () => {
+    const expected = wire.frames[name];
+    const frame = decodeHex(expected.frame);
+    const header = await verifier.verifyFrame(frame);
+    const isBatch = expected.messages.length > 0;
+    assert.deepEqual(header, {
+      type: expected.type,
+      isPreviousUncertain: expected.is_previous_uncertain,
+      stream: wire.stream_id,
+      runId: BigInt(expected.run_id),
+      batchNumber: expected.batch_number,
+      firstSequence: BigInt(expected.first_sequence),
+      messageCount: expected.messages.length,
+      previous: decodePosition(expected.previous),
+      publishedAtMicros: Number(expected.published_at_micros),
+      keyId: isBatch ? BigInt(wire.key_id) : 0n,
+    });
+    assert.equal(getGeneration(header.firstSequence), BigInt(expected.generation));
+    assert.deepEqual(await verifier.verifyProof(decodeHex(expected.head_proof)), header);
+    assert.deepEqual(splitFrame(decodeHex(`${expected.frame}01`)), frame);
+    assert.equal(splitFrame(frame.subarray(0, -1)), undefined);
+    if (!isBatch) return;
+    const messages = await decrypter.decryptBatch(header, frame);
+    const encoded = messages.map(({ sequence, subject, payload }) => ({ sequence: String(sequence), subject, payload: Buffer.from(payload).toString("hex") }));
+    assert.deepEqual(encoded, expected.messages);
+    await assert.rejects(new Decrypter(new Uint8Array(32)).decryptBatch(header, frame), /does not decrypt/);
+  });
+}
+
+for (const [name, frame] of Object.entries<string>(wire.invalid_frames)) {
+  test(`frame ${name} is refused`, () => assert.rejects(verifier.verifyFrame(decodeHex(frame)), InvalidFrameError));
+}
+
+test("every truncated or altered body is refused", async () => {
+  const frame = decodeHex(wire.frames.second_batch.frame);
+  for (let index = 4; index < frame.length; index++) {
+    await assert.rejects(verifier.verifyFrame(frame.slice(0, index)), InvalidFrameError);
+    await assert.rejects(verifier.verifyFrame(frame.with(index, frame[index]! ^ 1)), InvalidFrameError);
+  }
+  assert.throws(() => splitFrame(decodeHex("ff000000")), /unknown frame type 255/);
+  assert.throws(() => splitFrame(decodeHex("01ffffff")), /limit is/);
+});
+
+test("continuity matches", () => {
+  for (const { frame, head, expected } of wire.continuity) {
+    assert.equal(classifyHeader(decodeHeader(decodeHex(wire.frames[frame].frame)), decodePosition(head)), expected, `${frame} after ${head.sequence}`);
+  }
+});
+
+test("subject patterns match", () => {
+  for (const [text, expected] of Object.entries(wire.patterns.matches)) {
+    assert.deepEqual(wire.patterns.subjects.filter((subject: string) => matchesPattern(parsePattern(text), subject)), expected);
+  }
+  for (const text of wire.patterns.invalid) assert.throws(() => parsePattern(text), TypeError, text);
+});
+
+test("relay order matches", () => {
+  for (const [slot, orders] of Object.entries<number[][]>(readVectors("relay-order-v2.json"))) {
+    for (const expected of orders) assert.deepEqual(getPositionOrder(BigInt(slot), expected.length), expected);
+  }
+});
+
+test("tickets, receipts and releases have the same signatures", async () => {
+  const vectors = readVectors("ticket-v2.json");
+  const route = fromBinary(StreamRouteSchema, decodeHex(vectors.route));
+  const report = fromBinary(ReceiptSchema, decodeHex(vectors.report));
+  const receipt = fromBinary(WithholdingReceiptSchema, decodeHex(vectors.withholding_receipt));
+  const ticket = report.ticket!;
+  const ticketStream = await createStream(decodeHex(vectors.network_id), route);
+  const pkcs8 = decodeHex(`302e020100300506032b657004220420${vectors.subscriber_seed}`);
+  const key = new SubscriberKey(ticket.subscriberKey, await crypto.subtle.importKey("pkcs8", pkcs8, "Ed25519", false, ["sign"]));
+
+  assert.ok(await new PublicKey(route.serviceKey).verifySignature(encodeTicket(ticketStream, ticket), ticket.signature));
+  assert.deepEqual(await key.signBytes(encodeReceipt(ticketStream, ticket, report)), report.signature);
+  assert.deepEqual(await key.signBytes(encodeWithholdingReceipt(ticketStream, ticket, receipt)), receipt.signature);
+  assert.deepEqual(await key.signBytes(encodeRelease(ticketStream, ticket)), decodeHex(vectors.release));
+  assert.equal(await verifyEndorsement(route, route.sponsorKey), 7n);
+  assert.equal(await verifyEndorsement(route, route.serviceKey), undefined);
+});
