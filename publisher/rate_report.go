@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/traffic"
 )
 
@@ -34,33 +35,50 @@ func (s *stream) measureRate() uint64 {
 	return s.rate.closeBucket()
 }
 
-// reportRates gives the ledger the message rates from which it derives relay loads and audit weights.
+// reportRates gives the ledger the message rates from which it derives relay loads and audit weights. Under rules 2 it
+// also confirms them at intervals, which is how the ledger tells a steady publisher from a stopped one.
 func (p *Publisher) reportRates() {
-	reported := map[StreamID]uint64{}
+	reported, confirmedTick := map[StreamID]uint64{}, 0
 	for tick := range traffic.IterateTicks(p.lifetime, p.epochLength) {
+		snapshot, streams := p.view.GetSnapshot(), p.listStreams()
+		isConfirmationDue := snapshot.Status.GetRulesVersion() >= 2 && tick-confirmedTick >= traffic.ConfirmationTicks && len(streams) > 0
+		// An empty report confirms every stream of the key, including those that another process may have stopped publishing.
+		hasAllStreams := len(streams) == len(snapshot.Routes)
 		rates := map[StreamID]uint64{}
 		var ids []StreamID
-		for _, stream := range p.listStreams() {
+		for _, stream := range streams {
 			rates[stream.id] = stream.measureRate()
-			if traffic.IsReportDue(tick, reported[stream.id], rates[stream.id]) {
+			if rate, isReported := reported[stream.id]; !isReported || traffic.IsReportDue(tick, rate, rates[stream.id]) || isConfirmationDue && !hasAllStreams {
 				ids = append(ids, stream.id)
 			}
 		}
-		ctx, cancel := context.WithTimeout(p.lifetime, traffic.GetTickInterval(p.epochLength))
-		for batch := range slices.Chunk(ids, traffic.MaxReportSize) {
-			report := new(apiv1.ReportPublishRates)
-			for _, id := range batch {
-				report.StreamIds, report.MessagesPerEpoch = append(report.StreamIds, uint32(id)), append(report.MessagesPerEpoch, rates[id])
-			}
-			body := &apiv1.TransactionBody{Action: &apiv1.TransactionBody_ReportPublishRates{ReportPublishRates: report}}
-			if _, err := p.config.Ledger.Submit(ctx, p.config.Key, body); err != nil {
-				p.config.Logger.Debug("rate report failed; a later tick repeats it", "error", err)
-				break
-			}
-			for _, id := range batch {
-				reported[id] = rates[id]
-			}
+		batches := slices.Collect(slices.Chunk(ids, traffic.MaxReportSize))
+		if isConfirmationDue && hasAllStreams {
+			batches = append(batches, nil)
 		}
-		cancel()
+		if err := p.submitRates(batches, rates, reported); err != nil {
+			p.config.Logger.Debug("rate report failed; a later tick repeats it", "error", err)
+		} else if isConfirmationDue {
+			confirmedTick = tick
+		}
 	}
+}
+
+// submitRates copies each rate that the ledger accepts to reported.
+func (p *Publisher) submitRates(batches [][]StreamID, rates, reported map[StreamID]uint64) error {
+	ctx, cancel := context.WithTimeout(p.lifetime, traffic.GetTickInterval(p.epochLength))
+	defer cancel()
+	for _, batch := range batches {
+		report := new(apiv1.ReportPublishRates)
+		for _, id := range batch {
+			report.StreamIds, report.MessagesPerEpoch = append(report.StreamIds, uint32(id)), append(report.MessagesPerEpoch, rates[id])
+		}
+		if _, err := p.config.Ledger.Submit(ctx, p.config.Key, transaction.NewBody(report)); err != nil {
+			return err
+		}
+		for _, id := range batch {
+			reported[id] = rates[id]
+		}
+	}
+	return nil
 }

@@ -2,6 +2,7 @@ package issuer
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"golang.org/x/time/rate"
@@ -53,6 +54,8 @@ type audience struct {
 	positions []positionCounts
 	// webSocketPercent is the weighted share of the leases that use WebSocket, as of the last removeExpired.
 	webSocketPercent uint32
+	// coveredPercent is the last result of measureCoveredPercent.
+	coveredPercent uint32
 	// freeWeight is the share of the free leases that counts toward the audit's weights.
 	freeWeight float64
 }
@@ -151,6 +154,22 @@ func (a *audience) removeExpired(now protocol.Timestamp) {
 	maps.DeleteFunc(a.accounts, func(_ accountID, holder *account) bool {
 		return len(holder.leases) == 0 && holder.newLeases.TokensAt(now.Time()) >= float64(holder.newLeases.Burst())
 	})
+}
+
+// measureCoveredPercent returns the share of the stream's pay that receipts can withhold: each billed subscription has
+// an equal part, up to its account's limit. reportedPercent stands while the limits of inherited subscribers are unknown.
+func (a *audience) measureCoveredPercent(payPerEpoch uint64, reportedPercent uint32) uint32 {
+	sum, share := a.sumPositions(), 0.0
+	for _, held := range a.leases {
+		if held.isBilled() && !held.isReleased {
+			share += min(1/float64(sum.billed), held.withholdingLimit/float64(max(1, payPerEpoch)))
+		}
+	}
+	percent := uint32(math.Round(100 * share))
+	if sum.inherited > 0 {
+		return max(percent, reportedPercent)
+	}
+	return percent
 }
 
 func (a *audience) sumPositions() (sum positionCounts) {

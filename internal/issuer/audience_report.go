@@ -23,7 +23,7 @@ func (i *Issuer) reportAudiences(ctx context.Context) {
 	if _, err := i.config.View.WaitUntil(ctx, hasSponsor); err != nil {
 		return
 	}
-	isRead := i.readTraffic(ctx, inheritUntil)
+	isRead, confirmedTick := i.readTraffic(ctx, inheritUntil), -traffic.ConfirmationTicks
 	for tick := range traffic.IterateTicks(ctx, i.epochLength) {
 		if !isRead || tick%trafficReadTicks == 0 {
 			isRead = i.readTraffic(ctx, inheritUntil) || isRead
@@ -31,8 +31,9 @@ func (i *Issuer) reportAudiences(ctx context.Context) {
 		if time.Now().After(inheritUntil) {
 			i.audiences.clearInherited()
 		}
-		if isRead {
-			i.submitAudiences(ctx, tick)
+		isConfirmationDue := tick-confirmedTick >= traffic.ConfirmationTicks
+		if isRead && i.submitAudiences(ctx, tick, isConfirmationDue) && isConfirmationDue {
+			confirmedTick = tick
 		}
 	}
 }
@@ -53,7 +54,7 @@ func (i *Issuer) readTraffic(ctx context.Context, inheritUntil time.Time) bool {
 		}
 		for _, stream := range page.GetStreams() {
 			reported[protocol.StreamID(stream.GetId())] = reportedTraffic{
-				stream.GetMessagesPerEpoch(), stream.GetSubscriberCounts(), stream.GetUnweightedSubscriberCount(), stream.GetWebsocketPercent(),
+				stream.GetMessagesPerEpoch(), stream.GetSubscriberCounts(), stream.GetUnweightedSubscriberCount(), stream.GetWebsocketPercent(), stream.GetCoveredPercent(),
 			}
 		}
 	}
@@ -66,12 +67,13 @@ func (i *Issuer) readTraffic(ctx context.Context, inheritUntil time.Time) bool {
 	return true
 }
 
-func (i *Issuer) submitAudiences(ctx context.Context, tick int) {
+// submitAudiences reports whether the ledger accepted everything.
+func (i *Issuer) submitAudiences(ctx context.Context, tick int, isConfirmationDue bool) bool {
 	due := i.audiences.collectDueAudiences(tick, i.getRoutes().isHome)
 	ctx, cancel := context.WithTimeout(ctx, i.getTickTimeout())
 	defer cancel()
 	batches, hasRules2 := slices.Collect(slices.Chunk(due, traffic.MaxReportSize)), i.getRoutes().Status.GetRulesVersion() >= 2
-	if len(batches) == 0 && hasRules2 && tick%trafficReadTicks == 0 {
+	if hasRules2 && isConfirmationDue {
 		batches = append(batches, nil) // An empty report states that the earlier counts still hold.
 	}
 	for _, batch := range batches {
@@ -85,10 +87,11 @@ func (i *Issuer) submitAudiences(ctx context.Context, tick int) {
 		body := &apiv1.TransactionBody{Action: &apiv1.TransactionBody_ReportAudiences{ReportAudiences: report}}
 		if _, err := i.config.Ledger.Submit(ctx, i.config.ServiceKey, body); err != nil {
 			i.config.Logger.Debug("audience report failed; a later tick repeats it", "error", err)
-			return
+			return false
 		}
 		i.audiences.markReported(batch)
 	}
+	return true
 }
 
 // setReported replaces the ledger's figures. The first call makes each stream for which getInheritingRoute returns a
@@ -127,12 +130,15 @@ func (t *audienceTable) collectDueAudiences(tick int, isHome func(protocol.Strea
 	for stream, a := range t.audiences {
 		counts, unweightedCount := a.getWeightedCounts()
 		isDue := traffic.IsReportDue(tick, uint64(t.reported[stream].unweightedCount), uint64(unweightedCount)) ||
-			traffic.IsReportDue(tick, uint64(t.reported[stream].webSocketPercent), uint64(a.webSocketPercent))
+			traffic.IsReportDue(tick, uint64(t.reported[stream].webSocketPercent), uint64(a.webSocketPercent)) ||
+			traffic.IsReportDue(tick, uint64(t.reported[stream].coveredPercent), uint64(a.coveredPercent))
 		for position, count := range counts {
 			isDue = isDue || traffic.IsReportDue(tick, uint64(getCount(t.reported[stream].subscriberCounts, position)), uint64(count))
 		}
 		if isDue && isHome(stream) {
-			due = append(due, &apiv1.Audience{StreamId: uint32(stream), SubscriberCounts: counts, UnweightedCount: unweightedCount, WebsocketPercent: a.webSocketPercent})
+			due = append(due, &apiv1.Audience{
+				StreamId: uint32(stream), SubscriberCounts: counts, UnweightedCount: unweightedCount, WebsocketPercent: a.webSocketPercent, CoveredPercent: a.coveredPercent,
+			})
 		}
 	}
 	return due
@@ -143,6 +149,8 @@ func (t *audienceTable) markReported(audiences []*apiv1.Audience) {
 	defer t.mutex.Unlock()
 	for _, audience := range audiences {
 		stream := protocol.StreamID(audience.GetStreamId())
-		t.reported[stream] = reportedTraffic{t.reported[stream].messagesPerEpoch, audience.GetSubscriberCounts(), audience.GetUnweightedCount(), audience.GetWebsocketPercent()}
+		t.reported[stream] = reportedTraffic{
+			t.reported[stream].messagesPerEpoch, audience.GetSubscriberCounts(), audience.GetUnweightedCount(), audience.GetWebsocketPercent(), audience.GetCoveredPercent(),
+		}
 	}
 }

@@ -171,3 +171,17 @@ func TestReceiptsClaimOnlyTheTimeOfABilledLeaseOnce(t *testing.T) {
 	_, _, err = table.claimTime(receipt, billed.subscriber, 0, 600)
 	require.ErrorContains(t, err, "no unclaimed time")
 }
+
+func TestReportsStateTheShareOfPayThatLimitsCover(t *testing.T) {
+	table := newTestAudiences(t, 3, 0)
+	table.addSubscribers(10, 1, 0)
+	table.addSubscribers(10, 2, 25)
+	table.addSubscribers(90, 2, 0)
+	table.addSubscribers(10, 3, 500)
+	table.countSubscribers(1, 0)
+	percents := map[uint32]uint32{}
+	for _, audience := range table.collectDueAudiences(1, func(protocol.StreamID) bool { return true }) {
+		percents[audience.StreamId] = audience.CoveredPercent
+	}
+	require.Equal(t, map[uint32]uint32{1: 0, 2: 25, 3: 100}, percents)
+}

@@ -16,9 +16,9 @@ const receiptsPerRelay = 25
 
 // reportedTraffic is what the ledger holds about one stream.
 type reportedTraffic struct {
-	messagesPerEpoch                  uint64
-	subscriberCounts                  []uint32
-	unweightedCount, webSocketPercent uint32
+	messagesPerEpoch                                  uint64
+	subscriberCounts                                  []uint32
+	unweightedCount, webSocketPercent, coveredPercent uint32
 }
 
 // relayLoad sums the sponsor's streams on one relay.
@@ -75,7 +75,9 @@ func (t *audienceTable) refreshLoads(routes map[protocol.StreamID]*apiv1.StreamR
 	for stream, route := range routes { // The mutex is free between streams, since there are millions of leases.
 		t.mutex.Lock()
 		if isHome(stream) || t.audiences[stream] != nil {
-			t.openAudienceLocked(route).removeExpired(now)
+			a := t.openAudienceLocked(route)
+			a.removeExpired(now)
+			a.coveredPercent = a.measureCoveredPercent(route.GetPayPerEpoch(), t.reported[stream].coveredPercent)
 		}
 		t.mutex.Unlock()
 	}

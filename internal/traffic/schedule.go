@@ -5,11 +5,15 @@ import (
 	"context"
 	"iter"
 	"time"
+
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 )
 
 const (
 	// TicksPerEpoch is how often in one epoch length a reporter compares its figures with those that it reported.
 	TicksPerEpoch = 20
+	// ConfirmationTicks is the interval at which a reporter confirms the figures that have not changed.
+	ConfirmationTicks = TicksPerEpoch / genesis.ConfirmationsPerEpoch
 	// MaxReportSize is the ledger's limit on the streams of one report.
 	MaxReportSize = 1000
 	// minUrgentChange keeps the noise of small counts from causing a report on every tick.
