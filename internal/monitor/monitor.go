@@ -24,9 +24,10 @@ const (
 // Monitor is an http.ServeMux with /healthz, /readyz and /metrics, to which a daemon may add paths.
 type Monitor struct {
 	*http.ServeMux
-	Registry *prometheus.Registry
-	isReady  atomic.Bool
-	logger   *slog.Logger
+	Registry       *prometheus.Registry
+	isReady        atomic.Bool
+	checkReadiness atomic.Pointer[func() error]
+	logger         *slog.Logger
 }
 
 // New returns a monitor that is healthy and not yet ready.
@@ -36,6 +37,12 @@ func New(logger *slog.Logger) *Monitor {
 	m.Handle("GET /metrics", promhttp.HandlerFor(m.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes}))
 	m.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	m.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
+		if check := m.checkReadiness.Load(); check != nil {
+			if err := (*check)(); err != nil {
+				http.Error(writer, "not ready: "+err.Error(), http.StatusServiceUnavailable)
+				return
+			}
+		}
 		if m.isReady.Load() {
 			fmt.Fprintln(writer, "ready")
 		} else {
@@ -51,6 +58,9 @@ func (m *Monitor) SetReady(isReady bool) {
 		m.logger.Info("daemon is ready")
 	}
 }
+
+// SetReadinessCheck makes /readyz fail, with the reason, whenever check returns an error.
+func (m *Monitor) SetReadinessCheck(check func() error) { m.checkReadiness.Store(&check) }
 
 // Serve closes listener and returns nil when ctx ends.
 func (m *Monitor) Serve(ctx context.Context, listener net.Listener) error {

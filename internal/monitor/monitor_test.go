@@ -17,6 +17,10 @@ func TestEndpoints(t *testing.T) {
 	require.HTTPStatusCode(t, health.ServeHTTP, http.MethodGet, "/readyz", nil, http.StatusServiceUnavailable)
 	health.SetReady(true)
 	require.HTTPSuccess(t, health.ServeHTTP, http.MethodGet, "/readyz", nil)
+	health.SetReadinessCheck(func() error { return http.ErrServerClosed })
+	require.HTTPError(t, health.ServeHTTP, http.MethodGet, "/readyz", nil)
+	require.HTTPBodyContains(t, health.ServeHTTP, http.MethodGet, "/readyz", nil, http.ErrServerClosed.Error())
+	health.SetReadinessCheck(func() error { return nil })
 	health.SetReady(false)
 	require.HTTPStatusCode(t, health.ServeHTTP, http.MethodGet, "/readyz", nil, http.StatusServiceUnavailable)
 }

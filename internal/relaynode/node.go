@@ -23,6 +23,8 @@ type Node struct {
 	Client *client.Client
 	View   *view.View
 	Server *relay.Server
+
+	address *addressCheck
 }
 
 // Run serves until ctx ends, and then returns nil.
@@ -31,8 +33,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer config.Listener.Close()
-	node := &Node{}
-	if err := node.connectLedger(config); err != nil {
+	node := &Node{address: &addressCheck{Listener: config.Listener, dial: config.Dial, logger: config.Logger, lastFailure: errUnchecked}}
+	if err := node.connectLedger(ctx, config); err != nil {
 		return err
 	}
 	defer node.Client.Close()
@@ -46,7 +48,7 @@ func Run(ctx context.Context, config Config) error {
 		config.RunAuditor = func(ctx context.Context, node *Node) error { auditor.Run(ctx, node.Server.SendProbe); return nil }
 	}
 	node.Server, err = relay.Start(relay.Config{
-		Network: node.Client.NetworkID(), Key: config.Key, EpochLength: config.getEpochLength(), Listener: config.Listener, Limits: config.Limits,
+		Network: node.Client.NetworkID(), Key: config.Key, EpochLength: config.getEpochLength(), Listener: node.address, Limits: config.Limits,
 		OnLossReport: func(report relay.LossReport) { auditor.AddReport(report.Route, report.Receipt) },
 		Dial:         config.Dial, Now: node.View.Now, Logger: config.Logger, Metrics: config.Metrics,
 	})
@@ -63,7 +65,7 @@ func Run(ctx context.Context, config Config) error {
 	return tasks.Wait()
 }
 
-func (n *Node) connectLedger(config Config) error {
+func (n *Node) connectLedger(ctx context.Context, config Config) error {
 	var cachePath string
 	if config.DataDirectory != "" {
 		if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
@@ -81,8 +83,9 @@ func (n *Node) connectLedger(config Config) error {
 	}
 	n.View = view.New(view.Config{
 		Client: n.Client, Filter: view.NewRelayFilter(config.Key.Public()), CachePath: cachePath,
-		Now: config.Now, Logger: config.Logger,
+		IsAvailable: func() bool { return n.address.confirmAddress(ctx) }, Now: config.Now, Logger: config.Logger,
 	})
+	n.address.view = n.View
 	return nil
 }
 
