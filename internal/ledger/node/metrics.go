@@ -17,7 +17,6 @@ const metricPrefix = "streamjury_ledger_"
 
 type metrics struct {
 	factory         promauto.Factory
-	now             func() time.Time
 	callDurations   *prometheus.HistogramVec
 	callErrors      *prometheus.CounterVec
 	refusals        *prometheus.CounterVec
@@ -29,14 +28,13 @@ type metrics struct {
 	settlementDelay prometheus.Gauge
 }
 
-func newMetrics(registerer prometheus.Registerer, now func() time.Time) *metrics {
+func newMetrics(registerer prometheus.Registerer) *metrics {
 	factory := promauto.With(registerer)
 	newCounters := func(name, help string, labels ...string) *prometheus.CounterVec {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + name, Help: help}, labels)
 	}
 	return &metrics{
 		factory: factory,
-		now:     now,
 		callDurations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: metricPrefix + "call_duration_seconds", Help: "Duration of unary API calls.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 4, 9),
@@ -49,7 +47,7 @@ func newMetrics(registerer prometheus.Registerer, now func() time.Time) *metrics
 		historyScrubs:  newCounters("history_scrubs_total", "Complete checks of the stored history.").WithLabelValues(),
 		historyRepairs: newCounters("history_repairs_total", "Damaged parts of the history that were rewritten.").WithLabelValues(),
 		settlementDelay: factory.NewGauge(prometheus.GaugeOpts{
-			Name: metricPrefix + "settlement_delay_seconds", Help: "Time from the last settled epoch's end until this node applied its settlement.",
+			Name: metricPrefix + "settlement_delay_seconds", Help: "Time from the last settled epoch's end until the round that settled it.",
 		}),
 	}
 }
@@ -115,7 +113,8 @@ func (m *metrics) observeEvents(events []*apiv1.Event) {
 		if closed := event.GetCaseClosed(); closed != nil {
 			m.verdicts.WithLabelValues(strings.ToLower(strings.TrimPrefix(closed.Verdict.String(), "VERDICT_"))).Inc()
 		} else if settlement := event.GetEpochSettled(); settlement != nil {
-			m.settlementDelay.Set(m.now().Sub(time.UnixMilli(settlement.EpochEndMs)).Seconds())
+			// Both times are in the history, so replaying it after a restart gives the same delay.
+			m.settlementDelay.Set(float64(settlement.SettledAtMs-settlement.EpochEndMs) / 1000)
 		}
 	}
 }

@@ -38,7 +38,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer func() { err = errors.Join(err, disk.close()) }()
 
-	metrics := newMetrics(config.Metrics, config.Now)
+	metrics := newMetrics(config.Metrics)
 	ledger := newSharedLedger(disk.machine, disk.archive, metrics.observeEvents)
 	rounds := newRoundRunner(&config, id, ledger)
 	networkID := genesis.GetNetworkID(config.Genesis)
