@@ -3,14 +3,17 @@ package output
 import (
 	"bufio"
 	"encoding/csv"
-	"fmt"
 	"io"
 	"iter"
 	"strings"
+	"unicode/utf8"
 )
 
-// alignedRowCount is how many rows a text table buffers to align them.
-const alignedRowCount = 50_000
+const (
+	// alignedRowCount is how many rows a text table buffers to align them.
+	alignedRowCount = 50_000
+	columnGap       = 2
+)
 
 // IterateRecords adapts a slice for WriteList.
 func IterateRecords(records []Record) iter.Seq2[Record, error] {
@@ -23,8 +26,8 @@ func IterateRecords(records []Record) iter.Seq2[Record, error] {
 	}
 }
 
-// WriteList streams records that all have the same fields, in bounded memory. After an error from records the
-// output is incomplete, and a JSON array is left open so that it cannot be mistaken for a whole one.
+// WriteList streams records that all have the same fields, in bounded memory, and retains none of them. After an error
+// from records the output is incomplete, and a JSON array is left open so that it cannot be mistaken for a whole one.
 func WriteList(writer io.Writer, format Format, records iter.Seq2[Record, error]) error {
 	buffered := bufio.NewWriterSize(writer, 64<<10)
 	write := map[Format]func(io.Writer, iter.Seq2[Record, error]) error{Text: writeTextList, JSON: writeJSONList, CSV: writeCSVList}[format]
@@ -35,22 +38,20 @@ func WriteList(writer io.Writer, format Format, records iter.Seq2[Record, error]
 }
 
 func writeJSONList(writer io.Writer, records iter.Seq2[Record, error]) error {
-	separator := "\n"
-	fmt.Fprint(writer, "[")
+	line, separator := []byte("["), "\n"
 	for record, err := range records {
 		if err != nil {
 			return err
 		}
-		encoded, err := record.MarshalJSON()
-		if err != nil {
+		if line, err = record.appendJSON(append(line, separator...)); err != nil {
 			return err
 		}
-		if _, err := fmt.Fprintf(writer, "%s%s", separator, encoded); err != nil {
+		if _, err := writer.Write(line); err != nil {
 			return err
 		}
-		separator = ",\n"
+		line, separator = line[:0], ",\n"
 	}
-	_, err := fmt.Fprint(writer, "\n]\n")
+	_, err := writer.Write(append(line, "\n]\n"...))
 	return err
 }
 
@@ -79,19 +80,54 @@ func writeRows(records iter.Seq2[Record, error], formatCell func(any) string, wr
 	return nil
 }
 
-func writeTextList(writer io.Writer, records iter.Seq2[Record, error]) error {
-	table, rowCount := newTable(writer), 0
-	err := writeRows(records, formatText, func(cells []string) error {
-		_, err := io.WriteString(table, strings.Join(cells, "\t")+"\n")
-		if rowCount++; rowCount%alignedRowCount == 0 {
-			return table.Flush()
+// textTable aligns rows of equal length. text/tabwriter takes several times as long, which matters for a statement.
+type textTable struct {
+	cells  []string
+	widths []int
+}
+
+func (t *textTable) addRow(cells ...string) {
+	if t.widths == nil {
+		t.widths = make([]int, len(cells))
+	}
+	for column, cell := range cells {
+		t.widths[column] = max(t.widths[column], utf8.RuneCountInString(cell))
+	}
+	t.cells = append(t.cells, cells...)
+}
+
+func (t *textTable) flushRows(writer io.Writer) error {
+	var line []byte
+	for rest := t.cells; len(rest) > 0; rest = rest[len(t.widths):] {
+		padding := 0
+		for column, width := range t.widths {
+			for range padding {
+				line = append(line, ' ')
+			}
+			line, padding = append(line, rest[column]...), width+columnGap-utf8.RuneCountInString(rest[column])
 		}
-		return err
+		line = append(line, '\n')
+		if _, err := writer.Write(line); err != nil {
+			return err
+		}
+		line = line[:0]
+	}
+	t.cells = t.cells[:0]
+	return nil
+}
+
+func writeTextList(writer io.Writer, records iter.Seq2[Record, error]) error {
+	var table textTable
+	err := writeRows(records, formatText, func(cells []string) error {
+		if table.addRow(cells...); len(table.cells) >= alignedRowCount*len(cells) {
+			return table.flushRows(writer)
+		}
+		return nil
 	})
 	if err != nil {
 		return err
 	}
-	return table.Flush()
+	return table.flushRows(writer)
 }
 
 func writeCSVList(writer io.Writer, records iter.Seq2[Record, error]) error {
@@ -106,18 +142,21 @@ func writeCSVList(writer io.Writer, records iter.Seq2[Record, error]) error {
 // formatCSV puts an apostrophe before text that a spreadsheet would evaluate as a formula. It does the same after
 // a semicolon, where a spreadsheet in a semicolon locale starts a new cell.
 func formatCSV(value any) string {
-	switch value := normalizeValue(value).(type) {
-	case nil:
-		return ""
-	case string:
-		parts := strings.Split(value, ";")
-		for index, part := range parts {
-			if trimmed := strings.TrimLeft(part, " \""); trimmed != "" && strings.ContainsRune("=+-@\t\r＝＋－＠", []rune(trimmed)[0]) {
-				parts[index] = "'" + part
-			}
-		}
-		return strings.Join(parts, ";")
-	default:
-		return fmt.Sprint(value)
+	value = normalizeValue(value)
+	text, isText := value.(string)
+	if !isText || !isFormula(text) && !strings.Contains(text, ";") {
+		return formatValue(value)
 	}
+	parts := strings.Split(text, ";")
+	for index, part := range parts {
+		if isFormula(part) {
+			parts[index] = "'" + part
+		}
+	}
+	return strings.Join(parts, ";")
+}
+
+func isFormula(text string) bool {
+	first, size := utf8.DecodeRuneInString(strings.TrimLeft(text, " \""))
+	return size > 0 && strings.ContainsRune("=+-@\t\r＝＋－＠", first)
 }

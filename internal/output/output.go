@@ -3,12 +3,13 @@ package output
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -61,6 +62,7 @@ func GetEnumName(value protoreflect.Enum) string {
 
 func normalizeValue(value any) any {
 	switch value := value.(type) {
+	case uint64, uint32, string: // The commonest types skip the searches for methods.
 	case []byte:
 		return hex.EncodeToString(value)
 	case protoreflect.Enum:
@@ -77,15 +79,26 @@ func normalizeValue(value any) any {
 }
 
 // MarshalJSON implements json.Marshaler and keeps the order of the fields.
-func (r Record) MarshalJSON() ([]byte, error) {
-	encoded := append(make([]byte, 0, 256), '{')
+func (r Record) MarshalJSON() ([]byte, error) { return r.appendJSON(nil) }
+
+func (r Record) appendJSON(encoded []byte) ([]byte, error) {
+	encoded = append(encoded, '{')
 	for _, field := range r {
-		value, err := json.Marshal(normalizeValue(field.Value))
-		if err != nil {
-			return nil, err
-		}
 		// Field names are identifiers from the source code, so they need no escaping.
-		encoded = append(append(append(append(append(encoded, '"'), field.Name...), `":`...), value...), ',')
+		encoded = append(append(append(encoded, '"'), field.Name...), `":`...)
+		switch value := normalizeValue(field.Value).(type) {
+		case uint64:
+			encoded = strconv.AppendUint(encoded, value, 10)
+		case uint32:
+			encoded = strconv.AppendUint(encoded, uint64(value), 10)
+		default:
+			text, err := json.Marshal(value)
+			if err != nil {
+				return nil, err
+			}
+			encoded = append(encoded, text...)
+		}
+		encoded = append(encoded, ',')
 	}
 	return append(bytes.TrimSuffix(encoded, []byte(",")), '}'), nil
 }
@@ -97,16 +110,16 @@ func WriteRecord(writer io.Writer, format Format, record Record) error {
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(record)
 	}
-	table := newTable(writer)
+	var table textTable
 	var nested Record
 	for _, field := range record {
 		if _, isList := field.Value.([]Record); isList {
 			nested = append(nested, field)
 		} else {
-			fmt.Fprintf(table, "%s\t%s\n", field.Name, formatText(field.Value))
+			table.addRow(field.Name, formatText(field.Value))
 		}
 	}
-	if err := table.Flush(); err != nil {
+	if err := table.flushRows(writer); err != nil {
 		return err
 	}
 	for _, field := range nested {
@@ -120,13 +133,19 @@ func WriteRecord(writer io.Writer, format Format, record Record) error {
 	return nil
 }
 
-func newTable(writer io.Writer) *tabwriter.Writer {
-	return tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
-}
+func formatText(value any) string { return cmp.Or(formatValue(normalizeValue(value)), "-") }
 
-func formatText(value any) string {
-	if value = normalizeValue(value); value == nil || value == "" {
-		return "-"
+// formatValue takes a normalized value.
+func formatValue(value any) string {
+	switch value := value.(type) {
+	case nil:
+		return ""
+	case string:
+		return value
+	case uint64:
+		return strconv.FormatUint(value, 10)
+	case uint32:
+		return strconv.FormatUint(uint64(value), 10)
 	}
 	return fmt.Sprint(value)
 }

@@ -3,6 +3,7 @@ package output_test
 import (
 	"encoding/json"
 	"errors"
+	"io"
 	"strings"
 	"testing"
 
@@ -44,4 +45,18 @@ func TestInterruptedJSONListIsInvalid(t *testing.T) {
 		_ = yield(output.NewRecord("name", strings.Repeat("x", 1<<17)), nil) && yield(nil, failure)
 	}), failure)
 	require.False(t, json.Valid([]byte(text.String())))
+}
+
+// BenchmarkStatementLine writes lines like those of a sponsor's statement, which has 5.76 million a day at full scale.
+func BenchmarkStatementLine(b *testing.B) {
+	record := output.NewRecord("epoch", uint64(1440)).Add("stream_id", uint32(31_000)).Add("stream_name", "stream-31000").
+		Add("amount", uint64(300)).Add("shortfall", uint64(0)).Add("deposit_after", uint64(299_700)).Add("paid_relay_count", uint32(7))
+	for format, name := range []string{output.Text: "text", output.JSON: "json", output.CSV: "csv"} {
+		b.Run(name, func(b *testing.B) {
+			require.NoError(b, output.WriteList(io.Discard, output.Format(format), func(yield func(output.Record, error) bool) {
+				for index := 0; index < b.N && yield(record, nil); index++ {
+				}
+			}))
+		})
+	}
 }
