@@ -8,8 +8,10 @@ import (
 )
 
 type accountCommands struct {
-	Balance  accountBalanceCommand  `cmd:"" help:"Print an account's spendable money."`
-	Transfer accountTransferCommand `cmd:"" help:"Move money to another account."`
+	Balance   accountBalanceCommand   `cmd:"" help:"Print an account's spendable money."`
+	Statement accountStatementCommand `cmd:"" help:"Reconcile a key's balance, stakes, bonds, held pay and deposits over a period."`
+	Movements accountMovementsCommand `cmd:"" help:"List each movement that a statement sums."`
+	Transfer  accountTransferCommand  `cmd:"" help:"Move money to another account."`
 }
 
 type accountBalanceCommand struct {

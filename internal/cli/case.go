@@ -2,6 +2,7 @@ package cli
 
 import (
 	"math"
+	"strings"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
@@ -16,13 +17,16 @@ type caseCommands struct {
 
 type caseListCommand struct {
 	listFlags
-	Closed bool   `help:"List closed cases in place of open ones."`
-	Relay  uint32 `placeholder:"ID" help:"List only cases against this relay."`
-	Limit  uint32 `default:"1000" help:"Most cases to list; 0 lists all."`
+	Closed  bool   `help:"List closed cases in place of open ones."`
+	Relay   uint32 `placeholder:"ID" help:"List only cases against this relay."`
+	Verdict string `enum:",acquitted,dismissed,expired,unpaid,suspended,ejected,ejected_and_slashed" default:"" placeholder:"VERDICT" help:"List only closed cases that ended as acquitted, dismissed, expired, unpaid, suspended, ejected (with or without a slash) or ejected_and_slashed."`
+	Limit   uint32 `default:"1000" help:"Most cases to list; 0 lists all."`
 }
 
 func (c *caseListCommand) Run(s *session) error {
-	request := &apiv1.ListCasesRequest{Closed: c.Closed, AccusedId: c.Relay}
+	request := &apiv1.ListCasesRequest{
+		Closed: c.Closed || c.Verdict != "", AccusedId: c.Relay, Verdict: apiv1.Verdict(apiv1.Verdict_value["VERDICT_"+strings.ToUpper(c.Verdict)]),
+	}
 	return c.printList(s, func(yield func(output.Record, error) bool) {
 		var listedCount uint32
 		for record, err := range listRecords(s, (*client.Client).ListCases, request, (*apiv1.ListCasesResponse).GetCases, describeCase) {

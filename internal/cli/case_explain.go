@@ -27,6 +27,8 @@ type caseFile struct {
 	record     *apiv1.Case
 	accused    *apiv1.Relay
 	parameters *apiv1.CourtParameters
+	// downtimePay is the sum of the deductions that name the case.
+	downtimePay uint64
 	// timeMs is the ledger time up to which the file is complete.
 	timeMs      int64
 	memberships map[uint64]*apiv1.Membership
@@ -72,6 +74,11 @@ func (c *caseExplainCommand) replayCase(s *session) (*caseFile, error) {
 				clear(file.memberships)
 			}
 			file.memberships[frozen.Epoch] = frozen
+		}
+		for _, deduction := range event.GetCourt().GetDeductions() {
+			if deduction.CaseId == c.ID {
+				file.downtimePay += deduction.Amount
+			}
 		}
 		for _, changed := range []*apiv1.Case{event.GetCaseOpened(), event.GetCaseClosed()} {
 			if changed != nil && changed.Id == c.ID {

@@ -5,6 +5,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/figures"
 	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/output"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -32,24 +33,28 @@ func queryCaseFile(s *session, caseID uint64) (*caseFile, error) {
 	if file.record, err = query(s, (*client.Client).GetCase, protocol.CaseID(caseID)); err != nil {
 		return nil, err
 	}
+	if file.record.RulesVersion >= 2 { // Rules 1 deduct nothing, and a node of the first release lacks the query.
+		loss, err := query(s, (*client.Client).GetCaseLoss, protocol.CaseID(caseID))
+		if err != nil {
+			return nil, err
+		}
+		file.downtimePay = loss.DowntimePay
+	}
 	file.accused, err = query(s, (*client.Client).GetRelay, protocol.RelayID(file.record.AccusedId))
 	return file, err
 }
 
 func (f *caseFile) summarizeCase() output.Record {
-	// A relay is ejected once, so all of its forfeited pay is that case's. It grows when the last epoch is settled.
-	var forfeitedPay uint64
-	if court.IsEjection(f.record.Verdict) {
-		forfeitedPay = f.accused.ForfeitedPay
-	}
+	loss := figures.GetCaseLoss(f.record, f.accused, f.downtimePay)
 	var downMs int64
 	for _, panel := range f.record.Panels {
 		downMs += panel.Downtime.GetDownMs()
 	}
 	return describeCase(f.record).
-		Add("forfeited_bond", f.record.ForfeitedBond).
-		Add("forfeited_pay", forfeitedPay).
-		Add("total_forfeited", f.record.SlashedAmount+f.record.ForfeitedBond+forfeitedPay).
+		Add("forfeited_bond", loss.ForfeitedBond).
+		Add("forfeited_pay", loss.ForfeitedPay).
+		Add("downtime_deduction", loss.DowntimePay).
+		Add("total_forfeited", loss.Total).
 		Add("unpaid_downtime_ms", omitZero(uint64(downMs))).
 		Add("closed_at", output.ConvertTime(f.record.ClosedAtMs)).
 		Add("rules_version", max(f.record.RulesVersion, 1)).

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"fmt"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -18,30 +17,17 @@ type epochCommands struct {
 	Wait epochWaitCommand `cmd:"" help:"Wait until the current epoch is settled."`
 }
 
-type epochRangeFlags struct {
-	FromEpoch uint64 `placeholder:"EPOCH" help:"First epoch. The default is 1."`
-	ToEpoch   uint64 `placeholder:"EPOCH" help:"Last epoch. The default is the last settled one."`
-}
-
-// AfterApply is called by kong.
-func (f epochRangeFlags) AfterApply() error {
-	if f.ToEpoch != 0 && f.FromEpoch > f.ToEpoch {
-		return fmt.Errorf("--from-epoch %d is after --to-epoch %d", f.FromEpoch, f.ToEpoch)
-	}
-	return nil
-}
-
-func (f epochRangeFlags) getRange() *apiv1.EpochRange {
-	return &apiv1.EpochRange{FirstEpoch: f.FromEpoch, LastEpoch: f.ToEpoch}
-}
-
 type epochListCommand struct {
-	epochRangeFlags
+	periodFlags
 	listFlags
 }
 
 func (c *epochListCommand) Run(s *session) error {
-	return c.printList(s, listRecords(s, (*client.Client).ListEpochSummaries, &apiv1.ListEpochSummariesRequest{Epochs: c.getRange()},
+	_, epochs, err := c.resolvePeriod(s)
+	if err != nil {
+		return err
+	}
+	return c.printList(s, listRecords(s, (*client.Client).ListEpochSummaries, &apiv1.ListEpochSummariesRequest{Epochs: epochs},
 		(*apiv1.ListEpochSummariesResponse).GetSummaries, func(summary *apiv1.EpochSummary) output.Record {
 			return output.NewRecord("epoch", summary.Epoch).
 				Add("end", output.ConvertTime(summary.EpochEndMs)).
@@ -50,7 +36,9 @@ func (c *epochListCommand) Run(s *session) error {
 				Add("paid_relay_count", summary.PaidRelayCount).
 				Add("charged_stream_count", summary.ChargedStreamCount).
 				Add("closed_case_count", summary.ClosedCaseCount).
-				Add("ejection_count", summary.EjectionCount)
+				Add("ejection_count", summary.EjectionCount).
+				Add("deliveries", summary.DeliveriesPerEpoch).
+				Add("unobserved_ms", summary.UnobservedMs)
 		}))
 }
 
@@ -65,12 +53,8 @@ func (c *epochShowCommand) Run(s *session) error {
 		return err
 	}
 	return c.printList(s, output.IterateRecords(describeAll(settlement.Payments, func(payment *apiv1.Payment) output.Record {
-		return addPayment(output.NewRecord("relay_id", payment.RelayId), payment)
+		return output.NewRecord("relay_id", payment.RelayId).Add("amount", payment.Amount).Add("held_for_case", payment.Held).Add("unpaid_ms", payment.UnpaidMs)
 	})))
-}
-
-func addPayment(record output.Record, payment *apiv1.Payment) output.Record {
-	return record.Add("amount", payment.GetAmount()).Add("held_for_case", payment.GetHeld()).Add("unpaid_ms", payment.GetUnpaidMs())
 }
 
 type epochWaitCommand struct {

@@ -85,7 +85,7 @@ func (f *fixture) queryObject(arguments ...string) (object map[string]any) {
 
 // convictRelay opens a case with sentinel evidence and has every seat vote guilty. nodeKeys[i] runs relay i+1.
 func (f *fixture) convictRelay(accusedID uint32, nodeKeys []identity.PrivateKey) string {
-	samples := &apiv1.SampleSummary{LogEvidenceMillis: 30_000, SampleCount: 200, MissCount: 25}
+	samples := &apiv1.SampleSummary{LogEvidenceMillis: 30_000, SampleCount: 200, MissCount: 25, Commitment: make([]byte, len(protocol.Hash{}))}
 	caseID := f.submit(f.service, &apiv1.SentinelRecord{AccusedId: accusedID, Charge: apiv1.Charge_CHARGE_DROPPING, Samples: samples})[0]
 	for ; ; time.Sleep(10 * time.Millisecond) {
 		current, err := f.Client.GetCase(f.NewContext(), protocol.CaseID(caseID))

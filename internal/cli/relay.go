@@ -27,7 +27,8 @@ type relayCommands struct {
 	Withdraw    relayWithdrawCommand    `cmd:"" help:"Move the unbonded stake, the bond and held pay to the owner's account."`
 	Show        relayShowCommand        `cmd:"" help:"Show a relay's standing, and its open and recent cases with the loss that auditors measured."`
 	Statistics  relayStatisticsCommand  `cmd:"" help:"Show the running relay's own counts of deliveries, gaps and stalls."`
-	Earnings    relayEarningsCommand    `cmd:"" help:"List a relay's pay by epoch, or by epoch and stream."`
+	Earnings    relayEarningsCommand    `cmd:"" help:"List a relay's net income by epoch, and why an epoch paid less."`
+	Quality     relayQualityCommand     `cmd:"" help:"List a relay's delivery quality by epoch, from sentinels' samples and subscribers' receipts."`
 	List        relayListCommand        `cmd:"" help:"List relays."`
 }
 
@@ -84,6 +85,7 @@ func describeRelayInFull(relay *apiv1.Relay) output.Record {
 		Add("unbonding_stake", relay.UnbondingStake).
 		Add("unbonding_stake_epoch", omitZero(relay.UnbondingStakeEpoch)).
 		Add("capacity", protocol.GetRelayCapacity(relay.Capacity)).
+		Add("next_capacity", omitZero(relay.NextCapacity)).
 		Add("deducted_pay", relay.Penalties.GetDeductedPay()).
 		Add("forfeited_deposits", relay.Penalties.GetForfeitedDeposits()).
 		Add("bond", relay.Bond).
@@ -128,44 +130,6 @@ func describeDeduction(deduction *apiv1.PayDeduction) output.Record {
 		Add("receipt_count", omitZero(uint64(deduction.Claim.GetReceiptCount()))).
 		Add("case_id", omitZero(deduction.CaseId)).
 		Add("down_ms", omitZero(uint64(deduction.DownMs)))
-}
-
-type relayEarningsCommand struct {
-	relaySelector
-	epochRangeFlags
-	listFlags
-	ByStream bool `help:"List one line for each stream and epoch."`
-}
-
-func (c *relayEarningsCommand) Run(s *session) error {
-	selected, err := c.findRelay(s)
-	if err != nil {
-		return err
-	}
-	request := &apiv1.ListEarningsRequest{RelayId: selected.Id, Epochs: c.getRange(), IncludeStreams: c.ByStream}
-	return c.printList(s, func(yield func(output.Record, error) bool) {
-		for earning, err := range listItems(s, (*client.Client).ListEarnings, request, (*apiv1.ListEarningsResponse).GetEarnings) {
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			for _, record := range c.describeEarning(earning) {
-				if !yield(record, nil) {
-					return
-				}
-			}
-		}
-	})
-}
-
-func (c *relayEarningsCommand) describeEarning(earning *apiv1.Earning) (records []output.Record) {
-	if !c.ByStream {
-		return []output.Record{addPayment(output.NewRecord("epoch", earning.Epoch), earning.Payment)}
-	}
-	for index, streamID := range earning.StreamIds {
-		records = append(records, output.NewRecord("epoch", earning.Epoch).Add("stream_id", streamID).Add("amount", earning.StreamAmounts[index]))
-	}
-	return records
 }
 
 type relayListCommand struct {

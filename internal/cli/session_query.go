@@ -37,19 +37,60 @@ type pagedRequest interface {
 
 type pagedResponse interface{ GetNextPageToken() string }
 
-// listItems yields each item of each page, and ends after the first error. The timeout applies to each page.
+// listPages yields each page, and ends after the first error. It requests a page while the caller prints the previous
+// one. The timeout applies to each page.
+func listPages[Request pagedRequest, Response pagedResponse](
+	s *session, method func(*client.Client, context.Context, Request) (Response, error), request Request,
+) iter.Seq2[Response, error] {
+	type result struct {
+		page Response
+		err  error
+	}
+	return func(yield func(Response, error) bool) {
+		ledger, err := s.connect()
+		if err != nil {
+			yield(*new(Response), err)
+			return
+		}
+		ctx, cancel := context.WithCancel(s.ctx)
+		results := make(chan result)
+		go func() {
+			defer close(results)
+			for page, err := range client.IteratePages(ctx, func(ctx context.Context, request Request) (Response, error) {
+				ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+				defer cancel()
+				return method(ledger, ctx, request)
+			}, request) {
+				results <- result{page, err}
+			}
+		}()
+		defer cancel()
+		continues := true
+		for next := range results { // After a cancellation this receives at most one page and an error.
+			if continues = continues && yield(next.page, next.err); !continues {
+				cancel()
+			}
+		}
+	}
+}
+
+// listItems yields each item of listPages.
 func listItems[Request pagedRequest, Response pagedResponse, Item any](
 	s *session, method func(*client.Client, context.Context, Request) (Response, error), request Request, getItems func(Response) []*Item,
 ) iter.Seq2[*Item, error] {
-	return func(yield func(*Item, error) bool) {
-		getPage := func(_ context.Context, request Request) (Response, error) { return query(s, method, request) }
-		for page, err := range client.IteratePages(s.ctx, getPage, request) {
+	return expandItems(listPages(s, method, request), getItems)
+}
+
+// expandItems yields the parts of each item, and ends after the first error.
+func expandItems[Item, Part any](items iter.Seq2[Item, error], getParts func(Item) []Part) iter.Seq2[Part, error] {
+	return func(yield func(Part, error) bool) {
+		for item, err := range items {
 			if err != nil {
-				yield(nil, err)
+				yield(*new(Part), err)
 				return
 			}
-			for _, item := range getItems(page) {
-				if !yield(item, nil) {
+			for _, part := range getParts(item) {
+				if !yield(part, nil) {
 					return
 				}
 			}

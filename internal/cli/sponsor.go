@@ -86,44 +86,6 @@ func describeSponsor(sponsor *apiv1.Sponsor) output.Record {
 		Add("sentinels", strings.Join(sponsor.Services.GetSentinelAddresses(), " "))
 }
 
-type sponsorStatementCommand struct {
-	sponsorSelector
-	epochRangeFlags
-	listFlags
-	Stream string `placeholder:"NAME" help:"List only this stream."`
-}
-
-func (c *sponsorStatementCommand) Run(s *session) error {
-	request := &apiv1.ListStatementLinesRequest{Epochs: c.getRange()}
-	if c.Stream != "" {
-		stream, err := c.findStream(s, c.Stream)
-		if err != nil {
-			return err
-		}
-		request.StreamId = stream.Id
-	} else {
-		sponsorID, err := c.findSponsorID(s)
-		if err != nil {
-			return err
-		}
-		if request.SponsorId = uint32(sponsorID); sponsorID == 0 {
-			return newUsageError("a statement needs --sponsor, --sponsor-key or --stream")
-		}
-	}
-	reportProgress := s.newProgressReporter()
-	return c.printList(s, listRecords(s, (*client.Client).ListStatementLines, request,
-		(*apiv1.ListStatementLinesResponse).GetLines, func(line *apiv1.StatementLine) output.Record {
-			reportProgress("listing epoch %d", line.Epoch)
-			return output.NewRecord("epoch", line.Epoch).
-				Add("stream_id", line.Charge.GetStreamId()).
-				Add("stream_name", line.StreamName).
-				Add("amount", line.Charge.GetAmount()).
-				Add("shortfall", line.Charge.GetShortfall()).
-				Add("deposit_after", line.Charge.GetDepositAfter()).
-				Add("paid_relay_count", len(line.Charge.GetRelayIds()))
-		}))
-}
-
 type sponsorListCommand struct{ listFlags }
 
 func (c *sponsorListCommand) Run(s *session) error {

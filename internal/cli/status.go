@@ -1,6 +1,13 @@
 package cli
 
-import "github.com/streamjury/streamjury/internal/output"
+import (
+	"errors"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/figures"
+	"github.com/streamjury/streamjury/internal/output"
+)
 
 type statusCommand struct{}
 
@@ -9,12 +16,16 @@ func (*statusCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
+	standing, err := query(s, (*client.Client).GetNetworkStanding, 0)
+	if err != nil && !errors.Is(err, client.ErrInvalidRequest) { // A node of the first release lacks the query.
+		return err
+	}
 	status := network.Status
 	var epochEndMs int64
 	if status.LaunchTimeMs != 0 {
-		epochEndMs = status.LaunchTimeMs + int64(status.Epoch)*network.Parameters.EpochMs
+		epochEndMs = figures.NewCalendar(network).GetEndMs(status.Epoch)
 	}
-	return s.printRecord(output.NewRecord("name", network.Name).
+	record := output.NewRecord("name", network.Name).
 		Add("genesis_hash", s.ledger.NetworkID()).
 		Add("rules_version", max(status.RulesVersion, 1)).
 		Add("next_rules_version", omitZero(status.NextRulesVersion)).
@@ -29,8 +40,31 @@ func (*statusCommand) Run(s *session) error {
 		Add("absent_relay_count", status.AbsentRelayCount).
 		Add("total_stake", status.TotalStake).
 		Add("open_stream_count", status.OpenStreamCount).
-		Add("deliveries_per_epoch", status.DeliveriesPerEpoch).
 		Add("open_case_count", status.OpenCaseCount).
 		Add("shared_outage", status.SharedOutage).
-		Add("members", describeAll(network.Members, describeMember)))
+		Add("members", describeAll(network.Members, describeMember))
+	if standing != nil {
+		record = append(record, describeStanding(standing)...)
+	}
+	return s.printRecord(record)
+}
+
+func describeStanding(standing *apiv1.NetworkStanding) output.Record {
+	var warning string
+	if figures.HasTooLittleTraffic(standing) {
+		warning = "too little traffic to pay for audits: a dropper may not be ejected within three epochs"
+	}
+	return output.NewRecord("healthy_stream_count", standing.HealthyStreamCount).
+		Add("deliveries_per_epoch", standing.DeliveriesPerEpoch).
+		Add("deliveries_reported_at", output.ConvertTime(standing.DeliveriesReportedAtMs)).
+		Add("unconfirmed_deliveries_per_epoch", standing.UnconfirmedDeliveriesPerEpoch).
+		Add("subscriber_count", standing.SubscriberCount).
+		Add("unconfirmed_subscriber_count", standing.UnconfirmedSubscriberCount).
+		Add("pay_per_epoch", standing.PayPerEpoch).
+		Add("covered_pay_percent", figures.GetCoveredPercent(standing)).
+		Add("min_audited_deliveries_per_epoch", standing.MinAuditedDeliveriesPerEpoch).
+		Add("audit_warning", warning).
+		Add("stream_problems", describeAll(standing.Problems, func(count *apiv1.ProblemCount) output.Record {
+			return append(output.NewRecord("stream_count", count.StreamCount), describeProblem(count.Problem)...)
+		}))
 }

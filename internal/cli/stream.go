@@ -3,10 +3,11 @@ package cli
 import (
 	"context"
 	"fmt"
-	"math"
+	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/figures"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/output"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -20,7 +21,7 @@ type streamCommands struct {
 	TopUp  streamTopUpCommand  `cmd:"" help:"Add money to a stream's deposit."`
 	Update streamUpdateCommand `cmd:"" help:"Change the pay, relay count, deadline, declared rate or publisher of streams."`
 	Close  streamCloseCommand  `cmd:"" help:"Stop streams and free their names. The next settlement refunds the rest of their deposits."`
-	List   streamListCommand   `cmd:"" help:"List streams with their deposits and how long these last."`
+	List   streamListCommand   `cmd:"" help:"List streams with their health, their deposits and how long these last."`
 	Show   streamShowCommand   `cmd:"" help:"Show one stream and its relays."`
 	URL    streamURLCommand    `cmd:"" name:"url" help:"Print the URL that subscribers need."`
 }
@@ -51,15 +52,10 @@ func (f sponsorSelector) findSource(s *session, name string) (subscriber.Source,
 	return subscriber.Source{IssuerAddress: route.IssuerAddress, ServiceKey: serviceKey, StreamName: route.Name}, nil
 }
 
-// describeStream gives the runway at full pay: the whole epochs that the deposit covers, the current one included.
 func describeStream(stream *apiv1.Stream, network *apiv1.Network) output.Record {
-	var runwayEpochs, fundedUntil any
-	if stream.Status == apiv1.StreamStatus_STREAM_STATUS_OPEN {
-		epochCount, status := stream.Deposit/stream.Settings.PayPerEpoch, network.Status
-		runwayEpochs = epochCount
-		if status.LaunchTimeMs != 0 && epochCount < math.MaxInt32/1000 {
-			fundedUntil = output.ConvertTime(status.LaunchTimeMs + int64(status.SettledEpoch+epochCount)*network.Parameters.EpochMs)
-		}
+	var runwayEpochs, runwayMs, servingRelayCount any
+	if standing := stream.Standing; standing != nil {
+		runwayEpochs, runwayMs, servingRelayCount = standing.RunwayMs/network.Parameters.EpochMs, standing.RunwayMs, len(standing.ServingPositions)
 	}
 	return output.NewRecord("id", stream.Id).
 		Add("name", stream.Settings.Name).
@@ -68,9 +64,12 @@ func describeStream(stream *apiv1.Stream, network *apiv1.Network) output.Record 
 		Add("pay_per_epoch", stream.Settings.PayPerEpoch).
 		Add("deposit", stream.Deposit).
 		Add("runway_epochs", runwayEpochs).
-		Add("funded_until", fundedUntil).
+		Add("funded_until", output.ConvertTime(stream.Standing.GetFundedUntilMs())).
 		Add("total_paid", stream.TotalPaid).
-		Add("total_shortfall", stream.TotalShortfall)
+		Add("total_shortfall", stream.TotalShortfall).
+		Add("runway_ms", runwayMs).
+		Add("serving_relay_count", servingRelayCount).
+		Add("health", figures.GetHealthName(stream))
 }
 
 func describeStreamWithChanges(stream *apiv1.Stream, network *apiv1.Network) output.Record {
@@ -128,6 +127,7 @@ type streamListCommand struct {
 	sponsorSelector
 	listFlags
 	RunwayBelow uint32 `placeholder:"EPOCHS" help:"List only streams whose deposit covers fewer epochs than this."`
+	Unhealthy   bool   `help:"List only open streams with a problem, the most urgent first."`
 	Relay       uint32 `placeholder:"ID" help:"List only the streams of this relay."`
 }
 
@@ -140,7 +140,10 @@ func (c *streamListCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	request := &apiv1.ListStreamsRequest{SponsorId: uint32(sponsorID), RelayId: c.Relay, RunwayBelowEpochs: c.RunwayBelow}
+	request := &apiv1.ListStreamsRequest{SponsorId: uint32(sponsorID), RelayId: c.Relay, RunwayBelowEpochs: c.RunwayBelow, Unhealthy: c.Unhealthy}
+	if c.Unhealthy {
+		request.Order = apiv1.StreamSort_STREAM_SORT_URGENCY
+	}
 	return c.printList(s, listRecords(s, (*client.Client).ListStreams, request, (*apiv1.ListStreamsResponse).GetStreams,
 		func(stream *apiv1.Stream) output.Record { return describeStream(stream, network) }))
 }
@@ -174,7 +177,8 @@ func (c *streamShowCommand) Run(s *session) (err error) {
 		if position < len(stream.SubscriberCounts) {
 			subscriberCount = stream.SubscriberCounts[position]
 		}
-		positions[position] = output.NewRecord("position", position).Add("relay_id", omitZero(relayID)).Add("subscriber_count", subscriberCount)
+		positions[position] = output.NewRecord("position", position).Add("relay_id", omitZero(relayID)).Add("subscriber_count", subscriberCount).
+			Add("serving", slices.Contains(stream.Standing.GetServingPositions(), uint32(position)))
 	}
 	return s.printRecord(describeStreamWithChanges(stream, network).
 		Add("total_funded", stream.TotalFunded).
@@ -185,7 +189,16 @@ func (c *streamShowCommand) Run(s *session) (err error) {
 		Add("deadline_ms", stream.Settings.DeadlineMs).
 		Add("declared_messages_per_s", omitZero(stream.Settings.DeclaredMessagesPerS)).
 		Add("messages_per_epoch", stream.MessagesPerEpoch).
+		Add("rate_reported_at", output.ConvertTime(stream.RateReportedAtMs)).
+		Add("audience_reported_at", output.ConvertTime(stream.AudienceReportedAtMs)).
+		Add("deliveries_per_epoch", stream.Standing.GetDeliveriesPerEpoch()).
+		Add("covered_pay_percent", stream.CoveredPercent).
+		Add("problems", describeAll(stream.Standing.GetProblems(), describeProblem)).
 		Add("positions", positions))
+}
+
+func describeProblem(problem apiv1.StreamProblem) output.Record {
+	return output.NewRecord("problem", problem).Add("explanation", figures.ExplainProblem(problem))
 }
 
 // omitZero returns the absent value for an ID or epoch of 0.

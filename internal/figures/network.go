@@ -9,17 +9,12 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol"
-)
-
-// The least deliveries per epoch that P3 needs for one dropper; see docs/guarantees.md.
-const (
-	minDeliveriesWithSentinel    = 120_000
-	minDeliveriesWithoutSentinel = 2_000_000
+	"github.com/streamjury/streamjury/internal/rules"
 )
 
 // AssessNetwork sums the standing of the open streams among ids.
 func AssessNetwork(ledger *state.State, ids iter.Seq[protocol.StreamID]) *apiv1.NetworkStanding {
-	sum := &apiv1.NetworkStanding{TimeMs: int64(ledger.GetTime()), MinAuditedDeliveriesPerEpoch: minDeliveriesWithSentinel}
+	sum := &apiv1.NetworkStanding{TimeMs: int64(ledger.GetTime()), MinAuditedDeliveriesPerEpoch: rules.GetMinAuditedDeliveries(true)}
 	problemCounts, hasDeliveries := make([]uint32, len(apiv1.StreamProblem_name)), make([]bool, ledger.GetSponsorCount()+1)
 	var coveredPay float64
 	for id := range ids {
@@ -49,7 +44,7 @@ func AssessNetwork(ledger *state.State, ids iter.Seq[protocol.StreamID]) *apiv1.
 			continue
 		}
 		if sponsor := ledger.GetSponsor(protocol.SponsorID(id)); sponsor.Restricted || len(sponsor.Services.GetSentinelAddresses()) == 0 {
-			sum.MinAuditedDeliveriesPerEpoch = minDeliveriesWithoutSentinel
+			sum.MinAuditedDeliveriesPerEpoch = rules.GetMinAuditedDeliveries(false)
 		}
 	}
 	return sum

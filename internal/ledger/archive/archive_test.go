@@ -83,7 +83,7 @@ func newHistory() *memoryHistory {
 	return history
 }
 
-func openArchive(t *testing.T, fs vfs.FS, history *memoryHistory) (_ *archive.Archive, closeArchive func()) {
+func openArchive(t *testing.T, fs vfs.FS, history archive.History) (_ *archive.Archive, closeArchive func()) {
 	opened, err := archive.Open(archive.Config{FS: fs, Directory: "archive", History: history, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())

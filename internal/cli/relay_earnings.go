@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"errors"
+	"iter"
+	"strings"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/figures"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/output"
+)
+
+type relayEarningsCommand struct {
+	relaySelector
+	periodFlags
+	listFlags
+	Owner    identity.PublicKey `placeholder:"PUBLIC_KEY" help:"List every relay of this owner."`
+	ByStream bool               `help:"List one line for each stream, fee and deduction of each epoch."`
+}
+
+func (c *relayEarningsCommand) Run(s *session) error {
+	if network, err := s.getNetwork(); err != nil {
+		return err
+	} else if network.Status.GetRulesVersion() == 0 {
+		return errors.New("the ledger node runs the first release, which cannot tell forfeited pay from earned pay; upgrade it first")
+	}
+	_, epochs, err := c.resolvePeriod(s)
+	if err != nil {
+		return err
+	}
+	earnings := func(yield func(*apiv1.Earning, error) bool) {
+		for relay, err := range c.listRelays(s) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			request := &apiv1.ListEarningsRequest{RelayId: relay.Id, Epochs: epochs, IncludeStreams: c.ByStream, IncludeUnpaid: true}
+			for earning, err := range listItems(s, (*client.Client).ListEarnings, request, (*apiv1.ListEarningsResponse).GetEarnings) {
+				if !yield(earning, err) {
+					return
+				}
+			}
+		}
+	}
+	if c.ByStream {
+		return c.printList(s, expandItems(earnings, itemizeEarning))
+	}
+	return c.printList(s, expandItems(earnings, describeEarning))
+}
+
+func (c *relayEarningsCommand) listRelays(s *session) iter.Seq2[*apiv1.Relay, error] {
+	if c.Owner == (identity.PublicKey{}) {
+		return func(yield func(*apiv1.Relay, error) bool) { yield(c.findRelay(s)) }
+	}
+	return listItems(s, (*client.Client).ListRelays, &apiv1.ListRelaysRequest{OwnerKey: c.Owner.Bytes()}, (*apiv1.ListRelaysResponse).GetRelays)
+}
+
+func describeEarning(earning *apiv1.Earning) []output.Record {
+	return []output.Record{output.NewRecord("epoch", earning.Epoch).
+		Add("amount", earning.NetAmount).
+		Add("held_for_case", earning.Payment.GetHeld()).
+		Add("unpaid_ms", earning.Payment.GetUnpaidMs()).
+		Add("relay_id", earning.Payment.GetRelayId()).
+		Add("stream_count", earning.PayingStreamCount).
+		Add("pay", earning.Payment.GetAmount()).
+		Add("seat_fees", earning.SeatFees).
+		Add("flag_rewards", earning.FlagRewards).
+		Add("withheld", earning.WithheldAmount).
+		Add("downtime_deduction", earning.DowntimeAmount).
+		Add("forfeited", earning.ForfeitedAmount).
+		Add("reasons", strings.Join(figures.ExplainEarning(earning), "; "))}
+}
+
+// itemizeEarning returns lines that add up to the net amount.
+func itemizeEarning(earning *apiv1.Earning) (records []output.Record) {
+	addLine := func(streamID uint32, amount int64, item apiv1.MovementKind) {
+		if amount != 0 {
+			records = append(records, output.NewRecord("epoch", earning.Epoch).Add("stream_id", omitZero(streamID)).Add("amount", amount).
+				Add("item", item).Add("relay_id", earning.Payment.GetRelayId()))
+		}
+	}
+	unlistedPay := int64(earning.Payment.GetAmount()) // An abridged settlement names no stream.
+	for index := range min(len(earning.StreamIds), len(earning.StreamAmounts)) {
+		addLine(earning.StreamIds[index], int64(earning.StreamAmounts[index]), apiv1.MovementKind_MOVEMENT_KIND_PAY)
+		unlistedPay -= int64(earning.StreamAmounts[index])
+	}
+	addLine(0, unlistedPay, apiv1.MovementKind_MOVEMENT_KIND_PAY)
+	addLine(0, int64(earning.SeatFees), apiv1.MovementKind_MOVEMENT_KIND_SEAT_FEE)
+	addLine(0, int64(earning.FlagRewards), apiv1.MovementKind_MOVEMENT_KIND_FLAG_REWARD)
+	addLine(0, -int64(earning.WithheldAmount), apiv1.MovementKind_MOVEMENT_KIND_PAY_WITHHOLDING)
+	addLine(0, -int64(earning.DowntimeAmount), apiv1.MovementKind_MOVEMENT_KIND_DOWNTIME_DEDUCTION)
+	addLine(0, -int64(earning.ForfeitedAmount), apiv1.MovementKind_MOVEMENT_KIND_PAY_FORFEIT)
+	return records
+}

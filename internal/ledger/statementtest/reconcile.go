@@ -1,0 +1,78 @@
+// Package statementtest checks that a running ledger's account statements reconcile, for tests and the simulator.
+package statementtest
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
+)
+
+// Ledger is the part of client.Client that the check uses.
+type Ledger interface {
+	GetAccountStatement(context.Context, *apiv1.GetAccountStatementRequest) (*apiv1.AccountStatement, error)
+	ListMovements(context.Context, *apiv1.ListMovementsRequest) (*apiv1.ListMovementsResponse, error)
+}
+
+// ReconcileAccounts checks that each holding's present amount is its amount in the genesis plus its statement's lines,
+// and that the totals are those lines' sums. It finds every account by following the money. The network must have begun
+// with rules 2, and may be in use.
+func ReconcileAccounts(ctx context.Context, ledger Ledger, genesis *apiv1.Genesis) (accountCount int, err error) {
+	var keys []string
+	initialBalances := map[string]uint64{"": 0} // The treasury and burned money have no key.
+	addAccount := func(key []byte, balance uint64) {
+		if _, isKnown := initialBalances[string(key)]; !isKnown {
+			keys, initialBalances[string(key)] = append(keys, string(key)), balance
+		}
+	}
+	for _, account := range genesis.Accounts {
+		addAccount(account.Key, account.Balance)
+	}
+	for ; accountCount < len(keys); accountCount++ {
+		key := keys[accountCount]
+		if err := reconcileAccount(ctx, ledger, []byte(key), initialBalances[key], func(recipient []byte) { addAccount(recipient, 0) }); err != nil {
+			return accountCount, fmt.Errorf("account %x: %w", key, err)
+		}
+	}
+	return accountCount, nil
+}
+
+func reconcileAccount(ctx context.Context, ledger Ledger, key []byte, initialBalance uint64, addRecipient func([]byte)) error {
+	// Without an end, the closing amounts are those of the ledger's state.
+	statement, err := ledger.GetAccountStatement(ctx, &apiv1.GetAccountStatementRequest{Key: key})
+	if err != nil {
+		return err
+	}
+	amounts, lineCount := map[apiv1.HoldingKind]uint64{apiv1.HoldingKind_HOLDING_KIND_BALANCE: initialBalance}, uint64(0)
+	for page, err := range client.IteratePages(ctx, ledger.ListMovements, &apiv1.ListMovementsRequest{Key: key, Period: statement.Period}) {
+		if err != nil {
+			return err
+		}
+		for _, line := range page.Movements[:min(uint64(len(page.Movements)), statement.MovementCount-lineCount)] {
+			lineCount++
+			movement := line.Movement
+			if bytes.Equal(movement.Source.AccountKey, key) {
+				amounts[movement.Source.Kind] -= movement.Amount
+			}
+			if addRecipient(movement.Destination.AccountKey); bytes.Equal(movement.Destination.AccountKey, key) {
+				amounts[movement.Destination.Kind] += movement.Amount
+			}
+		}
+	}
+	for _, holding := range statement.Holdings {
+		total := holding.OpeningAmount
+		for _, sum := range holding.Totals {
+			total += sum.Credit - sum.Debit
+		}
+		if amounts[holding.Kind] != holding.ClosingAmount || total != holding.ClosingAmount {
+			return fmt.Errorf("%v is %d, but the lines give %d and the totals %d", holding.Kind, holding.ClosingAmount, amounts[holding.Kind], total)
+		}
+		delete(amounts, holding.Kind)
+	}
+	if len(amounts) > 0 {
+		return fmt.Errorf("the statement lacks the holdings %v", amounts)
+	}
+	return nil
+}
