@@ -69,6 +69,7 @@ func (c *relayRunCommand) Run(s *session) (err error) {
 				statistics := relayStatistics{node.Server.GetStatistics(), listener.GetFailedHandshakeCount()}
 				_ = json.NewEncoder(writer).Encode(statistics) // Only the client's departure fails it.
 			})
+			health.SetReadinessCheck(node.CheckReadiness)
 			health.SetReady(true)
 		}
 		return relaynode.Run(ctx, config)
