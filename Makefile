@@ -27,7 +27,8 @@ test:
 
 # Needs npm and Chromium; CHROMIUM may name the program.
 test-browser:
-	cd web/subscriber && npm ci && npm run build && npm test
+	go test ./internal/subscribercore -run WriteRandomVectors -vector-directory "$(CURDIR)/web/subscriber/build/vectors"
+	cd web/subscriber && npm ci && npm run build && VECTOR_DIRECTORY=build/vectors npm test
 	go test -tags browser -count 1 -run Browser ./internal/dashboard ./test/datapath
 
 # A count, because a run that ends by time can fail with "context deadline exceeded" and no failing input.

@@ -80,10 +80,11 @@ var behaviors = []behavior{
 
 // runRandomFaults changes the behavior of every relay but honest at random, among restarts of the publisher, pauses of
 // the application and one outage of the subscriber's network.
-func (m *model) runRandomFaults(honest *modelRelay, losesHistory bool) {
+func (m *model) runRandomFaults(honest *modelRelay, losesHistory bool, config Config) {
 	random := m.random
 	m.frame = make(wire.Frame, []int{200, 512 << 10}[random.IntN(2)]) // The larger size overflows the buffer.
-	m.subscribe(Config{HasLiveBackup: random.IntN(4) == 0, Random: random.Float64})
+	config.HasLiveBackup = random.IntN(4) == 0
+	m.subscribe(config)
 	outageRound := random.IntN(20)
 	for round := range 10 {
 		for _, relay := range m.relays {
@@ -124,7 +125,7 @@ func TestNoMessageIsLostWhileOneRelayIsHonest(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			m := newModel(t, seed, 1+int(seed%7))
-			m.runRandomFaults(m.relays[m.random.IntN(len(m.relays))], false)
+			m.runRandomFaults(m.relays[m.random.IntN(len(m.relays))], false, Config{Random: m.random.Float64})
 			require.Zero(t, m.requireDelivery())
 		})
 	}
@@ -136,7 +137,7 @@ func TestEveryLossIsReportedWhenAllRelaysLoseHistory(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			m := newModel(t, seed, 1+int(seed%7))
-			m.runRandomFaults(m.relays[m.random.IntN(len(m.relays))], true)
+			m.runRandomFaults(m.relays[m.random.IntN(len(m.relays))], true, Config{Random: m.random.Float64})
 			skippedCount += m.requireDelivery()
 		})
 	}
@@ -148,7 +149,7 @@ func TestHonestPrimaryIsNeverAccused(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			m := newModel(t, seed, 2+int(seed%6))
-			m.runRandomFaults(m.relays[0], false)
+			m.runRandomFaults(m.relays[0], false, Config{Random: m.random.Float64})
 			require.Zero(t, m.getLostCount())
 			require.Empty(t, m.listActions(ActionReport))
 		})

@@ -21,10 +21,29 @@ import (
 // vectorRandom is every result of Config.Random in a vector.
 const vectorRandom = 0.5
 
-var update = flag.Bool("update", false, "rewrite the test vectors")
+var (
+	update          = flag.Bool("update", false, "rewrite the test vectors")
+	vectorDirectory = flag.String("vector-directory", "", "write a vector of random faults for each seed to this directory")
+)
 
-// requireVector compares the model's steps with a file in the format of testdata/README.md.
-func requireVector(t *testing.T, name string, m *model) {
+// `make test-browser` replays these vectors, which are too large to commit.
+func TestWriteRandomVectors(t *testing.T) {
+	if *vectorDirectory == "" {
+		t.Skip("requires -vector-directory")
+	}
+	require.NoError(t, os.MkdirAll(*vectorDirectory, 0o755))
+	for seed := range *seedCount {
+		m := newModel(t, seed, 1+int(seed%6)) // With seven relays a delay has a fraction of a microsecond.
+		m.runRandomFaults(m.relays[m.random.IntN(len(m.relays))], m.random.IntN(2) == 0, Config{})
+		m.requireDelivery()
+		m.step(Event{Kind: EventClose})
+		path := filepath.Join(*vectorDirectory, "seed_"+strconv.FormatUint(seed, 10)+".jsonl")
+		require.NoError(t, os.WriteFile(path, encodeVector(t, m), 0o644))
+	}
+}
+
+// encodeVector returns the model's steps in the format of testdata/README.md.
+func encodeVector(t *testing.T, m *model) []byte {
 	var encoded bytes.Buffer
 	encoder := json.NewEncoder(&encoded)
 	require.NoError(t, encoder.Encode(encodeValue(Config{Mode: m.core.config.Mode, HasLiveBackup: m.core.config.HasLiveBackup})))
@@ -37,13 +56,17 @@ func requireVector(t *testing.T, name string, m *model) {
 			Status  Status `json:"status"`
 		}{encodeValue(step.at), encodeValue(step.event), encodeValue(step.actions), encodeValue(step.wakeAt), step.status}))
 	}
-	path := filepath.Join("testdata", name+".jsonl")
+	return encoded.Bytes()
+}
+
+func requireVector(t *testing.T, name string, m *model) {
+	path, actual := filepath.Join("testdata", name+".jsonl"), encodeVector(t, m)
 	if *update {
-		require.NoError(t, os.WriteFile(path, encoded.Bytes(), 0o644))
+		require.NoError(t, os.WriteFile(path, actual, 0o644))
 	}
 	expected, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.Equal(t, string(expected), encoded.String())
+	require.Equal(t, string(expected), string(actual))
 }
 
 func encodeValue(value any) any {

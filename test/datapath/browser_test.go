@@ -272,15 +272,18 @@ func TestBrowserAnnouncesEachWait(t *testing.T) {
 	p.waitUntil("window.endReason === 'closed'")
 }
 
-// BenchmarkBrowserDelivery publishes 5,000 messages a second for 10 s through a primary that drops a share of the batches.
+// BenchmarkBrowserDelivery publishes 5,000 messages a second for 10 s. After 1 s the primary drops a share of the batches.
 func BenchmarkBrowserDelivery(b *testing.B) {
 	const messageCount, interval = 50_000, 200 * time.Microsecond
 	for _, loss := range []float64{0, 0.1, 1} {
 		b.Run(fmt.Sprint("loss=", loss), func(b *testing.B) {
 			p := openBrowserPage(newNetwork(b, longEpochOptions))
-			p.startReading(nil).setFilter(newRandomDropper(loss))
+			primary := p.startReading(nil)
 			payloads, start := make([][]byte, messageCount), time.Now()
 			for index := range payloads {
+				if index == messageCount/10 {
+					primary.setFilter(newRandomDropper(loss))
+				}
 				time.Sleep(time.Until(start.Add(time.Duration(index) * interval)))
 				payloads[index] = fmt.Appendf(nil, "%0200d", index)
 				_, err := p.publisher.Publish(p.ctx, p.stream, payloads[index])

@@ -12,11 +12,11 @@ import { Start } from "../src/generated/streamjury/v1/stream_pb.js";
 import { distantFuture } from "../src/time.js";
 import { emptyHeader } from "../src/wire/header.js";
 
-const directory = process.env.VECTOR_DIRECTORY ?? "../../internal/subscribercore/testdata";
+const scenarioDirectory = "../../internal/subscribercore/testdata";
 const statuses: CoreStatus[] = ["live", "unreachable", "repairing", "ahead", "no-publisher", "late"];
 const frameContent = new Uint8Array(1 << 24);
 
-function readLines(name: string): string[] {
+function readLines(directory: string, name: string): string[] {
   return readFileSync(`${directory}/${name}`, "utf8").trimEnd().split("\n");
 }
 
@@ -56,12 +56,14 @@ function replayVector(lines: string[]): void {
   }
 }
 
-for (const name of readdirSync(directory).filter((fileName) => fileName.endsWith(".jsonl"))) {
-  test(`core matches ${name}`, () => replayVector(readLines(name)));
+for (const directory of [scenarioDirectory, process.env.VECTOR_DIRECTORY ?? []].flat()) {
+  for (const name of readdirSync(directory).filter((fileName) => fileName.endsWith(".jsonl"))) {
+    test(`core matches ${name}`, () => replayVector(readLines(directory, name)));
+  }
 }
 
 test("a vector with another action fails", () => {
-  const altered = readLines("start_at_latest.jsonl").map((line) => line.replace('"kind":7', '"kind":8'));
+  const altered = readLines(scenarioDirectory, "start_at_latest.jsonl").map((line) => line.replace('"kind":7', '"kind":8'));
   assert.throws(() => replayVector(altered), assert.AssertionError);
 });
 
