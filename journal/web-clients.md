@@ -12,6 +12,8 @@ The screenshots showed two faults that no assertion had: at phone width the navi
 
 ## Browser subscriber
 
+This first design was replaced by [a port of the Go core](browser-subscriber.md).
+
 Repairing a gap by failing over would have been the least code. It was not built: an honest relay may lose 1%, so browsers would keep leaving their primary, and audiences per position would stop matching the ledger's. Repairs use a second connection, as in Go.
 
 The package uses the protobuf and Connect libraries with generated code rather than its own decoders. The bundle is 147 kB, or 43 kB with gzip.

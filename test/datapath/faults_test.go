@@ -71,7 +71,7 @@ func listMisbehaviors() map[string]frameFilter {
 		}),
 		"breaks the framing": filterBatches(func(wire.Frame) []byte { return []byte{0xff, 0, 0, 0} }),
 		"replays": filterBatches(func(frame wire.Frame) []byte {
-			replayed.CompareAndSwap(nil, new([]byte(bytes.Clone(frame))))
+			replayed.CompareAndSwap(nil, new(bytes.Clone(frame)))
 			return *replayed.Load()
 		}),
 	}
