@@ -122,19 +122,24 @@ func TestStreamsWithoutRelaysAreListedAsSuchAndMostUrgentFirst(t *testing.T) {
 	f.submit(f.sponsor, &apiv1.ReportPublishRates{StreamIds: []uint32{1}, MessagesPerEpoch: []uint64{1 << 30}})
 	f.submit(f.service, &apiv1.ReportAudiences{Audiences: []*apiv1.Audience{{StreamId: 1, SubscriberCounts: []uint32{1, 1, 1, 1, 1}}}})
 	listed, status := f.queryRows("stream list --unhealthy"), f.queryObject("status")
-	require.Equal(t, []any{2.0, 3.0, 1.0}, listed.selectRows("health", "no_relay").getColumn("id"))
+	require.Equal(t, []any{1.0, 2.0, 3.0}, listed.selectRows("health", "no_relay").getColumn("id"))
 	require.Zero(t, listed.sumColumn("serving_relay_count"))
 	require.EqualValues(t, 0, status["deliveries_per_epoch"])
 	require.Contains(t, status["audit_warning"], "too little traffic")
 
-	request := &apiv1.ListStreamsRequest{Order: apiv1.StreamSort_STREAM_SORT_DEPOSIT, Descending: true, Page: &apiv1.Page{Size: 1}}
-	for _, expectedID := range []uint32{1, 3, 2} {
-		page, err := f.Client.ListStreams(f.NewContext(), request)
-		require.NoError(t, err)
-		require.Equal(t, expectedID, page.Streams[0].Id)
-		request.Page.Token = page.NextPageToken
+	for request, expectedIDs := range map[*apiv1.ListStreamsRequest][]uint32{
+		{Order: apiv1.StreamSort_STREAM_SORT_URGENCY}:                   {2, 3, 1},
+		{Order: apiv1.StreamSort_STREAM_SORT_DEPOSIT, Descending: true}: {1, 3, 2},
+	} {
+		request.Page = &apiv1.Page{Size: 1}
+		for _, expectedID := range expectedIDs {
+			page, err := f.Client.ListStreams(f.NewContext(), request)
+			require.NoError(t, err)
+			require.Equal(t, expectedID, page.Streams[0].Id)
+			request.Page.Token = page.NextPageToken
+		}
+		require.Empty(t, request.Page.Token)
 	}
-	require.Empty(t, request.Page.Token)
 
 	for period, expected := range map[string]string{
 		"--from 01/02/2027": "is not a month", "--from 2027-02 --to 2027-01": "does not end after its start", "--to 2027-01 --to-epoch 3": "--to-epoch",

@@ -127,7 +127,7 @@ type streamListCommand struct {
 	sponsorSelector
 	listFlags
 	RunwayBelow uint32 `placeholder:"EPOCHS" help:"List only streams whose deposit covers fewer epochs than this."`
-	Unhealthy   bool   `help:"List only open streams with a problem, the most urgent first."`
+	Unhealthy   bool   `help:"List only open streams with a problem."`
 	Relay       uint32 `placeholder:"ID" help:"List only the streams of this relay."`
 }
 
@@ -141,9 +141,6 @@ func (c *streamListCommand) Run(s *session) error {
 		return err
 	}
 	request := &apiv1.ListStreamsRequest{SponsorId: uint32(sponsorID), RelayId: c.Relay, RunwayBelowEpochs: c.RunwayBelow, Unhealthy: c.Unhealthy}
-	if c.Unhealthy {
-		request.Order = apiv1.StreamSort_STREAM_SORT_URGENCY
-	}
 	return c.printList(s, listRecords(s, (*client.Client).ListStreams, request, (*apiv1.ListStreamsResponse).GetStreams,
 		func(stream *apiv1.Stream) output.Record { return describeStream(stream, network) }))
 }

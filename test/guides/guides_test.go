@@ -71,8 +71,8 @@ func TestGuidesRunAsWritten(t *testing.T) {
 
 	for name, expectedPatterns := range map[string][]string{
 		"quickstart":           {`(?m)^\w{3} \w{3} .*\d{4}$`, `(?m)^\d+ +1 +clock +[1-9]`, `verified +true`},
-		"sponsor":              {`(?m)^EURUSD 1.08$`, `created_count +2`, `"stream_name":"quotes"`, `status +closing`},
-		"operator":             {`(?m)^\d+,1,[1-9]\d*$`, `status +maintenance`, `status +withdrawn`},
+		"sponsor":              {`(?m)^EURUSD 1.08$`, `created_count +2`, `"stream_name":"quotes"`, `status +closing`, `balance +refund +[1-9]`},
+		"operator":             {`(?m)^\d+,1,[1-9]\d*,pay,9$`, `held_pay +pay +[1-9]`, `status +maintenance`, `status +withdrawn`},
 		"subscriber":           {`"payload":"\w{3} \w{3} `},
 		"ledger-administrator": {`(?m)^5000000$`, `verified +true`},
 	} {
