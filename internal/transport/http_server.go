@@ -45,7 +45,7 @@ func (s HTTPServer) Serve(ctx context.Context, listener net.Listener) error {
 			request.Body = http.MaxBytesReader(writer, request.Body, maxRequestBodyBytes)
 			s.Handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), callerContextKey{}, request.TLS)))
 		}),
-		TLSConfig: s.TLS, ReadTimeout: 15 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 3 * time.Minute,
+		TLSConfig: s.TLS.Clone(), ReadTimeout: 15 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 3 * time.Minute,
 		MaxHeaderBytes: 16 << 10, ErrorLog: slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
