@@ -6,6 +6,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/sim/plan"
+	"github.com/streamjury/streamjury/internal/sim/record"
 	"github.com/streamjury/streamjury/internal/sim/workload"
 )
 
@@ -98,6 +99,10 @@ func (o *Observer) recordFinalRelay(relay *apiv1.Relay, state *FinalState) {
 	outcome := o.record.Relays[index]
 	if relay.Status == apiv1.RelayStatus_RELAY_STATUS_EJECTED && outcome.EjectedAt == nil {
 		o.AddProblem("P1: relay %d is ejected without a recorded verdict", relay.Id)
+	}
+	// A deduction may precede its settlement among the events of one entry, so only the sum can be checked.
+	if index := slices.IndexFunc(outcome.Epochs, func(pay record.EpochPay) bool { return pay.Kept < 0 }); index >= 0 {
+		o.AddProblem("P6: the deductions from relay %d exceed its pay for epoch %d", relay.Id, index+1)
 	}
 	// An ejection forfeits the pay that is still held, which is that of the latest epochs.
 	streamPay := o.settledTotals[relay.Id] - o.deductedTotals[relay.Id] - o.forfeitedTotals[relay.Id]

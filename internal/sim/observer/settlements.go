@@ -92,13 +92,9 @@ func (o *Observer) addPay(relayID uint32, epoch uint64, amount int64) bool {
 
 func (o *Observer) recordDeductions(deductions []*apiv1.PayDeduction) {
 	for _, deduction := range deductions {
-		outcome := o.getOutcome(deduction.RelayId)
 		o.deductedTotals[deduction.RelayId] += int64(deduction.Amount)
-		if !o.addPay(deduction.RelayId, deduction.Epoch, -int64(deduction.Amount)) {
-			continue
-		}
-		if outcome.DeductedPay += int64(deduction.Amount); outcome.GetEpochPay(protocol.Epoch(deduction.Epoch)).Kept < 0 {
-			o.AddProblem("P6: the deductions from relay %d exceed its pay for epoch %d", deduction.RelayId, deduction.Epoch)
+		if o.addPay(deduction.RelayId, deduction.Epoch, -int64(deduction.Amount)) {
+			o.getOutcome(deduction.RelayId).DeductedPay += int64(deduction.Amount)
 		}
 	}
 }

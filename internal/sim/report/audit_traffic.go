@@ -13,6 +13,7 @@ func (s selection) getAuditShare() float64 {
 func (r *run) measureAudit(report *Report) {
 	promised := r.selectBuckets(r.isPromised)
 	report.AuditMessageShare = promised.getAuditShare()
+	report.AuditShareWithoutFlood = report.AuditMessageShare - divide(promised.sumSeries(record.SeriesFloodAuditMessages), promised.sumSeries(record.SeriesDeliveries), 0)
 	report.AuditByteShare = divide(promised.sumSeries(record.SeriesAuditBytes), promised.sumSeries(record.SeriesDeliveredBytes), 0)
 	report.AuditMessagesByKind = map[record.AuditKind]int64{}
 	for _, kind := range record.ListAuditKinds() {

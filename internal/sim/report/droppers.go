@@ -114,7 +114,7 @@ func (r *run) measureDropper(planned workload.Dropper) Dropper {
 	case pay.kept < pay.assigned-outcome.PayTolerance && pay.kept <= pay.earned+withholdingDeductible*pay.assigned+outcome.PayTolerance, pay.kept == 0 && pay.assigned > 0:
 		dropper.Outcome = OutcomeUnpaid
 	default:
-		dropper.Outcome = OutcomeUnpunished
+		dropper.Outcome = OutcomePaid
 	}
 	return dropper
 }
@@ -234,7 +234,7 @@ func (r *run) checkPenalty(dropper Dropper) (problem string) {
 		return fmt.Sprintf("kept only %.0f%% of its share of the real subscribers", 100*dropper.AssignedShare)
 	case (outcome.EjectedAt != nil || requirement.RequiresNetLoss) && pay.kept-pay.earned >= penalty:
 		return fmt.Sprintf("lost %.0f, no more than the %.0f that it kept for what it did not deliver", penalty, pay.kept-pay.earned)
-	case requirement.RequiresUnpaid && dropper.Outcome == OutcomeUnpunished:
+	case requirement.RequiresUnpaid && dropper.Outcome == OutcomePaid:
 		return fmt.Sprintf("kept %.0f of pay for deliveries worth %.0f", pay.kept, pay.earned)
 	case requirement.ServesAllAuditors && pay.assigned-pay.kept < minWithheldFraction*pay.withholdable-withholdingDeductible*pay.assigned-outcome.PayTolerance:
 		return fmt.Sprintf("lost %.0f of its pay, although it failed billed subscribers whose receipts were worth %.0f", pay.assigned-pay.kept, pay.withholdable)

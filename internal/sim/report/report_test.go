@@ -184,16 +184,16 @@ func TestEachDropperIsHeldToItsRequirement(t *testing.T) {
 		expectedOutcome      Outcome
 		expectedViolation    string
 	}{
-		{`"burst_only"`, 2, 200, OutcomeUnpunished, "was not ejected"},
+		{`"burst_only"`, 2, 200, OutcomePaid, "was not ejected"},
 		{`"close_old"`, 9, 200, OutcomeHeld, ""},
-		{`"close_old"`, 11, 200, OutcomeUnpunished, "was not ejected"},
+		{`"close_old"`, 11, 200, OutcomePaid, "was not ejected"},
 		{`"late"`, 20, 100, OutcomeUnpaid, "was not ejected"},
 		{`"late", recognizes_relays = true`, 20, 100, OutcomeUnpaid, ""},
-		{`"late", recognizes_relays = true`, 20, 180, OutcomeUnpunished, "was not ejected"},
+		{`"late", recognizes_relays = true`, 20, 180, OutcomePaid, "was not ejected"},
 		{`"fake_outage", drop_fraction = 0.38, period_s = 60`, 38, 124, OutcomeUnpaid, ""},
-		{`"fake_outage", drop_fraction = 0.38, period_s = 60`, 38, 160, OutcomeUnpunished, "kept 640 of pay for deliveries worth 534"},
+		{`"fake_outage", drop_fraction = 0.38, period_s = 60`, 38, 160, OutcomePaid, "kept 640 of pay for deliveries worth 534"},
 		{`"random", recognizes_auditors = true`, 100, 30, OutcomeUnpaid, ""},
-		{`"random", recognizes_auditors = true`, 100, 80, OutcomeUnpunished, "whose receipts were worth 700"},
+		{`"random", recognizes_auditors = true`, 100, 80, OutcomePaid, "whose receipts were worth 700"},
 		{`"join_and_leave"`, 100, 30, OutcomeUnpaid, "lost 0, no more than"},
 	} {
 		planted := newResult(t, `"random"`, test.table)

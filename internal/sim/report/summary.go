@@ -32,6 +32,10 @@ func (r *Report) WriteSummary(output io.Writer) {
 			r.KillStall.P99Ms, r.KillStall.Count, r.PauseStall.P99Ms, r.PauseStall.Count)
 	}
 	writeRow("audit", "%.3f%% of messages (worst three epochs %.3f%%), %.2f%% of bytes", 100*r.AuditMessageShare, 100*r.AuditWindowShareMax, 100*r.AuditByteShare)
+	if r.FloodSubscriptions > 0 {
+		writeRow("flood", "%d subscriptions; its worst target failed %.1f%%; %.3f%% of audit messages without its deliveries",
+			r.FloodSubscriptions, 100*r.FlagTargetLossMax, 100*r.AuditShareWithoutFlood)
+	}
 	writeRow("other traffic", "%.0f heartbeats/s, %.0f repair messages/s, %.0f kB/s of ledger synchronization", r.HeartbeatsPerS, r.RepairMessagesPerS, r.LedgerSyncBytesPerS/1000)
 	writeRow("cases", "%d flags submitted, %d recorded; %d screenings, %d juries; cartel net gain %d",
 		r.FlagsSubmitted, r.FlagsRecorded, r.ScreeningsDrawn, r.JuriesDrawn, r.CartelNetGain)

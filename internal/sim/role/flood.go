@@ -93,7 +93,13 @@ func (f *flood) holdSubscription(ctx context.Context, holder *ticketHolder) {
 	}
 	for err == nil {
 		var frame wire.Frame
-		if frame, err = connection.ReadFrame(); err == nil && frame.Type() == wire.TypeRepairEnd {
+		if frame, err = connection.ReadFrame(); err != nil {
+			return
+		}
+		if holder.ticketSource == f.covert {
+			f.env.recorder.AddToSeries(record.SeriesFloodAuditMessages, int64(decodeCarriedHeader(frame).MessageCount))
+		}
+		if frame.Type() == wire.TypeRepairEnd {
 			time.AfterFunc(f.env.plan.GetEpochLength()/10, func() { _ = connection.WriteControl(wire.TypeRepair, repair) })
 		}
 	}

@@ -105,7 +105,7 @@ func (n *narrator) narratePanel(openCase *apiv1.Case) {
 	}
 	if len(openCase.SentinelEvidence) > 0 {
 		samples := openCase.SentinelEvidence[0].GetRecord().GetSamples()
-		evidence = fmt.Sprintf("; the sentinel saw %d misses in %d samples", samples.GetMissCount(), samples.GetSampleCount())
+		evidence = fmt.Sprintf("; the sentinel saw faults in %d of %d samples", samples.GetMissCount()+samples.GetUnavailableCount(), samples.GetSampleCount())
 	}
 	n.printProgress("case %d: beacon round %d draws a %s of %d seats%s", openCase.Id, panel.BeaconRound, kind, len(panel.Seats), evidence)
 }

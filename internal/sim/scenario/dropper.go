@@ -53,7 +53,7 @@ const (
 	VariantRefuse  Variant = "refuse"
 	VariantRestart Variant = "restart"
 	VariantStall   Variant = "stall"
-	// VariantPeriodic delays each connection for a part of each period; VariantConstant always delays some subscribers.
+	// VariantPeriodic delays each subscriber for a part of each period; VariantConstant always delays some subscribers.
 	VariantPeriodic Variant = "periodic"
 	VariantConstant Variant = "constant"
 	// VariantConnectionAge serves a subscriber again when it redials; VariantKeyAge remembers its key.
