@@ -13,6 +13,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/ledger/statementtest"
 	"github.com/streamjury/streamjury/internal/sim/observer"
 	"github.com/streamjury/streamjury/internal/sim/plan"
 	"github.com/streamjury/streamjury/internal/sim/workload"
@@ -113,6 +114,8 @@ func (c *coordinator) concludeRun(ctx context.Context) {
 	recordFailure("P1: the export failed", exportError)
 	recordFailure("P6: the final state cannot be read", c.checkFinalState(ledgerContext))
 	recordFailure("P6: acknowledged events are missing", c.replayEvents(ledgerContext))
+	_, err := statementtest.ReconcileAccounts(ledgerContext, c.ledger, c.plan.Genesis)
+	recordFailure("P6: a statement does not reconcile", err)
 	recordFailure("run", c.addToCounter(ledgerContext, plan.CounterExported, 1))
 	if exportError == nil {
 		recordFailure("P4: the audit's transactions cannot be counted", c.countAuditTransactions(path))
