@@ -29,6 +29,7 @@ test:
 test-browser:
 	go test ./internal/subscribercore -run WriteRandomVectors -vector-directory "$(CURDIR)/web/subscriber/build/vectors"
 	cd web/subscriber && npm ci && npm run build && VECTOR_DIRECTORY=build/vectors npm test
+	cd web/subscriber && npx tsc -p ../../internal/dashboard
 	go test -tags browser -count 1 -run Browser ./internal/dashboard ./test/datapath
 
 # A count, because a run that ends by time can fail with "context deadline exceeded" and no failing input.

@@ -8,15 +8,23 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/browsertest"
+	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 var screenshotDirectory = flag.String("screenshots", "", "directory that receives a screenshot of each page")
@@ -29,18 +37,19 @@ func saveScreenshot(ctx context.Context, t testing.TB, name string) {
 }
 
 func TestPagesInBrowser(t *testing.T) {
+	t.Parallel()
 	f, ctx := startFixture(t, smallScale), browsertest.Start(t)
 	for _, width := range []int64{390, 1360} {
 		browsertest.Run(ctx, t, chromedp.EmulateViewport(width, 900))
 		for _, path := range pagePaths {
 			require.EqualValues(t, 200, browsertest.Run(ctx, t, chromedp.NavigateResponse(f.url+path)).Status, path)
 			layout := browsertest.Run(ctx, t, chromedp.Evaluate[map[string]any](`({
-				overflows: document.documentElement.scrollWidth > document.documentElement.clientWidth,
+				overflows: [document.documentElement, ...document.querySelectorAll(".scroll:has(.stacked)")].some((box) => box.scrollWidth > box.clientWidth),
 				isStyled: getComputedStyle(document.querySelector("main")).display === "grid",
-				injectedCount: document.querySelectorAll("script, main img").length,
+				injectedCount: document.querySelectorAll("body script, main img").length,
 			})`))
-			require.Equal(t, map[string]any{"overflows": false, "isStyled": true, "injectedCount": 0.0}, layout, "%s at width %d", path, width)
 			saveScreenshot(ctx, t, fmt.Sprint(width, path))
+			require.Equal(t, map[string]any{"overflows": false, "isStyled": true, "injectedCount": 0.0}, layout, "%s at width %d", path, width)
 		}
 	}
 
@@ -55,6 +64,131 @@ func TestPagesInBrowser(t *testing.T) {
 	require.NoError(t, chromedp.Do(ctx,
 		chromedp.Navigate(f.url), chromedp.Click(chromedp.CSS(`a[href="/cases/1"]`)), chromedp.WaitVisible(chromedp.CSS(`.seats`))))
 	require.Equal(t, 21, browsertest.Run(ctx, t, chromedp.Evaluate[int](`document.querySelector(".seats").children.length`)))
+}
+
+// waitForExpression polls until the JavaScript expression is true.
+func waitForExpression(ctx context.Context, t *testing.T, expression string) {
+	t.Helper()
+	for deadline := time.Now().Add(ledgertest.Timeout); evaluateText(ctx, t, expression) != "true"; time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout while waiting for %s on the page:\n%s", expression, evaluateText(ctx, t, "document.body.innerText"))
+		}
+	}
+}
+
+func evaluateText(ctx context.Context, t *testing.T, expression string) string {
+	t.Helper()
+	return browsertest.Run(ctx, t, chromedp.Evaluate[string]("String("+expression+")"))
+}
+
+// waitForText matches pattern against the visible text, in which each run of white space is one space.
+func waitForText(ctx context.Context, t *testing.T, pattern string) {
+	t.Helper()
+	waitForExpression(ctx, t, fmt.Sprintf(`new RegExp(%q).test(document.body.innerText.replace(/\s+/g, " "))`, pattern))
+}
+
+func waitForChange(ctx context.Context, t *testing.T, expression string) {
+	t.Helper()
+	waitForExpression(ctx, t, fmt.Sprintf("String(%s) !== %q", expression, evaluateText(ctx, t, expression)))
+}
+
+func TestInteractionInBrowser(t *testing.T) {
+	t.Parallel()
+	f, ctx := startFixture(t, smallScale), browsertest.Start(t)
+	const pageTime, caption = `document.querySelector("#updated").textContent`, `document.querySelector("figcaption small").textContent`
+
+	t.Run("a refresh keeps typed text", func(t *testing.T) {
+		require.NoError(t, chromedp.Do(ctx, chromedp.Navigate(f.url), chromedp.SendKeys(chromedp.CSS(`input[name=q]`), "Rela")))
+		waitForChange(ctx, t, pageTime)
+		require.NoError(t, chromedp.Do(ctx, chromedp.KeyEvent("y 9\r"), chromedp.WaitVisible(chromedp.CSS(`input[value="Relay 9"]`))))
+		waitForText(ctx, t, "Relay 9 Active")
+	})
+
+	t.Run("focus follows a row that a refresh moves", func(t *testing.T) {
+		require.NoError(t, chromedp.Do(ctx, chromedp.Navigate(f.url+"/streams?sort=deposit&order=descending"), chromedp.Focus(chromedp.CSS(`tbody tr:first-child a`))))
+		focusedName := evaluateText(ctx, t, "document.activeElement.textContent")
+		f.Submit(f.sponsor.Key, transaction.NewBody(&apiv1.TopUpStream{StreamId: 3, Amount: 1_000_000_000}))
+		waitForExpression(ctx, t, `document.querySelector("tbody a").pathname === "/streams/3"`)
+		require.Equal(t, focusedName, evaluateText(ctx, t, "document.activeElement.textContent"))
+	})
+
+	t.Run("keys and touches select an epoch of a chart", func(t *testing.T) {
+		require.NoError(t, chromedp.Do(ctx, chromedp.EmulateViewport(390, 800, chromedp.EmulateMobile, chromedp.EmulateTouch),
+			chromedp.Navigate(f.url+"/settlements"), chromedp.Focus(chromedp.CSS(`figure:first-child .plot`)), chromedp.KeyEvent(kb.Home+kb.ArrowRight)))
+		waitForChange(ctx, t, `document.querySelector(".plot").ariaValueMax`)
+		require.Equal(t, "Epoch 2", evaluateText(ctx, t, caption))
+		settlement, err := f.Client.GetSettlement(ctx, &apiv1.GetSettlementRequest{Epoch: 1})
+		require.NoError(t, err)
+		require.NoError(t, chromedp.Do(ctx, chromedp.Tap(chromedp.CSS(`figure:first-child g[data-epoch="1"] .highlight`))))
+		waitForExpression(ctx, t, caption+` === "Epoch 1"`)
+		require.Equal(t, fmt.Sprint(settlement.TotalPaid), evaluateText(ctx, t, `document.querySelector("figcaption strong").textContent.replaceAll(",", "")`))
+	})
+
+	t.Run("a refresh keeps the order of a table", func(t *testing.T) {
+		require.NoError(t, chromedp.Do(ctx, chromedp.EmulateReset(), chromedp.Navigate(f.url+"/settlements"), chromedp.Click(chromedp.CSS(`th:first-child button`))))
+		waitForChange(ctx, t, pageTime)
+		require.Equal(t, "true", evaluateText(ctx, t, `[...document.querySelectorAll("tbody a")].map((a) => Number(a.text.slice(6))).every((epoch, index, all) => epoch === all[0] + index)`))
+	})
+
+	t.Run("an open page states its age while the ledger is down", func(t *testing.T) {
+		f.StopNode(1)
+		f.StopNode(2)
+		waitForText(ctx, t, `The ledger does not answer. The figures below are \d+ s old.`)
+		saveScreenshot(ctx, t, "stale")
+		f.StartNode(1)
+		f.StartNode(2)
+		waitForExpression(ctx, t, `!document.body.innerText.includes("The figures below")`)
+	})
+}
+
+func TestCaseCommandsInBrowser(t *testing.T) {
+	t.Parallel()
+	binaryDirectory, workingDirectory := t.TempDir(), t.TempDir()
+	output, err := exec.Command("go", "build", "-o", binaryDirectory, "../../cmd/streamjury").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	f, ctx := startFixture(t, smallScale), browsertest.Start(t)
+	copyCommands := func() string {
+		require.NoError(t, chromedp.Do(ctx, chromedp.Navigate(f.url+"/cases/1")))
+		return evaluateText(ctx, t, `document.querySelector("pre").innerText`)
+	}
+	// The shell has no configuration, and continues after an error, as an interactive one does.
+	runCommands := func(commands string) (string, error) {
+		shell := exec.CommandContext(ctx, "sh")
+		shell.Stdin, shell.Dir = strings.NewReader(commands), workingDirectory
+		shell.Env = []string{"PATH=" + binaryDirectory + ":" + os.Getenv("PATH"), "TMPDIR=" + workingDirectory}
+		output, err := shell.CombinedOutput()
+		return string(output), err
+	}
+	requireCurrentAnswer := func(commands string) {
+		f.WaitForEpoch(protocol.Epoch(f.GetStatus().Epoch + 1))
+		startedAt := time.UnixMilli(f.GetStatus().TimeMs)
+		output, err := runCommands(commands)
+		require.NoError(t, err, output)
+		require.Regexp(t, `source +verified export`, output)
+		asOf, err := time.Parse(time.RFC3339, regexp.MustCompile(`as_of +(\S+)`).FindStringSubmatch(output)[1])
+		require.NoError(t, err)
+		require.Less(t, startedAt.Sub(asOf), smallScale.epochLength/2, "the answer is older than the run")
+		total := regexp.MustCompile(`total_forfeited +(\d+)`).FindStringSubmatch(output)[1]
+		waitForText(ctx, t, "Cost to the relay "+strings.Join(strings.Split(total, ""), ",?")+" in total")
+	}
+	commands := copyCommands()
+	requireCurrentAnswer(commands)
+	requireCurrentAnswer(commands)
+
+	f.ReplaceMember(0)
+	commands = copyCommands()
+	require.Contains(t, commands, "member-4.json")
+	requireCurrentAnswer(commands)
+
+	for _, id := range f.GetRunningIDs() {
+		f.StopNode(id)
+	}
+	failedOutput, err := runCommands("export STREAMJURY_TIMEOUT=1s\n" + commands)
+	require.Error(t, err)
+	require.NotContains(t, failedOutput, "verified")
+	leftFiles, err := os.ReadDir(workingDirectory)
+	require.NoError(t, err)
+	require.Empty(t, leftFiles)
 }
 
 // BenchmarkPageLoad reports the time from navigation to the end of the load event, as Chromium measures it.

@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"math"
 	"strings"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/figures"
 )
 
 // The plot area within the SVG view box of templates/chart.html.
@@ -28,12 +31,11 @@ const (
 // chart is the geometry of one series over epochs.
 type chart struct {
 	Title, StatusClass string
-	// LastValue is formatted.
-	LastValue      string
-	XTicks, YTicks []tick
-	Columns        []column
-	// LinePoints and AreaPoints are SVG point lists; both are empty in a bar chart.
-	LinePoints, AreaPoints string
+	XTicks, YTicks     []tick
+	Columns            []column
+	IsLine             bool
+	// LinePath and AreaPath are SVG path data.
+	LinePath, AreaPath string
 }
 
 type tick struct {
@@ -41,23 +43,25 @@ type tick struct {
 	Label    string
 }
 
-// column is one epoch: the area that shows its tooltip, and its bar or point.
+// column is one epoch: the area that selects it, and its bar or point.
 type column struct {
 	Left, Width, Center                  float64
 	BarLeft, BarWidth, BarTop, BarHeight float64
-	Tooltip                              string
+	// Epoch and Value are formatted.
+	Epoch, Value string
+	IsUnknown    bool
 }
 
-// newChart plots getValue of each element. Elements ascend by epoch; a missing epoch is left empty.
-func newChart[Element interface{ GetEpoch() uint64 }](
-	title string, kind chartKind, statusClass string, elements []Element, getValue func(Element) uint64,
-) chart {
-	c := chart{Title: title, StatusClass: statusClass}
-	if len(elements) == 0 {
+// newChart plots getValue for every epoch of the range. An epoch without an element has a bar of 0, or a gap in the
+// line. getValue must accept nil.
+func newChart[Record any, Element interface {
+	*Record
+	GetEpoch() uint64
+}](title string, kind chartKind, statusClass string, epochs *apiv1.EpochRange, elements []Element, getValue func(Element) uint64) chart {
+	c := chart{Title: title, StatusClass: statusClass, IsLine: kind == lineChart}
+	if elements = figures.FillEpochs(elements, epochs.FirstEpoch, epochs.LastEpoch); len(elements) == 0 {
 		return c
 	}
-	last := elements[len(elements)-1]
-	c.LastValue = formatNumber(getValue(last))
 	var maxValue uint64
 	for _, element := range elements {
 		maxValue = max(maxValue, getValue(element))
@@ -71,31 +75,60 @@ func newChart[Element interface{ GetEpoch() uint64 }](
 		c.YTicks = append(c.YTicks, tick{Position: getY(float64(interval) * yStep), Label: formatCompact(float64(interval) * yStep)})
 	}
 
-	firstEpoch := elements[0].GetEpoch()
-	epochCount := float64(last.GetEpoch()-firstEpoch) + 1
+	firstEpoch, epochCount := epochs.FirstEpoch, float64(len(elements))
 	spacing := (plotRight - plotLeft) / epochCount
 	getX := func(epoch uint64) float64 { return plotLeft + spacing*(float64(epoch-firstEpoch)+0.5) }
 	xStep := uint64(chooseStep(epochCount, maxXLabelCount))
-	for epoch := (firstEpoch + xStep - 1) / xStep * xStep; epoch <= last.GetEpoch(); epoch += xStep {
+	for epoch := (firstEpoch + xStep - 1) / xStep * xStep; epoch <= epochs.LastEpoch; epoch += xStep {
 		c.XTicks = append(c.XTicks, tick{Position: roundCoordinate(getX(epoch)), Label: formatNumber(epoch)})
 	}
 
 	barWidth := min(spacing*barWidthPerSpacing, maxBarWidth)
-	var points strings.Builder
-	for _, element := range elements {
-		x, y := getX(element.GetEpoch()), getY(float64(getValue(element)))
-		fmt.Fprintf(&points, "%.1f,%.1f ", x, y)
-		c.Columns = append(c.Columns, column{
+	for index, element := range elements {
+		epoch := firstEpoch + uint64(index)
+		x, y := getX(epoch), getY(float64(getValue(element)))
+		plotted := column{
 			Left: roundCoordinate(x - spacing/2), Width: roundCoordinate(spacing), Center: roundCoordinate(x),
 			BarLeft: roundCoordinate(x - barWidth/2), BarWidth: roundCoordinate(barWidth), BarTop: y, BarHeight: roundCoordinate(plotBottom - y),
-			Tooltip: fmt.Sprintf("Epoch %s: %s", formatNumber(element.GetEpoch()), formatNumber(getValue(element))),
-		})
+			Epoch: formatNumber(epoch), Value: formatNumber(getValue(element)),
+		}
+		if c.IsLine && element == nil {
+			plotted.Value, plotted.IsUnknown = "not recorded", true
+		}
+		c.Columns = append(c.Columns, plotted)
 	}
-	if kind == lineChart {
-		c.LinePoints = points.String()
-		c.AreaPoints = fmt.Sprintf("%s%.1f,%.1f %.1f,%.1f", c.LinePoints, getX(last.GetEpoch()), plotBottom, getX(firstEpoch), plotBottom)
+	if c.IsLine {
+		c.LinePath, c.AreaPath = buildPaths(c.Columns)
 	}
 	return c
+}
+
+// GetLastColumn returns nil for an empty chart.
+func (c chart) GetLastColumn() *column {
+	if len(c.Columns) == 0 {
+		return nil
+	}
+	return &c.Columns[len(c.Columns)-1]
+}
+
+// buildPaths starts a subpath for each run of known columns.
+func buildPaths(columns []column) (linePath, areaPath string) {
+	var line, area strings.Builder
+	for index, point := range columns {
+		if point.IsUnknown {
+			continue
+		}
+		if index == 0 || columns[index-1].IsUnknown {
+			fmt.Fprintf(&line, "M%v %v", point.Center, point.BarTop)
+			fmt.Fprintf(&area, "M%v %v", point.Center, plotBottom)
+		}
+		fmt.Fprintf(&line, "L%v %v", point.Center, point.BarTop)
+		fmt.Fprintf(&area, "L%v %v", point.Center, point.BarTop)
+		if index == len(columns)-1 || columns[index+1].IsUnknown {
+			fmt.Fprintf(&area, "V%vZ", plotBottom)
+		}
+	}
+	return line.String(), area.String()
 }
 
 // chooseStep returns the smallest of 1, 2, 5, 10, 20, ... that covers extent in maxIntervalCount intervals.

@@ -1,5 +1,5 @@
 // Package dashboard serves read-only web pages about a ledger. Pages and charts are rendered on the server from
-// paged ledger queries, so their cost does not grow with the network, and they contain no script.
+// paged ledger queries, so their cost does not grow with the network. One script refreshes them in place.
 package dashboard
 
 import (
@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/transport"
 )
@@ -26,7 +27,11 @@ const (
 	// defaultQueryTimeout outlasts a leader election and the client's failover to another node.
 	defaultQueryTimeout = 8 * time.Second
 
-	contentSecurityPolicy = "default-src 'none'; style-src 'self'; img-src 'self'; form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
+	// refreshHeader marks the requests of static/refresh.js.
+	refreshHeader = "X-Refresh"
+
+	contentSecurityPolicy = "default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'self'; img-src 'self'; " +
+		"form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
 )
 
 // Config configures a dashboard.
@@ -60,6 +65,19 @@ type server struct {
 // loadFunc queries the ledger for one page.
 type loadFunc func(ctx context.Context, request *http.Request) (page, error)
 
+// addNetwork gives load the network's status, and dates the page with it.
+func (s *server) addNetwork(load func(context.Context, *http.Request, *apiv1.Network) (page, error)) loadFunc {
+	return func(ctx context.Context, request *http.Request) (page, error) {
+		network, err := s.client.GetNetwork(ctx)
+		if err != nil {
+			return page{}, err
+		}
+		loaded, err := load(ctx, request, network)
+		loaded.TimeMs = network.Status.GetTimeMs()
+		return loaded, err
+	}
+}
+
 // NewHandler returns the dashboard. It must be mounted at the root of its host.
 func NewHandler(config Config) http.Handler {
 	s := &server{
@@ -71,23 +89,27 @@ func NewHandler(config Config) http.Handler {
 	}
 	mux := http.NewServeMux()
 	for pattern, load := range map[string]loadFunc{
-		"/{$}":              s.loadOverview,
-		"/streams":          s.loadStreams,
-		"/streams/{id}":     s.loadStream,
-		"/relays":           s.loadRelays,
-		"/relays/{id}":      s.loadRelay,
-		"/sponsors":         s.loadSponsors,
-		"/sponsors/{id}":    s.loadSponsor,
-		"/cases":            s.loadCases,
-		"/cases/{id}":       s.loadCase,
-		"/settlements":      s.loadSettlements,
-		"/settlements/{id}": s.loadSettlement,
-		"/ledger":           s.loadLedger,
-		"/search":           s.loadSearch,
-		"/":                 refuseUnknownPath,
+		"/{$}":                s.addNetwork(s.loadOverview),
+		"/streams":            s.addNetwork(s.loadStreams),
+		"/streams/{id}":       s.addNetwork(s.loadStream),
+		"/relays":             s.addNetwork(s.loadRelays),
+		"/relays/{id}":        s.addNetwork(s.loadRelay),
+		"/relays/{id}/epochs": s.addNetwork(s.loadRelayEpochs),
+		"/quality":            s.addNetwork(s.loadQuality),
+		"/sponsors":           s.addNetwork(s.loadSponsors),
+		"/sponsors/{id}":      s.addNetwork(s.loadSponsor),
+		"/cases":              s.addNetwork(s.loadCases),
+		"/cases/{id}":         s.addNetwork(s.loadCase),
+		"/settlements":        s.addNetwork(s.loadSettlements),
+		"/settlements/{id}":   s.addNetwork(s.loadSettlement),
+		"/search":             s.addNetwork(s.loadSearch),
+		"/ledger":             s.loadLedger,
+		"/":                   refuseUnknownPath,
 	} {
 		mux.HandleFunc("GET "+pattern, func(writer http.ResponseWriter, request *http.Request) { s.servePage(writer, request, load) })
 	}
+	mux.HandleFunc("GET /genesis.json", s.serveGenesis)
+	mux.HandleFunc("GET /members/{name}", s.serveMember)
 	mux.Handle("GET /static/{name}", http.FileServerFS(embeddedFiles))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Content-Security-Policy", contentSecurityPolicy)
@@ -97,7 +119,8 @@ func NewHandler(config Config) http.Handler {
 }
 
 func (s *server) servePage(writer http.ResponseWriter, request *http.Request, load loadFunc) {
-	if !s.limiter.Allow() {
+	// Open tabs leave half of the burst to users who navigate.
+	if request.Header.Get(refreshHeader) != "" && s.limiter.Tokens() <= maxPageBurst/2 || !s.limiter.Allow() {
 		writer.Header().Set("Retry-After", "1")
 		http.Error(writer, fmt.Sprintf("the dashboard serves at most %d pages a second", maxPagesPerSecond), http.StatusTooManyRequests)
 		return

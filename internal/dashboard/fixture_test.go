@@ -26,17 +26,22 @@ import (
 	"github.com/streamjury/streamjury/internal/retry"
 )
 
-// Stream 1 and sponsor 2 have these names.
+// Streams 1 and 2 and sponsor 2 have these names.
 const (
 	markupStreamName  = `<img src=x onerror="document.title='injected'">`
 	markupSponsorName = `</title><script>document.title='injected'</script>`
+	longStreamName    = "marketdata/europe/equities/consolidated_order_book_level_2_with_auction_imbalances_and_indicative_prices"
 	ejectedRelayID    = 7
+	// Subscribers complain about this relay, and withhold its pay, while its samples are clean.
+	disputedRelayID = 2
 )
 
 // pagePaths has every page and filter.
 var pagePaths = []string{
-	"/", "/streams", "/streams?page=51", "/streams?status=open&runway=6", "/streams?sponsor=1", "/streams?relay=2", "/streams/1", "/streams/2",
-	"/relays", "/relays?status=ejected", "/relays/2", "/relays/7", "/sponsors", "/sponsors/1", "/sponsors/2",
+	"/", "/streams", "/streams?sort=id&page=51", "/streams?status=open&runway=6", "/streams?sponsor=1", "/streams?relay=2", "/streams/1", "/streams/2",
+	"/relays", "/relays?status=ejected", "/relays/2", "/relays/7", "/relays/2/epochs", "/relays?sort=stake&order=descending",
+	"/quality", "/quality?epoch=1&assessment=disputed", "/streams?unhealthy=true", "/settlements/1?sort=amount&order=descending",
+	"/sponsors", "/sponsors/1", "/sponsors/2",
 	"/cases", "/cases?status=waiting", "/cases?status=closed&verdict=ejected_and_slashed", "/cases/1",
 	"/settlements", "/settlements?page=1", "/settlements/1", "/settlements/1?page=50",
 	"/ledger", "/search", "/search?q=1", "/search?q=IMG", "/search?q=no+such+name",
@@ -56,6 +61,8 @@ type fixture struct {
 	t       testing.TB
 	url     string
 	sponsor ledgertest.Sponsor
+	// disputedEpoch is the epoch of the reports about disputedRelayID.
+	disputedEpoch uint64
 	// nodeKeys has relay id at index id - 1.
 	nodeKeys []identity.PrivateKey
 }
@@ -71,6 +78,8 @@ func startFixture(t testing.TB, size scale) *fixture {
 	f.createStreams(size.streamCount)
 	f.waitForAssignment()
 	f.Launch()
+	f.WaitForEpoch(2)
+	f.reportLoss()
 	f.convictRelay()
 	for epoch := range size.settledEpochCount {
 		f.WaitForEpoch(epoch + 2)
@@ -134,7 +143,7 @@ func (f *fixture) createStreams(count int) {
 			RelayCount: uint32(5 + index%11), PayPerEpoch: pay, DeadlineMs: 2000,
 		}}
 	}
-	orders[0].Settings.Name = markupStreamName
+	orders[0].Settings.Name, orders[1].Settings.Name = markupStreamName, longStreamName
 	for chunk := range slices.Chunk(orders, 1000) {
 		rates, audiences := &apiv1.ReportPublishRates{}, &apiv1.ReportAudiences{}
 		for index, id := range f.Submit(f.sponsor.Key, transaction.NewBody(&apiv1.CreateStreams{Streams: chunk})) {
@@ -157,6 +166,20 @@ func (f *fixture) waitForAssignment() {
 		}
 		return true
 	})
+}
+
+func (f *fixture) reportLoss() {
+	f.disputedEpoch = f.GetStatus().SettledEpoch
+	f.Submit(f.sponsor.ServiceKey, transaction.NewBody(&apiv1.ReportDeliveryQuality{Epoch: f.disputedEpoch, Relays: []*apiv1.DeliveryQuality{
+		{RelayId: 1, SampleCount: 300},
+		{RelayId: disputedRelayID, SampleCount: 400, ComplaintCount: 77},
+		{RelayId: 3, SampleCount: 250, ComplaintCount: 12},
+		{RelayId: ejectedRelayID, SampleCount: 1050, FailedSampleCount: 105, ComplaintCount: 61},
+	}}))
+	f.Submit(f.sponsor.ServiceKey, transaction.NewBody(&apiv1.WithholdPay{
+		Epoch: f.disputedEpoch, BatchId: 1, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS,
+		Claims: []*apiv1.WithholdingClaim{{RelayId: disputedRelayID, LossAmount: 100_000_000, ReceiptCount: 34}},
+	}))
 }
 
 // convictRelay closes case 1 with an ejection.

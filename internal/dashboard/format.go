@@ -12,30 +12,39 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/figures"
+	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
-
-// lowRunwayEpochs is the runway below which a stream is highlighted: one hour of 600 s epochs.
-const lowRunwayEpochs = 6
 
 var numberPrinter = message.NewPrinter(language.English)
 
 func newFormatFunctions(parameters *apiv1.Parameters) template.FuncMap {
 	return template.FuncMap{
-		"formatNumber":   formatNumber,
-		"formatTime":     formatTime,
-		"formatDuration": formatDuration,
-		"formatElapsed":  func(startMs, endMs int64) string { return formatDuration(endMs - startMs) },
-		"formatEnum":     formatEnum,
-		"formatHex":      hex.EncodeToString,
-		"formatRate": func(countPerEpoch uint64) string {
-			return formatCompact(float64(countPerEpoch) * 1000 / float64(parameters.EpochMs))
-		},
+		"formatNumber":        formatNumber,
+		"formatTime":          formatTime,
+		"formatDuration":      formatDuration,
+		"formatElapsed":       func(startMs, endMs int64) string { return formatDuration(endMs - startMs) },
+		"getElapsedMs":        func(startMs, endMs int64) int64 { return endMs - startMs },
+		"formatEnum":          formatEnum,
+		"formatHex":           hex.EncodeToString,
+		"formatRate":          func(countPerEpoch uint64) string { return formatRate(countPerEpoch, parameters) },
 		"getStatusClass":      getStatusClass,
-		"countSubscribers":    countSubscribers,
-		"computeRunway":       func(stream *apiv1.Stream) runway { return computeRunway(stream, parameters.EpochMs) },
-		"countSeatsByFinding": countSeatsByFinding,
 		"listSeats":           listSeats,
+		"countSeatsByFinding": countSeatsByFinding,
+		"describeStage":       describeStage,
+		"describeTask":        describeTask,
+		"explainCase":         court.ExplainCase,
+		"findLastDrawnPanel":  findLastDrawnPanel,
+		"describeFlagOutcome": func(record *apiv1.Case, flag *apiv1.Flag) string {
+			return describeFlagOutcome(parameters.Court, record, flag)
+		},
+		"explainProblem": figures.ExplainProblem,
+		"explainEarning": func(earning *apiv1.Earning) string {
+			return capitalize(strings.Join(figures.ExplainEarning(earning), "; "))
+		},
+		"getCoveredPercent":   figures.GetCoveredPercent,
+		"hasTooLittleTraffic": figures.HasTooLittleTraffic,
 	}
 }
 
@@ -51,21 +60,26 @@ func formatCompact(value float64) string {
 	return fmt.Sprintf("%.3g%s", value, suffixes[0])
 }
 
+func formatRate(countPerEpoch uint64, parameters *apiv1.Parameters) string {
+	return formatCompact(float64(countPerEpoch) * 1000 / float64(parameters.EpochMs))
+}
+
 func formatTime(timeMs int64) string {
 	return protocol.Timestamp(timeMs).Time().Format(time.DateTime) + " UTC"
 }
 
+// formatDuration rounds down, so that it never overstates a runway.
 func formatDuration(durationMs int64) string {
 	seconds := durationMs / 1000
 	switch {
 	case durationMs < 1000:
 		return fmt.Sprintf("%d ms", durationMs)
 	case seconds < 120:
-		return fmt.Sprintf("%.3g s", float64(durationMs)/1000)
+		return fmt.Sprintf("%v s", float64(durationMs/100)/10)
 	case seconds < 2*3600:
-		return fmt.Sprintf("%.3g min", float64(seconds)/60)
+		return fmt.Sprintf("%v min", float64(seconds/6)/10)
 	case seconds < 2*86400:
-		return fmt.Sprintf("%.3g h", float64(seconds)/3600)
+		return fmt.Sprintf("%v h", float64(seconds/360)/10)
 	default:
 		return formatNumber(seconds/86400) + " days"
 	}
@@ -74,8 +88,18 @@ func formatDuration(durationMs int64) string {
 // formatEnum turns, for example, VERDICT_EJECTED_AND_SLASHED into "Ejected and slashed".
 func formatEnum(value protoreflect.Enum) string {
 	prefix := strings.TrimSuffix(string(value.Descriptor().Values().ByNumber(0).Name()), "UNSPECIFIED")
-	words := strings.ReplaceAll(strings.TrimPrefix(fmt.Sprint(value), prefix), "_", " ")
-	return words[:1] + strings.ToLower(words[1:])
+	return formatName(strings.TrimPrefix(fmt.Sprint(value), prefix))
+}
+
+// formatName turns, for example, no_relay into "No relay".
+func formatName(name string) string {
+	return capitalize(strings.ToLower(strings.ReplaceAll(name, "_", " ")))
+}
+
+// capitalize takes ASCII text.
+func capitalize(text string) string {
+	length := min(1, len(text))
+	return strings.ToUpper(text[:length]) + text[length:]
 }
 
 // A status class is the CSS class that colors a status.
@@ -90,48 +114,22 @@ const (
 func getStatusClass(value protoreflect.Enum) string {
 	switch value {
 	case apiv1.RelayStatus_RELAY_STATUS_ACTIVE, apiv1.StreamStatus_STREAM_STATUS_OPEN, apiv1.Finding_FINDING_INNOCENT,
-		apiv1.Verdict_VERDICT_ACQUITTED, apiv1.Verdict_VERDICT_DISMISSED:
+		apiv1.Verdict_VERDICT_ACQUITTED, apiv1.Verdict_VERDICT_DISMISSED, apiv1.QualityAssessment_QUALITY_ASSESSMENT_CLEAN:
 		return classGood
 	case apiv1.RelayStatus_RELAY_STATUS_MAINTENANCE, apiv1.RelayStatus_RELAY_STATUS_SUSPENDED, apiv1.StreamStatus_STREAM_STATUS_CLOSING,
-		apiv1.Finding_FINDING_UNAVAILABLE, apiv1.Finding_FINDING_CHRONICALLY_UNAVAILABLE, apiv1.Verdict_VERDICT_SUSPENDED:
+		apiv1.Finding_FINDING_UNAVAILABLE, apiv1.Finding_FINDING_CHRONICALLY_UNAVAILABLE, apiv1.Verdict_VERDICT_SUSPENDED,
+		apiv1.Verdict_VERDICT_UNPAID, apiv1.QualityAssessment_QUALITY_ASSESSMENT_COMPLAINTS,
+		apiv1.StreamProblem_STREAM_PROBLEM_LOW_RUNWAY, apiv1.StreamProblem_STREAM_PROBLEM_NO_PUBLISHER,
+		apiv1.StreamProblem_STREAM_PROBLEM_NO_ISSUER, apiv1.StreamProblem_STREAM_PROBLEM_MISSING_RELAYS:
 		return classWarning
 	case apiv1.RelayStatus_RELAY_STATUS_EJECTED, apiv1.Finding_FINDING_GUILTY,
-		apiv1.Verdict_VERDICT_EJECTED, apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED:
+		apiv1.Verdict_VERDICT_EJECTED, apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED,
+		apiv1.QualityAssessment_QUALITY_ASSESSMENT_DISPUTED, apiv1.QualityAssessment_QUALITY_ASSESSMENT_FAILING,
+		apiv1.StreamProblem_STREAM_PROBLEM_NO_RELAY, apiv1.StreamProblem_STREAM_PROBLEM_UNFUNDED:
 		return classBad
 	case apiv1.CaseStatus_CASE_STATUS_DRAWING, apiv1.CaseStatus_CASE_STATUS_VOTING:
 		return classActive
 	default:
 		return classNeutral
-	}
-}
-
-func countSubscribers(stream *apiv1.Stream) (count uint64) {
-	for _, positionCount := range stream.SubscriberCounts {
-		count += uint64(positionCount)
-	}
-	return count
-}
-
-// runway says how long a stream's deposit lasts at its full pay.
-type runway struct{ Label, StatusClass string }
-
-func computeRunway(stream *apiv1.Stream, epochMs int64) runway {
-	const tenYearsMs = 10 * 365 * 86_400_000
-	pay := stream.Settings.GetPayPerEpoch()
-	if stream.Status != apiv1.StreamStatus_STREAM_STATUS_OPEN || pay == 0 {
-		return runway{Label: "Not applicable", StatusClass: classNeutral}
-	}
-	epochCount := stream.Deposit / pay
-	switch {
-	case stream.Deposit == 0:
-		return runway{Label: "Empty", StatusClass: classBad}
-	case epochCount == 0:
-		return runway{Label: "Under 1 epoch", StatusClass: classBad}
-	case epochCount > uint64(tenYearsMs/epochMs):
-		return runway{Label: "Over 10 years", StatusClass: classGood}
-	case epochCount < lowRunwayEpochs:
-		return runway{Label: formatDuration(int64(epochCount) * epochMs), StatusClass: classWarning}
-	default:
-		return runway{Label: formatDuration(int64(epochCount) * epochMs), StatusClass: classGood}
 	}
 }

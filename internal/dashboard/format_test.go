@@ -20,21 +20,31 @@ func TestFormats(t *testing.T) {
 	require.Equal(t, "99", formatEnum(apiv1.Verdict(99)))
 }
 
-func TestRunway(t *testing.T) {
-	for deposit, expected := range map[uint64]runway{
-		0: {"Empty", classBad}, 9: {"Under 1 epoch", classBad}, 59: {"50 min", classWarning}, 60: {"60 min", classGood}, math.MaxInt64: {"Over 10 years", classGood},
-	} {
-		stream := &apiv1.Stream{Status: apiv1.StreamStatus_STREAM_STATUS_OPEN, Deposit: deposit, Settings: &apiv1.StreamSettings{PayPerEpoch: 10}}
-		require.Equal(t, expected, computeRunway(stream, 600_000))
+func TestRunwayIsNeverOverstated(t *testing.T) {
+	for runwayMs, expected := range map[int64]string{0: "Empty", 8099: "8 s", 599_999: "9.9 min", 172_799_999: "47.9 h", math.MaxInt64: "Over 10 years"} {
+		require.Equal(t, expected, formatRunway(runwayMs))
 	}
 }
 
 func TestSeatsAreCountedRatherThanVotes(t *testing.T) {
 	panel := &apiv1.Panel{Seats: []uint32{4, 9, 4, 2}, Votes: []*apiv1.Vote{
-		{JurorId: 4, Ballot: &apiv1.CastVote{Finding: apiv1.Finding_FINDING_GUILTY}},
-		{JurorId: 2, Ballot: &apiv1.CastVote{Finding: apiv1.Finding_FINDING_INNOCENT}},
+		{JurorId: 4, SeatCount: 2, Ballot: &apiv1.CastVote{Finding: apiv1.Finding_FINDING_GUILTY}},
+		{JurorId: 2, SeatCount: 1, Ballot: &apiv1.CastVote{Finding: apiv1.Finding_FINDING_INNOCENT}},
 	}}
-	require.Equal(t, []seatCount{{"Guilty", classBad, 2}, {"No vote", classNeutral, 1}, {"Innocent", classGood, 1}}, countSeatsByFinding(panel))
+	require.Equal(t, []seatCount{{"Guilty", classBad, 2}, {"Innocent", classGood, 1}, {"No vote", classNeutral, 1}}, countSeatsByFinding(panel))
+}
+
+func TestChartIncludesEpochsThatPaidNothing(t *testing.T) {
+	summaries := []*apiv1.EpochSummary{{Epoch: 1, TotalPaid: 7}, {Epoch: 3, TotalPaid: 9}}
+	for kind, missing := range map[chartKind]string{barChart: "0", lineChart: "not recorded"} {
+		plotted := newChart("", kind, classGood, getEpochsEndingAt(5, chartEpochCount), summaries, (*apiv1.EpochSummary).GetTotalPaid)
+		var values []string
+		for _, point := range plotted.Columns {
+			values = append(values, point.Value)
+		}
+		require.Equal(t, []string{"7", missing, "9", missing, missing}, values)
+		require.Equal(t, "5", plotted.GetLastColumn().Epoch)
+	}
 }
 
 func TestChartStaysWithinItsPlotArea(t *testing.T) {
@@ -45,7 +55,7 @@ func TestChartStaysWithinItsPlotArea(t *testing.T) {
 			epoch += rapid.Uint64Range(1, 3).Draw(t, "step")
 			summaries = append(summaries, &apiv1.EpochSummary{Epoch: epoch, TotalPaid: value})
 		}
-		plotted := newChart("", barChart, classGood, summaries, (*apiv1.EpochSummary).GetTotalPaid)
+		plotted := newChart("", barChart, classGood, &apiv1.EpochRange{FirstEpoch: summaries[0].Epoch, LastEpoch: epoch}, summaries, (*apiv1.EpochSummary).GetTotalPaid)
 		require.NotEmpty(t, plotted.XTicks)
 		require.LessOrEqual(t, len(plotted.YTicks), maxYIntervalCount+1)
 		for _, bar := range plotted.Columns {

@@ -80,5 +80,5 @@ func (s *server) loadLedger(ctx context.Context, _ *http.Request) (page, error) 
 	if data.Network.GetStatus().GetRevealedRound() > 0 {
 		data.Checkpoint, _ = s.client.GetCheckpoint(ctx)
 	}
-	return page{Template: "ledger", Title: "Ledger", Section: "/ledger", Data: data}, nil
+	return page{Template: "ledger", Title: "Ledger", Section: "/ledger", TimeMs: data.Network.GetStatus().GetTimeMs(), Data: data}, nil
 }

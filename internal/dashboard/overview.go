@@ -11,28 +11,25 @@ import (
 
 type overviewData struct {
 	Status                 *apiv1.NetworkStatus
+	Standing               *apiv1.NetworkStanding
 	Nodes                  ledgerNodes
 	Charts                 []chart
 	OpenCases, ClosedCases *apiv1.ListCasesResponse
-	LowRunwayStreams       *apiv1.ListStreamsResponse
-	LowRunwayEpochs        uint32
+	UnhealthyStreams       *apiv1.ListStreamsResponse
+	ReportedLoss           []*apiv1.RelayQuality
 }
 
-func (s *server) loadOverview(ctx context.Context, _ *http.Request) (page, error) {
-	network, err := s.client.GetNetwork(ctx)
-	if err != nil {
-		return page{}, err
-	}
-	data := &overviewData{Status: network.Status, LowRunwayEpochs: lowRunwayEpochs}
-	preview := &apiv1.Page{Size: previewSize}
+func (s *server) loadOverview(ctx context.Context, _ *http.Request, network *apiv1.Network) (page, error) {
+	data, preview := &overviewData{Status: network.Status}, &apiv1.Page{Size: previewSize}
 	var queries errgroup.Group
 	queries.Go(func() error {
 		data.Nodes = s.queryNodes(ctx)
 		return nil
 	})
 	queries.Go(func() error {
-		summaries, err := s.listSummaries(ctx, getEpochsEndingAt(network.Status.SettledEpoch, chartEpochCount))
-		data.Charts = buildNetworkCharts(summaries, network.Parameters)
+		epochs := getChartEpochs(network)
+		summaries, err := s.listSummaries(ctx, epochs)
+		data.Charts = buildNetworkCharts(epochs, summaries)
 		return err
 	})
 	queries.Go(func() (err error) {
@@ -44,24 +41,28 @@ func (s *server) loadOverview(ctx context.Context, _ *http.Request) (page, error
 		return err
 	})
 	queries.Go(func() (err error) {
-		data.LowRunwayStreams, err = s.client.ListStreams(ctx, &apiv1.ListStreamsRequest{
-			Page: preview, Status: apiv1.StreamStatus_STREAM_STATUS_OPEN, RunwayBelowEpochs: lowRunwayEpochs,
-		})
+		data.Standing, err = s.client.GetNetworkStanding(ctx, 0)
+		return err
+	})
+	queries.Go(func() (err error) {
+		data.ReportedLoss, err = s.listReportedLoss(ctx, network.Status.SettledEpoch)
+		return err
+	})
+	queries.Go(func() (err error) {
+		data.UnhealthyStreams, err = s.client.ListStreams(ctx, &apiv1.ListStreamsRequest{Page: preview, Unhealthy: true, Order: byUrgency})
 		return err
 	})
 	return page{Template: "overview", Title: "Overview", Section: "/", Data: data}, queries.Wait()
 }
 
-func buildNetworkCharts(summaries []*apiv1.EpochSummary, parameters *apiv1.Parameters) []chart {
+func buildNetworkCharts(epochs *apiv1.EpochRange, summaries []*apiv1.EpochSummary) []chart {
 	type summary = *apiv1.EpochSummary
 	return []chart{
-		newChart("Deliveries per second", lineChart, classActive, summaries, func(s summary) uint64 {
-			return uint64(float64(s.Status.GetDeliveriesPerEpoch()) * 1000 / float64(parameters.EpochMs))
-		}),
-		newChart("Active relays", lineChart, classActive, summaries, func(s summary) uint64 { return uint64(s.Status.GetActiveRelayCount()) }),
-		newChart("Paid to relays", barChart, classGood, summaries, summary.GetTotalPaid),
-		newChart("Absent relays", barChart, classWarning, summaries, func(s summary) uint64 { return uint64(s.Status.GetAbsentRelayCount()) }),
-		newChart("Cases closed", barChart, classActive, summaries, func(s summary) uint64 { return uint64(s.ClosedCaseCount) }),
-		newChart("Ejections", barChart, classBad, summaries, func(s summary) uint64 { return uint64(s.EjectionCount) }),
+		newChart("Reported deliveries", lineChart, classActive, epochs, summaries, summary.GetDeliveriesPerEpoch),
+		newChart("Active relays", lineChart, classActive, epochs, summaries, func(s summary) uint64 { return uint64(s.GetStatus().GetActiveRelayCount()) }),
+		newChart("Paid to relays", barChart, classGood, epochs, summaries, summary.GetTotalPaid),
+		newChart("Absent relays", barChart, classWarning, epochs, summaries, func(s summary) uint64 { return uint64(s.GetStatus().GetAbsentRelayCount()) }),
+		newChart("Cases closed", barChart, classActive, epochs, summaries, func(s summary) uint64 { return uint64(s.GetClosedCaseCount()) }),
+		newChart("Ejections", barChart, classBad, epochs, summaries, func(s summary) uint64 { return uint64(s.GetEjectionCount()) }),
 	}
 }

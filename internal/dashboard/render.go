@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -24,6 +25,10 @@ type page struct {
 	Title    string
 	// Section is the path of the navigation entry to highlight.
 	Section string
+	// TimeMs is the ledger time of the figures; 0 while the ledger does not answer.
+	TimeMs int64
+	// sorting is that of the main table, if the server sorts it.
+	sorting sorting
 	Data    any
 }
 
@@ -70,21 +75,29 @@ type link struct {
 // GetQueryValue returns a parameter of the page's URL.
 func (v pageView) GetQueryValue(name string) string { return v.location.Query().Get(name) }
 
-// BuildURL returns the page's URL with one parameter replaced, or removed when value is empty.
-func (v pageView) BuildURL(name, value string) string {
+// BuildURL returns the page's URL with parameters replaced. namesAndValues alternates between the two, and an empty
+// value removes its parameter.
+func (v pageView) BuildURL(namesAndValues ...string) string {
 	query := v.location.Query()
-	if query.Set(name, value); value == "" {
-		query.Del(name)
+	for pair := range slices.Chunk(namesAndValues, 2) {
+		if query.Set(pair[0], pair[1]); pair[1] == "" {
+			query.Del(pair[0])
+		}
 	}
 	return "?" + query.Encode()
 }
 
-// ListSections returns the main navigation.
-func (v pageView) ListSections() []link {
+func listSections() []link {
 	links := []link{{Label: "Overview", URL: "/"}}
-	for _, label := range []string{"Streams", "Relays", "Sponsors", "Cases", "Settlements", "Ledger"} {
+	for _, label := range []string{"Streams", "Relays", "Quality", "Cases", "Settlements", "Sponsors", "Ledger"} {
 		links = append(links, link{Label: label, URL: "/" + strings.ToLower(label)})
 	}
+	return links
+}
+
+// ListSections returns the main navigation.
+func (v pageView) ListSections() []link {
+	links := listSections()
 	for index := range links {
 		links[index].IsCurrent = links[index].URL == v.Section
 	}
@@ -94,12 +107,10 @@ func (v pageView) ListSections() []link {
 // ListFilters returns links that set the parameter name to each value and return to the first page.
 // labelsAndValues alternates between the two.
 func (v pageView) ListFilters(name string, labelsAndValues ...string) []link {
-	firstPage := v
-	firstPage.location = &url.URL{RawQuery: strings.TrimPrefix(v.BuildURL("page", ""), "?")}
 	var links []link
 	for index := 0; index+1 < len(labelsAndValues); index += 2 {
 		value := labelsAndValues[index+1]
-		links = append(links, link{Label: labelsAndValues[index], URL: firstPage.BuildURL(name, value), IsCurrent: v.GetQueryValue(name) == value})
+		links = append(links, link{Label: labelsAndValues[index], URL: v.BuildURL(name, value, "page", ""), IsCurrent: v.GetQueryValue(name) == value})
 	}
 	return links
 }

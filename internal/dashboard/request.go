@@ -1,10 +1,12 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -26,7 +28,7 @@ func refuseUnknownPath(_ context.Context, request *http.Request) (page, error) {
 
 // newErrorPage treats every error that is not the user's as an unavailable ledger.
 func newErrorPage(err error) (page, int) {
-	status, title := http.StatusServiceUnavailable, "Ledger unavailable"
+	status, title := http.StatusServiceUnavailable, "The ledger does not answer"
 	switch {
 	case errors.Is(err, client.ErrNotFound):
 		status, title = http.StatusNotFound, "Not found"
@@ -75,6 +77,27 @@ func (p *parameters) getEnum(name, prefix string, numberByName map[string]int32)
 		p.recordError("%s is %.40q, which is not a known value", name, text)
 	}
 	return number
+}
+
+// getSorting reads the parameters sort and order.
+func (p *parameters) getSorting(columns []tableColumn, defaultKey string) sorting {
+	key, order := cmp.Or(p.request.FormValue("sort"), defaultKey), cmp.Or(p.request.FormValue("order"), ascending)
+	if !slices.ContainsFunc(columns, func(c tableColumn) bool { return c.sortKey == key }) {
+		p.recordError("sort is %.40q, which is not a sortable column", key)
+	}
+	if order != ascending && order != descending {
+		p.recordError("order is %.40q, expected %s or %s", order, ascending, descending)
+	}
+	return sorting{key: key, isDescending: order == descending}
+}
+
+// getEpochPage pages backward from settledEpoch. A page's token is its newest epoch.
+func (p *parameters) getEpochPage(settledEpoch uint64) (epochs *apiv1.EpochRange, nextPageToken string) {
+	epochs = getEpochsEndingAt(min(cmp.Or(uint64(p.getNumber("page")), settledEpoch), settledEpoch), listPageSize)
+	if epochs.FirstEpoch > 1 {
+		nextPageToken = strconv.FormatUint(epochs.FirstEpoch-1, 10)
+	}
+	return epochs, nextPageToken
 }
 
 func (p *parameters) getPage() *apiv1.Page {

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -10,9 +11,8 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 )
 
-func (s *server) getChartEpochs(ctx context.Context) (*apiv1.EpochRange, error) {
-	network, err := s.client.GetNetwork(ctx)
-	return getEpochsEndingAt(network.GetStatus().GetSettledEpoch(), chartEpochCount), err
+func getChartEpochs(network *apiv1.Network) *apiv1.EpochRange {
+	return getEpochsEndingAt(network.Status.GetSettledEpoch(), chartEpochCount)
 }
 
 func (s *server) listSummaries(ctx context.Context, epochs *apiv1.EpochRange) ([]*apiv1.EpochSummary, error) {
@@ -27,31 +27,22 @@ type settlementsData struct {
 	NextPageToken string
 }
 
-// loadSettlements pages backward from the newest epoch; a page's token is its newest epoch.
-func (s *server) loadSettlements(ctx context.Context, request *http.Request) (page, error) {
+func (s *server) loadSettlements(ctx context.Context, request *http.Request, network *apiv1.Network) (page, error) {
 	p := parameters{request: request}
-	lastEpoch := uint64(p.getNumber("page"))
+	listed, nextPageToken := p.getEpochPage(network.Status.GetSettledEpoch())
 	if p.err != nil {
 		return page{}, p.err
 	}
-	epochs, err := s.getChartEpochs(ctx)
-	if err != nil {
-		return page{}, err
-	}
-	if lastEpoch != 0 && lastEpoch < epochs.LastEpoch {
-		epochs = getEpochsEndingAt(lastEpoch, chartEpochCount)
-	}
+	epochs := getEpochsEndingAt(listed.LastEpoch, chartEpochCount)
 	summaries, err := s.listSummaries(ctx, epochs)
 	type summary = *apiv1.EpochSummary
-	data := &settlementsData{Charts: []chart{
-		newChart("Paid to relays", barChart, classGood, summaries, summary.GetTotalPaid),
-		newChart("Shortfall", barChart, classBad, summaries, summary.GetTotalShortfall),
-		newChart("Settlement delay (ms)", lineChart, classActive, summaries, func(s summary) uint64 { return uint64(s.SettledAtMs - s.EpochEndMs) }),
+	data := &settlementsData{NextPageToken: nextPageToken, Charts: []chart{
+		newChart("Paid to relays", barChart, classGood, epochs, summaries, summary.GetTotalPaid),
+		newChart("Shortfall", barChart, classBad, epochs, summaries, summary.GetTotalShortfall),
+		newChart("Settlement delay (ms)", lineChart, classActive, epochs, summaries, func(s summary) uint64 { return uint64(s.GetSettledAtMs() - s.GetEpochEndMs()) }),
 	}}
 	slices.Reverse(summaries)
-	if data.Summaries = summaries; len(summaries) > listPageSize {
-		data.Summaries, data.NextPageToken = summaries[:listPageSize], strconv.FormatUint(summaries[listPageSize].Epoch, 10)
-	}
+	data.Summaries = summaries[:min(len(summaries), listPageSize)]
 	return page{Template: "settlements", Title: "Settlements", Section: "/settlements", Data: data}, err
 }
 
@@ -63,9 +54,9 @@ type settlementData struct {
 }
 
 // loadSettlement pages through the payments; a page's token is the index of its first one.
-func (s *server) loadSettlement(ctx context.Context, request *http.Request) (page, error) {
+func (s *server) loadSettlement(ctx context.Context, request *http.Request, _ *apiv1.Network) (page, error) {
 	p := parameters{request: request}
-	epoch, firstIndex := p.getID(), int(p.getNumber("page"))
+	epoch, firstIndex, order := p.getID(), int(p.getNumber("page")), p.getSorting(paymentColumns, "id")
 	if p.err != nil {
 		return page{}, p.err
 	}
@@ -73,6 +64,7 @@ func (s *server) loadSettlement(ctx context.Context, request *http.Request) (pag
 	if err != nil {
 		return page{}, err
 	}
+	sortPayments(settlement.Payments, order)
 	data := &settlementData{Settlement: settlement, Payments: settlement.Payments[min(firstIndex, len(settlement.Payments)):]}
 	if len(data.Payments) > listPageSize {
 		data.Payments, data.NextPageToken = data.Payments[:listPageSize], strconv.Itoa(firstIndex+listPageSize)
@@ -81,5 +73,21 @@ func (s *server) loadSettlement(ctx context.Context, request *http.Request) (pag
 	if len(summaries) > 0 {
 		data.Summary = summaries[0]
 	}
-	return page{Template: "settlement", Title: fmt.Sprintf("Epoch %d", settlement.Epoch), Section: "/settlements", Data: data}, err
+	return page{Template: "settlement", Title: fmt.Sprintf("Epoch %d", settlement.Epoch), Section: "/settlements", sorting: order, Data: data}, err
+}
+
+func sortPayments(payments []*apiv1.Payment, order sorting) {
+	slices.SortStableFunc(payments, func(a, b *apiv1.Payment) int {
+		if order.isDescending {
+			a, b = b, a
+		}
+		switch order.key {
+		case "amount":
+			return cmp.Compare(a.Amount, b.Amount)
+		case "unpaid":
+			return cmp.Compare(a.UnpaidMs, b.UnpaidMs)
+		default:
+			return cmp.Compare(a.RelayId, b.RelayId)
+		}
+	})
 }

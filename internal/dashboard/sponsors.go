@@ -11,20 +11,20 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-func (s *server) loadSponsors(ctx context.Context, request *http.Request) (page, error) {
+func (s *server) loadSponsors(ctx context.Context, request *http.Request, _ *apiv1.Network) (page, error) {
 	p := parameters{request: request}
 	sponsors, err := s.client.ListSponsors(ctx, &apiv1.ListSponsorsRequest{Page: p.getPage()})
 	return page{Template: "sponsors", Title: "Sponsors", Section: "/sponsors", Data: sponsors}, err
 }
 
 type sponsorData struct {
-	Sponsor                   *apiv1.Sponsor
-	Balance                   protocol.Amount
-	Streams, LowRunwayStreams *apiv1.ListStreamsResponse
-	LowRunwayEpochs           uint32
+	Sponsor  *apiv1.Sponsor
+	Balance  protocol.Amount
+	Standing *apiv1.NetworkStanding
+	Streams  *apiv1.ListStreamsResponse
 }
 
-func (s *server) loadSponsor(ctx context.Context, request *http.Request) (page, error) {
+func (s *server) loadSponsor(ctx context.Context, request *http.Request, _ *apiv1.Network) (page, error) {
 	p := parameters{request: request}
 	id := p.getID32()
 	if p.err != nil {
@@ -38,20 +38,18 @@ func (s *server) loadSponsor(ctx context.Context, request *http.Request) (page, 
 	if err != nil {
 		return page{}, err
 	}
-	data, preview := &sponsorData{Sponsor: sponsor, LowRunwayEpochs: lowRunwayEpochs}, &apiv1.Page{Size: previewSize}
+	data, preview := &sponsorData{Sponsor: sponsor}, &apiv1.Page{Size: previewSize}
 	var queries errgroup.Group
 	queries.Go(func() (err error) {
 		data.Balance, err = s.client.GetBalance(ctx, key)
 		return err
 	})
 	queries.Go(func() (err error) {
-		data.Streams, err = s.client.ListStreams(ctx, &apiv1.ListStreamsRequest{Page: preview, SponsorId: id})
+		data.Streams, err = s.client.ListStreams(ctx, &apiv1.ListStreamsRequest{Page: preview, SponsorId: id, Order: byUrgency})
 		return err
 	})
 	queries.Go(func() (err error) {
-		data.LowRunwayStreams, err = s.client.ListStreams(ctx, &apiv1.ListStreamsRequest{
-			Page: preview, SponsorId: id, Status: apiv1.StreamStatus_STREAM_STATUS_OPEN, RunwayBelowEpochs: lowRunwayEpochs,
-		})
+		data.Standing, err = s.client.GetNetworkStanding(ctx, protocol.SponsorID(id))
 		return err
 	})
 	return page{Template: "sponsor", Title: sponsor.Name, Section: "/sponsors", Data: data}, queries.Wait()

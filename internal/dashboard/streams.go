@@ -3,6 +3,7 @@ package dashboard
 import (
 	"context"
 	"net/http"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -10,10 +11,16 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-func (s *server) loadStreams(ctx context.Context, request *http.Request) (page, error) {
+const byUrgency = apiv1.StreamSort_STREAM_SORT_URGENCY
+
+func (s *server) loadStreams(ctx context.Context, request *http.Request, _ *apiv1.Network) (page, error) {
 	p := parameters{request: request}
+	order := p.getSorting(streamColumns, "urgency")
 	filter := &apiv1.ListStreamsRequest{
 		Page:              p.getPage(),
+		Order:             apiv1.StreamSort(order.getEnum("STREAM_SORT_", apiv1.StreamSort_value)),
+		Descending:        order.isDescending,
+		Unhealthy:         request.FormValue("unhealthy") != "",
 		SponsorId:         p.getNumber("sponsor"),
 		RelayId:           p.getNumber("relay"),
 		RunwayBelowEpochs: p.getNumber("runway"),
@@ -23,7 +30,7 @@ func (s *server) loadStreams(ctx context.Context, request *http.Request) (page, 
 		return page{}, p.err
 	}
 	streams, err := s.client.ListStreams(ctx, filter)
-	return page{Template: "streams", Title: "Streams", Section: "/streams", Data: streams}, err
+	return page{Template: "streams", Title: "Streams", Section: "/streams", sorting: order, Data: streams}, err
 }
 
 type streamData struct {
@@ -36,9 +43,10 @@ type streamData struct {
 type position struct {
 	Relay           *apiv1.RelayEndpoint
 	SubscriberCount uint32
+	IsServing       bool
 }
 
-func (s *server) loadStream(ctx context.Context, request *http.Request) (page, error) {
+func (s *server) loadStream(ctx context.Context, request *http.Request, network *apiv1.Network) (page, error) {
 	p := parameters{request: request}
 	id := protocol.StreamID(p.getID32())
 	if p.err != nil {
@@ -59,7 +67,7 @@ func (s *server) loadStream(ctx context.Context, request *http.Request) (page, e
 		return err
 	})
 	queries.Go(func() (err error) {
-		data.Charts, err = s.buildStreamCharts(ctx, stream)
+		data.Charts, err = s.buildStreamCharts(ctx, stream, getChartEpochs(network))
 		return err
 	})
 	return page{Template: "stream", Title: stream.Settings.GetName(), Section: "/streams", Data: data}, queries.Wait()
@@ -73,6 +81,7 @@ func (s *server) listPositions(ctx context.Context, stream *apiv1.Stream) ([]pos
 	positions := make([]position, len(route.GetRelays()))
 	for index, relay := range route.GetRelays() {
 		positions[index].Relay = relay
+		positions[index].IsServing = slices.Contains(stream.Standing.GetServingPositions(), uint32(index))
 		if index < len(stream.SubscriberCounts) {
 			positions[index].SubscriberCount = stream.SubscriberCounts[index]
 		}
@@ -80,18 +89,14 @@ func (s *server) listPositions(ctx context.Context, stream *apiv1.Stream) ([]pos
 	return positions, err
 }
 
-func (s *server) buildStreamCharts(ctx context.Context, stream *apiv1.Stream) ([]chart, error) {
-	epochs, err := s.getChartEpochs(ctx)
-	if err != nil {
-		return nil, err
-	}
+func (s *server) buildStreamCharts(ctx context.Context, stream *apiv1.Stream, epochs *apiv1.EpochRange) ([]chart, error) {
 	statement, err := s.client.ListStatementLines(ctx, &apiv1.ListStatementLinesRequest{
 		StreamId: stream.Id, Epochs: epochs, Page: &apiv1.Page{Size: chartEpochCount},
 	})
 	type line = *apiv1.StatementLine
 	return []chart{
-		newChart("Deposit", lineChart, classActive, statement.GetLines(), func(l line) uint64 { return l.Charge.GetDepositAfter() }),
-		newChart("Paid to relays", barChart, classGood, statement.GetLines(), func(l line) uint64 { return l.Charge.GetAmount() }),
-		newChart("Shortfall", barChart, classBad, statement.GetLines(), func(l line) uint64 { return l.Charge.GetShortfall() }),
+		newChart("Deposit after the charge", lineChart, classActive, epochs, statement.GetLines(), func(l line) uint64 { return l.GetCharge().GetDepositAfter() }),
+		newChart("Paid to relays", barChart, classGood, epochs, statement.GetLines(), func(l line) uint64 { return l.GetCharge().GetAmount() }),
+		newChart("Shortfall", barChart, classBad, epochs, statement.GetLines(), func(l line) uint64 { return l.GetCharge().GetShortfall() }),
 	}, err
 }
