@@ -24,6 +24,7 @@ var errViolations = errors.New("the run broke a promise")
 
 type commandLine struct {
 	Demo        demoCommand        `cmd:"" help:"Run the built-in demonstration: 40 relays, three droppers, false flags and a leader crash."`
+	Drop        dropCommand        `cmd:"" help:"Make one relay of a running devnet drop messages, and follow its case to the ejection."`
 	Run         runCommand         `cmd:"" help:"Run a scenario, or this machine's share of it. Exits with 1 when a promise is broken."`
 	Merge       mergeCommand       `cmd:"" help:"Merge the partial results of a run on several machines into report.json."`
 	Plan        planCommand        `cmd:"" help:"Check a scenario and print its size, without running it."`

@@ -98,9 +98,9 @@ func TestInteractionInBrowser(t *testing.T) {
 	const pageTime, caption = `document.querySelector("#updated").textContent`, `document.querySelector("figcaption small").textContent`
 
 	t.Run("a refresh keeps typed text", func(t *testing.T) {
-		require.NoError(t, chromedp.Do(ctx, chromedp.Navigate(f.url), chromedp.SendKeys(chromedp.CSS(`input[name=q]`), "Rela")))
+		require.NoError(t, chromedp.Do(ctx, chromedp.Navigate(f.url), chromedp.SendKeys(chromedp.CSS(`input[name=q]`), "Relay")))
 		waitForChange(ctx, t, pageTime)
-		require.NoError(t, chromedp.Do(ctx, chromedp.KeyEvent("y 9\r"), chromedp.WaitVisible(chromedp.CSS(`input[value="Relay 9"]`))))
+		require.NoError(t, chromedp.Do(ctx, chromedp.KeyEvent(" 9\r"), chromedp.WaitVisible(chromedp.CSS(`input[value="Relay 9"]`))))
 		waitForText(ctx, t, "Relay 9 Active")
 	})
 

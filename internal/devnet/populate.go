@@ -68,9 +68,9 @@ func (f *files) launchNetwork(ctx context.Context, ledger *client.Client) error 
 	for index, key := range f.relayKeys {
 		_, err := ledger.GetRelayByNodeKey(ctx, key.Public())
 		if errors.Is(err, client.ErrNotFound) {
-			port := firstRelayPort + 2*index
-			join := ledger.NewJoinRelay(f.owner.Public(), key, f.getAddress(port), relayStake).GetJoinRelay()
-			join.WebsocketUrl = "ws://" + f.getAddress(port+1)
+			relay := f.getRelay(index)
+			join := ledger.NewJoinRelay(f.owner.Public(), key, relay.Address, relayStake).GetJoinRelay()
+			join.WebsocketUrl = relay.WebSocketURL
 			err = submit(f.owner, join)
 		}
 		if err != nil {

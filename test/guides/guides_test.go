@@ -66,11 +66,12 @@ func runGuide(t *testing.T, binaryDirectory, markdown string) (string, error) {
 
 func TestGuidesRunAsWritten(t *testing.T) {
 	binaryDirectory := t.TempDir()
-	output, err := exec.Command("go", "build", "-o", binaryDirectory, "../../cmd/streamjury").CombinedOutput()
+	output, err := exec.Command("go", "build", "-o", binaryDirectory, "../../cmd/...").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 
 	for name, expectedPatterns := range map[string][]string{
 		"quickstart":           {`(?m)^\w{3} \w{3} .*\d{4}$`, `(?m)^\d+ +1 +clock +[1-9]`, `verified +true`},
+		"watch-a-case":         {`The jury ejected the relay`, `with 0 gaps`, `status +ejected`, `total_forfeited +[1-9]`, `source +verified export`, `first_jury .* true`},
 		"sponsor":              {`(?m)^EURUSD 1.08$`, `created_count +2`, `"stream_name":"quotes"`, `status +closing`, `balance +refund +[1-9]`},
 		"operator":             {`(?m)^\d+,1,[1-9]\d*,pay,9$`, `held_pay +pay +[1-9]`, `status +maintenance`, `status +withdrawn`},
 		"subscriber":           {`"payload":"\w{3} \w{3} `},
