@@ -43,7 +43,7 @@ func TestUnknownNumericColumnIsAWarningUnlessItResemblesASetting(t *testing.T) {
 		require.NoError(t, err, title)
 		require.Equal(t, []string{fmt.Sprintf("column %q is not a setting and is ignored", title)}, warnings)
 	}
-	for _, title := range []string{"relays", "realy_count", "Deadline (s)", "dedline", "min stake", "Minimum stake", "stake", "publisher"} {
+	for _, title := range []string{"relays", "relay_cuont", "Deadline (s)", "dedline", "min stake", "Minimum stake", "stake", "publisher"} {
 		_, err := parseWithTitle(title)
 		require.ErrorContains(t, err, "could be a setting", title)
 	}
