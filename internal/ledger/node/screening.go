@@ -3,6 +3,8 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -13,15 +15,19 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
+var errSlowClocks = errors.New("the members' clocks are behind the ledger's time")
+
 // screenSigners answers, without writing to the log, each transaction that is a repeat, expires too early or too
 // late, or has a signer that is unknown or cannot pay. It selects those of the rest whose fees are covered. A recorded
 // result is final wherever it is read, but a refusal is right only on a current state.
 func (s *service) screenSigners(ctx context.Context, batch *submission) error {
-	if s.screenOnState(batch, false) {
+	if s.screenOnState(batch, false) != nil {
 		if err := s.passBarrier(ctx); err != nil {
 			return err
 		}
-		s.screenOnState(batch, true)
+		if err := s.screenOnState(batch, true); err != nil {
+			return newError(connect.CodeUnavailable, "node %d: %w", s.id, err)
+		}
 	}
 	if index := slices.Index(batch.acknowledgements, nil); index >= 0 && len(batch.selectedIndexes) == 0 {
 		s.metrics.refusals.WithLabelValues("pending_fees").Inc()
@@ -30,7 +36,8 @@ func (s *service) screenSigners(ctx context.Context, batch *submission) error {
 	return nil
 }
 
-func (s *service) screenOnState(batch *submission, isCurrent bool) (needsCurrentState bool) {
+// screenOnState selects nothing when it returns a refusal, which is one that it cannot make final.
+func (s *service) screenOnState(batch *submission, isCurrent bool) (provisionalRefusal error) {
 	now := s.getLatestClock()
 	s.ledger.read(func(ledger *state.State) {
 		for index, checked := range batch.checked {
@@ -42,30 +49,40 @@ func (s *service) screenOnState(batch *submission, isCurrent bool) (needsCurrent
 				continue
 			}
 			batch.classes[index] = classifySigner(ledger, checked.Signer)
-			if refusal := s.findRefusal(ledger, checked, batch.classes[index], now); refusal != nil && isCurrent {
+			if refusal := s.findRefusal(ledger, checked, batch.classes[index], now); refusal != nil && isCurrent && !errors.Is(refusal, errSlowClocks) {
 				batch.reject(index, refusal)
 			} else if refusal != nil {
-				needsCurrentState = true
+				provisionalRefusal = refusal
 			}
 		}
-		if !needsCurrentState {
+		if provisionalRefusal == nil {
 			batch.selectedIndexes, batch.reservedUnits = s.submitter.fees.reserve(ledger, batch)
 		}
 	})
-	return needsCurrentState
+	return provisionalRefusal
 }
 
 func (s *service) findRefusal(ledger *state.State, checked transaction.Checked, class signerClass, now protocol.Timestamp) error {
 	if class == unknownSigner {
 		return transaction.Reject(transaction.Unauthorized, "signer %s has no account and no role on this ledger", checked.Signer)
 	}
-	if err := cmp.Or(ledger.CheckExpiry(checked.Body), transaction.CheckLifetime(checked.Body, now), ledger.CheckFee(checked)); err != nil {
+	if err := cmp.Or(ledger.CheckExpiry(checked.Body), checkLifetime(checked.Body, now, ledger.GetTime()), ledger.CheckFee(checked)); err != nil {
 		return err
 	}
 	if activation := checked.Body.GetActivateRules(); activation != nil {
 		return s.rounds.status.Load().CheckRulesSupport(activation.Version)
 	}
 	return nil
+}
+
+// checkLifetime rejects nothing on clocks that the ledger's time proves slow. That time stands still meanwhile, so it is
+// only a lower bound.
+func checkLifetime(body *apiv1.TransactionBody, now, ledgerTime protocol.Timestamp) error {
+	err := transaction.CheckLifetime(body, max(now, ledgerTime))
+	if err != nil && now < ledgerTime {
+		return fmt.Errorf("%w by %v, so expires_at_ms %d cannot be checked", errSlowClocks, ledgerTime.Sub(now), body.ExpiresAtMs)
+	}
+	return err
 }
 
 // getLatestClock returns the later of this host's clock and the members' median, so that one slow clock refuses no

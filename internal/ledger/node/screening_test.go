@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
@@ -138,4 +139,30 @@ func TestFullDiskAtAnyPointOfTheFirstStartIsAnError(t *testing.T) {
 			require.ErrorContains(t, err, syscall.ENOSPC.Error(), "after %d writes", allowedWriteCount)
 		}
 	}
+}
+
+func TestClocksThatStepBackRejectNoTransaction(t *testing.T) {
+	var offset atomic.Int64
+	cluster := ledgertest.Start(t, ledgertest.Config{NodeCount: 1, AdjustNode: func(_ protocol.ReplicaID, config *node.Config) {
+		config.Now = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
+	}})
+	signer := identity.GenerateKey()
+	cluster.Fund(signer.Public(), 100)
+	cluster.Launch()
+	offset.Store(int64(-24 * time.Hour))
+	require.Eventually(t, func() bool {
+		return time.Since(time.UnixMilli(cluster.GetStatus().TimeMs)) > 2*time.Second
+	}, time.Minute, 50*time.Millisecond)
+	_, err := cluster.Client.Submit(cluster.NewContext(), signer, ledgertest.NewTransfer(signer.Public(), 1))
+	require.NoError(t, err)
+
+	body := ledgertest.NewTransfer(signer.Public(), 1)
+	body.ExpiresAtMs = time.Now().Add(transaction.MaxLifetime).UnixMilli()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err = cluster.Client.Submit(ctx, signer, body)
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	offset.Store(0)
+	_, err = cluster.Client.Submit(cluster.NewContext(), signer, body)
+	require.NoError(t, err)
 }
