@@ -225,3 +225,10 @@ func TestMemberAttacksHonestRelaysAndShieldsDroppers(t *testing.T) {
 	require.Equal(t, apiv1.Finding_FINDING_INNOCENT, member.DecideVote(record, peers[1], 0).Finding)
 	require.Equal(t, apiv1.Finding_FINDING_GUILTY, member.DecideVote(record, peers[2], 0).Finding)
 }
+
+func TestSelectionWidensOnlyWhileTheLossIsShort(t *testing.T) {
+	dropper := newDropper(scenario.Dropper{Strategy: scenario.StrategySubscriberSelective})
+	require.False(t, dropper.WidenSelection(0.095))
+	require.True(t, dropper.WidenSelection(0.01))
+	require.InEpsilon(t, 0.12, getLossFraction(runTraffic(dropper, adversary.ClientSubscriber)), 0.06)
+}

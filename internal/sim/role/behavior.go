@@ -13,6 +13,9 @@ import (
 	"github.com/streamjury/streamjury/internal/view"
 )
 
+// minWideningCount is the number of messages from which a dropper trusts its measured loss.
+const minWideningCount = 500
+
 // relayBehavior holds the policy of one relay process, which all of its connections share.
 type relayBehavior struct {
 	env            *environment
@@ -26,9 +29,11 @@ type relayBehavior struct {
 	// servedSeries is empty unless the relay is tracked.
 	servedSeries record.SeriesName
 	hasDropped   bool
-	snapshot     *view.Snapshot
-	loads        []adversary.StreamLoad
-	padding      *receiptPadder
+	// sinceWidening counts the messages since the dropper last widened its selection of keys.
+	sinceWidening record.RelayRecord
+	snapshot      *view.Snapshot
+	loads         []adversary.StreamLoad
+	padding       *receiptPadder
 }
 
 func newRelayBehavior(env *environment, seed workload.Seed) *relayBehavior {
@@ -93,6 +98,11 @@ func (b *relayBehavior) isPrimaryLocked(route *apiv1.StreamRoute, slot protocol.
 func (b *relayBehavior) recordDeliveriesLocked(now time.Duration, owedCount, droppedCount int) {
 	if owedCount == 0 || now < 0 || b.dropper != nil && now < b.dropper.GetStart() {
 		return
+	}
+	recent := &b.sinceWidening
+	recent.OwedCount, recent.DroppedCount = recent.OwedCount+int64(owedCount), recent.DroppedCount+int64(droppedCount)
+	if b.dropper != nil && recent.OwedCount >= minWideningCount && b.dropper.WidenSelection(float64(recent.DroppedCount)/float64(recent.OwedCount)) {
+		*recent = record.RelayRecord{}
 	}
 	b.env.recorder.Update(func(measurements *record.Measurements) {
 		counted := measurements.Relays[b.env.process.Index]
