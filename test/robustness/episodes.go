@@ -2,15 +2,12 @@ package main
 
 import (
 	"context"
-	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
 	"syscall"
 
-	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/test/robustness/cluster"
-	"github.com/streamjury/streamjury/test/robustness/history"
 )
 
 // episode is a sequence of ledger faults that ends with every member running. inject receives the leader first.
@@ -34,6 +31,11 @@ var allEpisodes = []episode{
 	{"overlap", (*ledgerInjector).overlapFaults},
 	{"replace", (*ledgerInjector).replaceMember},
 	{"outage", (*ledgerInjector).stopLedgerForThreeEpochs},
+	{"salvage", (*ledgerInjector).restoreFromSalvage},
+	{"restore", (*ledgerInjector).restoreFromOldBackup},
+	{"clone", (*ledgerInjector).cloneNode},
+	{"corruption", (*ledgerInjector).corruptOldHistory},
+	{"clock", (*ledgerInjector).stepClocks},
 }
 
 func selectEpisodes(names string) ([]episode, error) {
@@ -170,86 +172,8 @@ func (l *ledgerInjector) stopLedgerForThreeEpochs(ctx context.Context, nodes []*
 	l.killNodes(nodes)
 	end := l.startLedgerFault("outage of three epochs", nodes)
 	sleepFor(ctx, l.epoch)
-	l.startSubscriber(ctx, l.streams[0], nil)
+	l.startSubscriber(ctx, l.streams[0], subscriberOptions{})
 	sleepFor(ctx, 2*l.epoch)
 	appendRecord(l.run, &l.history.LedgerOutages, end())
 	return l.restartNodes(nodes, l.random.IntN(3))
-}
-
-const (
-	// maxReplacementCount leaves a majority of the genesis members, which restarted processes contact first.
-	maxReplacementCount = 2
-	// removalRoundCount rounds give the leader time to remove a replaced member, which no API call reports.
-	removalRoundCount = 20
-)
-
-// replaceMember follows docs/ledger-administrator.md. The old member is lost beforehand in half of the draws, and
-// otherwise another member is killed during the key rotation.
-func (l *ledgerInjector) replaceMember(ctx context.Context, nodes []*ledgerNode) error {
-	if l.lastNodeID >= ledgerNodeCount+maxReplacementCount {
-		return l.killMinority(ctx, nodes)
-	}
-	if l.random.IntN(2) == 0 {
-		slices.Reverse(nodes)
-	}
-	old, remaining, isLost := nodes[0], nodes[1:], l.random.IntN(2) == 0
-	oldKey, err := l.readBeaconKey(ctx)
-	if err != nil {
-		return err
-	}
-	defer l.startLedgerFault("member replacement", nodes[:1])()
-	if isLost {
-		l.killNodes(nodes[:1])
-	}
-	replacement, err := l.createLedgerNode(remaining)
-	if err != nil {
-		return err
-	}
-	if err := replacement.Start(); err != nil {
-		return err
-	}
-	if _, err := l.RunCommand("admin", "add-member", replacement.getMemberFile(), "--replace", fmt.Sprint(old.id),
-		"--admin-key", "admin.key", "--timeout", recoveryTimeout.String()); err != nil {
-		return fmt.Errorf("%w: %w", errNoProgress, err)
-	}
-	l.nodes[slices.Index(l.listNodes(), old)].Store(replacement)
-	if !isLost {
-		if err := l.killAndRestart(ctx, "kill of a minority", remaining[:1], l.random.IntN(2)); err != nil {
-			return err
-		}
-	}
-	if err := l.waitForNodes(ctx); err != nil {
-		return err
-	}
-	old.Stop()
-	if err := l.waitForRounds(ctx, replacement, removalRoundCount); err != nil {
-		return err
-	}
-	newKey, err := l.readBeaconKey(ctx)
-	if err != nil {
-		return err
-	}
-	appendRecord(l.run, &l.history.KeyRotations, history.KeyRotation{Before: oldKey, After: newKey})
-	return replacement.SaveDiskImage()
-}
-
-func (l *ledgerInjector) readBeaconKey(ctx context.Context) (key string, err error) {
-	err = l.waitUntil(ctx, "a node returns beacon_public_key", recoveryTimeout, func() bool {
-		node := l.nodes[0].Load()
-		network, _, err := callNode(ctx, l.run, node, node.api.GetNetwork, &apiv1.GetNetworkRequest{})
-		key = hex.EncodeToString(network.GetBeaconPublicKey())
-		return err == nil
-	})
-	return key, err
-}
-
-func (l *ledgerInjector) waitForRounds(ctx context.Context, node *ledgerNode, roundCount uint64) error {
-	var firstRound uint64
-	return l.waitUntil(ctx, "the beacon reveals more rounds", recoveryTimeout, func() bool {
-		network, _, _ := callNode(ctx, l.run, node, node.api.GetNetwork, &apiv1.GetNetworkRequest{})
-		if firstRound == 0 {
-			firstRound = network.GetStatus().GetRevealedRound()
-		}
-		return network.GetStatus().GetRevealedRound() >= firstRound+roundCount
-	})
 }

@@ -15,6 +15,9 @@ import (
 
 // probeFees funds a new account and empties it at once, through nodes that may not have applied the previous step.
 func (r *run) probeFees(ctx context.Context, random *rand.Rand) {
+	if !r.hasRules2.Load() {
+		return // The rules differ on recipient_checked, and could change between two steps.
+	}
 	key := client.GenerateKey()
 	admin, account := r.adminKey.Public(), key.Public()
 	funding := r.signAction(r.adminKey, &apiv1.Transfer{RecipientKey: account[:], RecipientChecked: true, Amount: 2})

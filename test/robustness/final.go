@@ -16,13 +16,17 @@ import (
 // collectFinalState runs after the last fault. It lets the network finish its work, then reads everything once more.
 func (r *run) collectFinalState(ctx context.Context) error {
 	// The checks, not these two waits, report a relay that stays in the pool or a message that stays missing.
-	_ = r.waitUntil(ctx, "the dead relay is ejected", recoveryTimeout+3*r.epoch, func() bool {
+	ejectionTimeout := recoveryTimeout + 3*r.epoch
+	if r.scenario == scenarioUpgrade {
+		ejectionTimeout += upgradeEpochCount * r.epoch
+	}
+	_ = r.waitUntil(ctx, "the dead relay is ejected", ejectionTimeout, func() bool {
 		r.restartExitedNodes()
-		node := r.nodes[0].Load()
+		node := r.listNodes()[0]
 		relay, _, _ := callNode(ctx, r, node, node.api.GetRelay, &apiv1.GetRelayRequest{Selector: &apiv1.GetRelayRequest_Id{Id: deadRelayID}})
 		return relay.GetStatus() == apiv1.RelayStatus_RELAY_STATUS_EJECTED
 	})
-	for _, s := range r.streams {
+	for _, s := range r.listOpenStreams() {
 		if err := r.flushPublisher(ctx, s); err != nil {
 			return err
 		}

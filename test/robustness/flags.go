@@ -43,6 +43,9 @@ func (r *run) fileFalseFlag(ctx context.Context, random *rand.Rand) {
 		return
 	}
 	peers := slices.DeleteFunc(drawElement(random, page.GetStreams()).GetRelayIds(), func(id uint32) bool { return id == flagger.id })
+	if len(peers) == 0 {
+		return
+	}
 	now := time.Now()
 	flag := &apiv1.FlagRelay{AccusedId: drawElement(random, peers), Charge: apiv1.Charge_CHARGE_DROPPING, Samples: &apiv1.SampleSummary{
 		StartedAtMs: now.Add(-r.epoch / 2).UnixMilli(), EndedAtMs: now.UnixMilli(), SampleCount: 40, MissCount: 9, Commitment: history.FalseFlagCommitment,

@@ -2,8 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -20,25 +23,40 @@ type ledgerInjector struct {
 	random        *rand.Rand
 	injectedCount int
 	// damageCount selects the next disk fault, so that each kind occurs equally often.
-	damageCount int
+	damageCount         int
+	replacementCount    int
+	hasPublishedMembers bool
 }
 
-// injectLedgerFaults runs shuffled cycles of episodes until it has injected r.faultCount faults.
-func (r *run) injectLedgerFaults(ctx context.Context, episodes []episode) error {
-	injector := &ledgerInjector{run: r, random: r.newRandom("ledger faults", 0), damageCount: int(r.seed % 4)}
+// injectEpisodes runs shuffled cycles of episodes until it has injected l.faultCount faults.
+func (l *ledgerInjector) injectEpisodes(ctx context.Context, episodes []episode) error {
 	for {
-		for _, index := range injector.random.Perm(len(episodes)) {
-			if !sleepFor(ctx, drawDuration(injector.random, 300*time.Millisecond, 2*time.Second)) || injector.injectedCount >= r.faultCount {
+		for _, index := range l.random.Perm(len(episodes)) {
+			if !sleepFor(ctx, drawDuration(l.random, 300*time.Millisecond, 2*time.Second)) || l.injectedCount >= l.faultCount {
 				return ctx.Err()
 			}
-			if err := episodes[index].inject(injector, ctx, injector.shuffleNodes(ctx)); err != nil {
-				return err
-			}
-			if err := r.waitForNodes(ctx); err != nil {
+			if err := l.injectEpisode(ctx, episodes[index]); err != nil {
 				return err
 			}
 		}
 	}
+}
+
+// scratchDirectory is empty at the start of each episode.
+const scratchDirectory = "data/scratch"
+
+func (l *ledgerInjector) getScratchPath(name string) string {
+	return filepath.Join(l.Directory, scratchDirectory, name)
+}
+
+func (l *ledgerInjector) injectEpisode(ctx context.Context, selected episode) error {
+	if err := errors.Join(os.RemoveAll(l.getScratchPath("")), os.Mkdir(l.getScratchPath(""), 0o700)); err != nil {
+		return err
+	}
+	if err := selected.inject(l, ctx, l.shuffleNodes(ctx)); err != nil {
+		return err
+	}
+	return l.waitForNodes(ctx)
 }
 
 // shuffleNodes returns the leader, followed by the other members in random order.

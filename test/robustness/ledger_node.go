@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -28,8 +29,8 @@ type ledgerNode struct {
 	id     uint64
 	member *apiv1.LedgerMember
 	// api bypasses the proxies and never fails over, so clients reach each side of a partition.
-	api        apiv1connect.LedgerServiceClient
-	apiAddress string
+	api                                     apiv1connect.LedgerServiceClient
+	apiAddress, peerAddress, monitorAddress string
 	// publicAPIAddress is the proxy that the other processes use.
 	publicAPIAddress string
 	// hasDamagedFiles permits the documented exit with code 1 when the node finds the damage.
@@ -38,29 +39,26 @@ type ledgerNode struct {
 
 func (n *ledgerNode) getMemberFile() string { return n.Name + ".json" }
 
-// createLedgerNode writes the next member's key and member file. peers is empty for a member of the genesis.
-func (r *run) createLedgerNode(peers []*ledgerNode) (*ledgerNode, error) {
+func (r *run) newLedgerProcess(name, keyPath string, nodeKey ed25519.PublicKey) *ledgerNode {
+	node := &ledgerNode{apiAddress: r.AllocateAddress(), peerAddress: r.AllocateAddress(), monitorAddress: r.AllocateAddress()}
+	node.Process = r.NewProcess(name, "ledger", "run", "--node-key", keyPath, "--monitor-address", node.monitorAddress,
+		"--api-listen-address", node.apiAddress, "--peer-listen-address", node.peerAddress)
+	node.api = newNodeClient(node.apiAddress, nodeKey)
+	return node
+}
+
+// createLedgerNode writes the next member's key and member file.
+func (r *run) createLedgerNode() (*ledgerNode, error) {
 	r.lastNodeID++
 	name := fmt.Sprintf("ledger-%d", r.lastNodeID)
 	key, err := r.GenerateKey(name)
 	if err != nil {
 		return nil, err
 	}
-	node, peerAddress := &ledgerNode{id: r.lastNodeID, apiAddress: r.AllocateAddress()}, r.AllocateAddress()
-	arguments := []string{
-		"ledger", "run", "--node-key", name + ".key", "--monitor-address", r.AllocateAddress(),
-		"--api-listen-address", node.apiAddress, "--peer-listen-address", peerAddress,
-	}
-	for _, peer := range peers {
-		arguments = append(arguments, "--members", peer.getMemberFile())
-	}
-	if len(peers) > 0 {
-		arguments = append(arguments, "--members", name+".json")
-	}
-	node.Process = r.NewProcess(name, arguments...)
 	publicKey := key.Public()
-	node.api = newNodeClient(node.apiAddress, publicKey[:])
-	publicPeerAddress, err := r.StartProxy(node.Process, peerAddress, true)
+	node := r.newLedgerProcess(name, name+".key", publicKey[:])
+	node.id = r.lastNodeID
+	publicPeerAddress, err := r.StartProxy(node.Process, node.peerAddress, true)
 	if err != nil {
 		return nil, err
 	}
@@ -102,13 +100,7 @@ func callNode[Request, Response any](ctx context.Context, r *run, node *ledgerNo
 	return response, history.Call{NodeID: node.id, Interval: history.Interval{Start: start, End: r.getElapsed()}}, err
 }
 
-func (r *run) listNodes() []*ledgerNode {
-	nodes := make([]*ledgerNode, ledgerNodeCount)
-	for index := range nodes {
-		nodes[index] = r.nodes[index].Load()
-	}
-	return nodes
-}
+func (r *run) listNodes() []*ledgerNode { return slices.Clone(*r.nodes.Load()) }
 
 // waitForNodes returns once each member has answered a linearizable read. Like systemd, it restarts a node that exits.
 func (r *run) waitForNodes(ctx context.Context) error {

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -19,13 +21,16 @@ import (
 func main() {
 	var base options
 	flag.StringVar(&base.binary, "binary", "bin/streamjury", "the program under test")
+	flag.StringVar(&base.oldBinary, "old-binary", "out/first-release/streamjury", "the first release, from which the scenario upgrade starts")
+	flag.StringVar(&base.clockBinary, "clock-binary", "out/clock/streamjury", "the program under test, built with the overlay of command clockoverlay")
+	flag.StringVar((*string)(&base.scenario), "scenario", "", "plain, growth or upgrade; by default the seed modulo 3 selects one")
 	flag.Uint64Var(&base.seed, "seed", 0, "seed of the first network; each further network adds 1; 0 selects a random seed")
 	flag.DurationVar(&base.epoch, "epoch", 10*time.Second, "length of an epoch")
 	flag.StringVar(&base.episodeNames, "episodes", "", "comma-separated ledger episodes to draw from; the default is all")
 	flag.IntVar(&base.fillerMiB, "filler-mib", 60, "size of the rejected transactions that bring the first snapshot forward")
 	flag.Float64Var(&base.rateFactor, "rate-factor", 1, "multiplies the message rate of every stream")
-	faultCount := flag.Int("faults", 200, "least number of ledger faults, over all networks; relay and publisher faults are additional")
-	networkCount := flag.Int("networks", 4, "number of networks that run in parallel")
+	faultCount := flag.Int("faults", 240, "least number of ledger faults, over all networks; relay and publisher faults are additional")
+	networkCount := flag.Int("networks", 3, "number of networks that run in parallel")
 	outputDirectory := flag.String("out", "out/robustness", "directory for each seed's logs, history and export")
 	flag.Parse()
 	if base.seed == 0 {
@@ -47,11 +52,18 @@ func checkNetworks(ctx context.Context, base options, faultCount, networkCount i
 	if !(base.rateFactor > 0) {
 		return fmt.Errorf("--rate-factor is %v, expected a value above 0", base.rateFactor)
 	}
-	var binaryErr, directoryErr error
-	base.binary, binaryErr = filepath.Abs(base.binary)
-	outputDirectory, directoryErr = filepath.Abs(outputDirectory)
-	if err := errors.Join(binaryErr, directoryErr, os.MkdirAll(outputDirectory, 0o755)); err != nil {
+	if base.scenario != "" && !slices.Contains(allScenarios, base.scenario) {
+		return fmt.Errorf("--scenario is %q, expected one of %v", base.scenario, allScenarios)
+	}
+	if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
 		return err
+	}
+	for _, path := range []*string{&base.binary, &base.oldBinary, &base.clockBinary, &outputDirectory} {
+		absolutePath, err := filepath.Abs(*path)
+		if _, statErr := os.Stat(*path); err != nil || statErr != nil {
+			return fmt.Errorf("%w; `make robustness` builds the binaries", errors.Join(err, statErr))
+		}
+		*path = absolutePath
 	}
 	base.faultCount, base.progress = (faultCount+networkCount-1)/networkCount, os.Stderr
 	summaries, errs := make([]summary, networkCount), make([]error, networkCount)
@@ -59,6 +71,7 @@ func checkNetworks(ctx context.Context, base options, faultCount, networkCount i
 	for index := range networkCount {
 		config := base
 		config.seed += uint64(index)
+		config.scenario = cmp.Or(base.scenario, allScenarios[config.seed%uint64(len(allScenarios))])
 		config.directory = filepath.Join(outputDirectory, fmt.Sprintf("seed-%d-%s", config.seed, time.Now().Format("20060102T150405")))
 		group.Go(func() { summaries[index], errs[index] = checkNetwork(ctx, config) })
 	}

@@ -62,6 +62,21 @@ var mutations = []struct {
 		original: "s.requests.find(key); exists {", replacement: "s.requests.find(key); exists && body.GetTransfer() == nil {",
 		episodeNames: "pause", expectedCheck: "durability",
 	},
+	{
+		name: "both copies of a cloned node vote", path: "replica/consensus/claims.go",
+		original: "func (c claim) isBelow(other claim) bool {", replacement: "func (c claim) isBelow(other claim) bool {\nreturn c != other",
+		episodeNames: "clone", expectedCheck: "linearizability",
+	},
+	{
+		name: "a ledger outage counts as observed", path: "state/settlement.go",
+		original: "s.countUnobservedMs(s.header.TimeMs-s.parameters.EpochMs, s.header.TimeMs)", replacement: "0",
+		episodeNames: "outage", expectedCheck: "unobserved_time",
+	},
+	{
+		name: "a replaced publisher exits with 0", path: "../cli/publish.go",
+		original: "sender.Close()); err != nil {", replacement: "sender.Close()); err != nil && false {",
+		episodeNames: "outage", expectedCheck: "delivery",
+	},
 }
 
 // Without -mutations this only checks that each planted bug still applies to the source.

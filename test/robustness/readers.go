@@ -43,7 +43,7 @@ func (r *run) readCounter(ctx context.Context, node *ledgerNode, counter history
 func isAnswer(err error) bool { return err == nil || connect.CodeOf(err) == connect.CodeNotFound }
 
 func getProgress(status *apiv1.NetworkStatus) history.Progress {
-	return history.Progress{SealedRound: status.GetSealedRound(), RevealedRound: status.GetRevealedRound(), SettledEpoch: status.GetSettledEpoch()}
+	return history.Progress{SealedRound: status.GetSealedRound(), RevealedRound: status.GetRevealedRound(), SettledEpoch: status.GetSettledEpoch(), TimeMs: status.GetTimeMs()}
 }
 
 func storeMaximum(maximum *atomic.Uint64, value uint64) {

@@ -31,7 +31,7 @@ func runEpisodes(t *testing.T, binary, episodeNames string, faultCount int) summ
 		}
 	})
 	result, err := checkNetwork(t.Context(), options{
-		binary: binary, directory: filepath.Join(directory, "network"), progress: t.Output(),
+		binary: binary, clockBinary: binary, scenario: scenarioPlain, directory: filepath.Join(directory, "network"), progress: t.Output(),
 		seed: 1, rateFactor: 1, epoch: 10 * time.Second, episodeNames: episodeNames, faultCount: faultCount,
 	})
 	require.NoError(t, err)

@@ -29,13 +29,16 @@ const (
 
 type options struct {
 	binary, directory string
-	seed              uint64
-	faultCount        int
-	epoch             time.Duration
-	episodeNames      string
-	fillerMiB         int
-	rateFactor        float64
-	progress          io.Writer
+	// oldBinary is the first release. clockBinary is binary with the overlay of command clockoverlay.
+	oldBinary, clockBinary string
+	scenario               scenario
+	seed                   uint64
+	faultCount             int
+	epoch                  time.Duration
+	episodeNames           string
+	fillerMiB              int
+	rateFactor             float64
+	progress               io.Writer
 }
 
 // run is one network, its clients and their history.
@@ -44,11 +47,11 @@ type run struct {
 	*cluster.Cluster
 	startTime time.Time
 
-	// nodes holds the current members. A replacement takes the index of the member that it replaces.
-	nodes      [ledgerNodeCount]atomic.Pointer[ledgerNode]
+	// nodes holds the current members, and a clone while it runs.
+	nodes      atomic.Pointer[[]*ledgerNode]
 	lastNodeID uint64
 	relays     []*relayNode
-	sponsor    *cluster.Process
+	sponsor    *sponsorDaemon
 	streams    []*stream
 	// ledger fails over among the nodes. It serves the set-up and the final reads, and is not recorded.
 	ledger      *client.Client
@@ -60,6 +63,15 @@ type run struct {
 
 	// settledEpoch and lastCaseID are the highest values that any node has reported.
 	settledEpoch, lastCaseID atomic.Uint64
+	hasRules2                atomic.Bool
+	// pendingSubscriberCount counts the calls of Subscribe that have not returned.
+	pendingSubscriberCount atomic.Int64
+	// filledCount counts the recorded filler transactions.
+	filledCount int
+	// stopClients ends the ledger's load, and waits for the answer to every transaction.
+	stopClients func() error
+	// restoreMutex keeps the sponsor's changes out of the period that a restore loses.
+	restoreMutex sync.Mutex
 	// background holds the goroutines that run until checkNetwork cancels its context.
 	background sync.WaitGroup
 
@@ -105,20 +117,16 @@ func (r *run) executePhases(ctx context.Context) error {
 	if err := r.startNetwork(ctx); err != nil {
 		return err
 	}
-	if err := r.startStreams(ctx); err != nil {
+	if err := r.launchNetwork(ctx); err != nil {
 		return err
 	}
-	r.logProgress("network started at %s", r.startTime.Format(time.RFC3339Nano))
-	loadCtx, stopLoad := context.WithCancel(ctx)
-	defer stopLoad()
-	load := r.startLedgerClients(ctx, loadCtx)
-	err = r.injectFaults(ctx, episodes)
-	stopLoad()
-	if err != nil {
+	r.logProgress("%s network started at %s", r.scenario, r.startTime.Format(time.RFC3339Nano))
+	r.startLedgerClients(ctx)
+	if err := r.injectFaults(ctx, episodes); err != nil {
 		return err
 	}
 	r.logProgress("faults ended")
-	if err := r.waitForGroup(ctx, "every transaction is answered", load); err != nil {
+	if err := r.stopClients(); err != nil {
 		return err
 	}
 	if err := r.collectFinalState(ctx); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -41,14 +42,20 @@ type relayNode struct {
 
 // startNetwork starts the ledger, the relays and the sponsor's daemon as the guides describe.
 func (r *run) startNetwork(ctx context.Context) error {
-	r.history = history.History{Epoch: r.epoch, DeadRelayID: deadRelayID, InitialValues: map[int][]uint64{}, InitialStakes: map[uint32]uint64{}}
+	r.history = history.History{
+		StartTime: r.startTime, Epoch: r.epoch, IsUpgraded: r.scenario == scenarioUpgrade, DeadRelayID: deadRelayID,
+		InitialValues: map[int][]uint64{}, InitialStakes: map[uint32]uint64{},
+	}
+	r.hasRules2.Store(r.scenario != scenarioUpgrade)
 	genesis, err := r.createGenesis()
 	if err != nil {
 		return err
 	}
 	r.history.AdminKey, r.history.SeatFee = genesis.GetAdminKey(), genesis.GetParameters().GetCourt().GetSeatFee()
-	if _, err := r.RunCommand("ledger", "init", "--data-directory", r.listNodes()[0].DataDirectory); err != nil {
-		return err
+	if r.scenario != scenarioUpgrade {
+		if _, err := r.RunCommand("ledger", "init", "--data-directory", r.listNodes()[0].DataDirectory); err != nil {
+			return err
+		}
 	}
 	for _, node := range r.listNodes() {
 		if err := node.Start(); err != nil {
@@ -84,7 +91,9 @@ func (r *run) createGenesis() (*apiv1.Genesis, error) {
 		arguments = append(arguments, "--account", fmt.Sprintf("%s=%d", key.Public(), balance))
 		r.history.Supply += balance
 	}
-	r.sponsorKey = client.GenerateKey()
+	if r.sponsorKey, err = r.GenerateKey("sponsor"); err != nil {
+		return nil, err
+	}
 	r.accountKeys = map[int][]client.PrivateKey{sponsorGroup: {r.sponsorKey}}
 	fundAccount(r.adminKey, adminBalance)
 	fundAccount(r.sponsorKey, sponsorBalance)
@@ -96,15 +105,20 @@ func (r *run) createGenesis() (*apiv1.Genesis, error) {
 			r.history.InitialValues[group] = append(r.history.InitialValues[group], accountBalance)
 		}
 	}
-	for index := range r.nodes {
-		node, err := r.createLedgerNode(nil)
+	nodes := make([]*ledgerNode, ledgerNodeCount)
+	if r.scenario == scenarioGrowth {
+		nodes = nodes[:founderCount]
+	}
+	r.nodes.Store(&nodes)
+	for index := range nodes {
+		node, err := r.createLedgerNode()
 		if err != nil {
 			return nil, err
 		}
-		r.nodes[index].Store(node)
+		nodes[index], node.Binary = node, r.selectInitialBinary(r.binary)
 		arguments = append(arguments, "--member", node.getMemberFile())
 	}
-	if _, err := r.RunCommand(arguments...); err != nil {
+	if _, err := r.RunBinary(r.selectInitialBinary(r.binary), arguments...); err != nil {
 		return nil, err
 	}
 	return r.editGenesis(filepath.Join(r.Directory, "genesis.json"))
@@ -139,6 +153,7 @@ func (r *run) startRelay(ctx context.Context, id uint32) error {
 	relay, listenAddress := &relayNode{id: id, key: key, monitorAddress: r.AllocateAddress()}, r.AllocateAddress()
 	relay.Process = r.NewProcess(name, "relay", "run", "--node-key", name+".key",
 		"--listen-address", listenAddress, "--monitor-address", relay.monitorAddress)
+	relay.Binary = r.selectInitialBinary(r.selectRelayBinary(id))
 	r.relays = append(r.relays, relay)
 	publicAddress, err := r.StartProxy(relay.Process, listenAddress, false)
 	if err != nil {
@@ -162,15 +177,37 @@ func (r *run) submitSetupTransaction(ctx context.Context, signer client.PrivateK
 	return err
 }
 
-func (r *run) waitUntilReady(ctx context.Context, name, monitorAddress string) error {
+// selectInitialBinary returns the old release in the upgrade scenario, and otherwise binary.
+func (r *run) selectInitialBinary(binary string) string {
+	if r.scenario == scenarioUpgrade {
+		return r.oldBinary
+	}
+	return binary
+}
+
+// runLedgerCommand runs a command that the guides promise to succeed.
+func (r *run) runLedgerCommand(arguments ...string) error {
+	if _, err := r.RunCommand(append(arguments, "--timeout", recoveryTimeout.String())...); err != nil {
+		return fmt.Errorf("%w: %w", errNoProgress, err)
+	}
+	return nil
+}
+
+func fetchMonitorPage(monitorAddress, path string) (body []byte, isOK bool) {
 	dialer := net.Dialer{Timeout: time.Second}
 	monitor := http.Client{Timeout: callTimeout, Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}}
+	response, err := monitor.Get("http://" + monitorAddress + path)
+	if err != nil {
+		return nil, false
+	}
+	defer response.Body.Close()
+	body, err = io.ReadAll(response.Body)
+	return body, err == nil && response.StatusCode == http.StatusOK
+}
+
+func (r *run) waitUntilReady(ctx context.Context, name, monitorAddress string) error {
 	return r.waitUntil(ctx, name+" is ready", recoveryTimeout, func() bool {
-		response, err := monitor.Get("http://" + monitorAddress + "/readyz")
-		if err != nil {
-			return false
-		}
-		defer response.Body.Close()
-		return response.StatusCode == http.StatusOK
+		_, isReady := fetchMonitorPage(monitorAddress, "/readyz")
+		return isReady
 	})
 }

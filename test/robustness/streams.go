@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,8 +17,10 @@ import (
 
 const (
 	relaysPerStream = 5
-	// fundedStreamCount streams receive top-ups. The deposit of the last stream runs out in the third epoch.
+	// fundedStreamCount streams receive top-ups. The deposit of the fourth stream runs out in the third epoch.
 	fundedStreamCount = 3
+	// permanentStreamCount streams are never closed.
+	permanentStreamCount = 4
 )
 
 var streamPlans = []struct {
@@ -29,74 +31,68 @@ var streamPlans = []struct {
 	{8, 4, history.StreamTerms{PayPerEpoch: 5_000, InitialFunding: 1_000_000}},
 	{2, 2, history.StreamTerms{PayPerEpoch: 997, InitialFunding: 1}},
 	{1, 1, history.StreamTerms{PayPerEpoch: 700, InitialFunding: 1_600}},
+	// These two are closed during a run. Their deposits are empty by then, so no refund changes the sponsor's balance.
+	{4, 2, history.StreamTerms{PayPerEpoch: 500, InitialFunding: 1}},
+	{1, 2, history.StreamTerms{PayPerEpoch: 500, InitialFunding: 1}},
 }
 
 type stream struct {
 	id                uint32
 	source            subscriber.Source
 	messagesPerSecond int
-	publisher         *cluster.Process
-	random            *rand.Rand
+	// publisher runs, and standby is stopped. They have separate data directories and clocks.
+	publisher, standby *cluster.Process
+	isClosed           bool
 	// current is the running publisher's record. stopInput ends its input and waits for the last write.
 	current   *history.PublisherRun
 	stopInput func()
 }
 
-// startStreams admits the sponsor, creates the streams, starts their publishers and subscribers, and launches.
-func (r *run) startStreams(ctx context.Context) error {
-	serviceKey, serviceErr := r.GenerateKey("service")
+// launchNetwork admits the sponsor, creates the streams, and launches.
+func (r *run) launchNetwork(ctx context.Context) error {
 	publisherKey, publisherErr := r.GenerateKey("publisher")
-	if err := errors.Join(serviceErr, publisherErr); err != nil {
+	if err := errors.Join(publisherErr, r.createSponsorDaemon()); err != nil {
 		return err
 	}
-	sponsorPublic, servicePublic, publisherPublic := r.sponsorKey.Public(), serviceKey.Public(), publisherKey.Public()
-	issuerAddress, sentinelAddress, monitorAddress := r.AllocateAddress(), r.AllocateAddress(), r.AllocateAddress()
+	sponsorPublic, publisherPublic := r.sponsorKey.Public(), publisherKey.Public()
 	order, counters := &apiv1.CreateStreams{}, []uint64{sponsorBalance}
 	r.history.Streams = map[uint32]history.StreamTerms{}
 	for index, plan := range streamPlans {
 		name := fmt.Sprintf("stream-%d", index+1)
 		order.Streams = append(order.Streams, &apiv1.StreamOrder{TotalFunding: plan.InitialFunding, Settings: &apiv1.StreamSettings{
-			Name: name, PublisherKey: publisherPublic[:], RelayCount: relaysPerStream, PayPerEpoch: plan.PayPerEpoch, DeadlineMs: 5000,
+			Name: name, PublisherKey: publisherPublic[:], RelayCount: relaysPerStream, PayPerEpoch: plan.PayPerEpoch, DeadlineMs: history.StreamDeadline.Milliseconds(),
 		}})
-		plan.RelayCount = relaysPerStream
+		plan.Name, plan.RelayCount, plan.HasPublisher = name, relaysPerStream, true
 		r.history.Streams[uint32(index+1)] = plan.StreamTerms
 		counters[0] -= plan.InitialFunding
 		counters = append(counters, plan.InitialFunding)
-		r.streams = append(r.streams, &stream{
+		s := &stream{
 			id:                uint32(index + 1),
-			source:            subscriber.Source{IssuerAddress: issuerAddress, ServiceKey: servicePublic, StreamName: name},
+			source:            subscriber.Source{IssuerAddress: r.sponsor.issuerAddress, ServiceKey: sponsorPublic, StreamName: name},
 			messagesPerSecond: plan.messagesPerSecond,
-			publisher:         r.NewProcess("publisher-"+name, "publish", name, "--publisher-key", "publisher.key"),
-			random:            r.newRandom("publish", index),
-		})
+			publisher:         r.NewProcess("publisher-"+name+"-a", "publish", name, "--timeout", recoveryTimeout.String()),
+			standby:           r.NewProcess("publisher-"+name+"-b", "publish", name, "--timeout", recoveryTimeout.String()),
+		}
+		s.standby.Binary = r.clockBinary
+		s.setPublisherKey("publisher.key")
+		r.streams = append(r.streams, s)
 	}
 	r.history.InitialValues[sponsorGroup] = counters
-	r.sponsor = r.NewProcess("sponsor", "sponsor", "run", "--service-key", "service.key", "--public", "--monitor-address", monitorAddress,
-		"--issuer-listen-address", issuerAddress, "--sentinel-listen-address", sentinelAddress)
-	services := &apiv1.SponsorServices{ServiceKey: servicePublic[:], IssuerAddresses: []string{issuerAddress}, SentinelAddresses: []string{sentinelAddress}}
+	r.subscribers = subscriber.NewClient(subscriber.Config{})
 	if err := errors.Join(
 		r.submitSetupTransaction(ctx, r.adminKey, client.NewBody(&apiv1.AdmitSponsor{SponsorKey: sponsorPublic[:], Name: "sponsor"})),
-		r.submitSetupTransaction(ctx, r.sponsorKey, client.NewBody(services)),
+		r.registerServices(),
 		r.submitSetupTransaction(ctx, r.sponsorKey, client.NewBody(order)),
 		r.raiseAuditBudget(ctx),
-		r.sponsor.Start(),
+		r.restartSponsor(ctx, 0),
+		r.waitUntilReady(ctx, "sponsor", r.sponsor.monitorAddress),
 	); err != nil {
 		return err
 	}
-	if err := r.waitUntilReady(ctx, "sponsor", monitorAddress); err != nil {
-		return err
-	}
-	r.subscribers = subscriber.NewClient(subscriber.Config{})
-	for index, plan := range streamPlans {
-		if err := r.startPublisher(ctx, r.streams[index]); err != nil {
+	if r.scenario != scenarioUpgrade {
+		if err := r.startTraffic(ctx); err != nil {
 			return err
 		}
-		for range plan.subscriberCount {
-			r.startSubscriber(ctx, r.streams[index], nil)
-		}
-	}
-	if err := r.waitUntil(ctx, "every stream delivers a message", recoveryTimeout, r.isEveryStreamFlowing); err != nil {
-		return err
 	}
 	for _, process := range r.ListProcesses() {
 		if err := process.SaveDiskImage(); err != nil {
@@ -106,16 +102,33 @@ func (r *run) startStreams(ctx context.Context) error {
 	return r.submitSetupTransaction(ctx, r.adminKey, client.NewBody(&apiv1.LaunchNetwork{LaunchTimeMs: time.Now().Add(3 * time.Second).UnixMilli()}))
 }
 
-func (r *run) isEveryStreamFlowing() bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	flowing := map[string]bool{}
-	for _, subscription := range r.history.Subscriptions {
-		if len(subscription.Deliveries) > 0 {
-			flowing[subscription.Stream] = true
+func (s *stream) setPublisherKey(path string) {
+	s.publisher.ExtraArguments = []string{"--publisher-key", path}
+	s.standby.ExtraArguments = s.publisher.ExtraArguments
+}
+
+func (r *run) listOpenStreams() []*stream {
+	return slices.DeleteFunc(slices.Clone(r.streams), func(s *stream) bool { return s.isClosed })
+}
+
+// startTraffic starts the publishers and the first subscribers. Half of these pin the service key, not the sponsor key.
+func (r *run) startTraffic(ctx context.Context) error {
+	for index, s := range r.streams {
+		if err := r.startPublisher(ctx, s, &history.PublisherRun{Stream: s.source.StreamName}); err != nil {
+			return err
+		}
+		for subscriberIndex := range streamPlans[index].subscriberCount {
+			r.startSubscriber(ctx, s, subscriberOptions{pinsServiceKey: subscriberIndex%2 == 1, hasLiveBackup: subscriberIndex%3 == 2})
 		}
 	}
-	return len(flowing) == len(r.streams)
+	return r.waitUntil(ctx, "every subscriber receives a message", recoveryTimeout, r.hasEverySubscriberReceived)
+}
+
+func (r *run) hasEverySubscriberReceived() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.pendingSubscriberCount.Load() == 0 &&
+		!slices.ContainsFunc(r.history.Subscriptions, func(s *history.Subscription) bool { return len(s.Deliveries) == 0 })
 }
 
 // formatPayload is about 150 bytes, and 8 KiB for one line in 97.
@@ -128,14 +141,12 @@ func formatPayload(streamName string, run, line int) string {
 }
 
 // startPublisher writes lines to a new `streamjury publish` process at Poisson times, with bursts.
-func (r *run) startPublisher(ctx context.Context, s *stream) error {
+func (r *run) startPublisher(ctx context.Context, s *stream, record *history.PublisherRun) error {
 	if err := s.publisher.Start(); err != nil {
 		return err
 	}
-	record := &history.PublisherRun{Stream: s.source.StreamName}
-	if s.current != nil {
-		record.Run = s.current.Run + 1
-	}
+	record.Handover.End = r.getElapsed()
+	random := r.newRandom(record.Stream, record.Run)
 	appendRecord(r, &r.history.PublisherRuns, record)
 	ctx, cancel := context.WithCancel(ctx)
 	input, done := s.publisher.Input(), make(chan struct{})
@@ -148,7 +159,7 @@ func (r *run) startPublisher(ctx context.Context, s *stream) error {
 			if isBurst := r.getElapsed()%(13*time.Second) < time.Second; isBurst {
 				meanInterval /= 6
 			}
-			if !sleepFor(ctx, time.Duration(s.random.ExpFloat64()*meanInterval)) {
+			if !sleepFor(ctx, time.Duration(random.ExpFloat64()*meanInterval)) {
 				return
 			}
 			appendRecord(r, &record.WriteTimes, r.getElapsed())
@@ -170,53 +181,5 @@ func (r *run) flushPublisher(ctx context.Context, s *stream) error {
 		}
 		s.current.Flushed = exited && code == 0
 		return exited
-	})
-}
-
-// findLastDelivery returns the newest message of the stream's first subscription, or nil if it has none.
-func (r *run) findLastDelivery(s *stream) *history.Delivery {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, subscription := range r.history.Subscriptions {
-		if count := len(subscription.Deliveries); subscription.Stream == s.source.StreamName && count > 0 {
-			last := subscription.Deliveries[count-1]
-			return &last
-		}
-	}
-	return nil
-}
-
-// startSubscriber records one subscription until ctx ends. It starts at the next message if resumedAfter is nil.
-func (r *run) startSubscriber(ctx context.Context, s *stream, resumedAfter *history.Delivery) {
-	request := subscriber.Request{Source: s.source}
-	if resumedAfter != nil {
-		request.AfterSequence = subscriber.Sequence(resumedAfter.Sequence)
-	}
-	r.background.Go(func() {
-		subscription, err := r.subscribers.Subscribe(ctx, request)
-		if err != nil {
-			r.reportFailure("delivery", "subscribe to %s: %v", s.source.StreamName, err)
-			return
-		}
-		defer subscription.Close()
-		record := &history.Subscription{Stream: s.source.StreamName, SubscribedAt: r.getElapsed(), ResumedAfter: resumedAfter}
-		appendRecord(r, &r.history.Subscriptions, record)
-		for {
-			message, err := subscription.Next(ctx)
-			if ctx.Err() != nil {
-				return
-			}
-			if err != nil {
-				appendRecord(r, &record.Errors, fmt.Sprintf("at %v: %v", r.getElapsed(), err))
-				sleepFor(ctx, pollInterval)
-				continue
-			}
-			delivery := history.Delivery{At: r.getElapsed(), Sequence: uint64(message.Sequence)}
-			_, err = fmt.Sscan(string(message.Payload), &delivery.Run, &delivery.Line)
-			if err != nil || string(message.Payload) != formatPayload(record.Stream, delivery.Run, delivery.Line) {
-				delivery.Run = -1
-			}
-			appendRecord(r, &record.Deliveries, delivery)
-		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"text/tabwriter"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -25,6 +26,7 @@ func summarizeHistory(seed uint64, h *history.History) summary {
 		"transactions":         len(h.Transactions),
 		"reads":                len(h.CounterReads) + len(h.NetworkReads) + len(h.SettlementReads) + len(h.CaseReads),
 		"fee probes":           len(h.FeeProbes),
+		"access probes":        len(h.AccessProbes),
 		"subscriptions":        len(h.Subscriptions),
 		"beacon key rotations": len(h.KeyRotations),
 		"settled epochs":       len(h.ListSettlements()),
@@ -33,6 +35,9 @@ func summarizeHistory(seed uint64, h *history.History) summary {
 	}
 	for _, fault := range h.Faults {
 		counts["faults: "+fault.Kind]++
+		if strings.HasPrefix(fault.Kind, "ledger ") {
+			counts["faults of the ledger"]++
+		}
 	}
 	for _, transaction := range h.Transactions {
 		counts["transactions: repeated submissions"] += len(transaction.Attempts) - 1
@@ -44,6 +49,7 @@ func summarizeHistory(seed uint64, h *history.History) summary {
 	}
 	for _, subscription := range h.Subscriptions {
 		counts["deliveries"] += len(subscription.Deliveries)
+		counts["gap reports"] += len(subscription.Gaps)
 	}
 	for _, drawn := range h.ListDraws() {
 		if panels := drawn.GetPanels(); len(panels) > 0 && panels[len(panels)-1].GetKind() != apiv1.PanelKind_PANEL_KIND_SCREENING {

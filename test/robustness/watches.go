@@ -22,7 +22,7 @@ func (r *run) probeWatchReserve(ctx context.Context) error {
 		relay.Stop()
 	}
 	r.sponsor.Stop()
-	node := r.nodes[0].Load()
+	node := r.listNodes()[0]
 	if err := r.waitUntil(ctx, node.Name+" has no watcher", recoveryTimeout, func() bool {
 		status, _, err := callNode(ctx, r, node, node.api.GetNodeStatus, &apiv1.GetNodeStatusRequest{})
 		return err == nil && status.GetServing() && status.GetWatcherCount() == 0

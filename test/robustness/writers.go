@@ -19,9 +19,14 @@ const (
 )
 
 // startLedgerClients starts writers and readers for each node, so a stalled node never stalls the load on another.
-// They begin no operation after loadCtx ends, and abandon one only when ctx ends.
-func (r *run) startLedgerClients(ctx, loadCtx context.Context) *sync.WaitGroup {
+// They begin no operation after r.stopClients, and abandon one only when ctx ends.
+func (r *run) startLedgerClients(ctx context.Context) {
 	var group sync.WaitGroup
+	loadCtx, cancel := context.WithCancel(ctx)
+	r.stopClients = func() error {
+		cancel()
+		return r.waitForGroup(ctx, "every transaction is answered", &group)
+	}
 	repeat := func(actor string, index int, meanPause time.Duration, step func(*rand.Rand)) {
 		random := r.newRandom(actor, index)
 		group.Go(func() {
@@ -30,21 +35,35 @@ func (r *run) startLedgerClients(ctx, loadCtx context.Context) *sync.WaitGroup {
 			}
 		})
 	}
-	for index := range r.nodes {
-		node := &r.nodes[index]
-		repeat("write", index, 8*time.Millisecond, func(random *rand.Rand) { r.executeTransfer(ctx, node.Load(), random) })
-		repeat("probe", index, 300*time.Millisecond, func(random *rand.Rand) { r.executeTransfer(ctx, node.Load(), random) })
-		repeat("counter", index, 20*time.Millisecond, func(random *rand.Rand) { r.readCounter(ctx, node.Load(), drawCounter(random)) })
-		repeat("network", index, 50*time.Millisecond, func(*rand.Rand) { r.readNetwork(ctx, node.Load()) })
-		repeat("local", index, 100*time.Millisecond, func(*rand.Rand) { r.readLocalStatus(ctx, node.Load()) })
-		repeat("outcome", index, 150*time.Millisecond, func(random *rand.Rand) { r.readOutcomes(ctx, node.Load(), random) })
-		repeat("events", index, 200*time.Millisecond, func(*rand.Rand) { r.watchEvents(loadCtx, node.Load(), 0) })
+	for index := range maxNodeCount {
+		repeatOnNode := func(actor string, meanPause time.Duration, step func(*ledgerNode, *rand.Rand)) {
+			repeat(actor, index, meanPause, func(random *rand.Rand) {
+				if nodes := *r.nodes.Load(); index < len(nodes) {
+					step(nodes[index], random)
+				}
+			})
+		}
+		repeatOnNode("write", 8*time.Millisecond, func(node *ledgerNode, random *rand.Rand) { r.executeTransfer(ctx, node, random) })
+		repeatOnNode("probe", 300*time.Millisecond, func(node *ledgerNode, random *rand.Rand) { r.executeTransfer(ctx, node, random) })
+		repeatOnNode("counter", 20*time.Millisecond, func(node *ledgerNode, random *rand.Rand) { r.readCounter(ctx, node, drawCounter(random)) })
+		repeatOnNode("network", 50*time.Millisecond, func(node *ledgerNode, _ *rand.Rand) { r.readNetwork(ctx, node) })
+		repeatOnNode("local", 100*time.Millisecond, func(node *ledgerNode, _ *rand.Rand) { r.readLocalStatus(ctx, node) })
+		repeatOnNode("outcome", 150*time.Millisecond, func(node *ledgerNode, random *rand.Rand) { r.readOutcomes(ctx, node, random) })
+		repeatOnNode("events", 200*time.Millisecond, func(node *ledgerNode, _ *rand.Rand) { r.watchEvents(loadCtx, node, 0) })
 	}
 	repeat("fee", 0, 100*time.Millisecond, func(random *rand.Rand) { r.probeFees(ctx, random) })
 	repeat("flag", 0, r.epoch/2, func(random *rand.Rand) { r.fileFalseFlag(loadCtx, random) })
 	group.Go(func() { r.fillLog(loadCtx) })
 	r.background.Go(group.Wait)
-	return &group
+}
+
+// suspendClients stops the ledger's load and the sponsor's changes until the first call of resume.
+func (r *run) suspendClients(ctx context.Context) (resume func(), err error) {
+	r.restoreMutex.Lock()
+	return sync.OnceFunc(func() {
+		r.startLedgerClients(ctx)
+		r.restoreMutex.Unlock()
+	}), r.stopClients()
 }
 
 // drawGroup is skewed: group 1 gets 70% of the operations.
@@ -63,7 +82,7 @@ func (r *run) drawTransfer(random *rand.Rand) (history.Transfer, client.Action) 
 	order := random.Perm(accountsPerGroup)
 	transfer.From.Index, transfer.To.Index, transfer.Amount = order[0], order[1], 2+2*random.Uint64N(accountBalance/2)
 	recipient := r.accountKeys[group][transfer.To.Index].Public()
-	return transfer, &apiv1.Transfer{RecipientKey: recipient[:], RecipientChecked: true, Amount: transfer.Amount}
+	return transfer, &apiv1.Transfer{RecipientKey: recipient[:], RecipientChecked: r.hasRules2.Load(), Amount: transfer.Amount}
 }
 
 // signAction returns nil after it has reported a failure.
@@ -128,7 +147,7 @@ func (r *run) fillLog(ctx context.Context) {
 	const transactionsPerMiB = 4
 	random := r.newRandom("filler", 0)
 	body := client.NewBody(&apiv1.Transfer{RecipientKey: make([]byte, 1<<20/transactionsPerMiB)})
-	for count := 0; count < r.fillerMiB*transactionsPerMiB && sleepFor(ctx, pollInterval); {
+	for r.filledCount < r.fillerMiB*transactionsPerMiB && sleepFor(ctx, pollInterval) {
 		signed, err := r.ledger.Sign(r.adminKey, body)
 		if err != nil {
 			r.reportFailure("client", "sign a filler transaction: %v", err)
@@ -137,7 +156,7 @@ func (r *run) fillLog(ctx context.Context) {
 		node := drawElement(random, r.listNodes())
 		callCtx, cancel := context.WithTimeout(ctx, time.Second)
 		if r.submitToNode(callCtx, node, signed).RecordIndex != 0 {
-			count++
+			r.filledCount++
 		}
 		cancel()
 	}

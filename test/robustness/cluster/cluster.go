@@ -26,9 +26,12 @@ type Cluster struct {
 	binary string
 	host   string
 
-	mutex     sync.Mutex
-	nextPort  int
-	processes []*Process
+	mutex       sync.Mutex
+	nextPort    int
+	processes   []*Process
+	environment []string
+	// redirects maps a link to the endpoint that receives its new connections instead.
+	redirects map[Link]Endpoint
 	listeners []net.Listener
 	// connections holds the open connections of all proxies.
 	connections map[*connection]struct{}
@@ -43,6 +46,7 @@ func New(binary, directory string) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{Directory: directory, binary: binary, nextPort: firstPort, connections: map[*connection]struct{}{}, blockedLinks: map[Link]int{}}
+	c.redirects = map[Link]Endpoint{}
 	c.linksChanged = sync.NewCond(&c.mutex)
 	c.host = fmt.Sprintf("127.%d.%d.%d", 200+rand.IntN(50), rand.IntN(256), 1+rand.IntN(254))
 	reservation, err := net.Listen("tcp", c.AllocateAddress())

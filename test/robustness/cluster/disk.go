@@ -23,12 +23,20 @@ const (
 
 func (p *Process) getImageDirectory() string { return p.DataDirectory + ".old" }
 
-// SaveDiskImage copies the data directory for a later DiskOld. It pauses a running process meanwhile.
-func (p *Process) SaveDiskImage() error {
-	p.Signal(syscall.SIGSTOP)
-	defer p.Signal(syscall.SIGCONT)
-	p.waitUntilPaused()
-	return replaceDirectory(p.getImageDirectory(), p.DataDirectory)
+// SaveDiskImage copies the data directory for a later DiskOld.
+func (p *Process) SaveDiskImage() error { return p.CopyDisk(p.getImageDirectory()) }
+
+// CopyDisk replaces destination with a copy of the data directory. It pauses a running process meanwhile.
+func (p *Process) CopyDisk(destination string) error {
+	if err := os.MkdirAll(p.DataDirectory, 0o700); err != nil {
+		return err
+	}
+	if p.current.Load() != nil {
+		p.Signal(syscall.SIGSTOP)
+		defer p.Signal(syscall.SIGCONT)
+		p.waitUntilPaused()
+	}
+	return replaceDirectory(destination, p.DataDirectory)
 }
 
 func replaceDirectory(destination, source string) error {

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -18,6 +19,9 @@ import (
 type Process struct {
 	Name          string
 	DataDirectory string
+	// Binary and ExtraArguments apply from the next Start.
+	Binary         string
+	ExtraArguments []string
 
 	cluster   *Cluster
 	arguments []string
@@ -33,7 +37,7 @@ type execution struct {
 
 // NewProcess describes a command with its own data directory and log file. It does not start it.
 func (c *Cluster) NewProcess(name string, arguments ...string) *Process {
-	process := &Process{Name: name, DataDirectory: filepath.Join(c.Directory, "data", name), cluster: c}
+	process := &Process{Name: name, DataDirectory: filepath.Join(c.Directory, "data", name), Binary: c.binary, cluster: c}
 	process.arguments = append(arguments, "--data-directory", process.DataDirectory)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -51,8 +55,12 @@ func (p *Process) Start() error {
 		return err
 	}
 	defer log.Close()
-	fmt.Fprintf(log, "--- started at %s\n", time.Now().Format(time.RFC3339Nano))
-	started := &execution{command: p.cluster.newCommand(p.arguments...), exited: make(chan struct{})}
+	if err := p.createClockFile(); err != nil {
+		return err
+	}
+	fmt.Fprintf(log, "--- %s started at %s\n", filepath.Base(p.Binary), time.Now().Format(time.RFC3339Nano))
+	started := &execution{command: p.cluster.newCommand(p.Binary, slices.Concat(p.arguments, p.ExtraArguments)), exited: make(chan struct{})}
+	started.command.Env = append(started.command.Env, "CLOCK_OFFSET_FILE="+p.getClockPath())
 	started.command.Stdout, started.command.Stderr = log, log
 	if started.input, err = started.command.StdinPipe(); err != nil {
 		return err
@@ -94,6 +102,12 @@ func (p *Process) Stop() {
 	}
 }
 
+// Reset stops the command and forgets its exit code.
+func (p *Process) Reset() {
+	p.Stop()
+	p.current.Store(nil)
+}
+
 // GetExitCode returns the exit code of a command that ended without Kill. As in a shell, a signal gives 128 plus its
 // number.
 func (p *Process) GetExitCode() (code int, exited bool) {
@@ -131,35 +145,52 @@ func (p *Process) waitUntilPaused() {
 	}
 }
 
-// ownsSocket reports whether the command has a file descriptor for the socket with the given inode.
-func (p *Process) ownsSocket(inode string) bool {
-	running := p.current.Load()
-	if running == nil {
-		return false
+func (p *Process) listSocketInodes() map[string]bool {
+	if running := p.current.Load(); running != nil {
+		return listSocketInodes(running.command.Process.Pid)
 	}
-	directory := fmt.Sprintf("/proc/%d/fd", running.command.Process.Pid)
-	entries, _ := os.ReadDir(directory) // A process that has exited owns nothing.
-	for _, entry := range entries {
-		if target, _ := os.Readlink(filepath.Join(directory, entry.Name())); target == "socket:["+inode+"]" {
-			return true
-		}
-	}
-	return false
+	return nil
 }
 
-func (c *Cluster) newCommand(arguments ...string) *exec.Cmd {
-	command := exec.Command(c.binary, arguments...)
+func listSocketInodes(processID int) map[string]bool {
+	directory, inodes := fmt.Sprintf("/proc/%d/fd", processID), map[string]bool{}
+	entries, _ := os.ReadDir(directory) // A process that has exited owns nothing.
+	for _, entry := range entries {
+		target, _ := os.Readlink(filepath.Join(directory, entry.Name()))
+		if inode, isSocket := strings.CutPrefix(target, "socket:["); isSocket {
+			inodes[strings.TrimSuffix(inode, "]")] = true
+		}
+	}
+	return inodes
+}
+
+// SetMemberFiles gives the setting `members` to every command that starts later.
+func (c *Cluster) SetMemberFiles(paths []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.environment = []string{"STREAMJURY_MEMBERS=" + strings.Join(paths, ",")}
+}
+
+func (c *Cluster) newCommand(binary string, arguments []string) *exec.Cmd {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	command := exec.Command(binary, arguments...)
 	command.Dir = c.Directory
-	command.Env = []string{"STREAMJURY_GENESIS=genesis.json", "GOMAXPROCS=2"}
+	command.Env = append([]string{"STREAMJURY_GENESIS=genesis.json", "GOMAXPROCS=2"}, c.environment...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command
 }
 
-// RunCommand runs `streamjury` in the cluster's directory and returns its standard output.
+// RunCommand is RunBinary for the program under test.
 func (c *Cluster) RunCommand(arguments ...string) ([]byte, error) {
-	output, err := c.newCommand(arguments...).Output()
+	return c.RunBinary(c.binary, arguments...)
+}
+
+// RunBinary runs binary in the cluster's directory and returns its standard output, also with an error.
+func (c *Cluster) RunBinary(binary string, arguments ...string) ([]byte, error) {
+	output, err := c.newCommand(binary, arguments).Output()
 	if exit := new(exec.ExitError); errors.As(err, &exit) {
-		return nil, fmt.Errorf("streamjury %v: %w: %s", arguments, err, exit.Stderr)
+		err = fmt.Errorf("%s %v: %w: %s", filepath.Base(binary), arguments, err, exit.Stderr)
 	}
 	return output, err
 }

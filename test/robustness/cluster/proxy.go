@@ -3,7 +3,9 @@ package cluster
 import (
 	"maps"
 	"net"
+	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 )
 
@@ -17,19 +19,54 @@ type connection struct {
 	isDiscarding atomic.Bool
 }
 
-// DiscardTraffic makes the open connections between source and targets lose all further bytes, and returns their
-// number. New connections are unaffected.
-func (c *Cluster) DiscardTraffic(source *Process, targets []*Process) (connectionCount int) {
+// Endpoint is a listener behind a proxy.
+type Endpoint struct {
+	Process *Process
+	Address string
+}
+
+func (c *Cluster) listConnections(source *Process, targets []*Process) []*connection {
 	c.mutex.Lock()
 	connections := slices.Collect(maps.Keys(c.connections))
 	c.mutex.Unlock()
-	connections = slices.DeleteFunc(connections, func(open *connection) bool {
-		return !slices.Contains(targets, open.target) || c.findClient(open.inbound) != source
+	inodes := listSocketInodes(os.Getpid())
+	if source != nil {
+		inodes = source.listSocketInodes()
+	}
+	return slices.DeleteFunc(connections, func(open *connection) bool {
+		return !slices.Contains(targets, open.target) || !inodes[findClientInode(open.inbound)]
 	})
+}
+
+// DiscardTraffic makes the open connections between source and targets half-open, and returns their number: they lose
+// all further bytes, and neither end learns when the other closes. New connections are unaffected. A nil source
+// selects the connections of the calling program.
+func (c *Cluster) DiscardTraffic(source *Process, targets []*Process) (connectionCount int) {
+	connections := c.listConnections(source, targets)
 	for _, open := range connections {
 		open.isDiscarding.Store(true)
 	}
 	return len(connections)
+}
+
+// RedirectLinks closes the connections of links, and forwards their new ones to endpoint until restore is called. It
+// affects only proxies that identify their clients.
+func (c *Cluster) RedirectLinks(links []Link, endpoint Endpoint) (restore func()) {
+	for _, link := range links {
+		c.mutex.Lock()
+		c.redirects[link] = endpoint
+		c.mutex.Unlock()
+		for _, open := range c.listConnections(link.From, []*Process{link.To}) {
+			open.inbound.Close()
+		}
+	}
+	return func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		for _, link := range links {
+			delete(c.redirects, link)
+		}
+	}
 }
 
 func (c *Cluster) registerConnection(open *connection) (unregister func()) {
@@ -82,42 +119,50 @@ func (c *Cluster) StartProxy(target *Process, listenAddress string, identifiesCl
 			if err != nil {
 				return
 			}
-			go c.serveConnection(inbound, target, listenAddress, identifiesClients)
+			go c.serveConnection(inbound, Endpoint{target, listenAddress}, identifiesClients)
 		}
 	}()
 	return listener.Addr().String(), nil
 }
 
-func (c *Cluster) serveConnection(inbound net.Conn, target *Process, listenAddress string, identifiesClients bool) {
+func (c *Cluster) serveConnection(inbound net.Conn, target Endpoint, identifiesClients bool) {
 	defer inbound.Close()
-	outbound, err := net.Dial("tcp", listenAddress)
-	if err != nil {
-		return
-	}
-	defer outbound.Close()
 	var source *Process
 	if identifiesClients {
 		if source = c.findClient(inbound); source == nil {
 			return
 		}
+		c.mutex.Lock()
+		if endpoint, isRedirected := c.redirects[Link{source, target.Process}]; isRedirected {
+			target = endpoint
+		}
+		c.mutex.Unlock()
 	}
-	open := &connection{inbound: inbound, target: target}
+	outbound, err := net.Dial("tcp", target.Address)
+	if err != nil {
+		return
+	}
+	defer outbound.Close()
+	open := &connection{inbound: inbound, target: target.Process}
 	defer c.registerConnection(open)()
-	go c.forwardBytes(outbound, inbound, Link{target, source}, &open.isDiscarding)
-	c.forwardBytes(inbound, outbound, Link{source, target}, &open.isDiscarding)
+	var group sync.WaitGroup
+	group.Go(func() { c.forwardBytes(outbound, inbound, Link{target.Process, source}, &open.isDiscarding) })
+	c.forwardBytes(inbound, outbound, Link{source, target.Process}, &open.isDiscarding)
+	group.Wait()
 }
 
 // forwardBytes checks link after each read, so nothing that is sent after BlockLinks returns passes before the heal.
 func (c *Cluster) forwardBytes(from, to net.Conn, link Link, isDiscarding *atomic.Bool) {
-	defer to.Close()
 	buffer := make([]byte, 16<<10)
 	for {
 		count, readErr := from.Read(buffer)
 		c.waitUntilOpen(link)
 		if isDiscarding.Load() {
-			count = 0
-		}
-		if _, err := to.Write(buffer[:count]); err != nil || readErr != nil {
+			if readErr != nil {
+				return
+			}
+		} else if _, err := to.Write(buffer[:count]); err != nil || readErr != nil {
+			to.Close()
 			return
 		}
 	}
@@ -126,11 +171,15 @@ func (c *Cluster) forwardBytes(from, to net.Conn, link Link, isDiscarding *atomi
 // findClient returns the process that dialed inbound. All processes dial from 127.0.0.1, so only the socket's owner
 // tells them apart.
 func (c *Cluster) findClient(inbound net.Conn) *Process {
-	inode := findSocketInode(inbound.RemoteAddr().(*net.TCPAddr), inbound.LocalAddr().(*net.TCPAddr))
+	inode := findClientInode(inbound)
 	for _, process := range c.ListProcesses() {
-		if inode != "" && process.ownsSocket(inode) {
+		if process.listSocketInodes()[inode] {
 			return process
 		}
 	}
 	return nil
+}
+
+func findClientInode(inbound net.Conn) string {
+	return findSocketInode(inbound.RemoteAddr().(*net.TCPAddr), inbound.LocalAddr().(*net.TCPAddr))
 }

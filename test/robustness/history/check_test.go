@@ -45,12 +45,16 @@ func newValidHistory() *History {
 	payer, payee := Counter{1, 0}, Counter{1, 1}
 	first := newSettlement(1, 5)
 	return &History{
-		Epoch: 10 * time.Second, Supply: 200, DeadRelayID: 2, SeatFee: 1, AdminKey: []byte("admin"),
+		StartTime: time.UnixMilli(0), Epoch: 10 * time.Second, Supply: 200, DeadRelayID: 2, SeatFee: 1, AdminKey: []byte("admin"),
 		InitialStakes: map[uint32]uint64{1: 40, 2: 40},
 		InitialValues: map[int][]uint64{1: {11, 11}},
-		Streams:       map[uint32]StreamTerms{1: {PayPerEpoch: 10, InitialFunding: 15, RelayCount: 2}},
+		Streams:       map[uint32]StreamTerms{1: {PayPerEpoch: 10, InitialFunding: 15, RelayCount: 2, HasPublisher: true, Name: "s"}},
 		Partitions:    []Partition{{Interval: newInterval(10, 20), Minority: []uint64{5}}},
-		RelayOutages:  []RelayOutage{{newInterval(1, 5), 1, false}},
+		RelayOutages:  []RelayOutage{{Interval: newInterval(1, 5), RelayID: 1}},
+		Restores:      []Restore{{Lineage: "a", NodeLineages: []string{"a", "a"}, Return: Partition{Interval: newInterval(26, 29), Minority: []uint64{4}}, IsForkShown: true, IsExtension: true}},
+		Damages:       []Damage{{Original: 1, Final: 1}},
+		ClockSteps:    []ClockStep{{newInterval(0, 10), time.Hour, true}},
+		AccessProbes:  []AccessProbe{{IsValid: true, IsServed: true}, {}},
 		LedgerOutages: []Interval{newInterval(30, 60)},
 		Transactions: []Transaction{
 			{"a", Transfer{payer, payee, 6}, []Attempt{{Call: newCall(1, 1, 2)}, {newCall(2, 3, 4), true, 0, 1}, {newCall(5, 11, 12), true, 0, 0}}},
@@ -61,22 +65,22 @@ func newValidHistory() *History {
 		KeyRotations:    []KeyRotation{{"a", "b"}, {"b", "c"}},
 		WatchProbes:     []WatchProbe{{SharedWatchCount, true, false}},
 		CounterReads:    []CounterRead{{newCall(3, 5, 6), payee, 17}, {newCall(3, 27, 28), payee, 17}},
-		NetworkReads:    []StatusRead{{newCall(1, 5, 5), Progress{8, 7, 0}}, {newCall(2, 11, 12), Progress{9, 9, 1}}},
-		LocalReads:      []StatusRead{{newCall(5, 15, 16), Progress{9, 9, 1}}},
+		NetworkReads:    []StatusRead{{newCall(1, 5, 5), Progress{8, 7, 0, 5_000}}, {newCall(2, 11, 12), Progress{9, 9, 1, 13_000}}},
+		LocalReads:      []StatusRead{{newCall(5, 15, 16), Progress{9, 9, 1, 13_000}}},
 		SettlementReads: []SettlementRead{{newCall(1, 12, 13), 1, ComputeDigest(first.GetEpochSettled())}},
 		CaseReads:       []CaseRead{{newCall(2, 21, 22), 1, true, map[uint64][]uint32{9: newEjection(2).Panels[0].Seats}, apiv1.Verdict_VERDICT_EJECTED}},
 		EventReads:      []EventRead{{4, 1, ComputeDigest(first)}},
 		PublisherRuns: []*PublisherRun{
-			{"s", 0, []time.Duration{1, 2, 3}, false},
-			{"s", 1, []time.Duration{4, 40 * time.Second}, true},
+			{Stream: "s", WriteTimes: []time.Duration{1, 2, 3}},
+			{Stream: "s", Run: 1, WriteTimes: []time.Duration{4, 40 * time.Second}, Flushed: true, Handover: Interval{3, 3}, RelayIDs: []uint32{1, 3}},
 		},
 		Subscriptions: []*Subscription{
-			{Stream: "s", Deliveries: []Delivery{{1, 1, 0, 0}, {2, 2, 0, 1}, {4, 50, 1, 0}, {41 * time.Second, 51, 1, 1}}},
+			{Stream: "s", Gaps: []Gap{{4, 2, 2, 49, true}}, Deliveries: []Delivery{{1, 1, 0, 0}, {2, 2, 0, 1}, {4, 50, 1, 0}, {41 * time.Second, 51, 1, 1}}},
 			{Stream: "s", SubscribedAt: 35 * time.Second, Deliveries: []Delivery{{41 * time.Second, 51, 1, 1}}},
 			{Stream: "s", SubscribedAt: 65 * time.Second, ResumedAfter: &Delivery{2, 2, 0, 1}, Deliveries: []Delivery{{66 * time.Second, 50, 1, 0}, {66 * time.Second, 51, 1, 1}}},
 		},
 		Final: &FinalState{
-			Status:   &apiv1.NetworkStatus{TimeMs: 25_000, SettledEpoch: 2, Treasury: 3, Burned: 4},
+			Status:   &apiv1.NetworkStatus{RulesVersion: 2, TimeMs: 25_000, SettledEpoch: 2, Treasury: 3, Burned: 4},
 			Balances: []uint64{67},
 			Relays: []*apiv1.Relay{
 				{Id: 1, Stake: 40, Bond: 21, HeldPay: 20, TotalPaid: 20},
@@ -99,10 +103,12 @@ func newValidHistory() *History {
 	}
 }
 
-var violatingChanges = []struct {
+type historyChange struct {
 	check, name string
 	apply       func(*History)
-}{
+}
+
+var violatingChanges = []historyChange{
 	{"linearizability", "stale read", func(h *History) { h.CounterReads[0].Value = 11 }},
 	{"linearizability", "lost transfer", func(h *History) { h.CounterReads[1].Value = 11 }},
 	{"linearizability", "overdraft", func(h *History) { h.Transactions[1].Attempts[0].Code = 0 }},
@@ -140,7 +146,12 @@ var violatingChanges = []struct {
 	{"burned", "fee goes to the treasury", func(h *History) { h.Final.Status.Burned, h.Final.Status.Treasury = 3, 4 }},
 	{"burned", "admin pays a fee", func(h *History) { h.Final.Status.Burned, h.Final.Balances[0] = 5, 66 }},
 	{"held_pay", "early release", func(h *History) { h.Final.Relays[0].HeldPay-- }},
-	{"held_pay", "no release", func(h *History) { h.Final.Status.SettledEpoch, h.Final.Relays[0].HeldPay = 5, 25 }},
+	{"held_pay", "no release", func(h *History) {
+		for epoch := uint64(3); epoch <= 5; epoch++ {
+			h.Export[5].Events = append(h.Export[5].Events, newSettlement(epoch, 0))
+		}
+		h.Final.Status.SettledEpoch, h.Final.Relays[0].HeldPay = 5, 55
+	}},
 	{"held_pay", "forfeit without an ejection", func(h *History) { h.Final.Relays[0].ForfeitedPay = 1 }},
 	{"held_pay", "ejected relay keeps its pay", func(h *History) { h.Final.Relays[1].HeldPay = 1 }},
 	{"stakes", "stake is lost without a flag", func(h *History) { h.Final.Relays[0].Stake-- }},
@@ -186,7 +197,7 @@ var violatingChanges = []struct {
 	{"payments", "payments above the charges", func(h *History) { h.ListSettlements()[1].Charges[0].Amount-- }},
 	{"payments", "credited twice", func(h *History) { h.Final.Relays[0].TotalPaid += 10 }},
 	{"deposits", "charge above the deposit", func(h *History) { h.Export[3].Code = insufficientFunds }},
-	{"deposits", "charge above pay_per_epoch", func(h *History) { h.Streams[1] = StreamTerms{9, 15, 2} }},
+	{"deposits", "charge above pay_per_epoch", func(h *History) { editTerms(h, func(terms *StreamTerms) { terms.PayPerEpoch = 9 }) }},
 	{"conservation", "money created", func(h *History) { h.Final.Balances[0]++ }},
 	{"juries", "other seat", func(h *History) { h.CaseReads[0].SeatsByRound[9][0] = 2 }},
 	{"juries", "other verdict", func(h *History) { h.CaseReads[0].Verdict = apiv1.Verdict_VERDICT_ACQUITTED }},
@@ -194,7 +205,9 @@ var violatingChanges = []struct {
 	{"ejections", "13 seats of one jury", func(h *History) { h.ListClosedCases()[0].Panels[0].Seats[0] = 2 }},
 	{"ejections", "no verdict", func(h *History) { h.Export[4].Events = h.Export[4].Events[:2] }},
 	{"ejections", "honest relay", func(h *History) { h.DeadRelayID = 0 }},
-	{"ejections", "shared outage", func(h *History) { h.DeadRelayID, h.RelayOutages[0] = 0, RelayOutage{newInterval(1, 50), 2, true} }},
+	{"ejections", "shared outage", func(h *History) {
+		h.DeadRelayID, h.RelayOutages[0] = 0, RelayOutage{Interval: newInterval(1, 50), RelayID: 2, IsShared: true}
+	}},
 	{"ejections", "slash", func(h *History) { h.ListClosedCases()[0].SlashedAmount = 1 }},
 	{"ejections", "dead relay stays", func(h *History) { h.Final.Relays[1].Status = apiv1.RelayStatus_RELAY_STATUS_ACTIVE }},
 	{"unpaid_time", "more than the downtime", func(h *History) { h.RelayOutages[0].Start += time.Second }},
@@ -206,7 +219,7 @@ func TestValidHistoryHasNoViolation(t *testing.T) {
 
 func TestEachCheckFindsItsViolations(t *testing.T) {
 	isProven := map[string]bool{}
-	for _, change := range violatingChanges {
+	for _, change := range slices.Concat(violatingChanges, listVersion2Violations()) {
 		isProven[change.check] = true
 		t.Run(change.check+"/"+change.name, func(t *testing.T) {
 			h := newValidHistory()

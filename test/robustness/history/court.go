@@ -12,6 +12,8 @@ const (
 	jurySize           = 21
 	majoritySeats      = 11
 	supermajoritySeats = 14
+
+	maxLedgerBackoff = 2 * time.Second
 )
 
 // checkJuries requires every panel and verdict that a node returned to be the export's.
@@ -48,7 +50,8 @@ func hasEjectingMajority(closed *apiv1.Case) bool {
 		ejects := map[uint32]bool{}
 		for _, vote := range panel.GetVotes() {
 			finding := vote.GetBallot().GetFinding()
-			ejects[vote.GetJurorId()] = finding == apiv1.Finding_FINDING_GUILTY || finding == apiv1.Finding_FINDING_CHRONICALLY_UNAVAILABLE
+			ejects[vote.GetJurorId()] = finding == apiv1.Finding_FINDING_GUILTY || finding == apiv1.Finding_FINDING_CHRONICALLY_UNAVAILABLE ||
+				(finding == apiv1.Finding_FINDING_UNAVAILABLE && vote.GetExceedsExcusedDowntime())
 		}
 		seatCount := 0
 		for _, jurorID := range panel.GetSeats() {
@@ -71,7 +74,7 @@ func hasEjectingMajority(closed *apiv1.Case) bool {
 func (h *History) IsProtected(relayID uint32) bool {
 	previousEnd := -3 * h.Epoch
 	for _, outage := range h.RelayOutages {
-		if outage.RelayID != relayID {
+		if outage.RelayID != relayID || outage.IsRestart {
 			continue
 		}
 		if (outage.End-outage.Start > h.Epoch && !outage.IsShared) || outage.Start-previousEnd < 3*h.Epoch {
@@ -80,6 +83,22 @@ func (h *History) IsProtected(relayID uint32) bool {
 		previousEnd = outage.End
 	}
 	return relayID != h.DeadRelayID
+}
+
+// hasOutage reports whether the relay was down at some time in period.
+func (h *History) hasOutage(relayID uint32, period Interval) bool {
+	return relayID == h.DeadRelayID || slices.ContainsFunc(h.RelayOutages, func(outage RelayOutage) bool {
+		if outage.RelayID != relayID || outage.Start > period.End {
+			return false
+		}
+		if outage.HasOldDisk {
+			if read, found := h.findFirstNetworkRead(outage.End); found {
+				// The relay's delay between attempts grows with the time for which the ledger has not answered.
+				outage.End = read.End + min(read.End-outage.End, maxLedgerBackoff)
+			}
+		}
+		return period.Start <= outage.End
+	})
 }
 
 // checkEjections relies on the workload: no relay drops a message, so none may be slashed.
@@ -111,7 +130,8 @@ func checkEjections(h *History, report reportFunc) {
 var FalseFlagCommitment = make([]byte, 32)
 
 // checkAccusations relies on the workload: no relay drops a message, so no real auditor may count a miss or vote guilty.
-// Neither the ledger nor the sentinel may file evidence against a relay whose outages were within the limits.
+// Neither the ledger nor the sentinel may file evidence against a relay whose outages were within the limits. Under
+// rules 2 absence and path faults are no evidence, but they too need a recent outage.
 func checkAccusations(h *History, report reportFunc) {
 	for _, event := range h.ListEvents() {
 		for _, found := range []*apiv1.Case{event.GetCaseOpened(), event.GetPanelDrawn(), event.GetCaseClosed()} {
@@ -119,7 +139,12 @@ func checkAccusations(h *History, report reportFunc) {
 				continue
 			}
 			id, accusedID := found.GetId(), found.GetAccusedId()
-			if (found.GetAbsenceEvidence() != nil || len(found.GetSentinelEvidence()) > 0) && h.IsProtected(accusedID) {
+			isReported := found.GetAbsenceEvidence() != nil || len(found.GetSentinelEvidence()) > 0
+			isEvidence := found.GetRulesVersion() < 2 || slices.ContainsFunc(found.GetSentinelEvidence(), func(evidence *apiv1.SentinelEvidence) bool {
+				return !evidence.GetRecord().GetHasPathFaults()
+			})
+			recent := Interval{h.convertLedgerTime(found.GetOpenedAtMs()) - 3*h.Epoch, h.convertLedgerTime(event.GetTimeMs())}
+			if isReported && h.IsProtected(accusedID) && (isEvidence || !h.hasOutage(accusedID, recent)) {
 				report("case %d has evidence against relay %d, although its outages were within the limits: {%v} %v",
 					id, accusedID, found.GetAbsenceEvidence(), found.GetSentinelEvidence())
 			}
@@ -139,8 +164,8 @@ func checkAccusations(h *History, report reportFunc) {
 	}
 }
 
-// checkUnpaidTime requires a relay's unpaid time to be at most its downtime. No downtime can end before the ledger
-// answers again.
+// checkUnpaidTime requires a relay's unpaid time, with the time that verdicts deducted, to be at most its downtime. No
+// downtime can end before the ledger answers again.
 func checkUnpaidTime(h *History, report reportFunc) {
 	downtime, unpaid := map[uint32]time.Duration{}, map[uint32]time.Duration{}
 	for _, outage := range h.RelayOutages {
@@ -153,6 +178,13 @@ func checkUnpaidTime(h *History, report reportFunc) {
 		for _, payment := range settlement.GetPayments() {
 			unpaid[payment.GetRelayId()] += time.Duration(payment.GetUnpaidMs()) * time.Millisecond
 		}
+	}
+	// Each event states the sum so far for its relay and epoch.
+	deductedMs := map[[2]uint64]int64{}
+	for _, deduction := range h.listDeductions() {
+		key := [2]uint64{uint64(deduction.GetRelayId()), deduction.GetEpoch()}
+		unpaid[deduction.GetRelayId()] += time.Duration(max(0, deduction.GetDownMs()-deductedMs[key])) * time.Millisecond
+		deductedMs[key] = max(deductedMs[key], deduction.GetDownMs())
 	}
 	for id, duration := range unpaid {
 		if id != h.DeadRelayID && duration > downtime[id] {

@@ -1,11 +1,16 @@
 package history
 
-import "slices"
+import (
+	"math"
+	"slices"
+	"time"
+)
 
 type messageID struct{ run, line int }
 
 // checkDelivery requires each subscriber to get, once and in order, every message written after it subscribed or
-// after the one that it resumed from. A killed publisher's last messages may be missing only if nobody received them.
+// after the one that it resumed from. A killed publisher's last messages may be missing only if nobody received them,
+// and a replaced publisher's only if nobody had received them when its replacement began and a gap covers them.
 func checkDelivery(h *History, report reportFunc) {
 	type streamSequence struct {
 		stream   string
@@ -40,22 +45,30 @@ func checkDelivery(h *History, report reportFunc) {
 }
 
 // countPublishedLines returns how many of run's first lines are known to have left the publisher: all if it was
-// flushed, and otherwise those up to the last one that any subscriber received.
-func (h *History) countPublishedLines(run *PublisherRun) (lineCount int) {
+// flushed, and otherwise those up to the last one that any subscriber received. No gap excuses the first requiredCount.
+func (h *History) countPublishedLines(run *PublisherRun) (lineCount, requiredCount int, firstSequence uint64) {
 	if run.Flushed {
-		return len(run.WriteTimes)
+		return len(run.WriteTimes), len(run.WriteTimes), 0
 	}
 	for _, subscription := range h.Subscriptions {
 		if subscription.Stream != run.Stream {
 			continue
 		}
 		for _, delivery := range subscription.Deliveries {
-			if delivery.Run == run.Run {
-				lineCount = max(lineCount, delivery.Line+1)
+			if delivery.Run != run.Run {
+				continue
+			}
+			lineCount, firstSequence = max(lineCount, delivery.Line+1), delivery.Sequence-uint64(delivery.Line)
+			if run.ReplacedAt == 0 || delivery.At < run.ReplacedAt {
+				requiredCount = max(requiredCount, delivery.Line+1)
 			}
 		}
 	}
-	return min(lineCount, len(run.WriteTimes))
+	return min(lineCount, len(run.WriteTimes)), requiredCount, firstSequence
+}
+
+func (s *Subscription) hasGapAt(sequence uint64) bool {
+	return slices.ContainsFunc(s.Gaps, func(gap Gap) bool { return gap.After < sequence && sequence <= gap.Through })
 }
 
 func (s *Subscription) isOwed(run *PublisherRun, line int) bool {
@@ -67,7 +80,8 @@ func (s *Subscription) isOwed(run *PublisherRun, line int) bool {
 
 // FindMissingLines maps the index of each subscription that lacks an owed line of run to the first such line.
 func (h *History) FindMissingLines(run *PublisherRun) map[int]int {
-	missingLines, lineCount := map[int]int{}, h.countPublishedLines(run)
+	missingLines := map[int]int{}
+	lineCount, requiredCount, firstSequence := h.countPublishedLines(run)
 	for index, subscription := range h.Subscriptions {
 		if subscription.Stream != run.Stream {
 			continue
@@ -79,7 +93,7 @@ func (h *History) FindMissingLines(run *PublisherRun) map[int]int {
 			}
 		}
 		for line := range lineCount {
-			if subscription.isOwed(run, line) && !isReceived[line] {
+			if subscription.isOwed(run, line) && !isReceived[line] && (line < requiredCount || !subscription.hasGapAt(firstSequence+uint64(line))) {
 				missingLines[index] = line
 				break
 			}
@@ -95,6 +109,80 @@ func checkLedgerOutages(h *History, report reportFunc) {
 			return len(s.Deliveries) > 0 && outage.Contains(Interval{s.SubscribedAt, s.Deliveries[0].At})
 		}) {
 			report("no new subscriber received a message during the ledger outage %+v", outage)
+		}
+	}
+}
+
+// checkGaps relies on the workload: every relay is honest and every subscriber keeps up. So the only permitted gap is
+// an uncertain one between two runs, and only where the later publisher could not learn the earlier one's end.
+func checkGaps(h *History, report reportFunc) {
+	for index, subscription := range h.Subscriptions {
+		for _, gap := range subscription.Gaps {
+			previous, nextRun := subscription.ResumedAfter, math.MaxInt
+			if gap.DeliveryCount > 0 {
+				previous = &subscription.Deliveries[gap.DeliveryCount-1]
+			}
+			if gap.DeliveryCount < len(subscription.Deliveries) {
+				nextRun = subscription.Deliveries[gap.DeliveryCount].Run
+			}
+			isPermitted, wasFlushed := false, true
+			for _, run := range h.PublisherRuns {
+				if run.Stream != subscription.Stream {
+					continue
+				}
+				isCrossed := run.Run > 0 && run.Run <= nextRun && run.Handover.Start < gap.At && (previous == nil || previous.Run < run.Run)
+				isPermitted = isPermitted || (isCrossed && (!wasFlushed || !h.canProveEnd(run, gap.At)))
+				wasFlushed = run.Flushed
+			}
+			if !gap.IsUncertain || !isPermitted {
+				report("subscription %d of %s got the gap %+v after %+v", index, subscription.Stream, gap, previous)
+			}
+		}
+	}
+}
+
+// canProveEnd reports whether three quarters of the stream's relays had no fault from shortly before run's handover
+// until end.
+func (h *History) canProveEnd(run *PublisherRun, end time.Duration) bool {
+	// A publisher redials a relay within redialTime of its return.
+	const redialTime = 5 * time.Second
+	intactIDs := slices.DeleteFunc(slices.Clone(run.RelayIDs), func(id uint32) bool {
+		return h.hasOutage(id, Interval{run.Handover.Start - redialTime, end})
+	})
+	return 4*len(intactIDs) >= 3*h.findStream(run.Stream).RelayCount
+}
+
+func (h *History) findStream(name string) StreamTerms {
+	for _, terms := range h.Streams {
+		if terms.Name == name {
+			return terms
+		}
+	}
+	return StreamTerms{}
+}
+
+// checkClosedStreams requires exactly the subscriptions of closed streams to end, and no charge for later epochs.
+func checkClosedStreams(h *History, report reportFunc) {
+	for index, subscription := range h.Subscriptions {
+		if closedAt := h.findStream(subscription.Stream).ClosedAt; subscription.IsEnded != (closedAt != 0) {
+			report("subscription %d of %s has IsEnded %t, and the stream has ClosedAt %v", index, subscription.Stream, subscription.IsEnded, closedAt)
+		}
+	}
+	for _, settlement := range h.ListSettlements() {
+		epochStart := h.convertLedgerTime(settlement.GetEpochEndMs()) - h.Epoch
+		for _, charge := range settlement.GetCharges() {
+			closedAt := h.Streams[charge.GetStreamId()].ClosedAt
+			if closedAt != 0 && closedAt < epochStart && charge.GetReportedServiceMs() == 0 && charge.GetAmount()+charge.GetShortfall() > 0 {
+				report("epoch %d has the charge {%v} for a stream that was closed at %v", settlement.GetEpoch(), charge, closedAt)
+			}
+		}
+	}
+}
+
+func checkAccess(h *History, report reportFunc) {
+	for _, probe := range h.AccessProbes {
+		if probe.IsServed != probe.IsValid {
+			report("result is %+v, expected messages exactly for a valid token", probe)
 		}
 	}
 }

@@ -72,7 +72,10 @@ type CounterRead struct {
 }
 
 // Progress holds the parts of the network status that never decrease.
-type Progress struct{ SealedRound, RevealedRound, SettledEpoch uint64 }
+type Progress struct {
+	SealedRound, RevealedRound, SettledEpoch uint64
+	TimeMs                                   int64
+}
 
 // StatusRead is an answered GetNetwork or GetNodeStatus.
 type StatusRead struct {
@@ -122,6 +125,10 @@ type RelayOutage struct {
 	RelayID uint32
 	// IsShared is true when relays with over 15% of the stake had this outage together.
 	IsShared bool
+	// IsRestart is true for the restart of an upgrade, which is permitted in addition to the outages.
+	IsRestart bool
+	// HasOldDisk is true when the relay returned with outdated routes, so that it needs the ledger before it can serve.
+	HasOldDisk bool
 }
 
 // PublisherRun is the life of one publisher process. Line i of its input was written at WriteTimes[i].
@@ -129,8 +136,14 @@ type PublisherRun struct {
 	Stream     string
 	Run        int
 	WriteTimes []time.Duration
-	// Flushed is true when the process confirmed all of its input, and false when it was killed.
+	// Flushed is true when the process confirmed all of its input, by exiting with 0.
 	Flushed bool
+	// Handover lasts from the decision to end the previous run until this process started.
+	Handover Interval
+	// RelayIDs held the stream both before and after Handover. It is empty when the ledger did not answer.
+	RelayIDs []uint32
+	// ReplacedAt is when a standby or a new publisher key began to replace the running process, or 0.
+	ReplacedAt time.Duration
 }
 
 // Delivery is one message that a subscriber received. Run is -1 when the payload is not one that was published.
@@ -147,13 +160,68 @@ type Subscription struct {
 	// ResumedAfter is the message that AfterSequence named, or nil for a subscription that starts at the next message.
 	ResumedAfter *Delivery
 	Deliveries   []Delivery
-	Errors       []string
+	Gaps         []Gap
+	// IsEnded is true after ErrUnknownStream. Errors holds every other error but gaps.
+	IsEnded bool
+	Errors  []string
+	// FinalStatus helps to explain a violation. No check reads it.
+	FinalStatus string
 }
+
+// Gap is a GapError, which the subscriber got after its first DeliveryCount messages.
+type Gap struct {
+	At             time.Duration
+	DeliveryCount  int
+	After, Through uint64
+	IsUncertain    bool
+}
+
+// AccessProbe is an attempt to receive a message with one token.
+type AccessProbe struct {
+	Token             string
+	IsValid, IsServed bool
+}
+
+// Restore is one run of `ledger restore`.
+type Restore struct {
+	// Lineage is the name that was given, and NodeLineages the last one that each node then reported.
+	Lineage      string
+	NodeLineages []string
+	// Return is the period in which Return.Minority ran on directories from before the restore.
+	Return Partition
+	// IsForkShown is true when `ledger status` failed and showed a forked node during Return.
+	IsForkShown bool
+	// LosesRecords is true when the backup preceded an export. IsExtension is true when `verify --extends` accepted the
+	// restored history as a continuation of that export.
+	LosesRecords, IsExtension bool
+}
+
+// Damage is one flipped bit in a node's old history.
+type Damage struct {
+	Path            string
+	Offset          int64
+	Original, Final byte
+}
+
+// ClockStep is a period in which the wall clocks of some ledger nodes were wrong by Offset.
+type ClockStep struct {
+	Interval
+	Offset     time.Duration
+	IsMajority bool
+}
+
+// StreamDeadline is every stream's deadline_ms.
+const StreamDeadline = 5 * time.Second
 
 // StreamTerms are what the sponsor ordered.
 type StreamTerms struct {
 	PayPerEpoch, InitialFunding uint64
 	RelayCount                  int
+	// HasPublisher is false for a stream that never carries a message.
+	HasPublisher bool
+	Name         string
+	// ClosedAt is when the stream's closing was acknowledged, or 0.
+	ClosedAt time.Duration
 }
 
 // FinalState is a consistent read of everything that holds money, after the last fault.
@@ -166,8 +234,12 @@ type FinalState struct {
 
 // History is the record of one run.
 type History struct {
-	Epoch  time.Duration
-	Supply uint64
+	// StartTime is the true time at which every Interval's clock reads 0.
+	StartTime time.Time
+	// IsUpgraded is true when the network began under rules 1.
+	IsUpgraded bool
+	Epoch      time.Duration
+	Supply     uint64
 	// SeatFee is the genesis parameter seat_fee.
 	SeatFee       uint64
 	InitialStakes map[uint32]uint64
@@ -178,15 +250,22 @@ type History struct {
 	// DeadRelayID is stopped for good. Every other relay forwards honestly.
 	DeadRelayID uint32
 
-	Faults        []Fault
-	Partitions    []Partition
-	RelayOutages  []RelayOutage
-	LedgerOutages []Interval
+	Faults         []Fault
+	Partitions     []Partition
+	RelayOutages   []RelayOutage
+	LedgerOutages  []Interval
+	RestoreOutages []Interval
+	// SubscriberCuts are the periods in which the subscribers' connections were made half-open.
+	SubscriberCuts []Interval
+	Restores       []Restore
+	Damages        []Damage
+	ClockSteps     []ClockStep
 
 	Transactions    []Transaction
 	FeeProbes       []FeeProbe
 	KeyRotations    []KeyRotation
 	WatchProbes     []WatchProbe
+	AccessProbes    []AccessProbe
 	CounterReads    []CounterRead
 	NetworkReads    []StatusRead
 	LocalReads      []StatusRead

@@ -94,7 +94,7 @@ func checkIdempotency(h *History, report reportFunc) {
 }
 
 func (p Progress) exceeds(other Progress) bool {
-	return p.SealedRound > other.SealedRound || p.RevealedRound > other.RevealedRound || p.SettledEpoch > other.SettledEpoch
+	return p.SealedRound > other.SealedRound || p.RevealedRound > other.RevealedRound || p.SettledEpoch > other.SettledEpoch || p.TimeMs > other.TimeMs
 }
 
 // checkMonotonicStatus requires each GetNetwork to include every GetNetwork that returned before its start.

@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 )
@@ -37,7 +38,7 @@ func checkPayments(h *History, report reportFunc) {
 			charged += charge.GetAmount()
 			// Full pay for exactly relay_count present relays means equal times, so only rounding may separate their shares.
 			terms, amounts := h.Streams[charge.GetStreamId()], charge.GetRelayAmounts()
-			isFullPay := charge.GetAmount()+charge.GetShortfall() == terms.PayPerEpoch
+			isFullPay := charge.GetAmount()+charge.GetShortfall() == terms.PayPerEpoch && charge.GetReportedServiceMs() == 0
 			if isFullPay && len(amounts) == terms.RelayCount && !slices.ContainsFunc(charge.GetRelayIds(), wasAbsent) && slices.Max(amounts)-slices.Min(amounts) > 1 {
 				report("epoch %d has the charge {%v}, expected shares that differ by at most 1", epoch, charge)
 			}
@@ -83,12 +84,86 @@ func checkDeposits(h *History, report reportFunc) {
 		for _, event := range record.Events {
 			for _, charge := range event.GetEpochSettled().GetCharges() {
 				id, amount := charge.GetStreamId(), charge.GetAmount()
-				if amount > deposits[id] || amount+charge.GetShortfall() > h.Streams[id].PayPerEpoch || charge.GetDepositAfter() != deposits[id]-amount {
+				if amount > deposits[id] || amount+charge.GetShortfall() > h.computeMaxCharge(event.GetEpochSettled(), charge) || charge.GetDepositAfter() != deposits[id]-amount {
 					report("epoch %d has the charge {%v} for a deposit of %d and pay_per_epoch %d",
 						event.GetEpochSettled().GetEpoch(), charge, deposits[id], h.Streams[id].PayPerEpoch)
 				}
 				deposits[id] -= min(amount, deposits[id])
 			}
+		}
+	}
+}
+
+// computeMaxCharge returns the pay for the epoch's observed time and the reported service, rounded up.
+func (h *History) computeMaxCharge(settlement *apiv1.Settlement, charge *apiv1.StreamCharge) uint64 {
+	terms, epochMs := h.Streams[charge.GetStreamId()], h.Epoch.Milliseconds()
+	fullMs := uint64(int64(max(1, terms.RelayCount)) * epochMs)
+	servedMs := uint64(int64(terms.RelayCount)*(epochMs-settlement.GetUnobservedMs()) + charge.GetReportedServiceMs())
+	return (terms.PayPerEpoch*servedMs + fullMs - 1) / fullMs
+}
+
+// checkUnobservedTime requires the ledger to count its long outages as unobserved, and to pay each position for such
+// time at most once, and only on a publisher's report.
+func checkUnobservedTime(h *History, report reportFunc) {
+	var unobservedMs, outageMs int64
+	reportedMs := map[uint32]int64{}
+	for _, settlement := range h.ListSettlements() {
+		unobservedMs += settlement.GetUnobservedMs()
+		for _, charge := range settlement.GetCharges() {
+			id := charge.GetStreamId()
+			reportedMs[id] += charge.GetReportedServiceMs()
+			if terms := h.Streams[id]; reportedMs[id] > int64(terms.RelayCount)*unobservedMs || (reportedMs[id] > 0 && !terms.HasPublisher) {
+				report("until epoch %d, stream %+v has reported_service_ms %d for unobserved_ms %d", settlement.GetEpoch(), terms, reportedMs[id], unobservedMs)
+			}
+		}
+		epochEnd := h.convertLedgerTime(settlement.GetEpochEndMs())
+		for _, outage := range slices.Concat(h.LedgerOutages, h.RestoreOutages) {
+			// The round that was due at either end of an outage may count as observed.
+			outageMs += max(0, min(outage.End-h.Epoch/10, epochEnd)-max(outage.Start+h.Epoch/10, epochEnd-h.Epoch)).Milliseconds()
+		}
+		if unobservedMs < outageMs {
+			report("until epoch %d, unobserved_ms is %d, but the ledger was down for %d ms", settlement.GetEpoch(), unobservedMs, outageMs)
+		}
+	}
+}
+
+func (h *History) listDeductions() (deductions []*apiv1.PayDeduction) {
+	for _, event := range h.ListEvents() {
+		deductions = append(deductions, event.GetCourt().GetDeductions()...)
+	}
+	return deductions
+}
+
+// checkDeductions requires each deduction to concern an epoch in which the relay had an outage, and to stay within that
+// epoch's pay.
+func checkDeductions(h *History, report reportFunc) {
+	type relayEpoch struct {
+		relayID uint32
+		epoch   uint64
+	}
+	remainingPay, totals := map[relayEpoch]uint64{}, map[uint32]uint64{}
+	for _, settlement := range h.ListSettlements() {
+		for _, payment := range settlement.GetPayments() {
+			remainingPay[relayEpoch{payment.GetRelayId(), settlement.GetEpoch()}] = payment.GetAmount()
+		}
+	}
+	for _, deduction := range h.listDeductions() {
+		key, amount := relayEpoch{deduction.GetRelayId(), deduction.GetEpoch()}, deduction.GetAmount()
+		epochEnd := h.convertLedgerTime(h.Final.Status.GetLaunchTimeMs()) + time.Duration(key.epoch)*h.Epoch
+		// A subscriber cannot tell a half-open connection from a partition. It counts once, until the subscriber notices.
+		isCut := deduction.GetCause() == apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS && deduction.GetClaim().GetLossAmount() == 0 &&
+			slices.ContainsFunc(h.SubscriberCuts, func(cut Interval) bool {
+				return cut.Start <= epochEnd && epochEnd-h.Epoch <= cut.End+h.Epoch/20+StreamDeadline
+			})
+		if hasOutage := isCut || h.hasOutage(key.relayID, Interval{epochEnd - h.Epoch, epochEnd}); amount > remainingPay[key] || (amount > 0 && !hasOutage) {
+			report("deduction {%v} is from a pay of %d; the relay had an outage in that epoch: %t", deduction, remainingPay[key], hasOutage)
+		}
+		remainingPay[key] -= min(amount, remainingPay[key])
+		totals[key.relayID] += amount
+	}
+	for _, relay := range h.Final.Relays {
+		if deducted := relay.GetPenalties().GetDeductedPay(); deducted > totals[relay.GetId()] {
+			report("relay %d has deducted_pay %d, but its deduction events add up to %d", relay.GetId(), deducted, totals[relay.GetId()])
 		}
 	}
 }
@@ -109,7 +184,7 @@ func checkConservation(h *History, report reportFunc) {
 	}
 }
 
-// checkBurned requires the burned amount to equal the forfeited pay plus one fee for each recorded transfer and top-up.
+// checkBurned requires the burned amount to equal the forfeited and deducted pay plus one fee for each recorded transfer and top-up.
 // Every other transaction of the workload is within an allowance.
 func checkBurned(h *History, report reportFunc) {
 	var fees, forfeitedPay uint64
@@ -119,23 +194,49 @@ func checkBurned(h *History, report reportFunc) {
 		}
 	}
 	for _, relay := range h.Final.Relays {
-		forfeitedPay += relay.GetForfeitedPay()
+		forfeitedPay += relay.GetForfeitedPay() + relay.GetPenalties().GetDeductedPay()
 	}
 	if burned := h.Final.Status.GetBurned(); burned != fees+forfeitedPay {
-		report("burned is %d, expected fees of %d plus forfeited pay of %d", burned, fees, forfeitedPay)
+		report("burned is %d, expected fees of %d plus forfeited and deducted pay of %d", burned, fees, forfeitedPay)
 	}
 }
 
-// checkHeldPay requires a relay to hold its last heldEpochCount payments. Unless a case delayed the release, it holds
-// nothing else but seat fees.
+// sumUnreleasedPay returns each relay's payments that fewer than heldEpochCount half-served epochs have followed.
+func (h *History) sumUnreleasedPay() map[uint32]uint64 {
+	sums, servedCounts := map[uint32]uint64{}, map[uint32]int{}
+	for _, settlement := range slices.Backward(h.ListSettlements()) {
+		for _, payment := range settlement.GetPayments() {
+			if id := payment.GetRelayId(); settlement.GetEpoch() <= h.Final.Status.GetSettledEpoch() && servedCounts[id] < heldEpochCount {
+				sums[id] += payment.GetAmount()
+				if 2*(payment.GetUnpaidMs()+settlement.GetUnobservedMs()) <= h.Epoch.Milliseconds() {
+					servedCounts[id]++
+				}
+			}
+		}
+	}
+	return sums
+}
+
+// checkHeldPay requires a relay to hold its last heldEpochCount payments, less what deductions and the restoration of
+// its stake took meanwhile. Unless a case delayed the release, it holds only unreleased payments and seat fees.
 func checkHeldPay(h *History, report reportFunc) {
-	settledEpoch, settledAtMs := h.Final.Status.GetSettledEpoch(), int64(0)
+	settledEpoch, settledAtMs, unreleasedPay := h.Final.Status.GetSettledEpoch(), int64(0), h.sumUnreleasedPay()
 	recentPay, maxSeatFees, hadRecentCase := map[uint32]uint64{}, map[uint32]uint64{}, map[uint32]bool{}
 	for _, settlement := range h.ListSettlements() {
 		if epoch := settlement.GetEpoch(); epoch <= settledEpoch && epoch+heldEpochCount > settledEpoch {
 			settledAtMs = settlement.GetSettledAtMs()
 			for _, payment := range settlement.GetPayments() {
 				recentPay[payment.GetRelayId()] += payment.GetAmount()
+			}
+		}
+	}
+	reducingKinds := []apiv1.MovementKind{
+		apiv1.MovementKind_MOVEMENT_KIND_PAY_WITHHOLDING, apiv1.MovementKind_MOVEMENT_KIND_DOWNTIME_DEDUCTION, apiv1.MovementKind_MOVEMENT_KIND_STAKE_RESTORATION,
+	}
+	for _, event := range h.ListEvents() {
+		for _, movement := range event.GetMoneyMoved().GetMovements() {
+			if id := movement.GetSource().GetRelayId(); slices.Contains(reducingKinds, movement.GetKind()) && movement.GetEpoch()+heldEpochCount > settledEpoch {
+				recentPay[id] -= min(recentPay[id], movement.GetAmount())
 			}
 		}
 	}
@@ -160,8 +261,8 @@ func checkHeldPay(h *History, report reportFunc) {
 			}
 		case heldPay < recentPay[id] || relay.GetForfeitedPay() != 0:
 			report("relay %d has held_pay %d and forfeited_pay %d, expected at least %d and 0", id, heldPay, relay.GetForfeitedPay(), recentPay[id])
-		case heldPay > recentPay[id]+maxSeatFees[id] && relay.GetOpenCaseId() == 0 && !hadRecentCase[id]:
-			report("relay %d has held_pay %d, expected at most payments of %d plus seat fees of %d", id, heldPay, recentPay[id], maxSeatFees[id])
+		case heldPay > unreleasedPay[id]+maxSeatFees[id] && relay.GetOpenCaseId() == 0 && !hadRecentCase[id]:
+			report("relay %d has held_pay %d, expected at most payments of %d plus seat fees of %d", id, heldPay, unreleasedPay[id], maxSeatFees[id])
 		}
 	}
 }

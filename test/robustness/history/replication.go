@@ -20,8 +20,7 @@ func (p Partition) Covers(call Call) bool {
 	return slices.Contains(p.Minority, call.NodeID) && p.Contains(call.Interval)
 }
 
-func checkMinority(h *History, report reportFunc) {
-	var queries []Call
+func (h *History) listAnsweredQueries() (queries []Call) {
 	for _, read := range h.CounterReads {
 		queries = append(queries, read.Call)
 	}
@@ -34,6 +33,11 @@ func checkMinority(h *History, report reportFunc) {
 	for _, read := range h.CaseReads {
 		queries = append(queries, read.Call)
 	}
+	return queries
+}
+
+func checkMinority(h *History, report reportFunc) {
+	queries := h.listAnsweredQueries()
 	for _, partition := range h.Partitions {
 		for _, query := range queries {
 			if partition.Covers(query) {

@@ -1,0 +1,81 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+)
+
+// checkRestores requires each restore to be visible, and a directory from before it to answer nothing.
+func checkRestores(h *History, report reportFunc) {
+	answers := h.listAnsweredQueries()
+	for _, transaction := range h.Transactions {
+		for _, attempt := range transaction.Attempts {
+			if attempt.Answered {
+				answers = append(answers, attempt.Call)
+			}
+		}
+	}
+	for _, restore := range h.Restores {
+		if slices.ContainsFunc(restore.NodeLineages, func(name string) bool { return name != restore.Lineage }) {
+			report("nodes report the lineages %q, expected %q", restore.NodeLineages, restore.Lineage)
+		}
+		if !restore.IsForkShown {
+			report("`ledger status` showed no forked node during %+v", restore.Return)
+		}
+		if restore.IsExtension == restore.LosesRecords {
+			report("restore %s loses records: %t; `verify --extends` accepts it: %t", restore.Lineage, restore.LosesRecords, restore.IsExtension)
+		}
+		if index := slices.IndexFunc(answers, restore.Return.Covers); index >= 0 {
+			report("call %+v was answered from a directory that precedes restore %s", answers[index], restore.Lineage)
+		}
+	}
+}
+
+func checkRepairs(h *History, report reportFunc) {
+	for _, damage := range h.Damages {
+		if damage.Final != damage.Original {
+			report("byte %d of %s is %#x after a scrub, expected %#x", damage.Offset, damage.Path, damage.Final, damage.Original)
+		}
+	}
+}
+
+// checkLedgerTime lets the ledger's time lead the true time only by a tenth of the time for which a majority's clocks
+// were ahead.
+func checkLedgerTime(h *History, report reportFunc) {
+	// clockTolerance covers rounding, and the slew of the machine's wall clock against its monotonic clock.
+	const clockTolerance = 50 * time.Millisecond
+	for _, read := range slices.Concat(h.NetworkReads, h.LocalReads) {
+		maxLead := clockTolerance
+		for _, step := range h.ClockSteps {
+			if step.IsMajority && step.Offset > 0 && step.Start < read.End {
+				maxLead += (min(step.End, read.End) - step.Start) / 10
+			}
+		}
+		if lead := h.convertLedgerTime(read.TimeMs) - read.End; lead > maxLead {
+			report("time_ms of read %+v leads the true time by %v, expected at most %v", read, lead, maxLead)
+		}
+	}
+}
+
+func (h *History) convertLedgerTime(timeMs int64) time.Duration {
+	return time.UnixMilli(timeMs).Sub(h.StartTime)
+}
+
+// checkActivation requires an upgraded network to change to rules 2 once, in the record that settles an epoch.
+func checkActivation(h *History, report reportFunc) {
+	activationCount := 0
+	for index, record := range h.Export {
+		if !slices.ContainsFunc(record.Events, func(event *apiv1.Event) bool { return event.GetRulesActivated() != nil }) {
+			continue
+		}
+		activationCount++
+		if !slices.ContainsFunc(record.Events, func(event *apiv1.Event) bool { return event.GetEpochSettled() != nil }) {
+			report("record %d activates rules, but ends no epoch", index)
+		}
+	}
+	if version := h.Final.Status.GetRulesVersion(); version != 2 || activationCount > 1 || (activationCount == 1) != h.IsUpgraded {
+		report("rules_version is %d after %d activations; the network began under rules 1: %t", version, activationCount, h.IsUpgraded)
+	}
+}

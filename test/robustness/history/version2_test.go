@@ -1,0 +1,141 @@
+package history
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+)
+
+func editTerms(h *History, edit func(*StreamTerms)) {
+	terms := h.Streams[1]
+	edit(&terms)
+	h.Streams[1] = terms
+}
+
+func addDeduction(h *History, deduction *apiv1.PayDeduction) {
+	h.Export[5].Events = append(h.Export[5].Events, &apiv1.Event{Kind: &apiv1.Event_Court{Court: &apiv1.CourtEvent{Deductions: []*apiv1.PayDeduction{deduction}}}})
+}
+
+func reportService(h *History) {
+	first, second := h.ListSettlements()[0], h.ListSettlements()[1].Charges[0]
+	first.UnobservedMs, first.Charges[0].Amount, first.Charges[0].DepositAfter = 2_000, 8, 7
+	second.ReportedServiceMs, second.Amount = 4_000, 12
+}
+
+func closeStream(h *History) {
+	editTerms(h, func(terms *StreamTerms) { terms.ClosedAt = 15 * time.Second })
+	for _, subscription := range h.Subscriptions {
+		subscription.IsEnded = true
+	}
+}
+
+func activateRules(h *History) {
+	h.IsUpgraded = true
+	h.Export[0].Events = append(h.Export[0].Events, &apiv1.Event{Kind: &apiv1.Event_RulesActivated{RulesActivated: &apiv1.RulesActivation{Version: 2}}})
+}
+
+// replacePublisher lets one subscriber receive a last line of run 0 after its replacement began.
+func replacePublisher(h *History) {
+	h.PublisherRuns[0].ReplacedAt = 3
+	h.Subscriptions[2].Deliveries = slices.Insert(h.Subscriptions[2].Deliveries, 0, Delivery{66 * time.Second, 3, 0, 2})
+}
+
+func withholdAfterCut(h *History) {
+	h.SubscriberCuts = []Interval{newInterval(12, 12)}
+	addDeduction(h, &apiv1.PayDeduction{RelayId: 1, Epoch: 2, Amount: 1, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS, Claim: &apiv1.WithholdingClaim{OutageAmount: 1}})
+}
+
+func openAbsenceCase(h *History) {
+	drawn := h.ListDraws()[0]
+	drawn.RulesVersion, drawn.AccusedId, drawn.AbsenceEvidence, h.Export[4].Events[1].TimeMs = 2, 1, &apiv1.AbsenceEvidence{}, 20_000
+}
+
+// Each permit gives a history that check accepts, and violate then makes the least change that it must report.
+var version2Changes = []struct {
+	check, name     string
+	permit, violate func(*History)
+}{
+	{"lineage", "node keeps its old lineage", nil, func(h *History) { h.Restores[0].NodeLineages[1] = "" }},
+	{"lineage", "status shows no fork", nil, func(h *History) { h.Restores[0].IsForkShown = false }},
+	{"lineage", "verify accepts a rollback", nil, func(h *History) { h.Restores[0].LosesRecords = true }},
+	{"lineage", "salvage loses records", nil, func(h *History) { h.Restores[0].IsExtension = false }},
+	{"lineage", "old directory answers a query", nil, func(h *History) { h.CounterReads[1].NodeID = 4 }},
+	{"lineage", "old directory answers a transaction", nil, func(h *History) { h.Transactions[0].Attempts[2].Call = newCall(4, 27, 28) }},
+	{"repair", "damage remains", nil, func(h *History) { h.Damages[0].Final = 3 }},
+	{"monotonic_status", "time moves back", nil, func(h *History) { h.NetworkReads[1].TimeMs = 4_999 }},
+	{"ledger_time", "step is followed too fast", nil, func(h *History) { h.NetworkReads[1].TimeMs += 100 }},
+	{"ledger_time", "minority moves the time", nil, func(h *History) { h.ClockSteps[0].IsMajority = false }},
+	{"activation", "rules 1 remain", activateRules, func(h *History) { h.Final.Status.RulesVersion = 1 }},
+	{"activation", "no event", nil, func(h *History) { h.IsUpgraded = true }},
+	{"activation", "within an epoch", activateRules, func(h *History) { h.Export[0].Events = h.Export[0].Events[1:] }},
+	{"access", "valid token is refused", nil, func(h *History) { h.AccessProbes[0].IsServed = false }},
+	{"access", "invalid token is served", nil, func(h *History) { h.AccessProbes[1].IsServed = true }},
+	{"gaps", "certain gap", nil, func(h *History) { h.Subscriptions[0].Gaps[0].IsUncertain = false }},
+	{"gaps", "gap within a run", nil, func(h *History) { h.Subscriptions[0].Gaps[0].DeliveryCount = 1 }},
+	{"gaps", "gap in the last run", nil, func(h *History) { h.Subscriptions[0].Gaps[0].DeliveryCount = 4 }},
+	{
+		"gaps", "gap after a clean restart with intact relays",
+		func(h *History) { h.PublisherRuns[0].Flushed, h.PublisherRuns[1].RelayIDs[1] = true, h.DeadRelayID },
+		func(h *History) { h.PublisherRuns[1].RelayIDs[1] = 3 },
+	},
+	{"delivery", "replaced publisher's line is lost silently", replacePublisher, func(h *History) { h.Subscriptions[0].Gaps = nil }},
+	{"delivery", "gap covers a line from before the replacement", replacePublisher, func(h *History) { h.PublisherRuns[0].ReplacedAt = time.Hour }},
+	{"delivery", "replaced publisher exits with 0 and loses a line", replacePublisher, func(h *History) { h.PublisherRuns[0].Flushed = true }},
+	{"closed_streams", "subscription does not end", closeStream, func(h *History) { h.Subscriptions[0].IsEnded = false }},
+	{"closed_streams", "subscription of an open stream ends", nil, func(h *History) { h.Subscriptions[0].IsEnded = true }},
+	{"closed_streams", "charge after the closing", closeStream, func(h *History) {
+		editTerms(h, func(terms *StreamTerms) { terms.ClosedAt = 9 * time.Second })
+	}},
+	{"deposits", "unobserved time is charged without a report", reportService, func(h *History) { h.ListSettlements()[1].Charges[0].ReportedServiceMs = 2_000 }},
+	{"deposits", "full charge for a partly observed epoch", nil, func(h *History) { h.ListSettlements()[0].UnobservedMs = 1_000 }},
+	{"unobserved_time", "time is reported twice", reportService, func(h *History) { h.ListSettlements()[1].Charges[0].ReportedServiceMs++ }},
+	{"unobserved_time", "report without a publisher", reportService, func(h *History) {
+		editTerms(h, func(terms *StreamTerms) { terms.HasPublisher = false })
+	}},
+	{"unobserved_time", "outage counts as observed", nil, func(h *History) { h.RestoreOutages = []Interval{newInterval(5, 15)} }},
+	{
+		"deductions", "more than the epoch's pay",
+		func(h *History) { addDeduction(h, &apiv1.PayDeduction{RelayId: 1, Epoch: 1, Amount: 10}) },
+		func(h *History) { addDeduction(h, &apiv1.PayDeduction{RelayId: 1, Epoch: 1, Amount: 1}) },
+	},
+	{"deductions", "epoch without an outage", withholdAfterCut, func(h *History) { h.SubscriberCuts = nil }},
+	{"deductions", "half-open connection counts as loss", withholdAfterCut, func(h *History) { h.listDeductions()[0].Claim.LossAmount = 1 }},
+	{"deductions", "no event", nil, func(h *History) { h.Final.Relays[0].Penalties = &apiv1.RelayPenalties{DeductedPay: 1} }},
+	{"burned", "deducted pay is not burned", nil, func(h *History) { h.Final.Relays[0].Penalties = &apiv1.RelayPenalties{DeductedPay: 1} }},
+	{"unpaid_time", "verdict takes unpaid time again", nil, func(h *History) { addDeduction(h, &apiv1.PayDeduction{RelayId: 1, Epoch: 1, DownMs: 1}) }},
+	{"accusations", "absence without an outage", openAbsenceCase, func(h *History) { h.RelayOutages = nil }},
+	{"accusations", "record of relay faults after an outage", openAbsenceCase, func(h *History) { h.ListDraws()[0].SentinelEvidence = []*apiv1.SentinelEvidence{{}} }},
+	{
+		"ejections", "votes for excused downtime",
+		func(h *History) {
+			vote := h.ListClosedCases()[0].Panels[0].Votes[0]
+			vote.Ballot.Finding, vote.ExceedsExcusedDowntime = apiv1.Finding_FINDING_UNAVAILABLE, true
+		},
+		func(h *History) { h.ListClosedCases()[0].Panels[0].Votes[0].ExceedsExcusedDowntime = false },
+	},
+}
+
+func listVersion2Violations() (changes []historyChange) {
+	for _, change := range version2Changes {
+		changes = append(changes, historyChange{change.check, change.name, func(h *History) {
+			if change.permit != nil {
+				change.permit(h)
+			}
+			change.violate(h)
+		}})
+	}
+	return changes
+}
+
+func TestChecksAcceptPermittedChanges(t *testing.T) {
+	for _, change := range version2Changes {
+		if h := newValidHistory(); change.permit != nil {
+			change.permit(h)
+			require.Empty(t, slices.DeleteFunc(Check(h), func(v Violation) bool { return v.Check != change.check }), change.name)
+		}
+	}
+}

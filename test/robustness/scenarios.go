@@ -1,0 +1,123 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/test/robustness/cluster"
+	"github.com/streamjury/streamjury/test/robustness/history"
+)
+
+// scenario is what happens to a network, under load, before it has five nodes under rules 2 and the episodes begin.
+type scenario string
+
+const (
+	scenarioPlain   scenario = "plain"
+	scenarioGrowth  scenario = "growth"
+	scenarioUpgrade scenario = "upgrade"
+
+	founderCount = 3
+	maxNodeCount = 7
+	// upgradeEpochCount epochs follow the activation of rules 2 before the court hears downtime.
+	upgradeEpochCount = 12
+)
+
+var allScenarios = []scenario{scenarioPlain, scenarioGrowth, scenarioUpgrade}
+
+// growLedger grows three founders to seven members, wipes the founders, rolls them back to the time when they were the
+// whole ledger, and removes two members.
+func (l *ledgerInjector) growLedger(ctx context.Context) error {
+	founders := l.listNodes()
+	for len(l.listNodes()) < maxNodeCount {
+		if err := l.changeMembers(ctx, memberChange{addsNode: true}); err != nil {
+			return err
+		}
+	}
+	// The founders know only the genesis members. Empty disks must be safe under any partition.
+	l.killNodes(founders)
+	heal := l.startPartition("partition of wiped founders", founders, listTwoWayLinks(founders, l.listNodes()[founderCount:]), false)
+	var err error
+	for _, founder := range founders {
+		err = errors.Join(err, l.restartNode(founder, cluster.DiskEmpty))
+	}
+	l.sleepBetween(ctx, 5, 8)
+	heal()
+	if err := errors.Join(err, l.waitForScrubs(ctx)); err != nil {
+		return err
+	}
+	l.killNodes(founders)
+	for _, founder := range founders {
+		err = errors.Join(err, l.restartNode(founder, cluster.DiskOld))
+	}
+	if err := errors.Join(err, l.waitForScrubs(ctx)); err != nil {
+		return err
+	}
+	l.publishMembers()
+	for len(l.listNodes()) > ledgerNodeCount {
+		if err := l.changeMembers(ctx, memberChange{removed: drawElement(l.random, l.listNodes())}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// upgradeLedger rolls the nodes from the old release, with one step back and a fault after each step, and activates
+// rules 2. The disk images of the old release remain for later episodes.
+func (l *ledgerInjector) upgradeLedger(ctx context.Context) error {
+	episodes, err := selectEpisodes("kill,pause,partition,restart_all")
+	if err != nil {
+		return err
+	}
+	nodes := l.shuffleNodes(ctx)
+	for _, node := range slices.Concat(nodes[:3], nodes[1:2], nodes[3:], nodes[1:2]) {
+		kind, binary := "upgrade of a node", l.binary
+		if node.Binary == l.binary {
+			kind, binary = "downgrade of a node", l.oldBinary
+			if _, err := l.RunCommand("admin", "activate-rules", "2", "--admin-key", "admin.key", "--timeout", "3s"); err == nil {
+				l.reportFailure("activation", "rules 2 were activated while two members ran the old release")
+			}
+		}
+		node.Binary = binary
+		if err := errors.Join(l.killAndRestart(ctx, kind, []*ledgerNode{node}, 0), l.waitForNodes(ctx)); err != nil {
+			return err
+		}
+		if err := l.injectEpisode(ctx, drawElement(l.random, episodes)); err != nil {
+			return err
+		}
+	}
+	defer l.startLedgerFault("activation of rules 2", nil)()
+	if err := l.runLedgerCommand("admin", "activate-rules", "2", "--admin-key", "admin.key"); err != nil {
+		return err
+	}
+	if err := l.injectEpisode(ctx, drawElement(l.random, episodes)); err != nil {
+		return err
+	}
+	return l.waitUntil(ctx, "rules_version is 2", recoveryTimeout+l.epoch, func() bool {
+		l.restartExitedNodes()
+		network, _, _ := callNode(ctx, l.run, nodes[0], nodes[0].api.GetNetwork, &apiv1.GetNetworkRequest{})
+		l.hasRules2.Store(network.GetStatus().GetRulesVersion() == 2)
+		return l.hasRules2.Load()
+	})
+}
+
+// upgradeDataPath restarts the relays on the new release over one epoch, and then the sponsor's daemon.
+func (r *run) upgradeDataPath(ctx context.Context) error {
+	random, errs := r.newRandom("relay upgrade", 0), make([]error, len(r.relays))
+	var group sync.WaitGroup
+	for index, relay := range r.relays {
+		delay := drawDuration(random, 0, r.epoch)
+		group.Go(func() {
+			sleepFor(ctx, delay)
+			end := r.startFault("relay upgrade", relay.Name)
+			relay.Binary = r.selectRelayBinary(relay.id)
+			errs[index] = r.restartRelay(ctx, relay, 0, cluster.DiskIntact)
+			appendRecord(r, &r.history.RelayOutages, history.RelayOutage{Interval: end(), RelayID: relay.id, IsRestart: true})
+		})
+	}
+	group.Wait()
+	r.sponsor.Binary = r.binary
+	return errors.Join(append(errs, r.registerServices(), r.restartSponsor(ctx, 0))...)
+}
