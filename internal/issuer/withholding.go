@@ -13,6 +13,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/issuerclient"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -26,6 +27,8 @@ const (
 	maxForwardedClaims = 1000
 	// maxReceiptsPerEpoch bounds one subscription's receipts; it sends one for each relay that was its primary.
 	maxReceiptsPerEpoch = 4
+	// maxClaimEpochs bounds the epochs whose claims wait for the ledger: by default a day, the longest life of a ticket.
+	maxClaimEpochs = 144
 )
 
 // SubmitReceipt implements the RPC of that name.
@@ -147,7 +150,7 @@ func (i *Issuer) advanceWithholding(ctx context.Context, tasks *sync.WaitGroup, 
 		}
 	}
 	for epoch, sums := range i.receipts.limitClaims(getEndedEpoch(i.getReceiptDelay() * 3 / 2)) {
-		startTransfer(epoch, rules.ReportEpochs*i.epochLength, func(ctx context.Context) error { return i.submitClaims(ctx, epoch, sums) })
+		startTransfer(epoch, maxClaimEpochs*i.epochLength, func(ctx context.Context) error { return i.submitClaims(ctx, epoch, sums) })
 	}
 }
 
@@ -168,9 +171,37 @@ func (i *Issuer) forwardClaims(ctx context.Context, routes *routeTable, issuerIn
 func (i *Issuer) submitClaims(ctx context.Context, epoch protocol.Epoch, sums []*apiv1.WithholdingClaim) error {
 	for batch := range slices.Chunk(sums, rules.MaxReportedRelays) {
 		withholding := &apiv1.WithholdPay{Epoch: uint64(epoch), BatchId: rand.Uint64() | 1, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS, Claims: batch}
-		if _, err := i.config.Ledger.Submit(ctx, i.config.ServiceKey, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_WithholdPay{WithholdPay: withholding}}); err != nil {
+		if err := submitBatch(ctx, i.config.Ledger, i.config.ServiceKey, withholding, i.epochLength/20); err != nil {
 			return fmt.Errorf("submit claims: %w", err)
 		}
 	}
 	return nil
+}
+
+// claimLedger is the part of client.Client that submitBatch uses.
+type claimLedger interface {
+	GetNetwork(context.Context) (*apiv1.Network, error)
+	Submit(context.Context, identity.PrivateKey, *apiv1.TransactionBody) (*apiv1.Acknowledgement, error)
+}
+
+// submitBatch outlasts a ledger outage, which delays the settlement of the batch's epoch and expires a signed
+// transaction. The batch's ID makes a repeat safe.
+func submitBatch(ctx context.Context, ledger claimLedger, serviceKey identity.PrivateKey, batch *apiv1.WithholdPay, retryInterval time.Duration) error {
+	for {
+		network, err := ledger.GetNetwork(ctx)
+		if err != nil {
+			return err
+		}
+		if network.GetStatus().GetEpoch() > batch.Epoch {
+			_, err = ledger.Submit(ctx, serviceKey, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_WithholdPay{WithholdPay: batch}})
+			if !errors.Is(err, client.ErrOutcomeUnknown) && client.GetRejectionCode(err) != apiv1.RejectionCode_REJECTION_CODE_EXPIRED {
+				return err
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(retryInterval):
+		}
+	}
 }
