@@ -20,10 +20,9 @@ type sampleRun struct {
 	sample     *audit.Sample
 	credential *credential
 	verifier   *wire.Verifier
-	// The sample's clock is monotonic from startTime, so that no correction of network time looks like lateness.
-	startTime, startedAt time.Time
-	links                map[audit.LinkID]*relaylink.Link
-	events               chan linkEvent
+	clock      sampleClock
+	links      map[audit.LinkID]*relaylink.Link
+	events     chan linkEvent
 }
 
 type linkEvent struct {
@@ -45,23 +44,21 @@ func (a *auditor) runSample(ctx context.Context, now time.Time, sample *audit.Sa
 	previousKey, _ := identity.NewPublicKey(held.route.GetPreviousPublisherKey())
 	network := a.Client.NetworkID()
 	run := &sampleRun{
-		auditor: a, sample: sample, credential: held, startTime: now, startedAt: time.Now(),
+		auditor: a, sample: sample, credential: held, clock: sampleClock{startTime: now, startedAt: time.Now(), latest: now},
 		verifier: wire.NewVerifier(network, protocol.GetStreamScope(network, held.route), held.use.stream, publisherKey, previousKey),
 		links:    map[audit.LinkID]*relaylink.Link{}, events: make(chan linkEvent),
 	}
 	for run.executeActions(ctx, sample.Tick(now)); !sample.IsDone(); {
 		select {
 		case event := <-run.events:
-			run.executeActions(ctx, sample.Step(run.getTime(), event.link, event.LinkEvent))
-		case <-newWakeTimer(run.getTime(), sample.GetWakeTime()):
-			run.executeActions(ctx, sample.Tick(run.getTime()))
+			run.executeActions(ctx, sample.Step(run.clock.getTime(sample.GetWakeTime()), event.link, event.LinkEvent))
+		case <-newWakeTimer(run.clock.latest, sample.GetWakeTime()):
+			run.executeActions(ctx, sample.Tick(run.clock.getTime(sample.GetWakeTime())))
 		case <-ctx.Done():
 			return
 		}
 	}
 }
-
-func (r *sampleRun) getTime() time.Time { return r.startTime.Add(time.Since(r.startedAt)) }
 
 func (r *sampleRun) executeActions(ctx context.Context, actions []audit.LinkAction) {
 	for _, action := range actions {
@@ -90,6 +87,7 @@ func (r *sampleRun) openLink(ctx context.Context, action audit.LinkAction) *rela
 	}
 	// Only the link's goroutine uses receipt. An auditor that left probes unanswered would reveal itself.
 	receipt, openedAt := &apiv1.Receipt{Ticket: r.credential.ticket, RelayId: relay.GetRelayId(), Websocket: r.sample.UseWebSocket}, time.Now()
+	limiter := newFrameLimiter(r.clock.latest.Add(-max(r.auditor.epochLength/4, time.Minute)))
 	return relaylink.Open(ctx, relaylink.Config{
 		Dial: r.auditor.AuditDial, Relay: relay, UseWebSocket: r.sample.UseWebSocket, Network: network,
 		Key: r.credential.key, Ticket: r.credential.ticket, Mode: action.Mode, Verifier: r.verifier,
@@ -104,9 +102,11 @@ func (r *sampleRun) openLink(ctx context.Context, action audit.LinkAction) *rela
 			case r.events <- linkEvent{event, action.Link}:
 			case <-ctx.Done():
 			}
+			limiter.waitAfterFrame(ctx, event)
 		},
 		AnswerProbe: func(nonce []byte) *apiv1.Receipt {
-			receipt.Nonce, receipt.SignedAtMs, receipt.SubscriptionAgeMs = nonce, r.getTime().UnixMilli(), time.Since(openedAt).Milliseconds()
+			limiter.waitAfterFrame(ctx, subscribercore.LinkEvent{})
+			receipt.Nonce, receipt.SignedAtMs, receipt.SubscriptionAgeMs = nonce, r.auditor.View.Now().UnixMilli(), time.Since(openedAt).Milliseconds()
 			ticket.NewStream(network, r.credential.route).SignReceipt(r.credential.key, receipt)
 			return receipt
 		},

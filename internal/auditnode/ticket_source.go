@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -34,9 +35,10 @@ type credential struct {
 }
 
 type credentialUse struct {
-	target   protocol.RelayID
-	stream   protocol.StreamID
-	isBackup bool
+	target     protocol.RelayID
+	stream     protocol.StreamID
+	isBackup   bool
+	serviceKey string
 }
 
 // ticketSource gets audit tickets from issuers. It is safe for concurrent use.
@@ -59,7 +61,8 @@ func (s *ticketSource) fetchTickets(ctx context.Context, fetch audit.FetchTicket
 	credentials := make([]*credential, len(fetch.Orders))
 	credentialsBySponsor, streamsBySponsor := map[uint32][]*credential{}, map[uint32]*apiv1.AuditStream{}
 	for index, order := range fetch.Orders {
-		credentials[index] = &credential{use: credentialUse{fetch.Relay, protocol.StreamID(order.Stream.GetStreamId()), order.IsBackup}, key: identity.GenerateKey()}
+		use := credentialUse{fetch.Relay, protocol.StreamID(order.Stream.GetStreamId()), order.IsBackup, string(order.Stream.GetServiceKey())}
+		credentials[index] = &credential{use: use, key: identity.GenerateKey()}
 		sponsor := order.Stream.GetSponsorId()
 		credentialsBySponsor[sponsor], streamsBySponsor[sponsor] = append(credentialsBySponsor[sponsor], credentials[index]), order.Stream
 	}
@@ -103,7 +106,7 @@ func (s *ticketSource) fillCredentials(ctx context.Context, fetch audit.FetchTic
 			if unsigned.route = batch.GetRoute(); index < len(batch.GetTickets()) {
 				unsigned.ticket = batch.GetTickets()[index]
 			} else if unsigned.route != nil {
-				s.reuseTicket(unsigned)
+				s.reuseTicket(s.auditor.View.Now(), unsigned)
 			}
 		}
 	}
@@ -137,9 +140,10 @@ func (s *ticketSource) requestTickets(ctx context.Context, stream *apiv1.AuditSt
 	return callIssuer(others[rand.IntN(len(others))])
 }
 
-func (s *ticketSource) reuseTicket(unsigned *credential) {
-	// A ticket that expires during a sample fails at the controls too, so that sample counts for nothing.
-	minExpiry := s.auditor.View.Now().Add(s.auditor.epochLength / 4).UnixMilli()
+func (s *ticketSource) reuseTicket(now time.Time, unsigned *credential) {
+	// A control that accepts an expired ticket would turn the target's refusal into downtime. A core keeps a ticket for
+	// up to half an epoch, and a sample's window ends within another half.
+	minExpiry := now.Add(s.auditor.epochLength).UnixMilli()
 	for _, used := range s.used.Keys() {
 		if used.use == unsigned.use && s.used.Remove(used) && used.ticket.GetExpiresAtMs() > minExpiry {
 			unsigned.key, unsigned.ticket = used.key, used.ticket
