@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -22,6 +23,10 @@ type lease struct {
 	withholdingLimit          float64
 	startedAt, expiresAt      protocol.Timestamp
 	isReleased, usesWebSocket bool
+	// accessDuration is the lifetime of the holder's longest ticket.
+	accessDuration time.Duration
+	// partReduction is the share of a billed lease that does not count when the stream's pay is divided.
+	partReduction float64
 	// claims is indexed by the epoch's parity, because receipts of two epochs are accepted at once.
 	claims [2]claimedTime
 }
@@ -45,6 +50,8 @@ type positionCounts struct {
 	billed, free, released uint32
 	// inherited counts the subscribers from before the issuer's start that have neither renewed nor left.
 	inherited uint32
+	// freeWeight is the share of the free leases that counts toward the audit's weights.
+	freeWeight float64
 }
 
 // audience holds one stream's leases.
@@ -56,12 +63,13 @@ type audience struct {
 	webSocketPercent uint32
 	// coveredPercent is the last result of measureCoveredPercent.
 	coveredPercent uint32
-	// freeWeight is the share of the free leases that counts toward the audit's weights.
-	freeWeight float64
+	// maxAccessDuration is the longest of the leases, and partReduction their sum as of the last reduceParts.
+	maxAccessDuration time.Duration
+	partReduction     float64
 }
 
 func newAudience() *audience {
-	return &audience{leases: map[identity.PublicKey]*lease{}, accounts: map[accountID]*account{}, freeWeight: 1}
+	return &audience{leases: map[identity.PublicKey]*lease{}, accounts: map[accountID]*account{}}
 }
 
 func (a *audience) getPosition(slot protocol.Slot) *positionCounts {
@@ -87,7 +95,7 @@ func (a *audience) getWeight(held *lease) float64 {
 	case held.isBilled():
 		return 1
 	default:
-		return a.freeWeight
+		return a.getPosition(held.slot).freeWeight
 	}
 }
 
@@ -96,7 +104,7 @@ func (a *audience) setPositionCount(positionCount int) {
 	if len(a.positions) == positionCount {
 		return
 	}
-	a.positions = make([]positionCounts, positionCount)
+	a.positions = slices.Repeat([]positionCounts{{freeWeight: 1}}, positionCount)
 	for _, held := range a.leases {
 		*a.getCounter(held)++
 	}
@@ -112,6 +120,7 @@ func (a *audience) addLease(subscriber identity.PublicKey, added *lease, maxAcco
 	}
 	holder.leases, a.leases[subscriber] = append(holder.leases, added), added
 	*a.getCounter(added)++
+	a.maxAccessDuration = max(a.maxAccessDuration, added.accessDuration)
 }
 
 func (a *audience) releaseLease(released *lease) {
@@ -142,10 +151,13 @@ func (a *audience) removeInherited(slot protocol.Slot) {
 
 func (a *audience) removeExpired(now protocol.Timestamp) {
 	var totalWeight, webSocketWeight float64
+	a.maxAccessDuration = 0
 	for subscriber, held := range a.leases {
 		if held.expiresAt <= now {
 			a.removeLease(subscriber)
+			continue
 		}
+		a.maxAccessDuration = max(a.maxAccessDuration, held.accessDuration)
 		if totalWeight += a.getWeight(held); held.usesWebSocket {
 			webSocketWeight += a.getWeight(held)
 		}
@@ -156,13 +168,18 @@ func (a *audience) removeExpired(now protocol.Timestamp) {
 	})
 }
 
+// countParts returns the number of parts into which the stream's pay is divided, without the inherited subscribers.
+func (a *audience) countParts() float64 {
+	return max(0, float64(a.sumPositions().billed)-a.partReduction)
+}
+
 // measureCoveredPercent returns the share of the stream's pay that receipts can withhold: each billed subscription has
-// an equal part, up to its account's limit. reportedPercent stands while the limits of inherited subscribers are unknown.
+// its part, up to its account's limit. reportedPercent stands while the limits of inherited subscribers are unknown.
 func (a *audience) measureCoveredPercent(payPerEpoch uint64, reportedPercent uint32) uint32 {
-	sum, share := a.sumPositions(), 0.0
+	sum, partCount, share := a.sumPositions(), a.countParts(), 0.0
 	for _, held := range a.leases {
 		if held.isBilled() && !held.isReleased {
-			share += min(1/float64(sum.billed), held.withholdingLimit/float64(max(1, payPerEpoch)))
+			share += min(getPayShare(held.partReduction, partCount), held.withholdingLimit/float64(max(1, payPerEpoch)))
 		}
 	}
 	percent := uint32(math.Round(100 * share))
@@ -185,7 +202,7 @@ func (a *audience) getWeightedCounts() (counts []uint32, unweightedCount uint32)
 	counts = make([]uint32, len(a.positions))
 	for index, position := range a.positions {
 		// One is always counted, so that no position with a subscriber escapes the audit.
-		weighted := min(position.free, max(1, uint32(a.freeWeight*float64(position.free))))
+		weighted := min(position.free, max(1, uint32(position.freeWeight*float64(position.free))))
 		counts[index] = position.billed + position.inherited + weighted
 		unweightedCount += position.free - weighted
 	}

@@ -12,6 +12,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/ticket"
 )
 
 const (
@@ -45,6 +46,7 @@ type leaseRequest struct {
 	account          accountID
 	withholdingLimit float64
 	usesWebSocket    bool
+	accessDuration   time.Duration
 	// keyedSlot orders the positions for a new subscriber.
 	keyedSlot protocol.Slot
 	// previous is a genuine ticket of the subscriber, or nil.
@@ -92,11 +94,11 @@ func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
 	}
 	renewed := &lease{
 		account: request.account, withholdingLimit: request.withholdingLimit, usesWebSocket: request.usesWebSocket,
-		startedAt: request.now, expiresAt: request.expiresAt,
+		startedAt: request.now, expiresAt: request.expiresAt, accessDuration: request.accessDuration,
 	}
 	t.isBilling = t.isBilling || renewed.isBilled()
 	if held != nil {
-		renewed.slot, renewed.startedAt, renewed.claims = held.slot, held.startedAt, held.claims
+		renewed.slot, renewed.startedAt, renewed.claims, renewed.partReduction = held.slot, held.startedAt, held.claims, held.partReduction
 	} else if err := t.assignSlotLocked(a, request, renewed); err != nil {
 		return leaseTerms{}, err
 	}
@@ -108,8 +110,11 @@ func (t *audienceTable) assignSlotLocked(a *audience, request leaseRequest, assi
 	if newLeases := a.accounts[request.account].newLeases; !newLeases.AllowN(request.now.Time(), 1) {
 		return fmt.Errorf("the account has started %d subscriptions of stream %q within %s", newLeases.Burst(), request.route.GetName(), t.leaseDuration)
 	}
-	if request.previous != nil {
-		assigned.slot = protocol.Slot(request.previous.GetSlot())
+	// Earlier tickets can be collected without limit, so they keep their slot only within the relay's capacity.
+	previousSlot := protocol.Slot(request.previous.GetSlot())
+	previousPosition := protocol.GetPrimaryPosition(previousSlot, len(a.positions))
+	if request.previous != nil && (a.positions[previousPosition].inherited > 0 || t.hasCapacityLocked(request.route.GetRelays()[previousPosition], assigned.isBilled())) {
+		assigned.slot = previousSlot
 		a.removeInherited(assigned.slot)
 	} else {
 		position, err := t.choosePositionLocked(request.route, request.keyedSlot, assigned.isBilled())
@@ -123,17 +128,25 @@ func (t *audienceTable) assignSlotLocked(a *audience, request leaseRequest, assi
 	return nil
 }
 
-// choosePositionLocked returns the first position in the order of keyedSlot that is vacant or has room.
-func (t *audienceTable) choosePositionLocked(route *apiv1.StreamRoute, keyedSlot protocol.Slot, isBilled bool) (int, error) {
+// hasCapacityLocked reports whether relay can take another subscriber. A vacant position cannot, because
+// its subscribers have the other relays as their primaries.
+func (t *audienceTable) hasCapacityLocked(relay *apiv1.RelayEndpoint, isBilled bool) bool {
 	share := subscriberCapacityShare
 	if t.isBilling && !isBilled {
 		share = freeCapacityShare
 	}
+	return relay.GetRelayId() != 0 && float64(t.openLoadLocked(relay).ticketCount) < share*float64(protocol.GetRelayCapacity(relay.GetCapacity()))
+}
+
+// choosePositionLocked returns the first position in the order of keyedSlot that has capacity.
+func (t *audienceTable) choosePositionLocked(route *apiv1.StreamRoute, keyedSlot protocol.Slot, isBilled bool) (int, error) {
 	for _, position := range protocol.GetPositionOrder(keyedSlot, len(route.GetRelays())) {
-		relay := route.GetRelays()[position]
-		if relay.GetRelayId() == 0 || float64(t.openLoadLocked(relay).ticketCount) < share*float64(protocol.GetRelayCapacity(relay.GetCapacity())) {
+		if t.hasCapacityLocked(route.GetRelays()[position], isBilled) {
 			return position, nil
 		}
+	}
+	if ticket.GetPrimaryRelay(route, keyedSlot) == nil {
+		return protocol.GetPrimaryPosition(keyedSlot, len(route.GetRelays())), nil
 	}
 	return 0, fmt.Errorf("all %d relays of stream %q are at their declared capacity", len(route.GetRelays()), route.GetName())
 }
@@ -151,4 +164,15 @@ func (t *audienceTable) releaseLease(route *apiv1.StreamRoute, subscriber identi
 		a.leases[subscriber] = &lease{slot: slot, expiresAt: protocol.Timestamp(released.GetExpiresAtMs()), isReleased: true}
 		a.getPosition(slot).released++
 	}
+}
+
+// getAccessDuration returns the access that audit tickets of stream imitate. It is the longest that a subscriber has,
+// because anyone can obtain a shorter one, with a token that is about to expire.
+func (t *audienceTable) getAccessDuration(stream protocol.StreamID) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if a := t.audiences[stream]; a != nil && a.maxAccessDuration > 0 {
+		return a.maxAccessDuration
+	}
+	return t.leaseDuration
 }

@@ -185,3 +185,65 @@ func TestReportsStateTheShareOfPayThatLimitsCover(t *testing.T) {
 	}
 	require.Equal(t, map[uint32]uint32{1: 0, 2: 25, 3: 100}, percents)
 }
+
+func TestFreeAccountsAtOneRelayLeaveTheOthersWeights(t *testing.T) {
+	table := newTestAudiences(t, 3, 0)
+	for stream := range table.routes {
+		table.addSubscribers(50, stream, 10)
+	}
+	table.addSubscribers(50, 1, 0)
+	for range 5000 {
+		request := table.newRequest(1, 0)
+		request.keyedSlot = 0
+		table.requireLease(request)
+	}
+	table.countSubscribers(1, 0)
+	counts, _ := table.audiences[1].getWeightedCounts()
+	require.Equal(t, []uint32{30, 20, 20, 20, 20}, counts)
+}
+
+func TestEarlierTicketsDoNotExceedCapacity(t *testing.T) {
+	table := newTestAudiences(t, 1, 100)
+	for range 200 {
+		request := table.newRequest(1, 0)
+		request.previous = &apiv1.Ticket{Slot: 0}
+		table.requireLease(request)
+	}
+	require.EqualValues(t, 75, table.audiences[1].positions[0].free)
+}
+
+func TestAnotherStreamsIssuerCountsItsOwnTicketsTowardCapacity(t *testing.T) {
+	table, admittedCount := newTestAudiences(t, 1, 100), 0
+	for range 1000 {
+		if _, err := table.renewLease(table.newRequest(1, 0)); err == nil {
+			admittedCount++
+		}
+		table.refreshLoads(table.routes, func(protocol.StreamID) bool { return false }, 0)
+	}
+	require.Equal(t, 375, admittedCount)
+}
+
+func TestExpiringTokenDoesNotShortenAuditTickets(t *testing.T) {
+	table := newTestAudiences(t, 1, 0)
+	for _, accessDuration := range []time.Duration{time.Hour, minTicketLifetime} {
+		request := table.newRequest(1, 0)
+		request.accessDuration = accessDuration
+		table.requireLease(request)
+		require.Equal(t, time.Hour, table.getAccessDuration(1))
+		table.countSubscribers(1, 0)
+		require.Equal(t, time.Hour, table.getAccessDuration(1))
+	}
+}
+
+func TestVacantPositionDoesNotLiftTheOtherRelaysCapacity(t *testing.T) {
+	table, admittedCount := newTestAudiences(t, 1, 100), 0
+	table.routes[1].Relays[2] = &apiv1.RelayEndpoint{}
+	for range 1000 {
+		if _, err := table.renewLease(table.newRequest(1, 0)); err == nil {
+			admittedCount++
+		}
+	}
+	require.Equal(t, 300, admittedCount)
+	table.routes[1].Relays = []*apiv1.RelayEndpoint{{}, {}}
+	table.addSubscribers(1, 1, 0)
+}

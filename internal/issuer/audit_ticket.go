@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -74,13 +73,13 @@ func (i *Issuer) issueAuditTickets(ctx context.Context, caller identity.PublicKe
 func (i *Issuer) signAuditTickets(caller identity.PublicKey, order *apiv1.AuditTicketOrder, route *apiv1.StreamRoute, position, issuerCount int) (tickets []*apiv1.Ticket, err error) {
 	stream, target, now := ticket.NewStream(i.network, route), route.GetRelays()[position], i.getTime()
 	limit := int(auditCapacityShare*float64(protocol.GetRelayCapacity(target.GetCapacity()))) / max(1, issuerCount)
+	// Where tokens are short, so are subscribers' tickets. A sample needs a ticket for up to an epoch.
+	accessDuration := max(i.audiences.getAccessDuration(stream.ID), i.epochLength*3/2+minTicketLifetime)
 	for _, key := range order.GetSubscriberKeys() {
 		subscriber, err := identity.NewPublicKey(key)
 		if err != nil {
 			return nil, fmt.Errorf("subscriber_keys of stream %d: %w", stream.ID, err)
 		}
-		// Where tokens are short, so are subscribers' tickets. A sample needs a ticket for up to an epoch.
-		accessDuration := max(time.Duration(i.latestLifetime.Load()), i.epochLength*3/2+minTicketLifetime)
 		expiry := now.Add(min(accessDuration, drawLeaseDuration(i.epochLength)))
 		if caller != i.config.ServiceKey.Public() &&
 			!i.auditTickets.admitTicket(protocol.RelayID(target.GetRelayId()), limit, auditTicket{auditorStream{caller, stream.ID}, expiry}) {

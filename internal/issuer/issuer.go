@@ -72,8 +72,6 @@ type Issuer struct {
 	receipts     *receiptTable
 	secrets      *lru.Cache[identity.PublicKey, payloadkey.Secret]
 	tickets      *prometheus.CounterVec
-	// latestLifetime is that of the latest subscriber's ticket, which audit tickets imitate.
-	latestLifetime atomic.Int64
 
 	routesMutex sync.Mutex
 	routes      atomic.Pointer[routeTable]
@@ -102,7 +100,6 @@ func New(config Config) (*Issuer, error) {
 		}, []string{"outcome"}),
 	}
 	issuer.routes.Store(&routeTable{streamsByName: map[string]protocol.StreamID{}})
-	issuer.latestLifetime.Store(int64(getMaxLeaseDuration(epochLength)))
 	return issuer, nil
 }
 

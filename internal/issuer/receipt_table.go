@@ -17,9 +17,14 @@ type streamEpoch struct {
 	// routes holds each version of the route that the epoch had.
 	routes []*apiv1.StreamRoute
 	// billedSum adds up the billed subscribers of tickCount ticks.
-	billedSum, tickCount uint64
-	// receipts holds the accepted receipts, with amounts in units of one subscription's part for a whole epoch.
-	receipts []*apiv1.AccountClaim
+	billedSum, tickCount float64
+	receipts             []acceptedReceipt
+}
+
+// acceptedReceipt has amounts in units of its subscription's part for a whole epoch.
+type acceptedReceipt struct {
+	claim         *apiv1.AccountClaim
+	partReduction float64
 }
 
 // receiptTable turns receipts into withheld pay in two stages. A stream's home issuer prices an epoch's receipts once
@@ -41,7 +46,7 @@ func newReceiptTable(maxClaims int) *receiptTable {
 }
 
 // recordAudience takes one tick's count of a stream's billed subscribers.
-func (t *receiptTable) recordAudience(epoch protocol.Epoch, route *apiv1.StreamRoute, billedCount uint32) {
+func (t *receiptTable) recordAudience(epoch protocol.Epoch, route *apiv1.StreamRoute, billedCount float64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if epoch <= t.pricedEpoch {
@@ -55,7 +60,7 @@ func (t *receiptTable) recordAudience(epoch protocol.Epoch, route *apiv1.StreamR
 	if !slices.Contains(record.routes, route) {
 		record.routes = append(record.routes, route)
 	}
-	record.billedSum, record.tickCount, t.streams[epoch][stream] = record.billedSum+uint64(billedCount), record.tickCount+1, record
+	record.billedSum, record.tickCount, t.streams[epoch][stream] = record.billedSum+billedCount, record.tickCount+1, record
 }
 
 func (t *receiptTable) hasRoute(epoch protocol.Epoch, route *apiv1.StreamRoute) bool {
@@ -81,16 +86,16 @@ func (t *receiptTable) addReceipt(receipt *apiv1.WithholdingReceipt, holder leas
 		return fmt.Errorf("relay %d was not the subscription's primary in epoch %d", receipt.GetRelayId(), receipt.GetEpoch())
 	}
 	t.claimCount++
-	record.receipts = append(record.receipts, &apiv1.AccountClaim{
+	record.receipts = append(record.receipts, acceptedReceipt{partReduction: holder.partReduction, claim: &apiv1.AccountClaim{
 		Account: uint64(holder.account), AccountLimit: holder.withholdingLimit, RelayId: receipt.GetRelayId(),
 		LossAmount:   epochShare * float64(receipt.GetLossMillionths()) / ticket.Million,
 		OutageAmount: epochShare * float64(receipt.GetOutageMillionths()) / ticket.Million,
-	})
+	}})
 	return nil
 }
 
 // priceReceipts closes the epochs up to last to receipts, and returns their claims. A stream's pay is divided equally
-// among its billed subscriptions.
+// among its billed subscriptions, except for their reductions.
 func (t *receiptTable) priceReceipts(last protocol.Epoch) map[protocol.Epoch][]*apiv1.AccountClaim {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -103,8 +108,8 @@ func (t *receiptTable) priceReceipts(last protocol.Epoch) map[protocol.Epoch][]*
 		for _, record := range streams {
 			// The pay changes only between epochs, and the first tick's route can be older than that.
 			pay := float64(record.routes[len(record.routes)-1].GetPayPerEpoch())
-			part := pay / max(1, float64(record.billedSum)/float64(record.tickCount))
-			for _, claim := range record.receipts {
+			for _, receipt := range record.receipts {
+				claim, part := receipt.claim, pay*getPayShare(receipt.partReduction, record.billedSum/record.tickCount)
 				claim.LossAmount *= min(part, claim.AccountLimit)
 				claim.OutageAmount *= min(part, claim.AccountLimit)
 				priced[epoch] = append(priced[epoch], claim)

@@ -10,7 +10,7 @@ import (
 
 func TestReceiptsWithholdTheirPartWithinTheAccountsLimit(t *testing.T) {
 	table, routes := newReceiptTable(100), newTestAudiences(t, 2, 0).routes
-	for _, billedCount := range []uint32{5, 15} { // Each part is 100.
+	for _, billedCount := range []float64{5, 15} { // Each part is 100.
 		table.recordAudience(7, routes[1], billedCount)
 		table.recordAudience(7, routes[2], billedCount)
 	}
@@ -34,4 +34,26 @@ func TestReceiptsWithholdTheirPartWithinTheAccountsLimit(t *testing.T) {
 	}, table.limitClaims(7)[7])
 	require.ErrorContains(t, table.addClaims(7, claims), "already submitted")
 	require.Zero(t, table.claimCount)
+}
+
+func TestOneAccountsIdleSubscriptionsDoNotDiluteOthersParts(t *testing.T) {
+	table, receipts := newTestAudiences(t, 40, 0), newReceiptTable(100)
+	for stream := range table.routes {
+		table.addSubscribers(1, stream, 1000)
+		for range table.maxAccountLeases {
+			idle := table.newRequest(stream, 1000)
+			idle.account = 0
+			table.requireLease(idle)
+		}
+	}
+	request := table.newRequest(1, 1000)
+	request.keyedSlot = 0
+	table.requireLease(request)
+	table.countSubscribers(1, 0)
+	receipts.recordAudience(1, request.route, table.countBilled(request.route))
+	receipt := &apiv1.WithholdingReceipt{Ticket: &apiv1.Ticket{StreamId: 1}, Epoch: 1, RelayId: 1, DurationMs: 600, LossMillionths: 1_000_000}
+	holder, _, err := table.claimTime(receipt, request.subscriber, 0, 600)
+	require.NoError(t, err)
+	require.NoError(t, receipts.addReceipt(receipt, holder, 1))
+	require.InDelta(t, 490, receipts.priceReceipts(1)[1][0].GetLossAmount(), 10, "two subscriptions share a pay of 1,000")
 }

@@ -60,11 +60,11 @@ func (t *audienceTable) getTermsLocked(a *audience, route *apiv1.StreamRoute, he
 	messagesPerEpoch := float64(max(1, t.reported[protocol.StreamID(route.GetStreamId())].messagesPerEpoch))
 	terms.reportShare, terms.reportProbability = ticket.GetReportShare(messagesPerEpoch/max(messagesPerEpoch, load.deliveryWeight), 1/max(1, load.subscriberWeight))
 	if !held.isBilled() {
-		terms.reportProbability *= a.freeWeight
+		terms.reportProbability *= a.getWeight(held)
 		return terms
 	}
-	sum := a.sumPositions()
-	part := min(held.withholdingLimit, float64(route.GetPayPerEpoch())/float64(sum.billed+sum.inherited))
+	payShare := getPayShare(held.partReduction, a.countParts()+float64(a.sumPositions().inherited))
+	part := min(held.withholdingLimit, payShare*float64(route.GetPayPerEpoch()))
 	terms.minReceiptProbability = min(1, receiptsPerRelay*part/max(1, load.payPerEpoch))
 	return terms
 }
@@ -72,6 +72,7 @@ func (t *audienceTable) getTermsLocked(a *audience, route *apiv1.StreamRoute, he
 // refreshLoads drops the expired leases and the closed streams, and recomputes the weights and the relays' loads.
 // The counts of a stream for which isHome is false come from the ledger.
 func (t *audienceTable) refreshLoads(routes map[protocol.StreamID]*apiv1.StreamRoute, isHome func(protocol.StreamID) bool, now protocol.Timestamp) {
+	t.reduceParts(now)
 	for stream, route := range routes { // The mutex is free between streams, since there are millions of leases.
 		t.mutex.Lock()
 		if isHome(stream) || t.audiences[stream] != nil {
@@ -103,9 +104,13 @@ func (t *audienceTable) refreshLoads(routes map[protocol.StreamID]*apiv1.StreamR
 		for position, relay := range route.GetRelays() {
 			weightedCount := getCount(traffic.subscriberCounts, position)
 			ticketCount := weightedCount + traffic.unweightedCount/uint32(len(route.GetRelays()))
-			if isHome(stream) {
-				counts := t.audiences[stream].positions[position]
-				ticketCount = counts.billed + counts.free + counts.released + counts.inherited
+			if a := t.audiences[stream]; a != nil && position < len(a.positions) {
+				counts := a.positions[position]
+				leaseCount := counts.billed + counts.free + counts.released + counts.inherited
+				// Another issuer's report may include the subscribers that have failed over to this one.
+				if ticketCount = max(ticketCount, leaseCount); isHome(stream) {
+					ticketCount = leaseCount
+				}
 			}
 			load := t.openLoadLocked(relay)
 			load.addSubscribers(int(ticketCount), float64(weightedCount), traffic.messagesPerEpoch)
@@ -117,22 +122,27 @@ func (t *audienceTable) refreshLoads(routes map[protocol.StreamID]*apiv1.StreamR
 // weighFreeAccountsLocked caps, where the sponsor bills, the free subscribers that count on each stream, so that nobody
 // can dilute a relay's loss or crowd out its reporters with accounts that cost nothing. The cap is twice what the median
 // stream's ratio of free to billed subscribers predicts, with the median billed audience added for chance. Moving a
-// median takes free accounts on half of all billed streams, which changes their weights alike.
+// median takes free accounts on half of all billed streams, which changes their weights alike. Each position has an
+// equal share of the cap, because the holder of many accounts can keep only those with one primary.
 func (t *audienceTable) weighFreeAccountsLocked() {
 	var billedCounts, freeRatios []float64
 	for _, a := range t.audiences {
 		if sum := a.sumPositions(); sum.billed > 0 {
 			billedCounts, freeRatios = append(billedCounts, float64(sum.billed)), append(freeRatios, float64(sum.free)/float64(sum.billed))
 		}
-		a.freeWeight = 1
+		for index := range a.positions {
+			a.positions[index].freeWeight = 1
+		}
 	}
 	if t.isBilling = len(billedCounts) > 0; !t.isBilling {
 		return
 	}
 	medianBilledCount, maxRatio := findMedian(billedCounts), max(1, 2*findMedian(freeRatios))
 	for _, a := range t.audiences {
-		sum := a.sumPositions()
-		a.freeWeight = min(1, maxRatio*(float64(sum.billed)+medianBilledCount)/float64(max(1, sum.free)))
+		maxCount := max(1, maxRatio*(float64(a.sumPositions().billed)+medianBilledCount)/float64(len(a.positions)))
+		for index, position := range a.positions {
+			a.positions[index].freeWeight = min(1, maxCount/float64(max(1, position.free)))
+		}
 	}
 }
 

@@ -84,7 +84,7 @@ func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, ro
 	keyedSlot, reportDraw := i.hasher.drawForAccount(account, stream.Scope, now)
 	renewal := leaseRequest{
 		route: route, subscriber: subscriber, account: account, withholdingLimit: claims.WithholdingLimit,
-		usesWebSocket: request.GetWebsocket(), keyedSlot: keyedSlot, now: now, expiresAt: now.Add(leaseDuration),
+		usesWebSocket: request.GetWebsocket(), accessDuration: accessDuration, keyedSlot: keyedSlot, now: now, expiresAt: now.Add(leaseDuration),
 	}
 	if previous := request.GetPreviousTicket(); previous != nil {
 		if holder, err := i.withPreviousKey(stream, route).Authenticate(previous); err == nil && holder == subscriber {
@@ -95,7 +95,6 @@ func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, ro
 	if err != nil {
 		return nil, connect.NewError(connect.CodeResourceExhausted, err)
 	}
-	i.latestLifetime.Store(int64(accessDuration))
 	grant := &apiv1.Grant{
 		NetworkId: i.network[:], EpochMs: i.epochLength.Milliseconds(), Route: route,
 		Ticket: stream.Issue(i.config.ServiceKey, terms.slot, subscriber, renewal.expiresAt),

@@ -80,11 +80,11 @@ func (t *audienceTable) claimTime(receipt *apiv1.WithholdingReceipt, subscriber 
 }
 
 // countBilled includes the inherited subscribers, so that a restart does not enlarge the others' parts.
-func (t *audienceTable) countBilled(route *apiv1.StreamRoute) uint32 {
+func (t *audienceTable) countBilled(route *apiv1.StreamRoute) float64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	sum := t.openAudienceLocked(route).sumPositions()
-	return sum.billed + sum.inherited
+	a := t.openAudienceLocked(route)
+	return a.countParts() + float64(a.sumPositions().inherited)
 }
 
 // ForwardClaims implements the RPC of that name.
