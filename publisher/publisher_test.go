@@ -2,6 +2,7 @@ package publisher_test
 
 import (
 	"context"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -144,12 +145,38 @@ func TestPublishingFollowsReplacedKeys(t *testing.T) {
 func TestRelaysArePaidForALedgerOutage(t *testing.T) {
 	n := startNetwork(t)
 	require.NoError(t, n.publishConfirmed(n.openPublisher(), "a"))
+	requirePaidOutage(t, n, func() {})
+}
+
+func TestServiceEvidenceSurvivesAPublisherCrash(t *testing.T) {
+	n := startNetwork(t)
+	n.config.StateDirectory = t.TempDir()
+	crashed, crashDirectory := n.openPublisher(), t.TempDir()
+	require.NoError(t, n.publishConfirmed(crashed, "a"))
+	requirePaidOutage(t, n, func() {
+		var content []byte
+		n.ledger.WaitUntil("the running publisher has saved its evidence", func() bool {
+			content, _ = os.ReadFile(filepath.Join(n.config.StateDirectory, "service.json"))
+			return len(content) > 0
+		})
+		require.NoError(t, crashed.Close())
+		require.NoError(t, os.CopyFS(crashDirectory, os.DirFS(n.config.StateDirectory)))
+		require.NoError(t, os.WriteFile(filepath.Join(crashDirectory, "service.json"), content, 0o600))
+		// The successor reaches no relay, so it has no evidence of its own.
+		n.config.StateDirectory = crashDirectory
+		n.config.Dial = func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
+		n.openPublisher()
+	})
+}
+
+func requirePaidOutage(t *testing.T, n *testNetwork, beforeRecovery func()) {
 	n.ledger.Launch()
 	nodes := n.ledger.GetRunningIDs()
 	for _, id := range nodes {
 		n.ledger.StopNode(id)
 	}
 	time.Sleep(epochLength) // The length of the outage.
+	beforeRecovery()
 	for _, id := range nodes {
 		n.ledger.StartNode(id)
 	}

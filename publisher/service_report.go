@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -22,10 +23,49 @@ type serviceKey struct {
 // serviceRecords lists, in ascending order, the streams that a relay served throughout a period.
 type serviceRecords map[serviceKey][]uint32
 
+// listKeys returns the oldest period first.
+func (r serviceRecords) listKeys() []serviceKey {
+	return slices.SortedFunc(maps.Keys(r), func(left, right serviceKey) int { return cmp.Compare(left.startMs, right.startMs) })
+}
+
+// addOverlaps adds the parts of served that lie within outages.
+func (r serviceRecords) addOverlaps(served serviceKey, outages []*apiv1.Period, streamIDs ...uint32) {
+	for _, outage := range outages {
+		if key := (serviceKey{served.relay, max(served.startMs, outage.GetStartMs()), min(served.endMs, outage.GetEndMs())}); key.startMs < key.endMs {
+			r[key] = append(r[key], streamIDs...)
+		}
+	}
+}
+
+// saveService stores the service in the ledger's recent outages, and in one that may be in progress.
+func (p *Publisher) saveService() {
+	if p.state.servicePath == "" {
+		return
+	}
+	isCurrent := p.view.IsConnected() && p.getNetworkTime().Sub(p.getCachedTime()) < maxStatusAge
+	status := p.view.GetSnapshot().Status
+	outages := slices.Clone(status.GetUnobservedPeriods())
+	if !isCurrent {
+		outages = append(outages, &apiv1.Period{StartMs: status.GetTimeMs(), EndMs: math.MaxInt64})
+	}
+	records := p.collectService(outages)
+	if isCurrent {
+		// A ledger that has just returned lists its outage only after its next seal.
+		for served, streamIDs := range p.state.storedService {
+			records.addOverlaps(served, []*apiv1.Period{{StartMs: status.GetTimeMs(), EndMs: math.MaxInt64}}, streamIDs...)
+		}
+	}
+	if err := writeServiceFile(p.state.servicePath, records); err != nil {
+		p.config.Logger.Warn("cannot save the service file", "path", p.state.servicePath, "error", err)
+	}
+}
+
 // reportService tells the ledger which relays served while it was down, so that they are paid for that time.
 func (p *Publisher) reportService() {
 	var reported serviceRecords
+	defer p.saveService()
 	for range traffic.IterateTicks(p.lifetime, p.epochLength) {
+		p.saveService()
 		outages := p.view.GetSnapshot().Status.GetUnobservedPeriods()
 		if len(outages) == 0 {
 			reported = nil
@@ -44,21 +84,24 @@ func (p *Publisher) reportService() {
 }
 
 func (p *Publisher) collectService(outages []*apiv1.Period) serviceRecords {
-	records, streams := serviceRecords{}, p.listStreams()
-	slices.SortFunc(streams, func(left, right *stream) int { return cmp.Compare(left.id, right.id) })
+	records := serviceRecords{}
+	if len(outages) == 0 {
+		return records
+	}
 	now, networkTime := time.Now(), p.getNetworkTime()
-	for _, stream := range streams {
+	for _, stream := range p.listStreams() {
 		var periods []publishercore.ServicePeriod
 		stream.applyEvent(func(time.Time) { periods = stream.core.ListService() })
 		for _, period := range periods {
 			start, end := networkTime.Add(period.Start.Sub(now)), networkTime.Add(period.End.Sub(now))
-			for _, outage := range outages {
-				key := serviceKey{period.Relay, max(start.UnixMilli(), outage.GetStartMs()), min(end.UnixMilli(), outage.GetEndMs())}
-				if key.startMs < key.endMs {
-					records[key] = append(records[key], uint32(stream.id))
-				}
-			}
+			records.addOverlaps(serviceKey{period.Relay, start.UnixMilli(), end.UnixMilli()}, outages, uint32(stream.id))
 		}
+	}
+	for served, streamIDs := range p.state.storedService {
+		records.addOverlaps(served, outages, streamIDs...)
+	}
+	for _, streamIDs := range records {
+		slices.Sort(streamIDs)
 	}
 	return records
 }
@@ -67,7 +110,7 @@ func (p *Publisher) collectService(outages []*apiv1.Period) serviceRecords {
 func (p *Publisher) submitService(records serviceRecords) error {
 	var reports []*apiv1.ReportService
 	streamCount := traffic.MaxReportSize
-	for _, key := range slices.SortedFunc(maps.Keys(records), func(left, right serviceKey) int { return cmp.Compare(left.startMs, right.startMs) }) {
+	for _, key := range records.listKeys() {
 		for ids := range slices.Chunk(records[key], traffic.MaxReportSize) {
 			if streamCount += len(ids); streamCount > traffic.MaxReportSize {
 				reports, streamCount = append(reports, new(apiv1.ReportService)), len(ids)

@@ -29,13 +29,15 @@ type sequenceFile struct {
 	Reserved Sequence `json:"reserved"`
 }
 
-// stateDirectory keeps what a publisher needs to start without the ledger: its routes, and a lower bound for
-// generations. Publishing does not depend on it, so a disk fault is only a warning.
+// stateDirectory keeps what a publisher needs to start without the ledger: its routes, a lower bound for
+// generations, and unreported service. Publishing does not depend on it, so a disk fault is only a warning.
 type stateDirectory struct {
 	logger *slog.Logger
 	lock   *flock.Flock
 	// Each path is empty when its file is not in use.
-	routeCachePath, sequencePath string
+	routeCachePath, sequencePath, servicePath string
+	// storedService is what earlier processes saw of a ledger outage. Only reportService uses it.
+	storedService serviceRecords
 	// storedGeneration is the lowest generation that earlier processes left unused.
 	storedGeneration wire.Generation
 	// isStale holds a token while the file lacks reserved.
@@ -60,6 +62,11 @@ func openStateDirectory(path string, logger *slog.Logger) (*stateDirectory, erro
 		return nil, fmt.Errorf("another publisher uses state directory %s", path)
 	}
 	d.lock, d.routeCachePath = lock, filepath.Join(path, "routes")
+	if records, err := readServiceFile(filepath.Join(path, serviceFileName)); err != nil {
+		logger.Warn("continuing without the service file; delete it to have it written again", "error", err)
+	} else {
+		d.servicePath, d.storedService = filepath.Join(path, serviceFileName), records
+	}
 	file, err := readSequenceFile(filepath.Join(path, sequenceFileName))
 	if err != nil {
 		logger.Warn("continuing without the sequence file; delete it to have it written again", "error", err)

@@ -75,3 +75,9 @@ func FuzzReadSequenceFile(f *testing.F) {
 		}
 	})
 }
+
+func TestVersion1ServiceFileOpens(t *testing.T) {
+	records, err := readServiceFile("testdata/service-v1.json")
+	require.NoError(t, err)
+	require.Equal(t, serviceRecords{{3, 1_800_000_000_000, 1_800_000_060_000}: {1, 7}}, records)
+}
