@@ -52,3 +52,11 @@ cases. That is the cost of the design: the excused outage must be outlasted, and
 ## Limits
 While over 15% of stake stays absent, nobody is ejected for downtime; those relays are unpaid and replaced. Downtime
 before a jury is seated costs pay only through absence, a sentinel's claim or receipts.
+
+## Stake that never returns
+
+A shared outage first excused every relay, so 16% of stake that stayed absent ended all ejections for downtime. A time limit on the
+excuse would eject the honest victims of a long partition. The excuse is now kept for each relay: after three epochs of absence a relay stays excused,
+but no longer counts toward excusing others (`TestLongAbsentStakeExcusesOnlyItself`). The ledger's count was not the only cause. Jurors drew the
+same dead relays as controls and reported a shared outage themselves, so the membership lists them. They keep their jury seats, because removing
+honest stake would raise the colluders' share.

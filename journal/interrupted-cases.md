@@ -34,3 +34,12 @@ forfeits its held pay. A relay that behaves once it is flagged is still acquitte
 One that
 drops briefly and starts maintenance before anybody accuses it is not ejected. That pay stays held until it has served
 again, and only receipts take it away.
+
+## An accusation during the notice
+
+In a run of `unavailable-relays` with 40 s epochs, a relay stopped forwarding at 64.0 s and left early. The sentinel accused it at 85.0 s, and the case
+expired with the notice at 88.5 s; the relay kept 826 for traffic that it never delivered. Only an audit that preceded `LeaveRelay` had lengthened the notice.
+A sentinel's accusation now renews it for up to a jury's time. Flags still do not, because colluders can file them at will.
+
+A relay that stalls briefly and enters maintenance before any accusation cannot be told from an honest one that failed, so it is not ejected. Its held pay,
+bond and minimum stake stay locked until it serves again, and a sentinel's record still ejects it (`TestMaintenanceBeforeAnyAccusationReleasesNoMoney`).

@@ -22,7 +22,22 @@ and limits a leaked publisher key to paying the relays that held the positions, 
 A relay's pay clock also waits for its first keepalive after the outage. Without that, a relay that never returned would be paid whenever an epoch ended within its grace.
 The same wait closes a second case: repeated leader changes restart every relay's grace, which kept a dead majority paid for ever.
 
+## Withholding that pay
+
+The report shows that a relay took the publisher's traffic, not that it forwarded it. At first, receipts for a wholly unobserved epoch found no pay of that epoch,
+and were refused after two epochs. The opposite error existed too: a relay that was down during a ledger outage was unpaid for it, and then lost it again to receipts.
+
+| Option (reasoned; only the last was built) | Why not |
+|---|---|
+| Credit reported pay to the epochs of the service | One record for each relay and missed epoch, without a bound |
+| Move the unobserved share of each claim to the paying epoch | Separates a claim for an outage from the unpaid time that offsets it |
+| Apply old claims at once to the current epoch | Ten epochs of allowed loss meet the deductible of one, and a burn is final |
+| **Join the epochs, and defer deductions to the last settlement** | Chosen. One record, one deductible, and no dependence on the order of claims and reports |
+
+`TestReceiptsWithholdThePayForALedgerOutage` covers both orders. The first version booked the whole deduction to the last epoch, whose net earnings
+then wrapped below zero in `TestBooksOfRandomHistoriesReconcile`; it is now split over the epochs that paid. Issuers had to change too: they gave up after two epochs, or when the transaction expired.
+
 ## What remains
 
-Evidence that is lost is unpaid: a publisher that is not running, or a stream that closes before the report. The report shows that a relay took the publisher's traffic,
-not that it forwarded it, and receipts for a wholly unobserved epoch find no pay of that epoch to withhold.
+Evidence that is lost is unpaid: a publisher that is not running, or a stream that closes before the report. An issuer that restarts during the outage
+loses its claims, and a report that arrives after the joined epochs have ended is paid beyond their reach.

@@ -2111,12 +2111,14 @@ func (x *AuditSpending) GetMessageCounts() []uint64 {
 
 // Membership is the pool that one epoch's panels are drawn from. The lists are parallel, by ascending relay ID.
 type Membership struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	RelayIds      []uint32               `protobuf:"varint,2,rep,packed,name=relay_ids,json=relayIds,proto3" json:"relay_ids,omitempty"`
-	Stakes        []uint64               `protobuf:"varint,3,rep,packed,name=stakes,proto3" json:"stakes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	RelayIds []uint32               `protobuf:"varint,2,rep,packed,name=relay_ids,json=relayIds,proto3" json:"relay_ids,omitempty"`
+	Stakes   []uint64               `protobuf:"varint,3,rep,packed,name=stakes,proto3" json:"stakes,omitempty"`
+	// The members that a shared outage has kept absent for over three epochs. Jurors draw no control relay from them.
+	LongAbsentRelayIds []uint32 `protobuf:"varint,4,rep,packed,name=long_absent_relay_ids,json=longAbsentRelayIds,proto3" json:"long_absent_relay_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -2166,6 +2168,13 @@ func (x *Membership) GetRelayIds() []uint32 {
 func (x *Membership) GetStakes() []uint64 {
 	if x != nil {
 		return x.Stakes
+	}
+	return nil
+}
+
+func (x *Membership) GetLongAbsentRelayIds() []uint32 {
+	if x != nil {
+		return x.LongAbsentRelayIds
 	}
 	return nil
 }
@@ -2780,7 +2789,8 @@ func (x *RelayCourtState) GetNoticeEndRound() uint64 {
 	return 0
 }
 
-// EpochPay is what one relay earned in one epoch, and what has been deducted from it.
+// EpochPay is what one relay earned in one epoch, and what has been deducted from it. The epochs that a ledger outage
+// joined share one, which has the number of the last.
 type EpochPay struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -2877,7 +2887,12 @@ type SponsorPay struct {
 	Receipts   *WithholdingClaim `protobuf:"bytes,4,opt,name=receipts,proto3" json:"receipts,omitempty"`
 	PathFaults *WithholdingClaim `protobuf:"bytes,5,opt,name=path_faults,json=pathFaults,proto3" json:"path_faults,omitempty"`
 	// The batches in which this was the first relay with pay.
-	BatchIds      []uint64 `protobuf:"fixed64,6,rep,packed,name=batch_ids,json=batchIds,proto3" json:"batch_ids,omitempty"`
+	BatchIds []uint64 `protobuf:"fixed64,6,rep,packed,name=batch_ids,json=batchIds,proto3" json:"batch_ids,omitempty"`
+	// The part of unpaid_ms that the sponsor's publishers reported as service, and the end of that service.
+	ReportedMs      int64 `protobuf:"varint,7,opt,name=reported_ms,json=reportedMs,proto3" json:"reported_ms,omitempty"`
+	ReportedUntilMs int64 `protobuf:"varint,8,opt,name=reported_until_ms,json=reportedUntilMs,proto3" json:"reported_until_ms,omitempty"`
+	// One for each earlier joined epoch that added to amount; oldest first.
+	Subtotals     []*PaySubtotal `protobuf:"bytes,9,rep,name=subtotals,proto3" json:"subtotals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2952,6 +2967,80 @@ func (x *SponsorPay) GetBatchIds() []uint64 {
 		return x.BatchIds
 	}
 	return nil
+}
+
+func (x *SponsorPay) GetReportedMs() int64 {
+	if x != nil {
+		return x.ReportedMs
+	}
+	return 0
+}
+
+func (x *SponsorPay) GetReportedUntilMs() int64 {
+	if x != nil {
+		return x.ReportedUntilMs
+	}
+	return 0
+}
+
+func (x *SponsorPay) GetSubtotals() []*PaySubtotal {
+	if x != nil {
+		return x.Subtotals
+	}
+	return nil
+}
+
+// PaySubtotal is SponsorPay.amount after the settlement of epoch.
+type PaySubtotal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Amount        uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PaySubtotal) Reset() {
+	*x = PaySubtotal{}
+	mi := &file_streamjury_v1_court_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PaySubtotal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PaySubtotal) ProtoMessage() {}
+
+func (x *PaySubtotal) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_court_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PaySubtotal.ProtoReflect.Descriptor instead.
+func (*PaySubtotal) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *PaySubtotal) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *PaySubtotal) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
 }
 
 var File_streamjury_v1_court_proto protoreflect.FileDescriptor
@@ -3121,12 +3210,13 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x13next_unbacked_round\x18\x02 \x01(\x04R\x11nextUnbackedRound\"^\n" +
 	"\rAuditSpending\x12&\n" +
 	"\x0finterval_end_ms\x18\x01 \x01(\x03R\rintervalEndMs\x12%\n" +
-	"\x0emessage_counts\x18\x02 \x03(\x04R\rmessageCounts\"W\n" +
+	"\x0emessage_counts\x18\x02 \x03(\x04R\rmessageCounts\"\x8a\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\trelay_ids\x18\x02 \x03(\rR\brelayIds\x12\x16\n" +
-	"\x06stakes\x18\x03 \x03(\x04R\x06stakes\"\xae\x01\n" +
+	"\x06stakes\x18\x03 \x03(\x04R\x06stakes\x121\n" +
+	"\x15long_absent_relay_ids\x18\x04 \x03(\rR\x12longAbsentRelayIds\"\xae\x01\n" +
 	"\vWithholdPay\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bbatch_id\x18\x02 \x01(\x06R\abatchId\x125\n" +
@@ -3185,7 +3275,7 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\tunpaid_ms\x18\x03 \x01(\x03R\bunpaidMs\x12\x17\n" +
 	"\adown_ms\x18\x04 \x01(\x03R\x06downMs\x12\x17\n" +
 	"\acase_id\x18\x05 \x01(\x04R\x06caseId\x125\n" +
-	"\bsponsors\x18\x06 \x03(\v2\x19.streamjury.v1.SponsorPayR\bsponsors\"\x88\x02\n" +
+	"\bsponsors\x18\x06 \x03(\v2\x19.streamjury.v1.SponsorPayR\bsponsors\"\x8f\x03\n" +
 	"\n" +
 	"SponsorPay\x12\x1d\n" +
 	"\n" +
@@ -3195,7 +3285,14 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\breceipts\x18\x04 \x01(\v2\x1f.streamjury.v1.WithholdingClaimR\breceipts\x12@\n" +
 	"\vpath_faults\x18\x05 \x01(\v2\x1f.streamjury.v1.WithholdingClaimR\n" +
 	"pathFaults\x12\x1b\n" +
-	"\tbatch_ids\x18\x06 \x03(\x06R\bbatchIds*M\n" +
+	"\tbatch_ids\x18\x06 \x03(\x06R\bbatchIds\x12\x1f\n" +
+	"\vreported_ms\x18\a \x01(\x03R\n" +
+	"reportedMs\x12*\n" +
+	"\x11reported_until_ms\x18\b \x01(\x03R\x0freportedUntilMs\x128\n" +
+	"\tsubtotals\x18\t \x03(\v2\x1a.streamjury.v1.PaySubtotalR\tsubtotals\";\n" +
+	"\vPaySubtotal\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount*M\n" +
 	"\x06Charge\x12\x16\n" +
 	"\x12CHARGE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCHARGE_DROPPING\x10\x01\x12\x16\n" +
@@ -3259,7 +3356,7 @@ func file_streamjury_v1_court_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_court_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_streamjury_v1_court_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_streamjury_v1_court_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_streamjury_v1_court_proto_goTypes = []any{
 	(Charge)(0),                   // 0: streamjury.v1.Charge
 	(Finding)(0),                  // 1: streamjury.v1.Finding
@@ -3296,6 +3393,7 @@ var file_streamjury_v1_court_proto_goTypes = []any{
 	(*RelayCourtState)(nil),       // 32: streamjury.v1.RelayCourtState
 	(*EpochPay)(nil),              // 33: streamjury.v1.EpochPay
 	(*SponsorPay)(nil),            // 34: streamjury.v1.SponsorPay
+	(*PaySubtotal)(nil),           // 35: streamjury.v1.PaySubtotal
 }
 var file_streamjury_v1_court_proto_depIdxs = []int32{
 	0,  // 0: streamjury.v1.FlagRelay.charge:type_name -> streamjury.v1.Charge
@@ -3343,11 +3441,12 @@ var file_streamjury_v1_court_proto_depIdxs = []int32{
 	34, // 42: streamjury.v1.EpochPay.sponsors:type_name -> streamjury.v1.SponsorPay
 	26, // 43: streamjury.v1.SponsorPay.receipts:type_name -> streamjury.v1.WithholdingClaim
 	26, // 44: streamjury.v1.SponsorPay.path_faults:type_name -> streamjury.v1.WithholdingClaim
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	35, // 45: streamjury.v1.SponsorPay.subtotals:type_name -> streamjury.v1.PaySubtotal
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_court_proto_init() }
@@ -3361,7 +3460,7 @@ func file_streamjury_v1_court_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_court_proto_rawDesc), len(file_streamjury_v1_court_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

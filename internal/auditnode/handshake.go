@@ -55,7 +55,8 @@ func (a *auditor) surveyRelays(ctx context.Context, survey audit.SurveyRelays) a
 	}
 	weights := make([]float64, len(membership.GetRelayIds()))
 	for index, relay := range membership.GetRelayIds() {
-		if relay != uint32(survey.Accused) && relay != snapshot.Relay.GetId() {
+		_, isLongAbsent := slices.BinarySearch(membership.GetLongAbsentRelayIds(), relay)
+		if relay != uint32(survey.Accused) && relay != snapshot.Relay.GetId() && !isLongAbsent {
 			weights[index] = float64(membership.GetStakes()[index])
 		}
 	}

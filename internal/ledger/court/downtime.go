@@ -83,7 +83,7 @@ func (c *rules2) assessVote(openCase *apiv1.Case, vote *apiv1.Vote) error {
 // only some time after it began, so all periods from before the last one are excused.
 func (c *rules2) listDowntime(relayID protocol.RelayID) (periods []*apiv1.DowntimePeriod) {
 	for _, period := range c.getRecord(relayID).GetDowntime() {
-		if period.StartedAtMs > int64(c.ledger.GetLastSharedOutageTime()) {
+		if period.StartedAtMs > int64(c.ledger.GetLastSharedOutageTime(relayID)) {
 			periods = append(periods, period.CloneVT())
 		}
 	}

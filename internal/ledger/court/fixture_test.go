@@ -102,7 +102,7 @@ func (f *fixture) GetDeliveriesPerEpoch() uint64 { return f.deliveries }
 
 func (f *fixture) GetSentinelDeliveriesPerEpoch() uint64 { return f.sentinelDeliveries }
 
-func (f *fixture) GetLastSharedOutageTime() protocol.Timestamp { return f.outageAt }
+func (f *fixture) GetLastSharedOutageTime(protocol.RelayID) protocol.Timestamp { return f.outageAt }
 
 func (f *fixture) applyEffects() {
 	for _, effect := range f.TakeEffects() {

@@ -19,8 +19,8 @@ type Ledger interface {
 	GetDeliveriesPerEpoch() uint64
 	// GetSentinelDeliveriesPerEpoch returns the part of them whose sponsors run a sentinel.
 	GetSentinelDeliveriesPerEpoch() uint64
-	// GetLastSharedOutageTime returns the last time at which over 15% of stake was absent, or 0.
-	GetLastSharedOutageTime() protocol.Timestamp
+	// GetLastSharedOutageTime returns the last time at which an outage of over 15% of stake excused the relay, or 0.
+	GetLastSharedOutageTime(relayID protocol.RelayID) protocol.Timestamp
 }
 
 // RelayStanding is the part of a relay's record that the court reads.

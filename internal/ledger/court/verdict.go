@@ -54,7 +54,7 @@ func hasGainedBacking(openCase *apiv1.Case) bool {
 
 func (c *Court) evaluateJury(openCase *apiv1.Case, panel *apiv1.Panel, tally Tally) {
 	// The evidence of unavailability can be older than the case by the time that it took to gather.
-	if outageTime := c.ledger.GetLastSharedOutageTime(); outageTime != 0 &&
+	if outageTime := c.ledger.GetLastSharedOutageTime(protocol.RelayID(openCase.AccusedId)); outageTime != 0 &&
 		outageTime >= protocol.Timestamp(openCase.OpenedAtMs).Add(-c.epochLength) {
 		openCase.SharedOutage = true
 	}

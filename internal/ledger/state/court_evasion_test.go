@@ -246,3 +246,37 @@ func TestUpgradeHearsNoDowntimeAndDropsNoAccusation(t *testing.T) {
 	require.Equal(t, relayEjected, n.GetRelay(oldReleaseID).Status)
 	require.NoError(t, n.CheckInvariants())
 }
+
+func TestSentinelAccusationDuringANoticeIsHeard(t *testing.T) {
+	for _, isForwarding := range []bool{false, true} {
+		n := launchCourtNetwork(t)
+		if !isForwarding {
+			n.startFault(n.accusedID, relayFault{downPercent: 100})
+		}
+		n.AdvanceTime(epochLength / 10)
+		n.leaveNetwork()
+		n.AdvanceTime(epochLength/2 - 10*time.Second)
+		for range 12 {
+			n.reportPathFaults(n.accusedID)
+			n.runAudits(epochLength / 4)
+		}
+		require.Zero(t, n.getAccused().NoticeEndsAtMs)
+		require.Equal(t, isForwarding, n.getAccused().Status == relayUnbonding)
+		require.Equal(t, isForwarding, n.getAccused().HeldPay+n.getAccused().Bond > 0)
+	}
+}
+
+func TestMaintenanceBeforeAnyAccusationReleasesNoMoney(t *testing.T) {
+	n := launchCourtNetwork(t)
+	n.startFault(n.accusedID, relayFault{})
+	n.AdvanceTime(epochLength / 10)
+	require.Zero(t, n.setMaintenance(true).RejectionCode)
+	n.runAudits(12 * epochLength)
+	require.EqualValues(t, positionPay/10, n.getAccused().HeldPay)
+	require.NotZero(t, n.Submit(owner, &apiv1.WithdrawStake{RelayId: uint32(n.accusedID)}).RejectionCode)
+
+	require.Zero(t, n.submitRecord(n.accusedID, nil).RejectionCode)
+	n.runAudits(time.Minute)
+	n.requireStatus(relayEjected)
+	require.Zero(t, n.getAccused().HeldPay+n.getAccused().Bond)
+}

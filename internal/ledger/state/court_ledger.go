@@ -47,6 +47,6 @@ func (l courtLedger) GetDeliveriesPerEpoch() uint64 { return l.state.totals.deli
 
 func (l courtLedger) GetSentinelDeliveriesPerEpoch() uint64 { return l.state.totals.sentinelDeliveries }
 
-func (l courtLedger) GetLastSharedOutageTime() protocol.Timestamp {
-	return protocol.Timestamp(l.state.header.LastOutageAtMs)
+func (l courtLedger) GetLastSharedOutageTime(relayID protocol.RelayID) protocol.Timestamp {
+	return protocol.Timestamp(max(l.state.header.LastOutageAtMs, l.getRelay(relayID).SharedOutageAtMs))
 }

@@ -92,8 +92,8 @@ func (s courtRules2) startNotice(r *relay) (int64, error) {
 	return noticeMs, nil
 }
 
-// advanceNotice renews a notice of which the relay served less than half, or that ends while a jury's majority requires
-// its service. It counts rounds, so a ledger outage serves no notice, and takes no time from a supported case.
+// advanceNotice renews a notice of which the relay served less than half, or that ends while a jury's majority or a
+// sentinel requires its service. It counts rounds, so a ledger outage serves no notice, and takes no time from a supported case.
 func (s courtRules2) advanceNotice(r *relay) {
 	stored := r.ensureCourtState()
 	if !r.Record.Absent {
@@ -104,9 +104,15 @@ func (s courtRules2) advanceNotice(r *relay) {
 		remainingMs := int64(stored.NoticeEndRound-s.header.SealedRound) * s.parameters.RoundMs
 		s.mutateRelay(r, func() { r.Record.NoticeEndsAtMs = s.header.TimeMs + remainingMs })
 	case s.header.TimeMs < r.Record.NoticeEndsAtMs:
-	case stored.NoticeOwedMs > 0 || court.RequiresService(s.getOpenCase(r)):
+	case stored.NoticeOwedMs > 0 || court.RequiresService(s.getOpenCase(r)) || s.awaitsSentinelCase(r):
 		s.mutateRelay(r, func() { r.Record.NoticeEndsAtMs = s.header.TimeMs + s.parameters.EpochMs/2 })
 	default:
 		s.endService(r, statusUnbonding)
 	}
+}
+
+// awaitsSentinelCase gives a sentinel's accusation the time of a jury, also when it follows LeaveRelay. Colluders cannot
+// obtain one, and the limit releases a relay that is cut off from the sponsor alone.
+func (s courtRules2) awaitsSentinelCase(r *relay) bool {
+	return len(s.getOpenCase(r).GetSentinelEvidence()) > 0 && s.header.SealedRound < r.Court.NoticeEndRound+s.countRounds(2*s.parameters.EpochMs)
 }

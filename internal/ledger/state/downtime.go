@@ -50,29 +50,62 @@ func (s courtRules2) reviewAbsences() {
 	if s.header.Epoch == 0 {
 		return
 	}
-	if s.detectSharedOutage() {
-		s.header.LastOutageRound, s.header.LastOutageAtMs = s.header.SealedRound, s.header.TimeMs
-	}
+	s.recordSharedOutage()
 	if s.isSharedOutage() || !s.court.HearsDowntime() {
 		return
 	}
 	for _, relayID := range slices.Concat(s.absentRelays.getSorted(), s.leavingRelays.getSorted()) {
-		if r := lookUp(s.relays, relayID); r.Record.Absent && s.header.SealedRound >= r.AbsenceLimitRound {
+		if r := lookUp(s.relays, relayID); r.Record.Absent && s.header.SealedRound >= r.AbsenceLimitRound && !s.hasSharedOutage(r, s.parameters.EpochMs/4) {
 			r.AbsenceLimitRound = s.header.SealedRound + s.countRounds(s.parameters.EpochMs)
 			s.openAvailabilityCase(r, r.HeardAtMs, s.header.SealedRound-r.ContactRound)
 		}
 	}
 }
 
-// detectSharedOutage reports whether several relays with more stake than may collude are absent or down.
-func (s courtRules2) detectSharedOutage() bool {
-	relayCount, stake := s.totals.absentRelayCount, s.totals.absentStake
-	for _, relayID := range s.court.ListDownRelays() {
-		if r := lookUp(s.relays, relayID); r.isMember() && !r.Record.Absent {
-			relayCount, stake = relayCount+1, stake+r.Record.Stake
+// recordSharedOutage excuses every relay while several with more stake than may collude are absent or down. Those that
+// stay absent for rules.WindowEpochs then excuse only one another, or dead stake would end every ejection for downtime.
+func (s courtRules2) recordSharedOutage() {
+	var downRelays []*relay
+	for _, relayID := range sortUnique(append(s.court.ListDownRelays(), s.absentRelays.getSorted()...)) {
+		if r := lookUp(s.relays, relayID); r.isMember() {
+			downRelays = append(downRelays, r)
 		}
 	}
-	return relayCount > 1 && stake > uint64(protocol.Amount(s.totals.memberStake).Scale(rules.ColludingStakePercent, 100))
+	if !s.exceedsColludingStake(downRelays) {
+		return
+	}
+	if s.exceedsColludingStake(slices.DeleteFunc(slices.Clone(downRelays), s.isLongAbsent)) {
+		s.header.LastOutageRound, s.header.LastOutageAtMs = s.header.SealedRound, s.header.TimeMs
+	}
+	for _, relayID := range s.leavingRelays.getSorted() {
+		if r := lookUp(s.relays, relayID); r.Record.Absent {
+			downRelays = append(downRelays, r)
+		}
+	}
+	for _, r := range downRelays {
+		if s.isSharedOutage() || s.hasSharedOutage(r, rules.WindowEpochs*s.parameters.EpochMs) {
+			r.SharedOutageAtMs = s.header.TimeMs
+		}
+	}
+}
+
+// isLongAbsent reports whether a shared outage has kept the relay absent for rules.WindowEpochs.
+func (s *State) isLongAbsent(r *relay) bool {
+	windowMs := rules.WindowEpochs * s.parameters.EpochMs
+	return r.Record.Absent && s.header.SealedRound-r.ContactRound > s.countRounds(windowMs) && s.hasSharedOutage(r, windowMs)
+}
+
+// hasSharedOutage reports whether the relay was down in a shared outage within maxAgeMs of observed time.
+func (s *State) hasSharedOutage(r *relay, maxAgeMs int64) bool {
+	return r.SharedOutageAtMs != 0 && s.header.TimeMs-r.SharedOutageAtMs-s.countUnobservedMs(r.SharedOutageAtMs, s.header.TimeMs) <= maxAgeMs
+}
+
+func (s *State) exceedsColludingStake(relays []*relay) bool {
+	var stake uint64
+	for _, r := range relays {
+		stake += r.Record.Stake
+	}
+	return len(relays) > 1 && stake > uint64(protocol.Amount(s.totals.memberStake).Scale(rules.ColludingStakePercent, 100))
 }
 
 func (s courtRules2) recordService(r *relay, timeMs int64) {
@@ -90,10 +123,10 @@ func (s courtRules2) recordService(r *relay, timeMs int64) {
 	}
 }
 
-// deductDowntime takes the pay for proved downtime, less the part that is unpaid already. The share of the current epoch
+// deductDowntime takes the pay for proved downtime, less what is unpaid or unobserved. The share of the current epoch
 // is deducted when that is settled.
 func (s *State) deductDowntime(r *relay, caseID protocol.CaseID, period *apiv1.DowntimePeriod) {
-	stored, downMs := r.ensureCourtState(), period.DownMs
+	stored, downMs := r.ensureCourtState(), period.DownMs-s.countUnobservedMs(period.StartedAtMs, period.EndedAtMs)
 	for _, unpaid := range stored.UnpaidPeriods {
 		downMs -= court.GetOverlapMs(period, unpaid.StartedAtMs, unpaid.EndedAtMs)
 	}
@@ -108,8 +141,10 @@ func (s *State) deductDowntime(r *relay, caseID protocol.CaseID, period *apiv1.D
 	stored.DeductedUntilMs = min(period.EndedAtMs, s.header.TimeMs)
 	s.ensureEpochPay(r)
 	for _, earned := range stored.Epochs {
+		firstEpoch, _ := s.getJoinedEpochs(earned.Epoch)
+		epochStartMs := s.header.LaunchTimeMs + (int64(firstEpoch)-1)*s.parameters.EpochMs
 		epochEndMs := s.header.LaunchTimeMs + int64(earned.Epoch)*s.parameters.EpochMs
-		overlapMs := court.GetOverlapMs(period, max(startMs, epochEndMs-s.parameters.EpochMs), epochEndMs)
+		overlapMs := court.GetOverlapMs(period, max(startMs, epochStartMs), epochEndMs)
 		if overlapMs == 0 {
 			continue
 		}
@@ -125,9 +160,6 @@ func (s *State) settleDowntime(r *relay, earned *apiv1.EpochPay) {
 	if earned.DownMs == 0 || earned.PaidMs == 0 {
 		return
 	}
-	deduction := &apiv1.PayDeduction{Epoch: earned.Epoch, CaseId: earned.CaseId, DownMs: min(earned.DownMs, earned.PaidMs)}
-	for _, pay := range earned.Sponsors {
-		deduction.Amount += raiseDeduction(earned, pay)
-	}
-	s.emitDeductions(s.burnHeldPay(r, deduction))
+	cause := &apiv1.PayDeduction{CaseId: earned.CaseId, DownMs: min(earned.DownMs, earned.PaidMs)}
+	s.emitDeductions(s.raiseDeductions(r, earned, cause, earned.Sponsors...)...)
 }

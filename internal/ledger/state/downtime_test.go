@@ -183,3 +183,39 @@ func TestSharedOutageEjectsNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestLongAbsentStakeExcusesOnlyItself(t *testing.T) {
+	n := launchCourtNetwork(t)
+	absentIDs := n.GetStream(1).RelayIds[2 : 2+courtRelayCount/5]
+	for _, relayID := range absentIDs {
+		n.stopProcess(protocol.RelayID(relayID))
+	}
+	n.runAudits(5 * epochLength)
+	require.ElementsMatch(t, absentIDs, n.GetMembership().LongAbsentRelayIds)
+	runLedgerOutage(n.Network, 20*epochLength)
+	n.stopProcess(n.accusedID)
+	n.runAudits(3 * epochLength)
+	n.requireStatus(relayEjected)
+
+	n.runAudits(4 * epochLength)
+	for _, relayID := range absentIDs {
+		n.endFault(protocol.RelayID(relayID))
+		n.runAudits(epochLength / 8)
+	}
+	require.EqualValues(t, courtRelayCount-1, n.GetStatus().ActiveRelayCount)
+}
+
+func TestSettlementPrecedesItsDeductions(t *testing.T) {
+	n := launchCourtNetwork(t)
+	n.runOutage(outageKinds["stalled"], epochLength/2)
+	n.runAudits(epochLength)
+	var settledEpoch, deductedPay uint64
+	for _, event := range n.Events {
+		settledEpoch = max(settledEpoch, event.GetEpochSettled().GetEpoch())
+		for _, deduction := range event.GetCourt().GetDeductions() {
+			require.LessOrEqual(t, deduction.Epoch, settledEpoch)
+			deductedPay += deduction.Amount
+		}
+	}
+	require.NotZero(t, deductedPay)
+}

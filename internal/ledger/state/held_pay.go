@@ -1,11 +1,8 @@
 package state
 
 import (
-	"slices"
-
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/court"
-	"github.com/streamjury/streamjury/internal/rules"
 )
 
 // collateralEpochs is the number of settlements that can fall between a relay's first drop and its ejection. All
@@ -85,7 +82,7 @@ func (s courtRules2) recordIncome(r *relay, amount uint64) {
 		r.Record.WithdrawableEpoch++
 		s.markRelayChanged(r)
 	}
-	stored, isServed := r.ensureCourtState(), 2*r.PaidMs >= s.parameters.EpochMs
+	stored, isServed := r.ensureCourtState(), 2*r.PaidMs >= s.parameters.EpochMs && !s.awaitsServiceReports()
 	if !isServed {
 		stored.UnservedEpochCount++
 	}
@@ -94,15 +91,7 @@ func (s courtRules2) recordIncome(r *relay, amount uint64) {
 		*newest = 0
 	}
 	*newest += amount
-
-	// A verdict can reach back as far as a claim, and one epoch more.
-	stored.Epochs = slices.DeleteFunc(stored.Epochs, func(earned *apiv1.EpochPay) bool { return earned.Epoch+rules.WindowEpochs <= s.header.Epoch })
-	if last := len(stored.Epochs) - 1; last >= 0 && stored.Epochs[last].Epoch == s.header.Epoch {
-		earned := stored.Epochs[last]
-		// The settlement may include pay for service during recent ledger outages.
-		earned.PaidMs, earned.UnpaidMs = r.PaidMs+s.countUnobservedMs(0, s.header.TimeMs), r.UnpaidMs
-		s.settleDowntime(r, earned)
-	}
+	s.settleEpochPay(r)
 }
 
 // holdsAllPay disregards flags, because colluders can keep one open against any relay.

@@ -50,6 +50,20 @@ func (s *State) emitEvent(event *apiv1.Event) {
 	s.pending.Events = append(s.pending.Events, event)
 }
 
+// takeCourtEvents removes the pending court events from firstIndex on, and returns them.
+func (s *State) takeCourtEvents(firstIndex int) (taken []*apiv1.Event) {
+	kept := s.pending.Events[:firstIndex]
+	for _, event := range s.pending.Events[firstIndex:] {
+		if event.GetCourt() != nil {
+			taken = append(taken, event)
+		} else {
+			kept = append(kept, event)
+		}
+	}
+	s.pending.Events = kept
+	return taken
+}
+
 func (s *State) markRelayChanged(r *relay) {
 	s.pending.Changes.Relays = append(s.pending.Changes.Relays, r.getID())
 }

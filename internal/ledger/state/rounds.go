@@ -65,13 +65,19 @@ func (s *State) RevealRound(round protocol.Round, randomness protocol.Hash) (Out
 // endEpoch runs with the ledger time at the end of the current epoch.
 func (s *State) endEpoch(settledAt protocol.Timestamp) {
 	var settlement *apiv1.Settlement
+	var deductionEvents []*apiv1.Event
 	if s.header.Epoch > 0 {
+		firstEventIndex := len(s.pending.Events)
 		settlement = s.settleEpoch(settledAt)
+		deductionEvents = s.takeCourtEvents(firstEventIndex)
+		s.updateJoinedEpochs()
 	}
 	s.header.Epoch++
 	if settlement != nil {
 		settlement.Status = s.getSettledStatus()
 		s.emitEvent(&apiv1.Event{Kind: &apiv1.Event_EpochSettled{EpochSettled: settlement}})
+		// A reader learns of a payment before any deduction from it.
+		s.pending.Events = append(s.pending.Events, deductionEvents...)
 	}
 	s.header.MoveCount = 0
 	for _, r := range s.relays {
@@ -124,6 +130,9 @@ func (s *State) freezeMembership() {
 		if r.isMember() && r.getBondedStake() > 0 {
 			membership.RelayIds = append(membership.RelayIds, r.Record.Id)
 			membership.Stakes = append(membership.Stakes, r.getBondedStake())
+			if s.isLongAbsent(r) {
+				membership.LongAbsentRelayIds = append(membership.LongAbsentRelayIds, r.Record.Id)
+			}
 		}
 	}
 	s.header.Membership = membership

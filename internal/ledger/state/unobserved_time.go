@@ -105,6 +105,7 @@ func (s *State) creditService(served *stream, record *apiv1.ServiceRecord) {
 		served.setCreditedUntil(position, endMs)
 		served.addEndedPeriod(record.RelayId, servedMs)
 		served.ReportedServiceMs += servedMs
+		s.recordReportedService(lookUp(s.relays, record.RelayId), served.Record.SponsorId, startMs, endMs)
 	}
 }
 

@@ -101,3 +101,62 @@ func TestServiceCannotBeReportedForALaterHolder(t *testing.T) {
 	network.AdvanceEpochs(1)
 	require.EqualValues(t, 598, network.GetRelay(substituteID).TotalPaid)
 }
+
+// runReportedOutage stops the ledger, and returns the report that the accused served throughout.
+func (n *courtNetwork) runReportedOutage(duration time.Duration) *apiv1.ReportService {
+	start := n.GetTime()
+	runLedgerOutage(n.Network, duration)
+	return newServiceReport(n.accusedID, start, n.GetTime())
+}
+
+func TestReceiptsWithholdThePayForALedgerOutage(t *testing.T) {
+	for _, offset := range []time.Duration{0, epochLength / 2, epochLength - 10*time.Second} {
+		for _, lossAmount := range []uint64{deductible, positionPay} {
+			for _, claimDelay := range []time.Duration{0, 2 * epochLength} {
+				n := launchCourtNetwork(t)
+				n.AdvanceTime(epochLength + offset)
+				report := n.runReportedOutage(10 * epochLength)
+				submitClaims := func() {
+					for epoch := uint64(2); epoch < 12; epoch++ {
+						batch := n.newWithholding(epoch, lossAmount, 0)
+						batch.Epoch = epoch
+						n.MustSubmit(service, batch)
+					}
+				}
+				if claimDelay == 0 {
+					submitClaims()
+				}
+				n.AdvanceTime(20 * time.Second)
+				n.MustSubmit(publisher, report)
+				n.AdvanceTime(claimDelay)
+				n.Network = forkNetwork(t, n.Network)
+				submitClaims()
+				n.AdvanceEpochs(1)
+
+				if deductedPay := n.getAccused().Penalties.GetDeductedPay(); lossAmount == deductible {
+					require.Zero(t, deductedPay, "offset %v, claimDelay %v", offset, claimDelay)
+				} else {
+					var deduction *apiv1.PayDeduction
+					for _, deduction = range n.getAccused().Penalties.Deductions {
+						if deduction.Epoch == 2 {
+							require.EqualValues(t, positionPay*offset/epochLength, deduction.Amount, "no epoch loses more than its own pay")
+						}
+					}
+					require.Equal(t, 10*positionPay-(deduction.Epoch-1)*deductible, deductedPay, "offset %v, claimDelay %v", offset, claimDelay)
+				}
+			}
+		}
+	}
+}
+
+func TestDowntimeDuringALedgerOutageCostsItsTimeOnce(t *testing.T) {
+	n := launchCourtNetwork(t)
+	n.AdvanceTime(time.Minute)
+	period := n.runReportedOutage(epochLength / 2).Records[0].Period
+	n.AdvanceRound()
+	downtime := &apiv1.DowntimePeriod{StartedAtMs: period.StartMs, EndedAtMs: period.EndMs, DownMs: period.EndMs - period.StartMs}
+	require.Zero(t, n.submitRecord(n.accusedID, downtime).RejectionCode)
+	n.runAudits(epochLength / 2)
+	n.MustSubmit(service, n.newWithholding(1, 0, positionPay/2))
+	require.EqualValues(t, positionPay/2, n.getKeptPay())
+}

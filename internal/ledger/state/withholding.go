@@ -1,6 +1,7 @@
 package state
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -14,59 +15,14 @@ import (
 // maxRecentDeductions bounds RelayPenalties.deductions.
 const maxRecentDeductions = 8
 
-// ensureEpochPay returns the relay's record of the current epoch.
-func (s *State) ensureEpochPay(r *relay) *apiv1.EpochPay {
-	stored := r.ensureCourtState()
-	if len(stored.Epochs) == 0 || stored.Epochs[len(stored.Epochs)-1].Epoch != s.header.Epoch {
-		stored.Epochs = append(stored.Epochs, &apiv1.EpochPay{Epoch: s.header.Epoch})
-	}
-	return stored.Epochs[len(stored.Epochs)-1]
-}
-
-// findSponsorPay returns nil values when the relay earned nothing from the sponsor in the epoch.
-func (r *relay) findSponsorPay(epoch uint64, sponsorID uint32) (*apiv1.EpochPay, *apiv1.SponsorPay) {
-	for _, earned := range r.Court.GetEpochs() {
-		if earned.Epoch != epoch {
-			continue
-		}
-		if index := slices.IndexFunc(earned.Sponsors, func(pay *apiv1.SponsorPay) bool { return pay.SponsorId == sponsorID }); index >= 0 {
-			return earned, earned.Sponsors[index]
-		}
-	}
-	return nil, nil
-}
-
-func (s courtRules2) recordSponsorPay(charges []apiv1.StreamCharge) {
-	// A relay's streams mostly have one sponsor, so its last record is nearly always the one needed.
-	lastPay := make([]*apiv1.SponsorPay, len(s.relays)+1)
-	for index := range charges {
-		charge := &charges[index]
-		for position, relayID := range charge.RelayIds {
-			if lastPay[relayID].GetSponsorId() != charge.SponsorId {
-				lastPay[relayID] = s.ensureSponsorPay(lookUp(s.relays, relayID), charge.SponsorId)
-			}
-			lastPay[relayID].Amount += charge.RelayAmounts[position]
-		}
-	}
-}
-
-func (s *State) ensureSponsorPay(r *relay, sponsorID uint32) *apiv1.SponsorPay {
-	_, pay := r.findSponsorPay(s.header.Epoch, sponsorID)
-	if pay == nil {
-		pay = &apiv1.SponsorPay{SponsorId: sponsorID}
-		earned := s.ensureEpochPay(r)
-		earned.Sponsors = append(earned.Sponsors, pay)
-	}
-	return pay
-}
-
 // checkReport validates what WithholdPay and ReportDeliveryQuality share.
 func checkReport[Element interface{ GetRelayId() uint32 }](s *State, epoch uint64, field string, elements []Element) error {
+	oldestEpoch, _ := s.getJoinedEpochs(s.header.Epoch - min(s.header.Epoch, rules.ReportEpochs))
 	switch {
 	case epoch == 0 || epoch >= s.header.Epoch:
 		return transaction.Reject(transaction.WrongState, "epoch %d is not settled, current epoch is %d", epoch, s.header.Epoch)
-	case epoch+rules.ReportEpochs < s.header.Epoch:
-		return transaction.Reject(transaction.WrongState, "epoch is %d, expected %d to %d", epoch, s.header.Epoch-rules.ReportEpochs, s.header.Epoch-1)
+	case epoch < oldestEpoch:
+		return transaction.Reject(transaction.WrongState, "epoch is %d, expected %d to %d", epoch, oldestEpoch, s.header.Epoch-1)
 	case len(elements) == 0:
 		return transaction.Reject(transaction.Malformed, "%s is empty", field)
 	case len(elements) > rules.MaxReportedRelays:
@@ -119,61 +75,102 @@ func (s *State) withholdPay(signer identity.PublicKey, batch *apiv1.WithholdPay)
 	if cause := batch.Cause; cause != apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS && cause != apiv1.WithholdingCause_WITHHOLDING_CAUSE_PATH_FAULTS {
 		return transaction.Reject(transaction.Malformed, "cause is %v, expected WITHHOLDING_CAUSE_RECEIPTS or WITHHOLDING_CAUSE_PATH_FAULTS", cause)
 	}
+	_, lastEpoch := s.getJoinedEpochs(batch.Epoch)
+	if slices.ContainsFunc(batch.Claims, func(claim *apiv1.WithholdingClaim) bool {
+		return slices.Contains(lookUp(s.relays, claim.RelayId).findSponsorPay(lastEpoch, owner.Id).GetBatchIds(), batch.BatchId)
+	}) {
+		return nil
+	}
 	var deductions []*apiv1.PayDeduction
+	isSettled, isRemembered := lastEpoch < s.header.Epoch, false
 	for _, claim := range batch.Claims {
 		r := lookUp(s.relays, claim.RelayId)
-		earned, pay := r.findSponsorPay(batch.Epoch, owner.Id)
+		pay := r.findSponsorPay(lastEpoch, owner.Id)
+		if pay == nil && !isSettled && (courtLedger{s}).ServesSponsor(r.getID(), protocol.SponsorID(owner.Id)) {
+			pay = s.ensureSponsorPay(r, owner.Id)
+		}
 		if pay == nil {
 			continue
 		}
-		if len(deductions) == 0 {
-			if slices.Contains(pay.BatchIds, batch.BatchId) {
-				return nil
-			}
-			pay.BatchIds = append(pay.BatchIds, batch.BatchId)
+		if !isRemembered {
+			pay.BatchIds, isRemembered = append(pay.BatchIds, batch.BatchId), true
 		}
-		total := addClaim(pay, batch.Cause, claim)
-		deductions = append(deductions, s.burnHeldPay(r, &apiv1.PayDeduction{
-			Epoch: batch.Epoch, Amount: raiseDeduction(earned, pay), SponsorId: owner.Id, Cause: batch.Cause, Claim: total,
-		}))
+		if addClaim(pay, batch.Cause, claim); isSettled {
+			deductions = append(deductions, s.deductClaims(r, r.findEpochPay(lastEpoch), pay, batch.Cause)...)
+		}
 	}
 	s.emitDeductions(deductions...)
 	return nil
 }
 
-// addClaim returns a copy of the new sum of the claims with this cause.
-func addClaim(pay *apiv1.SponsorPay, cause apiv1.WithholdingCause, claim *apiv1.WithholdingClaim) *apiv1.WithholdingClaim {
-	total := &pay.Receipts
-	if cause == apiv1.WithholdingCause_WITHHOLDING_CAUSE_PATH_FAULTS {
-		total = &pay.PathFaults
+// settleClaims applies the claims that preceded the settlement. It leaves out the downtime, which is a deduction of its own.
+func (s *State) settleClaims(r *relay, earned *apiv1.EpochPay) {
+	for _, pay := range earned.Sponsors {
+		if pay.Receipts == nil && pay.PathFaults == nil {
+			continue
+		}
+		served := &apiv1.EpochPay{Epoch: earned.Epoch, PaidMs: earned.PaidMs, UnpaidMs: earned.UnpaidMs}
+		cause := apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS
+		if pay.Receipts == nil || computeDeduction(served, pay, pay.PathFaults) > computeDeduction(served, pay, pay.Receipts) {
+			cause = apiv1.WithholdingCause_WITHHOLDING_CAUSE_PATH_FAULTS
+		}
+		s.emitDeductions(s.deductClaims(r, served, pay, cause)...)
 	}
+}
+
+func (s *State) deductClaims(r *relay, earned *apiv1.EpochPay, pay *apiv1.SponsorPay, cause apiv1.WithholdingCause) []*apiv1.PayDeduction {
+	return s.raiseDeductions(r, earned, &apiv1.PayDeduction{SponsorId: pay.SponsorId, Cause: cause, Claim: *selectClaimSum(pay, cause)}, pay)
+}
+
+func selectClaimSum(pay *apiv1.SponsorPay, cause apiv1.WithholdingCause) **apiv1.WithholdingClaim {
+	if cause == apiv1.WithholdingCause_WITHHOLDING_CAUSE_PATH_FAULTS {
+		return &pay.PathFaults
+	}
+	return &pay.Receipts
+}
+
+func addClaim(pay *apiv1.SponsorPay, cause apiv1.WithholdingCause, claim *apiv1.WithholdingClaim) {
+	total := selectClaimSum(pay, cause)
 	*total = &apiv1.WithholdingClaim{
 		RelayId:      claim.RelayId,
 		LossAmount:   addSaturating((*total).GetLossAmount(), claim.LossAmount),
 		OutageAmount: addSaturating((*total).GetOutageAmount(), claim.OutageAmount),
 		ReceiptCount: uint32(min(uint64((*total).GetReceiptCount())+uint64(claim.ReceiptCount), math.MaxUint32)),
 	}
-	return (*total).CloneVT()
 }
 
-// raiseDeduction brings pay.DeductedAmount up to what the epoch's downtime and claims justify, and returns the increase.
-// The total does not depend on the order of verdicts and claims, and takes the pay of an outage once.
-func raiseDeduction(earned *apiv1.EpochPay, pay *apiv1.SponsorPay) uint64 {
-	amount, paidMs := protocol.Amount(pay.Amount), uint64(max(earned.PaidMs, 1))
-	downtimeAmount := uint64(amount.Scale(min(uint64(earned.DownMs), paidMs), paidMs))
-	unearnedAmount := scaleSaturating(pay.Amount, uint64(earned.UnpaidMs), paidMs)
-	// The deductible applies to the unearned pay too, and absorbs the difference between two measurements of an outage.
-	lostAmount := addSaturating(unearnedAmount, downtimeAmount)
-	lostAmount = addSaturating(lostAmount, getDeductible(unearnedAmount))
-	var withheld uint64
-	for _, claim := range []*apiv1.WithholdingClaim{pay.Receipts, pay.PathFaults} {
-		outageAmount := claim.GetOutageAmount() - min(claim.GetOutageAmount(), lostAmount)
-		withheld = max(withheld, addSaturating(claim.GetLossAmount(), outageAmount))
+// raiseDeductions brings each of sponsorPays' DeductedAmount up to what the downtime and claims justify. It returns a copy of
+// cause for each epoch whose pay it takes, oldest first. The total does not depend on the order of verdicts and claims.
+func (s *State) raiseDeductions(r *relay, earned *apiv1.EpochPay, cause *apiv1.PayDeduction, sponsorPays ...*apiv1.SponsorPay) (deductions []*apiv1.PayDeduction) {
+	amountsByEpoch := map[uint64]uint64{earned.Epoch: 0}
+	for _, pay := range sponsorPays {
+		total := max(computeDeduction(earned, pay, pay.Receipts), computeDeduction(earned, pay, pay.PathFaults))
+		for _, subtotal := range append(slices.Clip(pay.Subtotals), &apiv1.PaySubtotal{Epoch: earned.Epoch, Amount: pay.Amount}) {
+			if raised := min(total, subtotal.Amount); raised > pay.DeductedAmount {
+				amountsByEpoch[subtotal.Epoch] += raised - pay.DeductedAmount
+				pay.DeductedAmount = raised
+			}
+		}
 	}
+	for _, epoch := range slices.Sorted(maps.Keys(amountsByEpoch)) {
+		deduction := cause.CloneVT()
+		deduction.Epoch, deduction.Amount = epoch, amountsByEpoch[epoch]
+		deductions = append(deductions, s.burnHeldPay(r, deduction))
+	}
+	return deductions
+}
+
+// computeDeduction returns what the downtime and claim, which may be nil, take from pay together. It takes the pay of an outage once.
+func computeDeduction(earned *apiv1.EpochPay, pay *apiv1.SponsorPay, claim *apiv1.WithholdingClaim) uint64 {
+	paidMs, unpaidMs := uint64(max(earned.PaidMs+pay.ReportedMs, 1)), uint64(max(earned.UnpaidMs-pay.ReportedMs, 0))
+	downtimeAmount := scaleSaturating(pay.Amount, min(uint64(earned.DownMs), paidMs), paidMs)
+	unearnedAmount := scaleSaturating(pay.Amount, unpaidMs, paidMs)
+	// The deductible applies to the unearned pay too, and absorbs the difference between two measurements of an outage.
+	lostAmount := addSaturating(addSaturating(unearnedAmount, downtimeAmount), getDeductible(unearnedAmount))
+	outageAmount := claim.GetOutageAmount() - min(claim.GetOutageAmount(), lostAmount)
+	withheld := addSaturating(claim.GetLossAmount(), outageAmount)
 	withheld -= min(withheld, getDeductible(pay.Amount))
-	previous := pay.DeductedAmount
-	pay.DeductedAmount = max(previous, min(pay.Amount, addSaturating(downtimeAmount, withheld)))
-	return pay.DeductedAmount - previous
+	return min(pay.Amount, addSaturating(downtimeAmount, withheld))
 }
 
 func getDeductible(amount uint64) uint64 {

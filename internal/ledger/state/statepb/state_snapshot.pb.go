@@ -50,8 +50,10 @@ type StateHeader struct {
 	PendingDraw       *PendingDraw        `protobuf:"bytes,18,opt,name=pending_draw,json=pendingDraw,proto3" json:"pending_draw,omitempty"`
 	// The first round whose draw also replaces absent relays and rebalances.
 	NextReviewRound uint64 `protobuf:"varint,19,opt,name=next_review_round,json=nextReviewRound,proto3" json:"next_review_round,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Oldest first.
+	JoinedEpochs  []*JoinedEpochs `protobuf:"bytes,20,rep,name=joined_epochs,json=joinedEpochs,proto3" json:"joined_epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StateHeader) Reset() {
@@ -217,6 +219,67 @@ func (x *StateHeader) GetNextReviewRound() uint64 {
 	return 0
 }
 
+func (x *StateHeader) GetJoinedEpochs() []*JoinedEpochs {
+	if x != nil {
+		return x.JoinedEpochs
+	}
+	return nil
+}
+
+// JoinedEpochs reach from the start of a ledger outage to the settlement that pays its reported service. They are one
+// epoch for every deduction.
+type JoinedEpochs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstEpoch    uint64                 `protobuf:"varint,1,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	LastEpoch     uint64                 `protobuf:"varint,2,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JoinedEpochs) Reset() {
+	*x = JoinedEpochs{}
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinedEpochs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinedEpochs) ProtoMessage() {}
+
+func (x *JoinedEpochs) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinedEpochs.ProtoReflect.Descriptor instead.
+func (*JoinedEpochs) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *JoinedEpochs) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
+}
+
+func (x *JoinedEpochs) GetLastEpoch() uint64 {
+	if x != nil {
+		return x.LastEpoch
+	}
+	return 0
+}
+
 // UnobservedPeriod is an outage of the ledger. Evidence of service in it is accepted up to last_round.
 type UnobservedPeriod struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -228,7 +291,7 @@ type UnobservedPeriod struct {
 
 func (x *UnobservedPeriod) Reset() {
 	*x = UnobservedPeriod{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[1]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +303,7 @@ func (x *UnobservedPeriod) String() string {
 func (*UnobservedPeriod) ProtoMessage() {}
 
 func (x *UnobservedPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[1]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +316,7 @@ func (x *UnobservedPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnobservedPeriod.ProtoReflect.Descriptor instead.
 func (*UnobservedPeriod) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{1}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *UnobservedPeriod) GetPeriod() *v1.Period {
@@ -288,7 +351,7 @@ type PendingDraw struct {
 
 func (x *PendingDraw) Reset() {
 	*x = PendingDraw{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[2]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +363,7 @@ func (x *PendingDraw) String() string {
 func (*PendingDraw) ProtoMessage() {}
 
 func (x *PendingDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[2]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +376,7 @@ func (x *PendingDraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingDraw.ProtoReflect.Descriptor instead.
 func (*PendingDraw) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PendingDraw) GetRound() uint64 {
@@ -368,7 +431,7 @@ type DrawCandidate struct {
 
 func (x *DrawCandidate) Reset() {
 	*x = DrawCandidate{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[3]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +443,7 @@ func (x *DrawCandidate) String() string {
 func (*DrawCandidate) ProtoMessage() {}
 
 func (x *DrawCandidate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[3]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +456,7 @@ func (x *DrawCandidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawCandidate.ProtoReflect.Descriptor instead.
 func (*DrawCandidate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DrawCandidate) GetRelayId() uint32 {
@@ -469,7 +532,7 @@ type DrawStream struct {
 
 func (x *DrawStream) Reset() {
 	*x = DrawStream{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[4]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +544,7 @@ func (x *DrawStream) String() string {
 func (*DrawStream) ProtoMessage() {}
 
 func (x *DrawStream) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[4]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +557,7 @@ func (x *DrawStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawStream.ProtoReflect.Descriptor instead.
 func (*DrawStream) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DrawStream) GetStreamId() uint32 {
@@ -578,13 +641,15 @@ type RelayState struct {
 	Court        *v1.RelayCourtState `protobuf:"bytes,17,opt,name=court,proto3" json:"court,omitempty"`
 	// True while an interruption of the ledger leaves open whether the relay runs. Its pay clock waits for a keepalive.
 	AwaitsContact bool `protobuf:"varint,18,opt,name=awaits_contact,json=awaitsContact,proto3" json:"awaits_contact,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The last time at which the relay was down in a shared outage; 0 if it never was.
+	SharedOutageAtMs int64 `protobuf:"varint,19,opt,name=shared_outage_at_ms,json=sharedOutageAtMs,proto3" json:"shared_outage_at_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RelayState) Reset() {
 	*x = RelayState{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[5]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +661,7 @@ func (x *RelayState) String() string {
 func (*RelayState) ProtoMessage() {}
 
 func (x *RelayState) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[5]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +674,7 @@ func (x *RelayState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayState.ProtoReflect.Descriptor instead.
 func (*RelayState) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RelayState) GetRecord() *v1.Relay {
@@ -738,6 +803,13 @@ func (x *RelayState) GetAwaitsContact() bool {
 	return false
 }
 
+func (x *RelayState) GetSharedOutageAtMs() int64 {
+	if x != nil {
+		return x.SharedOutageAtMs
+	}
+	return 0
+}
+
 type Outage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StartRound    uint64                 `protobuf:"varint,1,opt,name=start_round,json=startRound,proto3" json:"start_round,omitempty"`
@@ -749,7 +821,7 @@ type Outage struct {
 
 func (x *Outage) Reset() {
 	*x = Outage{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[6]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +833,7 @@ func (x *Outage) String() string {
 func (*Outage) ProtoMessage() {}
 
 func (x *Outage) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[6]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +846,7 @@ func (x *Outage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outage.ProtoReflect.Descriptor instead.
 func (*Outage) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Outage) GetStartRound() uint64 {
@@ -808,7 +880,7 @@ type StreamPosition struct {
 
 func (x *StreamPosition) Reset() {
 	*x = StreamPosition{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +892,7 @@ func (x *StreamPosition) String() string {
 func (*StreamPosition) ProtoMessage() {}
 
 func (x *StreamPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +905,7 @@ func (x *StreamPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPosition.ProtoReflect.Descriptor instead.
 func (*StreamPosition) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StreamPosition) GetStreamId() uint32 {
@@ -875,7 +947,7 @@ type StreamState struct {
 
 func (x *StreamState) Reset() {
 	*x = StreamState{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +959,7 @@ func (x *StreamState) String() string {
 func (*StreamState) ProtoMessage() {}
 
 func (x *StreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +972,7 @@ func (x *StreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamState.ProtoReflect.Descriptor instead.
 func (*StreamState) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StreamState) GetRecord() *v1.Stream {
@@ -984,7 +1056,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1068,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1081,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Reservation) GetRelayId() uint32 {
@@ -1037,7 +1109,7 @@ type EndedPeriod struct {
 
 func (x *EndedPeriod) Reset() {
 	*x = EndedPeriod{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1121,7 @@ func (x *EndedPeriod) String() string {
 func (*EndedPeriod) ProtoMessage() {}
 
 func (x *EndedPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1134,7 @@ func (x *EndedPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedPeriod.ProtoReflect.Descriptor instead.
 func (*EndedPeriod) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EndedPeriod) GetRelayId() uint32 {
@@ -1093,7 +1165,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1177,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1190,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RequestRecord) GetKey() []byte {
@@ -1162,7 +1234,7 @@ type PublisherRecord struct {
 
 func (x *PublisherRecord) Reset() {
 	*x = PublisherRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1246,7 @@ func (x *PublisherRecord) String() string {
 func (*PublisherRecord) ProtoMessage() {}
 
 func (x *PublisherRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1259,7 @@ func (x *PublisherRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublisherRecord.ProtoReflect.Descriptor instead.
 func (*PublisherRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PublisherRecord) GetKey() []byte {
@@ -1222,7 +1294,7 @@ type UsedAllowance struct {
 
 func (x *UsedAllowance) Reset() {
 	*x = UsedAllowance{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1306,7 @@ func (x *UsedAllowance) String() string {
 func (*UsedAllowance) ProtoMessage() {}
 
 func (x *UsedAllowance) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1319,7 @@ func (x *UsedAllowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedAllowance.ProtoReflect.Descriptor instead.
 func (*UsedAllowance) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UsedAllowance) GetKey() []byte {
@@ -1286,7 +1358,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1370,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1383,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotRecord) GetKind() isSnapshotRecord_Kind {
@@ -1486,7 +1558,7 @@ type SnapshotPreamble struct {
 
 func (x *SnapshotPreamble) Reset() {
 	*x = SnapshotPreamble{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1570,7 @@ func (x *SnapshotPreamble) String() string {
 func (*SnapshotPreamble) ProtoMessage() {}
 
 func (x *SnapshotPreamble) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1583,7 @@ func (x *SnapshotPreamble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPreamble.ProtoReflect.Descriptor instead.
 func (*SnapshotPreamble) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotPreamble) GetFormatVersion() uint32 {
@@ -1532,7 +1604,7 @@ var File_streamjury_v1_state_snapshot_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\x9a\x06\n" +
+	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xdc\x06\n" +
 	"\vStateHeader\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12$\n" +
 	"\x0elaunch_time_ms\x18\x02 \x01(\x03R\flaunchTimeMs\x12\x14\n" +
@@ -1556,7 +1628,13 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\tadmin_key\x18\x10 \x01(\fR\badminKey\x12N\n" +
 	"\x12unobserved_periods\x18\x11 \x03(\v2\x1f.streamjury.v1.UnobservedPeriodR\x11unobservedPeriods\x12=\n" +
 	"\fpending_draw\x18\x12 \x01(\v2\x1a.streamjury.v1.PendingDrawR\vpendingDraw\x12*\n" +
-	"\x11next_review_round\x18\x13 \x01(\x04R\x0fnextReviewRound\"`\n" +
+	"\x11next_review_round\x18\x13 \x01(\x04R\x0fnextReviewRound\x12@\n" +
+	"\rjoined_epochs\x18\x14 \x03(\v2\x1b.streamjury.v1.JoinedEpochsR\fjoinedEpochs\"N\n" +
+	"\fJoinedEpochs\x12\x1f\n" +
+	"\vfirst_epoch\x18\x01 \x01(\x04R\n" +
+	"firstEpoch\x12\x1d\n" +
+	"\n" +
+	"last_epoch\x18\x02 \x01(\x04R\tlastEpoch\"`\n" +
 	"\x10UnobservedPeriod\x12-\n" +
 	"\x06period\x18\x01 \x01(\v2\x15.streamjury.v1.PeriodR\x06period\x12\x1d\n" +
 	"\n" +
@@ -1588,7 +1666,7 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x0eopen_positions\x18\x04 \x01(\x04R\ropenPositions\x12\x10\n" +
 	"\x03pay\x18\x05 \x01(\x04R\x03pay\x12-\n" +
 	"\x12subscription_count\x18\x06 \x01(\x04R\x11subscriptionCount\x12>\n" +
-	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\xc1\x05\n" +
+	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\xf0\x05\n" +
 	"\n" +
 	"RelayState\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.streamjury.v1.RelayR\x06record\x12\x1d\n" +
@@ -1612,7 +1690,8 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\aslashed\x18\x0e \x01(\bR\aslashed\x12#\n" +
 	"\rrounding_loss\x18\x10 \x01(\x12R\froundingLoss\x124\n" +
 	"\x05court\x18\x11 \x01(\v2\x1e.streamjury.v1.RelayCourtStateR\x05court\x12%\n" +
-	"\x0eawaits_contact\x18\x12 \x01(\bR\rawaitsContact\"j\n" +
+	"\x0eawaits_contact\x18\x12 \x01(\bR\rawaitsContact\x12-\n" +
+	"\x13shared_outage_at_ms\x18\x13 \x01(\x03R\x10sharedOutageAtMs\"j\n" +
 	"\x06Outage\x12\x1f\n" +
 	"\vstart_round\x18\x01 \x01(\x04R\n" +
 	"startRound\x12\x1b\n" +
@@ -1684,66 +1763,68 @@ func file_streamjury_v1_state_snapshot_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_state_snapshot_proto_rawDescData
 }
 
-var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_streamjury_v1_state_snapshot_proto_goTypes = []any{
 	(*StateHeader)(nil),          // 0: streamjury.v1.StateHeader
-	(*UnobservedPeriod)(nil),     // 1: streamjury.v1.UnobservedPeriod
-	(*PendingDraw)(nil),          // 2: streamjury.v1.PendingDraw
-	(*DrawCandidate)(nil),        // 3: streamjury.v1.DrawCandidate
-	(*DrawStream)(nil),           // 4: streamjury.v1.DrawStream
-	(*RelayState)(nil),           // 5: streamjury.v1.RelayState
-	(*Outage)(nil),               // 6: streamjury.v1.Outage
-	(*StreamPosition)(nil),       // 7: streamjury.v1.StreamPosition
-	(*StreamState)(nil),          // 8: streamjury.v1.StreamState
-	(*Reservation)(nil),          // 9: streamjury.v1.Reservation
-	(*EndedPeriod)(nil),          // 10: streamjury.v1.EndedPeriod
-	(*RequestRecord)(nil),        // 11: streamjury.v1.RequestRecord
-	(*PublisherRecord)(nil),      // 12: streamjury.v1.PublisherRecord
-	(*UsedAllowance)(nil),        // 13: streamjury.v1.UsedAllowance
-	(*SnapshotRecord)(nil),       // 14: streamjury.v1.SnapshotRecord
-	(*SnapshotPreamble)(nil),     // 15: streamjury.v1.SnapshotPreamble
-	(*v1.LedgerMember)(nil),      // 16: streamjury.v1.LedgerMember
-	(*v1.Membership)(nil),        // 17: streamjury.v1.Membership
-	(*v1.Period)(nil),            // 18: streamjury.v1.Period
-	(*v1.Relay)(nil),             // 19: streamjury.v1.Relay
-	(*v1.RelayCourtState)(nil),   // 20: streamjury.v1.RelayCourtState
-	(*v1.Stream)(nil),            // 21: streamjury.v1.Stream
-	(*v1.TransactionResult)(nil), // 22: streamjury.v1.TransactionResult
-	(*v1.Account)(nil),           // 23: streamjury.v1.Account
-	(*v1.Sponsor)(nil),           // 24: streamjury.v1.Sponsor
-	(*v1.CourtSnapshot)(nil),     // 25: streamjury.v1.CourtSnapshot
+	(*JoinedEpochs)(nil),         // 1: streamjury.v1.JoinedEpochs
+	(*UnobservedPeriod)(nil),     // 2: streamjury.v1.UnobservedPeriod
+	(*PendingDraw)(nil),          // 3: streamjury.v1.PendingDraw
+	(*DrawCandidate)(nil),        // 4: streamjury.v1.DrawCandidate
+	(*DrawStream)(nil),           // 5: streamjury.v1.DrawStream
+	(*RelayState)(nil),           // 6: streamjury.v1.RelayState
+	(*Outage)(nil),               // 7: streamjury.v1.Outage
+	(*StreamPosition)(nil),       // 8: streamjury.v1.StreamPosition
+	(*StreamState)(nil),          // 9: streamjury.v1.StreamState
+	(*Reservation)(nil),          // 10: streamjury.v1.Reservation
+	(*EndedPeriod)(nil),          // 11: streamjury.v1.EndedPeriod
+	(*RequestRecord)(nil),        // 12: streamjury.v1.RequestRecord
+	(*PublisherRecord)(nil),      // 13: streamjury.v1.PublisherRecord
+	(*UsedAllowance)(nil),        // 14: streamjury.v1.UsedAllowance
+	(*SnapshotRecord)(nil),       // 15: streamjury.v1.SnapshotRecord
+	(*SnapshotPreamble)(nil),     // 16: streamjury.v1.SnapshotPreamble
+	(*v1.LedgerMember)(nil),      // 17: streamjury.v1.LedgerMember
+	(*v1.Membership)(nil),        // 18: streamjury.v1.Membership
+	(*v1.Period)(nil),            // 19: streamjury.v1.Period
+	(*v1.Relay)(nil),             // 20: streamjury.v1.Relay
+	(*v1.RelayCourtState)(nil),   // 21: streamjury.v1.RelayCourtState
+	(*v1.Stream)(nil),            // 22: streamjury.v1.Stream
+	(*v1.TransactionResult)(nil), // 23: streamjury.v1.TransactionResult
+	(*v1.Account)(nil),           // 24: streamjury.v1.Account
+	(*v1.Sponsor)(nil),           // 25: streamjury.v1.Sponsor
+	(*v1.CourtSnapshot)(nil),     // 26: streamjury.v1.CourtSnapshot
 }
 var file_streamjury_v1_state_snapshot_proto_depIdxs = []int32{
-	16, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
-	17, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
-	1,  // 2: streamjury.v1.StateHeader.unobserved_periods:type_name -> streamjury.v1.UnobservedPeriod
-	2,  // 3: streamjury.v1.StateHeader.pending_draw:type_name -> streamjury.v1.PendingDraw
-	18, // 4: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
-	3,  // 5: streamjury.v1.PendingDraw.candidates:type_name -> streamjury.v1.DrawCandidate
-	4,  // 6: streamjury.v1.PendingDraw.streams:type_name -> streamjury.v1.DrawStream
-	19, // 7: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
-	7,  // 8: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
-	6,  // 9: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
-	20, // 10: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
-	21, // 11: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
-	10, // 12: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
-	9,  // 13: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
-	22, // 14: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
-	15, // 15: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
-	0,  // 16: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
-	23, // 17: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
-	13, // 18: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
-	12, // 19: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
-	24, // 20: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
-	5,  // 21: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
-	8,  // 22: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
-	11, // 23: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
-	25, // 24: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	17, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
+	18, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
+	2,  // 2: streamjury.v1.StateHeader.unobserved_periods:type_name -> streamjury.v1.UnobservedPeriod
+	3,  // 3: streamjury.v1.StateHeader.pending_draw:type_name -> streamjury.v1.PendingDraw
+	1,  // 4: streamjury.v1.StateHeader.joined_epochs:type_name -> streamjury.v1.JoinedEpochs
+	19, // 5: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
+	4,  // 6: streamjury.v1.PendingDraw.candidates:type_name -> streamjury.v1.DrawCandidate
+	5,  // 7: streamjury.v1.PendingDraw.streams:type_name -> streamjury.v1.DrawStream
+	20, // 8: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
+	8,  // 9: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
+	7,  // 10: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
+	21, // 11: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
+	22, // 12: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
+	11, // 13: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
+	10, // 14: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
+	23, // 15: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
+	16, // 16: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
+	0,  // 17: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
+	24, // 18: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
+	14, // 19: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
+	13, // 20: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
+	25, // 21: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
+	6,  // 22: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
+	9,  // 23: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
+	12, // 24: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
+	26, // 25: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_state_snapshot_proto_init() }
@@ -1751,7 +1832,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 	if File_streamjury_v1_state_snapshot_proto != nil {
 		return
 	}
-	file_streamjury_v1_state_snapshot_proto_msgTypes[14].OneofWrappers = []any{
+	file_streamjury_v1_state_snapshot_proto_msgTypes[15].OneofWrappers = []any{
 		(*SnapshotRecord_Preamble)(nil),
 		(*SnapshotRecord_Header)(nil),
 		(*SnapshotRecord_Account)(nil),
@@ -1769,7 +1850,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_state_snapshot_proto_rawDesc), len(file_streamjury_v1_state_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -61,6 +61,13 @@ func (m *StateHeader) CloneVT() *StateHeader {
 		}
 		r.UnobservedPeriods = tmpContainer
 	}
+	if rhs := m.JoinedEpochs; rhs != nil {
+		tmpContainer := make([]*JoinedEpochs, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.JoinedEpochs = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -69,6 +76,24 @@ func (m *StateHeader) CloneVT() *StateHeader {
 }
 
 func (m *StateHeader) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *JoinedEpochs) CloneVT() *JoinedEpochs {
+	if m == nil {
+		return (*JoinedEpochs)(nil)
+	}
+	r := new(JoinedEpochs)
+	r.FirstEpoch = m.FirstEpoch
+	r.LastEpoch = m.LastEpoch
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *JoinedEpochs) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -194,6 +219,7 @@ func (m *RelayState) CloneVT() *RelayState {
 	r.RoundingLoss = m.RoundingLoss
 	r.Court = m.Court.CloneVT()
 	r.AwaitsContact = m.AwaitsContact
+	r.SharedOutageAtMs = m.SharedOutageAtMs
 	if rhs := m.RecentPay; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -634,11 +660,50 @@ func (this *StateHeader) EqualVT(that *StateHeader) bool {
 	if this.NextReviewRound != that.NextReviewRound {
 		return false
 	}
+	if len(this.JoinedEpochs) != len(that.JoinedEpochs) {
+		return false
+	}
+	for i, vx := range this.JoinedEpochs {
+		vy := that.JoinedEpochs[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &JoinedEpochs{}
+			}
+			if q == nil {
+				q = &JoinedEpochs{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *StateHeader) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*StateHeader)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *JoinedEpochs) EqualVT(that *JoinedEpochs) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.FirstEpoch != that.FirstEpoch {
+		return false
+	}
+	if this.LastEpoch != that.LastEpoch {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *JoinedEpochs) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*JoinedEpochs)
 	if !ok {
 		return false
 	}
@@ -900,6 +965,9 @@ func (this *RelayState) EqualVT(that *RelayState) bool {
 		return false
 	}
 	if this.AwaitsContact != that.AwaitsContact {
+		return false
+	}
+	if this.SharedOutageAtMs != that.SharedOutageAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1494,6 +1562,20 @@ func (m *StateHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.JoinedEpochs) > 0 {
+		for iNdEx := len(m.JoinedEpochs) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.JoinedEpochs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.NextReviewRound != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextReviewRound))
 		i--
@@ -1625,6 +1707,49 @@ func (m *StateHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.TimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *JoinedEpochs) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *JoinedEpochs) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *JoinedEpochs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastEpoch))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.FirstEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstEpoch))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1941,6 +2066,13 @@ func (m *RelayState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SharedOutageAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SharedOutageAtMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.AwaitsContact {
 		i--
@@ -2921,6 +3053,28 @@ func (m *StateHeader) SizeVT() (n int) {
 	if m.NextReviewRound != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextReviewRound))
 	}
+	if len(m.JoinedEpochs) > 0 {
+		for _, e := range m.JoinedEpochs {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *JoinedEpochs) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.FirstEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstEpoch))
+	}
+	if m.LastEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3113,6 +3267,9 @@ func (m *RelayState) SizeVT() (n int) {
 	}
 	if m.AwaitsContact {
 		n += 3
+	}
+	if m.SharedOutageAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SharedOutageAtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3917,6 +4074,129 @@ func (m *StateHeader) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextReviewRound |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JoinedEpochs", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.JoinedEpochs = append(m.JoinedEpochs, &JoinedEpochs{})
+			if err := m.JoinedEpochs[len(m.JoinedEpochs)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *JoinedEpochs) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: JoinedEpochs: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: JoinedEpochs: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstEpoch", wireType)
+			}
+			m.FirstEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastEpoch", wireType)
+			}
+			m.LastEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5167,6 +5447,25 @@ func (m *RelayState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsContact = bool(v != 0)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedOutageAtMs", wireType)
+			}
+			m.SharedOutageAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SharedOutageAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,123 @@
+package state
+
+import (
+	"slices"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
+	"github.com/streamjury/streamjury/internal/rules"
+)
+
+// Service during a ledger outage is paid by a later settlement than that of its own epoch. The epochs from the start of
+// the outage to that settlement are therefore joined: a relay has one EpochPay for them, and deductions wait for its end.
+
+// getJoinedEpochs returns the range of epochs that share an EpochPay with epoch.
+func (s *State) getJoinedEpochs(epoch uint64) (firstEpoch, lastEpoch uint64) {
+	for _, joined := range s.header.JoinedEpochs {
+		if joined.FirstEpoch <= epoch && epoch <= joined.LastEpoch {
+			return joined.FirstEpoch, joined.LastEpoch
+		}
+	}
+	return epoch, epoch
+}
+
+// isDeductible reports whether a verdict can reach lastEpoch's pay after the current epoch: as far back as a claim, and one epoch more.
+func (s *State) isDeductible(lastEpoch uint64) bool {
+	return lastEpoch+rules.WindowEpochs > s.header.Epoch
+}
+
+// updateJoinedEpochs runs after each settlement, before the epoch's number changes.
+func (s *State) updateJoinedEpochs() {
+	header := s.header
+	header.JoinedEpochs = slices.DeleteFunc(header.JoinedEpochs, func(joined *statepb.JoinedEpochs) bool { return !s.isDeductible(joined.LastEpoch) })
+	if !s.awaitsServiceReports() {
+		return
+	}
+	if firstEpoch, _ := s.getJoinedEpochs(header.Epoch); firstEpoch == header.Epoch {
+		header.JoinedEpochs = append(header.JoinedEpochs, &statepb.JoinedEpochs{FirstEpoch: firstEpoch})
+	}
+	header.JoinedEpochs[len(header.JoinedEpochs)-1].LastEpoch = header.Epoch + 1
+}
+
+// settleEpochPay runs once the relay has its payment for the current epoch.
+func (s *State) settleEpochPay(r *relay) {
+	stored := r.ensureCourtState()
+	stored.Epochs = slices.DeleteFunc(stored.Epochs, func(earned *apiv1.EpochPay) bool { return !s.isDeductible(earned.Epoch) })
+	joinsNextEpoch := s.awaitsServiceReports()
+	if r.findEpochPay(s.header.Epoch) == nil && (!joinsNextEpoch || !r.isTracked()) {
+		return
+	}
+	earned := s.ensureEpochPay(r)
+	earned.PaidMs += r.PaidMs
+	earned.UnpaidMs += r.UnpaidMs + s.countUnobservedMs(s.header.TimeMs-s.parameters.EpochMs, s.header.TimeMs)
+	if joinsNextEpoch {
+		for _, pay := range earned.Sponsors {
+			if count := len(pay.Subtotals); count == 0 || pay.Subtotals[count-1].Amount < pay.Amount {
+				pay.Subtotals = append(pay.Subtotals, &apiv1.PaySubtotal{Epoch: earned.Epoch, Amount: pay.Amount})
+			}
+		}
+		earned.Epoch++
+		return
+	}
+	s.settleClaims(r, earned)
+	s.settleDowntime(r, earned)
+}
+
+// recordReportedService counts the time once for each sponsor, however many of its streams the relay served.
+func (s *State) recordReportedService(r *relay, sponsorID uint32, startMs, endMs int64) {
+	pay := s.ensureSponsorPay(r, sponsorID)
+	pay.ReportedMs += s.countUnobservedMs(max(startMs, pay.ReportedUntilMs), endMs)
+	pay.ReportedUntilMs = max(pay.ReportedUntilMs, endMs)
+}
+
+func (r *relay) findEpochPay(lastEpoch uint64) *apiv1.EpochPay {
+	for _, earned := range r.Court.GetEpochs() {
+		if earned.Epoch == lastEpoch {
+			return earned
+		}
+	}
+	return nil
+}
+
+// findSponsorPay returns nil when the relay earned nothing from the sponsor.
+func (r *relay) findSponsorPay(lastEpoch uint64, sponsorID uint32) *apiv1.SponsorPay {
+	for _, pay := range r.findEpochPay(lastEpoch).GetSponsors() {
+		if pay.SponsorId == sponsorID {
+			return pay
+		}
+	}
+	return nil
+}
+
+// ensureEpochPay returns the relay's record of the current epoch.
+func (s *State) ensureEpochPay(r *relay) *apiv1.EpochPay {
+	stored := r.ensureCourtState()
+	if len(stored.Epochs) == 0 || stored.Epochs[len(stored.Epochs)-1].Epoch != s.header.Epoch {
+		stored.Epochs = append(stored.Epochs, &apiv1.EpochPay{Epoch: s.header.Epoch})
+	}
+	return stored.Epochs[len(stored.Epochs)-1]
+}
+
+func (s courtRules2) recordSponsorPay(charges []apiv1.StreamCharge) {
+	// A relay's streams mostly have one sponsor, so its last record is nearly always the one needed.
+	lastPay := make([]*apiv1.SponsorPay, len(s.relays)+1)
+	for index := range charges {
+		charge := &charges[index]
+		for position, relayID := range charge.RelayIds {
+			if lastPay[relayID].GetSponsorId() != charge.SponsorId {
+				lastPay[relayID] = s.ensureSponsorPay(lookUp(s.relays, relayID), charge.SponsorId)
+			}
+			lastPay[relayID].Amount += charge.RelayAmounts[position]
+		}
+	}
+}
+
+func (s *State) ensureSponsorPay(r *relay, sponsorID uint32) *apiv1.SponsorPay {
+	pay := r.findSponsorPay(s.header.Epoch, sponsorID)
+	if pay == nil {
+		pay = &apiv1.SponsorPay{SponsorId: sponsorID}
+		earned := s.ensureEpochPay(r)
+		earned.Sponsors = append(earned.Sponsors, pay)
+	}
+	return pay
+}
