@@ -10,6 +10,8 @@ A script application would need a committed bundle or npm in the build, and a JS
 
 The screenshots showed two faults that no assertion had: at phone width the navigation hid two of its entries, and keys were squeezed into a narrow column.
 
+The ban on scripts was [lifted later](dashboard-refresh.md).
+
 ## Browser subscriber
 
 This first design was replaced by [a port of the Go core](browser-subscriber.md).

@@ -196,7 +196,8 @@ func BenchmarkPageLoad(b *testing.B) {
 	const loadCount = 5
 	for name, size := range map[string]scale{
 		"small": smallScale,
-		"full":  {nodeCount: 3, relayCount: 6000, streamCount: 40_000, epochLength: time.Second, settledEpochCount: 144},
+		// Both ends of each relay's connection to each node are in this process, so more nodes exceed the file limit.
+		"full": {nodeCount: 1, relayCount: 6000, streamCount: 40_000, epochLength: 3 * time.Second, settledEpochCount: 144},
 	} {
 		b.Run(name, func(b *testing.B) {
 			f, ctx := startFixture(b, size), browsertest.Start(b)
