@@ -32,7 +32,9 @@ type Ticket struct {
 	// In network time.
 	ExpiresAtMs int64 `protobuf:"varint,4,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	// By the sponsor's service key, over the stream's scope and the other fields.
-	Signature     []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	Signature []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Marks a grant's reserve_ticket, which no issuer counts against a relay's capacity. It selects the signature's domain.
+	Reserve       bool `protobuf:"varint,6,opt,name=reserve,proto3" json:"reserve,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (x *Ticket) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *Ticket) GetReserve() bool {
+	if x != nil {
+		return x.Reserve
+	}
+	return false
 }
 
 // ReportRight lets one subscriber key report loss at the primary relay of its slot. The primary never sees it.
@@ -471,13 +480,14 @@ var File_streamjury_v1_ticket_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_ticket_proto_rawDesc = "" +
 	"\n" +
-	"\x1astreamjury/v1/ticket.proto\x12\rstreamjury.v1\"\xa2\x01\n" +
+	"\x1astreamjury/v1/ticket.proto\x12\rstreamjury.v1\"\xbc\x01\n" +
 	"\x06Ticket\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x06R\x04slot\x12%\n" +
 	"\x0esubscriber_key\x18\x03 \x01(\fR\rsubscriberKey\x12\"\n" +
 	"\rexpires_at_ms\x18\x04 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
-	"\tsignature\x18\x05 \x01(\fR\tsignature\"z\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\x12\x18\n" +
+	"\areserve\x18\x06 \x01(\bR\areserve\"z\n" +
 	"\vReportRight\x12\"\n" +
 	"\rexpires_at_ms\x18\x01 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12)\n" +

@@ -28,6 +28,7 @@ func (m *Ticket) CloneVT() *Ticket {
 	r.StreamId = m.StreamId
 	r.Slot = m.Slot
 	r.ExpiresAtMs = m.ExpiresAtMs
+	r.Reserve = m.Reserve
 	if rhs := m.SubscriberKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -181,6 +182,9 @@ func (this *Ticket) EqualVT(that *Ticket) bool {
 		return false
 	}
 	if string(this.Signature) != string(that.Signature) {
+		return false
+	}
+	if this.Reserve != that.Reserve {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -361,6 +365,16 @@ func (m *Ticket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Reserve {
+		i--
+		if m.Reserve {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Signature) > 0 {
 		i -= len(m.Signature)
@@ -712,6 +726,9 @@ func (m *Ticket) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Reserve {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -985,6 +1002,26 @@ func (m *Ticket) UnmarshalVT(dAtA []byte) error {
 				m.Signature = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reserve", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reserve = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -103,7 +103,7 @@ func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, ro
 		MinReceiptMillionths: uint32(math.Ceil(terms.minReceiptProbability * ticket.Million)),
 	}
 	if accessDuration > leaseDuration {
-		grant.ReserveTicket = stream.Issue(i.config.ServiceKey, terms.slot, subscriber, now.Add(accessDuration))
+		grant.ReserveTicket = stream.IssueReserve(i.config.ServiceKey, grant.Ticket, now.Add(accessDuration))
 	}
 	if request.GetWebsocket() {
 		stream.SignGrantKeys(i.config.ServiceKey, grant)

@@ -15,6 +15,7 @@ import (
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/relay"
+	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/wire"
 )
@@ -27,12 +28,18 @@ func TestFullRelayDisplacesReserveTicketsAndThenBackupLinks(t *testing.T) {
 	issueTicket := func(slot protocol.Slot) credentials {
 		return f.issueTicket(identity.GenerateKey(), slot, 3*testEpochLength)
 	}
-	reserve := f.subscribeAs(0, f.issueTicket(identity.GenerateKey(), primarySlot, 24*time.Hour), nil)
+	// Its remaining lifetime is that of a short ticket.
+	holder := issueTicket(primarySlot)
+	holder.ticket = ticket.NewStream(testNetwork, f.route).IssueReserve(f.serviceKey, holder.ticket, protocol.Timestamp(holder.ticket.GetExpiresAtMs()))
+	reserve := f.subscribeAs(0, holder, nil)
+	holder.ticket.Reserve = false
+	_, err := f.trySubscribe(0, holder, &apiv1.Subscribe{})
+	requireCloseCode(t, apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, err)
 	backup := f.subscribeAs(0, issueTicket(backupSlot), nil)
 
 	first := f.subscribeAs(0, issueTicket(primarySlot), nil)
 	reserve.expectClose(apiv1.CloseCode_CLOSE_CODE_DISPLACED)
-	_, err := f.trySubscribe(0, issueTicket(backupSlot), &apiv1.Subscribe{})
+	_, err = f.trySubscribe(0, issueTicket(backupSlot), &apiv1.Subscribe{})
 	requireCloseCode(t, apiv1.CloseCode_CLOSE_CODE_OVERLOADED, err)
 	f.subscribeAs(0, issueTicket(primarySlot), nil)
 	backup.expectClose(apiv1.CloseCode_CLOSE_CODE_DISPLACED)

@@ -64,10 +64,11 @@ type access struct {
 	subscriberKey, serviceKey identity.PublicKey
 	slot                      protocol.Slot
 	expiry                    time.Time
+	isReserve                 bool
 }
 
 func (r *route) verifyTicket(shown *apiv1.Ticket, now time.Time) (access, error) {
-	granted := access{serviceKey: r.serviceKey, slot: protocol.Slot(shown.GetSlot()), expiry: protocol.Timestamp(shown.GetExpiresAtMs()).Time()}
+	granted := access{serviceKey: r.serviceKey, isReserve: shown.GetReserve(), slot: protocol.Slot(shown.GetSlot()), expiry: protocol.Timestamp(shown.GetExpiresAtMs()).Time()}
 	var err error
 	if granted.subscriberKey, err = r.tickets.Authenticate(shown); err != nil && !r.previousServiceKeyExpiry.IsZero() {
 		previous := r.tickets

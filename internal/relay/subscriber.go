@@ -94,7 +94,7 @@ func (sub *subscriber) newCapacityRequest() admission.Request {
 	s, r := sub.stream.server, sub.stream.route.Load()
 	request := admission.Request{Sponsor: protocol.SponsorID(r.GetSponsorId()), Stream: sub.stream.id, Pay: r.GetPayPerEpoch() / uint64(len(r.GetRelays()))}
 	isPrimary := bytes.Equal(ticket.GetPrimaryRelay(r.StreamRoute, sub.access.slot).GetNodeKey(), s.nodeKey[:])
-	switch isReserve := sub.access.expiry.Sub(s.config.Now()) > s.config.getRenewalTimeout(); {
+	switch isReserve := sub.access.isReserve; {
 	case isReserve && isPrimary:
 		request.Priority = admission.ReservePrimary
 	case isReserve:

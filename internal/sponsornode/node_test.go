@@ -120,6 +120,7 @@ func TestGrantEndsWithItsToken(t *testing.T) {
 
 	long := n.requireGrant(n.newSession(n.sponsor.Key), n.newToken(100*time.Hour, 50))
 	require.Equal(t, long.TimeMs+issuer.MaxTicketLifetime.Milliseconds(), long.ReserveTicket.ExpiresAtMs)
+	require.True(t, long.ReserveTicket.Reserve)
 	require.InDelta(t, 25, len(long.PayloadKeys), 1)
 	require.Positive(t, long.MinReceiptMillionths)
 

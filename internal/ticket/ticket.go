@@ -18,6 +18,7 @@ const WireVersion = 2
 
 const (
 	ticketDomain  identity.Domain = "ticket.2"
+	reserveDomain identity.Domain = "reserve-ticket"
 	proofDomain   identity.Domain = "ticket-proof"
 	releaseDomain identity.Domain = "ticket-release"
 )
@@ -70,13 +71,24 @@ func (s Stream) Issue(serviceKey identity.PrivateKey, slot protocol.Slot, subscr
 	return ticket
 }
 
+// IssueReserve returns the reserve ticket for the holder of short.
+func (s Stream) IssueReserve(serviceKey identity.PrivateKey, short *apiv1.Ticket, expiry protocol.Timestamp) *apiv1.Ticket {
+	ticket := &apiv1.Ticket{StreamId: uint32(s.ID), Slot: short.GetSlot(), SubscriberKey: short.GetSubscriberKey(), ExpiresAtMs: int64(expiry), Reserve: true}
+	ticket.Signature = serviceKey.Sign(reserveDomain, s.Network, s.encodeTicket(ticket))
+	return ticket
+}
+
 // Authenticate checks the ticket's signature but not its expiry, and returns its subscriber key.
 func (s Stream) Authenticate(ticket *apiv1.Ticket) (identity.PublicKey, error) {
 	subscriber, err := identity.NewPublicKey(ticket.GetSubscriberKey())
 	if err != nil {
 		return identity.PublicKey{}, fmt.Errorf("%w: subscriber_key: %w", ErrInvalid, err)
 	}
-	if ticket.GetStreamId() != uint32(s.ID) || !s.isSignedByIssuer(ticketDomain, s.encodeTicket(ticket), ticket.GetSignature()) {
+	domain := ticketDomain
+	if ticket.GetReserve() {
+		domain = reserveDomain
+	}
+	if ticket.GetStreamId() != uint32(s.ID) || !s.isSignedByIssuer(domain, s.encodeTicket(ticket), ticket.GetSignature()) {
 		return identity.PublicKey{}, fmt.Errorf("%w: not signed for stream %d by service key %s", ErrInvalid, s.ID, s.ServiceKeys)
 	}
 	return subscriber, nil
