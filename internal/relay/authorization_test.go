@@ -87,16 +87,18 @@ func TestAccessEndsWithTheTicketUnlessItIsRenewed(t *testing.T) {
 	renewing.expectClose(apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED)
 }
 
-func TestTicketsOfAReplacedServiceKeyLastOnlyForOneRenewal(t *testing.T) {
+func TestReplacedServiceKeyOpensNoConnectionAndKeepsOpenOnesForOneRenewal(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
 	oldTickets := []credentials{f.issueTicket(identity.GenerateKey(), 1, 24*time.Hour), f.issueTicket(identity.GenerateKey(), 1, 24*time.Hour)}
-	renewing := f.subscribeAs(0, oldTickets[0], nil)
+	renewing, stale := f.subscribeAs(0, oldTickets[0], nil), f.subscribeAs(0, oldTickets[1], nil)
 	f.serviceKey = identity.GenerateKey()
 	f.updateRoute(func(route *apiv1.StreamRoute) {
 		route.PreviousServiceKey, route.ServiceKey = route.ServiceKey, f.serviceKey.Public().Bytes()
 	})
-	stale := f.subscribeAs(0, oldTickets[1], nil)
+	_, err := f.trySubscribe(0, oldTickets[1], &apiv1.Subscribe{})
+	requireCloseCode(t, apiv1.CloseCode_CLOSE_CODE_TICKET_EXPIRED, err)
+	stale.expectIdle()
 	renewing.sendControl(wire.TypeRenew, &apiv1.Renew{Ticket: f.issueTicket(oldTickets[0].key, 1, 24*time.Hour).ticket})
 	renewing.expectIdle()
 
@@ -104,7 +106,7 @@ func TestTicketsOfAReplacedServiceKeyLastOnlyForOneRenewal(t *testing.T) {
 	f.updateRoute(func(route *apiv1.StreamRoute) { route.RouteVersion++ })
 	stale.expectClose(apiv1.CloseCode_CLOSE_CODE_TICKET_EXPIRED)
 	renewing.expectIdle()
-	_, err := f.trySubscribe(0, oldTickets[1], &apiv1.Subscribe{})
+	_, err = f.trySubscribe(0, oldTickets[1], &apiv1.Subscribe{})
 	requireCloseCode(t, apiv1.CloseCode_CLOSE_CODE_TICKET_EXPIRED, err)
 }
 

@@ -22,12 +22,12 @@ type route struct {
 	verifier, backlogVerifier *wire.Verifier
 	// tickets accepts only serviceKey.
 	tickets ticket.Stream
-	// The tickets of previousServiceKey are valid until previousServiceKeyExpiry.
+	// The connections that previousServiceKey admitted stay open until previousServiceKeyExpiry.
 	previousServiceKey       identity.PublicKey
 	previousServiceKeyExpiry time.Time
 }
 
-func (s *Server) decodeRoute(encoded *apiv1.StreamRoute, now time.Time) (*route, error) {
+func (s *Server) decodeRoute(encoded *apiv1.StreamRoute) (*route, error) {
 	publisherKey, publisherErr := identity.NewPublicKey(encoded.GetPublisherKey())
 	serviceKey, serviceErr := identity.NewPublicKey(encoded.GetServiceKey())
 	if err := errors.Join(publisherErr, serviceErr); err != nil {
@@ -37,9 +37,7 @@ func (s *Server) decodeRoute(encoded *apiv1.StreamRoute, now time.Time) (*route,
 	previousPublisherKey, _ := identity.NewPublicKey(encoded.GetPreviousPublisherKey()) // An absent key is zero.
 	r.verifier = wire.NewVerifier(s.config.Network, r.tickets.Scope, r.tickets.ID, publisherKey, identity.PublicKey{})
 	r.backlogVerifier = wire.NewVerifier(s.config.Network, r.tickets.Scope, r.tickets.ID, publisherKey, previousPublisherKey)
-	if previous, err := identity.NewPublicKey(encoded.GetPreviousServiceKey()); err == nil {
-		r.previousServiceKey, r.previousServiceKeyExpiry = previous, now.Add(s.config.getRenewalTimeout())
-	}
+	r.previousServiceKey, _ = identity.NewPublicKey(encoded.GetPreviousServiceKey())
 	return r, nil
 }
 
@@ -70,7 +68,7 @@ type access struct {
 func (r *route) verifyTicket(shown *apiv1.Ticket, now time.Time) (access, error) {
 	granted := access{serviceKey: r.serviceKey, isReserve: shown.GetReserve(), slot: protocol.Slot(shown.GetSlot()), expiry: protocol.Timestamp(shown.GetExpiresAtMs()).Time()}
 	var err error
-	if granted.subscriberKey, err = r.tickets.Authenticate(shown); err != nil && !r.previousServiceKeyExpiry.IsZero() {
+	if granted.subscriberKey, err = r.tickets.Authenticate(shown); err != nil && r.previousServiceKey != (identity.PublicKey{}) {
 		previous := r.tickets
 		granted.serviceKey, previous.ServiceKeys = r.previousServiceKey, []identity.PublicKey{r.previousServiceKey}
 		if key, previousErr := previous.Authenticate(shown); previousErr == nil {
@@ -90,8 +88,12 @@ func (r *route) checkAccess(granted access, now time.Time) error {
 	case granted.serviceKey == r.serviceKey, granted.serviceKey == r.previousServiceKey && now.Before(r.previousServiceKeyExpiry):
 		return nil
 	default:
-		return newRefusal(apiv1.CloseCode_CLOSE_CODE_TICKET_EXPIRED, "service key %s of the ticket has been replaced", granted.serviceKey)
+		return newReplacedKeyRefusal(granted)
 	}
+}
+
+func newReplacedKeyRefusal(granted access) error {
+	return newRefusal(apiv1.CloseCode_CLOSE_CODE_TICKET_EXPIRED, "service key %s of the ticket has been replaced", granted.serviceKey)
 }
 
 // verifyReceipt returns the subscriber key.
@@ -111,7 +113,7 @@ func (s *Server) SetRoutes(routes []*apiv1.StreamRoute) {
 	assigned := make(map[protocol.StreamID]*route, len(routes))
 	var declaredCapacity uint32
 	for _, encoded := range routes {
-		if r, err := s.decodeRoute(encoded, now); err != nil {
+		if r, err := s.decodeRoute(encoded); err != nil {
 			s.config.Logger.Warn("ignoring route with an invalid key", "stream", encoded.GetStreamId(), "error", err)
 		} else if own := r.findRelay(s.nodeKey); own != nil {
 			assigned[r.tickets.ID], declaredCapacity = r, max(declaredCapacity, own.GetCapacity())
@@ -148,6 +150,8 @@ func (st *stream) setRoute(updated *route, now time.Time) {
 	current := st.route.Load()
 	if updated.previousServiceKey == current.previousServiceKey {
 		updated.previousServiceKeyExpiry = current.previousServiceKeyExpiry
+	} else {
+		updated.previousServiceKeyExpiry = now.Add(st.server.config.getRenewalTimeout())
 	}
 	st.route.Store(updated)
 	st.unassignedAt, st.isClosed = time.Time{}, false

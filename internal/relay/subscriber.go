@@ -38,10 +38,13 @@ func (s *Server) authorizeSubscriber(c *connection, client *Client) (role, error
 	if err != nil {
 		return nil, err
 	}
-	now := s.config.Now()
-	granted, err := st.route.Load().verifyTicket(request.GetTicket(), now)
+	now, current := s.config.Now(), st.route.Load()
+	granted, err := current.verifyTicket(request.GetTicket(), now)
 	if err != nil {
 		return nil, err
+	}
+	if granted.serviceKey != current.serviceKey { // A replaced key may have leaked.
+		return nil, newReplacedKeyRefusal(granted)
 	}
 	if err := ticket.VerifyProof(request.GetProof(), granted.subscriberKey, s.config.Network, s.nodeKey, client.Binding); err != nil {
 		return nil, newRefusal(apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, "%v", err)
