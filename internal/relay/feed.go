@@ -27,6 +27,9 @@ type feed struct {
 	cursor protocol.Sequence
 	// backlogEnd is the stream's head when the live part started.
 	backlogEnd protocol.Sequence
+	// minPublishTime is set while a START_NEW feed has stated no head, because the log was empty. It keeps the
+	// publisher's resend of its history out of the feed.
+	minPublishTime protocol.Timestamp
 	// frameCount is the log's count of frames when the client last learned of the latest one.
 	frameCount uint64
 	isLive     bool
@@ -86,12 +89,16 @@ func (f *feed) setMode(mode *apiv1.SetMode) (*apiv1.SubscribeAck, error) {
 	default:
 		return nil, fmt.Errorf("%w: unknown start %d", wire.ErrMalformedFrame, mode.GetStart())
 	}
+	proof := st.log.ProveHead()
+	if f.minPublishTime = 0; mode.GetStart() == apiv1.Start_START_NEW && len(proof) == 0 {
+		f.minPublishTime = protocol.NewTimestamp(st.server.config.Now()).Add(-time.Duration(st.route.Load().GetDeadlineMs()) * time.Millisecond)
+	}
 	f.backlogEnd, f.isStalled = st.log.GetHead(), st.isStalled
 	_, f.frameCount = st.log.GetEmptyFrame()
 	if f.isLive = mode.GetStart() != apiv1.Start_START_REPAIR_ONLY; f.isLive {
 		f.fanOut.oldestCursor.Store(min(f.fanOut.oldestCursor.Load(), uint64(f.cursor)))
 	}
-	return &apiv1.SubscribeAck{Head: uint64(f.backlogEnd), Stalled: f.isStalled, HeadProof: st.log.ProveHead(), AfterSequence: uint64(f.cursor)}, nil
+	return &apiv1.SubscribeAck{Head: uint64(f.backlogEnd), Stalled: f.isStalled, HeadProof: proof, AfterSequence: uint64(f.cursor)}, nil
 }
 
 // queueFrame leaves the sending to the next flush.
@@ -148,7 +155,7 @@ func (f *feed) sendNext() (cost int, hasMore bool) {
 		isIdle := f.cursor == view.head && view.emptyFrame == nil && len(f.queue)+len(f.repairs) == 0 && view.hasPublisher
 		return len(view.chunk.Frames) + writeCost, isSent && !isIdle
 	case f.isLive && view.emptyFrame != nil && f.frameCount != view.frameCount && f.cursor >= view.head && until >= view.head:
-		f.frameCount = view.frameCount
+		f.frameCount, f.minPublishTime = view.frameCount, 0
 		f.shard.counters.HeartbeatCount++
 		f.sendFrames(view.emptyFrame)
 	case len(f.queue) > 0:
@@ -175,6 +182,10 @@ func (f *feed) sendLiveChunk(chunk streamlog.Chunk) bool {
 		f.cursor = chunk.Last
 		return true
 	}
+	if f.minPublishTime != 0 {
+		f.skipOldBatches(chunk)
+		return true
+	}
 	counters, isBacklog := &f.shard.counters, f.cursor < f.backlogEnd
 	if isBacklog && !f.spendReplayCredit(len(chunk.Frames)+writeCost) {
 		return false
@@ -194,6 +205,19 @@ func (f *feed) sendLiveChunk(chunk streamlog.Chunk) bool {
 		f.updateLagging(chunk.LagBytes)
 	}
 	return true
+}
+
+// skipOldBatches moves the cursor past the leading batches of chunk that precede minPublishTime.
+func (f *feed) skipOldBatches(chunk streamlog.Chunk) {
+	for frames := chunk.Frames; len(frames) > 0; {
+		frame, _ := wire.SplitFrame(frames) // The log holds only whole, verified frames.
+		header, _ := frame.DecodeHeader()
+		if protocol.NewTimestamp(header.GetPublishTime()) >= f.minPublishTime {
+			f.minPublishTime = 0
+			return
+		}
+		f.cursor, frames = header.GetHead().Sequence, frames[len(frame):]
+	}
 }
 
 // updateLagging runs only after a write, so a client that has stopped reading never starts backpressure.

@@ -251,3 +251,24 @@ func TestShutdownSendsPendingBatchesAndItsReason(t *testing.T) {
 	subscriber.expectClose(apiv1.CloseCode_CLOSE_CODE_SHUTTING_DOWN)
 	publisher.skipToClose(apiv1.CloseCode_CLOSE_CODE_SHUTTING_DOWN)
 }
+
+func TestNewFeedOnAnEmptyLogOmitsTheResentHistory(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	fromNew, fromStart := f.subscribeAt(0, nil), f.subscribeAt(0, startAfter(0))
+	run := f.getStream().StartRun(wire.Run{Generation: wire.MinGeneration, ID: 1}, wire.Position{}, true)
+	past, recent := f.getTime().Add(-time.Minute), f.getTime().Add(time.Second)
+	batches := []wire.Frame{run.SignPayloads(past, "a"), run.SignPayloads(past, "b"), run.SignPayloads(recent, "c"), run.SignPayloads(past, "d")}
+	publisher, _ := f.attachRun(0, run)
+	publisher.publishFrames(batches...)
+	for subscriber, expected := range map[*client][]wire.Frame{fromNew: batches[2:], fromStart: batches} {
+		for len(expected) > 0 {
+			frame, err := subscriber.ReadFrame()
+			require.NoError(t, err)
+			if frame.Type() != wire.TypeStatus {
+				require.Equal(t, expected[0], frame)
+				expected = expected[1:]
+			}
+		}
+	}
+}
