@@ -26,12 +26,15 @@ func (p *Publisher) waitForNetworkTime(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
 	if _, err := p.view.WaitUntil(ctx, func(*view.Snapshot) bool { return p.view.IsConnected() }); err != nil {
-		p.config.Logger.Warn("the ledger does not answer; using cached routes, and the relays' time or, with fewer than 3 relays, this host's clock")
+		p.config.Logger.Warn("the ledger does not answer; using cached routes and the relays' time")
 	}
 }
 
 // minClockCount keeps a single relay from choosing the median.
 const minClockCount = 3
+
+// maxClockDifference is how far two clocks that agree may differ. A grant's payload keys cover several times as much.
+const maxClockDifference = time.Minute
 
 // relayClocks holds the network time that each relay stated when it last connected, as an offset from the monotonic time since origin.
 type relayClocks struct {
@@ -41,6 +44,8 @@ type relayClocks struct {
 	offsets map[protocol.RelayID]protocol.Timestamp
 	// median is 0 when it must be computed again.
 	median protocol.Timestamp
+	// corroborated is the first offset on which two clocks agreed, or 0. A later step of the host's clock leaves it.
+	corroborated protocol.Timestamp
 }
 
 func (c *relayClocks) recordTime(relay protocol.RelayID, stated protocol.Timestamp) {
@@ -61,6 +66,34 @@ func (c *relayClocks) getMedian() (now time.Time, isKnown bool) {
 	return c.median.Time().Add(time.Since(c.origin)), true
 }
 
+// getCorroboratedTime returns the relays' median or, with too few for that, a relay's time that another relay or
+// hostTime confirms.
+func (c *relayClocks) getCorroboratedTime(hostTime time.Time) (now time.Time, isKnown bool) {
+	if now, isKnown = c.getMedian(); isKnown {
+		return now, true
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	elapsed := time.Since(c.origin)
+	if c.corroborated == 0 {
+		offsets := append(slices.Sorted(maps.Values(c.offsets)), protocol.NewTimestamp(hostTime.Add(-elapsed)))
+		for index, offset := range offsets {
+			if slices.ContainsFunc(offsets[index+1:], func(other protocol.Timestamp) bool {
+				return other.Time().Sub(offset.Time()).Abs() <= maxClockDifference
+			}) {
+				c.corroborated = offset
+			}
+		}
+	}
+	return c.corroborated.Time().Add(elapsed), c.corroborated != 0
+}
+
+func (p *Publisher) isTimeCorroborated() bool {
+	now, isSynchronized := p.view.GetNetworkTime()
+	_, isKnown := p.relayClocks.getCorroboratedTime(now)
+	return isSynchronized || isKnown || p.view.IsConnected()
+}
+
 // getNetworkTime prefers the ledger's time, then the relays', then this host's, and bounds the last two by what the
 // ledger has said. Subscribers have no payload key for a batch of the wrong hour.
 func (p *Publisher) getNetworkTime() time.Time {
@@ -68,7 +101,7 @@ func (p *Publisher) getNetworkTime() time.Time {
 	if isSynchronized {
 		return now
 	}
-	if relayTime, isKnown := p.relayClocks.getMedian(); isKnown {
+	if relayTime, isKnown := p.relayClocks.getCorroboratedTime(now); isKnown {
 		now = relayTime
 	}
 	switch earliest := p.getCachedTime(); {

@@ -89,7 +89,11 @@ func (s *Stream) CheckConfirmation(sequence protocol.Sequence) (isFinal bool, er
 // warnOfStall warns once for each period in which calls wait for relays.
 func (s *Stream) warnOfStall(now time.Time) {
 	isStalled := s.confirmation.isStalled(now) || (s.phase < phaseRunning && now.Sub(s.election.startedAt) >= ProgressTimeout)
-	if isStalled && !s.confirmation.hasWarned {
+	switch {
+	case !isStalled || s.confirmation.hasWarned:
+	case s.phase == phaseReading && s.countFeeds((*feed).isAttached) > 0 && !s.config.IsTimeCorroborated():
+		s.addWarning("network time is unknown: the ledger does not answer, and this host's clock agrees with no relay's")
+	default:
 		s.addWarning("no majority has answered for %s: %d of %d relays are attached", ProgressTimeout, s.countFeeds((*feed).isAttached), len(s.feeds))
 	}
 	s.confirmation.hasWarned = isStalled

@@ -107,7 +107,7 @@ func (s *Stream) advanceElection(now time.Time) {
 	switch s.phase {
 	case phaseReading:
 		pendingCount := s.countFeeds(func(feed *feed) bool { return feed.state == feedConnecting || feed.state == feedAttaching })
-		if s.countFeeds((*feed).isAttached) < requiredCount {
+		if s.countFeeds((*feed).isAttached) < requiredCount || !s.config.IsTimeCorroborated() {
 			return
 		}
 		if e.claimAt.IsZero() {

@@ -176,3 +176,14 @@ func TestStartWarnsWithoutRelaysAndProceedsWithOne(t *testing.T) {
 	p.connectRelays(1, 2)
 	require.NoError(t, p.flushMessages())
 }
+
+func TestNoRunStartsUntilTheTimeIsCorroborated(t *testing.T) {
+	w, isCorroborated := newWorld(t), false
+	p := w.addPublisher(func(config *Config, _ *Route) { config.IsTimeCorroborated = func() bool { return isCorroborated } }, 0)
+	w.advanceTime(3 * ProgressTimeout)
+	require.ErrorIs(t, p.tryPublish("a"), ErrWouldBlock)
+	require.ErrorContains(t, errors.Join(p.warnings...), "network time is unknown")
+
+	isCorroborated = true
+	p.publishAll("a")
+}

@@ -50,6 +50,9 @@ type Config struct {
 	Budget *Budget
 	// GetNetworkTime dates frames and selects payload keys. No timeout depends on it.
 	GetNetworkTime func() time.Time
+	// IsTimeCorroborated is false while GetNetworkTime rests on one clock. No run starts then, because subscribers have
+	// no payload key for a batch of the wrong hour.
+	IsTimeCorroborated func() bool
 	// GetSharedTime returns network time as another publisher of the stream would read it now. It orders runs, so it
 	// is unknown rather than taken from this host's clock.
 	GetSharedTime func() (now time.Time, isKnown bool)

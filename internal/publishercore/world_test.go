@@ -99,7 +99,7 @@ func (w *world) addPublisher(configure func(*Config, *Route), relays ...int) *te
 	config := Config{
 		Key: publisherKey, RunID: wire.RunID(len(w.publishers) + 1), EpochLength: epochLength, BatchInterval: batchInterval,
 		Budget: NewBudget(128 << 20), GetNetworkTime: func() time.Time { return w.now },
-		GetSharedTime: func() (time.Time, bool) { return w.now, w.isTimeShared },
+		IsTimeCorroborated: func() bool { return true }, GetSharedTime: func() (time.Time, bool) { return w.now, w.isTimeShared },
 	}
 	if configure != nil {
 		configure(&config, &route)
