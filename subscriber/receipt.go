@@ -62,7 +62,11 @@ func (s *Subscription) submitReceipt(ctx context.Context, receipt *apiv1.Withhol
 		s.refreshGrantLocked(true) // The next attempt goes to the issuer that answers.
 		return false
 	}
-	s.stats.WithholdingReceipts++
+	if err == nil {
+		s.stats.WithholdingReceipts++
+	} else {
+		s.stats.RefusedWithholdingReceipts++
+	}
 	s.stats.AuditBytes += uint64(receipt.SizeVT())
 	return true
 }

@@ -109,6 +109,8 @@ type Stats struct {
 	Dials, Failovers, InvalidFrames, Pings, Checkpoints, Grants uint64
 	// Receipts answer probes. AuditBytes is the size of these, of loss reports and of withholding receipts.
 	Receipts, LossReports, WithholdingReceipts, AuditBytes uint64
+	// RefusedWithholdingReceipts were answered with an error, and are not in WithholdingReceipts.
+	RefusedWithholdingReceipts uint64
 }
 
 // GetStats returns the counts so far.
