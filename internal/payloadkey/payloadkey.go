@@ -78,6 +78,14 @@ func NewIssuerSecret(serviceKey identity.PrivateKey, publisherKey identity.Publi
 	return newSecret(serviceKey, publisherKey, hashKeys(publisherKey, serviceKey.Public()))
 }
 
+// RestoreSecret returns the secret whose GetSharedKey is sharedKey.
+func RestoreSecret(sharedKey Key, publisherKey, serviceKey identity.PublicKey) Secret {
+	return Secret{shared: sharedKey, salt: hashKeys(publisherKey, serviceKey)}
+}
+
+// GetSharedKey returns the X25519 result, from which every Key of the two keys' streams derives.
+func (s Secret) GetSharedKey() Key { return s.shared }
+
 func hashKeys(publisherKey, serviceKey identity.PublicKey) [sha256.Size]byte {
 	return sha256.Sum256(append(publisherKey.Bytes(), serviceKey[:]...))
 }
