@@ -21,8 +21,10 @@ import (
 	"github.com/streamjury/streamjury/internal/issuerclient"
 	"github.com/streamjury/streamjury/internal/payloadkey"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/secretstore"
 	"github.com/streamjury/streamjury/internal/traffic"
 	"github.com/streamjury/streamjury/internal/view"
+	"github.com/streamjury/streamjury/internal/wire"
 )
 
 const (
@@ -50,6 +52,8 @@ type Config struct {
 	// ShardIndex is this issuer's index in the sponsor's issuer_addresses.
 	ShardIndex int
 	Access     Access
+	// SecretStore, when set, keeps retained messages readable after a replacement of ServiceKey.
+	SecretStore *secretstore.Store
 
 	// TicketLifetime bounds the access that a token gives without a renewal.
 	TicketLifetime       time.Duration
@@ -108,6 +112,9 @@ func (i *Issuer) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { i.reportAudiences(ctx) })
+	if store := i.config.SecretStore; store != nil {
+		tasks.Go(func() { store.Run(ctx, i.config.View, wire.GetRetentionTime(i.epochLength), i.config.Logger) })
+	}
 	for range traffic.IterateTicks(ctx, i.epochLength) {
 		routes, now := i.getRoutes(), i.getTime()
 		i.audiences.refreshLoads(routes.Routes, routes.isHome, now)

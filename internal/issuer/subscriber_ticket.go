@@ -131,11 +131,13 @@ func (i *Issuer) derivePayloadKeys(route *apiv1.StreamRoute, scope protocol.Stre
 		if err != nil { // The key is absent, or cannot sign a batch either.
 			continue
 		}
-		for hour := firstHour; hour <= lastHour; hour++ {
-			id, key := secret.DeriveKey(scope, hour)
-			keys = append(keys, &apiv1.PayloadKey{Id: uint64(id), Key: key[:]})
+		for _, secret := range append([]payloadkey.Secret{secret}, i.config.SecretStore.ListReplacedSecrets(identity.PublicKey(publisherKey))...) {
+			for hour := firstHour; hour <= lastHour; hour++ {
+				id, key := secret.DeriveKey(scope, hour)
+				keys = append(keys, &apiv1.PayloadKey{Id: uint64(id), Key: key[:]})
+			}
+			lastHour = payloadkey.GetHour(now.Add(publisherClockTolerance).Time()) // A replaced key gets no future hours.
 		}
-		lastHour = payloadkey.GetHour(now.Add(publisherClockTolerance).Time()) // The previous key publishes no more.
 	}
 	return keys
 }

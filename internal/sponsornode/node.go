@@ -24,6 +24,7 @@ import (
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/issuer"
 	"github.com/streamjury/streamjury/internal/issuerclient"
+	"github.com/streamjury/streamjury/internal/secretstore"
 	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/view"
 )
@@ -131,8 +132,12 @@ func (d *daemon) createServices(ledger *client.Client, peers *issuerclient.Pool)
 		Key: config.ServiceKey, Client: ledger, View: d.view, Dial: config.Dial, AuditDial: config.AuditDial, Logger: config.Logger, Metrics: config.Metrics,
 	}}
 	if config.IssuerListener != nil {
+		var secrets *secretstore.Store
+		if secrets, err = secretstore.Open(filepath.Join(config.DataDirectory, "payload-secrets.json"), config.ServiceKey); err != nil {
+			return err
+		}
 		d.issuer, err = issuer.New(issuer.Config{
-			Ledger: ledger, View: d.view, ServiceKey: config.ServiceKey, Peers: peers, ShardIndex: config.IssuerIndex, Access: config.Access,
+			Ledger: ledger, View: d.view, ServiceKey: config.ServiceKey, Peers: peers, ShardIndex: config.IssuerIndex, Access: config.Access, SecretStore: secrets,
 			TicketLifetime: config.TicketLifetime, MaxTicketsPerSubject: config.MaxTicketsPerSubject, Logger: config.Logger, Metrics: config.Metrics,
 		})
 		sentinelConfig.LocalIssuer = d.issuer.IssueSentinelTickets

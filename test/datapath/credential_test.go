@@ -2,6 +2,9 @@ package datapath_test
 
 import (
 	"context"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,4 +86,29 @@ func TestTicketDoesNotAdmitToStreamThatReusesItsID(t *testing.T) {
 	premium.Name = "premium"
 	n.setRoutes(premium)
 	n.waitForState(subscription, subscriber.StateUnreachable)
+}
+
+func TestRetainedMessagesStayReadableAfterTwoServiceKeyReplacements(t *testing.T) {
+	n := startNetwork(t, networkOptions{epochLength: 10 * time.Minute})
+	n.publishToAllRelays(1, 8)
+	resumeAfter := n.lastSequence
+	var payloads [][]byte
+	for serial := uint64(2); serial <= 3; serial++ {
+		n.publisherConfig.StateDirectory = t.TempDir() // The new run has no cached route, so it uses the current key.
+		n.restartPublisher()
+		payloads = append(payloads, n.publishBatches(3)...)
+		for _, running := range n.issuers {
+			n.ledger.WaitUntil("the issuer has saved the secret", func() bool {
+				saved, _ := os.ReadFile(filepath.Join(running.dataDirectory, "payload-secrets.json"))
+				return strings.Contains(string(saved), n.sponsor.ServiceKey.Public().String())
+			})
+		}
+		n.stopIssuers()
+		n.sponsor.ServiceKey = identity.GenerateKey()
+		n.startIssuers(serial)
+		n.setRoutes(n.getRoute())
+	}
+	request := n.newRequest()
+	request.AfterSequence = resumeAfter
+	n.requireMessages(n.subscribeWith(request), payloads)
 }

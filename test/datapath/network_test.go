@@ -45,8 +45,8 @@ type networkOptions struct {
 }
 
 type testIssuer struct {
-	address, browserURL string
-	stop                func()
+	address, browserURL, dataDirectory string
+	stop                               func()
 }
 
 type testNetwork struct {
@@ -134,7 +134,7 @@ func (n *testNetwork) startIssuers(serial uint64) {
 	n.ledger.Submit(n.sponsor.Key, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_SetSponsorServices{SetSponsorServices: services}})
 	for index, listener := range listeners {
 		config := sponsornode.Config{
-			Genesis: n.ledger.Genesis, ServiceKey: serviceKey, DataDirectory: n.t.TempDir(), Logger: n.logger,
+			Genesis: n.ledger.Genesis, ServiceKey: serviceKey, DataDirectory: cmp.Or(n.issuers[index].dataDirectory, n.t.TempDir()), Logger: n.logger,
 			TicketLifetime: n.ticketLifetime, MaxTicketsPerSubject: n.maxTicketsPerAccount,
 			IssuerListener: listener, BrowserListener: n.listen(strings.TrimPrefix(n.issuers[index].browserURL, "http://")),
 			IssuerIndex: index, Access: issuer.Access{TokenSecrets: [][]byte{tokenSecret}},
@@ -148,6 +148,7 @@ func (n *testNetwork) startIssuers(serial uint64) {
 		})
 		n.issuers[index] = testIssuer{
 			address: listener.Addr().String(), browserURL: "http://" + config.BrowserListener.Addr().String(), stop: func() { cancel(); daemon.Wait() },
+			dataDirectory: config.DataDirectory,
 		}
 		n.t.Cleanup(n.issuers[index].stop)
 	}
