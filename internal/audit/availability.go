@@ -6,6 +6,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/subscribercore"
 )
 
 // maxObservations bounds the memory of one history.
@@ -21,6 +22,8 @@ type availability struct {
 	at        time.Time
 	class     faultClass
 	lostShare float64
+	// isRefusal marks a failure that would have shown on a silent stream too.
+	isRefusal bool
 }
 
 // downtime is the estimate for one interval.
@@ -41,8 +44,10 @@ func (h *availabilityHistory) addSample(sample *Sample, epochLength time.Duratio
 			observed.class = classPath
 		}
 		if !sample.outage.referenceAt.IsZero() {
-			observed.at = sample.outage.referenceAt
+			observed.at, observed.isRefusal = sample.outage.referenceAt, sample.outage.fault != subscribercore.FaultSilence
 		}
+	} else if sample.delivered.frames == 0 && !slices.ContainsFunc(*h, func(a availability) bool { return a.isRefusal }) {
+		return // A sample without a message could not have failed as the others did.
 	}
 	index, _ := slices.BinarySearchFunc(*h, observed.at, func(a availability, at time.Time) int { return a.at.Compare(at) })
 	history := slices.Insert(*h, index, observed)

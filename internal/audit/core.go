@@ -2,7 +2,7 @@
 // sponsor's Sentinel. It reads no clock and opens no socket. Package auditnode executes its actions on a real network,
 // and the trials execute them in virtual time.
 //
-// The three share one suspicion score (suspect.go), one sampler (sampler.go, sample.go), one e-process (evidence.go)
+// The three share one suspicion score (suspicion.go), one sampler (sampler.go, sample.go), one e-process (evidence.go)
 // and one budget (budget.go). They differ in the parameters of policy.go, and in what they submit to the ledger.
 //
 // A driver runs one loop for each Core. It calls Step with each Event, and with Tick at GetWakeTime, and executes the

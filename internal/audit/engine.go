@@ -8,13 +8,16 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/subscribercore"
+	"github.com/streamjury/streamjury/internal/traffic"
 )
 
 // maxQueuedSamples bounds, for one suspect, the openings that wait for tickets and the results that wait for a target.
 const maxQueuedSamples = 256
 
 // getRefreshInterval returns the age at which a target or a sampling rate is renewed. Traffic is reported as often.
-func getRefreshInterval(epochLength time.Duration) time.Duration { return epochLength / 20 }
+func getRefreshInterval(epochLength time.Duration) time.Duration {
+	return traffic.GetTickInterval(epochLength)
+}
 
 // engine runs the audits of one Core: it schedules samples, obtains their targets and tickets, and collects the results.
 // An opening that it omits, for lack of budget or of a ticket, only lowers the exposure and so keeps the evidence valid.
@@ -35,8 +38,8 @@ func (e *engine) addSuspect(now time.Time, relay protocol.RelayID, parameters *p
 		relay: relay, policy: parameters, budget: funds, rateScale: 1, suspectedAt: now, wakeAt: now,
 		allowances: allowances{startedAt: now, periodLength: e.config.EpochLength / periodsPerEpoch},
 	}
-	for index, class := range windowClasses {
-		added.samplers[index] = sampler{suspect: added, class: class}
+	for index := range windowClasses {
+		added.samplers[index] = sampler{suspect: added, index: index}
 	}
 	if e.suspects == nil {
 		e.suspects = map[protocol.RelayID]*suspect{}
@@ -89,7 +92,7 @@ func (e *engine) scheduleSuspect(now time.Time, audited *suspect) {
 	if !e.isAudited(audited) {
 		return
 	}
-	interval := e.config.EpochLength / 8
+	interval := 2 * getRefreshInterval(e.config.EpochLength)
 	delayS := e.config.Random.ExpFloat64() / audited.updateRates(now, e.config.EpochLength)
 	if audited.opensAtWake = delayS < interval.Seconds(); audited.opensAtWake {
 		interval = max(1, scaleDuration(time.Second, delayS))
@@ -99,21 +102,21 @@ func (e *engine) scheduleSuspect(now time.Time, audited *suspect) {
 }
 
 func (e *engine) wakeSuspect(now time.Time, audited *suspect) {
-	short, long := &audited.samplers[freshSampler], &audited.samplers[agedSampler]
+	fresh, aged := &audited.samplers[freshSampler], &audited.samplers[agedSampler]
 	switch {
 	case audited.isCleared(now, e.config.EpochLength):
 		e.removeSuspect(audited)
 	case audited.opensAtWake:
-		due := short
-		if e.config.Random.Float64()*(short.samplesPerS+long.samplesPerS) >= short.samplesPerS {
-			due = long
+		due := fresh
+		if e.config.Random.Float64()*(fresh.samplesPerS+aged.samplesPerS) >= fresh.samplesPerS {
+			due = aged
 		}
 		if len(due.waitingRates) < maxQueuedSamples {
 			due.waitingRates = append(due.waitingRates, due.samplesPerS)
 		}
 		e.openSamples(now, due)
 		e.refreshTarget(now, audited, now.Add(-audited.allowances.periodLength))
-	case len(audited.streams) == 0 && (short.score > 0 || audited.policy.BaseRate > 0):
+	case len(audited.streams) == 0:
 		e.refreshTarget(now, audited, now.Add(-getRefreshInterval(e.config.EpochLength)))
 	}
 	e.scheduleSuspect(now, audited)
@@ -161,14 +164,16 @@ func (e *engine) openSamples(now time.Time, due *sampler) {
 	}
 	count := len(due.waitingRates)
 	if due == &audited.samplers[freshSampler] {
-		count = max(count, audited.policy.TicketCount)
+		count = max(count, audited.policy.ticketCount)
 	}
 	request := FetchTickets{Relay: audited.relay, Case: audited.caseID, Orders: make([]TicketOrder, count), sampler: due}
 	for index := range request.Orders {
 		request.Orders[index] = due.drawOrder(e.config.EpochLength, e.config.Random)
 	}
 	due.isFetching, e.actions = true, append(e.actions, request)
-	audited.budget.spendMessages(now, audited.policy.TicketMessages)
+	if audited.policy.ticketCount > 1 {
+		audited.budget.spendMessages(now, exchangeMessages)
+	}
 }
 
 func (e *engine) applyTickets(now time.Time, fetched TicketsFetched) {
@@ -211,8 +216,7 @@ func (e *engine) applySample(now time.Time, sample *Sample) {
 	if !e.isAudited(audited) {
 		return
 	}
-	audited.decayScores(now, e.config.EpochLength)
-	sample.sampler.updateScore(sample)
+	audited.addSampleScore(now, sample, e.config.EpochLength)
 	if sample.isConclusive() {
 		audited.recordTraffic(now, sample, e.config.EpochLength)
 		e.verifySample(now, audited, sample)

@@ -117,32 +117,34 @@ func (j *Juror) applyCase(now time.Time, update CaseUpdated) {
 	if !isVoteDue {
 		return
 	} else if held == nil {
-		held = j.addSeat(now, record, panelIndex)
+		held = j.addSeat(now, update, panelIndex)
 	}
 	remaining := update.Deadline.Sub(now)
 	held.voteAt = getEarliest(held.voteAt, update.Deadline.Add(-min(remaining/2, minVoteTime+remaining/20)))
 }
 
-func (j *Juror) addSeat(now time.Time, record *apiv1.Case, panelIndex int) *seat {
+func (j *Juror) addSeat(now time.Time, update CaseUpdated, panelIndex int) *seat {
+	record := update.Case
 	panel, parameters, seatCount := record.GetPanels()[panelIndex], &jurorPolicy, 0.0
 	for _, holder := range panel.GetSeats() {
 		if protocol.RelayID(holder) == j.config.Self {
 			seatCount++
 		}
 	}
-	added := &seat{panel: panel, panelIndex: panelIndex, logThreshold: parameters.LogThreshold * min(seatCount, maxThresholdSeats), handshakeAt: now}
+	added := &seat{panel: panel, panelIndex: panelIndex, logThreshold: parameters.logThreshold * min(seatCount, maxThresholdSeats), handshakeAt: now}
 	switch {
 	case panel.GetTask() == apiv1.PanelTask_PANEL_TASK_CONFIRM_RECORD:
 		parameters = &confirmationPolicy
 	case panel.GetKind() == apiv1.PanelKind_PANEL_KIND_SCREENING:
-		parameters, added.logThreshold = &screeningPolicy, screeningPolicy.LogThreshold
+		parameters, added.logThreshold = &screeningPolicy, screeningPolicy.logThreshold
 	case len(record.GetPriorDowntime()) > 0 || panel.GetTask() == apiv1.PanelTask_PANEL_TASK_CONNECT:
 		added.watchUntil = now.Add(rules.GetDowntimeWatch(j.config.EpochLength))
 	}
 	messageCount := seatCount * float64(panel.GetSeatMessageBudget())
 	added.suspect = j.addSuspect(now, protocol.RelayID(record.GetAccusedId()), parameters, &budget{capacity: newCost(messageCount), fill: 1})
-	added.caseID, added.rateScale = protocol.CaseID(record.GetId()), messageCount
-	added.voteAt = now.Add(max(minVoteTime, scaleDuration(j.config.EpochLength, parameters.Epochs)))
+	duration := max(minVoteTime, min(update.Deadline.Sub(now), scaleDuration(j.config.EpochLength, parameters.durationEpochs)))
+	added.caseID, added.rateScale = protocol.CaseID(record.GetId()), messageCount*j.config.EpochLength.Seconds()/duration.Seconds()
+	added.voteAt = now.Add(duration)
 	if panel.GetTask() == apiv1.PanelTask_PANEL_TASK_CONNECT {
 		added.rateScale = 0
 	}
@@ -183,7 +185,7 @@ func (j *Juror) applyHandshake(now time.Time, result HandshakeEnded) {
 	if hasFailed {
 		outage.firstAt, outage.lastAt = getEarliest(outage.firstAt, now), now
 		outage.total, outage.failedCount = outage.getSpan(), outage.failedCount+1
-		held.sampleCount, held.unavailableCount = held.sampleCount+1, held.unavailableCount+1
+		held.sampleCount, held.failedCounts[classPath] = held.sampleCount+1, held.failedCounts[classPath]+1
 	}
 	switch {
 	case outage.failedCount >= minConclusiveCount && (result.IsReachable || !now.Before(held.watchUntil)):
@@ -221,7 +223,7 @@ func (j *Juror) decideVote(now time.Time, held *seat) {
 		j.confirmRecord(now, held, isLastChance)
 		return
 	}
-	found, isProved := held.findProof(now, held.logThreshold, j.config.EpochLength)
+	found, isProved := held.findProof(now, classRelay, held.logThreshold, j.config.EpochLength)
 	switch {
 	case isProved && found.class == classRelay:
 		j.prepareBallot(now, held, apiv1.Finding_FINDING_GUILTY, found)
@@ -238,7 +240,7 @@ func (j *Juror) decideVote(now time.Time, held *seat) {
 	default:
 		// Evidence that would pass a screening is no ground for an acquittal, which costs the flaggers their deposits.
 		finding := apiv1.Finding_FINDING_INNOCENT
-		if _, isSuspicious := held.findProof(now, screeningPolicy.LogThreshold, j.config.EpochLength); isSuspicious || held.sampleCount < minConclusiveCount {
+		if _, isSuspicious := held.findProof(now, classRelay, screeningPolicy.logThreshold, j.config.EpochLength); isSuspicious || held.sampleCount < minConclusiveCount {
 			finding = apiv1.Finding_FINDING_ABSTAIN
 		}
 		j.prepareBallot(now, held, finding, proof{})
@@ -248,7 +250,7 @@ func (j *Juror) decideVote(now time.Time, held *seat) {
 
 // confirmRecord votes a sentinel's charge. The juror's own samples decide only whether the accused is slashed.
 func (j *Juror) confirmRecord(now time.Time, held *seat, isLastChance bool) {
-	if held.missCount == 0 && !isLastChance {
+	if held.failedCounts[classRelay] == 0 && !isLastChance {
 		return
 	}
 	if record := held.panel.GetRecord().GetRecord(); record.GetCharge() == apiv1.Charge_CHARGE_DROPPING {
@@ -265,7 +267,7 @@ func (j *Juror) prepareBallot(now time.Time, held *seat, finding apiv1.Finding, 
 	j.removeSuspect(held.suspect)
 	held.ballot = &apiv1.CastVote{
 		CaseId: uint64(held.caseID), PanelIndex: uint32(held.panelIndex), Finding: finding, Samples: held.summarizeSamples(now, found),
-		ObservedLoss: finding == apiv1.Finding_FINDING_GUILTY && held.missCount > 0,
+		ObservedLoss: finding == apiv1.Finding_FINDING_GUILTY && held.failedCounts[classRelay] > 0,
 	}
 }
 

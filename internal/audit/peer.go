@@ -41,7 +41,7 @@ func (p *Peer) Step(now time.Time, event Event) []Action {
 	case ProbeEnded:
 		// A missing receipt shows nothing, because many subscribers never sign and many positions have none.
 		if float64(event.Receipt.GetMissedCount()) > scoreDrift*float64(event.Receipt.GetReceivedCount()) {
-			p.addComplaint(now, event.Relay, backgroundShare)
+			p.addComplaint(now, event.Relay, backgroundComplaint, event.Receipt.GetUnavailable())
 		}
 	}
 	return p.actions
@@ -63,9 +63,6 @@ func (p *Peer) applyLossReport(now time.Time, report LossReported) {
 		p.actions = append(p.actions, ForwardReport{Receipt: report.Receipt})
 	}
 }
-
-var watchedCheckShare = 0.1
-var forwardingShare = 0.001
 
 func (p *Peer) flagIfProved(now time.Time, audited *suspect, sample *Sample) {
 	if !sample.hasLoss() {

@@ -6,49 +6,98 @@ import (
 	"github.com/streamjury/streamjury/internal/rules"
 )
 
+// This file and suspicion.go hold the numbers that were chosen by measurement. journal/audit-policy.md has their
+// ablations. None of them affects the bound of P2, except the thresholds and that the weights sum to 1.
+
+// windowClass is one kind of sample. Its durations are in epochs.
 type windowClass struct {
-	AgeEpochs, MaxEpochs, MeanMessages float64
-	Weights                            [measureCount]float64
+	// A window opens at the subscription age ageEpochs, and lasts for meanMessages at the reported rate, up to maxEpochs.
+	ageEpochs, meanMessages float64
+	// weights are the shares of the class's measures in the e-value.
+	weights [measureCount]float64
 }
 
-var X = [...]float64{0.05, 3, 0.04, 32, 0.02, 0.03, 0.04, 200}
-var windowClasses = [...]windowClass{{0, 0.12, 6, [2]float64{0.6, 0.2}}, {0.25, 0.12, 24, [2]float64{0.1, 0.1}}}
+// The indexes of windowClasses.
+const (
+	freshSampler = iota
+	agedSampler
+)
 
+// A fresh window holds about as many messages as its overhead costs, and rarely two losses, of which the second proves
+// less. An aged one starts above the age of T/5 that P3 covers, and holds about as many messages as its ageing costs.
+// Independent loss gets the largest weight, because its delay is the one to minimize.
+var windowClasses = [...]windowClass{
+	freshSampler: {meanMessages: 4, weights: [measureCount]float64{0.6, 0.2}},
+	agedSampler:  {ageEpochs: 0.25, meanMessages: 24, weights: [measureCount]float64{0.1, 0.1}},
+}
+
+// A window on a slow stream lasts maxWindowEpochs. While a score is high it lasts urgentWindowEpochs, which costs more
+// for each message and returns the result sooner.
+const (
+	maxWindowEpochs    = 0.12
+	urgentWindowEpochs = 0.035
+)
+
+// penalties are the values of k in the e-process: the log evidence that one epoch's allowance explains. The smallest
+// needs the fewest failed samples, and the largest the least time.
 var penalties = [...]float64{4, 16, 64}
 
+// jurorThreshold keeps a jury's error under the 1e-4 of P2: P(Binomial(21, 0.15 + 0.85/250) >= 11) is 8.6e-5.
+const jurorThreshold = 250
+
+// policy is what distinguishes one role's audits from another's.
 type policy struct {
-	LogThreshold                                                   float64
-	ReportScore, MaxScore, DowntimeShare                           float64
-	BaseRate, ScoreRate, ComplaintRate, LongShare                  float64
-	FillExponent, SearchExponent, ScoreExponent, ScoreDecay        float64
-	UrgentFill, MinCapacity                                        float64
-	MinFailures                                                    uint32
-	IsBrief                                                        bool
-	FullScore                                                      float64
-	TicketCount                                                    int
-	TicketMessages                                                 float64
-	BudgetShare, WatchedBudgetShare, BucketEpochs, BackgroundShare float64
-	Epochs                                                         float64
+	// A proof needs an e-value of exp(logThreshold), from at least minFailures samples.
+	logThreshold float64
+	minFailures  uint32
+
+	// The sampling rate adds baseRate, shareRate at a full complaint share, and scoreRate at a full score. The rates are
+	// in audit messages per epoch, or for a seat in budgets per duration. Aged samples get agedShare of the rate.
+	baseRate, shareRate, scoreRate, agedShare float64
+	// fullScore is the score that earns scoreRate. The rate is the power scoreExponent of the part that is reached.
+	fullScore, scoreExponent float64
+	// reserveExponent is the power of the budget's fill by which a report's score shrinks.
+	reserveExponent float64
+	// ticketCount is the size of a request for tickets. It is 1 for an auditor that issues them itself, at no cost.
+	ticketCount int
+
+	// A peer or sentinel may spend these shares of the deliveries with and without a sentinel, and backgroundShare of
+	// that on relays about which nobody complains. An empty bucket refills in bucketEpochs.
+	watchedShare, unwatchedShare, backgroundShare, bucketEpochs float64
+
+	// durationEpochs is the time after which a seat votes without a proof. It is 0 for a peer or sentinel.
+	durationEpochs float64
 }
 
+// The 1% of P4, where a sentinel watches: 0.53% for it, 0.195% for flags and panels, 0.1% for reports and 0.02% for the
+// peers. Elsewhere: 0.65% for flags and panels, and 0.2% for the peers. The rest is for withholding receipts.
+const forwardingShare = 0.001
+
 var sentinelPolicy = policy{
-	LogThreshold: math.Log(rules.RecordThreshold), ReportScore: 200, ScoreDecay: 6, UrgentFill: 0.16, MaxScore: 20, FullScore: 8, DowntimeShare: 0.08,
-	ScoreRate: 70000, ComplaintRate: 500, LongShare: 0.15, FillExponent: 2, SearchExponent: 1.5, ScoreExponent: 3, TicketCount: 1,
-	WatchedBudgetShare: 0.0057, BucketEpochs: 1, BackgroundShare: 0.03,
+	logThreshold: math.Log(rules.RecordThreshold), shareRate: 7000, scoreRate: 60_000, agedShare: 0.25,
+	fullScore: 8, scoreExponent: 3, reserveExponent: 1.5, ticketCount: 1,
+	watchedShare: 0.0053, backgroundShare: 0.02, bucketEpochs: 1,
 }
+
+// A peer hears of a dropper once or twice, so one report starts a check, and only while the bucket is nearly full. A
+// flag and a screening vote are no evidence: they need only more loss than the allowance explains, in several samples.
 var peerPolicy = policy{
-	LogThreshold: -3, MinFailures: 4, MinCapacity: 300, SearchExponent: 10, ReportScore: 150, MaxScore: 6, FullScore: 3, DowntimeShare: 0.5,
-	ScoreRate: 800, ScoreExponent: 0.3, TicketCount: 8, TicketMessages: 2,
-	BudgetShare: 0.002, WatchedBudgetShare: 0.0002, BucketEpochs: 3, BackgroundShare: 0.15,
+	logThreshold: -3, minFailures: 4, scoreRate: 800, fullScore: 3, scoreExponent: 0.3, reserveExponent: 10, ticketCount: 8,
+	watchedShare: 0.0002, unwatchedShare: 0.002, backgroundShare: 0.15, bucketEpochs: rules.WindowEpochs,
 }
-var jurorPolicy = policy{
-	LogThreshold: math.Log(250), MaxScore: 6, FullScore: 3, DowntimeShare: 1,
-	BaseRate: 1.5, ScoreRate: 0.5, LongShare: 0.15, ScoreExponent: 1, TicketCount: 24, TicketMessages: 2, Epochs: 1,
-}
-var screeningPolicy = policy{
-	LogThreshold: -5, MinFailures: 2, MaxScore: 6, FullScore: 3, DowntimeShare: 1,
-	BaseRate: 3, ScoreRate: 0, ScoreExponent: 1, TicketCount: 24, TicketMessages: 2, Epochs: 0.5,
-}
-var confirmationPolicy = policy{
-	BaseRate: 600, MaxScore: 1, FullScore: 1, IsBrief: true, TicketCount: 12, TicketMessages: 2, Epochs: 1.0 / 120,
-}
+
+const (
+	// peerCheckMessages is the least capacity of a peer without a sentinel: one check up to a flag.
+	peerCheckMessages = 250
+	// watchedCheckShare of the reports that a peer forwards to a sentinel also direct its own samples.
+	watchedCheckShare = 0.1
+	// seatTicketCount keeps the ticket requests of a seat under 2% of its budget.
+	seatTicketCount = 24
+)
+
+var (
+	jurorPolicy     = policy{logThreshold: math.Log(jurorThreshold), baseRate: 1.5, agedShare: 0.15, ticketCount: seatTicketCount, durationEpochs: 1}
+	screeningPolicy = policy{logThreshold: -5, minFailures: 2, baseRate: 2, agedShare: 0.15, ticketCount: seatTicketCount, durationEpochs: 1}
+	// A juror of a record opens all its samples at once, on the fastest stream, and delays the verdict by T/120.
+	confirmationPolicy = policy{baseRate: 5, ticketCount: seatTicketCount, durationEpochs: 1.0 / 120}
+)

@@ -23,6 +23,10 @@ const (
 	measureCount
 )
 
+// controlTimeout exceeds a handshake between continents. The opening span lasts at least eight times as long, so that
+// waiting for a control costs little exposure.
+const controlTimeout = 500 * time.Millisecond
+
 // faultClass indexes subscribercore's classes from 0, in the order in which they prove less about the relay.
 type faultClass int
 
@@ -181,9 +185,12 @@ func (s *Sample) recordLoss(now time.Time, fault subscribercore.Fault, runLength
 	if s.isAnchored {
 		s.loss[measureAnchored][class] += count
 	}
-	// A run that a control has seen the relay conceal may end after the span.
-	if !s.outage.referenceAt.IsZero() || now.Sub(s.windowStart) <= s.getOpeningSpan() {
+	span := s.getOpeningSpan()
+	if referenceAt := s.outage.referenceAt; now.Sub(s.windowStart) <= span {
 		s.recordOpeningLoss(now, class, count)
+	} else if !referenceAt.IsZero() && referenceAt.Sub(s.windowStart) <= span {
+		// The control's head shows how much of the run was published within the span.
+		s.recordOpeningLoss(referenceAt, class, min(count, s.countMissing()))
 	}
 	s.runStart = now
 }
@@ -200,8 +207,29 @@ func (s *Sample) getSilenceTimeout() time.Duration {
 	return (wire.GetHeartbeatInterval(s.timing.EpochLength) + s.timing.Deadline) * 11 / 10
 }
 
-// getOpeningSpan returns the time over which measureOpening counts.
-func (s *Sample) getOpeningSpan() time.Duration { return max(s.window.duration, s.getSilenceTimeout()) }
+// getOpeningSpan returns the time over which measureOpening counts. A control has its last controlTimeout.
+func (s *Sample) getOpeningSpan() time.Duration {
+	if s.window.age > 0 {
+		return max(s.window.duration, s.getSilenceTimeout()) + controlTimeout
+	}
+	return max(s.window.duration, 8*controlTimeout) + controlTimeout
+}
+
+// advanceOpening reports whether measureOpening is complete, after the window. A relay can conceal a run of lost
+// messages until it ends, so a new subscription that has received nothing asks a control what was published.
+func (s *Sample) advanceOpening(now time.Time) bool {
+	end := s.windowStart.Add(s.getOpeningSpan())
+	if !s.servedAt.IsZero() || s.window.age > 0 {
+		return s.delivered.frames > 0 || !s.servedAt.IsZero() && !s.hasLoss() || s.awaitTime(now, end)
+	}
+	if !s.awaitTime(now, end.Add(-controlTimeout)) {
+		return false
+	} else if s.hasLoss() || isDue(now, end) {
+		return true
+	}
+	s.outage = outage{fault: subscribercore.FaultSilence, controlAt: now, isConjecture: true}
+	return s.advanceOutage(now)
+}
 
 // advanceState runs the sample's own timers, and sets wakeAt or ends the sample.
 func (s *Sample) advanceState(now time.Time) []LinkAction {
@@ -224,8 +252,7 @@ func (s *Sample) advanceState(now time.Time) []LinkAction {
 	if s.outage.fault != subscribercore.FaultNone {
 		isComplete = s.advanceOutage(now)
 	} else if s.isWindowOver && !s.isAnchored {
-		isOpeningClean := !s.servedAt.IsZero() && s.loss[measureOpening] == [classCount]float64{}
-		isComplete = s.delivered.frames > 0 || isOpeningClean || s.awaitTime(now, s.windowStart.Add(s.getOpeningSpan()))
+		isComplete = s.advanceOpening(now)
 	}
 	isOverrun := now.Before(s.windowStart) && s.link.received.frames > s.window.maxBatches+2*s.window.countMessages(s.window.age)
 	if isComplete || isOverrun || isDue(now, timeoutAt) {

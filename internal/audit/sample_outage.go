@@ -14,6 +14,8 @@ import (
 // arrivals on the auditor's clock, so neither the publisher, nor a clock, nor an isolated auditor can cause it.
 type outage struct {
 	fault subscribercore.Fault
+	// isConjecture is true for a silence that the stream's own may explain.
+	isConjecture bool
 	// controlAt is the earliest time to ask a control. It lets a Pong explain a silence first.
 	controlAt   time.Time
 	redialAt    time.Time
@@ -33,7 +35,7 @@ func (s *Sample) extendOutage(now time.Time, fault subscribercore.Fault) {
 			o.controlAt = now.Add(s.link.handshakeDuration)
 		}
 	}
-	o.fault = fault
+	o.fault, o.isConjecture = fault, false
 	switch {
 	case fault == subscribercore.FaultDisconnected:
 		s.closeLink(now, &s.link)
@@ -114,17 +116,24 @@ func (s *Sample) observeControl(now time.Time, event subscribercore.LinkEvent) {
 			o.redialAt, o.confirmAt = now.Add(s.timing.Deadline/2), o.confirmAt.Add(o.control.handshakeDuration)
 		} else if o.fault == subscribercore.FaultSilence {
 			// Silence costs nothing to wait out. If it ends in a skip, it was a relay fault.
-			o.confirmAt = o.confirmAt.Add(s.getSilenceTimeout())
+			o.confirmAt = o.confirmAt.Add(2 * s.getSilenceTimeout())
 		}
+	} else if isHealthy && o.isConjecture {
+		o.controlCount, s.servedAt = len(s.Ticket.Controls), now
 	}
 	s.closeLink(now, &o.control)
 }
 
+// countMissing returns the messages up to the control's head that the relay has not accounted for.
+func (s *Sample) countMissing() float64 {
+	head := s.outage.reference.GetHead().Sequence
+	firstOwed := max(s.servedHead+protocol.Sequence(s.statedCount)+1, wire.GetGeneration(head).GetFirstSequence())
+	return float64(head + 1 - min(head+1, firstOwed))
+}
+
 // recordOutage counts a confirmed outage.
 func (s *Sample) recordOutage() {
-	class, head := getFaultClass(s.outage.fault), s.outage.reference.GetHead().Sequence
-	firstOwed := max(s.servedHead+protocol.Sequence(s.statedCount)+1, wire.GetGeneration(head).GetFirstSequence())
-	missingCount := float64(head + 1 - min(head+1, firstOwed))
+	class, missingCount := getFaultClass(s.outage.fault), s.countMissing()
 	switch {
 	case s.isAnchored:
 		s.loss[measureAnchored][class] += missingCount

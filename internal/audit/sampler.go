@@ -36,7 +36,7 @@ func (w window) countMessages(duration time.Duration) float64 {
 // getBackupProbability bounds the mean cost of ageing at any rate. Some samples always age on the live feed, because
 // a relay may serve its backup links better.
 func (w window) getBackupProbability() float64 {
-	return max(0, 1-X[3]/w.countMessages(w.age))
+	return max(0, 1-windowClasses[agedSampler].meanMessages/w.countMessages(w.age))
 }
 
 // estimateCost counts the subscription, the live time, the batch that ends the window, and those in flight at the close.
@@ -53,12 +53,11 @@ func (w window) estimateCost() cost {
 // subscribers over its window's duration, which exposes every delivery of the relay equally.
 type sampler struct {
 	suspect *suspect
-	class   windowClass
-	// score is the suspicion that directs this class of samples. It is never evidence.
-	score float64
+	// index selects the sampler's windowClass.
+	index int
 	// samplesPerS is the rate at which the suspect's next opening was drawn.
 	samplesPerS float64
-	// isUrgent trades cost for delay on slow streams: shorter windows, which end with a Ping.
+	// isUrgent selects urgentWindowEpochs.
 	isUrgent bool
 
 	// cumulativeWeights is parallel to suspect.streams.
@@ -82,15 +81,15 @@ type plannedSample struct {
 }
 
 func (s *sampler) getWindow(stream *apiv1.AuditStream, epochLength time.Duration) window {
-	messagesPerEpoch := float64(stream.GetMessagesPerEpoch())
-	maxEpochs := s.class.MaxEpochs
+	class, messagesPerEpoch := windowClasses[s.index], float64(stream.GetMessagesPerEpoch())
+	maxEpochs := maxWindowEpochs
 	if s.isUrgent {
-		maxEpochs = X[6]
+		maxEpochs = urgentWindowEpochs
 	}
-	duration := max(minWindow, scaleDuration(epochLength, min(maxEpochs, s.class.MeanMessages/messagesPerEpoch)))
+	duration := max(minWindow, scaleDuration(epochLength, min(maxEpochs, class.meanMessages/messagesPerEpoch)))
 	return window{
-		age: scaleDuration(epochLength, s.class.AgeEpochs), duration: duration, meanMessages: messagesPerEpoch * duration.Seconds() / epochLength.Seconds(),
-		maxBatches: maxBurstFactor * s.class.MeanMessages,
+		age: scaleDuration(epochLength, class.ageEpochs), duration: duration, meanMessages: messagesPerEpoch * duration.Seconds() / epochLength.Seconds(),
+		maxBatches: maxBurstFactor * class.meanMessages,
 	}
 }
 

@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -29,9 +30,11 @@ type epochRecord struct {
 
 // NewSentinel returns the Core of one shard of sponsor's sentinel. It has no budget until the first NetworkUpdated.
 func NewSentinel(config Config, sponsor protocol.SponsorID) *Sentinel {
-	// A background audit lasts until clean batches have drained its score, and a sample's overhead about doubles their cost.
-	backgroundMessages := 2 * sentinelPolicy.ReportScore * backgroundShare / scoreDrift
-	sentinel := &Sentinel{watcher: newWatcher(config, &sentinelPolicy, backgroundMessages), epochs: map[protocol.Epoch]*epochRecord{}}
+	// A background audit costs the integral of the rate that its score earns while it decays.
+	parameters := &sentinelPolicy
+	level := math.Pow(reportScore*backgroundComplaint/parameters.fullScore, parameters.scoreExponent)
+	backgroundMessages := parameters.scoreRate * level / (parameters.scoreExponent * scoreDecay)
+	sentinel := &Sentinel{watcher: newWatcher(config, parameters, backgroundMessages), epochs: map[protocol.Epoch]*epochRecord{}}
 	sentinel.sponsor, sentinel.judgeSample = sponsor, sentinel.recordSample
 	return sentinel
 }
@@ -40,7 +43,7 @@ func NewSentinel(config Config, sponsor protocol.SponsorID) *Sentinel {
 func (s *Sentinel) Step(now time.Time, event Event) []Action {
 	s.applyEvent(now, event)
 	if position, isDue := s.drawBackground(now); isDue {
-		s.addComplaint(now, position.Relay, backgroundShare)
+		s.addComplaint(now, position.Relay, backgroundComplaint, false)
 	}
 	switch event := event.(type) {
 	case NetworkUpdated:
@@ -81,10 +84,7 @@ func (s *Sentinel) recordSample(now time.Time, audited *suspect, sample *Sample)
 	}
 	quality.FailedSampleCount++
 	if sample.getLoss(classPath) > 0 {
-		record.pay[audited.relay] = 0
-		for _, stream := range audited.streams {
-			record.pay[audited.relay] += stream.GetPayPerEpoch()
-		}
+		record.pay[audited.relay] = audited.payPerEpoch
 	}
 	if found, isDue := s.takeAccusation(now, audited); isDue {
 		s.submitBody(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_SubmitSentinelRecord{SubmitSentinelRecord: &apiv1.SentinelRecord{
@@ -126,10 +126,13 @@ func (s *Sentinel) submitClaims(now time.Time, epoch protocol.Epoch) {
 	epochLength, pay := s.config.EpochLength, s.epochs[epoch].pay
 	end := s.launchedAt.Add(time.Duration(epoch) * epochLength)
 	start := end.Add(-epochLength)
+	if now.Sub(end) < scaleDuration(epochLength, accusationEpochs) {
+		return // Samples of the epoch's end are still open.
+	}
 	var claims []*apiv1.WithholdingClaim
 	for _, relay := range slices.Sorted(maps.Keys(pay)) {
 		audited := s.suspects[relay]
-		if audited == nil || audited.accusedAt[classPath].Before(start) {
+		if audited == nil || audited.accusedAt[classPath].Before(start.Add(-epochLength)) {
 			continue
 		}
 		var worst downtime

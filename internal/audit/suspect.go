@@ -13,16 +13,6 @@ import (
 	"github.com/streamjury/streamjury/internal/rules"
 )
 
-// The indexes of windowClasses.
-const (
-	freshSampler = iota
-	agedSampler
-)
-
-// scoreDrift is what one delivered batch takes from a score, about 0.04, when a lost one adds 1. The score is then the
-// CUSUM of the log likelihood ratio of the ejected loss to the allowed loss.
-var scoreDrift = math.Log((1-rules.AllowedLoss)/(1-rules.EjectedLoss)) / math.Log(rules.EjectedLoss/rules.AllowedLoss)
-
 // Publishers and issuers report a rise of a tenth within T/20. The ledger needs up to reportDelay to show it, and the
 // auditor's copy may be another T/120 old.
 const (
@@ -41,15 +31,12 @@ type suspect struct {
 	// rateScale multiplies the policy's rates.
 	rateScale float64
 
-	// complaintShare is the share of the relay's service that subscribers reported, as of complainedAt. It decays with
-	// a time constant of one epoch.
-	complaintShare float64
-	complainedAt   time.Time
-	scoredAt       time.Time
+	suspicion
 	// suspectedAt is the time of the last complaint or failed sample.
 	suspectedAt time.Time
-	// pausedUntil stops new samples, and accusedAt spaces the accusations of each class.
+	// pausedUntil stops new samples, provedUntil slows them, and accusedAt spaces the accusations of each class.
 	pausedUntil time.Time
+	provedUntil time.Time
 	accusedAt   [classCount]time.Time
 
 	// wakeAt is the next opening if opensAtWake is set, and otherwise the next update of the rates.
@@ -59,9 +46,10 @@ type suspect struct {
 
 	endpoint *apiv1.RelayEndpoint
 	// streams are those that this auditor can sample. deliveries counts all, per epoch.
-	streams    []*apiv1.AuditStream
-	deliveries float64
-	isAbsent   bool
+	streams     []*apiv1.AuditStream
+	deliveries  float64
+	payPerEpoch uint64
+	isAbsent    bool
 	// targetAt is when the copy of the target was requested, and requestedAt when the next one was, or zero.
 	targetAt, requestedAt time.Time
 	// unverified holds failed samples until a newer target shows what the relay owed.
@@ -72,20 +60,25 @@ type suspect struct {
 	rateSum, rateWeight float64
 	rateAt              time.Time
 
-	sampleCount, missCount, unavailableCount uint32
-	commitment                               protocol.Hash
+	sampleCount uint32
+	// failedCounts holds the samples with loss, by the first class that they show.
+	failedCounts [classCount]uint32
+	commitment   protocol.Hash
 }
 
 func (s *suspect) setTarget(fetched TargetFetched, sponsor protocol.SponsorID, epochLength time.Duration) {
-	s.endpoint, s.isAbsent, s.deliveries = fetched.Target.GetRelay(), fetched.IsAbsent, 0
+	s.endpoint, s.isAbsent, s.deliveries, s.payPerEpoch = fetched.Target.GetRelay(), fetched.IsAbsent, 0, 0
 	s.streams = slices.Grow(s.streams[:0], len(fetched.Target.GetStreams()))
 	for _, stream := range fetched.Target.GetStreams() {
 		s.deliveries += float64(stream.GetMessagesPerEpoch()) * float64(stream.GetSubscriberCount())
-		if stream.GetSubscriberCount() > 0 && (sponsor == 0 || protocol.SponsorID(stream.GetSponsorId()) == sponsor) {
+		if sponsor != 0 && protocol.SponsorID(stream.GetSponsorId()) != sponsor {
+			continue
+		}
+		if s.payPerEpoch += stream.GetPayPerEpoch(); stream.GetSubscriberCount() > 0 {
 			s.streams = append(s.streams, stream)
 		}
 	}
-	if s.policy.IsBrief && len(s.streams) > 0 {
+	if s.policy == &confirmationPolicy && len(s.streams) > 0 {
 		s.streams = []*apiv1.AuditStream{slices.MaxFunc(s.streams, func(a, b *apiv1.AuditStream) int {
 			return cmp.Compare(a.GetMessagesPerEpoch(), b.GetMessagesPerEpoch())
 		})}
@@ -99,78 +92,40 @@ func (s *suspect) hasStream(stream *apiv1.AuditStream) bool {
 	return slices.ContainsFunc(s.streams, func(current *apiv1.AuditStream) bool { return current.GetStreamId() == stream.GetStreamId() })
 }
 
-func (s *suspect) getComplaintShare(now time.Time, epochLength time.Duration) float64 {
-	return s.complaintShare * math.Exp(-now.Sub(s.complainedAt).Seconds()/epochLength.Seconds())
-}
-
 // isCleared reports whether the audit may end: every test has expired, or nothing is sampled and no sample has failed.
 func (s *suspect) isCleared(now time.Time, epochLength time.Duration) bool {
-	isIdle := s.samplers[freshSampler].samplesPerS+s.policy.BaseRate == 0 && s.missCount+s.unavailableCount == 0
+	isIdle := s.samplers[freshSampler].samplesPerS+s.policy.baseRate == 0 && s.countFailed() == 0
 	elapsed := now.Sub(s.suspectedAt)
 	return elapsed > rules.WindowEpochs*epochLength || isIdle && elapsed > s.allowances.periodLength
 }
 
-// getThrottle returns the factor by which a partly spent budget slows sampling.
-func (s *suspect) getThrottle(now time.Time) float64 {
-	return math.Pow(s.budget.getFill(now), s.policy.FillExponent)
+func (s *suspect) countFailed() uint32 {
+	return s.failedCounts[classRelay] + s.failedCounts[classDeclared] + s.failedCounts[classPath]
 }
 
-// addComplaint takes a report that stands for share of the relay's service. It adds less to the score when the budget
-// is short, so that a crowd of honest suspects yields to those whose samples fail.
-func (s *suspect) addComplaint(now time.Time, share float64, epochLength time.Duration) {
-	share = min(share, X[5])
-	s.decayScores(now, epochLength)
-	s.complaintShare, s.complainedAt, s.suspectedAt = s.getComplaintShare(now, epochLength)+share, now, now
-	for index := range s.samplers {
-		current := &s.samplers[index]
-		current.score = min(s.policy.MaxScore, current.score+s.policy.ReportScore*share*math.Pow(s.budget.getFill(now), s.policy.SearchExponent))
-	}
+// showsOnlyPathFaults reports whether the other faults are as few, beside them, as the allowed loss beside the ejected.
+func (s *suspect) showsOnlyPathFaults() bool {
+	return float64(s.failedCounts[classPath]) > (1-rules.AllowedLoss/rules.EjectedLoss)*float64(s.countFailed())
 }
 
 // updateRates sets each sampler's rate, and returns their sum in samples per second.
 func (s *suspect) updateRates(now time.Time, epochLength time.Duration) (sum float64) {
-	s.decayScores(now, epochLength)
-	odds := math.Pow(s.getComplaintShare(now, epochLength)/X[0], X[1])
-	searchRate := (s.policy.BaseRate + s.policy.ComplaintRate*odds/(1+odds)) * math.Pow(s.budget.getFill(now), s.policy.SearchExponent)
-	scoreRate := s.policy.ScoreRate * s.getThrottle(now)
-	if s.unavailableCount > 2*s.missCount {
-		scoreRate *= s.policy.DowntimeShare
-	}
+	s.decaySuspicion(now, epochLength)
 	for index := range s.samplers {
 		current := &s.samplers[index]
-		if current.samplesPerS = 0; len(s.streams) == 0 || s.budget.refillTime == 0 && s.budget.fill < s.budget.getShare(current.meanCost) || now.Before(s.pausedUntil) {
+		if current.samplesPerS = 0; len(s.streams) == 0 || s.budget.getFill(now) < s.budget.getShare(current.meanCost) || now.Before(s.pausedUntil) {
 			continue
 		}
-		if isUrgent := index == freshSampler && s.policy.UrgentFill > 0 && current.score > s.policy.FullScore*0.75 && scoreRate > s.policy.UrgentFill*s.policy.ScoreRate; isUrgent != current.isUrgent {
+		rate, isUrgent := s.getRate(now, index)
+		if isUrgent != current.isUrgent {
 			current.isUrgent = isUrgent
 			current.planStreams(epochLength)
 		}
-		framesPerEpoch := (searchRate + scoreRate*math.Pow(min(1, current.score/s.policy.FullScore), s.policy.ScoreExponent)) * s.rateScale
-		if index == agedSampler {
-			framesPerEpoch *= s.policy.LongShare * max(0, 1-s.samplers[freshSampler].score/s.policy.FullScore)
-		}
-		current.samplesPerS = framesPerEpoch / max(1, s.budget.capacity.frames) / s.budget.getShare(current.meanCost) / epochLength.Seconds()
+		current.samplesPerS = rate * s.rateScale / max(1, s.budget.capacity.frames) / s.budget.getShare(current.meanCost) / epochLength.Seconds()
 		sum += current.samplesPerS
 	}
 	return sum
 }
-
-func (s *suspect) decayScores(now time.Time, epochLength time.Duration) {
-	factor := math.Exp(-s.policy.ScoreDecay * now.Sub(s.scoredAt).Seconds() / epochLength.Seconds())
-	for index := range s.samplers {
-		s.samplers[index].score *= factor
-	}
-	s.scoredAt = now
-}
-
-// updateScore applies one sample.
-func (s *sampler) updateScore(sample *Sample) {
-	batchSize := max(1, sample.delivered.messages) / max(1, sample.delivered.frames)
-	lostCount := (sample.getLoss(classRelay) + sample.getDowntimeLoss()) / batchSize
-	s.score = min(s.suspect.policy.MaxScore, max(0, s.score+lostCount-X[2]*max(emptySampleWeight, sample.delivered.frames)))
-}
-
-var emptySampleWeight = 0.25
 
 // recordTraffic estimates from recent samples the deliveries of the time that reports lag. A relay whose traffic has
 // just risen a hundredfold then gets its larger allowance at once.
@@ -193,14 +148,13 @@ func (s *suspect) addEvidence(sample *Sample, epochLength time.Duration) {
 	current := sample.sampler
 	if sample.hasLoss() {
 		entry[len(entry)-1], s.suspectedAt = 1, sample.endedAt
-		if sample.getLoss(classRelay) > 0 {
-			s.missCount++
-		} else {
-			s.unavailableCount++
+		class := classRelay
+		for sample.getLoss(class) == 0 {
+			class++
 		}
-		s.complaintShare, s.complainedAt = s.getComplaintShare(sample.endedAt, epochLength)+X[4], sample.endedAt
+		s.failedCounts[class]++
 		if current.evidence == nil {
-			current.evidence = &evidence{weights: current.class.Weights, isBrief: s.policy.Epochs > 0}
+			current.evidence = &evidence{weights: windowClasses[current.index].weights, isBrief: s.policy.durationEpochs > 0}
 		}
 		current.evidence.addSample(sample, &s.allowances)
 	}
@@ -217,16 +171,16 @@ type proof struct {
 	isDown   bool
 }
 
-// findProof returns the first class whose evidence has reached logThreshold.
-func (s *suspect) findProof(now time.Time, logThreshold float64, epochLength time.Duration) (proof, bool) {
-	for class := range classCount {
+// findProof returns the first class, from firstClass, whose evidence has reached logThreshold.
+func (s *suspect) findProof(now time.Time, firstClass faultClass, logThreshold float64, epochLength time.Duration) (proof, bool) {
+	for class := firstClass; class < classCount; class++ {
 		for index := range s.samplers {
 			current := &s.samplers[index]
 			if current.evidence == nil || class != classRelay && len(current.history) == 0 {
 				continue
 			}
 			found := proof{class: class, logValue: current.evidence.getLogValue(class, &s.allowances)}
-			if found.logValue < logThreshold || s.missCount+s.unavailableCount < s.policy.MinFailures {
+			if found.logValue < logThreshold || s.countFailed() < s.policy.minFailures {
 				continue
 			} else if class == classRelay {
 				return found, true
@@ -244,7 +198,7 @@ func (s *suspect) findProof(now time.Time, logThreshold float64, epochLength tim
 func (s *suspect) summarizeSamples(now time.Time, found proof) *apiv1.SampleSummary {
 	summary := &apiv1.SampleSummary{
 		StartedAtMs: s.allowances.startedAt.UnixMilli(), EndedAtMs: now.UnixMilli(), Commitment: slices.Clone(s.commitment[:]),
-		SampleCount: s.sampleCount, MissCount: s.missCount, UnavailableCount: s.unavailableCount,
+		SampleCount: s.sampleCount, MissCount: s.failedCounts[classRelay], UnavailableCount: s.failedCounts[classDeclared] + s.failedCounts[classPath],
 		LogEvidenceMillis: uint32(1000 * max(0, found.logValue)),
 	}
 	if found.class != classRelay {

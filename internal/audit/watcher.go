@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// maxReporters bounds the memory for duplicate reports. It is twice the report rights of 6,000 relays.
+	// maxReporters bounds the memory for duplicate reports. It exceeds the reports of one epoch at 6,000 relays.
 	maxReporters = 1 << 20
-	// backgroundShare is the complaint that a background audit stands for: that of one ordinary report.
-	backgroundShare = 0.01
+	// backgroundComplaint is the share of a relay's service that a background audit stands for.
+	backgroundComplaint = 0.01
 	// accusationEpochs is the least time between two accusations of one class: the voting period of a jury on a record.
 	accusationEpochs = 0.25
 )
@@ -40,7 +40,7 @@ type watcher struct {
 func newWatcher(config Config, parameters *policy, backgroundMessages float64) watcher {
 	return watcher{
 		engine: engine{config: config}, policy: parameters, backgroundMessages: backgroundMessages, reporterSeed: maphash.MakeSeed(),
-		budget: budget{refillTime: scaleDuration(config.EpochLength, parameters.BucketEpochs)},
+		budget: budget{refillTime: scaleDuration(config.EpochLength, parameters.bucketEpochs)},
 	}
 }
 
@@ -49,27 +49,29 @@ func (w *watcher) GetWakeTime() time.Time { return getEarliest(w.getWakeTime(), 
 
 // getCapacity sizes a bucket so that its capacity and its refill together average perEpoch over rules.WindowEpochs.
 func (w *watcher) getCapacity(status *apiv1.NetworkStatus, perEpoch float64) cost {
-	capacity := perEpoch * rules.WindowEpochs * w.policy.BucketEpochs / (rules.WindowEpochs + w.policy.BucketEpochs)
+	capacity := perEpoch * rules.WindowEpochs * w.policy.bucketEpochs / (rules.WindowEpochs + w.policy.bucketEpochs)
 	total := max(1, status.GetDeliveriesPerEpoch())
 	capped := rules.CapBudgetedDeliveries(total, int(status.GetActiveRelayCount()))
 	return cost{messages: capacity, frames: capacity * float64(capped) / float64(total)}
 }
 
+// applyNetwork enlarges a bucket that cannot pay for one check, and keeps its refill. Reports alone cannot spend more
+// than the refill of such a bucket, because it starts at the fill at which they barely start a check.
 func (w *watcher) applyNetwork(now time.Time, network NetworkUpdated) {
-	perEpoch := w.policy.BudgetShare*float64(network.UnwatchedDeliveries) + w.policy.WatchedBudgetShare*float64(network.WatchedDeliveries)
-	w.budget.capacity, w.positions = w.getCapacity(network.Status, perEpoch), network.Positions
-	least := w.policy.MinCapacity * float64(network.UnwatchedDeliveries) / float64(max(1, network.UnwatchedDeliveries+network.WatchedDeliveries))
-	factor := max(1, least/max(1, w.budget.capacity.frames))
-	w.budget.capacity.add(w.budget.capacity, factor-1)
-	w.budget.refillTime = scaleDuration(w.config.EpochLength, w.policy.BucketEpochs*factor)
+	const initialFill = 0.8
+	watched, unwatched := float64(network.WatchedDeliveries), float64(network.UnwatchedDeliveries)
+	capacity := w.getCapacity(network.Status, w.policy.watchedShare*watched+w.policy.unwatchedShare*unwatched)
+	factor := max(1, peerCheckMessages*unwatched/max(1, watched+unwatched)/max(1, capacity.frames))
 	if w.budget.updatedAt.IsZero() {
-		w.budget.fill, w.budget.updatedAt = 0.8, now
+		w.budget.fill, w.budget.updatedAt = initialFill, now
 	}
+	capacity.add(capacity, factor-1)
+	w.budget.capacity, w.budget.refillTime, w.positions = capacity, scaleDuration(w.config.EpochLength, w.policy.bucketEpochs*factor), network.Positions
 	w.scheduleBackground(now)
 }
 
 func (w *watcher) scheduleBackground(now time.Time) {
-	perRefill := w.policy.BackgroundShare * w.budget.capacity.frames * w.budget.getFill(now) / w.backgroundMessages
+	perRefill := w.policy.backgroundShare * w.budget.capacity.frames * w.budget.getFill(now) / w.backgroundMessages
 	w.backgroundAt = time.Time{}
 	if refills := w.config.Random.ExpFloat64() / perRefill; refills < 1 && len(w.positions) > 0 {
 		w.backgroundAt = now.Add(scaleDuration(w.budget.refillTime, refills))
@@ -104,10 +106,10 @@ func (w *watcher) admitReporter(now time.Time, receipt *apiv1.Receipt) bool {
 }
 
 func (w *watcher) addReport(now time.Time, receipt *apiv1.Receipt) {
-	w.addComplaint(now, protocol.RelayID(receipt.GetRelayId()), float64(receipt.GetReportRight().GetShareMillionths())/ticket.Million)
+	w.addComplaint(now, protocol.RelayID(receipt.GetRelayId()), float64(receipt.GetReportRight().GetShareMillionths())/ticket.Million, receipt.GetUnavailable())
 }
 
-func (w *watcher) addComplaint(now time.Time, relay protocol.RelayID, share float64) {
+func (w *watcher) addComplaint(now time.Time, relay protocol.RelayID, share float64, isOutage bool) {
 	if relay == w.config.Self {
 		return
 	}
@@ -115,8 +117,15 @@ func (w *watcher) addComplaint(now time.Time, relay protocol.RelayID, share floa
 	if audited == nil {
 		audited = w.addSuspect(now, relay, w.policy, &w.budget)
 	}
-	audited.addComplaint(now, share, w.config.EpochLength)
+	audited.addComplaint(now, share, isOutage, w.config.EpochLength)
 	w.scheduleSuspect(now, audited)
+}
+
+// slowUntil slows the samples of a relay whose faults of class are proved, unless faults that weigh more remain to prove.
+func (s *suspect) slowUntil(end time.Time, class faultClass) {
+	if class != classPath || s.showsOnlyPathFaults() {
+		s.provedUntil = end
+	}
 }
 
 // takeAccusation returns a proof that is due on the ledger. After one of dropping, sampling waits for the jury. After
@@ -124,9 +133,19 @@ func (w *watcher) addComplaint(now time.Time, relay protocol.RelayID, share floa
 func (w *watcher) takeAccusation(now time.Time, audited *suspect) (proof, bool) {
 	epochLength := w.config.EpochLength
 	interval := scaleDuration(epochLength, accusationEpochs)
-	found, isProved := audited.findProof(now, w.policy.LogThreshold, epochLength)
+	found, isProved := audited.findProof(now, classRelay, w.policy.logThreshold, epochLength)
+	if !isProved && audited.showsOnlyPathFaults() {
+		// Path faults only open a case and withhold what was measured, so a juror's certainty is enough.
+		found, isProved = audited.findProof(now, classPath, jurorPolicy.logThreshold, epochLength)
+	}
+	if found.class == classPath {
+		interval = epochLength
+	}
 	switch {
-	case !isProved || now.Sub(audited.accusedAt[found.class]) < interval:
+	case !isProved:
+		return proof{}, false
+	case now.Sub(audited.accusedAt[found.class]) < interval:
+		audited.slowUntil(audited.accusedAt[found.class].Add(interval), found.class)
 		return proof{}, false
 	case found.class == classRelay:
 		audited.pausedUntil = now.Add(interval)
@@ -139,7 +158,9 @@ func (w *watcher) takeAccusation(now time.Time, audited *suspect) (proof, bool) 
 			}
 		}
 	}
-	audited.accusedAt[found.class] = now
+	if audited.accusedAt[found.class] = now; found.class == classPath {
+		audited.slowUntil(now.Add(interval), classPath)
+	}
 	w.budget.spendMessages(now, exchangeMessages)
 	return found, true
 }

@@ -52,8 +52,8 @@ func (s Stream) SignReportRight(serviceKey identity.PrivateKey, ticket *apiv1.Ti
 }
 
 // reportersPerRelay is the expected number of report rights for one relay. It bounds the traffic of reports, and a
-// relay that fails a tenth of its subscribers still fails ten holders.
-const reportersPerRelay = 100
+// relay that fails a tenth of its subscribers still fails about twenty holders, half of whose reports colluders may discard.
+const reportersPerRelay = 250
 
 // GetReportShare returns the share of a relay's service that one subscription's report stands for, and the probability
 // that the subscription gets a report right. trafficShare and accountShare are the subscription's shares of the relay's

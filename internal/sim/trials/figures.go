@@ -46,7 +46,8 @@ func isEjectedWithin(dropper *world.DropperResult, window time.Duration) bool {
 func hasRequiredOutcome(dropper *world.DropperResult, window time.Duration) bool {
 	required := dropper.Requirement
 	isHeld := dropper.MaxLoss < adversary.MinDropperLoss
-	isUnpaid := dropper.IsEjected() || dropper.KeptPay < dropper.AssignedPay && dropper.KeptPay <= dropper.EarnedPay+withholdingDeductible*dropper.AssignedPay
+	isUnpaid := dropper.IsEjected() || dropper.KeptPay < dropper.AssignedPay-dropper.PayTolerance &&
+		dropper.KeptPay <= dropper.EarnedPay+withholdingDeductible*dropper.AssignedPay+dropper.PayTolerance
 	switch {
 	case required.ForbidsSlash && dropper.IsSlashed, required.RequiresNetLoss && dropper.KeptPay-dropper.EarnedPay >= dropper.Penalty, required.RequiresUnpaid && !isUnpaid:
 		return false

@@ -39,7 +39,7 @@ func (w *world) startFalseReports() {
 		var report func()
 		report = func() {
 			if framed.relay != nil && (!isLiar || framed.relay.isHonest()) && w.getReportShare(framed, id) > 0 {
-				w.sendReport(framed, id, isLiar)
+				w.sendReport(framed, id, subscribercore.Service{}, isLiar)
 				w.scheduleAfter(interval, report)
 			} else {
 				w.scheduleAfter(max(interval, w.epochLength), report)

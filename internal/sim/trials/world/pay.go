@@ -103,13 +103,17 @@ func (w *world) submitClaims(epochIndex int) {
 }
 
 // paySum is a relay's pay over several epochs. earned is the assigned pay for the share of the deliveries that it served.
-type paySum struct{ assigned, earned, kept float64 }
+type paySum struct {
+	assigned, earned, kept float64
+	epochCount             int
+}
 
 // sumPay covers the epochs from firstIndex whose withholding was due before the run ended.
 func (w *world) sumPay(member *relay, firstIndex int) (sum paySum) {
 	for index := firstIndex; time.Duration(index+1)*w.epochLength+w.getWithholdingDelay() <= w.now; index++ {
 		epoch := member.epochs[index]
 		sum.assigned, sum.kept = sum.assigned+epoch.assigned, sum.kept+epoch.settled-epoch.deducted
+		sum.epochCount++
 		sum.earned += epoch.assigned * (1 - epoch.deliveries.getShare())
 	}
 	return sum
