@@ -25,7 +25,7 @@ func CapBudgetedDeliveries(deliveriesPerEpoch uint64, relayCount int) uint64 {
 // The audit messages that one seat may spend when the budget is ample. A panel waits until it can have half.
 const (
 	ScreeningSeatMessages = 120
-	JurySeatMessages      = 900
+	JurySeatMessages      = 750
 	// RecordSeatMessages lets a juror see the loss of a record first-hand, which a slash needs.
 	RecordSeatMessages = 60
 	// ConnectionSeatMessages pays for the control relays, and for as many attempts to reach the accused.
