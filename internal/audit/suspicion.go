@@ -58,7 +58,7 @@ func (s *suspect) addComplaint(now time.Time, share float64, isOutage bool, epoc
 	share, s.suspectedAt = min(share, maxReportShare), now
 	if isOutage && s.policy.shareRate > 0 {
 		// Every subscriber reports a restart, and mostly after it has ended. Half of them get a report through.
-		s.share = max(s.share, min(fullShare/2, s.share+2*share))
+		s.share = max(s.share, min(0.7*fullShare, s.share+2*share))
 		return
 	}
 	s.share = min(1, s.share+share)
@@ -89,8 +89,8 @@ func (s *suspect) getScoreLevel(index int) float64 {
 // getRate returns a sampler's rate in the policy's unit, and whether its score makes most of that.
 func (s *suspect) getRate(now time.Time, index int) (rate float64, isUrgent bool) {
 	fill, level := s.budget.getFill(now), min(1, s.share/fullShare)
-	// The square leaves little to a relay about which only liars complain. A short budget slows the least suspect most.
-	shareRate := s.policy.shareRate * level * level * math.Pow(fill, 1.5-level)
+	// The square leaves little to a relay about which only liars complain. A short budget gives up speed first.
+	shareRate := s.policy.shareRate * level * level * math.Sqrt(fill)
 	scoreRate := s.policy.scoreRate * s.getScoreLevel(index)
 	switch {
 	case now.Before(s.provedUntil):
@@ -99,7 +99,7 @@ func (s *suspect) getRate(now time.Time, index int) (rate float64, isUrgent bool
 	case s.showsOnlyPathFaults(): // They eject nobody on the sentinel's word, so speed gains little.
 		scoreRate = 0
 	default:
-		scoreRate *= fill
+		scoreRate *= fill * fill
 	}
 	if rate = s.policy.baseRate + shareRate + scoreRate; index == agedSampler {
 		return rate * s.policy.agedShare * (1 - s.getScoreLevel(freshSampler)), false
