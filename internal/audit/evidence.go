@@ -21,8 +21,8 @@ type allowances struct {
 	periodLength time.Duration
 	lastPeriod   int
 	counts       [testCount]float64
-	// current is the allowance for the latest report, and unreported that for the deliveries that it may lack.
-	current, unreported float64
+	// unreported is the allowance for the deliveries that the latest report may lack.
+	unreported float64
 }
 
 func (a *allowances) getPeriod(at time.Time) int { return int(at.Sub(a.startedAt) / a.periodLength) }
@@ -33,15 +33,19 @@ func (a *allowances) recordDeliveries(now time.Time, deliveries float64) {
 	for skipped := max(a.lastPeriod, period-testCount) + 1; skipped <= period; skipped++ {
 		a.counts[skipped%testCount] = count
 	}
-	a.lastPeriod, a.current, a.counts[period%testCount] = period, count, max(a.counts[period%testCount], count)
+	a.lastPeriod, a.counts[period%testCount] = period, max(a.counts[period%testCount], count)
 }
 
 // sumSince covers the time from the start of firstPeriod with whole epochs, and with one that ends now. The last
 // deliveries of a whole epoch are reported in the period after it.
 func (a *allowances) sumSince(firstPeriod int) float64 {
-	sum := a.current + a.unreported
+	// A fall in the reported deliveries does not take the allowance from the losses before it.
+	var sum float64
+	for period := a.lastPeriod - (a.lastPeriod-firstPeriod)%periodsPerEpoch; period <= a.lastPeriod; period++ {
+		sum = max(sum, a.counts[period%testCount]+a.unreported)
+	}
 	for next := firstPeriod + periodsPerEpoch; next <= a.lastPeriod; next += periodsPerEpoch {
-		sum += max(a.counts[(next-1)%testCount], a.counts[next%testCount])
+		sum += max(a.counts[(next-2)%testCount], a.counts[(next-1)%testCount], a.counts[next%testCount])
 	}
 	return sum
 }

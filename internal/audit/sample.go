@@ -129,6 +129,9 @@ func (s *Sample) Step(now time.Time, id LinkID, event subscribercore.LinkEvent) 
 func (s *Sample) observeTarget(now time.Time, event subscribercore.LinkEvent) {
 	observation := s.classifyEvent(now, &s.link, event)
 	fault, missedCount := observation.Fault, observation.Missed.Messages
+	if event.Kind == subscribercore.LinkAck && s.windowStart.IsZero() && s.switchAt.IsZero() {
+		s.startWindow(now, event.Header)
+	}
 	switch {
 	case event.Kind == subscribercore.LinkInvalid:
 		// An invalid frame is no loss by itself. The next valid one shows whether it replaced a batch.
@@ -144,12 +147,18 @@ func (s *Sample) observeTarget(now time.Time, event subscribercore.LinkEvent) {
 		s.endOutage(now)
 	case fault != subscribercore.FaultNone:
 		s.extendOutage(now, fault)
-	case event.Kind == subscribercore.LinkAck && s.windowStart.IsZero() && s.switchAt.IsZero():
-		s.windowStart, s.latest, s.servedHead = now, event.Header, event.Header.GetHead().Sequence
-		if !s.window.isBackup {
-			s.windowStart = now.Add(s.window.age)
-		}
-		s.runStart = now
+	}
+}
+
+// startWindow takes the first acknowledgement of the live feed. A fault in it or before it does not cancel the window,
+// or a relay could avoid every sample with a fault from which subscribers recover.
+func (s *Sample) startWindow(now time.Time, head wire.Header) {
+	s.windowStart, s.runStart, s.latest, s.servedHead = now, now, head, head.GetHead().Sequence
+	if !s.window.isBackup {
+		s.windowStart = now.Add(s.window.age)
+	}
+	if !s.outage.reference.IsAfter(head) {
+		s.endOutage(now)
 	}
 }
 

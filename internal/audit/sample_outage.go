@@ -70,7 +70,7 @@ func (s *Sample) advanceOutage(now time.Time) bool {
 		} else if !o.reference.IsAfter(s.latest) {
 			return true
 		}
-	case s.isWindowOver || s.servedAt.IsZero() && (s.windowStart.IsZero() || s.awaitTime(now, s.windowStart)):
+	case s.isWindowOver || s.servedAt.IsZero() && (s.windowStart.IsZero() || o.fault != subscribercore.FaultDisconnected && s.awaitTime(now, s.windowStart)):
 		o.redialAt = time.Time{}
 		return o.control.Link == nil && s.awaitTime(now, o.controlAt) && !s.openControl(now)
 	}
@@ -85,14 +85,14 @@ func (s *Sample) advanceOutage(now time.Time) bool {
 }
 
 // openControl reports whether a control remains. The head proof of a repair-only link costs no delivery, but only a
-// live frame shows how late a frame is.
+// live frame shows how late a frame is, or that a stall at the current head is the relay's own.
 func (s *Sample) openControl(now time.Time) bool {
 	o := &s.outage
 	if o.controlCount == len(s.Ticket.Controls) {
 		return false
 	}
 	mode := subscribercore.Mode{Start: subscribercore.StartRepairOnly}
-	if o.fault == subscribercore.FaultLate {
+	if o.fault == subscribercore.FaultLate || o.fault == subscribercore.FaultStall || o.fault == subscribercore.FaultUnauthenticated {
 		mode.Start = subscribercore.StartNew
 	}
 	o.control = s.openLink(now, s.Ticket.Controls[o.controlCount], mode)
@@ -103,13 +103,15 @@ func (s *Sample) openControl(now time.Time) bool {
 func (s *Sample) observeControl(now time.Time, event subscribercore.LinkEvent) {
 	o := &s.outage
 	referenceKind := subscribercore.LinkAck
-	if o.control.isLive {
+	if o.control.isLive && (o.fault == subscribercore.FaultLate || event.Kind != subscribercore.LinkAck || !event.Header.IsAfter(s.latest)) {
 		referenceKind = subscribercore.LinkFrame
 	}
 	isHealthy := s.classifyEvent(now, &o.control, event).Fault == subscribercore.FaultNone
 	if isHealthy && event.Kind != referenceKind {
 		return
 	}
+	// A control may lie that it is current. An old frame does not show that the publisher still runs, or still has its key.
+	isHealthy = isHealthy && now.Sub(event.Header.GetPublishTime()) < 2*s.getSilenceTimeout()
 	if isHealthy && event.Header.IsAfter(s.latest) && event.Header.Type != wire.TypeRunEnd {
 		o.reference, o.referenceAt, o.confirmAt = event.Header, now, now.Add(s.timing.Deadline)
 		if s.link.Link == nil {

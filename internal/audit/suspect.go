@@ -88,8 +88,11 @@ func (s *suspect) setTarget(fetched TargetFetched, sponsor protocol.SponsorID, e
 	}
 }
 
+// hasStream reports whether the relay must still accept a ticket that was ordered for stream.
 func (s *suspect) hasStream(stream *apiv1.AuditStream) bool {
-	return slices.ContainsFunc(s.streams, func(current *apiv1.AuditStream) bool { return current.GetStreamId() == stream.GetStreamId() })
+	return slices.ContainsFunc(s.streams, func(current *apiv1.AuditStream) bool {
+		return current.GetStreamId() == stream.GetStreamId() && slices.Equal(current.GetServiceKey(), stream.GetServiceKey())
+	})
 }
 
 // isCleared reports whether the audit may end: every test has expired, or nothing is sampled and no sample has failed.
