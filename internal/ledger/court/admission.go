@@ -101,14 +101,14 @@ func (c *rules2) requestSampling(waiting *apiv1.Case) panelRequest {
 
 // getBackingPrice returns the flag weight that the backed class asks for a first panel. A flagger's stake has its full
 // weight once in three epochs, and a dismissed flag spends about 60% of its reservation. Colluders who spent all of their
-// stake at this price would therefore take a third of one bucket in that time, however they split their stake. That
+// stake at this price would therefore take half of one bucket in that time, however they split their stake. That
 // leaves the bucket nearly full for the juries of many droppers at once.
 func (c *rules2) getBackingPrice() uint64 {
 	reservation := uint64(c.parameters.ScreeningSize) * rules.ScreeningSeatMessages
 	if reservation == 0 {
 		reservation = uint64(c.parameters.JurySize) * rules.JurySeatMessages
 	}
-	stormLimit := max(2*reservation, c.getCapacity()/3)
+	stormLimit := max(2*reservation, c.getCapacity()/2)
 	colludingStake := c.pools[len(c.pools)-1].GetTotalStake().Scale(rules.ColludingStakePercent, 100)
 	return uint64(colludingStake.Scale(reservation*3/5, stormLimit))
 }
