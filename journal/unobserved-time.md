@@ -22,6 +22,9 @@ and limits a leaked publisher key to paying the relays that held the positions, 
 A relay's pay clock also waits for its first keepalive after the outage. Without that, a relay that never returned would be paid whenever an epoch ended within its grace.
 The same wait closes a second case: repeated leader changes restart every relay's grace, which kept a dead majority paid for ever.
 
+The evidence was first kept in memory alone. In the `ledger-outage` scenario one of two publishers is killed during the outage, and honest relays kept 84% to 93% of
+their pay. The publisher now saves it every T/20 while the ledger is down, and the lowest relay kept 97.3% (one run each).
+
 ## Withholding that pay
 
 The report shows that a relay took the publisher's traffic, not that it forwarded it. At first, receipts for a wholly unobserved epoch found no pay of that epoch,
