@@ -50,8 +50,9 @@ type positionCounts struct {
 	billed, free, released uint32
 	// inherited counts the subscribers from before the issuer's start that have neither renewed nor left.
 	inherited uint32
-	// freeWeight is the share of the free leases that counts toward the audit's weights.
-	freeWeight float64
+	// freeWeight is the share of the free leases that counts toward the audit's weights. freeReportWeight also
+	// falls with the released leases, whose report rights stay valid.
+	freeWeight, freeReportWeight float64
 }
 
 // audience holds one stream's leases.
@@ -104,7 +105,7 @@ func (a *audience) setPositionCount(positionCount int) {
 	if len(a.positions) == positionCount {
 		return
 	}
-	a.positions = slices.Repeat([]positionCounts{{freeWeight: 1}}, positionCount)
+	a.positions = slices.Repeat([]positionCounts{{freeWeight: 1, freeReportWeight: 1}}, positionCount)
 	for _, held := range a.leases {
 		*a.getCounter(held)++
 	}

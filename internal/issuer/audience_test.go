@@ -247,3 +247,19 @@ func TestVacantPositionDoesNotLiftTheOtherRelaysCapacity(t *testing.T) {
 	table.routes[1].Relays = []*apiv1.RelayEndpoint{{}, {}}
 	table.addSubscribers(1, 1, 0)
 }
+
+func TestReleasedFreeTicketsDoNotAccumulateReportRights(t *testing.T) {
+	table, expectedRightCount := newTestAudiences(t, 1, 0), 0.0
+	table.addSubscribers(500, 1, 10)
+	for index := range 5000 {
+		if index%50 == 0 {
+			table.countSubscribers(1, 0)
+		}
+		request := table.newRequest(1, 0)
+		request.keyedSlot = 0
+		terms := table.requireLease(request)
+		expectedRightCount += terms.reportProbability
+		table.releaseLease(request.route, request.subscriber, &apiv1.Ticket{Slot: uint64(terms.slot)})
+	}
+	require.Less(t, expectedRightCount, 500.0)
+}

@@ -60,7 +60,7 @@ func (t *audienceTable) getTermsLocked(a *audience, route *apiv1.StreamRoute, he
 	messagesPerEpoch := float64(max(1, t.reported[protocol.StreamID(route.GetStreamId())].messagesPerEpoch))
 	terms.reportShare, terms.reportProbability = ticket.GetReportShare(messagesPerEpoch/max(messagesPerEpoch, load.deliveryWeight), 1/max(1, load.subscriberWeight))
 	if !held.isBilled() {
-		terms.reportProbability *= a.getWeight(held)
+		terms.reportProbability *= a.getPosition(held.slot).freeReportWeight
 		return terms
 	}
 	payShare := getPayShare(held.partReduction, a.countParts()+float64(a.sumPositions().inherited))
@@ -131,7 +131,7 @@ func (t *audienceTable) weighFreeAccountsLocked() {
 			billedCounts, freeRatios = append(billedCounts, float64(sum.billed)), append(freeRatios, float64(sum.free)/float64(sum.billed))
 		}
 		for index := range a.positions {
-			a.positions[index].freeWeight = 1
+			a.positions[index].freeWeight, a.positions[index].freeReportWeight = 1, 1
 		}
 	}
 	if t.isBilling = len(billedCounts) > 0; !t.isBilling {
@@ -142,6 +142,9 @@ func (t *audienceTable) weighFreeAccountsLocked() {
 		maxCount := max(1, maxRatio*(float64(a.sumPositions().billed)+medianBilledCount)/float64(len(a.positions)))
 		for index, position := range a.positions {
 			a.positions[index].freeWeight = min(1, maxCount/float64(max(1, position.free)))
+			// The square bounds the sum of the rights over any number of released leases.
+			releaseFactor := min(1, maxCount/float64(max(1, position.released)))
+			a.positions[index].freeReportWeight = a.positions[index].freeWeight * releaseFactor * releaseFactor
 		}
 	}
 }
