@@ -16,7 +16,6 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/relay"
 	"github.com/streamjury/streamjury/internal/ticket"
-	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
@@ -97,7 +96,8 @@ func TestHandshakeFloodDropsTheOldestAndSparesAuthorizedSources(t *testing.T) {
 
 		holder.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 			defer floodRelay()
-			return transport.NewDialer().DialContext(ctx, network, address)
+			// transport.NewDialer delays the last ACK of the TCP handshake, so the relay would accept it during the flood.
+			return new(net.Dialer).DialContext(ctx, network, address)
 		}
 		f.subscribeAs(0, holder, nil).expectIdle()
 	})
