@@ -22,6 +22,7 @@ const (
 	StateAhead       State = "resumed after a sequence number that the stream has not reached"
 	StateNoPublisher State = "the stream has no publisher"
 	StateLate        State = "messages arrive after the stream's deadline"
+	StateSilent      State = "nothing valid arrives from the relays"
 	StateAwaitingKey State = "waiting for a payload key from the issuer"
 	StateEnded       State = "ended"
 )
@@ -29,6 +30,7 @@ const (
 var statesByCoreStatus = [...]State{
 	subscribercore.StatusLive: StateLive, subscribercore.StatusUnreachable: StateUnreachable, subscribercore.StatusRepairing: StateRepairing,
 	subscribercore.StatusAhead: StateAhead, subscribercore.StatusNoPublisher: StateNoPublisher, subscribercore.StatusLate: StateLate,
+	subscribercore.StatusSilent: StateSilent,
 }
 
 // Status is a subscription's State and, where one is known, the error behind it.

@@ -14,10 +14,12 @@ const (
 	StatusRepairing
 	// StatusAhead means that the subscription resumed above the head of every relay that it has asked.
 	StatusAhead
-	// StatusNoPublisher means that the publisher has ended its run, or that the connected relays do not hear it.
+	// StatusNoPublisher means that the publisher has ended its run, or that a connected relay declares a stall.
 	StatusNoPublisher
 	// StatusLate means that frames arrive after the stream's deadline.
 	StatusLate
+	// StatusSilent means that no valid frame arrives and no relay says why. The cause may be this host's own link.
+	StatusSilent
 )
 
 // GetStatus returns the state after the last event.
@@ -32,12 +34,14 @@ func (s *Subscription) GetStatus() Status {
 	case latest.Type == wire.TypeRunEnd:
 		return StatusNoPublisher
 	}
-	status := StatusNoPublisher
+	status := StatusSilent
 	for _, relay := range s.relays {
 		switch link := relay.link; {
 		case link == nil || !link.hasFeed():
 		case link.fault == FaultLate:
 			status = StatusLate
+		case link.fault == FaultStall && status == StatusSilent:
+			status = StatusNoPublisher
 		case link.fault == FaultStall || link.fault == FaultSilence || link.fault == FaultInvalid:
 		case link.isCurrent || s.feeds.primaryFault == FaultNone:
 			return StatusLive

@@ -54,7 +54,7 @@ export interface Gap {
 }
 
 /** A subscription leaves every state but "ended" by itself, once its cause is removed. */
-export type State = "live" | "unreachable" | "repairing" | "ahead" | "no-publisher" | "late" | "awaiting-key" | "ended";
+export type State = "live" | "unreachable" | "repairing" | "ahead" | "no-publisher" | "late" | "silent" | "awaiting-key" | "ended";
 
 export interface Status {
   state: State;

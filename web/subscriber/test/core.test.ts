@@ -13,7 +13,7 @@ import { distantFuture } from "../src/time.js";
 import { emptyHeader } from "../src/wire/header.js";
 
 const scenarioDirectory = "../../internal/subscribercore/testdata";
-const statuses: CoreStatus[] = ["live", "unreachable", "repairing", "ahead", "no-publisher", "late"];
+const statuses: CoreStatus[] = ["live", "unreachable", "repairing", "ahead", "no-publisher", "late", "silent"];
 const frameContent = new Uint8Array(1 << 24);
 
 function readLines(directory: string, name: string): string[] {
