@@ -13,6 +13,7 @@ import (
 	"github.com/streamjury/streamjury/internal/relaylink"
 	"github.com/streamjury/streamjury/internal/subscribercore"
 	"github.com/streamjury/streamjury/internal/transport"
+	"github.com/streamjury/streamjury/internal/wire"
 )
 
 // link is the connection that the core has asked for at one relay.
@@ -22,6 +23,13 @@ type link struct {
 	dialedAt time.Time
 	// err explains the link's next fault, unless that is a timeout.
 	err error
+}
+
+// provenRun is shown to each relay. One that has restarted would otherwise confirm a superseded publisher's messages,
+// which this subscription ignores.
+type provenRun struct {
+	generation wire.Generation
+	proof      wire.HeadProof
 }
 
 func (s *Subscription) executeOnLinkLocked(action *subscribercore.Action) {
@@ -57,7 +65,7 @@ func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode) *
 		return transport.ResolveDial(s.client.config.Dial)(ctx, network, address)
 	}
 	opened.Link = relaylink.Open(s.lifetime, relaylink.Config{
-		Dial: dial, Relay: s.grant.findRelay(relay), UseWebSocket: s.request.UseWebSocket,
+		Dial: dial, Relay: s.grant.findRelay(relay), UseWebSocket: s.request.UseWebSocket, RunProof: s.highestRun.proof,
 		Network: s.grant.stream.Network, Key: s.key, Ticket: s.ticket, Mode: mode, Verifier: s.client.signatures.getVerifier(s.grant.stream, s.grant.keys),
 		AnswerProbe: func(nonce []byte) *apiv1.Receipt { return s.answerProbe(relay, nonce) },
 		HandleEvent: func(event subscribercore.LinkEvent) {
@@ -98,6 +106,9 @@ func (s *Subscription) handleLinkEvent(source *link, event subscribercore.LinkEv
 		s.stats.InvalidFrames++
 	case event.Kind == subscribercore.LinkDequeued:
 		s.stats.Dials++
+	}
+	if generation := event.Header.GetRun().Generation; event.Kind == subscribercore.LinkFrame && generation > s.highestRun.generation {
+		s.highestRun = provenRun{generation, wire.NewHeadProof(event.Frame)}
 	}
 	source.err = event.Err
 	s.stepLocked(subscribercore.Event{Kind: subscribercore.EventLink, Relay: source.relay, Link: event})

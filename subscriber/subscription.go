@@ -40,14 +40,15 @@ type Subscription struct {
 	reader batchReader
 
 	// mutex guards the following fields. Whichever goroutine has an event steps the core and executes its actions.
-	mutex   sync.Mutex
-	core    *subscribercore.Subscription
-	timer   *time.Timer
-	timerAt time.Time
-	grant   *grant
-	ticket  *apiv1.Ticket
-	renewal renewalState
-	links   map[RelayID]*link
+	mutex      sync.Mutex
+	core       *subscribercore.Subscription
+	timer      *time.Timer
+	timerAt    time.Time
+	grant      *grant
+	ticket     *apiv1.Ticket
+	renewal    renewalState
+	links      map[RelayID]*link
+	highestRun provenRun
 	// linkErr is the latest failure of a link, and endErr what Next returns after the last message.
 	linkErr, endErr error
 	queue           deliveryQueue

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
@@ -50,7 +51,7 @@ type election struct {
 }
 
 // handleProof records which run a relay follows.
-func (s *Stream) handleProof(now time.Time, feed *feed, proof wire.HeadProof) error {
+func (s *Stream) handleProof(now time.Time, feed *feed, proof wire.HeadProof, relayHead protocol.Sequence) error {
 	e := &s.election
 	header, err := proof.DecodeHeader()
 	if err != nil {
@@ -72,7 +73,10 @@ func (s *Stream) handleProof(now time.Time, feed *feed, proof wire.HeadProof) er
 		}
 		e.lastProof = proof
 	}
-	feed.hasShownRun = true
+	// A restarted relay may have its proof from a subscriber, and then has no head to go with it.
+	if relayHead >= header.GetHead().Sequence && (relayHead > 0 || header.Type == wire.TypeRunEnd) {
+		feed.hasShownRun = true
+	}
 	isNewHead := header.GetHead().Sequence > e.head.Sequence
 	if isNewHead {
 		e.head = header.GetHead()

@@ -37,16 +37,21 @@ func TestCrashIsAPossibleGapEvenAfterAnEmptyRun(t *testing.T) {
 }
 
 func TestRestartedRelaysDoNotVouchForAnOldRunEnd(t *testing.T) {
-	w := newWorld(t)
-	first := w.startPublisher()
-	first.publishAll("a")
-	first.closeCleanly()
-	crashed := w.addPublisher(nil, 0, 1, 2)
-	crashed.publishConfirmed("forgotten")
-	crashed.Stop(errClosed)
-	w.restartRelays(0, 1, 2)
-	w.startConfiguredPublisher(func(config *Config, _ *Route) { config.MinGeneration = wire.GetMinGeneration(w.now) }).publishConfirmed("b")
-	require.Equal(t, []string{"a", "<uncertain>", "b"}, w.readStream(4, wire.Position{}))
+	for _, hasSubscriberProof := range []bool{false, true} {
+		w := newWorld(t)
+		first := w.startPublisher()
+		first.publishAll("a")
+		first.closeCleanly()
+		crashed := w.addPublisher(nil, 0, 1, 2)
+		crashed.publishConfirmed("forgotten")
+		crashed.Stop(errClosed)
+		w.restartRelays(0, 1, 2)
+		for index := 0; hasSubscriberProof && index < 3; index++ {
+			w.relays[index] = modelRelay{latest: w.relays[4].latest, proof: w.relays[4].proof}
+		}
+		w.startConfiguredPublisher(func(config *Config, _ *Route) { config.MinGeneration = wire.GetMinGeneration(w.now) }).publishConfirmed("b")
+		require.Equal(t, []string{"a", "<uncertain>", "b"}, w.readStream(4, wire.Position{}))
+	}
 }
 
 // hideConfirmedRun publishes "a" to every relay and "hidden" to relays 0 to 2. The given relays then deny "hidden".

@@ -122,7 +122,7 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 	if state.GetRefusal() != apiv1.CloseCode_CLOSE_CODE_UNSPECIFIED {
 		err = fmt.Errorf("refused with %s", state.GetRefusal())
 	} else if proof := state.GetHeadProof(); len(proof) > 0 {
-		err = s.handleProof(now, feed, proof)
+		err = s.handleProof(now, feed, proof, protocol.Sequence(state.GetHead()))
 	} else if feed.state == feedAttaching {
 		feed.followsRun = false
 	}

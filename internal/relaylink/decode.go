@@ -19,7 +19,7 @@ func (l *Link) readEvents(ctx context.Context) error {
 		subscribe = relayclient.SubscribeWebSocket
 	}
 	connection, ack, err := subscribe(ctx, config.Dial, config.Relay, config.Network, config.Key,
-		&apiv1.Subscribe{Ticket: config.Ticket, Mode: encodeMode(config.Mode)})
+		&apiv1.Subscribe{Ticket: config.Ticket, Mode: encodeMode(config.Mode), HeadProof: config.RunProof})
 	if err != nil {
 		return err
 	}

@@ -37,6 +37,8 @@ type Config struct {
 	Ticket   *apiv1.Ticket
 	Mode     subscribercore.Mode
 	Verifier Verifier
+	// RunProof, when set, shows the relay the highest run that the caller has seen.
+	RunProof wire.HeadProof
 	// HandleEvent receives the events in order, on the link's goroutine, which reads nothing while it blocks. The last
 	// event is always LinkClosed. An event's Frame is valid only during the call.
 	HandleEvent func(subscribercore.LinkEvent)

@@ -82,6 +82,7 @@ type testRelay struct {
 	listenerConfig relay.ListenerConfig
 	server         *relay.Server
 	filter         atomic.Pointer[frameFilter]
+	lastSubscribe  atomic.Pointer[apiv1.Subscribe]
 }
 
 // setFilter applies to present and future subscriptions. nil makes the relay honest.
@@ -140,6 +141,10 @@ type filteringListener struct {
 func (l filteringListener) Accept() (*relay.Client, error) {
 	client, err := l.Listener.Accept()
 	if err == nil && client.FirstFrame.Type() == wire.TypeSubscribe {
+		var request apiv1.Subscribe
+		if client.FirstFrame.DecodeControl(&request) == nil {
+			l.relay.lastSubscribe.Store(&request)
+		}
 		client.Conn = filteringConn{Conn: client.Conn, relay: l.relay}
 	}
 	return client, err

@@ -9,6 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/wire"
 	"github.com/streamjury/streamjury/publisher"
 	"github.com/streamjury/streamjury/subscriber"
 )
@@ -110,4 +113,24 @@ func TestSupersededPublisherGetsError(t *testing.T) {
 	require.ErrorIs(t, errors.Join(err, superseded.Flush(n.ctx)), publisher.ErrSuperseded)
 	require.True(t, n.requireGap(subscription).IsUncertain)
 	n.requireMessages(subscription, payloads)
+}
+
+// requireRunProofAfterRestart restarts every relay, and waits until a subscriber shows one of them a valid head proof.
+func (n *testNetwork) requireRunProofAfterRestart() {
+	relays, network := slices.Collect(maps.Values(n.relays)), n.ledger.Client.NetworkID()
+	verifier := wire.NewVerifier(network, protocol.GetStreamScope(network, n.getRoute()), n.stream, n.publisherConfig.Key.Public(), identity.PublicKey{})
+	n.restartRelays(relays...)
+	n.ledger.WaitUntil("a Subscribe has a head proof", func() bool {
+		return slices.ContainsFunc(relays, func(restarted *testRelay) bool {
+			header, err := verifier.VerifyProof(restarted.lastSubscribe.Load().GetHeadProof())
+			return err == nil && header.GetRun().Generation == wire.GetGeneration(n.lastSequence)
+		})
+	})
+}
+
+func TestSubscriberShowsRestartedRelaysTheHighestRun(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	subscription, _ := n.subscribe()
+	n.requireRunProofAfterRestart()
+	n.exchangeMessages(subscription, 2)
 }

@@ -1,7 +1,9 @@
 import type { AccessError, Gap, Message, State, Statistics, Status } from "../api.js";
+import { type Frame } from "../wire/frame.js";
+import { getGeneration } from "../wire/sequence.js";
 import { type Action, ActionKind, type Event, EventKind, type RelayId } from "../core/event.js";
 import { Fault } from "../core/fault.js";
-import type { LinkEvent, Mode } from "../core/link_event.js";
+import { type LinkEvent, type Mode, LinkEventKind } from "../core/link_event.js";
 import { getService } from "../core/loss.js";
 import type { Service } from "../core/loss_policy.js";
 import { Core } from "../core/state.js";
@@ -31,6 +33,7 @@ export class Driver {
   private readonly queue: DeliveryQueue;
   private readonly watcher: StatusWatcher;
   private readonly links = new Map<RelayId, RelayLink>();
+  private highestRun: { generation: bigint; frame: Frame } | undefined;
   private readonly timer = new Timer(() => this.handleEvent({ kind: EventKind.Tick }));
   /** Notified after each event. */
   private readonly changed = new Condition();
@@ -206,6 +209,7 @@ export class Driver {
       ticket,
       key: this.key,
       mode,
+      runFrame: this.highestRun?.frame,
       handleEvent: (event) => this.handleLinkEvent(relayId, link, event),
       answerProbe: async (nonce) =>
         this.settings.disableReceipts ? undefined : this.receipts.signProbeAnswer(this.createStatement(relayId, getService(this.core, relayId)), nonce),
@@ -216,6 +220,10 @@ export class Driver {
 
   /** Waits while the queue is full, which passes the backpressure on to the socket. */
   private async handleLinkEvent(relay: RelayId, source: RelayLink, event: LinkEvent): Promise<void> {
+    if (event.kind === LinkEventKind.Frame) {
+      const generation = getGeneration(event.header.firstSequence);
+      if (generation > (this.highestRun?.generation ?? 0n)) this.highestRun = { generation, frame: event.frame.slice() };
+    }
     while (this.core.isPaused && this.links.get(relay) === source) await this.changed.wait();
     if (this.links.get(relay) === source) this.handleEvent({ kind: EventKind.Link, relay, link: event });
   }

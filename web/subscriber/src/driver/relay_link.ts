@@ -8,6 +8,7 @@ import { emptyHeader } from "../wire/header.js";
 import type { SubscriberKey } from "../wire/identity.js";
 import type { Sequence } from "../wire/sequence.js";
 import { encodeProof } from "../wire/ticket.js";
+import { createHeadProof } from "../wire/verifier.js";
 import { getTime } from "./clock.js";
 import { createInvalidEvent, decodeEvents } from "./decode_event.js";
 import { convertToError } from "./errors.js";
@@ -28,6 +29,8 @@ export interface RelayLinkConfig {
   ticket: Ticket;
   key: SubscriberKey;
   mode: Mode;
+  /** A verified frame of the highest run so far. A restarted relay learns from it which publishers are superseded. */
+  runFrame: Frame | undefined;
   /** Receives the events in order, and Closed last. The link stops reading while the promise is pending. */
   handleEvent: (event: LinkEvent) => Promise<void>;
   answerProbe: (nonce: Uint8Array) => Promise<Receipt | undefined>;
@@ -118,11 +121,12 @@ export class RelayLink {
   }
 
   private async encodeSubscribe(challenge: Frame): Promise<Frame> {
-    const { relay, grant, ticket, key, mode } = this.config;
+    const { relay, grant, ticket, key, mode, runFrame } = this.config;
     const { binding } = decodeControl(challenge, control.ChallengeSchema);
     if (binding.length !== bindingSize) throw new Error(`challenge has ${binding.length} bytes, expected ${bindingSize}`);
     const proof = await key.signBytes(encodeProof(grant.stream, relay.nodeKey, binding));
-    return encodeControl(FrameType.Subscribe, control.SubscribeSchema, { ticket, proof, mode: { start: mode.start, afterSequence: mode.after } });
+    const headProof = runFrame ? await createHeadProof(runFrame) : new Uint8Array();
+    return encodeControl(FrameType.Subscribe, control.SubscribeSchema, { ticket, proof, headProof, mode: { start: mode.start, afterSequence: mode.after } });
   }
 
   private async handleFrame(frame: Frame): Promise<LinkEvent[]> {

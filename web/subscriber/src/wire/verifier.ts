@@ -1,4 +1,4 @@
-import { type Bytes, hashBytes } from "./bytes.js";
+import { type Bytes, concatenateBytes, encodeInteger, hashBytes } from "./bytes.js";
 import { type Frame, frameHeaderSize, InvalidFrameError } from "./frame.js";
 import { ciphertextOffset, decodeFields, decodeHeader, emptyHeader, type Header, streamOffset } from "./header.js";
 import { encodeSignedBytes, PublicKey } from "./identity.js";
@@ -6,6 +6,12 @@ import { generationLimit, getGeneration, getLower } from "./sequence.js";
 import type { Stream } from "./ticket.js";
 
 const proofSize = ciphertextOffset + 32;
+
+/** Returns the head proof of a signed frame. */
+export async function createHeadProof(frame: Frame): Promise<Bytes> {
+  const bodySize = encodeInteger(proofSize - frameHeaderSize, 4).subarray(1);
+  return concatenateBytes(frame.subarray(0, 1), bodySize, frame.subarray(frameHeaderSize, ciphertextOffset), await hashBytes(frame.subarray(ciphertextOffset)));
+}
 
 /** Checks the signed frames of one stream. The previous key is valid only in generations below all that the current key has signed. */
 export class Verifier {
