@@ -1,0 +1,18 @@
+package publisher
+
+import (
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/view"
+)
+
+// ApplyRoute acts as if the ledger had sent route.
+func (p *Publisher) ApplyRoute(route *apiv1.StreamRoute) {
+	p.applyRoutes(&view.Snapshot{Routes: map[StreamID]*apiv1.StreamRoute{StreamID(route.GetStreamId()): route}}, nil)
+}
+
+// RemoveStream acts as if the ledger no longer had the stream.
+func (p *Publisher) RemoveStream(id StreamID) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.removeStreamLocked(id)
+}
