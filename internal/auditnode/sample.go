@@ -39,13 +39,9 @@ func (a *auditor) runSample(ctx context.Context, now time.Time, sample *audit.Sa
 	a.meter.samples.Inc()
 	a.meter.runningSamples.Inc()
 	defer a.meter.runningSamples.Dec()
-	// An absent or malformed key is the zero key, which verifies nothing, at the controls too.
-	publisherKey, _ := identity.NewPublicKey(held.route.GetPublisherKey())
-	previousKey, _ := identity.NewPublicKey(held.route.GetPreviousPublisherKey())
-	network := a.Client.NetworkID()
 	run := &sampleRun{
 		auditor: a, sample: sample, credential: held, clock: sampleClock{startTime: now, startedAt: time.Now(), latest: now},
-		verifier: wire.NewVerifier(network, protocol.GetStreamScope(network, held.route), held.use.stream, publisherKey, previousKey),
+		verifier: newVerifier(a.Client.NetworkID(), held.route, false),
 		links:    map[audit.LinkID]*relaylink.Link{}, events: make(chan linkEvent),
 	}
 	for run.executeActions(ctx, sample.Tick(now)); !sample.IsDone(); {
@@ -58,6 +54,17 @@ func (a *auditor) runSample(ctx context.Context, now time.Time, sample *audit.Sa
 			return
 		}
 	}
+}
+
+// newVerifier accepts the previous publisher key only from the target. That key may have leaked, and a control could
+// then forge frames that the target lacks. An absent or malformed key is the zero key, which verifies nothing.
+func newVerifier(network protocol.NetworkID, route *apiv1.StreamRoute, isControl bool) *wire.Verifier {
+	publisherKey, _ := identity.NewPublicKey(route.GetPublisherKey())
+	var previousKey identity.PublicKey
+	if !isControl {
+		previousKey, _ = identity.NewPublicKey(route.GetPreviousPublisherKey())
+	}
+	return wire.NewVerifier(network, protocol.GetStreamScope(network, route), protocol.StreamID(route.GetStreamId()), publisherKey, previousKey)
 }
 
 func (r *sampleRun) executeActions(ctx context.Context, actions []audit.LinkAction) {
@@ -79,10 +86,10 @@ func (r *sampleRun) executeActions(ctx context.Context, actions []audit.LinkActi
 }
 
 func (r *sampleRun) openLink(ctx context.Context, action audit.LinkAction) *relaylink.Link {
-	relay, network := r.sample.Target, r.auditor.Client.NetworkID()
+	relay, verifier, network := r.sample.Target, r.verifier, r.auditor.Client.NetworkID()
 	for _, control := range r.credential.route.GetRelays() {
 		if control.GetRelayId() == uint32(action.Relay) {
-			relay = control
+			relay, verifier = control, newVerifier(network, r.credential.route, true)
 		}
 	}
 	// Only the link's goroutine uses receipt. An auditor that left probes unanswered would reveal itself.
@@ -90,7 +97,7 @@ func (r *sampleRun) openLink(ctx context.Context, action audit.LinkAction) *rela
 	limiter := newFrameLimiter(r.clock.latest.Add(-max(r.auditor.epochLength/4, time.Minute)))
 	return relaylink.Open(ctx, relaylink.Config{
 		Dial: r.auditor.AuditDial, Relay: relay, UseWebSocket: r.sample.UseWebSocket, Network: network,
-		Key: r.credential.key, Ticket: r.credential.ticket, Mode: action.Mode, Verifier: r.verifier,
+		Key: r.credential.key, Ticket: r.credential.ticket, Mode: action.Mode, Verifier: verifier,
 		HandleEvent: func(event subscribercore.LinkEvent) {
 			receipt.Head = max(receipt.Head, uint64(event.Header.GetHead().Sequence))
 			if event.Kind == subscribercore.LinkFrame && event.Header.MessageCount > 0 {
