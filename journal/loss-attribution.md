@@ -26,6 +26,12 @@ dropped batches, 51 were counted. A ping now comes first, and only its timeout c
 The model of delivery found the same confusion in 1 of 10,000 seeds. A relay failed twice during one outage of the subscriber, with a
 delayed frame in between, and a range that it held became a gap. Such failures are now forgotten when the last connection is lost.
 
+## What forms one outage
+A delivery by the primary first ended an outage. But a loss is counted a deadline late, or when its repair arrives, and by
+then the primary delivers again. One outage of 8 batches became many, of which 3 batches counted once and 5 counted five
+times. Losses that are adjacent in the stream now form one outage. The history checker led to this, with a newly assigned
+honest relay that lost 142 of its pay of 185.
+
 ## Reports
 A holder of a report right reports once in two epochs, after losing on average 2% of an epoch's batches. The threshold is
 random and without memory, so a relay cannot stay just below it. The subscriber estimates the stream's rate itself, because it never reads the ledger.

@@ -60,3 +60,10 @@ The first draft required proofs from a bare majority. One liar of five could the
 other relays that had it stayed unreachable. Requiring every relay would turn each restart into a reported gap while any
 one relay is down, and a lying majority could still confirm a run and show it to nobody. With three quarters, five relays
 tolerate one that is down or one that lies.
+
+Two liars of five can still hide a run that only they and one unreachable relay received. The next publisher then sees four
+equal proofs and one silent relay, exactly as after a clean restart with one relay down, so no threshold separates the two
+cases. That needs a witness outside the relays, such as each run's generation on the ledger, which is not built.
+
+Subscribers show each relay a proof of the highest run that they have seen, so restarted relays do not confirm a superseded
+publisher. The next publisher does not count such a proof toward the three quarters, because the relay has forgotten the rest.

@@ -19,8 +19,8 @@ const (
 
 // pendingBatch was delivered by a backup, and is the primary's loss unless the primary delivers it before dueAt.
 type pendingBatch struct {
-	after, first     protocol.Sequence
-	arrivedAt, dueAt time.Time
+	after, first, last protocol.Sequence
+	arrivedAt, dueAt   time.Time
 }
 
 // lossState finds the batches that the primary lacked and a backup delivered.
@@ -33,6 +33,8 @@ type lossState struct {
 	// lastFault is the primary's latest fault. Its feed last omitted batches, up to omittedUntil, with omissionFault.
 	lastFault, omissionFault Fault
 	omittedUntil             protocol.Sequence
+	// lostUntil is the last message of the batch that was last counted as lost.
+	lostUntil protocol.Sequence
 }
 
 // GetService returns what a receipt says about relay. Only the primary owes deliveries.
@@ -70,10 +72,10 @@ func (s *Subscription) attributeBatch(relay *relayState, event LinkEvent, isFirs
 	case relay == primary:
 		loss.policy.RecordDelivery(s.now, 1)
 	case header.FirstSequence <= loss.omittedUntil:
-		s.recordLoss(loss.omissionFault)
+		s.recordLoss(header.Previous.Sequence, header.GetHead().Sequence, loss.omissionFault)
 	case len(loss.pending) < maxPendingBatches && (relay.link.getDelay(s.now, header) <= s.route.Deadline || isWithholding(primary.link)):
 		dueAt := s.now.Add(s.route.Deadline + relay.link.queueDelay)
-		loss.pending = slices.Insert(loss.pending, index, pendingBatch{after: header.Previous.Sequence, first: header.FirstSequence, arrivedAt: s.now, dueAt: dueAt})
+		loss.pending = slices.Insert(loss.pending, index, pendingBatch{after: header.Previous.Sequence, first: header.FirstSequence, last: header.GetHead().Sequence, arrivedAt: s.now, dueAt: dueAt})
 	}
 }
 
@@ -81,7 +83,13 @@ func isWithholding(link *Link) bool {
 	return link != nil && !link.isAwaitingResponse() && (link.fault == FaultSilence || link.fault == FaultStall)
 }
 
-func (s *Subscription) recordLoss(fault Fault) {
+// recordLoss counts the batch (after, last]. That happens up to a deadline late, between the deliveries of a primary
+// that has recovered, so the order of the stream decides which losses form one outage.
+func (s *Subscription) recordLoss(after, last protocol.Sequence, fault Fault) {
+	if after == s.loss.lostUntil {
+		s.loss.policy.ContinueOutage()
+	}
+	s.loss.lostUntil = last
 	isReportDue := s.loss.policy.RecordLoss(s.now, 1, fault)
 	if backup := findOpenRelay(s.relays[1:]); isReportDue && s.route.MayReport && backup != nil {
 		s.emitAction(Action{Kind: ActionReport, Relay: backup.id, Service: s.loss.policy.TakeReport(s.now)})
@@ -95,10 +103,11 @@ func (s *Subscription) recordLoss(fault Fault) {
 // settleLoss counts the pending batches that are overdue, and closes the record of an epoch that has ended.
 func (s *Subscription) settleLoss() {
 	for loss := &s.loss; len(loss.pending) > 0 && s.hasReached(loss.pending[0].dueAt); {
+		overdue := loss.pending[0]
 		loss.pending = loss.pending[1:]
 		// A dial that waits for the subscriber's own host is no failure of the primary.
 		if primary := s.relays[0]; primary.link == nil || !primary.link.isQueued {
-			s.recordLoss(loss.lastFault)
+			s.recordLoss(overdue.after, overdue.last, loss.lastFault)
 		}
 	}
 	for epoch, end := s.getClaimEpoch(); epoch > 0 && s.hasReached(end); epoch, end = s.getClaimEpoch() {

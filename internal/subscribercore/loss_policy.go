@@ -38,6 +38,8 @@ type LossPolicy struct {
 
 	totalCount, lostCount, currentOutage uint64
 	longestOutages                       [2]uint64
+	// hasOutageEnded means that the next loss does not belong to currentOutage.
+	hasOutageEnded bool
 }
 
 // NewLossPolicy starts the record of a primary relay. random returns uniform numbers in [0, 1).
@@ -52,8 +54,11 @@ func (p *LossPolicy) RecordDelivery(now time.Time, batchCount uint64) {
 	}
 	p.countBatches(now, batchCount)
 	p.service.ReceivedCount += batchCount
-	p.endOutage()
+	p.hasOutageEnded = true
 }
+
+// ContinueOutage states that the next loss directly follows the last in the stream, whatever was recorded between them.
+func (p *LossPolicy) ContinueOutage() { p.hasOutageEnded = false }
 
 // RecordLoss counts batches that the primary lacked, because of fault, and a backup delivered. It returns true when a
 // report is due; a caller that holds a report right then calls TakeReport.
@@ -62,6 +67,9 @@ func (p *LossPolicy) RecordLoss(now time.Time, batchCount uint64, fault Fault) (
 		return false
 	}
 	p.countBatches(now, batchCount)
+	if p.hasOutageEnded {
+		p.endOutage()
+	}
 	p.lostCount += batchCount
 	p.service.MissedCount += batchCount
 	if p.service.IsUnavailable = fault.GetClass() != ClassRelay; p.service.IsUnavailable {
@@ -103,5 +111,5 @@ func (p *LossPolicy) countBatches(now time.Time, batchCount uint64) {
 func (p *LossPolicy) endOutage() {
 	longest, second := p.longestOutages[0], p.longestOutages[1]
 	p.longestOutages = [2]uint64{max(longest, p.currentOutage), max(second, min(longest, p.currentOutage))}
-	p.currentOutage = 0
+	p.currentOutage, p.hasOutageEnded = 0, false
 }

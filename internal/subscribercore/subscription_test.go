@@ -132,6 +132,19 @@ var scenarios = map[string]func(*testing.T, *model){
 		m.failPrimary(Config{}, behavior{isDown: true})
 		require.Less(t, m.getMaxDelay(), 1500*time.Millisecond)
 	},
+	"outage_counts_once_while_the_primary_delivers_again": func(t *testing.T, m *model) {
+		m.subscribe(Config{})
+		m.publishBatches(2, deadline/10)
+		m.relays[0].setBehavior(behavior{isDown: true})
+		m.publishBatches(8, deadline/10)
+		m.relays[0].setBehavior(behavior{})
+		m.relays[0].retainedAfter = m.getHead()
+		m.publishBatches(15, deadline/10)
+		m.requireNoGap()
+		loss := m.core.loss.policy.EndEpoch()
+		require.EqualValues(t, 8, loss.OutageCount)
+		require.Zero(t, loss.LossCount)
+	},
 	"primary_returns_after_outage": func(t *testing.T, m *model) {
 		m.failPrimary(Config{}, behavior{isDown: true})
 		m.relays[0].setBehavior(behavior{})

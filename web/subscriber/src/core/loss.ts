@@ -1,6 +1,6 @@
 import { ejectedLossPercent } from "../rules.js";
 import { millisecond, type Time } from "../time.js";
-import type { Header } from "../wire/header.js";
+import { getHead, type Header } from "../wire/header.js";
 import type { Sequence } from "../wire/sequence.js";
 import { ActionKind, type RelayId } from "./event.js";
 import { Fault } from "./fault.js";
@@ -34,6 +34,8 @@ export class LossState {
   /** The primary's feed last omitted batches, up to omittedUntil, with omissionFault. */
   omissionFault = Fault.None;
   omittedUntil: Sequence = 0n;
+  /** The last message of the batch that was last counted as lost. */
+  lostUntil: Sequence = 0n;
 
   constructor(
     core: Core,
@@ -76,7 +78,7 @@ export function attributeBatch(core: Core, relay: LinkedRelay, header: Header, i
     if (isPending) loss.pending.splice(index, 1);
     if (isPending || isNew) loss.policy.recordDelivery(now);
   } else if (isNew && header.firstSequence <= loss.omittedUntil) {
-    recordLoss(core, loss.omissionFault);
+    recordLoss(core, header, loss.omissionFault);
   } else if (isNew && loss.pending.length < maxPendingBatches && (relay.link.getDelay(now, header) <= timing.deadline || isWithholding(primary.link))) {
     loss.pending.splice(index, 0, { header, arrivedAt: now, dueAt: now + timing.deadline + relay.link.queueDelay });
   }
@@ -86,8 +88,11 @@ function isWithholding(link: Link | undefined): boolean {
   return link !== undefined && !link.isAwaitingResponse && (link.fault === Fault.Silence || link.fault === Fault.Stall);
 }
 
-function recordLoss(core: Core, fault: Fault): void {
+/** A loss is counted up to a deadline late, so the order of the stream decides which losses form one outage. */
+function recordLoss(core: Core, header: Header, fault: Fault): void {
   const { policy } = core.loss;
+  if (header.previous.sequence === core.loss.lostUntil) policy.continueOutage();
+  core.loss.lostUntil = getHead(header).sequence;
   const backup = core.backups.find((relay) => relay.isOpen);
   if (policy.recordLoss(core.now, fault) && core.route.mayReport && backup) {
     core.emitAction({ kind: ActionKind.Report, relay: backup.id, service: policy.takeReport(core.now) });
@@ -101,8 +106,7 @@ function recordLoss(core: Core, fault: Fault): void {
 export function settleLoss(core: Core): void {
   const { loss } = core;
   while (loss.pending[0] && core.hasReached(loss.pending[0].dueAt)) {
-    loss.pending.shift();
-    recordLoss(core, loss.lastFault);
+    recordLoss(core, loss.pending.shift()!.header, loss.lastFault);
   }
   for (let claimed = getClaimEpoch(core); claimed && core.hasReached(claimed.end); claimed = getClaimEpoch(core)) emitClaim(core);
 }

@@ -55,6 +55,7 @@ export class LossPolicy {
   private totalCount = 0;
   private lostCount = 0;
   private currentOutage = 0;
+  private hasOutageEnded = false;
   private longestOutage = 0;
   private secondLongestOutage = 0;
 
@@ -67,12 +68,18 @@ export class LossPolicy {
   recordDelivery(now: Time): void {
     this.countBatch(now);
     this.service.receivedCount++;
-    this.endOutage();
+    this.hasOutageEnded = true;
+  }
+
+  /** States that the next loss directly follows the last in the stream, whatever was recorded between them. */
+  continueOutage(): void {
+    this.hasOutageEnded = false;
   }
 
   /** Counts a batch that the primary lacked and a backup delivered. Returns true when a report is due. */
   recordLoss(now: Time, fault: Fault): boolean {
     this.countBatch(now);
+    if (this.hasOutageEnded) this.endOutage();
     this.lostCount++;
     this.service.missedCount++;
     this.service.isUnavailable = !isRelayFault(fault);
@@ -109,5 +116,6 @@ export class LossPolicy {
     this.secondLongestOutage = Math.max(this.secondLongestOutage, Math.min(this.longestOutage, this.currentOutage));
     this.longestOutage = Math.max(this.longestOutage, this.currentOutage);
     this.currentOutage = 0;
+    this.hasOutageEnded = false;
   }
 }
