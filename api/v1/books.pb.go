@@ -104,8 +104,12 @@ type NetworkStanding struct {
 	CoveredPayPerEpoch uint64 `protobuf:"varint,11,opt,name=covered_pay_per_epoch,json=coveredPayPerEpoch,proto3" json:"covered_pay_per_epoch,omitempty"`
 	// The least deliveries at which the audit budget ejects one dropper at a time within three epochs.
 	MinAuditedDeliveriesPerEpoch uint64 `protobuf:"varint,12,opt,name=min_audited_deliveries_per_epoch,json=minAuditedDeliveriesPerEpoch,proto3" json:"min_audited_deliveries_per_epoch,omitempty"`
-	unknownFields                protoimpl.UnknownFields
-	sizeCache                    protoimpl.SizeCache
+	// The oldest audience report in unconfirmed_deliveries_per_epoch and in unconfirmed_subscriber_count. 0 when that
+	// figure is 0 or includes a report of rules 1, which have no time.
+	UnconfirmedDeliveriesReportedAtMs  int64 `protobuf:"varint,13,opt,name=unconfirmed_deliveries_reported_at_ms,json=unconfirmedDeliveriesReportedAtMs,proto3" json:"unconfirmed_deliveries_reported_at_ms,omitempty"`
+	UnconfirmedSubscribersReportedAtMs int64 `protobuf:"varint,14,opt,name=unconfirmed_subscribers_reported_at_ms,json=unconfirmedSubscribersReportedAtMs,proto3" json:"unconfirmed_subscribers_reported_at_ms,omitempty"`
+	unknownFields                      protoimpl.UnknownFields
+	sizeCache                          protoimpl.SizeCache
 }
 
 func (x *NetworkStanding) Reset() {
@@ -218,6 +222,20 @@ func (x *NetworkStanding) GetCoveredPayPerEpoch() uint64 {
 func (x *NetworkStanding) GetMinAuditedDeliveriesPerEpoch() uint64 {
 	if x != nil {
 		return x.MinAuditedDeliveriesPerEpoch
+	}
+	return 0
+}
+
+func (x *NetworkStanding) GetUnconfirmedDeliveriesReportedAtMs() int64 {
+	if x != nil {
+		return x.UnconfirmedDeliveriesReportedAtMs
+	}
+	return 0
+}
+
+func (x *NetworkStanding) GetUnconfirmedSubscribersReportedAtMs() int64 {
+	if x != nil {
+		return x.UnconfirmedSubscribersReportedAtMs
 	}
 	return 0
 }
@@ -731,7 +749,7 @@ var File_streamjury_v1_books_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_books_proto_rawDesc = "" +
 	"\n" +
-	"\x19streamjury/v1/books.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/records.proto\"\x83\x05\n" +
+	"\x19streamjury/v1/books.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/records.proto\"\xa9\x06\n" +
 	"\x0fNetworkStanding\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x120\n" +
 	"\x14deliveries_per_epoch\x18\x02 \x01(\x04R\x12deliveriesPerEpoch\x12G\n" +
@@ -745,7 +763,9 @@ const file_streamjury_v1_books_proto_rawDesc = "" +
 	"\rpay_per_epoch\x18\n" +
 	" \x01(\x04R\vpayPerEpoch\x121\n" +
 	"\x15covered_pay_per_epoch\x18\v \x01(\x04R\x12coveredPayPerEpoch\x12F\n" +
-	" min_audited_deliveries_per_epoch\x18\f \x01(\x04R\x1cminAuditedDeliveriesPerEpoch\"i\n" +
+	" min_audited_deliveries_per_epoch\x18\f \x01(\x04R\x1cminAuditedDeliveriesPerEpoch\x12P\n" +
+	"%unconfirmed_deliveries_reported_at_ms\x18\r \x01(\x03R!unconfirmedDeliveriesReportedAtMs\x12R\n" +
+	"&unconfirmed_subscribers_reported_at_ms\x18\x0e \x01(\x03R\"unconfirmedSubscribersReportedAtMs\"i\n" +
 	"\fProblemCount\x126\n" +
 	"\aproblem\x18\x01 \x01(\x0e2\x1c.streamjury.v1.StreamProblemR\aproblem\x12!\n" +
 	"\fstream_count\x18\x02 \x01(\rR\vstreamCount\"\xc8\x01\n" +

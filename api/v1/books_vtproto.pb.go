@@ -35,6 +35,8 @@ func (m *NetworkStanding) CloneVT() *NetworkStanding {
 	r.PayPerEpoch = m.PayPerEpoch
 	r.CoveredPayPerEpoch = m.CoveredPayPerEpoch
 	r.MinAuditedDeliveriesPerEpoch = m.MinAuditedDeliveriesPerEpoch
+	r.UnconfirmedDeliveriesReportedAtMs = m.UnconfirmedDeliveriesReportedAtMs
+	r.UnconfirmedSubscribersReportedAtMs = m.UnconfirmedSubscribersReportedAtMs
 	if rhs := m.Problems; rhs != nil {
 		tmpContainer := make([]*ProblemCount, len(rhs))
 		for k, v := range rhs {
@@ -261,6 +263,12 @@ func (this *NetworkStanding) EqualVT(that *NetworkStanding) bool {
 		return false
 	}
 	if this.MinAuditedDeliveriesPerEpoch != that.MinAuditedDeliveriesPerEpoch {
+		return false
+	}
+	if this.UnconfirmedDeliveriesReportedAtMs != that.UnconfirmedDeliveriesReportedAtMs {
+		return false
+	}
+	if this.UnconfirmedSubscribersReportedAtMs != that.UnconfirmedSubscribersReportedAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -532,6 +540,16 @@ func (m *NetworkStanding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnconfirmedSubscribersReportedAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedSubscribersReportedAtMs))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.UnconfirmedDeliveriesReportedAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedDeliveriesReportedAtMs))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.MinAuditedDeliveriesPerEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinAuditedDeliveriesPerEpoch))
@@ -1053,6 +1071,12 @@ func (m *NetworkStanding) SizeVT() (n int) {
 	if m.MinAuditedDeliveriesPerEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinAuditedDeliveriesPerEpoch))
 	}
+	if m.UnconfirmedDeliveriesReportedAtMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedDeliveriesReportedAtMs))
+	}
+	if m.UnconfirmedSubscribersReportedAtMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedSubscribersReportedAtMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1493,6 +1517,44 @@ func (m *NetworkStanding) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinAuditedDeliveriesPerEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedDeliveriesReportedAtMs", wireType)
+			}
+			m.UnconfirmedDeliveriesReportedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedDeliveriesReportedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedSubscribersReportedAtMs", wireType)
+			}
+			m.UnconfirmedSubscribersReportedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedSubscribersReportedAtMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -775,12 +775,13 @@ func (x *SentinelRecord) GetHasPathFaults() bool {
 
 // SampleSummary states what one auditor observed.
 type SampleSummary struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	StartedAtMs      int64                  `protobuf:"varint,1,opt,name=started_at_ms,json=startedAtMs,proto3" json:"started_at_ms,omitempty"`
-	EndedAtMs        int64                  `protobuf:"varint,2,opt,name=ended_at_ms,json=endedAtMs,proto3" json:"ended_at_ms,omitempty"`
-	SampleCount      uint32                 `protobuf:"varint,3,opt,name=sample_count,json=sampleCount,proto3" json:"sample_count,omitempty"`
-	MissCount        uint32                 `protobuf:"varint,4,opt,name=miss_count,json=missCount,proto3" json:"miss_count,omitempty"`
-	UnavailableCount uint32                 `protobuf:"varint,5,opt,name=unavailable_count,json=unavailableCount,proto3" json:"unavailable_count,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	StartedAtMs int64                  `protobuf:"varint,1,opt,name=started_at_ms,json=startedAtMs,proto3" json:"started_at_ms,omitempty"`
+	EndedAtMs   int64                  `protobuf:"varint,2,opt,name=ended_at_ms,json=endedAtMs,proto3" json:"ended_at_ms,omitempty"`
+	// All three count samples, each of which can cover many messages. Their ratios are not shares of messages.
+	SampleCount      uint32 `protobuf:"varint,3,opt,name=sample_count,json=sampleCount,proto3" json:"sample_count,omitempty"`
+	MissCount        uint32 `protobuf:"varint,4,opt,name=miss_count,json=missCount,proto3" json:"miss_count,omitempty"`
+	UnavailableCount uint32 `protobuf:"varint,5,opt,name=unavailable_count,json=unavailableCount,proto3" json:"unavailable_count,omitempty"`
 	// Hash of the auditor's sample list.
 	Commitment []byte `protobuf:"bytes,7,opt,name=commitment,proto3" json:"commitment,omitempty"`
 	// Audit messages that the samples cost. The rest of a juror's budget returns to the court.

@@ -2316,9 +2316,13 @@ type Earning struct {
 	PayingStreamCount      uint32 `protobuf:"varint,12,opt,name=paying_stream_count,json=payingStreamCount,proto3" json:"paying_stream_count,omitempty"`
 	UnderfundedStreamCount uint32 `protobuf:"varint,13,opt,name=underfunded_stream_count,json=underfundedStreamCount,proto3" json:"underfunded_stream_count,omitempty"`
 	// See Settlement.
-	UnobservedMs  int64 `protobuf:"varint,14,opt,name=unobserved_ms,json=unobservedMs,proto3" json:"unobserved_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnobservedMs int64 `protobuf:"varint,14,opt,name=unobserved_ms,json=unobservedMs,proto3" json:"unobserved_ms,omitempty"`
+	// Set in the epoch of the relay's ejection.
+	EjectionVerdict Verdict `protobuf:"varint,15,opt,name=ejection_verdict,json=ejectionVerdict,proto3,enum=streamjury.v1.Verdict" json:"ejection_verdict,omitempty"`
+	// True in every later epoch.
+	IsAfterEjection bool `protobuf:"varint,16,opt,name=is_after_ejection,json=isAfterEjection,proto3" json:"is_after_ejection,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Earning) Reset() {
@@ -2447,6 +2451,20 @@ func (x *Earning) GetUnobservedMs() int64 {
 		return x.UnobservedMs
 	}
 	return 0
+}
+
+func (x *Earning) GetEjectionVerdict() Verdict {
+	if x != nil {
+		return x.EjectionVerdict
+	}
+	return Verdict_VERDICT_UNSPECIFIED
+}
+
+func (x *Earning) GetIsAfterEjection() bool {
+	if x != nil {
+		return x.IsAfterEjection
+	}
+	return false
 }
 
 type ListEarningsResponse struct {
@@ -4006,7 +4024,7 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\brelay_id\x18\x02 \x01(\rR\arelayId\x121\n" +
 	"\x06epochs\x18\x03 \x01(\v2\x19.streamjury.v1.EpochRangeR\x06epochs\x12'\n" +
 	"\x0finclude_streams\x18\x04 \x01(\bR\x0eincludeStreams\x12%\n" +
-	"\x0einclude_unpaid\x18\x05 \x01(\bR\rincludeUnpaid\"\xbf\x04\n" +
+	"\x0einclude_unpaid\x18\x05 \x01(\bR\rincludeUnpaid\"\xae\x05\n" +
 	"\aEarning\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\apayment\x18\x02 \x01(\v2\x16.streamjury.v1.PaymentR\apayment\x12\x1d\n" +
@@ -4026,7 +4044,9 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"deductions\x12.\n" +
 	"\x13paying_stream_count\x18\f \x01(\rR\x11payingStreamCount\x128\n" +
 	"\x18underfunded_stream_count\x18\r \x01(\rR\x16underfundedStreamCount\x12#\n" +
-	"\runobserved_ms\x18\x0e \x01(\x03R\funobservedMs\"r\n" +
+	"\runobserved_ms\x18\x0e \x01(\x03R\funobservedMs\x12A\n" +
+	"\x10ejection_verdict\x18\x0f \x01(\x0e2\x16.streamjury.v1.VerdictR\x0fejectionVerdict\x12*\n" +
+	"\x11is_after_ejection\x18\x10 \x01(\bR\x0fisAfterEjection\"r\n" +
 	"\x14ListEarningsResponse\x122\n" +
 	"\bearnings\x18\x01 \x03(\v2\x16.streamjury.v1.EarningR\bearnings\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb3\x01\n" +
@@ -4328,101 +4348,102 @@ var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
 	30, // 33: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
 	74, // 34: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
 	75, // 35: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
-	35, // 36: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
-	13, // 37: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
-	30, // 38: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	76, // 39: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
-	38, // 40: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
-	77, // 41: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
-	13, // 42: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
-	77, // 43: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
-	78, // 44: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
-	13, // 45: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
-	30, // 46: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
-	79, // 47: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
-	80, // 48: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
-	51, // 49: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
-	61, // 50: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
-	65, // 51: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
-	68, // 52: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
-	66, // 53: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
-	81, // 54: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
-	73, // 55: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
-	54, // 56: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
-	82, // 57: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
-	2,  // 58: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
-	5,  // 59: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
-	7,  // 60: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
-	8,  // 61: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
-	10, // 62: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
-	11, // 63: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
-	12, // 64: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
-	14, // 65: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
-	16, // 66: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
-	17, // 67: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
-	19, // 68: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
-	19, // 69: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
-	20, // 70: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
-	22, // 71: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
-	23, // 72: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
-	23, // 73: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
-	24, // 74: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
-	26, // 75: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
-	28, // 76: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
-	29, // 77: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
-	31, // 78: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
-	34, // 79: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
-	37, // 80: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
-	37, // 81: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
-	41, // 82: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
-	42, // 83: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
-	44, // 84: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
-	46, // 85: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
-	47, // 86: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
-	48, // 87: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
-	49, // 88: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
-	52, // 89: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
-	55, // 90: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
-	57, // 91: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
-	3,  // 92: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
-	6,  // 93: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
-	83, // 94: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
-	9,  // 95: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
-	84, // 96: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
-	85, // 97: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
-	66, // 98: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
-	15, // 99: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
-	68, // 100: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
-	18, // 101: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
-	70, // 102: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
-	81, // 103: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
-	21, // 104: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
-	86, // 105: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
-	73, // 106: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
-	87, // 107: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
-	25, // 108: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
-	27, // 109: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
-	88, // 110: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
-	89, // 111: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
-	33, // 112: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
-	36, // 113: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
-	39, // 114: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
-	40, // 115: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
-	90, // 116: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
-	43, // 117: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
-	45, // 118: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
-	91, // 119: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
-	92, // 120: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
-	50, // 121: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
-	50, // 122: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
-	53, // 123: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
-	56, // 124: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
-	58, // 125: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
-	92, // [92:126] is the sub-list for method output_type
-	58, // [58:92] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	71, // 36: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
+	35, // 37: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
+	13, // 38: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
+	30, // 39: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	76, // 40: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
+	38, // 41: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
+	77, // 42: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
+	13, // 43: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
+	77, // 44: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
+	78, // 45: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
+	13, // 46: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
+	30, // 47: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
+	79, // 48: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
+	80, // 49: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
+	51, // 50: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
+	61, // 51: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
+	65, // 52: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
+	68, // 53: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
+	66, // 54: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
+	81, // 55: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
+	73, // 56: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
+	54, // 57: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
+	82, // 58: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
+	2,  // 59: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
+	5,  // 60: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
+	7,  // 61: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
+	8,  // 62: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
+	10, // 63: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
+	11, // 64: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
+	12, // 65: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
+	14, // 66: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
+	16, // 67: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
+	17, // 68: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
+	19, // 69: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
+	19, // 70: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
+	20, // 71: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
+	22, // 72: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
+	23, // 73: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
+	23, // 74: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
+	24, // 75: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
+	26, // 76: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
+	28, // 77: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
+	29, // 78: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
+	31, // 79: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
+	34, // 80: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
+	37, // 81: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
+	37, // 82: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
+	41, // 83: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
+	42, // 84: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
+	44, // 85: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
+	46, // 86: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
+	47, // 87: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
+	48, // 88: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
+	49, // 89: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
+	52, // 90: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
+	55, // 91: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
+	57, // 92: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
+	3,  // 93: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
+	6,  // 94: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
+	83, // 95: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
+	9,  // 96: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
+	84, // 97: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
+	85, // 98: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
+	66, // 99: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
+	15, // 100: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
+	68, // 101: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
+	18, // 102: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
+	70, // 103: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
+	81, // 104: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
+	21, // 105: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
+	86, // 106: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
+	73, // 107: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
+	87, // 108: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
+	25, // 109: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
+	27, // 110: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
+	88, // 111: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
+	89, // 112: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
+	33, // 113: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
+	36, // 114: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
+	39, // 115: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
+	40, // 116: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
+	90, // 117: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
+	43, // 118: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
+	45, // 119: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
+	91, // 120: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
+	92, // 121: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
+	50, // 122: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
+	50, // 123: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
+	53, // 124: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
+	56, // 125: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
+	58, // 126: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
+	93, // [93:127] is the sub-list for method output_type
+	59, // [59:93] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_ledger_service_proto_init() }

@@ -824,6 +824,8 @@ func (m *Earning) CloneVT() *Earning {
 	r.PayingStreamCount = m.PayingStreamCount
 	r.UnderfundedStreamCount = m.UnderfundedStreamCount
 	r.UnobservedMs = m.UnobservedMs
+	r.EjectionVerdict = m.EjectionVerdict
+	r.IsAfterEjection = m.IsAfterEjection
 	if rhs := m.StreamIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2625,6 +2627,12 @@ func (this *Earning) EqualVT(that *Earning) bool {
 		return false
 	}
 	if this.UnobservedMs != that.UnobservedMs {
+		return false
+	}
+	if this.EjectionVerdict != that.EjectionVerdict {
+		return false
+	}
+	if this.IsAfterEjection != that.IsAfterEjection {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5399,6 +5407,23 @@ func (m *Earning) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsAfterEjection {
+		i--
+		if m.IsAfterEjection {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.EjectionVerdict != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EjectionVerdict))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.UnobservedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnobservedMs))
 		i--
@@ -7757,6 +7782,12 @@ func (m *Earning) SizeVT() (n int) {
 	}
 	if m.UnobservedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnobservedMs))
+	}
+	if m.EjectionVerdict != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EjectionVerdict))
+	}
+	if m.IsAfterEjection {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13123,6 +13154,45 @@ func (m *Earning) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EjectionVerdict", wireType)
+			}
+			m.EjectionVerdict = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EjectionVerdict |= Verdict(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAfterEjection", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAfterEjection = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -97,7 +97,13 @@ func TestBooksAgreeAfterWithholdingAnEjectionAndARefund(t *testing.T) {
 	require.Contains(t, earnings.selectRows("relay_id", 3.0)[0]["reasons"], "withheld by sponsor 1 on 7 receipts")
 	require.Zero(t, earnings.selectRows("relay_id", 2.0).sumColumn("amount"))
 	require.EqualValues(t, f.queryObject("case", "show", caseID)["forfeited_pay"], earnings.sumColumn("forfeited"))
-	require.Equal(t, []any{"ejected_and_slashed"}, f.queryRows("case list --verdict ejected").getColumn("verdict"))
+	ejections := f.queryRows("case list --verdict ejected")
+	require.Equal(t, []any{"ejected_and_slashed"}, ejections.getColumn("verdict"))
+	require.NotContains(t, ejections[0], "juror_miss_percent")
+	require.Equal(t, 25*ejections.sumColumn("juror_sample_count")/200, ejections.sumColumn("juror_samples_with_misses"))
+	reasons := earnings.selectRows("relay_id", 2.0).getColumn("reasons")
+	require.Contains(t, fmt.Sprint(reasons), "ejected and slashed in this epoch")
+	require.NotContains(t, reasons, "no paid position")
 
 	firstEnd := time.UnixMilli(f.GetStatus().LaunchTimeMs).Add(8 * time.Second).Format(time.RFC3339Nano)
 	for _, period := range []string{" --to-epoch 1", " --from 2020-01 --to " + firstEnd} {

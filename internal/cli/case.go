@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"math"
 	"strings"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -37,7 +36,8 @@ func (c *caseListCommand) Run(s *session) error {
 	})
 }
 
-// describeCase pools the jurors' samples, which the accusers cannot influence, into the measured loss.
+// describeCase pools the jurors' samples, which the accusers cannot influence. A sample covers many messages, so
+// the ratio of the two counts is not the relay's loss.
 func describeCase(described *apiv1.Case) output.Record {
 	var sampleCount, missCount uint64
 	for _, panel := range described.Panels {
@@ -53,14 +53,6 @@ func describeCase(described *apiv1.Case) output.Record {
 		Add("verdict", described.Verdict).
 		Add("opened_at", output.ConvertTime(described.OpenedAtMs)).
 		Add("juror_sample_count", sampleCount).
-		Add("juror_miss_percent", getPercent(missCount, sampleCount)).
+		Add("juror_samples_with_misses", missCount).
 		Add("slashed_amount", described.SlashedAmount)
-}
-
-// getPercent rounds to one decimal, and is absent without samples.
-func getPercent(count, total uint64) any {
-	if total == 0 {
-		return nil
-	}
-	return math.Round(1000*float64(count)/float64(total)) / 10
 }

@@ -9,6 +9,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/figures"
 	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/ledger/sortition"
 	"github.com/streamjury/streamjury/internal/output"
@@ -47,7 +48,7 @@ func (c *caseExplainCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	return s.printRecord(explained.Add("source", source).Add("as_of", output.ConvertTime(file.timeMs)))
+	return s.printRecord(explained.Add("sample_definition", figures.SampleDefinition).Add("source", source).Add("as_of", output.ConvertTime(file.timeMs)))
 }
 
 func (c *caseExplainCommand) queryCase(s *session) (*caseFile, error) {

@@ -102,7 +102,7 @@ func TestCaseExplainAgreesWithVerifiedExport(t *testing.T) {
 	f.Launch()
 	f.WaitUntil("the stream has its relays", func() bool { return f.queryObject("relay", "show", "--relay-id", "2")["stream_count"] == 1.0 })
 	caseID := f.convictRelay(2, nodeKeys)
-	require.Regexp(t, `ejected_and_slashed .* 12\.5 +5000`, f.mustRun("relay", "show", "--relay-id", "2"))
+	require.Regexp(t, `juror_samples_with_misses.*\n.*ejected_and_slashed .* [1-9]\d*00 +[1-9]\d*[05] +5000`, f.mustRun("relay", "show", "--relay-id", "2"))
 
 	exportPath := f.getPath("ledger.export")
 	f.mustRun("export", "--out", exportPath)

@@ -58,8 +58,10 @@ func describeStanding(standing *apiv1.NetworkStanding) output.Record {
 		Add("deliveries_per_epoch", standing.DeliveriesPerEpoch).
 		Add("deliveries_reported_at", output.ConvertTime(standing.DeliveriesReportedAtMs)).
 		Add("unconfirmed_deliveries_per_epoch", standing.UnconfirmedDeliveriesPerEpoch).
+		Add("unconfirmed_deliveries_reported_at", output.ConvertTime(standing.UnconfirmedDeliveriesReportedAtMs)).
 		Add("subscriber_count", standing.SubscriberCount).
 		Add("unconfirmed_subscriber_count", standing.UnconfirmedSubscriberCount).
+		Add("unconfirmed_subscribers_reported_at", output.ConvertTime(standing.UnconfirmedSubscribersReportedAtMs)).
 		Add("pay_per_epoch", standing.PayPerEpoch).
 		Add("covered_pay_percent", figures.GetCoveredPercent(standing)).
 		Add("min_audited_deliveries_per_epoch", standing.MinAuditedDeliveriesPerEpoch).

@@ -57,7 +57,8 @@ func TestPages(t *testing.T) {
 	})
 
 	t.Run("case page shows evidence, seats and the command", func(t *testing.T) {
-		body := requirePage(t, f.url+"/cases/1", http.StatusOK, "Ejected and slashed", "Sentinel of", "1,050", "Randomness", "Guilty: ", "case explain 1")
+		body := requirePage(t, f.url+"/cases/1", http.StatusOK, "Ejected and slashed", "Sentinel of", "1,050", "With misses",
+			"do not give the share of messages lost", "Randomness", "Guilty: ", "case explain 1")
 		require.Equal(t, strings.Count(body, `<ol class="seats">`)*21, strings.Count(body, "<small>Seat "))
 	})
 

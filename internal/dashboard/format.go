@@ -26,6 +26,7 @@ func newFormatFunctions(parameters *apiv1.Parameters) template.FuncMap {
 		"formatDuration":      formatDuration,
 		"formatElapsed":       func(startMs, endMs int64) string { return formatDuration(endMs - startMs) },
 		"getElapsedMs":        func(startMs, endMs int64) int64 { return endMs - startMs },
+		"formatReportAge":     formatReportAge,
 		"formatEnum":          formatEnum,
 		"formatHex":           hex.EncodeToString,
 		"formatRate":          func(countPerEpoch uint64) string { return formatRate(countPerEpoch, parameters) },
@@ -43,6 +44,7 @@ func newFormatFunctions(parameters *apiv1.Parameters) template.FuncMap {
 		"explainEarning": func(earning *apiv1.Earning) string {
 			return capitalize(strings.Join(figures.ExplainEarning(earning), "; "))
 		},
+		"getSampleDefinition": func() string { return figures.SampleDefinition },
 		"getCoveredPercent":   figures.GetCoveredPercent,
 		"hasTooLittleTraffic": figures.HasTooLittleTraffic,
 	}
@@ -66,6 +68,14 @@ func formatRate(countPerEpoch uint64, parameters *apiv1.Parameters) string {
 
 func formatTime(timeMs int64) string {
 	return protocol.Timestamp(timeMs).Time().Format(time.DateTime) + " UTC"
+}
+
+// formatReportAge states the age of a sum of reports. oldestAtMs is 0 when a report has no time.
+func formatReportAge(oldestAtMs, nowMs int64) string {
+	if oldestAtMs == 0 {
+		return "undated"
+	}
+	return "up to " + formatDuration(nowMs-oldestAtMs) + " old"
 }
 
 // formatDuration rounds down, so that it never overstates a runway.

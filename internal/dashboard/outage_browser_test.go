@@ -134,7 +134,7 @@ func TestFiguresAfterDaemonsStopInBrowser(t *testing.T) {
 	requireHealthy()
 
 	stopIssuer()
-	requireFigures("no issuer", `Healthy streams 0 of 1 open Deliveries/s Unknown [\d.]+ unconfirmed Subscribers Unknown 4 unconfirmed`,
+	requireFigures("no issuer", `Healthy streams 0 of 1 open Deliveries/s Unknown [\d.]+ unconfirmed, up to [\d.]+ s old Subscribers Unknown 4 unconfirmed, up to [\d.]+ s old`,
 		`quotes No issuer .* 3 of 3 Unknown was 4, [\d.]+ s ago Unknown was [\d.]+, [\d.]+ s ago`)
 	n.startIssuer()
 	requireHealthy()

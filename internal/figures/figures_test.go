@@ -48,6 +48,10 @@ func TestTrafficEndsWithItsPublisherIssuerOrRelays(t *testing.T) {
 	} {
 		t.Run(health, func(t *testing.T) {
 			n := newNetwork(t, 2, 60_000)
+			var expectedReportedAtMs int64
+			if c.unconfirmed > 0 {
+				expectedReportedAtMs = int64(n.GetTime())
+			}
 			for _, id := range n.getStream().RelayIds[:c.stoppedRelayCount] {
 				n.Silent[protocol.RelayID(id)] = true
 			}
@@ -65,6 +69,8 @@ func TestTrafficEndsWithItsPublisherIssuerOrRelays(t *testing.T) {
 			require.Len(t, n.getStream().Standing.ServingPositions, 5-int(c.stoppedRelayCount))
 			require.Equal(t, c.deliveries, standing.DeliveriesPerEpoch)
 			require.Equal(t, c.unconfirmed, standing.UnconfirmedDeliveriesPerEpoch)
+			require.Equal(t, expectedReportedAtMs, standing.UnconfirmedDeliveriesReportedAtMs)
+			require.Equal(t, expectedReportedAtMs, standing.UnconfirmedSubscribersReportedAtMs)
 			require.Equal(t, c.subscriberCount, standing.SubscriberCount)
 			require.Equal(t, health == "healthy", standing.HealthyStreamCount == 1)
 			require.Equal(t, c.deliveries, n.ListSettlements()[0].DeliveriesPerEpoch)
@@ -77,6 +83,20 @@ func TestRules1ClaimNoCurrentTraffic(t *testing.T) {
 	require.Equal(t, "unconfirmed", figures.GetHealthName(n.getStream()))
 	require.Zero(t, n.getStanding().DeliveriesPerEpoch)
 	require.EqualValues(t, 15_000, n.getStanding().UnconfirmedDeliveriesPerEpoch)
+	require.Zero(t, n.getStanding().UnconfirmedDeliveriesReportedAtMs)
+}
+
+func TestEarningsNameTheEjection(t *testing.T) {
+	for verdict, expected := range map[apiv1.Verdict]string{
+		apiv1.Verdict_VERDICT_EJECTED:             "ejected in this epoch",
+		apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED: "ejected and slashed in this epoch, so its pay stayed in the streams' deposits",
+	} {
+		earnings := []*apiv1.Earning{{Epoch: 1}, {Epoch: 2}, {Epoch: 3}}
+		figures.MarkEjection(earnings, &apiv1.Case{Verdict: verdict, ClosedAtMs: 1150}, figures.Calendar{LaunchTimeMs: 1000, EpochMs: 100})
+		for index, reason := range []string{"no paid position", expected, "ejected in an earlier epoch"} {
+			require.Equal(t, []string{reason}, figures.ExplainEarning(earnings[index]))
+		}
+	}
 }
 
 func TestRunwayCountsDownToTheFirstShortfall(t *testing.T) {

@@ -57,15 +57,23 @@ func addStream(sum *apiv1.NetworkStanding, stream *Stream) {
 	}
 	sum.PayPerEpoch += min(stream.Record.Settings.PayPerEpoch, math.MaxUint64-sum.PayPerEpoch)
 	sum.DeliveriesPerEpoch += stream.Deliveries
-	sum.UnconfirmedDeliveriesPerEpoch += stream.UnconfirmedDeliveries
+	addReport(&sum.UnconfirmedDeliveriesPerEpoch, &sum.UnconfirmedDeliveriesReportedAtMs, stream.UnconfirmedDeliveries, stream.AudienceReportedAtMs)
 	if stream.Deliveries > 0 {
 		sum.DeliveriesReportedAtMs = min(cmp.Or(sum.DeliveriesReportedAtMs, sum.TimeMs), stream.RateReportedAtMs, stream.AudienceReportedAtMs)
 	}
 	if stream.IsAudienceCurrent {
 		sum.SubscriberCount += stream.SubscriberCount
 	} else {
-		sum.UnconfirmedSubscriberCount += stream.SubscriberCount
+		addReport(&sum.UnconfirmedSubscriberCount, &sum.UnconfirmedSubscribersReportedAtMs, stream.SubscriberCount, stream.AudienceReportedAtMs)
 	}
+}
+
+// addReport adds count to total, and keeps oldestAtMs at the least reportedAtMs of the nonzero counts.
+func addReport(total *uint64, oldestAtMs *int64, count uint64, reportedAtMs int64) {
+	if count > 0 && (*total == 0 || reportedAtMs < *oldestAtMs) {
+		*oldestAtMs = reportedAtMs
+	}
+	*total += count
 }
 
 // HasTooLittleTraffic reports whether a whole network's audit budget is too small for P3.

@@ -9,6 +9,9 @@ import (
 	"github.com/streamjury/streamjury/internal/rules"
 )
 
+// SampleDefinition accompanies the counts of an apiv1.SampleSummary.
+const SampleDefinition = "A sample can cover many messages and counts once if any is missed, so the counts do not give the share of messages lost."
+
 // GetCaseLoss takes the accused's present record, and the sum of the deductions that name the case.
 func GetCaseLoss(record *apiv1.Case, accused *apiv1.Relay, downtimePay uint64) *apiv1.CaseLoss {
 	loss := &apiv1.CaseLoss{SlashedStake: record.SlashedAmount, ForfeitedBond: record.ForfeitedBond, DowntimePay: downtimePay}
@@ -39,6 +42,17 @@ func AssessQuality(quality *apiv1.RelayQuality) apiv1.QualityAssessment {
 	return apiv1.QualityAssessment_QUALITY_ASSESSMENT_UNSAMPLED
 }
 
+// MarkEjection marks the earnings from the epoch in which ejection, the case that ejected their relay, was closed.
+func MarkEjection(earnings []*apiv1.Earning, ejection *apiv1.Case, calendar Calendar) {
+	ejectionEpoch := calendar.GetEpoch(ejection.ClosedAtMs)
+	for _, earning := range earnings {
+		earning.IsAfterEjection = earning.Epoch > ejectionEpoch
+		if earning.Epoch == ejectionEpoch {
+			earning.EjectionVerdict = ejection.Verdict
+		}
+	}
+}
+
 // ExplainEarning returns a phrase for each reason why the epoch paid the relay less than its positions offer.
 func ExplainEarning(earning *apiv1.Earning) (reasons []string) {
 	addReason := func(applies bool, format string, arguments ...any) {
@@ -46,6 +60,9 @@ func ExplainEarning(earning *apiv1.Earning) (reasons []string) {
 			reasons = append(reasons, fmt.Sprintf(format, arguments...))
 		}
 	}
+	addReason(earning.EjectionVerdict == apiv1.Verdict_VERDICT_EJECTED, "ejected in this epoch")
+	addReason(earning.EjectionVerdict == apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED, "ejected and slashed in this epoch, so its pay stayed in the streams' deposits")
+	addReason(earning.IsAfterEjection, "ejected in an earlier epoch")
 	unpaidMs := earning.Payment.GetUnpaidMs()
 	addReason(unpaidMs > 0, "absent, suspended or in maintenance for %v", convertMs(unpaidMs))
 	addReason(earning.UnobservedMs > 0, "ledger down for %v", convertMs(earning.UnobservedMs))

@@ -31,7 +31,7 @@ func TestSentinelEjectsADropperThatSeesItsCaseFirst(t *testing.T) {
 	verdict := n.waitForCase("the dropper is ejected", dropper, isEjection)
 	require.NotEmpty(t, verdict.SentinelEvidence)
 	n.WaitUntil("the dropper logs the verdict", func() bool { return strings.Contains(dropper.getLog(), "VERDICT_EJECTED") })
-	require.Regexp(t, `(?s)case against this relay is open.*claimed.miss_count=[1-9].*own.delivery_count=[1-9].*is closed`, dropper.getLog())
+	require.Regexp(t, `(?s)case against this relay is open.*claimed.samples_with_misses=[1-9].*own.delivery_count=[1-9].*is closed`, dropper.getLog())
 }
 
 func TestPeersAndAJuryEjectADropperAfterALedgerRestart(t *testing.T) {

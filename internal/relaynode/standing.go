@@ -126,7 +126,7 @@ func (s *standingLog) logCase(ownCase *apiv1.Case) {
 	logger := s.logger.With(
 		"case_id", ownCase.GetId(), "charge", ownCase.GetCharge(), "flag_count", len(ownCase.GetFlags()),
 		"sentinel_record_count", len(ownCase.GetSentinelEvidence()), "panel_count", len(ownCase.GetPanels()),
-		slog.Group("claimed", "sample_count", sampleCount, "miss_count", missCount, "unavailable_count", unavailableCount),
+		slog.Group("claimed", "sample_count", sampleCount, "samples_with_misses", missCount, "unavailable_count", unavailableCount),
 		slog.Group("own", "delivery_count", own.DeliveryCount, "stalled_stream_count", own.StalledStreamCount))
 	if ownCase.GetStatus() == apiv1.CaseStatus_CASE_STATUS_CLOSED {
 		logger.Warn("the case against this relay is closed", "verdict", ownCase.GetVerdict(), "slashed_amount", ownCase.GetSlashedAmount())

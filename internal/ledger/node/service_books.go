@@ -97,7 +97,15 @@ func (s *service) ListEarnings(ctx context.Context, request *apiv1.ListEarningsR
 	calendar := figures.Calendar{LaunchTimeMs: s.ledger.summary.Load().status.LaunchTimeMs, EpochMs: s.config.Genesis.Parameters.EpochMs}
 	epochs := &apiv1.EpochRange{FirstEpoch: max(request.Epochs.GetFirstEpoch(), calendar.GetEpoch(relay.JoinedAtMs)), LastEpoch: request.Epochs.GetLastEpoch()}
 	earnings, nextToken, err := listArchive(ctx, s, request.Page, func(events *archive.Archive, page archive.Page) ([]*apiv1.Earning, uint64, error) {
-		return events.ListEarnings(relay, epochs, page)
+		listed, nextCursor, err := events.ListEarnings(relay, epochs, page)
+		if err != nil {
+			return nil, 0, err
+		}
+		ejections, _, err := events.ListClosedCases(protocol.RelayID(relay.Id), apiv1.Verdict_VERDICT_EJECTED, archive.Page{Size: 1})
+		if err == nil && len(ejections) > 0 {
+			figures.MarkEjection(listed, ejections[0], calendar)
+		}
+		return listed, nextCursor, err
 	})
 	if err != nil {
 		return nil, err
