@@ -8,7 +8,6 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/subscribercore"
-	"github.com/streamjury/streamjury/internal/traffic"
 )
 
 // maxQueuedSamples bounds, for one suspect, the openings that wait for tickets and the results that wait for a target.
@@ -16,7 +15,7 @@ const maxQueuedSamples = 256
 
 // getRefreshInterval returns the age at which a target or a sampling rate is renewed. Traffic is reported as often.
 func getRefreshInterval(epochLength time.Duration) time.Duration {
-	return traffic.GetTickInterval(epochLength)
+	return epochLength / 20
 }
 
 // engine runs the audits of one Core: it schedules samples, obtains their targets and tickets, and collects the results.
@@ -111,9 +110,7 @@ func (e *engine) wakeSuspect(now time.Time, audited *suspect) {
 		if e.config.Random.Float64()*(fresh.samplesPerS+aged.samplesPerS) >= fresh.samplesPerS {
 			due = aged
 		}
-		if len(due.waitingRates) < maxQueuedSamples {
-			due.waitingRates = append(due.waitingRates, due.samplesPerS)
-		}
+		due.waitingCount, due.waitingRate = min(maxQueuedSamples, due.waitingCount+1), due.samplesPerS
 		e.openSamples(now, due)
 		e.refreshTarget(now, audited, now.Add(-audited.allowances.periodLength))
 	case len(audited.streams) == 0:
@@ -149,20 +146,22 @@ func (e *engine) applyTarget(now time.Time, fetched TargetFetched) {
 	e.scheduleSuspect(now, audited)
 }
 
-// openSamples gives tickets to the waiting openings, and requests more if some remain.
+// openSamples gives a ticket to the last waiting opening, or requests tickets. It omits the other openings, because
+// samples that open together see the same loss. The next request has enough tickets for as long a wait.
 func (e *engine) openSamples(now time.Time, due *sampler) {
 	audited := due.suspect
-	for len(due.waitingRates) > 0 && len(due.tickets) > 0 {
+	for due.waitingCount > 0 && len(due.tickets) > 0 {
 		planned := due.tickets[0]
 		if due.tickets = due.tickets[1:]; now.Sub(planned.fetchedAt) < e.config.EpochLength/periodsPerEpoch {
-			e.openSample(now, due, planned, due.waitingRates[0])
-			due.waitingRates = slices.Delete(due.waitingRates, 0, 1)
+			e.openSample(now, due, planned, due.waitingRate)
+			due.omittedCount, due.waitingCount = due.omittedCount+due.waitingCount-1, 0
 		}
 	}
-	if len(due.waitingRates) == 0 || due.isFetching || len(audited.streams) == 0 {
+	if due.waitingCount == 0 || due.isFetching || len(audited.streams) == 0 {
 		return
 	}
-	count := len(due.waitingRates)
+	count := min(maxQueuedSamples, 1+seatTicketCount*due.omittedCount)
+	due.omittedCount = 0
 	if due == &audited.samplers[freshSampler] {
 		count = max(count, audited.policy.ticketCount)
 	}

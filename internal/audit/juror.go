@@ -233,6 +233,9 @@ func (j *Juror) decideVote(now time.Time, held *seat) {
 		}
 		return
 	case !isLastChance:
+		if isProved {
+			held.provedUntil = held.watchUntil
+		}
 		return
 	case held.unreachable.failedCount >= minConclusiveCount:
 		j.voteUnreachable(now, held, true)

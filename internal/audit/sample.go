@@ -23,10 +23,6 @@ const (
 	measureCount
 )
 
-// controlTimeout exceeds a handshake between continents. The opening span lasts at least eight times as long, so that
-// waiting for a control costs little exposure.
-const controlTimeout = 500 * time.Millisecond
-
 // faultClass indexes subscribercore's classes from 0, in the order in which they prove less about the relay.
 type faultClass int
 
@@ -63,6 +59,7 @@ type Sample struct {
 	link       link
 	// openedAt is the first dial, and windowStart the acknowledgement of the live feed.
 	openedAt, windowStart, endedAt time.Time
+	handshakeDuration              time.Duration
 	// switchAt is when a backup link requests the live feed.
 	switchAt time.Time
 	wakeAt   time.Time
@@ -159,6 +156,7 @@ func (s *Sample) observeTarget(now time.Time, event subscribercore.LinkEvent) {
 // startWindow takes the first acknowledgement of the live feed. A fault in it or before it does not cancel the window,
 // or a relay could avoid every sample with a fault from which subscribers recover.
 func (s *Sample) startWindow(now time.Time, head wire.Header) {
+	s.handshakeDuration = s.link.handshakeDuration
 	s.windowStart, s.runStart, s.latest, s.servedHead = now, now, head, head.GetHead().Sequence
 	if !s.window.isBackup {
 		s.windowStart = now.Add(s.window.age)
@@ -222,12 +220,16 @@ func (s *Sample) getSilenceTimeout() time.Duration {
 	return (wire.GetHeartbeatInterval(s.timing.EpochLength) + s.timing.Deadline) * 11 / 10
 }
 
-// getOpeningSpan returns the time over which measureOpening counts. A control has its last controlTimeout.
+// getControlTimeout returns the time in which a control must state its head to date a run of lost messages.
+func (s *Sample) getControlTimeout() time.Duration { return 2 * (s.handshakeDuration + minWindow) }
+
+// getOpeningSpan returns the time over which measureOpening counts. Its last fifth, at most, is the control's timeout.
 func (s *Sample) getOpeningSpan() time.Duration {
+	least := 4 * s.getControlTimeout()
 	if s.window.age > 0 {
-		return max(s.window.duration, s.getSilenceTimeout()) + controlTimeout
+		least = s.getSilenceTimeout()
 	}
-	return max(s.window.duration, 8*controlTimeout) + controlTimeout
+	return max(s.window.duration, least) + s.getControlTimeout()
 }
 
 // advanceOpening reports whether measureOpening is complete, after the window. A relay can conceal a run of lost
@@ -237,7 +239,7 @@ func (s *Sample) advanceOpening(now time.Time) bool {
 	if !s.servedAt.IsZero() || s.window.age > 0 {
 		return s.delivered.frames > 0 || !s.servedAt.IsZero() && !s.hasLoss() || s.awaitTime(now, end)
 	}
-	if !s.awaitTime(now, end.Add(-controlTimeout)) {
+	if !s.awaitTime(now, end.Add(-s.getControlTimeout())) {
 		return false
 	} else if s.hasLoss() || isDue(now, end) {
 		return true

@@ -64,10 +64,11 @@ type sampler struct {
 	cumulativeWeights []float64
 	meanCost          cost
 
-	// waitingRates holds the samplesPerS of each opening that waits for a ticket.
-	waitingRates []float64
-	tickets      []plannedSample
-	isFetching   bool
+	// waitingCount openings wait for a ticket, the last of them drawn at waitingRate. omittedCount got none.
+	waitingCount, omittedCount int
+	waitingRate                float64
+	tickets                    []plannedSample
+	isFetching                 bool
 
 	// evidence is nil until a sample has loss.
 	evidence *evidence
@@ -110,6 +111,8 @@ func (s *sampler) planStreams(epochLength time.Duration) {
 	if weightSum > 0 {
 		s.meanCost.add(costSum, 1/weightSum)
 	}
+	// A sample that was planned for more subscribers would weigh its loss against an allowance for fewer.
+	s.tickets = slices.DeleteFunc(s.tickets, func(planned plannedSample) bool { return planned.order.window.weightSum > unreportedGrowth*weightSum })
 }
 
 func (s *sampler) drawOrder(epochLength time.Duration, random *rand.Rand) TicketOrder {

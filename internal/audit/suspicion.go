@@ -25,8 +25,8 @@ const (
 	// fullShare is the complaint share that earns policy.shareRate. A lost batch in a sample adds faultShare.
 	fullShare  = 0.4
 	faultShare = 0.02
-	// provedRateFactor slows the samples that only measure downtime that is already proved.
-	provedRateFactor = 0.1
+	// provedRateFactor slows the samples of downtime that is already proved, or that only a jury can act on.
+	provedRateFactor = 0.15
 )
 
 // suspicion directs the samples of one relay, and is never evidence. Reports, probes and samples feed it on two time
@@ -90,18 +90,18 @@ func (s *suspect) getScoreLevel(index int) float64 {
 func (s *suspect) getRate(now time.Time, index int) (rate float64, isUrgent bool) {
 	fill, level := s.budget.getFill(now), min(1, s.share/fullShare)
 	// The square leaves little to a relay about which only liars complain. A short budget gives up speed first.
-	shareRate := s.policy.shareRate * level * level * math.Sqrt(fill)
+	shareRate := s.policy.baseRate + s.policy.shareRate*level*level*math.Sqrt(fill)
 	scoreRate := s.policy.scoreRate * s.getScoreLevel(index)
 	switch {
 	case now.Before(s.provedUntil):
 		shareRate, scoreRate = provedRateFactor*shareRate, 0
 	case s.policy.shareRate == 0:
 	case s.showsOnlyPathFaults(): // They eject nobody on the sentinel's word, so speed gains little.
-		scoreRate = 0
+		scoreRate *= provedRateFactor * fill
 	default:
 		scoreRate *= fill * fill
 	}
-	if rate = s.policy.baseRate + shareRate + scoreRate; index == agedSampler {
+	if rate = shareRate + scoreRate; index == agedSampler {
 		return rate * s.policy.agedShare * (1 - s.getScoreLevel(freshSampler)), false
 	}
 	return rate, s.policy.shareRate > 0 && scoreRate > s.policy.shareRate

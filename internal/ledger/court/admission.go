@@ -19,6 +19,8 @@ const (
 
 	// leastSeatMessages is the allowance with which a seat can still prove a total loss.
 	leastSeatMessages = 24
+	// mostlyDownDivisor shrinks a panel whose accused loses five times the ejected loss or more.
+	mostlyDownDivisor = 5
 	// leastRecordSeatMessages pays for a vote and its reply.
 	leastRecordSeatMessages = 2
 	// Unbacked flags get one part in unbackedRefillDivisor of the refill: enough that a lone honest flag is heard when
@@ -81,6 +83,9 @@ func (c *rules2) requestSampling(waiting *apiv1.Case) panelRequest {
 	if request.kind == apiv1.PanelKind_PANEL_KIND_SCREENING {
 		request.seatMessages, isRepeat = rules.ScreeningSeatMessages, waiting.PriorCaseCount > 0
 	}
+	if isMostlyDown(waiting) && waiting.RedrawCount == 0 {
+		request.seatMessages /= mostlyDownDivisor
+	}
 	if isRepeat {
 		request.seatMessages *= 2
 	}
@@ -99,6 +104,22 @@ func (c *rules2) requestSampling(waiting *apiv1.Case) panelRequest {
 	return request
 }
 
+// isMostlyDown reports whether the latest measurement of a sentinel or a jury found the accused down for at least half
+// of the time. A few samples prove that, and a small reservation lets several such juries run at once.
+func isMostlyDown(waiting *apiv1.Case) bool {
+	periods := slices.Clone(waiting.PriorDowntime)
+	for _, evidence := range waiting.SentinelEvidence {
+		periods = append(periods, evidence.Record.GetSamples().GetDowntime())
+	}
+	if len(periods) == 0 {
+		return false
+	}
+	latest := slices.MaxFunc(periods, func(first, second *apiv1.DowntimePeriod) int {
+		return cmp.Compare(first.GetEndedAtMs(), second.GetEndedAtMs())
+	})
+	return latest.GetDownMs() > (latest.GetEndedAtMs()-latest.GetStartedAtMs())/2
+}
+
 // getBackingPrice returns the flag weight that the backed class asks for a first panel. A flagger's stake has its full
 // weight once in three epochs, and a dismissed flag spends about 60% of its reservation. Colluders who spent all of their
 // stake at this price would therefore take half of one bucket in that time, however they split their stake. That
@@ -114,8 +135,9 @@ func (c *rules2) getBackingPrice() uint64 {
 }
 
 // admitCases orders panels by class. Within a class it takes the cases with the fewest redraws, which cost the least for
-// each conviction, then those that have come furthest, then the oldest. A class without a running panel may use the
-// reserves for one, so that every class advances.
+// each conviction, then those that have come furthest, then the cheapest, then the oldest.
+// A class without a running panel may use the
+// reserves for one, so that every class advances, but not while that would keep backed flags from their first.
 func (c *rules2) admitCases() {
 	var requests []panelRequest
 	isRunning := map[apiv1.AdmissionClass]bool{}
@@ -129,12 +151,14 @@ func (c *rules2) admitCases() {
 	slices.SortFunc(requests, func(first, second panelRequest) int {
 		return cmp.Or(cmp.Compare(getReserve(first.class), getReserve(second.class)),
 			cmp.Compare(first.waiting.RedrawCount, second.waiting.RedrawCount), cmp.Compare(second.kind, first.kind),
+			cmp.Compare(first.seatMessages, second.seatMessages),
 			cmp.Compare(first.waiting.QueuedRound, second.waiting.QueuedRound), compareCaseIDs(first.waiting, second.waiting))
 	})
 	isBlocked := map[apiv1.AdmissionClass]bool{}
+	isBackedWaiting := !isRunning[classBacked] && len(c.flagQueue) > 0 && c.requestSampling(c.flagQueue.getFirst().waiting).class == classBacked
 	for _, request := range requests {
 		var reserve uint64
-		if isRunning[request.class] {
+		if isRunning[request.class] || isBackedWaiting && getReserve(request.class) > getReserve(classBacked) {
 			reserve = getReserve(request.class)
 		}
 		if isBlocked[request.class] = isBlocked[request.class] || !c.admitPanel(request, reserve); isBlocked[classConfirmed] {
