@@ -136,7 +136,9 @@ func (l *ledgerInjector) offerStaleVote(ctx context.Context, nodes []*ledgerNode
 	l.killNodes(nodes[2:3])
 	defer l.startPartition("partition, two-way", current, listTwoWayLinks(current, nodes[2:]), false)()
 	heal()
-	err := l.restartNode(stale, drawElement(l.random, []cluster.DiskFault{cluster.DiskEmpty, cluster.DiskOld}))
+	// Different guards stop an old and an empty disk, so a run alternates between them.
+	l.staleVoteCount++
+	err := l.restartNode(stale, []cluster.DiskFault{cluster.DiskEmpty, cluster.DiskOld}[l.staleVoteCount%2])
 	l.sleepBetween(ctx, 4, 6)
 	return err
 }

@@ -24,6 +24,7 @@ type ledgerInjector struct {
 	injectedCount int
 	// damageCount selects the next disk fault, so that each kind occurs equally often.
 	damageCount         int
+	staleVoteCount      int
 	replacementCount    int
 	hasPublishedMembers bool
 }

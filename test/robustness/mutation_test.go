@@ -1,7 +1,10 @@
 package main
 
 import (
+	"encoding/json"
 	"flag"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -12,12 +15,16 @@ import (
 
 var mutationsFlag = flag.Bool("mutations", false, "build streamjury with each planted bug, and require the history checker to catch it")
 
-// mutations are bugs that a build overlay plants in one production file, which itself stays unchanged.
+const claimsPath = "../../internal/ledger/replica/consensus/claims.go"
+
+// mutations are bugs that a build overlay plants in production files, which themselves stay unchanged.
 var mutations = []struct {
 	name string
 	// path is relative to internal/ledger. declarations are appended to the file.
 	path, original, replacement, declarations string
 	episodeNames                              string
+	// secondPatch, if it has a path, removes another guard that alone would mask the bug.
+	secondPatch overlaytest.Patch
 	// expectedCheck must be among the checks that report the bug. A crash or a stall alone does not count.
 	expectedCheck string
 }{
@@ -45,6 +52,7 @@ var mutations = []struct {
 		name: "stale node votes", path: "replica/consensus/recovery.go",
 		original:     "if len(missingIDs) == 0 {",
 		replacement:  "if len(missingIDs) <= (len(membership.Members)-1)/2 {",
+		secondPatch:  overlaytest.Patch{Path: claimsPath, Original: "isClaimWitnessed() bool {", Replacement: "isClaimWitnessed() bool {\nreturn true"},
 		episodeNames: "stale_vote", expectedCheck: "linearizability",
 	},
 	{
@@ -63,8 +71,9 @@ var mutations = []struct {
 		episodeNames: "pause", expectedCheck: "durability",
 	},
 	{
-		name: "both copies of a cloned node vote", path: "replica/consensus/claims.go",
-		original: "func (c claim) isBelow(other claim) bool {", replacement: "func (c claim) isBelow(other claim) bool {\nreturn c != other",
+		name: "both copies of a cloned node vote", path: "replica/consensus/senders.go",
+		original: "case !peer.acceptClaim(envelope):", replacement: "case !peer.acceptClaim(envelope) && false:",
+		secondPatch:  overlaytest.Patch{Path: claimsPath, Original: "id == c.id && c.isBelow(reported):", Replacement: "false:"},
 		episodeNames: "clone", expectedCheck: "linearizability",
 	},
 	{
@@ -77,6 +86,39 @@ var mutations = []struct {
 		original: "sender.Close()); err != nil {", replacement: "sender.Close()); err != nil && false {",
 		episodeNames: "outage", expectedCheck: "delivery",
 	},
+	{
+		name: "a token admits to every stream", path: "../issuer/access.go",
+		original: "if !isAllowed {", replacement: "if !isAllowed && false {",
+		episodeNames: "outage", expectedCheck: "access",
+	},
+	{
+		name: "a clock step is followed too fast", path: "member/clock.go",
+		original: "const slewDivisor = 10", replacement: "const slewDivisor = 1",
+		episodeNames: "clock", expectedCheck: "ledger_time",
+	},
+	{
+		name: "verify accepts a rollback", path: "../cli/verify.go",
+		original: `f.Extends != ""`, replacement: "false",
+		episodeNames: "restore", expectedCheck: "lineage",
+	},
+}
+
+// addClockOverlay returns an overlay that has the files of overlayPaths and those of command clockoverlay.
+func addClockOverlay(t *testing.T, overlayPaths []string) string {
+	directory := t.TempDir()
+	output, err := exec.CommandContext(t.Context(), "go", "run", "./clockoverlay", directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	var overlay struct{ Replace map[string]string }
+	mergedPath := filepath.Join(directory, "overlay.json")
+	for _, path := range append(overlayPaths, mergedPath) {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, json.Unmarshal(content, &overlay))
+	}
+	content, err := json.Marshal(overlay)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(mergedPath, content, 0o600))
+	return mergedPath
 }
 
 // Without -mutations this only checks that each planted bug still applies to the source.
@@ -84,15 +126,18 @@ func TestCheckerCatchesPlantedBugs(t *testing.T) {
 	for _, planted := range mutations {
 		t.Run(planted.name, func(t *testing.T) {
 			t.Parallel()
-			overlayPath := overlaytest.WriteOverlay(t, overlaytest.Patch{
+			overlayPaths := []string{overlaytest.WriteOverlay(t, overlaytest.Patch{
 				Path:     filepath.Join("../../internal/ledger", planted.path),
 				Original: planted.original, Replacement: planted.replacement, Declarations: planted.declarations,
-			})
+			})}
+			if planted.secondPatch.Path != "" {
+				overlayPaths = append(overlayPaths, overlaytest.WriteOverlay(t, planted.secondPatch))
+			}
 			if !*mutationsFlag {
 				return
 			}
 			details := map[string]string{}
-			for _, violation := range runEpisodes(t, buildBinary(t, "-overlay", overlayPath), planted.episodeNames, 6).violations {
+			for _, violation := range runEpisodes(t, buildBinary(t, "-overlay", addClockOverlay(t, overlayPaths)), planted.episodeNames, 6).violations {
 				details[violation.Check] = violation.Detail
 			}
 			for check, detail := range details {

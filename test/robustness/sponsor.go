@@ -94,8 +94,14 @@ func (f *streamInjector) rotateTokenSecret(ctx context.Context, s *stream) error
 	return errors.Join(err, f.killSponsor(ctx, s),
 		f.probeAccess(ctx, history.AccessProbe{Token: "new secret", IsValid: true}, newSecret, name, 2*recoveryTimeout),
 		f.probeAccess(ctx, history.AccessProbe{Token: "retired secret"}, oldSecret, name, tokenLifetime),
-		f.probeAccess(ctx, history.AccessProbe{Token: "another stream"}, newSecret, f.streams[1].source.StreamName, tokenLifetime),
-		f.probeAccess(ctx, history.AccessProbe{Token: "expired"}, newSecret, name, -time.Minute))
+		f.probeInvalidClaims(ctx))
+}
+
+func (r *run) probeInvalidClaims(ctx context.Context) error {
+	secret := *r.sponsor.tokenSecret.Load()
+	return errors.Join(
+		r.probeAccess(ctx, history.AccessProbe{Token: "another stream"}, secret, r.streams[1].source.StreamName, tokenLifetime),
+		r.probeAccess(ctx, history.AccessProbe{Token: "expired"}, secret, r.streams[0].source.StreamName, -time.Minute))
 }
 
 // probeAccess records whether a token for streamName yields a message of the first stream, or ErrDenied.

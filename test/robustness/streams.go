@@ -121,7 +121,7 @@ func (r *run) startTraffic(ctx context.Context) error {
 			r.startSubscriber(ctx, s, subscriberOptions{pinsServiceKey: subscriberIndex%2 == 1, hasLiveBackup: subscriberIndex%3 == 2})
 		}
 	}
-	return r.waitUntil(ctx, "every subscriber receives a message", recoveryTimeout, r.hasEverySubscriberReceived)
+	return errors.Join(r.probeInvalidClaims(ctx), r.waitUntil(ctx, "every subscriber receives a message", recoveryTimeout, r.hasEverySubscriberReceived))
 }
 
 func (r *run) hasEverySubscriberReceived() bool {
