@@ -130,6 +130,8 @@ func (m *payModel) checkCharge(streamID uint32, assignedMs map[uint32]int64, cha
 			require.InDelta(m.t, expected, amount, 2, "stream %d, relay %d", streamID, relayID)
 		}
 	}
+	total, _ := new(big.Rat).Mul(payPerMs, big.NewRat(totalMs, 1)).Float64()
+	require.Less(m.t, float64(sum), total+1, "the charge of stream %d is rounded only once", streamID)
 	require.Equal(m.t, charge.GetAmount(), sum, "only assigned relays may be paid")
 }
 
