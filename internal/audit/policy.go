@@ -11,7 +11,7 @@ import (
 
 // windowClass is one kind of sample. Its durations are in epochs.
 type windowClass struct {
-	// A window opens at the subscription age ageEpochs, and lasts for meanMessages at the reported rate, up to maxEpochs.
+	// A window opens at the subscription age ageEpochs, and lasts for meanMessages at the reported rate, up to maxWindowEpochs.
 	ageEpochs, meanMessages float64
 	// weights are the shares of the class's measures in the e-value.
 	weights [measureCount]float64
@@ -42,7 +42,7 @@ const (
 // needs the fewest failed samples, and the largest the least time.
 var penalties = [...]float64{4, 16, 64}
 
-// jurorThreshold keeps a jury's error under the 1e-4 of P2: P(Binomial(21, 0.15 + 0.85/250) >= 11) is 8.6e-5.
+// jurorThreshold keeps a jury's error under the 1e-4 of P2: P(Binomial(21, 0.15 + 0.85/250) >= 11) is 9e-5.
 const jurorThreshold = 250
 
 // policy is what distinguishes one role's audits from another's.
@@ -69,14 +69,14 @@ type policy struct {
 	durationEpochs float64
 }
 
-// The 1% of P4, where a sentinel watches: 0.53% for it, 0.195% for flags and panels, 0.1% for reports and 0.02% for the
+// The 1% of P4, where a sentinel watches: 0.56% for it, 0.195% for flags and panels, 0.1% for reports and 0.02% for the
 // peers. Elsewhere: 0.65% for flags and panels, and 0.2% for the peers. The rest is for withholding receipts.
 const forwardingShare = 0.001
 
 var sentinelPolicy = policy{
-	logThreshold: math.Log(rules.RecordThreshold), shareRate: 7000, scoreRate: 60_000, agedShare: 0.25,
+	logThreshold: math.Log(rules.RecordThreshold), shareRate: 7000, scoreRate: 90_000, agedShare: 0.25,
 	fullScore: 8, scoreExponent: 3, reserveExponent: 1.5, ticketCount: 1,
-	watchedShare: 0.0053, backgroundShare: 0.02, bucketEpochs: 1,
+	watchedShare: 0.0056, backgroundShare: 0.02, bucketEpochs: 1,
 }
 
 // A peer hears of a dropper once or twice, so one report starts a check, and only while the bucket is nearly full. A

@@ -113,11 +113,11 @@ func (s *Sample) Tick(now time.Time) []LinkAction {
 // Step applies one event of the link with the given ID.
 func (s *Sample) Step(now time.Time, id LinkID, event subscribercore.LinkEvent) []LinkAction {
 	s.actions = s.actions[:0]
-	switch {
-	case id == 0:
-	case id == s.link.id:
+	switch id {
+	case 0:
+	case s.link.id:
 		s.observeTarget(now, event)
-	case id == s.outage.control.id:
+	case s.outage.control.id:
 		s.observeControl(now, event)
 	}
 	return s.advanceState(now)

@@ -12,19 +12,25 @@ import (
 var scoreDrift = math.Log((1-rules.AllowedLoss)/(1-rules.EjectedLoss)) / math.Log(rules.EjectedLoss/rules.AllowedLoss)
 
 const (
-	// reportScore is the score of reports from all of a relay's subscribers. An ordinary report then counts as one lost
-	// batch. One from a large subscriber stands for at most maxReportShare, because it may lie.
-	reportScore    = 250
+	// reportScore is the score of reports from all of a relay's subscribers. An ordinary report then counts as 1.6 lost
+	// batches. One from a large subscriber stands for at most maxReportShare, because it may lie.
+	reportScore    = 400
 	maxReportShare = 0.03
 	// A score stops at maxScoreRatio times the full one, so that a run of clean samples does not slow a conviction.
 	maxScoreRatio = 2.5
 	// scoreDecay is the decay of the sentinel's scores per epoch. It keeps the reports of a relay at the allowed loss
 	// from adding up to a full score.
-	scoreDecay = 6
+	scoreDecay = 10
 
 	// fullShare is the complaint share that earns policy.shareRate. A lost batch in a sample adds faultShare.
 	fullShare  = 0.4
 	faultShare = 0.02
+	// shareDrift is the loss below which samples lower the share.
+	shareDrift = 3 * rules.AllowedLoss
+	// searchShare is what a relay that fails a tenth of its subscribers gets. It earns searchRatePart of the share rate,
+	// which exposes about 50 subscriptions before it decays.
+	searchShare    = 0.065
+	searchRatePart = 0.08
 	// provedRateFactor slows the samples of downtime that is already proved, or that only a jury can act on.
 	provedRateFactor = 0.15
 )
@@ -74,7 +80,7 @@ func (s *suspect) addSampleScore(now time.Time, sample *Sample, epochLength time
 	lostCount := (sample.getLoss(classRelay) + sample.getDowntimeLoss()) / batchSize
 	// An empty sample counts as a part of a batch, so that the audit of a relay without traffic ends.
 	deliveredCount := max(sample.delivered.frames, 1/windowClasses[freshSampler].meanMessages)
-	s.share = min(1, max(0, s.share+min(fullShare/2, faultShare*(lostCount-2*rules.AllowedLoss*sample.delivered.frames))))
+	s.share = min(1, max(0, s.share+min(fullShare/2, faultShare*(lostCount-shareDrift*sample.delivered.frames))))
 	s.addScore(sample.sampler.index, lostCount-scoreDrift*deliveredCount)
 }
 
@@ -88,16 +94,16 @@ func (s *suspect) getScoreLevel(index int) float64 {
 
 // getRate returns a sampler's rate in the policy's unit, and whether its score makes most of that.
 func (s *suspect) getRate(now time.Time, index int) (rate float64, isUrgent bool) {
-	fill, level := s.budget.getFill(now), min(1, s.share/fullShare)
-	// The square leaves little to a relay about which only liars complain. A short budget gives up speed first.
-	shareRate := s.policy.baseRate + s.policy.shareRate*level*level*math.Sqrt(fill)
+	fill, searchLevel, level := s.budget.getFill(now), min(1, s.share/searchShare), min(1, s.share/fullShare)
+	// The squares leave little to a relay about which only liars complain. A short budget gives up speed first.
+	shareRate := s.policy.baseRate + s.policy.shareRate*(searchRatePart*searchLevel*searchLevel+(1-searchRatePart)*level*level)*math.Sqrt(fill)
 	scoreRate := s.policy.scoreRate * s.getScoreLevel(index)
 	switch {
 	case now.Before(s.provedUntil):
 		shareRate, scoreRate = provedRateFactor*shareRate, 0
 	case s.policy.shareRate == 0:
 	case s.showsOnlyPathFaults(): // They eject nobody on the sentinel's word, so speed gains little.
-		scoreRate *= provedRateFactor * fill
+		scoreRate *= provedRateFactor * fill * fill * fill
 	default:
 		scoreRate *= fill * fill
 	}

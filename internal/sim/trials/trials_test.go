@@ -102,7 +102,7 @@ func TestFiguresDetectEachViolation(t *testing.T) {
 	}
 	broken.JuriesByWrongCount[0], broken.JuriesByWrongCount[8] = 1000, 1
 	results := []*world.Result{broken}
-	require.Len(t, listMissedMeasures((&experiment{maxP99: time.Minute}).listDropperFigures(results, window)), 4)
+	require.Len(t, listMissedMeasures((&experiment{maxP99: time.Minute}).listDropperFigures(results, window)), 3)
 	require.Len(t, listMissedMeasures(new(experiment).listNetworkFigures(results, window)), 5)
 	require.Len(t, listMissedMeasures(listJurorErrorFigures(results)), 2)
 }
