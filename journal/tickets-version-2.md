@@ -38,7 +38,8 @@ A dropper serves whoever can hurt it, so the ticket shows nothing about its hold
 
 The payload secret is a Diffie-Hellman value of the publisher key and the service key. A secret file was the first plan, but every
 existing publisher would have needed a new setting before encryption could be the default. The cost is that an issuer with a new
-service key cannot derive the old keys, so a subscriber that resumes across that replacement in a new process is told of a gap.
+service key cannot derive the old keys, and I first accepted a reported gap for a subscriber that resumes across that
+replacement. The history checker showed that this loses confirmed messages, so issuers now store their earlier secrets.
 
 A subscriber follows a replaced service key through the sponsor key's endorsement, which the issuer's certificate carries, so the
 token is never sent to an unauthenticated issuer. A statement by the old key was rejected: the usual reason to replace it is that
