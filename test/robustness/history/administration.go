@@ -42,19 +42,24 @@ func checkRepairs(h *History, report reportFunc) {
 }
 
 // checkLedgerTime lets the ledger's time lead the true time only by a tenth of the time for which a majority's clocks
-// were ahead.
+// were ahead. While any clock is ahead, the leader may add the lead that docs/beacon.md states.
 func checkLedgerTime(h *History, report reportFunc) {
 	// clockTolerance covers rounding, and the slew of the machine's wall clock against its monotonic clock.
 	const clockTolerance = 50 * time.Millisecond
+	maxLeaderLead := 2*min(max(h.Epoch/80, 250*time.Millisecond), 2*time.Second) + 2*time.Second
 	for _, read := range slices.Concat(h.NetworkReads, h.LocalReads) {
-		maxLead := clockTolerance
+		maxLead, leaderLead := clockTolerance, time.Duration(0)
 		for _, step := range h.ClockSteps {
-			if step.IsMajority && step.Offset > 0 && step.Start < read.End {
+			if step.Offset <= 0 || step.Start >= read.End {
+				continue
+			}
+			leaderLead = max(leaderLead, maxLeaderLead-max(0, read.End-step.End))
+			if step.IsMajority {
 				maxLead += (min(step.End, read.End) - step.Start) / 10
 			}
 		}
-		if lead := h.convertLedgerTime(read.TimeMs) - read.End; lead > maxLead {
-			report("time_ms of read %+v leads the true time by %v, expected at most %v", read, lead, maxLead)
+		if lead := h.convertLedgerTime(read.TimeMs) - read.End; lead > maxLead+leaderLead {
+			report("time_ms of read %+v leads the true time by %v, expected at most %v", read, lead, maxLead+leaderLead)
 		}
 	}
 }
