@@ -122,8 +122,9 @@ func checkGaps(h *History, report reportFunc) {
 			if gap.DeliveryCount > 0 {
 				previous = &subscription.Deliveries[gap.DeliveryCount-1]
 			}
-			if gap.DeliveryCount < len(subscription.Deliveries) {
-				nextRun = subscription.Deliveries[gap.DeliveryCount].Run
+			// A message that an uncertain gap covers may still arrive, so the gap's range decides which runs it spans.
+			if next := slices.IndexFunc(subscription.Deliveries, func(d Delivery) bool { return d.Sequence > gap.Through }); next >= 0 {
+				nextRun = subscription.Deliveries[next].Run
 			}
 			isPermitted, wasFlushed := false, true
 			for _, run := range h.PublisherRuns {

@@ -75,8 +75,8 @@ var version2Changes = []struct {
 	{"access", "valid token is refused", nil, func(h *History) { h.AccessProbes[0].IsServed = false }},
 	{"access", "invalid token is served", nil, func(h *History) { h.AccessProbes[1].IsServed = true }},
 	{"gaps", "certain gap", nil, func(h *History) { h.Subscriptions[0].Gaps[0].IsUncertain = false }},
-	{"gaps", "gap within a run", nil, func(h *History) { h.Subscriptions[0].Gaps[0].DeliveryCount = 1 }},
-	{"gaps", "gap in the last run", nil, func(h *History) { h.Subscriptions[0].Gaps[0].DeliveryCount = 4 }},
+	{"gaps", "gap within a run", nil, func(h *History) { h.Subscriptions[0].Gaps[0] = Gap{4, 1, 1, 1, true} }},
+	{"gaps", "gap in the last run", nil, func(h *History) { h.Subscriptions[0].Gaps[0] = Gap{time.Minute, 4, 51, 52, true} }},
 	{
 		"gaps", "gap after a clean restart with intact relays",
 		func(h *History) { h.PublisherRuns[0].Flushed, h.PublisherRuns[1].RelayIDs[1] = true, h.DeadRelayID },
