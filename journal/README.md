@@ -15,6 +15,16 @@ is the design on paper that preceded the code.
 | | [subscriber-overload](subscriber-overload.md) | Open the new link before closing the old one, and bound the handshakes |
 | | [head-proofs](head-proofs.md) | The publisher's signature proves where a subscription starts, and every relay is asked at a restart |
 | | [failover-stall](failover-stall.md) | A signature cache large enough for the backlog after a failover |
+| | [primary-and-backup](primary-and-backup.md) | A subscriber keeps its primary and adds a backup; replaces failover and repair connections |
+| | [recovery-congestion](recovery-congestion.md) | Recovery must not cause the overload that it reacts to |
+| | [loss-attribution](loss-attribution.md) | Which losses a subscriber charges to its primary |
+| | [publisher-backpressure](publisher-backpressure.md) | Batches, confirmation by a majority, and bounded buffers |
+| | [payload-keys](payload-keys.md) | A secret from the publisher key and the service key |
+| | [tickets-version-2](tickets-version-2.md) | Tickets that show nothing about their holder; limits, keys and withholding |
+| | [relay-backpressure](relay-backpressure.md) | A flag that slows the publisher, and an elastic history |
+| | [relay-admission](relay-admission.md) | A fair share of each resource |
+| | [relay-shards](relay-shards.md) | One loop for each core, and the cost of verification |
+| | [browser-subscriber](browser-subscriber.md) | A port of the Go core, checked by replaying its steps |
 | Audit | [covert-sampling](covert-sampling.md) | Windows of fixed length, opened at Poisson times |
 | | [audit-driver-cost](audit-driver-cost.md) | Tickets in process or from one shard, and an unsubscribe behind the last ping |
 | | [adaptive-sentinel](adaptive-sentinel.md) | A sequential test that allows any sampling rate |
@@ -23,6 +33,10 @@ is the design on paper that preceded the code.
 | | [stale-heads-and-outages](stale-heads-and-outages.md) | Cross-checks, witnesses, and failures grouped into outages |
 | | [flag-admission](flag-admission.md) | Heaviest flag first, a price in stake, and a 7-seat screening |
 | | [peers-and-juries](peers-and-juries.md) | Without a sentinel: sample through the next period, at a rate that follows the evidence |
+| | [downtime-arithmetic](downtime-arithmetic.md) | Jurors prove periods, and the ledger decides whether they are excused |
+| | [interrupted-cases](interrupted-cases.md) | An accusation continues in a successor case |
+| | [panel-budget](panel-budget.md) | The panels' token bucket |
+| | [audit-review](audit-review.md) | Ways to frame a relay or evade a sample in version 2, and those still open |
 | Ledger | [replica-recovery](replica-recovery.md) | A restarted node is admitted by a committed entry, or by all voters |
 | | [replica-log-and-batching](replica-log-and-batching.md) | One checksummed log file, batches without a timer, an election timer in the core |
 | | [beacon-key-generation](beacon-key-generation.md) | Key generation as a state machine on the Raft log |
@@ -36,8 +50,23 @@ is the design on paper that preceded the code.
 | | [ledger-throughput](ledger-throughput.md) | Small client batches, so that verification, replication and apply overlap |
 | | [ledger-watch](ledger-watch.md) | Version stamps instead of queues |
 | | [verifier-speed](verifier-speed.md) | Signature checks in parallel with a serial replay |
+| | [one-history](one-history.md) | Lineages, claims and introductions |
+| | [history-agreement](history-agreement.md) | Signatures, reported roots and client marks |
+| | [history-scrub](history-scrub.md) | Repairing frames from peers |
+| | [ledger-clocks-and-fees](ledger-clocks-and-fees.md) | Wrong clocks and unpaid entries at a node |
+| | [rules-versions](rules-versions.md) | One engine with a table, and old field numbers for old rules |
+| | [unobserved-time](unobserved-time.md) | A ledger outage is paid on the publisher's evidence |
+| | [ledger-limits](ledger-limits.md) | A rising price for IDs, and abridged settlements |
+| | [beacon-trust](beacon-trust.md) | Proofs of possession, a handover, and the members' approval |
+| | [beacon-curve](beacon-curve.md) | CIRCL, with one loop for a batch |
 | Interfaces | [stream-lists](stream-lists.md) | Which spellings of CSV and TOML files are accepted or refused |
-| | [web-clients](web-clients.md) | A dashboard without scripts; repairs in the browser subscriber |
+| | [web-clients](web-clients.md) | The first dashboard and browser subscriber |
+| | [account-checksum](account-checksum.md) | A checksum in the case of a key's letters |
+| | [command-outcomes](command-outcomes.md) | An applied transaction exits with 0, and racing commands do not undo each other |
+| | [current-figures](current-figures.md) | Figures are derived on the node and expire; a relay checks its own address |
+| | [account-statements](account-statements.md) | Running totals, openings derived from the present, and columnar pages |
+| | [dashboard-refresh](dashboard-refresh.md) | Pages that update in place and state their age |
+| | [devnet-dropper](devnet-dropper.md) | A dropper in a devnet, with no hook |
 | Testing | [ledger-simulation](ledger-simulation.md) | A seeded simulation that checks each message, proven by planted bugs |
 | | [audit-soundness](audit-soundness.md) | Monte Carlo tests of the tail bounds, the faults that they found, and what remains |
 | | [robustness-check](robustness-check.md) | A history checker over real processes, and what it found |
@@ -47,3 +76,6 @@ is the design on paper that preceded the code.
 | | [baseline](baseline.md) | The commit that later versions are measured against, and its figures |
 | | [single-machine-runs](single-machine-runs.md) | Every scenario and variants of the reference on real processes, with each failure |
 | | [real-machine-runs](real-machine-runs.md) | What each step from 26 machines to 1,000 exposed |
+| | [honest-judge](honest-judge.md) | Loss counts what was assigned, and the simulator counts the traffic itself |
+| | [first-release-figures](first-release-figures.md) | The benchmarks of version 1 |
+| | [version-2-costs](version-2-costs.md) | What version 2 cost in speed and memory |
