@@ -58,7 +58,7 @@ func (p *Peer) applyLossReport(now time.Time, report LossReported) {
 	}
 	if !report.HasSentinel {
 		p.budget.spendMessages(now, 1)
-	} else if p.config.Random.Float64() < 2*p.forwarding.getFill(now) {
+	} else if p.config.Random.Float64() < 2*(p.forwarding.getFill(now)-p.forwarding.getShare(newCost(1+exchangeMessages))) {
 		p.forwarding.spendMessages(now, 1+exchangeMessages)
 		p.actions = append(p.actions, ForwardReport{Receipt: report.Receipt})
 	}

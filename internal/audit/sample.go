@@ -126,10 +126,13 @@ func (s *Sample) Step(now time.Time, id LinkID, event subscribercore.LinkEvent) 
 func (s *Sample) observeTarget(now time.Time, event subscribercore.LinkEvent) {
 	observation := s.classifyEvent(now, &s.link, event)
 	fault, missedCount := observation.Fault, observation.Missed.Messages
-	if event.Kind == subscribercore.LinkAck && fault == subscribercore.FaultStall && now.Sub(event.Header.GetPublishTime()) > s.getSilenceTimeout() {
-		// The relay would send its whole backlog once it has caught up, so the sample leaves as after a refusal.
+	isSigned := event.Kind == subscribercore.LinkAck || event.Kind == subscribercore.LinkFrame && !s.link.isResumed
+	if isSigned && event.Header.Type != wire.TypeRunEnd && now.Sub(event.Header.GetPublishTime()) > s.getSilenceTimeout() {
+		// A relay that is this far behind would send its whole backlog, so the sample leaves as after a refusal.
 		s.extendOutage(now, subscribercore.FaultDisconnected)
-		s.outage.fault = fault
+		if s.outage.fault = subscribercore.FaultLate; fault == subscribercore.FaultStall {
+			s.outage.fault = fault
+		}
 		return
 	}
 	if event.Kind == subscribercore.LinkAck && s.windowStart.IsZero() && s.switchAt.IsZero() {

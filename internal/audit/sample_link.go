@@ -39,7 +39,7 @@ type link struct {
 	*subscribercore.Link
 	id                LinkID
 	relay             protocol.RelayID
-	isLive            bool
+	isLive, isResumed bool
 	dialedAt          time.Time
 	handshakeDuration time.Duration
 	// fedAt is the time of the last SubscribeAck, and received the batches since then.
@@ -59,6 +59,7 @@ func (s *Sample) openLink(now time.Time, relay protocol.RelayID, mode subscriber
 	opened := link{
 		Link: subscribercore.NewLink(now, subscribercore.LinkConfig{Timing: s.timing, Mode: mode}),
 		id:   s.lastLinkID, relay: relay, isLive: mode.Start != subscribercore.StartRepairOnly, dialedAt: now,
+		isResumed: mode.Start == subscribercore.StartAfter,
 	}
 	s.sendRequest(&opened, OpenLink, mode)
 	return opened

@@ -76,7 +76,7 @@ func (s *Sample) advanceOutage(now time.Time) bool {
 	}
 	if s.link.Link == nil && s.awaitTime(now, o.redialAt) {
 		mode := subscribercore.Mode{Start: subscribercore.StartAfter, After: s.latest.GetHead().Sequence}
-		if s.windowStart.IsZero() {
+		if s.windowStart.IsZero() || o.fault != subscribercore.FaultDisconnected {
 			mode.Start = subscribercore.StartNew
 		}
 		s.link, o.redialAt = s.openLink(now, protocol.RelayID(s.Target.GetRelayId()), mode), time.Time{}

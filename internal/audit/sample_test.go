@@ -1,0 +1,63 @@
+package audit
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/subscribercore"
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+func acceptDial(_ protocol.RelayID, _ int, head wire.Header) []subscribercore.LinkEvent {
+	return []subscribercore.LinkEvent{{Kind: subscribercore.LinkAck, Header: head, After: head.GetHead().Sequence}}
+}
+
+func refuseDial(protocol.RelayID, int, wire.Header) []subscribercore.LinkEvent {
+	return []subscribercore.LinkEvent{{Kind: subscribercore.LinkClosed}}
+}
+
+func isControlDelivery(relay protocol.RelayID, _ int) bool { return relay != scriptedTarget }
+
+func TestSampleCountsSkipsAndItsOwnCost(t *testing.T) {
+	sample := relayScript{acceptDial, func(_ protocol.RelayID, index int) bool { return index != 3 && index != 4 }}.runSample(t)
+	require.Equal(t, [measureCount][classCount]float64{measureAnchored: {classRelay: 2}}, sample.loss)
+	// The subscription, six batches of the window and the one that ends it.
+	require.InDelta(t, exchangeMessages+7, sample.cost.messages, 0.1)
+}
+
+func TestRefusalCountsOnlyWhileAControlServes(t *testing.T) {
+	require.False(t, relayScript{refuseDial, isControlDelivery}.runSample(t).isConclusive())
+
+	refuseTarget := func(relay protocol.RelayID, dialCount int, head wire.Header) []subscribercore.LinkEvent {
+		if relay == scriptedTarget {
+			return refuseDial(relay, dialCount, head)
+		}
+		return acceptDial(relay, dialCount, head)
+	}
+	sample := relayScript{refuseTarget, isControlDelivery}.runSample(t)
+	require.Equal(t, [measureCount][classCount]float64{measureOpening: {classPath: sample.window.meanMessages}}, sample.loss)
+}
+
+func TestSilenceIsARelayFaultOnlyIfItEndsInASkip(t *testing.T) {
+	silent := relayScript{acceptDial, isControlDelivery}.runSample(t)
+	require.Zero(t, silent.getLoss(classRelay))
+	require.Positive(t, silent.getLoss(classPath))
+
+	concealed := relayScript{acceptDial, func(_ protocol.RelayID, index int) bool { return index > 20 }}.runSample(t)
+	require.Zero(t, concealed.getDowntimeLoss())
+	require.InDelta(t, concealed.window.meanMessages, concealed.getLoss(classRelay), 0.5, "only the window's part of the 20 skipped batches counts")
+}
+
+func TestSampleLeavesARelayThatIsFarBehind(t *testing.T) {
+	acceptBehind := func(relay protocol.RelayID, dialCount int, head wire.Header) []subscribercore.LinkEvent {
+		if relay == scriptedTarget {
+			head = newScriptedBatch(-300)
+		}
+		return acceptDial(relay, dialCount, head)
+	}
+	sample := relayScript{acceptBehind, func(protocol.RelayID, int) bool { return true }}.runSample(t)
+	require.Zero(t, sample.delivered)
+	require.Positive(t, sample.getLoss(classPath))
+}
