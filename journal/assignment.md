@@ -67,7 +67,7 @@ Ledger nodes know a round's randomness before its reveal is applied. Freezing st
 well. Skipping a draw whose inputs changed would give every participant a veto. So the seal copies all inputs into the state, and the
 draw is a function of that copy. A later entry can only void an assignment, which its winner could also give up afterwards.
 
-The copy sums the loads from scratch, so top-ups, reports and updates need no bookkeeping. That costs time. At 6,000 relays and 40,000 streams, in three
+The copy first summed the loads from scratch, so that top-ups, reports and updates needed no bookkeeping. That cost time. At 6,000 relays and 40,000 streams, in three
 alternating runs of `BenchmarkState` on a machine with a load average above 100:
 
 | | rules 1 | rules 2 |
@@ -78,6 +78,26 @@ alternating runs of `BenchmarkState` on a machine with a load average above 100:
 | Settlement, the court's records included | 26 to 32 ms | 52 to 55 ms |
 
 At ten times that scale, assigning every position in one round took 15 s, and a round with a vacancy 122 ms.
+
+### The cost of a draw
+
+12 ms for a round with a vacancy looked harmless in a ledger node. It was not in the verifier, which replays every draw in sequence: a
+full-scale day went from 45 s to 228 s. Each draw walked the records of all 40,000 streams twice.
+
+| Verifying 12 epochs | Wall time | CPU of the serial replay | of that, `prepareDraw` | `completeDraw` |
+|---|---|---|---|---|
+| Loads summed for each draw | 23.5 s | 20.9 s | 11.9 s | 3.8 s |
+| Loads maintained incrementally, only vacant streams copied outside a review, copies in shared arrays | 13.1 s | 11.1 s | 2.8 s | 3.5 s |
+| **Also, rebalancing indexes positions through a slice instead of a map, in 4 bytes each instead of 16** | **11.5 s** | **9.9 s** | **2.8 s** | **1.8 s** |
+
+Medians of three alternating runs of `go test ./verifier -run '^$' -bench FullScale -benchtime 1x -cpu 4 -epochs 12 -export FILE -cpuprofile FILE`,
+on 32 cores with a load average of 220 to 460. All three replay one export to the same root hash. With the former code run beside the new, every
+`PendingDraw` in the state and verifier tests was byte-identical.
+
+A missed update of a load would make a restored replica diverge from a running one, so `CheckInvariants` recomputes the sums.
+Reserved subscriptions depend on the whole pool's capacity and pay, so each draw still derives them, from two cached numbers for each stream.
+Most of the remaining `prepareDraw` time reads every candidate's record for each draw, and every stream's for each review. Caching those as well was not
+tried: it needs an update in every change of a stake, penalty or case.
 
 ### The cap by stake
 

@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 
 	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
@@ -19,8 +18,6 @@ const (
 	// that has grown fourfold.
 	positionsPerEpochMove = 8
 	minMovesPerReview     = 4
-	// maxPayFractionBits is the precision of a position's pay, where the supply leaves that many bits.
-	maxPayFractionBits = 16
 )
 
 // prepareDraw runs at the end of a seal.
@@ -44,7 +41,17 @@ func (s *State) prepareDraw() {
 			draw.MoveLimit = max(s.totals.positionCount/(positionsPerEpochMove*reviewsPerEpoch), minMovesPerReview)
 		}
 	}
-	s.addDrawStreams(draw, isReplaced, isReview || retriesStarved)
+	builder := s.newDrawBuilder(draw)
+	builder.limitReservations(s.liveStreams)
+	if isReview || retriesStarved {
+		builder.addStreams(s.liveStreams, isReplaced)
+		return
+	}
+	var vacantStreams []*stream
+	for _, streamID := range s.vacantStreams.getSorted() {
+		vacantStreams = append(vacantStreams, lookUp(s.streams, streamID))
+	}
+	builder.addStreams(vacantStreams, isReplaced)
 }
 
 // needsSubstitute lets a restart pass without moving any subscriber.
@@ -52,70 +59,89 @@ func (s *State) needsSubstitute(r *relay) bool {
 	return r.Record.Absent && s.header.SealedRound-r.HeardRound > s.countRounds(s.parameters.EpochMs/4+s.getGraceMs())
 }
 
+// listCandidates counts every subscription as reserved; limitReservations corrects that.
 func (s *State) listCandidates() []*statepb.DrawCandidate {
-	candidates := make([]*statepb.DrawCandidate, len(s.pool))
+	candidates, storage := make([]*statepb.DrawCandidate, len(s.pool)), make([]statepb.DrawCandidate, len(s.pool))
 	for index, r := range s.pool {
-		candidates[index] = &statepb.DrawCandidate{
-			RelayId:    r.Record.Id,
-			Stake:      r.getQualifyingStake(),
-			Capacity:   uint64(protocol.GetRelayCapacity(r.Record.Capacity)),
-			UnderAudit: s.isUnderAudit(r),
-		}
+		listed := &storage[index]
+		listed.RelayId, listed.Stake = r.Record.Id, r.getQualifyingStake()
+		listed.Capacity = uint64(protocol.GetRelayCapacity(r.Record.Capacity))
+		listed.Pay, listed.PositionCount = r.assignedLoad.pay, uint64(len(r.assignments))
+		listed.SubscriptionCount, listed.ReservedSubscriptionCount = r.assignedLoad.subscriptionCount, r.assignedLoad.subscriptionCount
+		listed.UnderAudit = s.isUnderAudit(r)
+		candidates[index] = listed
 	}
 	slices.SortStableFunc(candidates, func(left, right *statepb.DrawCandidate) int { return cmp.Compare(right.Stake, left.Stake) })
 	return candidates
 }
 
-// addDrawStreams sums the load of each candidate, and lists the streams that the draw may change.
-func (s *State) addDrawStreams(draw *statepb.PendingDraw, isReplaced map[uint32]bool, includesStarved bool) {
-	var totalCapacity, totalPay uint64
-	candidatesByID := make([]*statepb.DrawCandidate, len(s.relays)+1)
-	for _, candidate := range draw.Candidates {
-		candidatesByID[candidate.RelayId] = candidate
-		totalCapacity += candidate.Capacity
+// drawBuilder completes a PendingDraw that has its candidates.
+type drawBuilder struct {
+	draw                    *statepb.PendingDraw
+	candidatesByID          []*statepb.DrawCandidate
+	totalCapacity, totalPay uint64
+}
+
+func (s *State) newDrawBuilder(draw *statepb.PendingDraw) *drawBuilder {
+	builder := &drawBuilder{draw: draw, candidatesByID: make([]*statepb.DrawCandidate, len(s.relays)+1), totalPay: s.totals.positionPay}
+	for _, listed := range draw.Candidates {
+		builder.candidatesByID[listed.RelayId] = listed
+		builder.totalCapacity += listed.Capacity
 	}
-	// Deposits add up to at most the supply, so no sum of pay overflows.
-	fractionBits := min(maxPayFractionBits, bits.LeadingZeros64(s.supply)-1)
-	for _, current := range s.liveStreams {
-		totalPay += current.getPositionPay(fractionBits) * uint64(len(current.Record.RelayIds))
+	return builder
+}
+
+// getReservedCount lets a stream reserve no more of the pool's capacity than its share of the pay. Otherwise a sponsor
+// could take a relay's income, at no cost, by reporting an audience that fills it.
+func (b *drawBuilder) getReservedCount(load positionLoad) uint64 {
+	return min(load.subscriptionCount, scaleSaturating(b.totalCapacity, load.pay, b.totalPay))
+}
+
+// limitReservations subtracts from each candidate the subscriptions that its streams cannot reserve.
+func (b *drawBuilder) limitReservations(streams []*stream) {
+	for _, current := range streams {
+		excessCount := current.positionLoad.subscriptionCount - b.getReservedCount(current.positionLoad)
+		if excessCount == 0 {
+			continue
+		}
+		for _, relayID := range current.Record.RelayIds {
+			if holder := b.candidatesByID[relayID]; holder != nil {
+				holder.ReservedSubscriptionCount -= excessCount
+			}
+		}
 	}
-	for _, current := range s.liveStreams {
-		record, pay, subscriptionCount := current.Record, current.getPositionPay(fractionBits), current.getPositionSubscriptionCount()
-		// A stream reserves no more of the pool's capacity than its share of the pay. Otherwise a sponsor could take a
-		// relay's income, at no cost, by reporting an audience that fills it.
-		reservedCount := min(subscriptionCount, scaleSaturating(totalCapacity, pay, totalPay))
+}
+
+// addStreams lists those of streams that the draw may change.
+func (b *drawBuilder) addStreams(streams []*stream, isReplaced map[uint32]bool) {
+	// A rebalancing draw copies every open stream, so its copies share two backing arrays.
+	var storage []statepb.DrawStream
+	var relayIDs []uint32
+	if b.draw.MoveLimit > 0 {
+		storage, relayIDs = make([]statepb.DrawStream, 0, len(streams)), make([]uint32, 0, b.draw.PositionCount)
+	}
+	for _, current := range streams {
+		record, load := current.Record, current.positionLoad
 		var openPositions uint64
 		for position, relayID := range record.RelayIds {
-			if holder := candidatesByID[relayID]; holder != nil {
-				holder.Pay += pay
-				holder.SubscriptionCount += subscriptionCount
-				holder.ReservedSubscriptionCount += reservedCount
-				holder.PositionCount++
-			} else if isReplaced[relayID] || relayID == 0 && (includesStarved || !current.Starved) {
+			if relayID == 0 || b.candidatesByID[relayID] == nil && isReplaced[relayID] {
 				openPositions |= 1 << position
 			}
 		}
-		if openPositions != 0 || draw.MoveLimit > 0 && current.isOpen() {
-			draw.Streams = append(draw.Streams, &statepb.DrawStream{
+		if openPositions != 0 || b.draw.MoveLimit > 0 && current.isOpen() {
+			firstIndex := len(relayIDs)
+			relayIDs = append(relayIDs, record.RelayIds...)
+			storage = append(storage, statepb.DrawStream{
 				StreamId: record.Id, MinRelayStake: record.Settings.MinRelayStake,
-				RelayIds: slices.Clone(record.RelayIds), OpenPositions: openPositions,
-				Pay: pay, SubscriptionCount: subscriptionCount, ReservedSubscriptionCount: reservedCount,
+				RelayIds: slices.Clip(relayIDs[firstIndex:]), OpenPositions: openPositions,
+				Pay: load.pay, SubscriptionCount: load.subscriptionCount, ReservedSubscriptionCount: b.getReservedCount(load),
 			})
 		}
 	}
-}
-
-// getPositionPay returns, in fixed point, the pay of one position for one epoch that the deposit covers.
-func (t *stream) getPositionPay(fractionBits int) uint64 {
-	return min(t.Record.Settings.PayPerEpoch, t.Record.Deposit) << fractionBits / uint64(t.Record.Settings.RelayCount)
-}
-
-// getPositionSubscriptionCount takes the largest audience, because a vacant or full position understates the demand.
-func (t *stream) getPositionSubscriptionCount() uint64 {
-	if len(t.Record.SubscriberCounts) == 0 {
-		return 0
+	b.draw.Streams = slices.Grow(b.draw.Streams, len(storage))
+	for index := range storage {
+		b.draw.Streams = append(b.draw.Streams, &storage[index])
 	}
-	return uint64(slices.Max(t.Record.SubscriberCounts))
 }
 
 // completeDraw runs in each reveal.

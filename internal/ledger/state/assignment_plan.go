@@ -31,7 +31,7 @@ type candidate struct {
 	// weight is in proportion to the pay that the relay is due.
 	weight        uint64
 	positionLimit uint64
-	positions     []heldPosition // Listed only for rebalancing.
+	streamIndexes []uint32 // Of its streams in assignmentPlanner.streams. Listed only for rebalancing.
 }
 
 type heldPosition struct {
@@ -52,6 +52,7 @@ const (
 
 type assignmentPlanner struct {
 	source            drawSource
+	streams           []*statepb.DrawStream
 	candidates        []candidate
 	cumulativeWeights []uint64
 	assignments       []plannedAssignment
@@ -67,14 +68,14 @@ func planAssignments(draw *statepb.PendingDraw, source drawSource) []plannedAssi
 		planner.fillStream(filled)
 	}
 	if draw.MoveLimit > 0 && len(planner.candidates) > 1 {
-		planner.rebalancePay(draw.Streams, draw.MoveLimit)
+		planner.rebalancePay(draw.MoveLimit)
 	}
 	return planner.assignments
 }
 
 func newAssignmentPlanner(draw *statepb.PendingDraw, source drawSource) *assignmentPlanner {
 	count := len(draw.Candidates)
-	planner := &assignmentPlanner{source: source, candidates: make([]candidate, count), cumulativeWeights: make([]uint64, count)}
+	planner := &assignmentPlanner{source: source, streams: draw.Streams, candidates: make([]candidate, count), cumulativeWeights: make([]uint64, count)}
 	var totalStake, totalWeight uint64
 	for _, listed := range draw.Candidates {
 		totalStake += listed.Stake

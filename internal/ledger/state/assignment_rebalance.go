@@ -15,7 +15,7 @@ const (
 
 // rebalancePay gives each unbalanced relay one move in turn, until it is balanced or no move helps it. It leaves relays
 // under audit alone, because the samples are weighted by the streams that they hold.
-func (p *assignmentPlanner) rebalancePay(streams []*statepb.DrawStream, moveLimit uint64) {
+func (p *assignmentPlanner) rebalancePay(moveLimit uint64) {
 	meanLoad := ratio{denominator: p.cumulativeWeights[len(p.candidates)-1]}
 	queue := make([]*candidate, len(p.candidates))
 	for index := range p.candidates {
@@ -24,7 +24,7 @@ func (p *assignmentPlanner) rebalancePay(streams []*statepb.DrawStream, moveLimi
 		queue[index] = queue[swapIndex]
 		queue[swapIndex] = &p.candidates[index]
 	}
-	p.indexPositions(streams)
+	p.indexPositions()
 	for ; len(queue) > 0 && moveLimit > 0; queue = queue[1:] {
 		if !queue[0].UnderAudit && p.improveBalance(queue[0], meanLoad) {
 			queue, moveLimit = append(queue, queue[0]), moveLimit-1
@@ -32,16 +32,20 @@ func (p *assignmentPlanner) rebalancePay(streams []*statepb.DrawStream, moveLimi
 	}
 }
 
-func (p *assignmentPlanner) indexPositions(streams []*statepb.DrawStream) {
-	candidatesByID := make(map[uint32]*candidate, len(p.candidates))
+func (p *assignmentPlanner) indexPositions() {
+	var maxRelayID uint32
+	for _, holder := range p.candidates {
+		maxRelayID = max(maxRelayID, holder.RelayId)
+	}
+	candidatesByID := make([]*candidate, maxRelayID)
 	for index := range p.candidates {
 		holder := &p.candidates[index]
-		candidatesByID[holder.RelayId], holder.positions = holder, make([]heldPosition, 0, min(holder.PositionCount, uint64(len(streams))))
+		candidatesByID[holder.RelayId-1], holder.streamIndexes = holder, make([]uint32, 0, min(holder.PositionCount, uint64(len(p.streams))))
 	}
-	for _, held := range streams {
-		for position, relayID := range held.RelayIds {
-			if holder := candidatesByID[relayID]; holder != nil {
-				holder.positions = append(holder.positions, heldPosition{held, position})
+	for streamIndex, held := range p.streams {
+		for _, relayID := range held.RelayIds {
+			if holder := lookUp(candidatesByID, relayID); holder != nil {
+				holder.streamIndexes = append(holder.streamIndexes, uint32(streamIndex))
 			}
 		}
 	}
@@ -75,9 +79,10 @@ func (p *assignmentPlanner) drawPartner(isDonor bool) *candidate {
 // movePosition moves one of a sample of the donor's positions: the best-paid one that leaves the donor at least as
 // loaded as the recipient, or else the worst-paid one that helps.
 func (p *assignmentPlanner) movePosition(donor, recipient *candidate) bool {
-	if donor.UnderAudit || recipient.UnderAudit || len(donor.positions) == 0 {
+	if donor.UnderAudit || recipient.UnderAudit || len(donor.streamIndexes) == 0 {
 		return false
 	}
+	getDonorStream := func(index int) *statepb.DrawStream { return p.streams[donor.streamIndexes[index]] }
 	overshoots := func(moved *statepb.DrawStream) bool {
 		return ratio{donor.Pay - moved.Pay, donor.weight}.isBelow(ratio{recipient.Pay + moved.Pay, recipient.weight})
 	}
@@ -86,23 +91,23 @@ func (p *assignmentPlanner) movePosition(donor, recipient *candidate) bool {
 	}
 	bestIndex := -1
 	for range candidateCount {
-		index := p.source.drawIndex(len(donor.positions))
-		moved := donor.positions[index].stream
-		if isUsefulMove(moved, donor, recipient) && (bestIndex < 0 || isPreferred(moved, donor.positions[bestIndex].stream)) {
+		index := p.source.drawIndex(len(donor.streamIndexes))
+		moved := getDonorStream(index)
+		if isUsefulMove(moved, donor, recipient) && (bestIndex < 0 || isPreferred(moved, getDonorStream(bestIndex))) {
 			bestIndex = index
 		}
 	}
 	if bestIndex < 0 && donor.SubscriptionCount > donor.Capacity {
 		// One position among hundreds can hold the excess, and a sample would miss it.
-		bestIndex = slices.IndexFunc(donor.positions, func(held heldPosition) bool { return isUsefulMove(held.stream, donor, recipient) })
+		bestIndex = slices.IndexFunc(donor.streamIndexes, func(streamIndex uint32) bool { return isUsefulMove(p.streams[streamIndex], donor, recipient) })
 	}
 	if bestIndex < 0 {
 		return false
 	}
-	moved, lastIndex := donor.positions[bestIndex], len(donor.positions)-1
-	donor.positions[bestIndex], donor.positions = donor.positions[lastIndex], donor.positions[:lastIndex]
-	donor.addLoad(moved.stream, -1)
-	p.addAssignment(moved, recipient, true)
+	moved, lastIndex := getDonorStream(bestIndex), len(donor.streamIndexes)-1
+	donor.streamIndexes[bestIndex], donor.streamIndexes = donor.streamIndexes[lastIndex], donor.streamIndexes[:lastIndex]
+	donor.addLoad(moved, -1)
+	p.addAssignment(heldPosition{moved, slices.Index(moved.RelayIds, donor.RelayId)}, recipient, true)
 	return true
 }
 

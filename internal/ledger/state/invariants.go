@@ -25,6 +25,11 @@ func (s *State) CheckInvariants() error {
 			return fmt.Errorf("the pending draw has the unknown stream %d", drawn.StreamId)
 		}
 	}
+	for _, drawn := range s.header.PendingDraw.GetCandidates() {
+		if lookUp(s.relays, drawn.RelayId) == nil {
+			return fmt.Errorf("the pending draw has the unknown relay %d", drawn.RelayId)
+		}
+	}
 	lockedDeposits := make(map[uint32]uint64)
 	for _, openCase := range s.court.ListCases() {
 		if accused := lookUp(s.relays, openCase.AccusedId); accused == nil || accused.Record.OpenCaseId != openCase.Id {
@@ -38,6 +43,31 @@ func (s *State) CheckInvariants() error {
 		if err := s.checkRelay(checked, lockedDeposits[checked.Record.Id]); err != nil {
 			return fmt.Errorf("relay %d: %w", checked.Record.Id, err)
 		}
+	}
+	return s.checkPositionLoads()
+}
+
+// checkPositionLoads compares the incrementally maintained loads with those that a restored state would have.
+func (s *State) checkPositionLoads() error {
+	var expectedPay uint64
+	expectedLoads := make([]positionLoad, len(s.relays)+1)
+	for _, checked := range s.liveStreams {
+		expected := s.computePositionLoad(checked)
+		if checked.isOpen() && checked.positionLoad != expected {
+			return fmt.Errorf("stream %d: positionLoad is %+v, expected %+v", checked.Record.Id, checked.positionLoad, expected)
+		}
+		for _, relayID := range checked.Record.RelayIds {
+			expectedLoads[relayID] = expectedLoads[relayID].add(expected)
+			expectedPay += expected.pay
+		}
+	}
+	for _, checked := range s.relays {
+		if expected := expectedLoads[checked.Record.Id]; checked.assignedLoad != expected {
+			return fmt.Errorf("relay %d: assignedLoad is %+v, expected %+v", checked.Record.Id, checked.assignedLoad, expected)
+		}
+	}
+	if s.totals.positionPay != expectedPay {
+		return fmt.Errorf("positionPay is %d, expected %d", s.totals.positionPay, expectedPay)
 	}
 	return nil
 }

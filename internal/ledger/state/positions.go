@@ -23,6 +23,7 @@ func (r *relay) addAssignment(assigned *stream, position int) {
 	index, _ := r.findAssignment(assigned.getID())
 	r.assignments = slices.Insert(r.assignments, index, assignment{assigned.getID(), uint32(position)})
 	r.load += assigned.Weight
+	r.assignedLoad = r.assignedLoad.add(assigned.positionLoad)
 	r.Record.StreamCount = uint32(len(r.assignments))
 }
 
@@ -30,6 +31,7 @@ func (r *relay) removeAssignment(assigned *stream) {
 	index, _ := r.findAssignment(assigned.getID())
 	r.assignments = slices.Delete(r.assignments, index, index+1)
 	r.load -= assigned.Weight
+	r.assignedLoad = r.assignedLoad.subtract(assigned.positionLoad)
 	r.Record.StreamCount = uint32(len(r.assignments))
 }
 
@@ -72,6 +74,7 @@ func (s *State) setPositionCount(resized *stream, count int) {
 		s.vacatePosition(resized, position)
 	}
 	s.totals.positionCount += uint64(count - len(record.RelayIds))
+	s.totals.positionPay += uint64(count-len(record.RelayIds)) * resized.positionLoad.pay
 	record.RelayIds, resized.PeriodStarts = resizeList(record.RelayIds, count), resizeList(resized.PeriodStarts, count)
 	resized.Reservations = slices.DeleteFunc(resized.Reservations, func(reservation *statepb.Reservation) bool { return int(reservation.Position) >= count })
 	s.indexVacancies(resized)

@@ -22,9 +22,10 @@ const (
 
 type relay struct {
 	*statepb.RelayState
-	assignments []assignment // By ascending stream ID.
-	load        uint64       // Sum of the weights of the assigned streams, which rules 1 balance.
-	presence    *list.Element
+	assignments  []assignment // By ascending stream ID.
+	load         uint64       // Sum of the weights of the assigned streams, which rules 1 balance.
+	assignedLoad positionLoad // Sum over the assigned streams, which rules 2 balance.
+	presence     *list.Element
 }
 
 func (r *relay) getID() protocol.RelayID { return protocol.RelayID(r.Record.Id) }

@@ -59,6 +59,7 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 	}
 	for _, charged := range s.liveStreams {
 		builder.chargeStream(charged, s.header.Epoch, s.parameters.EpochMs)
+		s.updatePositionLoad(charged)
 	}
 	s.recordCharges(builder.charges)
 	s.getCourtRules().recordSponsorPay(builder.charges)

@@ -74,6 +74,7 @@ type totals struct {
 	liveStreamCount    int
 	openStreamCount    uint32
 	positionCount      uint64
+	positionPay        uint64 // Sum of positionLoad.pay over all positions, vacant ones included.
 	deliveriesPerEpoch uint64
 	// sentinelDeliveries is the part of deliveriesPerEpoch whose sponsors run a sentinel.
 	sentinelDeliveries uint64

@@ -87,6 +87,7 @@ func (s *State) applyDeferredSettings(changed *stream) {
 	if record.NextRelayCount != 0 {
 		s.resizeStream(changed, record.NextRelayCount)
 	}
+	s.updatePositionLoad(changed)
 	record.NextPayPerEpoch, record.NextRelayCount = 0, 0
 	s.markRouteChanged(changed)
 }

@@ -17,7 +17,10 @@ const (
 	MaxDeadlineMs = 3600 * 1000
 )
 
-type stream struct{ *statepb.StreamState }
+type stream struct {
+	*statepb.StreamState
+	positionLoad positionLoad // Current while the stream is open.
+}
 
 func (t *stream) getID() protocol.StreamID { return protocol.StreamID(t.Record.Id) }
 
@@ -30,6 +33,7 @@ func (t *stream) isLive() bool { return t.Record.Status != apiv1.StreamStatus_ST
 func (s *State) addFunding(funded *stream, amount uint64) {
 	record, owner := funded.Record, lookUp(s.sponsors, funded.Record.SponsorId)
 	record.Deposit += amount
+	s.updatePositionLoad(funded)
 	record.TotalFunded = addSaturating(record.TotalFunded, amount)
 	s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_FUNDING, amount, newBalanceHolding(owner.Key), newDepositHolding(owner, record.Id))
 }
@@ -52,7 +56,7 @@ func (s *State) openStream(owner *sponsor, settings *apiv1.StreamSettings) *stre
 
 // addStream stores a new or restored stream and enters it in every index.
 func (s *State) addStream(stored *statepb.StreamState) *stream {
-	added := &stream{stored}
+	added := &stream{StreamState: stored}
 	s.streams = append(s.streams, added)
 	owner, settings := lookUp(s.sponsors, added.Record.SponsorId), added.Record.Settings
 	owner.streamIDs = append(owner.streamIDs, added.getID())
@@ -76,6 +80,7 @@ func (s *State) addStream(stored *statepb.StreamState) *stream {
 		}
 	}
 	s.indexVacancies(added)
+	s.updatePositionLoad(added)
 	return added
 }
 

@@ -118,6 +118,7 @@ func (s *State) getReportTimeMs() int64 {
 func (s *State) setTraffic(reported *stream, messagesPerEpoch uint64, subscriberCounts []uint32) {
 	previous := reported.getDeliveries()
 	reported.Record.MessagesPerEpoch, reported.Record.SubscriberCounts = messagesPerEpoch, subscriberCounts
+	s.updatePositionLoad(reported)
 	s.addDeliveries(lookUp(s.sponsors, reported.Record.SponsorId), reported.getDeliveries()-previous)
 }
 
