@@ -102,10 +102,11 @@ func (h *History) computeMaxCharge(settlement *apiv1.Settlement, charge *apiv1.S
 	return (terms.PayPerEpoch*servedMs + fullMs - 1) / fullMs
 }
 
-// checkUnobservedTime requires the ledger to count its long outages as unobserved, and to pay each position for such
-// time at most once, and only on a publisher's report.
+// checkUnobservedTime requires the ledger to count outages beyond its grace as unobserved, and to pay each position for
+// such time at most once, and only on a publisher's report.
 func checkUnobservedTime(h *History, report reportFunc) {
 	var unobservedMs, outageMs int64
+	grace := 3*max(h.Epoch/60, time.Second) + 3*time.Second
 	reportedMs := map[uint32]int64{}
 	for _, settlement := range h.ListSettlements() {
 		unobservedMs += settlement.GetUnobservedMs()
@@ -118,6 +119,9 @@ func checkUnobservedTime(h *History, report reportFunc) {
 		}
 		epochEnd := h.convertLedgerTime(settlement.GetEpochEndMs())
 		for _, outage := range slices.Concat(h.LedgerOutages, h.RestoreOutages) {
+			if outage.End-outage.Start <= grace+h.Epoch/10 {
+				continue
+			}
 			// The round that was due at either end of an outage may count as observed.
 			outageMs += max(0, min(outage.End-h.Epoch/10, epochEnd)-max(outage.Start+h.Epoch/10, epochEnd-h.Epoch)).Milliseconds()
 		}
