@@ -12,7 +12,7 @@ two or more between VMs. Each row is one run.
 | 270 | 0daae21 | 520,000 subscribers | Set-up never finished: an issuer collapsed. |
 | 270 | 0daae21 with paced ticket requests | the same | Set-up 64 s. |
 | 1,000 | 01e1753 | 2 million subscribers | Abandoned in set-up. |
-| 903 | 01e1753 | the same | [Benchmarks](../docs/benchmarks.md#full-scale). |
+| 903 | 01e1753 | the same | [Benchmarks](first-release-figures.md#full-scale). |
 
 ## Faults on 20 machines
 `external-faults.toml` with `--tolerate-faults`, for 12 epochs of 45 s. The faults, in order: power loss on two ledger

@@ -50,3 +50,15 @@ it leaked.
 Version 1 took the greater of the ledger's count and its own at each position for four epochs, and gave returning subscribers
 new positions, which inflated audiences. A renewal now shows the previous ticket, keeps its slot, and removes one inherited
 subscriber. Receipts in memory are lost, which withholds too little and never too much.
+
+## Receipts that burned honest pay
+
+The history checker found honest relays' pay burned in 3 of 3 networks. In the worst case the claim was 28,223 on a stream that
+pays 20,003 an epoch, against a relay that had earned 1,391. I had assumed that equal parts average out over a relay's streams.
+They do for loss, but P8 bounds each outage.
+
+| cause | change |
+|---|---|
+| A relay with most of a small audience was charged most of the stream's pay | Outage claims are capped at the position's pay for that time |
+| Parts came from the nominal pay of an underfunded stream | They come from the funded pay |
+| After a key replacement, a relay that had yet to hear of it refused subscribers | That epoch and the next take no receipts. A relay that serves only auditors keeps their pay. |

@@ -42,7 +42,7 @@ func (i *Issuer) reportAudiences(ctx context.Context) {
 func (i *Issuer) readTraffic(ctx context.Context, inheritUntil time.Time) bool {
 	ctx, cancel := context.WithTimeout(ctx, i.getTickTimeout())
 	defer cancel()
-	routes, reported := i.getRoutes(), map[protocol.StreamID]reportedTraffic{}
+	routes, reported, deposits := i.getRoutes(), map[protocol.StreamID]reportedTraffic{}, map[protocol.StreamID]uint64{}
 	if routes.GetOwnSponsor() == nil {
 		return false
 	}
@@ -53,11 +53,13 @@ func (i *Issuer) readTraffic(ctx context.Context, inheritUntil time.Time) bool {
 			return false
 		}
 		for _, stream := range page.GetStreams() {
+			deposits[protocol.StreamID(stream.GetId())] = stream.GetDeposit()
 			reported[protocol.StreamID(stream.GetId())] = reportedTraffic{
 				stream.GetMessagesPerEpoch(), stream.GetSubscriberCounts(), stream.GetUnweightedSubscriberCount(), stream.GetWebsocketPercent(), stream.GetCoveredPercent(),
 			}
 		}
 	}
+	i.audiences.setDeposits(deposits)
 	i.audiences.setReported(reported, func(stream protocol.StreamID) *apiv1.StreamRoute {
 		if routes.isHome(stream) && time.Now().Before(inheritUntil) {
 			return routes.Routes[stream]

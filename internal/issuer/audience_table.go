@@ -37,6 +37,7 @@ type audienceTable struct {
 	isBilling  bool
 	// reported holds the ledger's figures for each of the sponsor's streams; nil until they are first read.
 	reported map[protocol.StreamID]reportedTraffic
+	deposits map[protocol.StreamID]uint64
 }
 
 // leaseRequest asks for a new lease, or renews one.

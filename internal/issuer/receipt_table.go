@@ -1,6 +1,7 @@
 package issuer
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -18,7 +19,15 @@ type streamEpoch struct {
 	routes []*apiv1.StreamRoute
 	// billedSum adds up the billed subscribers of tickCount ticks.
 	billedSum, tickCount float64
-	receipts             []acceptedReceipt
+	// minDeposit bounds what the stream pays for the epoch.
+	minDeposit uint64
+	receipts   []acceptedReceipt
+}
+
+// streamKeys is a stream's latest route, and the first epoch for which its keys are settled.
+type streamKeys struct {
+	route      *apiv1.StreamRoute
+	firstEpoch protocol.Epoch
 }
 
 // acceptedReceipt has amounts in units of its subscription's part for a whole epoch.
@@ -36,27 +45,47 @@ type receiptTable struct {
 	mutex   sync.Mutex
 	streams map[protocol.Epoch]map[protocol.StreamID]*streamEpoch
 	claims  map[protocol.Epoch][]*apiv1.AccountClaim
+	keys    map[protocol.StreamID]streamKeys
 	// Each stage has closed the epochs up to these.
 	pricedEpoch, limitedEpoch protocol.Epoch
 	claimCount                int
 }
 
 func newReceiptTable(maxClaims int) *receiptTable {
-	return &receiptTable{maxClaims: maxClaims, streams: map[protocol.Epoch]map[protocol.StreamID]*streamEpoch{}, claims: map[protocol.Epoch][]*apiv1.AccountClaim{}}
+	return &receiptTable{
+		maxClaims: maxClaims, streams: map[protocol.Epoch]map[protocol.StreamID]*streamEpoch{},
+		claims: map[protocol.Epoch][]*apiv1.AccountClaim{}, keys: map[protocol.StreamID]streamKeys{},
+	}
 }
 
-// recordAudience takes one tick's count of a stream's billed subscribers.
-func (t *receiptTable) recordAudience(epoch protocol.Epoch, route *apiv1.StreamRoute, billedCount float64) {
+// recordKeysLocked reports whether the stream's keys are settled in epoch. Relays, publishers and subscribers learn of a
+// replaced key at different times, and the loss from that is the sponsor's, so the epoch of a replacement and the next
+// take no receipts. An issuer that has just started cannot date a replacement, and takes it as new.
+func (t *receiptTable) recordKeysLocked(epoch protocol.Epoch, route *apiv1.StreamRoute) bool {
+	stream := protocol.StreamID(route.GetStreamId())
+	known := t.keys[stream]
+	if !bytes.Equal(known.route.GetPreviousServiceKey(), route.GetPreviousServiceKey()) ||
+		!bytes.Equal(known.route.GetPreviousPublisherKey(), route.GetPreviousPublisherKey()) {
+		known = streamKeys{route: route, firstEpoch: epoch + 2}
+		t.keys[stream] = known
+		delete(t.streams[epoch], stream)
+	}
+	return epoch >= known.firstEpoch
+}
+
+// recordAudience takes one tick's count of a stream's billed subscribers, and its deposit.
+func (t *receiptTable) recordAudience(epoch protocol.Epoch, route *apiv1.StreamRoute, billedCount float64, deposit uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if epoch <= t.pricedEpoch {
+	if !t.recordKeysLocked(epoch, route) || epoch <= t.pricedEpoch {
 		return
 	}
 	if t.streams[epoch] == nil {
 		t.streams[epoch] = map[protocol.StreamID]*streamEpoch{}
 	}
 	stream := protocol.StreamID(route.GetStreamId())
-	record := cmp.Or(t.streams[epoch][stream], new(streamEpoch))
+	record := cmp.Or(t.streams[epoch][stream], &streamEpoch{minDeposit: deposit})
+	record.minDeposit = min(record.minDeposit, deposit)
 	if !slices.Contains(record.routes, route) {
 		record.routes = append(record.routes, route)
 	}
@@ -94,8 +123,7 @@ func (t *receiptTable) addReceipt(receipt *apiv1.WithholdingReceipt, holder leas
 	return nil
 }
 
-// priceReceipts closes the epochs up to last to receipts, and returns their claims. A stream's pay is divided equally
-// among its billed subscriptions, except for their reductions.
+// priceReceipts closes the epochs up to last to receipts, and returns their claims.
 func (t *receiptTable) priceReceipts(last protocol.Epoch) map[protocol.Epoch][]*apiv1.AccountClaim {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -106,19 +134,35 @@ func (t *receiptTable) priceReceipts(last protocol.Epoch) map[protocol.Epoch][]*
 			continue
 		}
 		for _, record := range streams {
-			// The pay changes only between epochs, and the first tick's route can be older than that.
-			pay := float64(record.routes[len(record.routes)-1].GetPayPerEpoch())
-			for _, receipt := range record.receipts {
-				claim, part := receipt.claim, pay*getPayShare(receipt.partReduction, record.billedSum/record.tickCount)
-				claim.LossAmount *= min(part, claim.AccountLimit)
-				claim.OutageAmount *= min(part, claim.AccountLimit)
-				priced[epoch] = append(priced[epoch], claim)
-			}
+			priced[epoch] = append(priced[epoch], record.priceReceipts()...)
 		}
 		t.claimCount -= len(priced[epoch])
 		delete(t.streams, epoch)
 	}
 	return priced
+}
+
+// priceReceipts divides the stream's funded pay equally among its billed subscriptions, except for their reductions. An
+// outage costs a relay at most its own position's pay for that time, however many of the subscriptions it has (P8).
+func (e *streamEpoch) priceReceipts() (claims []*apiv1.AccountClaim) {
+	// The pay changes only between epochs, and the first tick's route can be older than that.
+	route := e.routes[len(e.routes)-1]
+	pay := float64(min(route.GetPayPerEpoch(), e.minDeposit))
+	outageSums, outageLimits := map[uint32]float64{}, map[uint32]float64{}
+	for _, receipt := range e.receipts {
+		claim := receipt.claim
+		part := min(pay*getPayShare(receipt.partReduction, e.billedSum/e.tickCount), claim.AccountLimit)
+		outageLimits[claim.RelayId] = max(outageLimits[claim.RelayId], claim.OutageAmount*pay/float64(len(route.GetRelays())))
+		claim.LossAmount, claim.OutageAmount = part*claim.LossAmount, part*claim.OutageAmount
+		outageSums[claim.RelayId] += claim.OutageAmount
+		claims = append(claims, claim)
+	}
+	for _, claim := range claims {
+		if sum, limit := outageSums[claim.RelayId], outageLimits[claim.RelayId]; sum > limit {
+			claim.OutageAmount = claim.OutageAmount * limit / sum
+		}
+	}
+	return claims
 }
 
 func (t *receiptTable) addClaims(epoch protocol.Epoch, claims []*apiv1.AccountClaim) error {

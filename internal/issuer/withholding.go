@@ -87,6 +87,22 @@ func (t *audienceTable) countBilled(route *apiv1.StreamRoute) float64 {
 	return a.countParts() + float64(a.sumPositions().inherited)
 }
 
+// getDeposit returns the stream's deposit as last read from the ledger, and before that its pay for one epoch.
+func (t *audienceTable) getDeposit(route *apiv1.StreamRoute) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if deposit, isKnown := t.deposits[protocol.StreamID(route.GetStreamId())]; isKnown {
+		return deposit
+	}
+	return route.GetPayPerEpoch()
+}
+
+func (t *audienceTable) setDeposits(deposits map[protocol.StreamID]uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.deposits = deposits
+}
+
 // ForwardClaims implements the RPC of that name.
 func (i *Issuer) ForwardClaims(ctx context.Context, request *apiv1.ForwardClaimsRequest) (*apiv1.ForwardClaimsResponse, error) {
 	if caller, err := transport.GetCallerKey(ctx); err != nil || caller != i.config.ServiceKey.Public() {
@@ -113,7 +129,7 @@ func (r *routeTable) allowsWithholding() bool {
 // recordNewRoute admits a receipt that precedes the first tick of its epoch or route.
 func (i *Issuer) recordNewRoute(epoch protocol.Epoch, route *apiv1.StreamRoute) {
 	if routes := i.getRoutes(); routes.allowsWithholding() && routes.isHome(protocol.StreamID(route.GetStreamId())) && !i.receipts.hasRoute(epoch, route) {
-		i.receipts.recordAudience(epoch, route, i.audiences.countBilled(route))
+		i.receipts.recordAudience(epoch, route, i.audiences.countBilled(route), i.audiences.getDeposit(route))
 	}
 }
 
@@ -126,7 +142,7 @@ func (i *Issuer) advanceWithholding(ctx context.Context, tasks *sync.WaitGroup, 
 	}
 	for stream, route := range routes.Routes {
 		if routes.isHome(stream) {
-			i.receipts.recordAudience(schedule.GetEpoch(now), route, i.audiences.countBilled(route))
+			i.receipts.recordAudience(schedule.GetEpoch(now), route, i.audiences.countBilled(route), i.audiences.getDeposit(route))
 		}
 	}
 	getEndedEpoch := func(delay time.Duration) protocol.Epoch { return max(1, schedule.GetEpoch(now.Add(-delay))) - 1 }
