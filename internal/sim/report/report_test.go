@@ -289,3 +289,13 @@ func TestVersion1PartialsStillMerge(t *testing.T) {
 	require.Positive(t, report.DeliveryP99Ms)
 	require.Equal(t, 1.0, report.DeliveryRatioMin)
 }
+
+func TestVersion2PartialsStillMerge(t *testing.T) {
+	partials, err := ReadPartials("testdata/version2")
+	require.NoError(t, err)
+	report, err := New(partials)
+	require.NoError(t, err)
+	servesOnlyAuditors := report.Droppers[len(report.Droppers)-1]
+	require.InDelta(t, 1, servesOnlyAuditors.AssignedLoss, 0.02)
+	require.Equal(t, 2, servesOnlyAuditors.KeptPayEpochs)
+}
