@@ -99,6 +99,9 @@ Reserved subscriptions depend on the whole pool's capacity and pay, so each draw
 Most of the remaining `prepareDraw` time reads every candidate's record for each draw, and every stream's for each review. Caching those as well was not
 tried: it needs an update in every change of a stake, penalty or case.
 
+A whole day now takes 117 s with `-cpu 6` (one run, load average 140 to 260), which misses the target of 60 s. Draws are 43 s of the
+serial replay's 107 s; epoch ends take 17 s, transactions 19 s and presence reports 14 s. Under that load, faster draws alone cannot meet the target.
+
 ### The cap by stake
 
 The cartel's share of pay and of positions after six epochs, with 1,000 streams:
