@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/streamjury/streamjury/client"
@@ -115,7 +116,7 @@ func (f *streamInjector) killPublisherAfterLoss(ctx context.Context, s *stream) 
 	ids, positions := f.listRouteRelayIDs(ctx, s), f.random.Perm(relaysPerStream)[:1+f.random.IntN(2)]
 	for _, position := range positions {
 		if position < len(ids) {
-			f.DiscardTraffic(s.publisher, []*cluster.Process{f.relays[ids[position]-1].Process})
+			f.cutConnections(s.publisher, f.relays[ids[position]-1])
 		}
 	}
 	sleepFor(ctx, drawDuration(f.random, 100*time.Millisecond, 1500*time.Millisecond))
@@ -171,11 +172,17 @@ func (f *streamInjector) rotatePublisherKey(ctx context.Context, s *stream) erro
 	})
 }
 
-func (r *run) listRelayProcesses() (processes []*cluster.Process) {
-	for _, relay := range r.relays {
-		processes = append(processes, relay.Process)
+// cutConnections makes source's connections to relays half-open. A nil source selects the subscribers.
+func (r *run) cutConnections(source *cluster.Process, relays ...*relayNode) {
+	var group sync.WaitGroup
+	for _, relay := range relays {
+		group.Go(func() {
+			if start := r.getElapsed(); r.DiscardTraffic(source, []*cluster.Process{relay.Process}) > 0 {
+				appendRecord(r, &r.history.Cuts, history.Cut{Interval: history.Interval{Start: start, End: r.getElapsed()}, RelayID: relay.id})
+			}
+		})
 	}
-	return processes
+	group.Wait()
 }
 
 // cutPublisherConnections makes all of them half-open. In half of the draws the input ends before the publisher can notice.
@@ -183,7 +190,7 @@ func (f *streamInjector) cutPublisherConnections(ctx context.Context, s *stream)
 	if err := f.waitForCurrentRun(ctx, s); err != nil {
 		return err
 	}
-	f.logProgress("half-open connections: %d", f.DiscardTraffic(s.publisher, f.listRelayProcesses()))
+	f.cutConnections(s.publisher, f.relays...)
 	if f.random.IntN(2) == 0 {
 		return nil
 	}
@@ -193,9 +200,7 @@ func (f *streamInjector) cutPublisherConnections(ctx context.Context, s *stream)
 
 // cutSubscriberConnections makes every subscriber's connections to every relay half-open.
 func (f *streamInjector) cutSubscriberConnections(context.Context, *stream) error {
-	start := f.getElapsed()
-	f.logProgress("half-open connections: %d", f.DiscardTraffic(nil, f.listRelayProcesses()))
-	appendRecord(f.run, &f.history.SubscriberCuts, history.Interval{Start: start, End: f.getElapsed()})
+	f.cutConnections(nil, f.relays...)
 	return nil
 }
 

@@ -131,6 +131,12 @@ type RelayOutage struct {
 	HasOldDisk bool
 }
 
+// Cut is the period in which the connections of a publisher, or of all subscribers, to one relay were made half-open.
+type Cut struct {
+	Interval
+	RelayID uint32
+}
+
 // PublisherRun is the life of one publisher process. Line i of its input was written at WriteTimes[i].
 type PublisherRun struct {
 	Stream     string
@@ -255,8 +261,7 @@ type History struct {
 	RelayOutages   []RelayOutage
 	LedgerOutages  []Interval
 	RestoreOutages []Interval
-	// SubscriberCuts are the periods in which the subscribers' connections were made half-open.
-	SubscriberCuts []Interval
+	Cuts           []Cut
 	Restores       []Restore
 	Damages        []Damage
 	ClockSteps     []ClockStep

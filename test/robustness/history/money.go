@@ -154,10 +154,10 @@ func checkDeductions(h *History, report reportFunc) {
 	for _, deduction := range h.listDeductions() {
 		key, amount := relayEpoch{deduction.GetRelayId(), deduction.GetEpoch()}, deduction.GetAmount()
 		epochEnd := h.convertLedgerTime(h.Final.Status.GetLaunchTimeMs()) + time.Duration(key.epoch)*h.Epoch
-		// A subscriber cannot tell a half-open connection from a partition. It counts once, until the subscriber notices.
+		// A half-open connection is a partition of one link. It counts once, until the dialer notices.
 		isCut := deduction.GetCause() == apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS && deduction.GetClaim().GetLossAmount() == 0 &&
-			slices.ContainsFunc(h.SubscriberCuts, func(cut Interval) bool {
-				return cut.Start <= epochEnd && epochEnd-h.Epoch <= cut.End+h.Epoch/20+StreamDeadline
+			slices.ContainsFunc(h.Cuts, func(cut Cut) bool {
+				return cut.RelayID == key.relayID && cut.Start <= epochEnd && epochEnd-h.Epoch <= cut.End+h.Epoch/20+StreamDeadline
 			})
 		if hasOutage := isCut || h.hasOutage(key.relayID, Interval{epochEnd - h.Epoch, epochEnd}); amount > remainingPay[key] || (amount > 0 && !hasOutage) {
 			report("deduction {%v} is from a pay of %d; the relay had an outage in that epoch: %t", deduction, remainingPay[key], hasOutage)

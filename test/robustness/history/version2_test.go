@@ -45,7 +45,7 @@ func replacePublisher(h *History) {
 }
 
 func withholdAfterCut(h *History) {
-	h.SubscriberCuts = []Interval{newInterval(12, 12)}
+	h.Cuts = []Cut{{newInterval(12, 12), 1}}
 	addDeduction(h, &apiv1.PayDeduction{RelayId: 1, Epoch: 2, Amount: 1, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS, Claim: &apiv1.WithholdingClaim{OutageAmount: 1}})
 }
 
@@ -102,7 +102,7 @@ var version2Changes = []struct {
 		func(h *History) { addDeduction(h, &apiv1.PayDeduction{RelayId: 1, Epoch: 1, Amount: 10}) },
 		func(h *History) { addDeduction(h, &apiv1.PayDeduction{RelayId: 1, Epoch: 1, Amount: 1}) },
 	},
-	{"deductions", "epoch without an outage", withholdAfterCut, func(h *History) { h.SubscriberCuts = nil }},
+	{"deductions", "epoch without an outage", withholdAfterCut, func(h *History) { h.Cuts[0].RelayID = 3 }},
 	{"deductions", "half-open connection counts as loss", withholdAfterCut, func(h *History) { h.listDeductions()[0].Claim.LossAmount = 1 }},
 	{"deductions", "no event", nil, func(h *History) { h.Final.Relays[0].Penalties = &apiv1.RelayPenalties{DeductedPay: 1} }},
 	{"burned", "deducted pay is not burned", nil, func(h *History) { h.Final.Relays[0].Penalties = &apiv1.RelayPenalties{DeductedPay: 1} }},
