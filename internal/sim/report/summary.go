@@ -44,6 +44,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 	if len(r.Droppers) <= maxSummaryDroppers {
 		for _, dropper := range r.Droppers {
 			outcome := string(dropper.Outcome)
+			if dropper.Outcome == OutcomePaid {
+				outcome = "not ejected"
+			}
 			if dropper.EjectionDelayS != nil {
 				outcome = fmt.Sprintf("ejected after %.1f s, slashed %d", *dropper.EjectionDelayS, dropper.SlashedAmount)
 			} else if dropper.KeptPayEpochs > 0 {
