@@ -17,7 +17,7 @@ type trialsCommand struct {
 	Runs     uint16         `help:"Runs of each experiment, in place of its own number."`
 	Workers  uint16         `help:"Simultaneous runs, each of which needs up to 1 GiB at full scale. The default is one for each core."`
 	Shards   uint16         `help:"Sentinel processes, which divide the sentinel's budget equally." default:"1"`
-	Divisor  uint16 `help:"Divide the relays, streams, subscribers and droppers of the full-scale experiments by this number." default:"1"`
+	Divisor  uint16         `help:"Divide the relays, streams, subscribers and droppers of the full-scale experiments by this number." default:"1"`
 	Details  bool           `help:"Print each run's audit traffic and the history of its slowest droppers."`
 }
 
