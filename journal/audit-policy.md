@@ -82,3 +82,21 @@ The new audit is slower. It buys a budget that survives a change of load, and tr
 - The package has 101 numeric literals other than 0 and 1, of which 56 are in policy.go and suspicion.go. The goal was 60 in all.
 
 [guarantees.md](../docs/guarantees.md) has the results on new seeds.
+
+## The search for a relay with few complaints
+
+The quick trials failed on a `subscriber_selective` dropper that lost 8.2% and got almost no reports through. A subscriber reports
+once in two epochs, but the share decayed in one, and its square left a few reports almost no samples. The options were compared on
+other seeds than the test's: 77 such droppers in the quick scenario (seed 777), and `headline` with `--divisor 10 --runs 30` (seed 779).
+
+| option | ejected in time | headline p50 / p99, s |
+|---|---|---|
+| Before | 92.2% | 178 / 301 |
+| The share decays over the report interval | 96.1% | 177 / 326 |
+| The search is linear in the share | 93.5% | |
+| Both | 98.7% | 184 / 349 |
+| Both, but linear only while the budget is full (chosen) | 97.4% | 181 / 324 |
+
+Halving the share that earns a full search also gave 98.7%, but raised the p99 from 266 to 502 s on seed 778. The intervals of all
+rows overlap, the 99% target is still missed, and `mixed-300` at a tenth of the scale gained nothing from "both" (76.9% and 76.4%).
+No option ejects the variant that cuts subscribers off silently: 0 of 83.

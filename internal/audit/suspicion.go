@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/subscribercore"
 )
 
 // scoreDrift is what one delivered batch takes from a score, about 0.04, when a lost one adds 1. The score is then the
@@ -36,8 +37,8 @@ const (
 )
 
 // suspicion directs the samples of one relay, and is never evidence. Reports, probes and samples feed it on two time
-// scales. The scores react within seconds, and find steady loss quickly. The share decays over an epoch, and keeps
-// sampling a relay whose loss is intermittent, or that behaves while it is watched.
+// scales. The scores react within seconds, and find steady loss quickly. The share lasts until a subscriber may report
+// again, and keeps sampling a relay whose loss is intermittent, or that behaves while it is watched.
 type suspicion struct {
 	scores    [len(windowClasses)]float64
 	share     float64
@@ -47,7 +48,7 @@ type suspicion struct {
 // decaySuspicion leaves the scores of a role without a share rate, whose samples are too sparse to renew them.
 func (s *suspect) decaySuspicion(now time.Time, epochLength time.Duration) {
 	epochs := now.Sub(s.updatedAt).Seconds() / epochLength.Seconds()
-	s.share, s.updatedAt = s.share*math.Exp(-epochs), now
+	s.share, s.updatedAt = s.share*math.Exp(-epochs/subscribercore.ReportIntervalEpochs), now
 	for index := 0; index < len(s.scores) && s.policy.shareRate > 0; index++ {
 		s.scores[index] *= math.Exp(-scoreDecay * epochs)
 	}
@@ -95,8 +96,10 @@ func (s *suspect) getScoreLevel(index int) float64 {
 // getRate returns a sampler's rate in the policy's unit, and whether its score makes most of that.
 func (s *suspect) getRate(now time.Time, index int) (rate float64, isUrgent bool) {
 	fill, searchLevel, level := s.budget.getFill(now), min(1, s.share/searchShare), min(1, s.share/fullShare)
-	// The squares leave little to a relay about which only liars complain. A short budget gives up speed first.
-	shareRate := s.policy.baseRate + s.policy.shareRate*(searchRatePart*searchLevel*searchLevel+(1-searchRatePart)*level*level)*math.Sqrt(fill)
+	// A full budget searches in proportion to the complaints. A short one uses their square, which leaves little to a
+	// relay about which only liars complain, and gives up speed first.
+	searchLevel *= max(searchLevel, math.Pow(fill, s.policy.reserveExponent))
+	shareRate := s.policy.baseRate + s.policy.shareRate*(searchRatePart*searchLevel+(1-searchRatePart)*level*level)*math.Sqrt(fill)
 	scoreRate := s.policy.scoreRate * s.getScoreLevel(index)
 	switch {
 	case now.Before(s.provedUntil):
