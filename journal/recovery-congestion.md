@@ -43,3 +43,30 @@ partition, but for the first 30 s it delivered 7,000 to 14,000 a second, well be
 on cores neither version collapsed, and repair traffic fell from 12,418 to 4,046 messages/s.
 
 The cost: when the primary and the first two backups all hang, failover waits for a connect timeout of 5 s, where it took under 1.5 s.
+
+## Catching up after a partition of 75 s
+In `honest-partitions`, 41 subscriptions lacked 2,869 messages 13 s after the partition. The wrong guesses were the
+publisher's dial timeout and a stale route at the publisher: with 1,200 subscribers no publisher dial timed out later than 2 s
+after the partition, and the last late batch arrived within 6 s, whether the partition was one-way or two-way.
+
+The limit is the subscriber process's CPU. It must take the backlog and several handshakes for each subscription, because
+substitutes return their positions within seconds and slow dials are hedged. The handshake limit failed just then: a
+slot expired after a fixed 500 ms, while handshakes took 1 to 2 s, so the limit of 64 at once became one of 128 a second.
+The slot timeout now follows the fastest recent handshake, which is slow only if the host is.
+
+The same scenario with 45 relays, 20 streams and 2,400 subscribers in one process, on 32 cores that other work overloaded.
+Each row ran at the same time. Messages missing at the deadline, of about 840,000:
+
+| Load average | No handshake limit | Fixed slot timeout | Adaptive slot timeout |
+|---|---|---|---|
+| 370 | 7,872 | 846 | |
+| 350 | | 4,597 | 260 |
+| 140 | | 0 | 0 |
+| 70, with 16 threads in place of 4 | | 0 | 0 |
+
+The runs vary too much to give the size of the gain, and a host without spare CPU still catches up late. At load 140 the
+process ran for 15 s of CPU time in the 13 s, and its threads waited 39 s for a core.
+
+Streams on the minority side also stopped during the one-way partition: the delivery p99 was 48 s, and 2.6 s with a two-way
+partition. The likely cause is that the simulator keeps delivering the ledger's watch, so relays there see their substitution.
+Real TCP stops without acknowledgements: in a network namespace, 1 of 10 writes a second apart arrived. The harsher model stays.

@@ -2,28 +2,43 @@ package subscriber
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/streamjury/streamjury/internal/subscribercore"
 )
 
 const (
 	// maxClientDials bounds a client's handshakes in progress. When thousands of its subscriptions reconnect, unbounded
 	// handshakes delay one another and the deliveries past every timeout, and cause more dials.
 	maxClientDials = 64
-	// A handshake gives up its client slot after clientSlotTime but keeps its slot at the relay, so that relays that do
+	// A handshake releases its client slot after the slot timeout but keeps its slot at the relay, so that relays that do
 	// not answer hold up only their own dials.
-	clientSlotTime = 500 * time.Millisecond
-	maxRelayDials  = 16
-	maxGatedRelays = 1 << 13
+	minSlotTimeout = 500 * time.Millisecond
+	maxSlotTimeout = subscribercore.DefaultConnectTimeout
+	// slotTimeoutFactor is the slot timeout over the duration of the fastest recent handshake.
+	slotTimeoutFactor = 4
+	// handshakeSampleCount exceeds maxRelayDials, so that one slow relay's handshakes in progress are not the whole sample.
+	handshakeSampleCount = 2 * maxRelayDials
+	maxRelayDials        = 16
+	maxGatedRelays       = 1 << 13
 )
 
 // dialGate paces a client's dials to relays.
 type dialGate struct {
 	clientSlots *semaphore.Weighted
 	relaySlots  *lru.Cache[string, *semaphore.Weighted]
+
+	mutex sync.Mutex
+	// samples is a ring buffer of the latest successful handshakes.
+	samples         [handshakeSampleCount]handshakeSample
+	nextSampleIndex int
 }
+
+type handshakeSample struct{ startedAt, endedAt time.Time }
 
 func newDialGate() *dialGate {
 	relaySlots, _ := lru.New[string, *semaphore.Weighted](maxGatedRelays) // It fails only for a size below 1.
@@ -43,7 +58,30 @@ func (g *dialGate) acquireSlot(ctx, handshake context.Context, address string) e
 	if err := g.clientSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	turn, cancel := context.WithTimeout(handshake, clientSlotTime)
+	turn, cancel := context.WithTimeout(handshake, g.getSlotTimeout())
 	context.AfterFunc(turn, func() { cancel(); g.clientSlots.Release(1) })
 	return nil
+}
+
+// recordHandshake notes that a relay has just accepted the handshake whose turn began at startedAt.
+func (g *dialGate) recordHandshake(startedAt time.Time) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.samples[g.nextSampleIndex] = handshakeSample{startedAt: startedAt, endedAt: time.Now()}
+	g.nextSampleIndex = (g.nextSampleIndex + 1) % len(g.samples)
+}
+
+// getSlotTimeout follows the fastest recent handshake. When even that one is slow, the cause is this host or its link,
+// and a fixed timeout would lift maxClientDials during the overload that it must bound.
+func (g *dialGate) getSlotTimeout() time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	timeout, now := maxSlotTimeout, time.Now()
+	for _, sample := range g.samples {
+		if now.Sub(sample.endedAt) >= maxSlotTimeout {
+			return minSlotTimeout // So few handshakes cannot overload the host.
+		}
+		timeout = min(timeout, slotTimeoutFactor*sample.endedAt.Sub(sample.startedAt))
+	}
+	return max(timeout, minSlotTimeout)
 }

@@ -58,10 +58,12 @@ func (s *Subscription) executeOnLinkLocked(action *subscribercore.Action) {
 func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode) *link {
 	opened := &link{relay: relay, dialedAt: s.getTime()}
 	handshake, endHandshake := context.WithCancel(s.lifetime)
+	var handshakeStartedAt time.Time // Only the link's goroutine uses it.
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		if err := s.waitForDialSlot(ctx, handshake, opened, address); err != nil {
 			return nil, err
 		}
+		handshakeStartedAt = time.Now()
 		return transport.ResolveDial(s.client.config.Dial)(ctx, network, address)
 	}
 	opened.Link = relaylink.Open(s.lifetime, relaylink.Config{
@@ -69,6 +71,9 @@ func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode) *
 		Network: s.grant.stream.Network, Key: s.key, Ticket: s.ticket, Mode: mode, Verifier: s.client.signatures.getVerifier(s.grant.stream, s.grant.keys),
 		AnswerProbe: func(nonce []byte) *apiv1.Receipt { return s.answerProbe(relay, nonce) },
 		HandleEvent: func(event subscribercore.LinkEvent) {
+			if event.Kind == subscribercore.LinkAck && handshake.Err() == nil {
+				s.client.dials.recordHandshake(handshakeStartedAt)
+			}
 			if event.Frame == nil {
 				endHandshake()
 			}
