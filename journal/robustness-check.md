@@ -140,3 +140,55 @@ found no violation in 825,885 entries, 16,503 elections and 18,293 damaged disks
    violation (571 faults), nor had seeds 920000 to 920004 with `--networks 5 --faults 400 --epoch 9s --rate-factor 1.2`
    (847 faults). Both ran on 12 cores with less other load than the failure had, and it had appeared in 1 of 11 networks,
    so that is weak evidence. Opening watches is still limited only for each connection.
+
+## Third pass: rules 2, the second wire format, and a network's whole life
+
+| question | choice | rejected, on paper |
+|---|---|---|
+| Clock steps | A build overlay of package `time` adds an offset from a mapped file | The machine's clock is shared. Time namespaces leave the wall clock alone, and a static binary ignores `LD_PRELOAD`. A flag would put a hook into the product |
+| A restore that loses records | The recorded clients pause from the backup to the restore, and the one lost transfer goes to an account that they read | A model with rollbacks would need an exception in every ledger check |
+| A clone | The proxy sends some members' connections to the copy | Without that the copy gets no answer, and tests nothing |
+| Gaps | Only an uncertain one between two runs | Accepting any reported gap would have passed finding 8 |
+
+Each run had 3 networks, one for each scenario, on a shared 32-core machine at load averages of up to 650.
+
+| commit | seeds | ledger faults | all faults | transactions | deliveries | result |
+|---|---|---|---|---|---|---|
+| 86714cd | 21 to 23 | 213 | 538 | 151,862 | 882,327 | Findings 7 and 8 |
+| 7727533 | 3101 to 3103, without `clock` and three kinds of partition | 153 | 457 | 93,566 | 903,612 | Findings 8 and 9 |
+| 35abc49 | 4201 to 4203 | 187 | 562 | 87,374 | 1,213,035 | Aborted: the checker ran out of its 20,000 file descriptors |
+| 689ebf6 | 5301 to 5303 | 155 | 507 | 73,708 | 1,167,662 | Finding 9 |
+| 562501d | 6402 to 6404 | 157 | 506 | 74,596 | 1,204,433 | Finding 9 |
+| 731414a | 5301 to 5303 | 155 | 492 | 78,616 | 1,047,091 | Finding 10 |
+
+No run forked the history or lost an acknowledged transaction. The descriptors ran out while two networks each had four
+relays partitioned. The proxy holds every abandoned dial until a partition heals, which is the inferred cause; it is unchanged.
+
+7. **Slow clocks on a majority rejected valid transactions for good. Fixed.** One node answered `limit_exceeded` for a
+   transaction that another had applied. The lifetime limit now also counts from the ledger's time.
+8. **A new service key lost confirmed messages. Fixed.** No issuer could derive the earlier payload keys, so subscribers that
+   resumed, or had not yet fetched them, stalled for 15 to 20 s and lost up to 55 messages. Issuers now store the secrets.
+9. **Receipts burned the pay of relays without a fault,** up to all of an epoch's. One outage was counted as many, claims were
+   priced from unfunded pay, and several cases followed a new service key. After fixes for all three, one run was clean, which is
+   weak evidence. Nobody has explained why a newly assigned relay failed to deliver 8 batches on seed 3102.
+10. **A new service key just before a ledger outage leaves the issuer without a view. Open.** A new subscriber waited 23 s,
+    until the ledger returned.
+
+Six expectations of the new checks were wrong, and were corrected after they had failed:
+
+| expectation | correction |
+|---|---|
+| A half-open connection costs a relay nothing | It is a partition of one link, and may cost its time once |
+| A relay on an old disk serves once it is ready | It needs the ledger for its routes |
+| A minority's clocks have no effect, as docs/replication.md said | docs/beacon.md lets the leader lead by a bounded time; 0.22 s was measured |
+| No message follows a gap that covers it | A replaced publisher's last batch can, after an uncertain gap |
+| Every restore is unobserved time | Only one that outlasts the grace |
+| Every half-served epoch ages held pay | Not one that ends just after unobserved time, which the docs had omitted |
+
+`ledger_outage` also failed on seed 6402, where a publisher restarted during the outage and sent nothing. The inferred cause
+is its old disk, an image from before its first start. Images are now taken once a publisher has its routes.
+
+The planted stale vote was no longer caught: the claims of clones and the count of empty voters each stop it too. It now also
+removes the first guard, and the episode alternates between an old and an empty disk. Two first attempts at new bugs, a clone
+admitted without witnesses and messages accepted across lineages, caused no violation, presumably for the same reason, and were
+replaced. At 562501d all 12 planted bugs were caught.

@@ -131,13 +131,19 @@ func (f *streamInjector) startStandby(ctx context.Context, s *stream) error {
 	replaced, stopInput := s.current, s.stopInput
 	replaced.ReplacedAt = f.getElapsed()
 	defer stopInput()
-	return errors.Join(f.replacePublisher(ctx, s, func() error { return f.switchToStandby(s) }), f.waitForFailure(ctx, s.standby, replaced))
+	return errors.Join(f.replacePublisher(ctx, s, func() error { return f.switchToStandby(s) }), f.waitForFailure(ctx, s.standby, replaced),
+		f.savePublisherImage(ctx, s))
 }
 
 func (r *run) waitForCurrentRun(ctx context.Context, s *stream) error {
 	return r.waitUntil(ctx, "a message of "+s.publisher.Name+" arrives", recoveryTimeout, func() bool {
 		return r.findLastDelivery(s).Run == s.current.Run
 	})
+}
+
+// savePublisherImage gives a later old disk the routes of this key, which a start during a ledger outage needs.
+func (r *run) savePublisherImage(ctx context.Context, s *stream) error {
+	return errors.Join(r.waitForCurrentRun(ctx, s), s.publisher.SaveDiskImage())
 }
 
 // waitForFailure waits for a replaced publisher, whose input continues, to exit. With code 0 it claims that every line
@@ -163,13 +169,14 @@ func (f *streamInjector) rotatePublisherKey(ctx context.Context, s *stream) erro
 		return err
 	}
 	s.setPublisherKey(name + ".key")
-	return f.replacePublisher(ctx, s, func() error {
+	err = f.replacePublisher(ctx, s, func() error {
 		s.current.ReplacedAt = f.getElapsed()
 		defer s.stopInput()
 		return errors.Join(
 			f.runLedgerCommand("stream", "update", s.source.StreamName, "--publisher", key.Public().String(), "--sponsor-key", "sponsor.key"),
 			f.waitForFailure(ctx, s.publisher, s.current))
 	})
+	return errors.Join(err, f.savePublisherImage(ctx, s))
 }
 
 // cutConnections makes source's connections to relays half-open. A nil source selects the subscribers.

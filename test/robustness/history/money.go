@@ -212,7 +212,7 @@ func (h *History) sumUnreleasedPay() map[uint32]uint64 {
 		for _, payment := range settlement.GetPayments() {
 			if id := payment.GetRelayId(); settlement.GetEpoch() <= h.Final.Status.GetSettledEpoch() && servedCounts[id] < heldEpochCount {
 				sums[id] += payment.GetAmount()
-				if 2*(payment.GetUnpaidMs()+settlement.GetUnobservedMs()) <= h.Epoch.Milliseconds() {
+				if 2*(payment.GetUnpaidMs()+settlement.GetUnobservedMs()) <= h.Epoch.Milliseconds() && len(settlement.GetStatus().GetUnobservedPeriods()) == 0 {
 					servedCounts[id]++
 				}
 			}
