@@ -173,6 +173,8 @@ relays partitioned. The proxy holds every abandoned dial until a partition heals
    weak evidence. Nobody has explained why a newly assigned relay failed to deliver 8 batches on seed 3102.
 10. **A new service key just before a ledger outage leaves the issuer without a view. Open.** A new subscriber waited 23 s,
     until the ledger returned.
+11. **`unpaid_ms` omits some unpaid time. Open.** A relay that was down for 8.8 s, while the ledger was repeatedly interrupted,
+    received 201 instead of 1,000 with an `unpaid_ms` of 0. `held_pay` had trusted that field, and now also uses the recorded outages.
 
 Six expectations of the new checks were wrong, and were corrected after they had failed:
 

@@ -205,6 +205,21 @@ func checkBurned(h *History, report reportFunc) {
 	}
 }
 
+// computeDowntime returns the part of the epoch from a relay's fault until the ledger could hear from it again.
+func (h *History) computeDowntime(relayID uint32, settlement *apiv1.Settlement) (downtime time.Duration) {
+	epochEnd := h.convertLedgerTime(settlement.GetEpochEndMs())
+	for _, outage := range h.RelayOutages {
+		if outage.RelayID != relayID {
+			continue
+		}
+		if read, found := h.findFirstNetworkRead(outage.End); found {
+			outage.End = read.End + maxLedgerBackoff
+		}
+		downtime += max(0, min(outage.End, epochEnd)-max(outage.Start, epochEnd-h.Epoch))
+	}
+	return downtime
+}
+
 // sumUnreleasedPay returns each relay's payments that fewer than heldEpochCount half-served epochs have followed.
 func (h *History) sumUnreleasedPay() map[uint32]uint64 {
 	sums, servedCounts := map[uint32]uint64{}, map[uint32]int{}
@@ -212,7 +227,9 @@ func (h *History) sumUnreleasedPay() map[uint32]uint64 {
 		for _, payment := range settlement.GetPayments() {
 			if id := payment.GetRelayId(); settlement.GetEpoch() <= h.Final.Status.GetSettledEpoch() && servedCounts[id] < heldEpochCount {
 				sums[id] += payment.GetAmount()
-				if 2*(payment.GetUnpaidMs()+settlement.GetUnobservedMs()) <= h.Epoch.Milliseconds() && len(settlement.GetStatus().GetUnobservedPeriods()) == 0 {
+				// unpaid_ms omits silence that interruptions of the ledger kept from becoming an absence.
+				unpaidMs := max(payment.GetUnpaidMs(), h.computeDowntime(id, settlement).Milliseconds())
+				if 2*(unpaidMs+settlement.GetUnobservedMs()) <= h.Epoch.Milliseconds() && len(settlement.GetStatus().GetUnobservedPeriods()) == 0 {
 					servedCounts[id]++
 				}
 			}
