@@ -36,6 +36,7 @@ is the design on paper that preceded the code.
 | | [downtime-arithmetic](downtime-arithmetic.md) | Jurors prove periods, and the ledger decides whether they are excused |
 | | [interrupted-cases](interrupted-cases.md) | An accusation continues in a successor case |
 | | [panel-budget](panel-budget.md) | The panels' token bucket |
+| | [audit-policy](audit-policy.md) | Version 2: one score, sampler, test and budget; supersedes the entries on sampling, the sentinel and peers |
 | | [audit-review](audit-review.md) | Ways to frame a relay or evade a sample in version 2, and those still open |
 | Ledger | [replica-recovery](replica-recovery.md) | A restarted node is admitted by a committed entry, or by all voters |
 | | [replica-log-and-batching](replica-log-and-batching.md) | One checksummed log file, batches without a timer, an election timer in the core |
