@@ -62,3 +62,6 @@ They do for loss, but P8 bounds each outage.
 | A relay with most of a small audience was charged most of the stream's pay | Outage claims are capped at the position's pay for that time |
 | Parts came from the nominal pay of an underfunded stream | They come from the funded pay |
 | After a key replacement, a relay that had yet to hear of it refused subscribers | That epoch and the next take no receipts. A relay that serves only auditors keeps their pay. |
+
+The cap then broke the demo: the relay that serves only auditors lost 607 where its subscribers' receipts were worth 1,063, because
+it kept the pay of every position without a billed subscriber. The cap therefore does not apply to an outage of the whole epoch.

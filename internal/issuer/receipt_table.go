@@ -10,6 +10,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
 	"github.com/streamjury/streamjury/internal/ticket"
 )
 
@@ -144,21 +145,23 @@ func (t *receiptTable) priceReceipts(last protocol.Epoch) map[protocol.Epoch][]*
 
 // priceReceipts divides the stream's funded pay equally among its billed subscriptions, except for their reductions. An
 // outage costs a relay at most its own position's pay for that time, however many of the subscriptions it has (P8).
+// A relay that served nothing in the epoch has no such bound: its crowded positions stand in for those without a receipt.
 func (e *streamEpoch) priceReceipts() (claims []*apiv1.AccountClaim) {
 	// The pay changes only between epochs, and the first tick's route can be older than that.
 	route := e.routes[len(e.routes)-1]
 	pay := float64(min(route.GetPayPerEpoch(), e.minDeposit))
-	outageSums, outageLimits := map[uint32]float64{}, map[uint32]float64{}
+	outageSums, outageShares := map[uint32]float64{}, map[uint32]float64{}
 	for _, receipt := range e.receipts {
 		claim := receipt.claim
 		part := min(pay*getPayShare(receipt.partReduction, e.billedSum/e.tickCount), claim.AccountLimit)
-		outageLimits[claim.RelayId] = max(outageLimits[claim.RelayId], claim.OutageAmount*pay/float64(len(route.GetRelays())))
+		outageShares[claim.RelayId] = max(outageShares[claim.RelayId], claim.OutageAmount)
 		claim.LossAmount, claim.OutageAmount = part*claim.LossAmount, part*claim.OutageAmount
 		outageSums[claim.RelayId] += claim.OutageAmount
 		claims = append(claims, claim)
 	}
 	for _, claim := range claims {
-		if sum, limit := outageSums[claim.RelayId], outageLimits[claim.RelayId]; sum > limit {
+		sum, share := outageSums[claim.RelayId], outageShares[claim.RelayId]
+		if limit := share * pay / float64(len(route.GetRelays())); sum > limit && share < 1-rules.AllowedLoss {
 			claim.OutageAmount = claim.OutageAmount * limit / sum
 		}
 	}

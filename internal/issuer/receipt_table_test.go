@@ -8,6 +8,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/ticket"
 )
 
 func TestReceiptsWithholdTheirPartWithinTheAccountsLimit(t *testing.T) {
@@ -74,6 +75,14 @@ func TestOutageCostsAtMostThePositionsFundedPayForThatTime(t *testing.T) {
 		}
 		require.Equal(t, expectedAmount, sumClaims(table.priceReceipts(7)[7])[0].OutageAmount)
 	}
+}
+
+func TestRelayThatServedNothingLosesItsSubscribersWholeParts(t *testing.T) {
+	table := newReceiptTable(100)
+	table.recordAudience(7, newTestAudiences(t, 1, 0).routes[1], 2, math.MaxUint64)
+	receipt := &apiv1.WithholdingReceipt{Ticket: &apiv1.Ticket{StreamId: 1}, Epoch: 7, RelayId: 1, OutageMillionths: ticket.Million}
+	require.NoError(t, table.addReceipt(receipt, lease{withholdingLimit: 1e6}, 1))
+	require.EqualValues(t, 500, sumClaims(table.priceReceipts(7)[7])[0].OutageAmount)
 }
 
 func TestEpochsAroundAKeyReplacementTakeNoReceipts(t *testing.T) {
