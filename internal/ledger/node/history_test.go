@@ -280,8 +280,8 @@ func TestLostHostAndTwoRestartsLoseNothing(t *testing.T) {
 	l.waitForObstacle(1, "no answer from voters [5]")
 
 	lostIDs = []protocol.ReplicaID{5}
-	l.StopNode(1)
-	l.StartNode(1)
+	forEachNode(l.StopNode, 1, 2)
+	forEachNode(l.StartNode, 1, 2)
 	l.requireBalance(70, 1, 2, l.ReplaceMember(5))
 	report, err := l.verifyExport(nil)
 	require.NoError(t, err)

@@ -31,9 +31,12 @@ func TestSponsorDaemonsAndPublishersStartWhileSharedWatchSlotsAreFull(t *testing
 	cluster.AddStream(sponsor, &apiv1.StreamSettings{
 		Name: "quotes", PublisherKey: publisherKey.Public().Bytes(), RelayCount: 1, PayPerEpoch: 1, DeadlineMs: 1000,
 	})
-	anonymous, err := newRawClient(cluster, 1).Watch(cluster.NewContext(), &apiv1.WatchRequest{})
-	require.NoError(t, err)
-	require.True(t, anonymous.Receive())
+	// A node ends every watch when it briefly loses its majority, so this one reconnects, as the daemons' do.
+	anonymous := cluster.NewClientWith(client.Config{})
+	go func() {
+		_ = anonymous.Watch(t.Context(), &apiv1.WatchRequest{}, func(*apiv1.WatchUpdate) error { return nil })
+	}()
+	cluster.WaitUntil("the shared slot is taken", func() bool { return cluster.GetNodeStatus(1).GetWatcherCount() == 1 })
 
 	for range processCount {
 		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
