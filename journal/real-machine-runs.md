@@ -68,3 +68,26 @@ At 8e7e9d0, on a loaded 32-core machine, `reference.toml` ejected one `on_off` d
 135 s. The sentinel's first audit of it ended clean after 22 samples in 1.9 s, which fits inside one of that dropper's
 12 s clean periods, and the next audit that it logged ended 169 s later. An early clean stop that must span more than one
 such period is untried. [Later runs](single-machine-runs.md) follow the rework of the sentinel.
+
+## Version 2 with 600 s epochs
+
+`load-change-100.toml` needs about 180 cores. `load-change-one-machine.toml` has the same 600 relays, 200,000 subscribers and 30
+droppers, with a threefold rise in load in place of a thirtyfold one, and ran twice on one VM of 26 cores. Two droppers serve every
+auditor and cannot be ejected. It used 16 to 18 cores at the base load, against a planned 6.5.
+
+| | 86714cd | 35abc49 | trials at 35abc49, 12 runs |
+|---|---|---|---|
+| Ejected | 22 | 23 | |
+| Median of all, s | 289 | 489 | |
+| `audit_aware` 10%, s | 153 to 297 | 305 to 601, median 473 | median 247 |
+| `audit_aware` 100%, s | 173, 175 | 141, 299 | median 99 |
+| Honest ejections | 0 | 0 | 0 |
+
+The first run delivered all 105,710,865 owed messages, with audit messages at 0.62%. It exits with 1 for `on_off`, `late`,
+`hot_streams`, `old_subscriptions` and `declared_gaps`, and for a fault in the judge's check of deductions. The second machine was
+released about a minute after the traffic ended, while the export was still being checked, so only its timeline survives.
+
+The policy was tuned in virtual time between the two runs, and real processes became slower. Two differences are known, and neither
+is confirmed as the cause. The scenario has 20 sentinel shards, whose buckets are each too small for one conviction. And all
+subscribers join before any rate is reported, so for two epochs their report rights ignore traffic, which the trials do not model.
+Both runs spent up to 5% of deliveries on the audit in their first 30 s.
