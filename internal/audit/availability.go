@@ -72,10 +72,10 @@ func (h availabilityHistory) estimateDowntime(maxClass faultClass, start, end ti
 			endRun()
 			continue
 		}
-		estimate.firstAt, estimate.lastAt = getEarliest(estimate.firstAt, observed.at), observed.at
+		estimate.firstAt, estimate.lastAt = subscribercore.GetEarliest(estimate.firstAt, observed.at), observed.at
 		estimate.failedCount++
 		if index+1 < len(h) {
-			duration := scaleDuration(min(maxGap, getEarliest(h[index+1].at, end).Sub(observed.at)), observed.lostShare)
+			duration := scaleDuration(min(maxGap, subscribercore.GetEarliest(h[index+1].at, end).Sub(observed.at)), observed.lostShare)
 			estimate.total, run = estimate.total+duration, run+duration
 		}
 	}

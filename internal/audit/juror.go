@@ -7,6 +7,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/subscribercore"
 )
 
 const (
@@ -58,7 +59,7 @@ func (j *Juror) GetWakeTime() time.Time {
 	wakeAt := j.getWakeTime()
 	for _, held := range j.seats {
 		if held.ballot == nil {
-			wakeAt = getEarliest(wakeAt, getEarliest(held.voteAt, held.handshakeAt))
+			wakeAt = subscribercore.GetEarliest(wakeAt, subscribercore.GetEarliest(held.voteAt, held.handshakeAt))
 		}
 	}
 	return wakeAt
@@ -120,7 +121,7 @@ func (j *Juror) applyCase(now time.Time, update CaseUpdated) {
 		held = j.addSeat(now, update, panelIndex)
 	}
 	remaining := update.Deadline.Sub(now)
-	held.voteAt = getEarliest(held.voteAt, update.Deadline.Add(-min(remaining/2, minVoteTime+remaining/20)))
+	held.voteAt = subscribercore.GetEarliest(held.voteAt, update.Deadline.Add(-min(remaining/2, minVoteTime+remaining/20)))
 }
 
 func (j *Juror) addSeat(now time.Time, update CaseUpdated, panelIndex int) *seat {
@@ -183,7 +184,7 @@ func (j *Juror) applyHandshake(now time.Time, result HandshakeEnded) {
 	}
 	outage := &held.unreachable
 	if hasFailed {
-		outage.firstAt, outage.lastAt = getEarliest(outage.firstAt, now), now
+		outage.firstAt, outage.lastAt = subscribercore.GetEarliest(outage.firstAt, now), now
 		outage.total, outage.failedCount = outage.getSpan(), outage.failedCount+1
 		held.sampleCount, held.failedCounts[classPath] = held.sampleCount+1, held.failedCounts[classPath]+1
 	}

@@ -264,7 +264,7 @@ func (s *Sample) advanceState(now time.Time) []LinkAction {
 	// The relay and each control may need a dial and a silence. No relay can hold the sample for longer.
 	relayCount := time.Duration(1 + len(s.Ticket.Controls))
 	timeoutAt := s.openedAt.Add(s.window.age + s.window.duration + relayCount*(s.getSilenceTimeout()+subscribercore.DefaultConnectTimeout))
-	s.wakeAt = getEarliest(timeoutAt, s.switchAt)
+	s.wakeAt = subscribercore.GetEarliest(timeoutAt, s.switchAt)
 	if !s.windowStart.IsZero() && !s.isWindowOver {
 		s.isWindowOver = s.awaitTime(now, s.windowStart.Add(s.window.duration))
 	}
@@ -280,7 +280,7 @@ func (s *Sample) advanceState(now time.Time) []LinkAction {
 		s.closeLink(now, &s.outage.control)
 		s.endedAt = now
 	}
-	s.wakeAt = getEarliest(s.wakeAt, getEarliest(s.link.getWakeTime(), s.outage.control.getWakeTime()))
+	s.wakeAt = subscribercore.GetEarliest(s.wakeAt, subscribercore.GetEarliest(s.link.getWakeTime(), s.outage.control.getWakeTime()))
 	return s.actions
 }
 
@@ -289,7 +289,7 @@ func (s *Sample) awaitTime(now, dueAt time.Time) bool {
 	if isDue(now, dueAt) {
 		return true
 	}
-	s.wakeAt = getEarliest(s.wakeAt, dueAt)
+	s.wakeAt = subscribercore.GetEarliest(s.wakeAt, dueAt)
 	return false
 }
 
@@ -306,11 +306,3 @@ func (s *Sample) isConclusive() bool { return s.hasLoss() || !s.servedAt.IsZero(
 
 // isDue is false for the zero time, which stands for never.
 func isDue(now, dueAt time.Time) bool { return !dueAt.IsZero() && !now.Before(dueAt) }
-
-// getEarliest treats the zero time as never.
-func getEarliest(first, second time.Time) time.Time {
-	if first.IsZero() || !second.IsZero() && second.Before(first) {
-		return second
-	}
-	return first
-}

@@ -45,7 +45,9 @@ func newWatcher(config Config, parameters *policy, backgroundMessages float64) w
 }
 
 // GetWakeTime implements Core.
-func (w *watcher) GetWakeTime() time.Time { return getEarliest(w.getWakeTime(), w.backgroundAt) }
+func (w *watcher) GetWakeTime() time.Time {
+	return subscribercore.GetEarliest(w.getWakeTime(), w.backgroundAt)
+}
 
 // getCapacity sizes a bucket so that its capacity and its refill together average perEpoch over rules.WindowEpochs.
 func (w *watcher) getCapacity(status *apiv1.NetworkStatus, perEpoch float64) cost {

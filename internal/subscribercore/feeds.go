@@ -169,7 +169,7 @@ func (s *Subscription) rotateFailingBackup() {
 		}
 		return
 	}
-	feeds.backupFailingSince = getEarliest(feeds.backupFailingSince, s.now)
+	feeds.backupFailingSince = GetEarliest(feeds.backupFailingSince, s.now)
 	delay := getBackoff(firstRotationDelay, feeds.rotationCount, wire.GetRetentionTime(s.route.EpochLength)/time.Duration(2*len(s.relays)))
 	if backup.link.fault == FaultLate {
 		delay = s.getLateDelay()

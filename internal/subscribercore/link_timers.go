@@ -12,11 +12,11 @@ func (l *Link) GetWakeTime() time.Time {
 	case l.isClosed:
 		return time.Time{}
 	case l.isAwaitingPong && l.hasFeed() && l.fault == FaultNone:
-		return getEarliest(l.requestedAt.Add(l.getSilenceTimeout()), l.getSilenceTime())
+		return GetEarliest(l.requestedAt.Add(l.getSilenceTimeout()), l.getSilenceTime())
 	case l.isAwaitingResponse():
-		return getEarliest(l.requestedAt.Add(l.config.ConnectTimeout), l.getSilenceTime())
+		return GetEarliest(l.requestedAt.Add(l.config.ConnectTimeout), l.getSilenceTime())
 	default:
-		return getEarliest(l.getPingTime(), l.getSilenceTime())
+		return GetEarliest(l.getPingTime(), l.getSilenceTime())
 	}
 }
 
@@ -74,8 +74,8 @@ func (l *Link) startPing(now time.Time) {
 // isDue is false for the zero time, which stands for never.
 func isDue(now, dueAt time.Time) bool { return !dueAt.IsZero() && !now.Before(dueAt) }
 
-// getEarliest treats the zero time as never.
-func getEarliest(first, second time.Time) time.Time {
+// GetEarliest treats the zero time as never.
+func GetEarliest(first, second time.Time) time.Time {
 	if first.IsZero() || !second.IsZero() && second.Before(first) {
 		return second
 	}

@@ -130,7 +130,7 @@ func (s *Subscription) emitClaim() {
 	if epoch == 0 {
 		return
 	}
-	end = getEarliest(end, s.now)
+	end = GetEarliest(end, s.now)
 	if loss := s.loss.policy.EndEpoch(); loss.LossCount+loss.OutageCount > 0 {
 		s.emitAction(Action{Kind: ActionClaim, Relay: s.loss.relay, Claim: Claim{Epoch: epoch, Duration: end.Sub(s.loss.since), Loss: loss}})
 	}

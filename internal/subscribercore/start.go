@@ -33,7 +33,7 @@ func (s *Subscription) considerStart(link *Link, event LinkEvent) {
 		if link.fault == FaultNone && link.getDelay(s.now, event.Header) <= maxAge {
 			s.startAtBestProof()
 		}
-		s.start.firstAckAt = getEarliest(s.start.firstAckAt, s.now)
+		s.start.firstAckAt = GetEarliest(s.start.firstAckAt, s.now)
 	}
 }
 

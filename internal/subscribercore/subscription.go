@@ -86,7 +86,7 @@ func (s *Subscription) Step(now time.Time, event Event) []Action {
 	case EventResume:
 		s.resumeReading()
 	case EventStreamClosed:
-		s.drainingSince = getEarliest(s.drainingSince, now)
+		s.drainingSince = GetEarliest(s.drainingSince, now)
 	case EventClose:
 		s.endSubscription()
 	case EventTick:
@@ -109,7 +109,7 @@ func (s *Subscription) reconcile() {
 	}
 	for _, relay := range s.relays {
 		if relay.link != nil {
-			s.wakeAt = getEarliest(s.wakeAt, relay.link.GetWakeTime())
+			s.wakeAt = GetEarliest(s.wakeAt, relay.link.GetWakeTime())
 		}
 	}
 	s.maintainDrain()
@@ -118,7 +118,7 @@ func (s *Subscription) reconcile() {
 // hasReached reports whether dueAt has come. If not, it schedules a tick for that time.
 func (s *Subscription) hasReached(dueAt time.Time) bool {
 	if s.now.Before(dueAt) {
-		s.wakeAt = getEarliest(s.wakeAt, dueAt)
+		s.wakeAt = GetEarliest(s.wakeAt, dueAt)
 		return false
 	}
 	return true

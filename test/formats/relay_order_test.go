@@ -3,7 +3,6 @@ package formats_test
 import (
 	"encoding/json"
 	"math"
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,10 +21,5 @@ func TestRelayOrderMatchesVersion2Vectors(t *testing.T) {
 	}
 	actual, err := json.Marshal(vectors)
 	require.NoError(t, err)
-	if *updateFixtures {
-		require.NoError(t, os.WriteFile(path, append(actual, '\n'), 0o644))
-	}
-	expected, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.JSONEq(t, string(expected), string(actual))
+	requireJSONFixture(t, path, actual)
 }

@@ -3,7 +3,6 @@ package formats_test
 import (
 	"encoding/hex"
 	"encoding/json"
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,10 +41,5 @@ func TestTicketsMatchVersion2Vectors(t *testing.T) {
 	}
 	actual, err := json.MarshalIndent(vectors, "", "  ")
 	require.NoError(t, err)
-	if *updateFixtures {
-		require.NoError(t, os.WriteFile(path, append(actual, '\n'), 0o644))
-	}
-	expected, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.JSONEq(t, string(expected), string(actual))
+	requireJSONFixture(t, path, actual)
 }

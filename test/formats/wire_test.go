@@ -50,12 +50,7 @@ func TestWireMatchesVersion2Vectors(t *testing.T) {
 		"continuity": describeContinuity(t, frames), "patterns": describePatterns(t),
 	}, "", "  ")
 	require.NoError(t, err)
-	if *updateFixtures {
-		require.NoError(t, os.WriteFile(path, append(actual, '\n'), 0o644))
-	}
-	expected, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.JSONEq(t, string(expected), string(actual))
+	requireJSONFixture(t, path, actual)
 }
 
 func describePosition(position wire.Position) object {
@@ -168,4 +163,15 @@ func describePatterns(t *testing.T) object {
 		require.ErrorIs(t, err, wire.ErrInvalidSubject, text)
 	}
 	return object{"subjects": subjects, "matches": matches, "invalid": invalid}
+}
+
+// requireJSONFixture compares actual with the file at path, which -update rewrites first.
+func requireJSONFixture(t *testing.T, path string, actual []byte) {
+	t.Helper()
+	if *updateFixtures {
+		require.NoError(t, os.WriteFile(path, append(actual, '\n'), 0o644))
+	}
+	expected, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.JSONEq(t, string(expected), string(actual))
 }
