@@ -78,26 +78,3 @@ var sentinelPolicy = policy{
 	fullScore: 8, scoreExponent: 3, reserveExponent: 1.5, ticketCount: 1,
 	watchedShare: 0.0056, backgroundShare: 0.02, bucketEpochs: 1,
 }
-
-// A peer hears of a dropper once or twice, so one report starts a check, and only while the bucket is nearly full. A
-// flag and a screening vote are no evidence: they need only more loss than the allowance explains, in several samples.
-var peerPolicy = policy{
-	logThreshold: -3, minFailures: 4, scoreRate: 800, fullScore: 3, scoreExponent: 0.3, reserveExponent: 10, ticketCount: 8,
-	watchedShare: 0.0002, unwatchedShare: 0.002, backgroundShare: 0.15, bucketEpochs: rules.WindowEpochs,
-}
-
-const (
-	// peerCheckMessages is the least capacity of a peer without a sentinel: one check up to a flag.
-	peerCheckMessages = 250
-	// watchedCheckShare of the reports that a peer forwards to a sentinel also direct its own samples.
-	watchedCheckShare = 0.1
-	// seatTicketCount keeps the ticket requests of a seat under 2% of its budget.
-	seatTicketCount = 24
-)
-
-var (
-	jurorPolicy     = policy{logThreshold: math.Log(jurorThreshold), baseRate: 1.5, agedShare: 0.15, ticketCount: seatTicketCount, durationEpochs: 1}
-	screeningPolicy = policy{logThreshold: -5, minFailures: 2, baseRate: 2, agedShare: 0.15, ticketCount: seatTicketCount, durationEpochs: 1}
-	// A juror of a record opens all its samples at once, on the fastest stream, and delays the verdict by T/120.
-	confirmationPolicy = policy{baseRate: 5, ticketCount: seatTicketCount, durationEpochs: 1.0 / 120}
-)

@@ -1,0 +1,60 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+)
+
+// proof states that the faults up to class exceed the allowance.
+type proof struct {
+	class    faultClass
+	logValue float64
+	// downtime and isDown are unset for classRelay.
+	downtime downtime
+	isDown   bool
+}
+
+// findProof returns the first class, from firstClass, whose evidence has reached logThreshold.
+func (s *suspect) findProof(now time.Time, firstClass faultClass, logThreshold float64, epochLength time.Duration) (proof, bool) {
+	for class := firstClass; class < classCount; class++ {
+		for index := range s.samplers {
+			current := &s.samplers[index]
+			if current.evidence == nil || class != classRelay && len(current.history) == 0 {
+				continue
+			}
+			found := proof{class: class, logValue: current.evidence.getLogValue(class, &s.allowances)}
+			if found.logValue < logThreshold || s.countFailed() < s.policy.minFailures {
+				continue
+			} else if class == classRelay {
+				return found, true
+			}
+			found.downtime = current.history.estimateDowntime(class, current.evidence.restartedAt[class], now, 2*getRefreshInterval(epochLength))
+			if found.isDown = current.history.isDown(); found.downtime.failedCount > 0 {
+				return found, true
+			}
+		}
+	}
+	return proof{}, false
+}
+
+// summarizeSamples describes the audit for the ledger. found may be the zero proof.
+func (s *suspect) summarizeSamples(now time.Time, found proof) *apiv1.SampleSummary {
+	summary := &apiv1.SampleSummary{
+		StartedAtMs: s.allowances.startedAt.UnixMilli(), EndedAtMs: now.UnixMilli(), Commitment: slices.Clone(s.commitment[:]),
+		SampleCount: s.sampleCount, MissCount: s.failedCounts[classRelay], UnavailableCount: s.failedCounts[classDeclared] + s.failedCounts[classPath],
+		LogEvidenceMillis: uint32(1000 * max(0, found.logValue)),
+	}
+	if found.class != classRelay {
+		summary.Downtime = found.downtime.encodePeriod()
+	}
+	return summary
+}
+
+func (p proof) getCharge() apiv1.Charge {
+	if p.class == classRelay {
+		return apiv1.Charge_CHARGE_DROPPING
+	}
+	return apiv1.Charge_CHARGE_UNAVAILABLE
+}
