@@ -1,31 +1,35 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"regexp"
+	"runtime"
 
 	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/trials"
 )
 
 type trialsCommand struct {
-	Pattern  *regexp.Regexp `help:"Run only the experiments whose name matches this regular expression." xor:"selection"`
-	Scenario string         `help:"Run this scenario file in virtual time, in place of the experiments." type:"existingfile" xor:"selection"`
-	Seed     uint64         `help:"Seed that fixes every result." default:"1"`
-	Runs     uint16         `help:"Runs of each experiment, in place of its own number."`
-	Workers  uint16         `help:"Simultaneous runs, each of which needs up to 1 GiB at full scale. The default is one for each core."`
-	Shards   uint16         `help:"Sentinel processes, which divide the sentinel's budget equally." default:"1"`
-	Divisor  uint16         `help:"Divide the relays, streams, subscribers and droppers of the full-scale experiments by this number." default:"1"`
-	Details  bool           `help:"Print each run's audit traffic and the history of its slowest droppers."`
+	Pattern      *regexp.Regexp `help:"Run only the experiments whose name matches this regular expression." xor:"selection"`
+	Scenario     string         `help:"Run this scenario file in virtual time, in place of the experiments." type:"existingfile" xor:"selection"`
+	Seed         uint64         `help:"Seed that fixes every result." default:"1"`
+	Runs         uint16         `help:"Runs of each experiment, in place of its own number."`
+	CompleteRuns uint16         `help:"Runs of each experiment that continue after the last ejection, to measure audit traffic and pay." default:"3"`
+	Workers      uint16         `help:"Simultaneous runs, each of which needs up to 2 GiB at full scale. The default is one for each core."`
+	Shards       uint16         `help:"Sentinel processes, which divide the sentinel's budget equally." default:"1"`
+	Divisor      uint16         `help:"Divide the relays, streams, subscribers and droppers of the full-scale experiments by this number." default:"1"`
+	Details      bool           `help:"Print each run's audit traffic and the history of its slowest droppers."`
 }
 
 func (c *trialsCommand) Run(ctx context.Context) (err error) {
 	config := trials.Config{
-		Seed: c.Seed, Pattern: c.Pattern, RunCount: int(c.Runs), WorkerCount: int(c.Workers), SentinelShardCount: int(c.Shards),
-		ScaleDivisor: int(c.Divisor), Progress: os.Stderr,
+		Seed: c.Seed, Pattern: c.Pattern, RunCount: int(c.Runs), WorkerCount: cmp.Or(int(c.Workers), runtime.GOMAXPROCS(0)), SentinelShardCount: int(c.Shards),
+		ScaleDivisor: int(c.Divisor), CompleteRunCount: int(c.CompleteRuns), Progress: os.Stderr,
 	}
+	trials.TuneHeap(config.WorkerCount)
 	if c.Details {
 		config.Details = os.Stdout
 	}

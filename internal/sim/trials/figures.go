@@ -56,6 +56,10 @@ func hasRequiredOutcome(dropper *world.DropperResult, window time.Duration) bool
 	}
 }
 
+func listCompleteRuns(results []*world.Result) []*world.Result {
+	return slices.DeleteFunc(slices.Clone(results), func(result *world.Result) bool { return result.IsTruncated })
+}
+
 // listDelays returns the ejection delays in seconds, with +Inf for a dropper that was never ejected.
 func listDelays(droppers []*world.DropperResult) (delays []float64) {
 	for _, dropper := range droppers {
@@ -100,7 +104,11 @@ func (e *experiment) listDropperFigures(results []*world.Result, window time.Dur
 		floors := mapDroppers(all, func(dropper *world.DropperResult) float64 { return dropper.AllowanceDelay.Seconds() })
 		figures = append(figures, Figure{Measure: "p99 of the time to exceed the honest allowance", Unit: UnitSeconds, Estimate: estimateQuantile(floors, 0.99)})
 	}
-	if ejected := slices.DeleteFunc(all, func(dropper *world.DropperResult) bool { return !dropper.IsEjected() }); len(ejected) > 0 {
+	var ejected []*world.DropperResult
+	for _, result := range listCompleteRuns(results) {
+		ejected = append(ejected, result.Droppers...)
+	}
+	if ejected = slices.DeleteFunc(ejected, func(dropper *world.DropperResult) bool { return !dropper.IsEjected() }); len(ejected) > 0 {
 		figures = append(figures, Figure{
 			Measure: fmt.Sprintf("ejected droppers with less money than at their first drop, %d trials", len(ejected)),
 			Unit:    UnitPercent, Target: newMinTarget(1),
@@ -163,7 +171,12 @@ func (e *experiment) listNetworkFigures(results []*world.Result, window time.Dur
 	addFigure(fmt.Sprintf("honest ejections in %d runs", len(results)), UnitCount, newMaxTarget(0), sumValues, func(result *world.Result) float64 {
 		return float64(result.Verdicts[apiv1.Verdict_VERDICT_EJECTED] + result.Verdicts[apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED])
 	})
-	addFigure("audit messages, worst three epochs", UnitPercent, newMaxTarget(maxAuditShare), slices.Max, func(result *world.Result) float64 {
+	addFigure("sentinel records of relay faults against honest relays", UnitCount, newMaxTarget(0), sumValues,
+		func(result *world.Result) float64 { return float64(result.WrongRecordCount) })
+	if results = listCompleteRuns(results); len(results) == 0 {
+		return figures
+	}
+	addFigure(fmt.Sprintf("audit messages, worst three epochs of %d runs", len(results)), UnitPercent, newMaxTarget(maxAuditShare), slices.Max, func(result *world.Result) float64 {
 		messageShare, _ := result.GetAuditShares(window)
 		return messageShare
 	})
@@ -171,8 +184,6 @@ func (e *experiment) listNetworkFigures(results []*world.Result, window time.Dur
 		_, byteShare := result.GetAuditShares(window)
 		return byteShare
 	})
-	addFigure("sentinel records of relay faults against honest relays", UnitCount, newMaxTarget(0), sumValues,
-		func(result *world.Result) float64 { return float64(result.WrongRecordCount) })
 	var honestRatios, lossyRatios []float64
 	for _, result := range results {
 		honestRatios, lossyRatios = append(honestRatios, result.HonestPayRatios...), append(lossyRatios, result.LossyPayRatios...)

@@ -32,7 +32,7 @@ func TestQuickTrialsRefuteNoPromise(t *testing.T) {
 		if config.Sponsors.Sentinel = hasSentinel; !hasSentinel {
 			config.Droppers = config.Droppers[:1]
 		}
-		report, err := Run(t.Context(), Config{Scenario: config, RunCount: 2, Seed: 1})
+		report, err := Run(t.Context(), Config{Scenario: config, RunCount: 2, CompleteRunCount: 2, Seed: 1})
 		require.NoError(t, err)
 		var table bytes.Buffer
 		require.NoError(t, report.WriteTable(&table))

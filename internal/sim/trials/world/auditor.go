@@ -58,6 +58,13 @@ func (w *world) startRelayAuditors(member *relay) {
 	}
 	member.peer = w.newAuditor(audit.NewPeer(w.newAuditConfig(member.id)), member, SpenderPeer)
 	member.juror = w.newAuditor(audit.NewJuror(w.newAuditConfig(member.id)), member, SpenderJury)
+}
+
+// restartRelayAuditors resumes every open panel.
+func (w *world) restartRelayAuditors(member *relay) {
+	if w.startRelayAuditors(member); member.juror == nil {
+		return
+	}
 	for _, caseID := range w.ledger.GetCaseIDsOfRelay(member.id) {
 		w.stepAuditor(member.juror, w.describeCase(w.ledger.GetCase(caseID).CloneVT()))
 	}

@@ -29,6 +29,8 @@ type Config struct {
 	SentinelShardCount int
 	// MeasuresJurorError keeps a jury of honest jurors, outside the court, on every relay with a poor link.
 	MeasuresJurorError bool
+	// EndsAtLastEjection ends the run once every dropper is ejected. Up to then it is the same run.
+	EndsAtLastEjection bool
 }
 
 type world struct {
@@ -97,6 +99,10 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		}
 		w.advanceTo(second + time.Second)
 		if w.failure != nil || ctx.Err() != nil {
+			break
+		}
+		if config.EndsAtLastEjection && w.result.hasEveryOutcome() {
+			w.result.IsTruncated, w.result.Seconds = true, w.result.Seconds[:w.now/time.Second]
 			break
 		}
 	}

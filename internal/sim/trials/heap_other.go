@@ -1,0 +1,5 @@
+//go:build !linux
+
+package trials
+
+func adviseHugePages(_, _ int) {}
