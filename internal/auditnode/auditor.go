@@ -47,9 +47,10 @@ type auditor struct {
 	certificate tls.Certificate
 	meter       meter
 	tickets     *ticketSource
-	// sendProbe and forwarder are set for a relay.
+	sentinels   sentinelClients
+	forwarder   *reportForwarder
+	// sendProbe is set for a relay.
 	sendProbe ProbeSender
-	forwarder *reportForwarder
 }
 
 func newAuditor(config Config) (*auditor, error) {
@@ -62,8 +63,14 @@ func newAuditor(config Config) (*auditor, error) {
 	}
 	a := &auditor{Config: config, epochLength: protocol.GetEpochLength(config.Client.Genesis().GetParameters()), certificate: certificate, meter: newMeter(config.Metrics)}
 	a.AuditDial = a.meter.newCountingDial(config.AuditDial, kindSubscription)
-	a.tickets = newTicketSource(a)
+	a.tickets, a.sentinels = newTicketSource(a), newSentinelClients(a)
+	a.forwarder = newReportForwarder(a.epochLength, a.sentinels.callSentinel)
 	return a, nil
+}
+
+func (a *auditor) closeConnections() {
+	a.tickets.issuers.Close()
+	a.sentinels.clients.Purge()
 }
 
 // waitUntilAuditable returns the first snapshot that satisfies hasRole with network time known, the network launched
@@ -102,7 +109,7 @@ func (a *auditor) executeAction(ctx context.Context, now time.Time, action audit
 	case audit.SurveyRelays:
 		return a.surveyRelays(ctx, action)
 	case audit.ForwardReport:
-		a.forwarder.forwardReport(ctx, action.Receipt)
+		a.forwarder.forwardReport(ctx, a.View.GetSnapshot(), action.Receipt)
 	case audit.Submit:
 		a.submitTransaction(ctx, action.Body)
 	}

@@ -3,22 +3,27 @@ package auditnode
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/audit"
 )
 
+// maxQueuedReports holds all reports about four relays.
+const maxQueuedReports = 1024
+
 // coreLoop runs one audit.Core.
 type coreLoop struct {
-	auditor *auditor
+	getTime       func() time.Time
+	executeAction func(context.Context, time.Time, audit.Action) audit.Event
 	// events is unbuffered: each sender is a goroutine that the core's budget or a request limit bounds.
-	events    chan audit.Event
-	isRunning atomic.Bool
+	events chan audit.Event
+	// reports wait until the core has a budget, which it lacks until its first traffic is reported. It would discard
+	// them, and their subscribers do not report again for two epochs.
+	reports chan audit.LossReported
 }
 
 func newCoreLoop(auditor *auditor) *coreLoop {
-	return &coreLoop{auditor: auditor, events: make(chan audit.Event)}
+	return &coreLoop{getTime: auditor.View.Now, executeAction: auditor.executeAction, events: make(chan audit.Event), reports: make(chan audit.LossReported, maxQueuedReports)}
 }
 
 // sendEvent waits until the core has taken event, or ctx ends.
@@ -29,12 +34,11 @@ func (l *coreLoop) sendEvent(ctx context.Context, event audit.Event) {
 	}
 }
 
-// sendReport discards a report that arrives while the core does not run.
+// sendReport discards report if the queue is full.
 func (l *coreLoop) sendReport(report audit.LossReported) {
-	if l.isRunning.Load() {
-		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-		defer cancel()
-		l.sendEvent(ctx, report)
+	select {
+	case l.reports <- report:
+	default:
 	}
 }
 
@@ -42,26 +46,31 @@ func (l *coreLoop) sendReport(report audit.LossReported) {
 func (l *coreLoop) runCore(ctx context.Context, core audit.Core) {
 	var actions sync.WaitGroup
 	defer actions.Wait()
-	l.isRunning.Store(true)
-	defer l.isRunning.Store(false)
+	var reports <-chan audit.LossReported
 	var now time.Time
 	for {
 		var event audit.Event = audit.Tick{}
 		select {
 		case event = <-l.events:
-		case <-newWakeTimer(l.auditor.View.Now(), core.GetWakeTime()):
+			if update, isUpdate := event.(audit.NetworkUpdated); isUpdate {
+				if reports = l.reports; !hasDeliveries(update) {
+					reports = nil
+				}
+			}
+		case event = <-reports:
+		case <-newWakeTimer(l.getTime(), core.GetWakeTime()):
 		case <-ctx.Done():
 		}
 		if ctx.Err() != nil { // An action that ctx ended has no true answer.
 			return
 		}
-		if networkTime := l.auditor.View.Now(); networkTime.After(now) {
+		if networkTime := l.getTime(); networkTime.After(now) {
 			now = networkTime
 		}
 		for _, action := range core.Step(now, event) {
 			startedAt := now
 			actions.Go(func() {
-				if answer := l.auditor.executeAction(ctx, startedAt, action); answer != nil {
+				if answer := l.executeAction(ctx, startedAt, action); answer != nil {
 					l.sendEvent(ctx, answer)
 				}
 			})

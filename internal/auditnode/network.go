@@ -16,25 +16,32 @@ import (
 type deliveriesReader func(context.Context, *view.Snapshot) (watched, unwatched uint64, err error)
 
 // followNetwork sends NetworkUpdated at each traffic tick until ctx ends. It reads the deliveries again when the
-// network's total has changed by a tenth, and otherwise four times an epoch.
-func (l *coreLoop) followNetwork(ctx context.Context, readDeliveries deliveriesReader, listCandidates func(*view.Snapshot) []audit.Position) {
+// network's total or the number of its own routes has changed by a tenth, while there are none and a report waits, and
+// otherwise four times an epoch.
+func (a *auditor) followNetwork(ctx context.Context, loop *coreLoop, readDeliveries deliveriesReader, listCandidates func(*view.Snapshot) []audit.Position) {
 	var update audit.NetworkUpdated
 	var readAt time.Time
-	var totalAtRead float64
-	tickInterval := traffic.GetTickInterval(l.auditor.epochLength)
+	var totalAtRead, routeCountAtRead float64
+	tickInterval := traffic.GetTickInterval(a.epochLength)
 	for delay := time.Duration(0); retry.Sleep(ctx, delay) == nil; delay = tickInterval {
-		snapshot := l.auditor.View.GetSnapshot()
-		total := float64(snapshot.Status.GetDeliveriesPerEpoch())
-		if math.Abs(total-totalAtRead) > totalAtRead/10 || time.Since(readAt) > l.auditor.epochLength/4 {
+		snapshot := a.View.GetSnapshot()
+		total, routeCount := float64(snapshot.Status.GetDeliveriesPerEpoch()), float64(len(snapshot.Routes))
+		hasChanged := math.Abs(total-totalAtRead) > totalAtRead/10 || math.Abs(routeCount-routeCountAtRead) > routeCountAtRead/10
+		if hasChanged || !hasDeliveries(update) && len(loop.reports) > 0 || time.Since(readAt) > a.epochLength/4 {
 			readContext, cancel := context.WithTimeout(ctx, max(tickInterval, requestTimeout))
 			if watched, unwatched, err := readDeliveries(readContext, snapshot); err == nil {
-				update.WatchedDeliveries, update.UnwatchedDeliveries, readAt, totalAtRead = watched, unwatched, time.Now(), total
+				update.WatchedDeliveries, update.UnwatchedDeliveries = watched, unwatched
+				readAt, totalAtRead, routeCountAtRead = time.Now(), total, routeCount
 			}
 			cancel()
 		}
 		update.Status, update.Positions = snapshot.Status, listCandidates(snapshot)
-		l.sendEvent(ctx, update)
+		loop.sendEvent(ctx, update)
 	}
+}
+
+func hasDeliveries(update audit.NetworkUpdated) bool {
+	return update.WatchedDeliveries+update.UnwatchedDeliveries > 0
 }
 
 func listPositions(snapshot *view.Snapshot, isCandidate func(protocol.RelayID) bool) (positions []audit.Position) {

@@ -32,7 +32,6 @@ func NewRelay(config Config) (*Relay, error) {
 	if err != nil {
 		return nil, err
 	}
-	auditor.forwarder = newReportForwarder(auditor)
 	return &Relay{auditor: auditor, peer: newCoreLoop(auditor), juror: newCoreLoop(auditor)}, nil
 }
 
@@ -67,8 +66,7 @@ func hasSentinel(snapshot *view.Snapshot, sponsorID uint32) bool {
 func (r *Relay) Run(ctx context.Context, sendProbe ProbeSender) {
 	a := r.auditor
 	a.sendProbe = sendProbe
-	defer a.tickets.issuers.Close()
-	defer a.forwarder.sentinels.Purge()
+	defer a.closeConnections()
 	snapshot, isAuditable := a.waitUntilAuditable(ctx, func(snapshot *view.Snapshot) bool { return snapshot.Relay != nil })
 	if !isAuditable {
 		return
@@ -94,7 +92,7 @@ func (r *Relay) followPeers(ctx context.Context, self protocol.RelayID) {
 		}
 		return watched, unwatched, err
 	}
-	r.peer.followNetwork(ctx, readDeliveries, func(snapshot *view.Snapshot) []audit.Position {
+	r.auditor.followNetwork(ctx, r.peer, readDeliveries, func(snapshot *view.Snapshot) []audit.Position {
 		return listPositions(snapshot, func(relay protocol.RelayID) bool { return relay != self })
 	})
 }

@@ -3,7 +3,10 @@ package auditnode
 import (
 	"context"
 	"net/http"
+	"slices"
+	"time"
 
+	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -11,43 +14,101 @@ import (
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/traffic"
 	"github.com/streamjury/streamjury/internal/transport"
+	"github.com/streamjury/streamjury/internal/view"
 )
 
-// maxSentinelCount bounds the sentinels that one relay stays connected to.
+// maxSentinelCount bounds the sponsors that one relay stays connected to, and the failures that it remembers.
 const maxSentinelCount = 256
 
-// reportForwarder is a relay's client of its sponsors' sentinels. Delivery is best effort: a report only directs samples.
+// sentinelCall makes one ForwardReport call.
+type sentinelCall func(ctx context.Context, serviceKey identity.PublicKey, address string, report *apiv1.Receipt) error
+
+// reportForwarder is the client of sponsors' sentinels. Delivery is best effort: a report only directs samples.
 type reportForwarder struct {
-	auditor   *auditor
-	sentinels *lru.Cache[identity.PublicKey, *http.Client]
+	callSentinel sentinelCall
+	// An address is skipped for retryInterval after its time in failedAt.
+	retryInterval time.Duration
+	failedAt      *lru.Cache[sentinelEndpoint, time.Time]
 }
 
-func newReportForwarder(auditor *auditor) *reportForwarder {
-	// NewWithEvict fails only for a size below 1.
-	sentinels, _ := lru.NewWithEvict(maxSentinelCount, func(_ identity.PublicKey, httpClient *http.Client) { httpClient.CloseIdleConnections() })
-	return &reportForwarder{auditor: auditor, sentinels: sentinels}
+// sentinelEndpoint includes the key, because any sponsor may list another's address.
+type sentinelEndpoint struct {
+	serviceKey identity.PublicKey
+	address    string
 }
 
-func (f *reportForwarder) forwardReport(ctx context.Context, report *apiv1.Receipt) {
-	a, snapshot := f.auditor, f.auditor.View.GetSnapshot()
+func newReportForwarder(epochLength time.Duration, callSentinel sentinelCall) *reportForwarder {
+	failedAt, _ := lru.New[sentinelEndpoint, time.Time](maxSentinelCount) // It fails only for a size below 1.
+	return &reportForwarder{callSentinel: callSentinel, retryInterval: traffic.GetTickInterval(epochLength), failedAt: failedAt}
+}
+
+// forwardReport sends a relay's report to the first of its stream's sentinels that answers.
+func (f *reportForwarder) forwardReport(ctx context.Context, snapshot *view.Snapshot, report *apiv1.Receipt) {
 	route := snapshot.Routes[protocol.StreamID(report.GetTicket().GetStreamId())]
 	services := snapshot.Sponsors[protocol.SponsorID(route.GetSponsorId())].GetServices()
-	addresses := services.GetSentinelAddresses()
 	serviceKey, err := identity.NewPublicKey(services.GetServiceKey())
-	if err != nil || len(addresses) == 0 {
+	if err != nil {
 		return
 	}
-	httpClient, exists := f.sentinels.Get(serviceKey)
+	addresses := f.removeFailed(serviceKey, services.GetSentinelAddresses())
+	if len(addresses) == 0 {
+		addresses = services.GetSentinelAddresses()
+	}
+	// A sentinel would refuse the report as too old after this time.
+	ctx, cancel := context.WithTimeout(ctx, getMaxReportAge(snapshot))
+	defer cancel()
+	f.offerReport(ctx, serviceKey, addresses, requestTimeout, report)
+}
+
+func (f *reportForwarder) removeFailed(serviceKey identity.PublicKey, addresses []string) []string {
+	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
+		failedAt, hasFailed := f.failedAt.Peek(sentinelEndpoint{serviceKey, address})
+		return hasFailed && time.Since(failedAt) < f.retryInterval
+	})
+}
+
+// offerReport calls addresses in order, each with timeout, until one accepts report or rejects it as invalid.
+func (f *reportForwarder) offerReport(ctx context.Context, serviceKey identity.PublicKey, addresses []string, timeout time.Duration, report *apiv1.Receipt) (isAnswered bool) {
+	for _, address := range addresses {
+		callContext, cancel := context.WithTimeout(ctx, timeout)
+		err := f.callSentinel(callContext, serviceKey, address, report)
+		cancel()
+		if err == nil || connect.CodeOf(err) == connect.CodePermissionDenied {
+			return true
+		} else if ctx.Err() != nil {
+			return false
+		}
+		f.failedAt.Add(sentinelEndpoint{serviceKey, address}, time.Now())
+	}
+	return false
+}
+
+// sentinelClients holds one HTTP client for each service key.
+type sentinelClients struct {
+	auditor *auditor
+	clients *lru.Cache[identity.PublicKey, *http.Client]
+}
+
+func newSentinelClients(auditor *auditor) sentinelClients {
+	// NewWithEvict fails only for a size below 1.
+	clients, _ := lru.NewWithEvict(maxSentinelCount, func(_ identity.PublicKey, httpClient *http.Client) { httpClient.CloseIdleConnections() })
+	return sentinelClients{auditor: auditor, clients: clients}
+}
+
+func (c sentinelClients) callSentinel(ctx context.Context, serviceKey identity.PublicKey, address string, report *apiv1.Receipt) error {
+	a := c.auditor
+	httpClient, exists := c.clients.Get(serviceKey)
 	if !exists {
 		httpClient = transport.NewHTTPClient(a.meter.newCountingDial(a.Dial, kindForwardedReport), transport.NewClientConfig(serviceKey, a.certificate))
-		f.sentinels.Add(serviceKey, httpClient)
+		c.clients.Add(serviceKey, httpClient)
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	a.meter.addMessages(kindForwardedReport, 2)
-	sentinel := apiv1connect.NewSentinelServiceClient(httpClient, "https://"+addresses[int(report.GetRelayId())%len(addresses)], rpc.WithResponseLimit(maxReportRequestSize))
-	if _, err := sentinel.ForwardReport(ctx, &apiv1.ForwardReportRequest{Report: report}); err != nil {
-		a.Logger.Debug("the sentinel did not take a loss report", "error", err)
+	sentinel := apiv1connect.NewSentinelServiceClient(httpClient, "https://"+address, rpc.WithResponseLimit(maxReportRequestSize))
+	_, err := sentinel.ForwardReport(ctx, &apiv1.ForwardReportRequest{Report: report})
+	if err != nil {
+		a.Logger.Debug("the sentinel did not take a loss report", "address", address, "error", err)
 	}
+	return err
 }

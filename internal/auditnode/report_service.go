@@ -3,6 +3,7 @@ package auditnode
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -33,32 +34,55 @@ type reportService struct {
 	network     protocol.NetworkID
 	getSnapshot func() *view.Snapshot
 	getTime     func() time.Time
+	standby     *standby
 	addReport   func(*apiv1.Receipt)
 	limiters    *lru.Cache[identity.PublicKey, *rate.Limiter]
 }
 
-func newReportService(network protocol.NetworkID, getSnapshot func() *view.Snapshot, getTime func() time.Time, addReport func(*apiv1.Receipt)) *reportService {
+func newReportService(network protocol.NetworkID, getSnapshot func() *view.Snapshot, getTime func() time.Time, standby *standby, addReport func(*apiv1.Receipt)) *reportService {
 	limiters, _ := lru.New[identity.PublicKey, *rate.Limiter](MaxSentinelConnections) // It fails only for a size below 1.
-	return &reportService{network: network, getSnapshot: getSnapshot, getTime: getTime, addReport: addReport, limiters: limiters}
+	return &reportService{network: network, getSnapshot: getSnapshot, getTime: getTime, standby: standby, addReport: addReport, limiters: limiters}
 }
 
 func (s *reportService) ForwardReport(ctx context.Context, request *apiv1.ForwardReportRequest) (*apiv1.ForwardReportResponse, error) {
 	caller, err := transport.GetCallerKey(ctx)
-	if err == nil {
-		err = s.acceptReport(caller, request.GetReport())
-	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodePermissionDenied, err)
+	}
+	if err := s.acceptReport(ctx, caller, request.GetReport()); err != nil {
+		return nil, err
 	}
 	return &apiv1.ForwardReportResponse{}, nil
 }
 
-func (s *reportService) acceptReport(caller identity.PublicKey, report *apiv1.Receipt) error {
+// acceptReport never passes on what another of the sponsor's sentinels has verified and handed over.
+func (s *reportService) acceptReport(ctx context.Context, caller identity.PublicKey, report *apiv1.Receipt) error {
+	services := s.getSnapshot().GetOwnSponsor().GetServices()
+	if bytes.Equal(caller[:], services.GetServiceKey()) {
+		if !s.standby.isLedgerConnected() {
+			return connect.NewError(connect.CodeUnavailable, errors.New("sentinel has no connection to the ledger"))
+		}
+	} else if err := s.verifyReport(caller, report); err != nil {
+		return connect.NewError(connect.CodePermissionDenied, err)
+	} else if s.standby.handOverReport(context.WithoutCancel(ctx), services, report) { // A caller that cancels must not activate a standby.
+		return nil
+	}
+	if report != nil {
+		s.addReport(report)
+	}
+	return nil
+}
+
+// getMaxReportAge keeps a relay that saves reports from making an honest relay's scattered losses look like one burst.
+func getMaxReportAge(snapshot *view.Snapshot) time.Duration {
+	return protocol.GetEpochLength(snapshot.Parameters)/4 + requestTimeout
+}
+
+func (s *reportService) verifyReport(caller identity.PublicKey, report *apiv1.Receipt) error {
 	snapshot, now := s.getSnapshot(), protocol.NewTimestamp(s.getTime())
 	stream := protocol.StreamID(report.GetTicket().GetStreamId())
 	route := snapshot.Routes[stream]
-	// A relay that saved reports for later could make an honest relay's scattered losses look like one burst.
-	maxAge := protocol.GetEpochLength(snapshot.Parameters)/4 + requestTimeout
+	maxAge := getMaxReportAge(snapshot)
 	switch age := now.Sub(protocol.Timestamp(report.GetSignedAtMs())); {
 	case !slices.ContainsFunc(route.GetRelays(), func(relay *apiv1.RelayEndpoint) bool { return bytes.Equal(relay.GetNodeKey(), caller[:]) }):
 		return fmt.Errorf("caller %s is not a relay of stream %d", caller, stream)
@@ -72,9 +96,6 @@ func (s *reportService) acceptReport(caller identity.PublicKey, report *apiv1.Re
 		return fmt.Errorf("caller %s exceeds %d reports per second", caller, reportsPerSecond)
 	}
 	_, err := ticket.NewStream(s.network, route).VerifyReceipt(report, now)
-	if err == nil {
-		s.addReport(report)
-	}
 	return err
 }
 

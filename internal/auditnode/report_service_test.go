@@ -19,7 +19,7 @@ func TestSentinelTakesOnlyGenuineReportsFromTheStreamsRelays(t *testing.T) {
 	route := &apiv1.StreamRoute{StreamId: 5, ServiceKey: serviceKey.Public().Bytes(), Relays: []*apiv1.RelayEndpoint{{RelayId: 7}, {RelayId: 8, NodeKey: forwarder[:]}}}
 	snapshot := &view.Snapshot{Parameters: &apiv1.Parameters{EpochMs: 600_000}, Routes: map[protocol.StreamID]*apiv1.StreamRoute{5: route}}
 	acceptedCount := 0
-	service := newReportService(protocol.NetworkID{}, func() *view.Snapshot { return snapshot }, func() time.Time { return now }, func(*apiv1.Receipt) { acceptedCount++ })
+	service := newReportService(protocol.NetworkID{}, func() *view.Snapshot { return snapshot }, func() time.Time { return now }, new(standby), func(*apiv1.Receipt) { acceptedCount++ })
 	stream := ticket.NewStream(protocol.NetworkID{}, route)
 	newReport := func(alter func(*apiv1.Receipt)) *apiv1.Receipt {
 		report := &apiv1.Receipt{
@@ -39,13 +39,13 @@ func TestSentinelTakesOnlyGenuineReportsFromTheStreamsRelays(t *testing.T) {
 		"was signed":              func(r *apiv1.Receipt) { r.SignedAtMs = 0 },
 		"no report right":         func(r *apiv1.Receipt) { r.ReportRight = nil },
 	} {
-		require.ErrorContains(t, service.acceptReport(forwarder, newReport(alter)), expected)
+		require.ErrorContains(t, service.acceptReport(t.Context(), forwarder, newReport(alter)), expected)
 	}
 	genuine := newReport(func(*apiv1.Receipt) {})
-	require.ErrorContains(t, service.acceptReport(identity.PublicKey{2}, genuine), "not a relay")
+	require.ErrorContains(t, service.acceptReport(t.Context(), identity.PublicKey{2}, genuine), "not a relay")
 	require.Zero(t, acceptedCount)
 	for range 10 * reportsPerSecond {
-		_ = service.acceptReport(forwarder, genuine)
+		_ = service.acceptReport(t.Context(), forwarder, genuine)
 	}
 	require.Equal(t, 2*reportsPerSecond-1, acceptedCount)
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/streamjury/streamjury/internal/view"
 )
 
-// SentinelConfig configures one shard of a sponsor's sentinel.
+// SentinelConfig configures one of a sponsor's sentinels.
 type SentinelConfig struct {
 	Config
 	// ShardIndex is the index in the sponsor's sentinel_addresses.
@@ -23,10 +23,11 @@ type SentinelConfig struct {
 	LocalIssuer TicketIssuer
 }
 
-// Sentinel audits the relays of one shard for their sponsor.
+// Sentinel audits a sponsor's relays, or is a standby for another that does.
 type Sentinel struct {
-	loop       *coreLoop
-	shardIndex int
+	auditor *auditor
+	loop    *coreLoop
+	standby *standby
 }
 
 // NewSentinel opens no connection.
@@ -36,16 +37,18 @@ func NewSentinel(config SentinelConfig) (*Sentinel, error) {
 		return nil, err
 	}
 	auditor.tickets.localIssuer = config.LocalIssuer
-	return &Sentinel{loop: newCoreLoop(auditor), shardIndex: config.ShardIndex}, nil
+	return &Sentinel{
+		auditor: auditor, loop: newCoreLoop(auditor),
+		standby: &standby{index: config.ShardIndex, isLedgerConnected: config.View.IsConnected, forwarder: auditor.forwarder},
+	}, nil
 }
 
 // NewHandler serves the SentinelService under a transport.HTTPServer.
 func (s *Sentinel) NewHandler() http.Handler {
-	a := s.loop.auditor
-	service := newReportService(a.Client.NetworkID(), a.View.GetSnapshot, a.View.Now, func(report *apiv1.Receipt) {
-		if s.isWatching(a.View.GetSnapshot(), protocol.RelayID(report.GetRelayId())) {
-			s.loop.sendReport(audit.LossReported{Receipt: report})
-		}
+	a := s.auditor
+	service := newReportService(a.Client.NetworkID(), a.View.GetSnapshot, a.View.Now, s.standby, func(report *apiv1.Receipt) {
+		a.Logger.Debug("loss report", "relay_id", report.GetRelayId(), "share_millionths", report.GetReportRight().GetShareMillionths(), "unavailable", report.GetUnavailable())
+		s.loop.sendReport(audit.LossReported{Receipt: report})
 	})
 	_, handler := apiv1connect.NewSentinelServiceHandler(service, rpc.WithRequestLimit(maxReportRequestSize))
 	return handler
@@ -53,28 +56,30 @@ func (s *Sentinel) NewHandler() http.Handler {
 
 // Run audits until ctx ends.
 func (s *Sentinel) Run(ctx context.Context) {
-	a := s.loop.auditor
-	defer a.tickets.issuers.Close()
+	a := s.auditor
+	defer a.closeConnections()
 	snapshot, isAuditable := a.waitUntilAuditable(ctx, func(snapshot *view.Snapshot) bool { return snapshot.GetOwnSponsor() != nil })
 	if !isAuditable {
 		return
 	}
 	var tasks sync.WaitGroup
-	tasks.Go(func() { s.loop.followNetwork(ctx, s.readDeliveries, s.listRelays) })
+	tasks.Go(func() {
+		a.followNetwork(ctx, s.loop, s.readDeliveries, func(snapshot *view.Snapshot) []audit.Position { return s.listRelays(ctx, snapshot) })
+	})
 	s.loop.runCore(ctx, audit.NewSentinel(a.newCoreConfig(0), protocol.SponsorID(snapshot.GetOwnSponsor().GetId())))
 	tasks.Wait()
 }
 
-func (s *Sentinel) isWatching(snapshot *view.Snapshot, relay protocol.RelayID) bool {
-	return relay != 0 && int(relay)%max(1, len(snapshot.GetOwnSponsor().GetServices().GetSentinelAddresses())) == s.shardIndex
-}
-
-func (s *Sentinel) listRelays(snapshot *view.Snapshot) []audit.Position {
+// listRelays returns the candidates for background audits. A standby has none.
+func (s *Sentinel) listRelays(ctx context.Context, snapshot *view.Snapshot) []audit.Position {
+	if s.standby.handOverReport(ctx, snapshot.GetOwnSponsor().GetServices(), nil) {
+		return nil
+	}
 	isListed := map[protocol.RelayID]bool{}
 	return listPositions(snapshot, func(relay protocol.RelayID) bool {
 		isNew := !isListed[relay]
 		isListed[relay] = true
-		return isNew && s.isWatching(snapshot, relay)
+		return isNew
 	})
 }
 
@@ -83,15 +88,13 @@ func (s *Sentinel) readDeliveries(ctx context.Context, snapshot *view.Snapshot) 
 		return 0, 0, nil
 	}
 	request := &apiv1.ListStreamsRequest{SponsorId: snapshot.GetOwnSponsor().GetId(), Status: apiv1.StreamStatus_STREAM_STATUS_OPEN, Page: &apiv1.Page{Size: rpc.MaxPageSize}}
-	for page, err := range client.IteratePages(ctx, s.loop.auditor.Client.ListStreams, request) {
+	for page, err := range client.IteratePages(ctx, s.auditor.Client.ListStreams, request) {
 		if err != nil {
 			return 0, 0, err
 		}
 		for _, stream := range page.GetStreams() {
-			for position, subscriberCount := range stream.GetSubscriberCounts() {
-				if position < len(stream.GetRelayIds()) && s.isWatching(snapshot, protocol.RelayID(stream.GetRelayIds()[position])) {
-					watched += stream.GetMessagesPerEpoch() * uint64(subscriberCount)
-				}
+			for _, subscriberCount := range stream.GetSubscriberCounts() {
+				watched += stream.GetMessagesPerEpoch() * uint64(subscriberCount)
 			}
 		}
 	}

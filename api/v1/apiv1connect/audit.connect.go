@@ -42,6 +42,7 @@ const (
 type SentinelServiceClient interface {
 	// ForwardReport passes on a subscriber's loss report. The client certificate must be the node key of a relay of the
 	// report's stream. Reports direct the sentinel's samples and are never evidence.
+	// A standby hands reports over with the service key, and calls without a report to test whether the callee audits.
 	ForwardReport(context.Context, *v1.ForwardReportRequest) (*v1.ForwardReportResponse, error)
 }
 
@@ -83,6 +84,7 @@ func (c *sentinelServiceClient) ForwardReport(ctx context.Context, req *v1.Forwa
 type SentinelServiceHandler interface {
 	// ForwardReport passes on a subscriber's loss report. The client certificate must be the node key of a relay of the
 	// report's stream. Reports direct the sentinel's samples and are never evidence.
+	// A standby hands reports over with the service key, and calls without a report to test whether the callee audits.
 	ForwardReport(context.Context, *v1.ForwardReportRequest) (*v1.ForwardReportResponse, error)
 }
 

@@ -153,11 +153,9 @@ func (p *Plan) GetIssuer(streamIndex int) Process {
 	return sponsors[int(GetStreamID(streamIndex))%len(sponsors)]
 }
 
-// RunsSentinel reports whether a sponsor node runs a sentinel shard. Each shard gets an equal part of the audit
-// budget, so a network has no more shards than their processor time requires.
+// RunsSentinel reports whether a sponsor node runs a sentinel: the first does, and the second is its standby.
 func (p *Plan) RunsSentinel(sponsorIndex int) bool {
-	const relaysPerSentinel = 400
-	return p.Scenario.Sponsors.Sentinel && sponsorIndex < divideRoundingUp(p.Scenario.Relays.Count, relaysPerSentinel)
+	return p.Scenario.Sponsors.Sentinel && sponsorIndex < 2
 }
 
 // GetPublisher returns the process that publishes a stream.
