@@ -1904,7 +1904,8 @@ type Payment struct {
 	Amount  uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
 	// True when the amount waits for a verdict.
 	Held bool `protobuf:"varint,3,opt,name=held,proto3" json:"held,omitempty"`
-	// Time in the epoch for which the relay was absent, suspended or in maintenance.
+	// Observed time in the epoch that earned no pay: the relay was absent, suspended or in maintenance, or had sent no
+	// keepalive since an interruption of the ledger.
 	UnpaidMs      int64 `protobuf:"varint,4,opt,name=unpaid_ms,json=unpaidMs,proto3" json:"unpaid_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

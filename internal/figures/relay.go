@@ -64,7 +64,7 @@ func ExplainEarning(earning *apiv1.Earning) (reasons []string) {
 	addReason(earning.EjectionVerdict == apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED, "ejected and slashed in this epoch, so its pay stayed in the streams' deposits")
 	addReason(earning.IsAfterEjection, "ejected in an earlier epoch")
 	unpaidMs := earning.Payment.GetUnpaidMs()
-	addReason(unpaidMs > 0, "absent, suspended or in maintenance for %v", convertMs(unpaidMs))
+	addReason(unpaidMs > 0, "without keepalives, suspended or in maintenance for %v", convertMs(unpaidMs))
 	addReason(earning.UnobservedMs > 0, "ledger down for %v", convertMs(earning.UnobservedMs))
 	addReason(earning.UnderfundedStreamCount > 0, "%d of %d streams underfunded", earning.UnderfundedStreamCount, earning.PayingStreamCount)
 	addReason(earning.Payment.GetAmount() == 0 && len(reasons) == 0, "no paid position")

@@ -144,10 +144,10 @@ func (r *relay) advanceClock(timeMs int64) {
 		return
 	}
 	r.ClockAtMs = timeMs
-	switch isPresumedServing := r.isServing() && !r.Record.Absent; {
-	case isPresumedServing && !r.AwaitsContact:
+	switch {
+	case r.isServing() && !r.Record.Absent && !r.AwaitsContact:
 		r.PaidMs += elapsedMs
-	case !isPresumedServing && r.isTracked():
+	case r.isTracked():
 		r.UnpaidMs += elapsedMs
 	}
 }

@@ -66,6 +66,20 @@ func TestRepeatedInterruptionsKeepNoDeadRelayPaid(t *testing.T) {
 	})
 }
 
+func TestUnpaidTimeIncludesTheWaitForAKeepalive(t *testing.T) {
+	network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, 2), 5)
+	runLedgerOutage(network, epochLength/4)
+	for network.GetEpoch() < 3 {
+		runOutage(network, 20*time.Second, 1, 2, 3, 4)
+		network.RecordInterruption()
+	}
+	for _, settlement := range network.ListSettlements() {
+		payment := getPayment(settlement, 1)
+		paidMs := 1000 * int64(payment.GetAmount())
+		require.InDelta(t, epochLength.Milliseconds(), paidMs+payment.GetUnpaidMs()+settlement.UnobservedMs, 1000, "epoch %d", settlement.Epoch)
+	}
+}
+
 func TestReportedServiceIsPaidOnceAndOnlyForUnobservedTime(t *testing.T) {
 	network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, 2), 5)
 	network.AdvanceTime(100 * time.Second)
