@@ -19,7 +19,8 @@ import (
 )
 
 // A cache file is cacheHeader || checksum || an encoded WatchUpdate that replaces everything. The checksum also
-// covers the network ID and the filter, so that the cache of another network or role is never used.
+// covers the network ID and the filter, so that the cache of another network or role is never used. A sponsor's
+// view also uses the cache of an earlier service key.
 const cacheHeader = "streamjury view 1\n"
 
 // minCacheInterval limits the rewrites of a large view, which takes about 30 MB for a sponsor of 40,000 streams.
@@ -61,15 +62,22 @@ func decodeCache(network protocol.NetworkID, filter *apiv1.WatchFilter, content 
 		return nil, fmt.Errorf("the file does not start with %q and a checksum", cacheHeader)
 	}
 	checksum, body := content[:sha256.Size], content[sha256.Size:]
-	expectedChecksum, err := computeCacheChecksum(network, filter, body)
-	if err != nil {
+	update := &apiv1.WatchUpdate{}
+	if err := update.UnmarshalVT(body); err != nil {
 		return nil, err
 	}
-	if !bytes.Equal(checksum, expectedChecksum) {
-		return nil, errors.New("checksum mismatch: the file is damaged, or belongs to another network or key")
+	matchesChecksum := func(filter *apiv1.WatchFilter) bool {
+		expectedChecksum, err := computeCacheChecksum(network, filter, body)
+		return err == nil && bytes.Equal(checksum, expectedChecksum)
 	}
-	update := &apiv1.WatchUpdate{}
-	return update, update.UnmarshalVT(body)
+	if matchesChecksum(filter) || filter.GetSponsorKey() != nil && len(update.Sponsors) == 1 && matchesChecksum(newServiceKeyFilter(update.Sponsors[0])) {
+		return update, nil
+	}
+	return nil, errors.New("checksum mismatch: the file is damaged, or belongs to another network or key")
+}
+
+func newServiceKeyFilter(sponsor *apiv1.Sponsor) *apiv1.WatchFilter {
+	return &apiv1.WatchFilter{Role: &apiv1.WatchFilter_SponsorKey{SponsorKey: sponsor.GetServices().GetServiceKey()}}
 }
 
 func (v *View) loadCache() error {
@@ -96,7 +104,11 @@ func (v *View) loadCache() error {
 }
 
 func (v *View) saveCache() {
-	content, err := encodeCache(v.config.Client.NetworkID(), v.config.Filter, v.GetSnapshot())
+	snapshot := v.GetSnapshot()
+	if key := v.config.Filter.GetSponsorKey(); key != nil && !snapshot.HasSponsorKey(key) {
+		return // The ledger has replaced key, and the daemon with the next one needs the routes.
+	}
+	content, err := encodeCache(v.config.Client.NetworkID(), v.config.Filter, snapshot)
 	if err == nil {
 		err = durable.WriteFile(v.config.CachePath, content)
 	}

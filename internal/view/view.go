@@ -61,6 +61,8 @@ type View struct {
 	config   Config
 	clock    *networkClock
 	snapshot atomic.Pointer[Snapshot]
+	// updateMutex serializes the writers of snapshot.
+	updateMutex sync.Mutex
 	// contactedAt is when the last update arrived; nil before the first.
 	contactedAt atomic.Pointer[time.Time]
 	// cacheStale holds a token while the cache file lacks a change.
@@ -103,6 +105,9 @@ func (v *View) Run(ctx context.Context) error {
 	}
 	known := v.GetSnapshot()
 	request := &apiv1.WatchRequest{Filter: v.config.Filter, KnownVersion: known.Version, KnownTimeMs: known.Status.GetTimeMs()}
+	if key := v.config.Filter.GetSponsorKey(); key != nil && !known.HasSponsorKey(key) {
+		request.KnownVersion = 0 // The cache was selected by another key.
+	}
 	err := v.config.Client.Watch(ctx, request, func(update *apiv1.WatchUpdate) error {
 		now := time.Now()
 		v.contactedAt.Store(&now)
@@ -124,6 +129,12 @@ func (v *View) Run(ctx context.Context) error {
 }
 
 func (v *View) publishUpdate(update *apiv1.WatchUpdate) (recordsChanged bool) {
+	v.updateMutex.Lock()
+	defer v.updateMutex.Unlock()
+	return v.publishUpdateLocked(update)
+}
+
+func (v *View) publishUpdateLocked(update *apiv1.WatchUpdate) (recordsChanged bool) {
 	previous := v.GetSnapshot()
 	next, recordsChanged := previous.applyUpdate(update)
 	v.snapshot.Store(next)
