@@ -117,10 +117,11 @@ type ReportRight struct {
 	ExpiresAtMs int64                  `protobuf:"varint,1,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	// By the sponsor's service key, over the stream's scope, the slot, the subscriber key and the other fields.
 	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	// The share of the relay's traffic and accounts that a report stands for, in millionths.
-	ShareMillionths uint32 `protobuf:"varint,3,opt,name=share_millionths,json=shareMillionths,proto3" json:"share_millionths,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The probability with which the subscription got the right, in millionths. Auditors divide its current share of the
+	// relay's service by this.
+	ProbabilityMillionths uint32 `protobuf:"varint,3,opt,name=probability_millionths,json=probabilityMillionths,proto3" json:"probability_millionths,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ReportRight) Reset() {
@@ -167,9 +168,9 @@ func (x *ReportRight) GetSignature() []byte {
 	return nil
 }
 
-func (x *ReportRight) GetShareMillionths() uint32 {
+func (x *ReportRight) GetProbabilityMillionths() uint32 {
 	if x != nil {
-		return x.ShareMillionths
+		return x.ProbabilityMillionths
 	}
 	return 0
 }
@@ -487,11 +488,11 @@ const file_streamjury_v1_ticket_proto_rawDesc = "" +
 	"\x0esubscriber_key\x18\x03 \x01(\fR\rsubscriberKey\x12\"\n" +
 	"\rexpires_at_ms\x18\x04 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
 	"\tsignature\x18\x05 \x01(\fR\tsignature\x12\x18\n" +
-	"\areserve\x18\x06 \x01(\bR\areserve\"z\n" +
+	"\areserve\x18\x06 \x01(\bR\areserve\"\x86\x01\n" +
 	"\vReportRight\x12\"\n" +
 	"\rexpires_at_ms\x18\x01 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\x12)\n" +
-	"\x10share_millionths\x18\x03 \x01(\rR\x0fshareMillionths\"\xb6\x03\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x125\n" +
+	"\x16probability_millionths\x18\x03 \x01(\rR\x15probabilityMillionths\"\xb6\x03\n" +
 	"\aReceipt\x12-\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x15.streamjury.v1.TicketR\x06ticket\x12\x19\n" +
 	"\brelay_id\x18\x02 \x01(\rR\arelayId\x12\x14\n" +

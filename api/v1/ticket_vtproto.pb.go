@@ -56,7 +56,7 @@ func (m *ReportRight) CloneVT() *ReportRight {
 	}
 	r := new(ReportRight)
 	r.ExpiresAtMs = m.ExpiresAtMs
-	r.ShareMillionths = m.ShareMillionths
+	r.ProbabilityMillionths = m.ProbabilityMillionths
 	if rhs := m.Signature; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -209,7 +209,7 @@ func (this *ReportRight) EqualVT(that *ReportRight) bool {
 	if string(this.Signature) != string(that.Signature) {
 		return false
 	}
-	if this.ShareMillionths != that.ShareMillionths {
+	if this.ProbabilityMillionths != that.ProbabilityMillionths {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -439,8 +439,8 @@ func (m *ReportRight) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ShareMillionths != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShareMillionths))
+	if m.ProbabilityMillionths != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProbabilityMillionths))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -746,8 +746,8 @@ func (m *ReportRight) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.ShareMillionths != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShareMillionths))
+	if m.ProbabilityMillionths != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProbabilityMillionths))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1128,9 +1128,9 @@ func (m *ReportRight) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShareMillionths", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbabilityMillionths", wireType)
 			}
-			m.ShareMillionths = 0
+			m.ProbabilityMillionths = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1140,7 +1140,7 @@ func (m *ReportRight) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ShareMillionths |= uint32(b&0x7F) << shift
+				m.ProbabilityMillionths |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

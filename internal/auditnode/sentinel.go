@@ -47,7 +47,7 @@ func NewSentinel(config SentinelConfig) (*Sentinel, error) {
 func (s *Sentinel) NewHandler() http.Handler {
 	a := s.auditor
 	service := newReportService(a.Client.NetworkID(), a.View.GetSnapshot, a.View.Now, s.standby, func(report *apiv1.Receipt) {
-		a.Logger.Debug("loss report", "relay_id", report.GetRelayId(), "share_millionths", report.GetReportRight().GetShareMillionths(), "unavailable", report.GetUnavailable())
+		a.Logger.Debug("loss report", "relay_id", report.GetRelayId(), "probability_millionths", report.GetReportRight().GetProbabilityMillionths(), "unavailable", report.GetUnavailable())
 		s.loop.sendReport(audit.LossReported{Receipt: report})
 	})
 	_, handler := apiv1connect.NewSentinelServiceHandler(service, rpc.WithRequestLimit(maxReportRequestSize))

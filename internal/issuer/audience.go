@@ -55,6 +55,11 @@ type positionCounts struct {
 	freeWeight, freeReportWeight float64
 }
 
+// getWeightedCount always counts one free lease, so that no position with a subscriber escapes the audit.
+func (p positionCounts) getWeightedCount() uint32 {
+	return p.billed + p.inherited + min(p.free, max(1, uint32(p.freeWeight*float64(p.free))))
+}
+
 // audience holds one stream's leases.
 type audience struct {
 	leases    map[identity.PublicKey]*lease
@@ -202,10 +207,8 @@ func (a *audience) sumPositions() (sum positionCounts) {
 func (a *audience) getWeightedCounts() (counts []uint32, unweightedCount uint32) {
 	counts = make([]uint32, len(a.positions))
 	for index, position := range a.positions {
-		// One is always counted, so that no position with a subscriber escapes the audit.
-		weighted := min(position.free, max(1, uint32(position.freeWeight*float64(position.free))))
-		counts[index] = position.billed + position.inherited + weighted
-		unweightedCount += position.free - weighted
+		counts[index] = position.getWeightedCount()
+		unweightedCount += position.billed + position.inherited + position.free - counts[index]
 	}
 	return counts, unweightedCount
 }

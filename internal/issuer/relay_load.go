@@ -23,7 +23,7 @@ type reportedTraffic struct {
 
 // relayLoad sums the sponsor's streams on one relay.
 type relayLoad struct {
-	ticketCount                      int
+	streamCount, ticketCount                      int
 	subscriberWeight, deliveryWeight float64
 	payPerEpoch                      float64
 }
@@ -37,8 +37,8 @@ func (l *relayLoad) addSubscribers(ticketCount int, weight float64, messagesPerE
 // leaseTerms is what a grant says about a lease.
 type leaseTerms struct {
 	slot protocol.Slot
-	// reportShare and reportProbability are those of ticket.GetReportShare.
-	reportShare, reportProbability float64
+	// reportProbability is the chance of a report right: fullReportProbability times the weight of the lease.
+	fullReportProbability, reportProbability float64
 	// minReceiptProbability is 0 for a free account.
 	minReceiptProbability float64
 }
@@ -58,7 +58,9 @@ func (t *audienceTable) openPrimaryLoadLocked(route *apiv1.StreamRoute, slot pro
 func (t *audienceTable) getTermsLocked(a *audience, route *apiv1.StreamRoute, held *lease) leaseTerms {
 	load, terms := t.openPrimaryLoadLocked(route, held.slot), leaseTerms{slot: held.slot}
 	messagesPerEpoch := float64(max(1, t.reported[protocol.StreamID(route.GetStreamId())].messagesPerEpoch))
-	terms.reportShare, terms.reportProbability = ticket.GetReportShare(messagesPerEpoch/max(messagesPerEpoch, load.deliveryWeight), 1/max(1, load.subscriberWeight))
+	serviceShare := ticket.GetServiceShare(messagesPerEpoch/max(messagesPerEpoch, load.deliveryWeight), 1/max(1, load.subscriberWeight))
+	terms.fullReportProbability = ticket.GetReportProbability(serviceShare, load.streamCount, float64(a.getPosition(held.slot).getWeightedCount()))
+	terms.reportProbability = terms.fullReportProbability
 	if !held.isBilled() {
 		terms.reportProbability *= a.getPosition(held.slot).freeReportWeight
 		return terms
@@ -113,6 +115,7 @@ func (t *audienceTable) refreshLoads(routes map[protocol.StreamID]*apiv1.StreamR
 				}
 			}
 			load := t.openLoadLocked(relay)
+			load.streamCount++
 			load.addSubscribers(int(ticketCount), float64(weightedCount), traffic.messagesPerEpoch)
 			load.payPerEpoch += float64(route.GetPayPerEpoch()) / float64(len(route.GetRelays()))
 		}

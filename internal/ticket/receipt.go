@@ -41,9 +41,9 @@ func (s Stream) encodeReceipt(receipt *apiv1.Receipt) []byte {
 	return append(append(payload, flags), receipt.GetNonce()...)
 }
 
-// The signed payload is the ticket's payload with the right's expiry (80) | share (4, big-endian).
+// The signed payload is the ticket's payload with the right's expiry (80) | probability (4, big-endian).
 func (s Stream) encodeReportRight(ticket *apiv1.Ticket, right *apiv1.ReportRight) []byte {
-	return binary.BigEndian.AppendUint32(s.encodeHolder(ticket, right.GetExpiresAtMs()), right.GetShareMillionths())
+	return binary.BigEndian.AppendUint32(s.encodeHolder(ticket, right.GetExpiresAtMs()), right.GetProbabilityMillionths())
 }
 
 // SignReportRight sets right.Signature, which is valid with any ticket of the same slot and subscriber key.
@@ -55,13 +55,18 @@ func (s Stream) SignReportRight(serviceKey identity.PrivateKey, ticket *apiv1.Ti
 // relay that fails a tenth of its subscribers still fails about twenty holders, half of whose reports colluders may discard.
 const reportersPerRelay = 250
 
-// GetReportShare returns the share of a relay's service that one subscription's report stands for, and the probability
-// that the subscription gets a report right. trafficShare and accountShare are the subscription's shares of the relay's
-// deliveries and subscriptions.
-func GetReportShare(trafficShare, accountShare float64) (share, probability float64) {
-	ownShare := min(1, (trafficShare+accountShare)/2)
-	share = max(ownShare, 1.0/reportersPerRelay)
-	return share, ownShare / share
+// GetServiceShare returns the share of a relay's service that one subscription stands for. trafficShare and
+// accountShare are its shares of the relay's deliveries and subscriptions.
+func GetServiceShare(trafficShare, accountShare float64) float64 {
+	return (trafficShare + accountShare) / 2
+}
+
+// GetReportProbability returns the probability that a subscription gets a report right. A right outlasts the rates that
+// are known when it is issued, so each of the relay's streamCount streams has reporters among its subscriberCount
+// subscribers there, as if all streams had equal traffic.
+func GetReportProbability(serviceShare float64, streamCount int, subscriberCount float64) float64 {
+	equalTrafficShare := 1 / max(1, float64(streamCount)) / max(1, subscriberCount)
+	return min(1, reportersPerRelay*max(serviceShare, GetServiceShare(equalTrafficShare, 0)))
 }
 
 // SignReceipt sets receipt.Signature.
