@@ -1,6 +1,7 @@
 package view
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -10,8 +11,8 @@ import (
 const (
 	// maxUpdateDelay is how long an update may take from the ledger, beyond the age of its round.
 	maxUpdateDelay = time.Second
-	// laggingUpdateLimit is the number of consecutive late rounds that sets the clock back. Fewer are a delay.
-	laggingUpdateLimit = 3
+	// lateRoundsPerQuery is the number of consecutive late rounds after which the view queries the ledger's time.
+	lateRoundsPerQuery = 2
 )
 
 // networkClock carries the ledger's time forward on the monotonic clock, so a step of the wall clock does not move it.
@@ -24,7 +25,9 @@ type networkClock struct {
 	anchorTime, anchoredAt time.Time
 	latestLedgerTime       protocol.Timestamp
 	laggingCount           int
-	minLag                 time.Duration
+	// A query that started at queriedAt returned the round of queriedTime, so every later round was sealed after queriedAt.
+	queriedAt   time.Time
+	queriedTime protocol.Timestamp
 }
 
 func newNetworkClock(wallTime time.Time, roundLength time.Duration) *networkClock {
@@ -37,27 +40,35 @@ func (c *networkClock) getTime() (now time.Time, isSynchronized bool) {
 	return c.anchorTime.Add(time.Since(c.anchoredAt)), c.latestLedgerTime != 0 && c.laggingCount == 0
 }
 
-// observeRound takes the time of the ledger's last sealed round, and returns the correction that it caused.
-func (c *networkClock) observeRound(ledgerTime protocol.Timestamp) (correction time.Duration) {
+// observeRound takes the time of the ledger's last sealed round, and returns the correction that it caused. A late round
+// may have been delayed by a pause or a lagging node, so it sets the clock back only as far as a query proves.
+func (c *networkClock) observeRound(ledgerTime protocol.Timestamp) (correction time.Duration, needsQuery bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if ledgerTime == c.latestLedgerTime {
-		return 0
+		return 0, false
 	}
 	c.latestLedgerTime = ledgerTime
-	lag := c.anchorTime.Add(time.Since(c.anchoredAt)).Sub(ledgerTime.Time())
-	if lag <= c.roundLength+maxUpdateDelay {
-		correction, c.laggingCount = max(0, -lag), 0
-	} else {
-		if c.laggingCount++; c.laggingCount == 1 || lag < c.minLag {
-			c.minLag = lag
+	switch lag := c.anchorTime.Add(time.Since(c.anchoredAt)).Sub(ledgerTime.Time()); {
+	case lag <= c.roundLength+maxUpdateDelay:
+		correction = max(0, -lag)
+	case !c.queriedAt.IsZero() && ledgerTime > c.queriedTime:
+		if provenLead := lag - time.Since(c.queriedAt); provenLead > 0 {
+			correction = -min(lag, provenLead+c.roundLength)
 		}
-		if c.laggingCount == laggingUpdateLimit {
-			correction, c.laggingCount = -c.minLag, 0
-		}
+	default:
+		c.laggingCount++
+		return 0, c.laggingCount%lateRoundsPerQuery == 0
 	}
-	c.anchorTime = c.anchorTime.Add(correction)
-	return correction
+	c.anchorTime, c.laggingCount, c.queriedAt = c.anchorTime.Add(correction), 0, time.Time{}
+	return correction, false
+}
+
+// observeQuery takes the result of a linearizable query for the time of the last sealed round.
+func (c *networkClock) observeQuery(startedAt time.Time, ledgerTime protocol.Timestamp) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.queriedAt, c.queriedTime = startedAt, ledgerTime
 }
 
 // GetNetworkTime returns the ledger's time, to within a round. isSynchronized is false while that rests on the wall
@@ -70,8 +81,17 @@ func (v *View) Now() time.Time {
 	return now
 }
 
-func (v *View) synchronizeClock(ledgerTime protocol.Timestamp) {
-	if correction := v.clock.observeRound(ledgerTime); correction.Abs() > maxUpdateDelay {
+func (v *View) synchronizeClock(ledgerTime protocol.Timestamp) (needsQuery bool) {
+	correction, needsQuery := v.clock.observeRound(ledgerTime)
+	if correction.Abs() > maxUpdateDelay {
 		v.config.Logger.Warn("this machine's clock differs from the ledger's, which now applies", "correction", correction.Round(time.Millisecond))
+	}
+	return needsQuery
+}
+
+func (v *View) queryLedgerTime(ctx context.Context) {
+	startedAt := time.Now()
+	if network, err := v.config.Client.GetNetwork(ctx); err == nil { // Later rounds repeat a failed query.
+		v.clock.observeQuery(startedAt, protocol.Timestamp(network.GetStatus().GetTimeMs()))
 	}
 }

@@ -10,15 +10,42 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
+// deliverRound shows clock a round of the given age. The ledger seals one every 2 s.
+func deliverRound(clock *networkClock, age time.Duration) {
+	if _, needsQuery := clock.observeRound(protocol.NewTimestamp(time.Now().Add(-age))); needsQuery {
+		clock.observeQuery(time.Now(), protocol.NewTimestamp(time.Now().Add(-age%(2*time.Second))))
+	}
+}
+
+func TestOldRoundsDoNotSetNetworkTimeBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clock := newNetworkClock(time.Now(), 2*time.Second)
+		requireUnchanged := func() {
+			now, _ := clock.getTime()
+			require.WithinDuration(t, time.Now(), now, 0)
+		}
+		time.Sleep(time.Minute) // The rounds of a pause arrive at once.
+		for age := time.Minute; age >= 0; age -= 2 * time.Second {
+			deliverRound(clock, age)
+			requireUnchanged()
+		}
+		for range 10 { // A node lags by a minute.
+			time.Sleep(2 * time.Second)
+			deliverRound(clock, time.Minute)
+			requireUnchanged()
+		}
+	})
+}
+
 func TestNetworkClockConvergesFromAnyWallClock(t *testing.T) {
 	for _, skew := range []time.Duration{-time.Hour, -6 * time.Second, 0, 6 * time.Second, 300 * 24 * time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			clock := newNetworkClock(time.Now().Add(skew), 2*time.Second)
 			_, isSynchronized := clock.getTime()
 			require.False(t, isSynchronized)
-			for range laggingUpdateLimit {
-				time.Sleep(5 * time.Second)
-				clock.observeRound(protocol.NewTimestamp(time.Now().Add(-time.Second)))
+			for range lateRoundsPerQuery + 1 {
+				time.Sleep(2 * time.Second)
+				deliverRound(clock, time.Second)
 			}
 			now, isSynchronized := clock.getTime()
 			require.True(t, isSynchronized)
@@ -32,7 +59,8 @@ func TestNetworkClockIgnoresALedgerThatStandsStill(t *testing.T) {
 		clock, lastRound := newNetworkClock(time.Now(), 2*time.Second), protocol.NewTimestamp(time.Now())
 		for range 10 {
 			time.Sleep(time.Minute)
-			require.Zero(t, clock.observeRound(lastRound))
+			correction, _ := clock.observeRound(lastRound)
+			require.Zero(t, correction)
 		}
 	})
 }

@@ -108,11 +108,15 @@ func (v *View) Run(ctx context.Context) error {
 	if key := v.config.Filter.GetSponsorKey(); key != nil && !known.HasSponsorKey(key) {
 		request.KnownVersion = 0 // The cache was selected by another key.
 	}
+	var isQuerying atomic.Bool
 	err := v.config.Client.Watch(ctx, request, func(update *apiv1.WatchUpdate) error {
 		now := time.Now()
 		v.contactedAt.Store(&now)
-		if ledgerTime := protocol.Timestamp(update.GetStatus().GetTimeMs()); ledgerTime != 0 {
-			v.synchronizeClock(ledgerTime)
+		if ledgerTime := protocol.Timestamp(update.GetStatus().GetTimeMs()); ledgerTime != 0 && v.synchronizeClock(ledgerTime) && !isQuerying.Swap(true) {
+			tasks.Go(func() {
+				defer isQuerying.Store(false)
+				v.queryLedgerTime(taskContext)
+			})
 		}
 		if v.publishUpdate(update) {
 			select {
