@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,6 +18,7 @@ import (
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/retry"
 )
 
 const (
@@ -43,9 +45,10 @@ type auditorTable struct {
 	ledgerQueries *rate.Limiter
 	auditors      *lru.Cache[identity.PublicKey, auditor]
 
-	listMutex   sync.Mutex
-	relaysByKey map[identity.PublicKey]protocol.RelayID
-	listedAt    time.Time
+	listMutex sync.Mutex
+	listedAt  time.Time
+	// relaysByKey is replaced with listMutex held.
+	relaysByKey atomic.Pointer[map[identity.PublicKey]protocol.RelayID]
 }
 
 func newAuditorTable(ledger *client.Client, epochLength time.Duration) *auditorTable {
@@ -111,7 +114,7 @@ func (t *auditorTable) listRelays(ctx context.Context) (map[identity.PublicKey]p
 	t.listMutex.Lock()
 	defer t.listMutex.Unlock()
 	if time.Since(t.listedAt) < t.epochLength/10 {
-		return t.relaysByKey, nil
+		return *t.relaysByKey.Load(), nil
 	}
 	relaysByKey := map[identity.PublicKey]protocol.RelayID{}
 	for page, err := range client.IteratePages(ctx, t.ledger.ListRelays, &apiv1.ListRelaysRequest{Page: &apiv1.Page{Size: rpc.MaxPageSize}}) {
@@ -124,6 +127,22 @@ func (t *auditorTable) listRelays(ctx context.Context) (map[identity.PublicKey]p
 			}
 		}
 	}
-	t.relaysByKey, t.listedAt = relaysByKey, time.Now()
+	t.relaysByKey.Store(&relaysByKey)
+	t.listedAt = time.Now()
 	return relaysByKey, nil
+}
+
+// followRelays lists the relays once an epoch, which is how often the membership of juries changes, until ctx ends.
+func (t *auditorTable) followRelays(ctx context.Context) {
+	for delay := time.Duration(0); retry.Sleep(ctx, delay) == nil; delay = t.epochLength {
+		listContext, cancel := context.WithTimeout(ctx, ledgerTimeout)
+		_, _ = t.listRelays(listContext) // The previous list stays.
+		cancel()
+	}
+}
+
+// isListed reports, without a query, whether nodeKey was a relay's at the last listRelays.
+func (t *auditorTable) isListed(nodeKey identity.PublicKey) bool {
+	relaysByKey := t.relaysByKey.Load()
+	return relaysByKey != nil && (*relaysByKey)[nodeKey] != 0
 }

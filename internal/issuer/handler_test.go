@@ -4,10 +4,14 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/identity"
 )
 
 func TestOneSourceCannotExhaustTheRequestRate(t *testing.T) {
@@ -27,5 +31,19 @@ func TestOneSourceCannotExhaustTheRequestRate(t *testing.T) {
 			require.False(t, isAdmitted(fmt.Sprintf(addressFormat, maxRequestRate)))
 			require.True(t, isAdmitted("192.0.2.2:1"))
 		})
+	}
+}
+
+func TestManySourcesCannotExhaustTheRequestRate(t *testing.T) {
+	newSource := func(index int) requestSource {
+		return requestSource{prefix: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)}), 32)}
+	}
+	for sourceCount, admitsSubscriber := range map[int]bool{5000: true, 1_000_000: false} {
+		limiter, now := newRequestLimiter(), time.Now()
+		for index := range 5 * maxRequestRate {
+			limiter.admitRequest(newSource(1+index%sourceCount), now)
+		}
+		require.Equal(t, admitsSubscriber, limiter.admitRequest(newSource(0), now))
+		require.True(t, limiter.admitRequest(requestSource{key: identity.PublicKey{1}}, now))
 	}
 }

@@ -112,6 +112,7 @@ func (i *Issuer) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { i.reportAudiences(ctx) })
+	tasks.Go(func() { i.auditors.followRelays(ctx) })
 	if store := i.config.SecretStore; store != nil {
 		tasks.Go(func() { store.Run(ctx, i.config.View, wire.GetRetentionTime(i.epochLength), i.config.Logger) })
 	}

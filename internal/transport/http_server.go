@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/streamjury/streamjury/internal/identity"
 )
 
@@ -22,7 +24,8 @@ type HTTPServer struct {
 	Handler http.Handler
 	// TLS is nil for plain HTTP.
 	TLS *tls.Config
-	// MaxConnections bounds the open connections; further ones are closed at once.
+	// MaxConnections bounds the open connections. A further one displaces the least recently used, so that idle
+	// connections keep nobody out.
 	MaxConnections int
 	Logger         *slog.Logger
 }
@@ -40,7 +43,27 @@ func GetCallerKey(ctx context.Context) (identity.PublicKey, error) {
 
 // Serve closes listener and returns nil when ctx ends.
 func (s HTTPServer) Serve(ctx context.Context, listener net.Listener) error {
+	defer listener.Close()
+	connections, err := lru.NewWithEvict(s.MaxConnections, func(connection net.Conn, _ struct{}) {
+		if secured, isTLS := connection.(*tls.Conn); isTLS {
+			connection = secured.NetConn() // A TLS alert could block.
+		}
+		_ = connection.Close()
+	})
+	if err != nil {
+		return fmt.Errorf("MaxConnections is %d: %w", s.MaxConnections, err)
+	}
 	server := &http.Server{
+		ConnState: func(connection net.Conn, state http.ConnState) {
+			switch state {
+			case http.StateNew:
+				connections.Add(connection, struct{}{})
+			case http.StateClosed:
+				connections.Remove(connection)
+			default:
+				connections.Get(connection)
+			}
+		},
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			request.Body = http.MaxBytesReader(writer, request.Body, maxRequestBodyBytes)
 			s.Handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), callerContextKey{}, request.TLS)))
@@ -49,13 +72,10 @@ func (s HTTPServer) Serve(ctx context.Context, listener net.Listener) error {
 		MaxHeaderBytes: 16 << 10, ErrorLog: slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	limited := NewLimitedListener(listener, ListenerLimits{MaxConnections: s.MaxConnections})
-	defer limited.Close()
-	var err error
 	if s.TLS == nil {
-		err = server.Serve(limited)
+		err = server.Serve(listener)
 	} else {
-		err = server.ServeTLS(limited, "", "")
+		err = server.ServeTLS(listener, "", "")
 	}
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil

@@ -24,17 +24,16 @@ func startHTTPServer(t *testing.T, handler http.HandlerFunc) (address string) {
 	return listener.Addr().String()
 }
 
-func TestConnectionPastLimitIsClosed(t *testing.T) {
+func TestConnectionPastLimitDisplacesAnIdleOne(t *testing.T) {
 	address := startHTTPServer(t, http.NotFound)
-	var last net.Conn
-	for range 2 {
-		connection, err := net.Dial("tcp", address)
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = connection.Close() })
-		last = connection
-	}
-	require.NoError(t, last.SetReadDeadline(time.Now().Add(10*time.Second)))
-	_, err := last.Read(make([]byte, 1))
+	idle, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	defer idle.Close()
+	response, err := http.Get("http://" + address)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.NoError(t, idle.SetReadDeadline(time.Now().Add(10*time.Second)))
+	_, err = idle.Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
 }
 
