@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
@@ -38,6 +39,14 @@ type claimedTime struct {
 }
 
 func (l *lease) isBilled() bool { return l.withholdingLimit > 0 }
+
+// hasTransport is false for a WebSocket subscriber when the relay at position has no WebSocket URL, and another has one.
+// Auditors sample such a relay over TLS only, so it must owe nothing to a browser.
+func (l *lease) hasTransport(route *apiv1.StreamRoute, position int) bool {
+	hasURL := func(relay *apiv1.RelayEndpoint) bool { return relay.GetWebsocketUrl() != "" }
+	relay := route.GetRelays()[position]
+	return !l.usesWebSocket || hasURL(relay) || relay.GetRelayId() == 0 || !slices.ContainsFunc(route.GetRelays(), hasURL)
+}
 
 type account struct {
 	// leases holds the unreleased leases, least recently renewed first.

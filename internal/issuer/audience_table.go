@@ -98,7 +98,7 @@ func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
 		startedAt: request.now, expiresAt: request.expiresAt, accessDuration: request.accessDuration,
 	}
 	t.isBilling = t.isBilling || renewed.isBilled()
-	if held != nil {
+	if held != nil && renewed.hasTransport(request.route, protocol.GetPrimaryPosition(held.slot, len(a.positions))) {
 		renewed.slot, renewed.startedAt, renewed.claims, renewed.partReduction = held.slot, held.startedAt, held.claims, held.partReduction
 	} else if err := t.assignSlotLocked(a, request, renewed); err != nil {
 		return leaseTerms{}, err
@@ -114,11 +114,12 @@ func (t *audienceTable) assignSlotLocked(a *audience, request leaseRequest, assi
 	// Earlier tickets can be collected without limit, so they keep their slot only within the relay's capacity.
 	previousSlot := protocol.Slot(request.previous.GetSlot())
 	previousPosition := protocol.GetPrimaryPosition(previousSlot, len(a.positions))
-	if request.previous != nil && (a.positions[previousPosition].inherited > 0 || t.hasCapacityLocked(request.route.GetRelays()[previousPosition], assigned.isBilled())) {
+	if request.previous != nil && assigned.hasTransport(request.route, previousPosition) &&
+		(a.positions[previousPosition].inherited > 0 || t.hasCapacityLocked(request.route, previousPosition, assigned)) {
 		assigned.slot = previousSlot
 		a.removeInherited(assigned.slot)
 	} else {
-		position, err := t.choosePositionLocked(request.route, request.keyedSlot, assigned.isBilled())
+		position, err := t.choosePositionLocked(request.route, request.keyedSlot, assigned)
 		if err != nil {
 			return err
 		}
@@ -129,20 +130,21 @@ func (t *audienceTable) assignSlotLocked(a *audience, request leaseRequest, assi
 	return nil
 }
 
-// hasCapacityLocked reports whether relay can take another subscriber. A vacant position cannot, because
-// its subscribers have the other relays as their primaries.
-func (t *audienceTable) hasCapacityLocked(relay *apiv1.RelayEndpoint, isBilled bool) bool {
-	share := subscriberCapacityShare
-	if t.isBilling && !isBilled {
+// hasCapacityLocked reports whether the relay at position can take added. A vacant position cannot, because its
+// subscribers have the other relays as their primaries. Issuers do not see one another's leases, so each has an equal part.
+func (t *audienceTable) hasCapacityLocked(route *apiv1.StreamRoute, position int, added *lease) bool {
+	relay, share := route.GetRelays()[position], subscriberCapacityShare
+	if t.isBilling && !added.isBilled() {
 		share = freeCapacityShare
 	}
+	share /= float64(max(1, len(route.GetIssuerAddresses())))
 	return relay.GetRelayId() != 0 && float64(t.openLoadLocked(relay).ticketCount) < share*float64(protocol.GetRelayCapacity(relay.GetCapacity()))
 }
 
-// choosePositionLocked returns the first position in the order of keyedSlot that has capacity.
-func (t *audienceTable) choosePositionLocked(route *apiv1.StreamRoute, keyedSlot protocol.Slot, isBilled bool) (int, error) {
+// choosePositionLocked returns the first position in the order of keyedSlot that has capacity and the transport of added.
+func (t *audienceTable) choosePositionLocked(route *apiv1.StreamRoute, keyedSlot protocol.Slot, added *lease) (int, error) {
 	for _, position := range protocol.GetPositionOrder(keyedSlot, len(route.GetRelays())) {
-		if t.hasCapacityLocked(route.GetRelays()[position], isBilled) {
+		if added.hasTransport(route, position) && t.hasCapacityLocked(route, position, added) {
 			return position, nil
 		}
 	}

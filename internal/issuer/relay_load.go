@@ -23,7 +23,7 @@ type reportedTraffic struct {
 
 // relayLoad sums the sponsor's streams on one relay.
 type relayLoad struct {
-	streamCount, ticketCount                      int
+	streamCount, ticketCount         int
 	subscriberWeight, deliveryWeight float64
 	payPerEpoch                      float64
 }
@@ -72,7 +72,7 @@ func (t *audienceTable) getTermsLocked(a *audience, route *apiv1.StreamRoute, he
 }
 
 // refreshLoads drops the expired leases and the closed streams, and recomputes the weights and the relays' loads.
-// The counts of a stream for which isHome is false come from the ledger.
+// The weights of a stream for which isHome is false come from the ledger.
 func (t *audienceTable) refreshLoads(routes map[protocol.StreamID]*apiv1.StreamRoute, isHome func(protocol.StreamID) bool, now protocol.Timestamp) {
 	t.reduceParts(now)
 	for stream, route := range routes { // The mutex is free between streams, since there are millions of leases.
@@ -105,14 +105,10 @@ func (t *audienceTable) refreshLoads(routes map[protocol.StreamID]*apiv1.StreamR
 		}
 		for position, relay := range route.GetRelays() {
 			weightedCount := getCount(traffic.subscriberCounts, position)
-			ticketCount := weightedCount + traffic.unweightedCount/uint32(len(route.GetRelays()))
+			var ticketCount uint32
 			if a := t.audiences[stream]; a != nil && position < len(a.positions) {
 				counts := a.positions[position]
-				leaseCount := counts.billed + counts.free + counts.released + counts.inherited
-				// Another issuer's report may include the subscribers that have failed over to this one.
-				if ticketCount = max(ticketCount, leaseCount); isHome(stream) {
-					ticketCount = leaseCount
-				}
+				ticketCount = counts.billed + counts.free + counts.released + counts.inherited
 			}
 			load := t.openLoadLocked(relay)
 			load.streamCount++
