@@ -85,7 +85,7 @@ func (f auditEgressFlags) newAuditDial() (transport.DialFunc, error) {
 		dialer.LocalAddr = &net.TCPAddr{IP: sourceIP}
 	}
 	if f.AuditProxy == "" {
-		return dialer.DialContext, nil
+		return transport.OverlapDials(dialer.DialContext), nil
 	}
 	// The URL may hold a password, so no error quotes it.
 	proxyURL, err := url.Parse(f.AuditProxy)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"time"
 )
@@ -23,7 +24,51 @@ func NewDialer() *net.Dialer {
 // ResolveDial returns dial, or the default when dial is nil.
 func ResolveDial(dial DialFunc) DialFunc {
 	if dial == nil {
-		return NewDialer().DialContext
+		return OverlapDials(NewDialer().DialContext)
 	}
 	return dial
+}
+
+// redialInterval is the time between the overlapping attempts of one dial.
+const redialInterval = time.Second
+
+// OverlapDials starts a new attempt beside the first for as long as that one is unanswered, and returns the first
+// result. TCP doubles the time between its SYNs, so a single attempt would outlast a partition by as long again. Each
+// attempt but the first, which a very slow path needs, ends when the next starts.
+func OverlapDials(dial DialFunc) DialFunc {
+	type result struct {
+		socket net.Conn
+		err    error
+	}
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		results := make(chan result)
+		runAttempt := func(ctx context.Context) {
+			socket, err := dial(ctx, network, address)
+			if ctx.Err() == nil {
+				select {
+				case results <- result{socket, err}:
+					return
+				case <-ctx.Done():
+				}
+			}
+			if err == nil {
+				_ = socket.Close()
+			}
+		}
+		go runAttempt(ctx)
+		for ticks := time.Tick(redialInterval); ; {
+			select {
+			case first := <-results:
+				return first.socket, first.err
+			case <-ctx.Done():
+				return nil, &net.OpError{Op: "dial", Net: network, Err: fmt.Errorf("no answer from %s: %w", address, ctx.Err())}
+			case <-ticks:
+				attempt, cancelAttempt := context.WithCancel(ctx)
+				time.AfterFunc(redialInterval, cancelAttempt)
+				go runAttempt(attempt)
+			}
+		}
+	}
 }
