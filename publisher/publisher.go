@@ -37,8 +37,9 @@ const (
 	maxBatchInterval     = 100 * time.Millisecond
 	defaultBufferSize    = 128 << 20
 	minBufferSize        = 1 << 20
-	// runEndTimeout is how long Close waits for the slowest relay once everything is confirmed.
-	runEndTimeout = time.Second
+	// runEndTimeout is how long Close waits for the slowest relay once everything is confirmed. It covers the redial of
+	// one that has restarted.
+	runEndTimeout = maxRetryDelay + time.Second
 )
 
 type (

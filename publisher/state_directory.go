@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"sync"
@@ -27,6 +28,8 @@ type sequenceFile struct {
 	FormatVersion int `json:"format_version"`
 	// No message from this directory has a sequence number at or above Reserved.
 	Reserved Sequence `json:"reserved"`
+	// Generations has the last run that each stream started from this directory.
+	Generations map[StreamID]wire.Generation `json:"generations,omitempty"`
 }
 
 // stateDirectory keeps what a publisher needs to start without the ledger: its routes, a lower bound for
@@ -40,16 +43,17 @@ type stateDirectory struct {
 	storedService serviceRecords
 	// storedGeneration is the lowest generation that earlier processes left unused.
 	storedGeneration wire.Generation
-	// isStale holds a token while the file lacks reserved.
+	// isStale holds a token while the file lacks a change of the fields below.
 	isStale chan struct{}
 
-	mutex    sync.Mutex
-	reserved Sequence
+	mutex       sync.Mutex
+	reserved    Sequence
+	generations map[StreamID]wire.Generation
 }
 
 // openStateDirectory fails only when another process has locked path. An empty path stores nothing.
 func openStateDirectory(path string, logger *slog.Logger) (*stateDirectory, error) {
-	d := &stateDirectory{logger: logger, isStale: make(chan struct{}, 1)}
+	d := &stateDirectory{logger: logger, isStale: make(chan struct{}, 1), generations: map[StreamID]wire.Generation{}}
 	if path == "" {
 		return d, nil
 	}
@@ -73,6 +77,7 @@ func openStateDirectory(path string, logger *slog.Logger) (*stateDirectory, erro
 		return d, nil
 	}
 	d.sequencePath, d.reserved = filepath.Join(path, sequenceFileName), file.Reserved
+	maps.Copy(d.generations, file.Generations)
 	d.storedGeneration = wire.GetGeneration(file.Reserved) + 1
 	return d, nil
 }
@@ -94,12 +99,18 @@ func readSequenceFile(path string) (sequenceFile, error) {
 	return file, nil
 }
 
-// reserveGeneration does not wait for the disk.
-func (d *stateDirectory) reserveGeneration(generation wire.Generation) {
+func (d *stateDirectory) getLastGeneration(id StreamID) wire.Generation {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if end := generation.GetFirstSequence() + wire.MaxRunLength; d.sequencePath != "" && end > d.reserved {
-		d.reserved = end
+	return d.generations[id]
+}
+
+// reserveGeneration does not wait for the disk.
+func (d *stateDirectory) reserveGeneration(id StreamID, generation wire.Generation) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.sequencePath != "" && generation > d.generations[id] {
+		d.generations[id], d.reserved = generation, max(d.reserved, generation.GetFirstSequence()+wire.MaxRunLength)
 		select {
 		case d.isStale <- struct{}{}:
 		default:
@@ -120,7 +131,7 @@ func (d *stateDirectory) saveReservations(ctx context.Context) {
 
 func (d *stateDirectory) writeSequenceFile() {
 	d.mutex.Lock()
-	content, _ := json.Marshal(sequenceFile{FormatVersion: sequenceFormatVersion, Reserved: d.reserved}) // Integers always marshal.
+	content, _ := json.Marshal(sequenceFile{FormatVersion: sequenceFormatVersion, Reserved: d.reserved, Generations: d.generations}) // Integers always marshal.
 	d.mutex.Unlock()
 	if err := durable.WriteFile(d.sequencePath, content); err != nil {
 		d.logger.Warn("cannot save the sequence file", "path", d.sequencePath, "error", err)

@@ -16,8 +16,8 @@ func TestGenerationIsNotReusedAfterRestart(t *testing.T) {
 	path := t.TempDir()
 	state, err := openStateDirectory(path, slog.Default())
 	require.NoError(t, err)
-	state.reserveGeneration(wire.MinGeneration + 7)
-	state.reserveGeneration(wire.MinGeneration + 3)
+	state.reserveGeneration(1, wire.MinGeneration+7)
+	state.reserveGeneration(2, wire.MinGeneration+3)
 
 	_, err = openStateDirectory(path, slog.Default())
 	require.ErrorContains(t, err, "another publisher")
@@ -27,6 +27,7 @@ func TestGenerationIsNotReusedAfterRestart(t *testing.T) {
 	require.NoError(t, err)
 	defer restarted.close()
 	require.Equal(t, wire.MinGeneration+8, restarted.storedGeneration)
+	require.Equal(t, wire.MinGeneration+3, restarted.getLastGeneration(2))
 }
 
 func TestVersion1SequenceFileOpens(t *testing.T) {
@@ -46,7 +47,7 @@ func TestDamagedSequenceFileIsReportedAndKept(t *testing.T) {
 		var log bytes.Buffer
 		state, err := openStateDirectory(filepath.Dir(path), slog.New(slog.NewTextHandler(&log, nil)))
 		require.NoError(t, err)
-		state.reserveGeneration(wire.MinGeneration)
+		state.reserveGeneration(1, wire.MinGeneration)
 		state.close()
 		require.Contains(t, log.String(), expected)
 		kept, err := os.ReadFile(path)

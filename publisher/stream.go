@@ -47,7 +47,7 @@ func (s *stream) executeActionsLocked(now time.Time) {
 		s.progress = nil
 	}
 	if actions.StartedGeneration != 0 {
-		s.publisher.state.reserveGeneration(actions.StartedGeneration)
+		s.publisher.state.reserveGeneration(s.id, actions.StartedGeneration)
 	}
 	for _, warning := range actions.Warnings {
 		s.publisher.config.Logger.Warn("publishing is impaired", "stream", s.name, "error", warning)

@@ -82,7 +82,7 @@ type CloseCode int32
 
 const (
 	CloseCode_CLOSE_CODE_UNSPECIFIED CloseCode = 0
-	// A probe has ended, or there is no subscriber to probe or publisher to follow.
+	// A probe or the fetch of a range has ended, or there is no subscriber to probe or publisher to follow.
 	CloseCode_CLOSE_CODE_COMPLETE       CloseCode = 1
 	CloseCode_CLOSE_CODE_MALFORMED      CloseCode = 2
 	CloseCode_CLOSE_CODE_UNAUTHORIZED   CloseCode = 3
@@ -577,7 +577,7 @@ func (x *RepairData) GetFrame() []byte {
 type RepairEnd struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// The relay's head. Messages above it may still reach the relay; missing ones up to it will not.
+	// The relay's head. Messages above it may still reach the relay; missing ones up to it only from its peers.
 	Head          uint64 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -627,7 +627,7 @@ func (x *RepairEnd) GetHead() uint64 {
 	return 0
 }
 
-// Gap declares that the relay never received the range's messages. The live feed continues above it.
+// Gap declares that the relay lacks the range's messages. The live feed continues above it.
 type Gap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AfterSequence uint64                 `protobuf:"varint,1,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
@@ -904,7 +904,7 @@ func (x *Close) GetHeadProof() []byte {
 // A publisher claims a stream with its run's first Heartbeat. The relay follows the run with the highest generation,
 // on whichever connection its frames arrive, and answers a frame of any other run with an Ack that has head_proof.
 // On each connection the publisher sends its retained batches above the relay's head, a Heartbeat, and then live
-// frames. A frame that does not follow the head makes the relay declare a Gap.
+// frames. A frame that does not follow the head leaves a gap, which any later copy of the missing batches fills.
 type Attach struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StreamIds     []uint32               `protobuf:"varint,1,rep,packed,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty"`
@@ -1011,7 +1011,8 @@ type StreamAck struct {
 	// ledger may be behind, so the publisher attaches again later. No other field is then set.
 	Refusal CloseCode `protobuf:"varint,2,opt,name=refusal,proto3,enum=streamjury.v1.CloseCode" json:"refusal,omitempty"`
 	Head    uint64    `protobuf:"varint,3,opt,name=head,proto3" json:"head,omitempty"`
-	// The relay has received every message in (gap_end, head], and lacks the message at gap_end.
+	// The relay has received every message in (gap_end, head], and lacks the message at gap_end. The publisher resends
+	// its unconfirmed batches up to there.
 	GapEnd uint64 `protobuf:"varint,4,opt,name=gap_end,json=gapEnd,proto3" json:"gap_end,omitempty"`
 	// The head proof of the latest frame of the highest run. It is set in the answer to Attach, after a change of run or a
 	// RunEnd, and whenever another connection has the run.
@@ -1020,7 +1021,10 @@ type StreamAck struct {
 	Stalled bool `protobuf:"varint,6,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// True while a subscriber that keeps reading is far behind. The publisher then accepts new messages no faster than
 	// the stream's declared rate. It goes on sending those that it has accepted, and the relay goes on reading.
-	Backpressure  bool `protobuf:"varint,7,opt,name=backpressure,proto3" json:"backpressure,omitempty"`
+	Backpressure bool `protobuf:"varint,7,opt,name=backpressure,proto3" json:"backpressure,omitempty"`
+	// True when the relay has carried the stream, without a restart, since it last took a frame from a publisher. A
+	// head_proof from a peer or subscriber does not show that the relay has forgotten no later run.
+	Witness       bool `protobuf:"varint,8,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1104,12 +1108,21 @@ func (x *StreamAck) GetBackpressure() bool {
 	return false
 }
 
-// Fetch asks a stream peer for a live feed above after_sequence, without a SubscribeAck. The peer sends Close(COMPLETE)
-// as soon as it does not hear the publisher itself, so that no cycle of relays claims to be current.
+func (x *StreamAck) GetWitness() bool {
+	if x != nil {
+		return x.Witness
+	}
+	return false
+}
+
+// Fetch asks a stream peer for a live feed above after_sequence, without a SubscribeAck. A peer that does not hear the
+// publisher itself sends what it has and then Close(COMPLETE), so that no cycle of relays claims to be current.
 type Fetch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StreamId      uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	AfterSequence uint64                 `protobuf:"varint,2,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	// When not 0, there is no live feed: the peer answers as to a Repair of the range, and sends Close(COMPLETE).
+	UntilSequence uint64 `protobuf:"varint,3,opt,name=until_sequence,json=untilSequence,proto3" json:"until_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1154,6 +1167,13 @@ func (x *Fetch) GetStreamId() uint32 {
 func (x *Fetch) GetAfterSequence() uint64 {
 	if x != nil {
 		return x.AfterSequence
+	}
+	return 0
+}
+
+func (x *Fetch) GetUntilSequence() uint64 {
+	if x != nil {
+		return x.UntilSequence
 	}
 	return 0
 }
@@ -1280,7 +1300,7 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"stream_ids\x18\x01 \x03(\rR\tstreamIds\"R\n" +
 	"\x03Ack\x122\n" +
 	"\astreams\x18\x01 \x03(\v2\x18.streamjury.v1.StreamAckR\astreams\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xe6\x01\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x80\x02\n" +
 	"\tStreamAck\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x122\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x18.streamjury.v1.CloseCodeR\arefusal\x12\x12\n" +
@@ -1289,10 +1309,12 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\n" +
 	"head_proof\x18\x05 \x01(\fR\theadProof\x12\x18\n" +
 	"\astalled\x18\x06 \x01(\bR\astalled\x12\"\n" +
-	"\fbackpressure\x18\a \x01(\bR\fbackpressure\"K\n" +
+	"\fbackpressure\x18\a \x01(\bR\fbackpressure\x12\x18\n" +
+	"\awitness\x18\b \x01(\bR\awitness\"r\n" +
 	"\x05Fetch\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12%\n" +
-	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\"N\n" +
+	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12%\n" +
+	"\x0euntil_sequence\x18\x03 \x01(\x04R\runtilSequence\"N\n" +
 	"\x05Probe\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x06R\x04slot\x12\x14\n" +

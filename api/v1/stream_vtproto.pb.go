@@ -337,6 +337,7 @@ func (m *StreamAck) CloneVT() *StreamAck {
 	r.GapEnd = m.GapEnd
 	r.Stalled = m.Stalled
 	r.Backpressure = m.Backpressure
+	r.Witness = m.Witness
 	if rhs := m.HeadProof; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -360,6 +361,7 @@ func (m *Fetch) CloneVT() *Fetch {
 	r := new(Fetch)
 	r.StreamId = m.StreamId
 	r.AfterSequence = m.AfterSequence
+	r.UntilSequence = m.UntilSequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -777,6 +779,9 @@ func (this *StreamAck) EqualVT(that *StreamAck) bool {
 	if this.Backpressure != that.Backpressure {
 		return false
 	}
+	if this.Witness != that.Witness {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -797,6 +802,9 @@ func (this *Fetch) EqualVT(that *Fetch) bool {
 		return false
 	}
 	if this.AfterSequence != that.AfterSequence {
+		return false
+	}
+	if this.UntilSequence != that.UntilSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1585,6 +1593,16 @@ func (m *StreamAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Witness {
+		i--
+		if m.Witness {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Backpressure {
 		i--
 		if m.Backpressure {
@@ -1664,6 +1682,11 @@ func (m *Fetch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UntilSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilSequence))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.AfterSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterSequence))
@@ -2020,6 +2043,9 @@ func (m *StreamAck) SizeVT() (n int) {
 	if m.Backpressure {
 		n += 2
 	}
+	if m.Witness {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2035,6 +2061,9 @@ func (m *Fetch) SizeVT() (n int) {
 	}
 	if m.AfterSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterSequence))
+	}
+	if m.UntilSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3841,6 +3870,26 @@ func (m *StreamAck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Backpressure = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Witness", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Witness = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3926,6 +3975,25 @@ func (m *Fetch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AfterSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntilSequence", wireType)
+			}
+			m.UntilSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UntilSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

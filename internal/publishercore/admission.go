@@ -1,6 +1,7 @@
 package publishercore
 
 import (
+	"math"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/wire"
@@ -13,6 +14,8 @@ const (
 	defaultByteRate = 1 << 20
 	// rateWindow is the period over which the stream's rate is compared with the declared rate.
 	rateWindow = time.Second
+	// averageRateFactor is above 1 so that the average of a stream under backpressure rises.
+	averageRateFactor = 2
 )
 
 // pacer tells whether the stream is below its declared rate. Relays cannot hold back a stream that is.
@@ -28,7 +31,26 @@ func (p *pacer) recordMessage(now time.Time, size int, declaredRate uint32) {
 	if declaredRate > 0 {
 		cost = time.Second / time.Duration(declaredRate)
 	}
+	p.addCost(now, cost)
+}
+
+func (p *pacer) addCost(now time.Time, cost time.Duration) {
 	p.nextMessageAt = now.Add(min(max(p.nextMessageAt.Sub(now), -rateWindow)+cost, rateWindow))
+}
+
+// averagePacer tells whether the stream is below averageRateFactor times its moving average. Without a declared rate,
+// backpressure slows only what exceeds that, so it spreads out a burst and cannot lower the stream's lasting rate.
+type averagePacer struct {
+	pacer
+	// recentBytes decays exponentially, with wire.BackpressureWindow as the time constant.
+	recentBytes float64
+	recordedAt  time.Time
+}
+
+func (p *averagePacer) recordBatch(now time.Time, size int) {
+	const window = float64(wire.BackpressureWindow)
+	p.recentBytes, p.recordedAt = p.recentBytes*math.Exp(-float64(now.Sub(p.recordedAt))/window)+float64(size), now
+	p.addCost(now, time.Duration(window*float64(size)/(averageRateFactor*p.recentBytes)))
 }
 
 // admitMessage reports whether Publish may take another message, and makes room for it.
@@ -37,7 +59,8 @@ func (s *Stream) admitMessage(now time.Time) bool {
 	if s.history.isFull() {
 		s.trimHistory(now)
 	}
-	if !s.history.isFull() && !s.hasBackpressure && s.history.isWithin(c.confirmed, maxUnconfirmedBytes) {
+	isSlowed := s.hasBackpressure && (s.route.DeclaredRate > 0 || !s.averagePacer.isBelowRate(now))
+	if !s.history.isFull() && !isSlowed && s.history.isWithin(c.confirmed, maxUnconfirmedBytes) {
 		return true
 	}
 	// When no relay at all keeps up, the limit is the publisher's own link, and more messages would only be late.

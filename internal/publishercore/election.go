@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/wire"
 )
@@ -12,6 +13,8 @@ import (
 const (
 	// minorityTimeout is how long a start waits for the remaining relays, once a majority has answered.
 	minorityTimeout = time.Second
+	// witnessTimeout is how long a start that follows a clean end waits for every relay, before it gives up certainty.
+	witnessTimeout = 3 * time.Second
 	// maxClaimCount ends a contest between publishers that start at the same moment.
 	maxClaimCount = 3
 )
@@ -33,8 +36,8 @@ const (
 type election struct {
 	verifier  *wire.Verifier
 	startedAt time.Time
-	// claimAt is the end of the wait for the remaining relays; zero until enough have answered.
-	claimAt time.Time
+	// answeredAt is when enough relays had answered, or zero.
+	answeredAt time.Time
 	// runAt, when not zero, is when network time passes the claimed generation. No batch leaves before that, so a
 	// successor that knows nothing of this run still numbers above it.
 	runAt time.Time
@@ -45,14 +48,15 @@ type election struct {
 	head   wire.Position
 
 	claimCount int
-	// claimed is the generation of the last claim. isCertain means that it named the exact end of the run before.
+	// claimed is the generation of the last claim. isCertain means that it names the exact end of the run before, which
+	// is provisional until the run starts. No subscriber passes that end before the first batch.
 	claimed   wire.Generation
 	isCertain bool
 }
 
 // handleProof records which run a relay follows.
-func (s *Stream) handleProof(now time.Time, feed *feed, proof wire.HeadProof, relayHead protocol.Sequence) error {
-	e := &s.election
+func (s *Stream) handleProof(now time.Time, feed *feed, state *apiv1.StreamAck) error {
+	e, proof := &s.election, wire.HeadProof(state.GetHeadProof())
 	header, err := proof.DecodeHeader()
 	if err != nil {
 		return err
@@ -61,6 +65,8 @@ func (s *Stream) handleProof(now time.Time, feed *feed, proof wire.HeadProof, re
 	if header.RunID == s.config.RunID {
 		// A forgery gains nothing here, because a relay can acknowledge what it discards anyway.
 		feed.followsRun, feed.hasRunEnd = generation >= e.claimed, header.Type == wire.TypeRunEnd
+		// Another run may have reached the relay between its proof and the claim.
+		feed.isWitness = feed.isWitness && protocol.Sequence(state.GetHead()) <= e.head.Sequence
 		return nil
 	}
 	feed.followsRun = false
@@ -73,10 +79,7 @@ func (s *Stream) handleProof(now time.Time, feed *feed, proof wire.HeadProof, re
 		}
 		e.lastProof = proof
 	}
-	// A restarted relay may have its proof from a subscriber, and then has no head to go with it.
-	if relayHead >= header.GetHead().Sequence && (relayHead > 0 || header.Type == wire.TypeRunEnd) {
-		feed.hasShownRun = true
-	}
+	feed.isWitness = state.GetWitness() && protocol.Sequence(state.GetHead()) <= header.GetHead().Sequence
 	isNewHead := header.GetHead().Sequence > e.head.Sequence
 	if isNewHead {
 		e.head = header.GetHead()
@@ -92,9 +95,7 @@ func (s *Stream) handleProof(now time.Time, feed *feed, proof wire.HeadProof, re
 		s.Stop(fmt.Errorf("%w: relay %d follows generation %d, and this publisher has %d", ErrSuperseded, feed.relay, generation, s.getGeneration()))
 		s.addWarning("%w", s.stopCause)
 	case isNewHead && e.isCertain && s.phase != phaseEnding:
-		// The claim named the wrong end. A new run tells subscribers of the possible gap.
-		e.isCertain = false
-		s.startNextRun(now, true)
+		s.retractCertainty(now)
 	}
 	return nil
 }
@@ -114,10 +115,10 @@ func (s *Stream) advanceElection(now time.Time) {
 		if s.countFeeds((*feed).isAttached) < requiredCount || !s.config.IsTimeCorroborated() {
 			return
 		}
-		if e.claimAt.IsZero() {
-			e.claimAt = now.Add(minorityTimeout)
+		if e.answeredAt.IsZero() {
+			e.answeredAt = now
 		}
-		if pendingCount == 0 || !now.Before(e.claimAt) {
+		if pendingCount == 0 || now.Sub(e.answeredAt) >= minorityTimeout {
 			s.claimRun(now)
 		}
 	case phaseClaiming:
@@ -125,6 +126,12 @@ func (s *Stream) advanceElection(now time.Time) {
 			return
 		}
 		e.runAt = time.Time{}
+		if e.isCertain && s.countFeeds(func(feed *feed) bool { return feed.isWitness && feed.followsRun }) < len(s.feeds) {
+			if s.countFeeds((*feed).mayBeWitness) == len(s.feeds) && now.Sub(e.answeredAt) < witnessTimeout {
+				return
+			}
+			s.retractCertainty(now)
+		}
 		if s.countFeeds(func(feed *feed) bool { return feed.followsRun }) >= requiredCount {
 			s.phase, s.actions.HasProgress = phaseRunning, true
 			// From here on the verifier refuses higher generations under the replaced key.
@@ -144,15 +151,23 @@ func (s *Stream) claimRun(now time.Time) {
 			e.runAt = now.Add(lead)
 		}
 	}
-	// Three quarters overlap a majority that confirmed a later run in more than a quarter, so fewer liars cannot hide it.
-	// A relay without a proof may have restarted and forgotten that run, so it does not count.
+	// The majority that confirmed a later run may have only one honest relay, so every relay must be a witness.
 	e.isCertain = e.latest.Type == wire.TypeRunEnd && !e.latest.IsPreviousUncertain && e.latest.GetHead() == e.head &&
-		4*s.countFeeds(func(feed *feed) bool { return feed.hasShownRun }) >= 3*len(s.feeds)
+		e.latest.GetRun().Generation >= s.config.LastGeneration && s.countFeeds((*feed).mayBeWitness) == len(s.feeds)
 	for _, feed := range s.feeds {
 		feed.followsRun = false
 	}
 	s.phase = phaseClaiming
 	s.startRun(now, e.claimed, e.head, !e.isCertain)
+}
+
+// retractCertainty tells subscribers of a possible gap before the next batch.
+func (s *Stream) retractCertainty(now time.Time) {
+	if s.election.isCertain = false; s.phase == phaseClaiming {
+		s.startRun(now, s.election.claimed, s.election.head, true) // The run has used no nonce yet.
+	} else {
+		s.startNextRun(now, true)
+	}
 }
 
 // startNextRun continues the stream in the next generation, without a claim.

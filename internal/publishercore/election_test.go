@@ -55,7 +55,7 @@ func TestRestartedRelaysDoNotVouchForAnOldRunEnd(t *testing.T) {
 }
 
 // hideConfirmedRun publishes "a" to every relay and "hidden" to relays 0 to 2. The given relays then deny "hidden".
-func hideConfirmedRun(w *world, liars ...int) (successor *testPublisher) {
+func hideConfirmedRun(w *world, liars ...int) wire.Generation {
 	first := w.startPublisher()
 	first.publishAll("a")
 	first.closeCleanly()
@@ -63,25 +63,90 @@ func hideConfirmedRun(w *world, liars ...int) (successor *testPublisher) {
 	hidden.publishConfirmed("hidden")
 	hidden.closeCleanly()
 	for _, index := range liars {
-		w.relays[index] = modelRelay{latest: w.relays[4].latest, proof: w.relays[4].proof, head: w.relays[4].head}
+		w.relays[index] = modelRelay{latest: w.relays[4].latest, proof: w.relays[4].proof, head: w.relays[4].head, isWitness: true}
 	}
-	return w.addPublisher(func(config *Config, _ *Route) { config.MinGeneration = wire.GetMinGeneration(w.now) }, append(liars, 3, 4)...)
+	return hidden.getGeneration()
 }
 
-func TestOneLiarCannotHideAConfirmedRun(t *testing.T) {
+func (w *world) orderByTime(config *Config, _ *Route) {
+	config.MinGeneration = wire.GetMinGeneration(w.now)
+}
+
+func TestLyingMinorityCannotHideAConfirmedRun(t *testing.T) {
+	for name, failHonestRelay := range map[string]func(*world, *testPublisher){
+		"refuses connections": func(_ *world, p *testPublisher) { p.disconnectRelays(0) },
+		"is silent":           func(_ *world, p *testPublisher) { p.links[0].isSilent = true },
+		"has restarted":       func(w *world, _ *testPublisher) { w.restartRelays(0) },
+		"has restarted and followed a liar": func(w *world, _ *testPublisher) {
+			w.relays[0] = w.relays[1]
+			w.relays[0].isWitness = false
+		},
+	} {
+		for _, hasEmptyRun := range []bool{false, true} {
+			w := newWorld(t)
+			hideConfirmedRun(w, 1, 2)
+			successor := w.addPublisher(w.orderByTime, 0, 1, 2, 3, 4)
+			failHonestRelay(w, successor)
+			if hasEmptyRun {
+				w.waitUntil(func() bool { return successor.phase == phaseClaiming })
+				successor.End(w.now, errClosed)
+				w.advanceTime(time.Second)
+				w.restartRelays(0)
+				successor.connectRelays(0)
+				successor.closeCleanly()
+				successor = w.startPublisher()
+			}
+			successor.publishConfirmed("b")
+			require.Equal(t, []string{"a", "<uncertain>", "b"}, w.readStream(4, wire.Position{}), name)
+		}
+	}
+}
+
+func TestLyingMajorityCannotHideARunThatTheDiskRecords(t *testing.T) {
 	w := newWorld(t)
-	hideConfirmedRun(w, 2).publishConfirmed("b")
+	hidden := hideConfirmedRun(w, 0, 1, 2)
+	w.startConfiguredPublisher(func(config *Config, _ *Route) { config.MinGeneration, config.LastGeneration = hidden+1, hidden }).publishConfirmed("b")
 	require.Equal(t, []string{"a", "<uncertain>", "b"}, w.readStream(4, wire.Position{}))
 }
 
 func TestRunThatALateRelayRevealsBecomesAPossibleGap(t *testing.T) {
 	w := newWorld(t)
-	last := hideConfirmedRun(w, 1, 2)
+	hideConfirmedRun(w, 1, 2)
+	revealing := w.relays[0]
+	w.relays[0] = w.relays[1]
+	last := w.startConfiguredPublisher(w.orderByTime)
 	last.publishConfirmed("b")
+	w.relays[0] = revealing
 	last.connectRelays(0)
 	w.advanceTime(time.Second)
 	last.publishConfirmed("c")
 	require.Equal(t, []string{"a", "b", "<uncertain>", "c"}, w.readStream(4, wire.Position{}))
+}
+
+func TestRunBetweenTheProofsAndTheClaimIsAPossibleGap(t *testing.T) {
+	w := newWorld(t)
+	first := w.startPublisher()
+	first.publishAll("a")
+	first.closeCleanly()
+	delayed := w.addPublisher(w.orderByTime, 0, 1, 2, 3, 4)
+	w.waitUntil(func() bool { return delayed.phase == phaseClaiming })
+	for index := range delayed.links {
+		delayed.links[index].nextTurnAt = w.now.Add(time.Second)
+	}
+	w.addPublisher(nil, 0, 1, 2).publishConfirmed("between")
+	delayed.publishConfirmed("b")
+	require.Equal(t, []string{"a", "<uncertain>", "b"}, w.readStream(4, wire.Position{}))
+}
+
+func TestCleanRestartWaitsForASlowRelay(t *testing.T) {
+	w := newWorld(t)
+	first := w.startPublisher()
+	first.publishAll("a")
+	first.closeCleanly()
+	second := w.addPublisher(nil, 0, 1, 2, 3, 4)
+	second.links[0].nextTurnAt, second.links[1].nextTurnAt = w.now.Add(2*minorityTimeout), w.now.Add(2*minorityTimeout)
+	second.publishConfirmed("b")
+	require.Equal(t, []string{"a", "b"}, w.readStream(4, wire.Position{}))
 }
 
 func TestStandbySupersedesAPublisherOfAnyGeneration(t *testing.T) {

@@ -39,6 +39,8 @@ type feed struct {
 	sent, acknowledged, gapEnd protocol.Sequence
 	// resumedAfter is where sending started after the last Attach.
 	resumedAfter protocol.Sequence
+	// resent is the last message that has been sent a second time, to fill a gap.
+	resent protocol.Sequence
 	// pinged is the last message for which the relay has been asked for an immediate Ack.
 	pinged protocol.Sequence
 
@@ -46,11 +48,19 @@ type feed struct {
 	isServing bool
 	service   []ServicePeriod
 
-	hasShownRun, followsRun, hasRunEnd, hasBackpressure bool
-	needsAttach, needsStatement, isScheduled            bool
+	// isWitness means that the relay has forgotten no run, and has no message above election.head.
+	isWitness bool
+
+	followsRun, hasRunEnd, hasBackpressure   bool
+	needsAttach, needsStatement, isScheduled bool
 }
 
 func (f *feed) isAttached() bool { return f.state == feedAttached }
+
+// mayBeWitness includes a relay that has yet to answer.
+func (f *feed) mayBeWitness() bool {
+	return f.isWitness || f.state == feedConnecting || f.state == feedAttaching
+}
 
 // isAwaitingAttach includes a relay that has accepted the stream and not yet the run.
 func (f *feed) isAwaitingAttach() bool {
@@ -84,7 +94,7 @@ func (s *Stream) countFeeds(isCounted func(*feed) bool) (count int) {
 // HandleConnect reports a new connection to relay. It cancels earlier entries of Actions.Writable.
 func (s *Stream) HandleConnect(now time.Time, relay protocol.RelayID) {
 	if feed := s.findFeed(relay); feed != nil {
-		feed.attachCount, feed.isScheduled = 0, false
+		feed.attachCount, feed.isScheduled, feed.isWitness = 0, false, false
 		s.attachFeed(now, feed)
 	}
 }
@@ -121,8 +131,8 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 	var err error
 	if state.GetRefusal() != apiv1.CloseCode_CLOSE_CODE_UNSPECIFIED {
 		err = fmt.Errorf("refused with %s", state.GetRefusal())
-	} else if proof := state.GetHeadProof(); len(proof) > 0 {
-		err = s.handleProof(now, feed, proof, protocol.Sequence(state.GetHead()))
+	} else if len(state.GetHeadProof()) > 0 {
+		err = s.handleProof(now, feed, state)
 	} else if feed.state == feedAttaching {
 		feed.followsRun = false
 	}
@@ -132,7 +142,7 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 	}
 	head := min(protocol.Sequence(state.GetHead()), s.history.head)
 	if feed.state == feedAttaching {
-		feed.state, feed.sent, feed.pinged, feed.needsStatement = feedAttached, s.getResumePoint(head), 0, true
+		feed.state, feed.sent, feed.resent, feed.pinged, feed.needsStatement = feedAttached, s.getResumePoint(head), 0, 0, true
 		feed.resumedAfter, feed.acknowledged, feed.isServing, feed.retryAt = feed.sent, 0, false, now.Add(ProgressTimeout)
 	}
 	if feed.followsRun {
@@ -175,11 +185,23 @@ func (s *Stream) hasOutput(feed *feed) bool {
 		return true
 	case !feed.isAttached() || s.phase == phaseReading:
 		return false
+	case len(s.listGapBatches(feed)) > 0:
+		return true
 	case feed.sent < s.history.head:
 		return s.hasWindow(feed) || s.needsPing(feed)
 	default:
 		return feed.needsStatement || s.needsPing(feed)
 	}
+}
+
+// listGapBatches returns the unconfirmed batches that the relay may have skipped, and that have not been resent.
+func (s *Stream) listGapBatches(feed *feed) []retainedBatch {
+	after := max(feed.resent, s.confirmation.confirmed)
+	if feed.gapEnd <= after {
+		return nil
+	}
+	batches := s.history.listAfter(after)
+	return batches[:len(batches)-len(s.history.listAfter(feed.gapEnd))]
 }
 
 func (s *Stream) hasWindow(feed *feed) bool {
@@ -209,9 +231,15 @@ func (s *Stream) AppendFrames(now time.Time, relay protocol.RelayID, buffer []by
 	if feed.followsRun && !feed.isAwaitingAck() {
 		feed.retryAt = now.Add(ProgressTimeout)
 	}
-	limit := len(buffer)
-	if s.hasWindow(feed) {
-		limit += wire.MaxBatchSize
+	limit := len(buffer) + wire.MaxBatchSize
+	for _, batch := range s.listGapBatches(feed) {
+		if len(buffer) >= limit {
+			break
+		}
+		buffer, feed.resent = append(buffer, batch.frame...), batch.last
+	}
+	if !s.hasWindow(feed) {
+		limit = 0
 	}
 	for _, batch := range s.history.listAfter(feed.sent) {
 		if len(buffer) >= limit {

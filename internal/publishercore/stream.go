@@ -43,7 +43,9 @@ type Config struct {
 	RunID wire.RunID
 	// MinGeneration is a lower bound from the ledger's time and the publisher's disk.
 	MinGeneration wire.Generation
-	EpochLength   time.Duration
+	// LastGeneration is the stream's last run that the publisher's disk records, or 0. No number of relays can hide it.
+	LastGeneration wire.Generation
+	EpochLength    time.Duration
 	// BatchInterval is the least time between two batches that are not full.
 	BatchInterval time.Duration
 	// Budget is shared by all streams of a publisher.
@@ -104,6 +106,7 @@ type Stream struct {
 	history      history
 	confirmation confirmation
 	pacer        pacer
+	averagePacer averagePacer
 	// hasBackpressure means that an attached relay asks the publisher to slow down.
 	hasBackpressure bool
 
@@ -181,7 +184,9 @@ func (s *Stream) sealBatch(now time.Time) {
 	if hour := payloadkey.GetHour(networkTime); s.keyID == 0 || s.keyID.GetHour() != hour {
 		s.keyID, s.key = s.route.Secret.DeriveKey(s.config.Scope, hour)
 	}
-	s.history.appendBatch(now, s.signer.SignBatch(&s.builder, networkTime, s.keyID, s.key), s.confirmation.published)
+	frame := s.signer.SignBatch(&s.builder, networkTime, s.keyID, s.key)
+	s.history.appendBatch(now, frame, s.confirmation.published)
+	s.averagePacer.recordBatch(now, len(frame))
 	if s.burstLength++; now.Sub(s.nextBatchAt) > wire.BurstInterval {
 		s.burstLength = 1
 	}
@@ -267,6 +272,9 @@ func (s *Stream) End(now time.Time, cause error) {
 	case phaseReading:
 		s.Stop(cause)
 	case phaseClaiming, phaseRunning:
+		if s.phase == phaseClaiming && s.election.isCertain && s.countFeeds(func(feed *feed) bool { return feed.isWitness }) < len(s.feeds) {
+			s.retractCertainty(now)
+		}
 		s.sealBatch(now)
 		s.phase, s.stopCause = phaseEnding, cause
 		s.broadcastStatement(now, s.signer.SignRunEnd(s.config.GetNetworkTime()))

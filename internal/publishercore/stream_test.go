@@ -79,6 +79,20 @@ func TestConfirmationNeedsAMajorityWithoutGaps(t *testing.T) {
 	require.Equal(t, head, p.findFeed(2).acknowledged, "an overstated head must not cover later messages")
 }
 
+func TestMajorityWithAGapGetsItResent(t *testing.T) {
+	w := newWorld(t)
+	p := w.startPublisher()
+	p.disconnectRelays(0, 1, 2)
+	p.publishAll(newPayloads(100, 10_000)...)
+	w.advanceTime(time.Second)
+	for index := range 3 {
+		w.relays[index].receiveFrame(w.relays[4].latest, w.relays[4].frames[len(w.relays[4].frames)-1])
+		require.NotZero(t, w.relays[index].gapEnd)
+	}
+	p.connectRelays(0, 1, 2)
+	require.NoError(t, p.flushMessages())
+}
+
 func TestHalfOpenConnectionsLoseNothing(t *testing.T) {
 	w := newWorld(t)
 	p := w.startPublisher()
@@ -181,6 +195,27 @@ func TestBackpressureSlowsOnlyToTheDeclaredRate(t *testing.T) {
 		p.disconnectRelays(0)
 		require.Greater(t, p.publishFor(stepDuration, largePayload[:1000]), 3000)
 	}
+}
+
+func TestBackpressureCannotHoldDownAStreamWithoutADeclaredRate(t *testing.T) {
+	w := newWorld(t)
+	p := w.startConfiguredPublisher(func(config *Config, _ *Route) { config.Budget = NewBudget(16 << 20) })
+	// offerFor offers twice defaultByteRate.
+	offerFor := func(duration time.Duration) (refusedCount int) {
+		for end := w.now.Add(duration); w.now.Before(end); w.advanceTime(stepDuration) {
+			if p.tryPublish(largePayload) != nil {
+				refusedCount++
+			}
+			for index := range w.relays {
+				w.relays[index].frames = nil
+			}
+		}
+		return refusedCount
+	}
+	w.relays[0].hasBackpressure = true
+	require.Positive(t, offerFor(wire.BackpressureWindow/2), "a burst of 60 MB is slowed")
+	offerFor(wire.BackpressureWindow)
+	require.Zero(t, offerFor(10*time.Second))
 }
 
 func TestStreamKeepsFlowingThroughAMinorityAndFlushFails(t *testing.T) {

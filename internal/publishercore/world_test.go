@@ -29,25 +29,30 @@ var (
 
 // modelRelay is the relay's side of the publisher link, as stream.proto specifies it, for one stream.
 type modelRelay struct {
-	latest       wire.Header
-	proof        wire.HeadProof
-	head, gapEnd protocol.Sequence
-	frames       []wire.Frame
+	latest                 wire.Header
+	proof                  wire.HeadProof
+	head, gapAfter, gapEnd protocol.Sequence
+	frames                 []wire.Frame
 
-	isRefusing, hasBackpressure bool
+	isRefusing, hasBackpressure, isWitness bool
 }
 
 // receiveFrame reports whether the answer must carry a head proof.
 func (r *modelRelay) receiveFrame(header wire.Header, frame wire.Frame) bool {
 	isOtherRun := header.GetRun() != r.latest.GetRun()
+	if header.Type == wire.TypeBatch && header.Previous.Sequence == r.gapAfter && header.FirstSequence <= r.gapEnd {
+		if r.gapAfter = header.GetHead().Sequence; r.gapAfter == r.gapEnd {
+			r.gapEnd = 0
+		}
+	}
 	if r.isRefusing || !header.IsAfter(r.latest) || (isOtherRun && header.GetRun().Generation == r.latest.GetRun().Generation) {
 		return isOtherRun || header.Type == wire.TypeRunEnd
 	}
 	if header.Previous.Sequence > r.head {
-		r.gapEnd = header.Previous.Sequence
+		r.gapAfter, r.gapEnd = r.head, header.Previous.Sequence
 	}
 	r.latest, r.proof, r.head = header, wire.NewHeadProof(frame), max(r.head, header.GetHead().Sequence)
-	r.frames = append(r.frames, frame)
+	r.frames, r.isWitness = append(r.frames, frame), true
 	return isOtherRun || header.Type == wire.TypeRunEnd
 }
 
@@ -55,7 +60,7 @@ func (r *modelRelay) newAck(hasProof bool) *apiv1.StreamAck {
 	if r.isRefusing {
 		return &apiv1.StreamAck{Refusal: apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED}
 	}
-	ack := &apiv1.StreamAck{Head: uint64(r.head), GapEnd: uint64(r.gapEnd), Backpressure: r.hasBackpressure}
+	ack := &apiv1.StreamAck{Head: uint64(r.head), GapEnd: uint64(r.gapEnd), Backpressure: r.hasBackpressure, Witness: r.isWitness}
 	if hasProof {
 		ack.HeadProof = r.proof
 	}

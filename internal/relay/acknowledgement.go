@@ -77,7 +77,7 @@ func (l *publisherLink) newStreamAck(id protocol.StreamID, detail ackDetail) *ap
 		ack.Refusal = apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED
 	default:
 		ack.Head, ack.GapEnd = uint64(st.log.GetHead()), uint64(st.log.GetGapEnd())
-		ack.Stalled, ack.Backpressure = st.isStalled, st.laggingCount > 0
+		ack.Stalled, ack.Backpressure, ack.Witness = st.isStalled, st.laggingCount > 0, st.isWitness
 		if detail&ackWithProof != 0 || st.publisher != l {
 			ack.HeadProof = st.log.ProveRun()
 		}

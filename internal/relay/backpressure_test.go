@@ -97,7 +97,7 @@ func TestFrozenReaderCausesNoBackpressureAndIsClosed(t *testing.T) {
 func TestBackpressureEndsWhenItsReaderFreezesOrLeaves(t *testing.T) {
 	t.Parallel()
 	for _, leaves := range []bool{false, true} {
-		f := newFixture(t, 1, withLimits(relay.Limits{StreamHistoryBytes: 1 << 20}))
+		f := newFixture(t, 1, withLimits(relay.Limits{StreamHistoryBytes: 1 << 20, TotalHistoryBytes: 20 << 20}))
 		publisher := f.startPublisher(0)
 		subscriber := f.subscribeWithSmallBuffer(false)
 		subscriber.expectFrames(publisher.publishMebibytes(8)[:128]...)
@@ -109,4 +109,22 @@ func TestBackpressureEndsWhenItsReaderFreezesOrLeaves(t *testing.T) {
 		}
 		publisher.waitForAck(func(ack *apiv1.StreamAck) bool { return !ack.GetBackpressure() })
 	}
+}
+
+func TestReaderCausesNoBackpressureWhileTheRelayCanRetainItsBurst(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	publisher, subscriber := f.startPublisher(0), f.subscribeWithSmallBuffer(false)
+	subscriber.expectFrames(publisher.publishMebibytes(40)[:128]...)
+	require.False(t, publisher.requestAck().GetBackpressure())
+}
+
+func TestReaderThatStaysBehindCausesNoBackpressure(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, withLimits(relay.Limits{StreamHistoryBytes: 1 << 20, TotalHistoryBytes: 20 << 20}))
+	publisher, subscriber := f.startPublisher(0), f.subscribeWithSmallBuffer(false)
+	batches := publisher.publishMebibytes(8)
+	f.advanceClock(wire.BackpressureWindow + time.Second)
+	subscriber.expectFrames(batches[:128]...)
+	require.False(t, publisher.requestAck().GetBackpressure())
 }

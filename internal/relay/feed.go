@@ -42,8 +42,10 @@ type feed struct {
 	repairs            []pendingRepair
 	// laggedAt is the time of the last write while the feed causes backpressure, and otherwise zero.
 	laggedAt time.Time
-	credit   credit
-	fanOut   *fanOut
+	// gapReachedAt is when the feed first waited at a gap since it was last at the head, or zero.
+	gapReachedAt time.Time
+	credit       credit
+	fanOut       *fanOut
 	// index is the feed's position in fanOut.feeds.
 	index int
 }
@@ -83,7 +85,10 @@ func (f *feed) setMode(mode *apiv1.SetMode) (*apiv1.SubscribeAck, error) {
 	case apiv1.Start_START_NEW, apiv1.Start_START_REPAIR_ONLY:
 		f.cursor = st.log.GetHead()
 	case apiv1.Start_START_AFTER:
-		f.cursor = max(protocol.Sequence(mode.GetAfterSequence()), st.log.GetOldestCursor())
+		f.cursor = max(protocol.Sequence(mode.GetAfterSequence()), st.log.GetFloor())
+		if oldest := st.log.GetOldestCursor(); f.cursor < oldest && !f.awaitsFillLocked() {
+			f.cursor = oldest
+		}
 	case apiv1.Start_START_LATEST:
 		f.cursor = st.log.GetLatestCursor()
 	default:
@@ -91,7 +96,7 @@ func (f *feed) setMode(mode *apiv1.SetMode) (*apiv1.SubscribeAck, error) {
 	}
 	proof := st.log.ProveHead()
 	if f.minPublishTime = 0; mode.GetStart() == apiv1.Start_START_NEW && len(proof) == 0 {
-		f.minPublishTime = protocol.NewTimestamp(st.server.config.Now()).Add(-time.Duration(st.route.Load().GetDeadlineMs()) * time.Millisecond)
+		f.minPublishTime = protocol.NewTimestamp(st.server.config.Now()).Add(-st.route.Load().getDeadline())
 	}
 	f.backlogEnd, f.isStalled = st.log.GetHead(), st.isStalled
 	_, f.frameCount = st.log.GetEmptyFrame()
@@ -152,12 +157,17 @@ func (f *feed) sendNext() (cost int, hasMore bool) {
 		f.queueFrame(view.head, wire.TypeStatus, &apiv1.Status{Stalled: f.isStalled})
 	case view.chunk.Last != 0:
 		isSent := f.sendLiveChunk(view.chunk)
+		if f.cursor == view.head {
+			f.gapReachedAt = time.Time{}
+		}
 		isIdle := f.cursor == view.head && view.emptyFrame == nil && len(f.queue)+len(f.repairs) == 0 && view.hasPublisher
 		return len(view.chunk.Frames) + writeCost, isSent && !isIdle
 	case f.isLive && view.emptyFrame != nil && f.frameCount != view.frameCount && f.cursor >= view.head && until >= view.head:
 		f.frameCount, f.minPublishTime = view.frameCount, 0
 		f.shard.counters.HeartbeatCount++
 		f.sendFrames(view.emptyFrame)
+	case f.isPeer && f.isLive && !view.hasPublisher:
+		f.closeWithReason(errNoPublisher)
 	case len(f.queue) > 0:
 		f.sendFrames(f.queue[0].frame)
 		if f.queue = f.queue[1:]; len(f.queue) == 0 {
@@ -167,17 +177,20 @@ func (f *feed) sendNext() (cost int, hasMore bool) {
 		return f.sendRepairChunk()
 	case f.isLive && view.isClosed:
 		f.sendClose(f.stream.newClosedRefusal())
-	case f.isPeer && !view.hasPublisher:
-		f.closeWithReason(errNoPublisher)
+	case f.isPeer && !f.isLive:
+		f.closeWithReason(errRangeSent)
 	default:
 		return 0, false
 	}
 	return writeCost, true
 }
 
-// sendLiveChunk reports false for a backlog that must wait for its turn in the replayQueue.
+// sendLiveChunk reports false for a backlog that must wait for its turn in the replayQueue, and for a gap that peers may fill.
 func (f *feed) sendLiveChunk(chunk streamlog.Chunk) bool {
 	if len(chunk.Frames) == 0 {
+		if f.minPublishTime == 0 && !f.mustDeclareGap(chunk) {
+			return false
+		}
 		f.sendControl(wire.TypeGap, &apiv1.Gap{AfterSequence: uint64(f.cursor), UntilSequence: uint64(chunk.Last)})
 		f.cursor = chunk.Last
 		return true
@@ -202,7 +215,7 @@ func (f *feed) sendLiveChunk(chunk streamlog.Chunk) bool {
 	f.cursor = chunk.Last
 	f.sendFrames(chunk.Frames)
 	if chunk.LagBytes > 0 || !f.laggedAt.IsZero() {
-		f.updateLagging(chunk.LagBytes)
+		f.updateLagging(chunk)
 	}
 	return true
 }
@@ -221,16 +234,17 @@ func (f *feed) skipOldBatches(chunk streamlog.Chunk) {
 }
 
 // updateLagging runs only after a write, so a client that has stopped reading never starts backpressure.
-func (f *feed) updateLagging(lagBytes int64) {
-	repairBytes, _ := f.stream.server.getHistoryLimits()
+func (f *feed) updateLagging(sent streamlog.Chunk) {
+	now := f.stream.server.config.Now()
+	startBytes, stopBytes := f.stream.getLagLimits()
 	switch isLagging := !f.laggedAt.IsZero(); {
-	case lagBytes <= int64(repairBytes):
+	case sent.LagBytes <= stopBytes, now.Sub(sent.ReceivedAt.Time()) > wire.BackpressureWindow:
 		f.stopLagging()
-	case !isLagging && lagBytes > backpressureFactor*int64(repairBytes):
+	case !isLagging && sent.LagBytes > startBytes:
 		f.stream.addLaggingFeeds(1)
 		fallthrough
 	case isLagging:
-		f.laggedAt = f.stream.server.config.Now()
+		f.laggedAt = now
 	}
 }
 

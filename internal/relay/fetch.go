@@ -10,13 +10,22 @@ import (
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
-var errNoPublisher = newRefusal(apiv1.CloseCode_CLOSE_CODE_COMPLETE, "relay has no publisher link to follow")
+var (
+	errNoPublisher = newRefusal(apiv1.CloseCode_CLOSE_CODE_COMPLETE, "relay has no publisher link to follow")
+	errRangeSent   = newRefusal(apiv1.CloseCode_CLOSE_CODE_COMPLETE, "relay has sent what it retains of the range")
+)
 
-// fetch is the role of a stream peer that follows this relay. A peer has at most one for each stream.
+// fetchID identifies a fetch. For each stream a peer has at most one that follows, and one of a range.
+type fetchID struct {
+	key     identity.PublicKey
+	isRange bool
+}
+
+// fetch is the role of a stream peer that follows this relay, or fills a gap from it.
 type fetch struct {
 	feed
-	key           identity.PublicKey
-	afterSequence uint64
+	id      fetchID
+	request *apiv1.Fetch
 }
 
 // authorizePeer returns the stream if key may fetch and probe it.
@@ -41,25 +50,25 @@ func (s *Server) authorizeFetch(c *connection, key identity.PublicKey, frame wir
 	if err != nil {
 		return nil, err
 	}
-	if !st.readView(maxSequence, maxSequence).hasPublisher {
-		return nil, errNoPublisher
-	}
 	c.shard = st.pickShard()
-	return &fetch{feed: feed{connection: c, stream: st, isPeer: true}, key: key, afterSequence: request.GetAfterSequence()}, nil
+	return &fetch{feed: feed{connection: c, stream: st, isPeer: true}, id: fetchID{key, request.GetUntilSequence() != 0}, request: &request}, nil
 }
 
 func (f *fetch) start() error {
 	st := f.stream
 	st.mutex.Lock()
-	if replaced := st.fetches[f.key]; replaced != nil {
+	if replaced := st.fetches[f.id]; replaced != nil {
 		replaced.postClose(errReplaced)
 	}
-	st.fetches[f.key] = f
+	st.fetches[f.id] = f
 	st.addFeedLocked(&f.feed)
 	st.mutex.Unlock()
-	_, err := f.setMode(&apiv1.SetMode{Start: apiv1.Start_START_AFTER, AfterSequence: f.afterSequence})
+	defer f.flush()
+	if f.id.isRange {
+		return f.queueRepair(&apiv1.Repair{AfterSequence: f.request.GetAfterSequence(), UntilSequence: f.request.GetUntilSequence()})
+	}
+	_, err := f.setMode(&apiv1.SetMode{Start: apiv1.Start_START_AFTER, AfterSequence: f.request.GetAfterSequence()})
 	f.frameCount = 0 // No SubscribeAck shows the latest Heartbeat or RunEnd.
-	f.flush()
 	return err
 }
 
@@ -69,8 +78,8 @@ func (f *fetch) stop() {
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
 	st.removeFeedLocked(&f.feed)
-	if st.fetches[f.key] == f {
-		delete(st.fetches, f.key)
+	if st.fetches[f.id] == f {
+		delete(st.fetches, f.id)
 	}
 }
 
@@ -89,5 +98,5 @@ func (f *fetch) handleFrames(frames []wire.Frame) error {
 }
 
 func (f *fetch) checkTimeouts(now time.Time) error {
-	return cmp.Or(f.feed.checkTimeouts(now), f.stream.route.Load().authorizePeer(f.key))
+	return cmp.Or(f.feed.checkTimeouts(now), f.stream.route.Load().authorizePeer(f.id.key))
 }

@@ -19,7 +19,7 @@ const (
 	// minFollowDelay gives a publisher time to reconnect before a peer is dialed. It doubles after each attempt,
 	// because the usual cause is a stopped publisher, which no peer can make up for.
 	minFollowDelay = time.Second
-	// followRate bounds the attempts per second over all streams.
+	// followRate bounds the attempts per second over all streams, and separately those to fill a gap.
 	followRate = 8
 	// followedPeerCount peers are followed at once, and the first copy of each frame is taken. One honest peer among them
 	// is enough, and nobody has to judge whether a peer is late.
@@ -36,8 +36,9 @@ type followerState struct {
 	cancelByPeer map[uint32]context.CancelFunc
 	// currentCount counts the followed peers whose backlog has arrived.
 	currentCount int
-	// attempts is zero while the publisher link works.
-	attempts followAttempts
+	// dialCount and attempts are zero while the publisher link works.
+	dialCount int
+	attempts  followAttempts
 }
 
 type followAttempts struct {
@@ -71,16 +72,19 @@ func (st *stream) listPeers() []*apiv1.RelayEndpoint {
 // checkFollowerLocked starts to follow one more peer when that is due, and stops once the publisher is back.
 func (st *stream) checkFollowerLocked(now time.Time) {
 	f, attempts := &st.follower, &st.follower.attempts
+	// A newly assigned relay has no link to wait for, and the publisher may not know of it yet.
+	isUrgent := !st.isWitness && f.currentCount == 0 && f.dialCount < followedPeerCount
 	switch {
 	case st.hasPublisher || st.isClosed:
 		f.cancelAll()
-		*attempts = followAttempts{}
+		f.dialCount, *attempts = 0, followAttempts{}
 	case !f.isNeeded || len(f.cancelByPeer) >= followedPeerCount:
-	case attempts.nextAt.IsZero():
+	case attempts.nextAt.IsZero() && !isUrgent:
 		attempts.delay = min(max(2*attempts.delay, minFollowDelay), st.server.config.getSilenceTimeout())
 		attempts.nextAt = now.Add(attempts.delay + rand.N(attempts.delay/2+1))
 	case now.After(attempts.nextAt) && st.server.followLimiter.Allow():
 		attempts.nextAt = time.Time{}
+		f.dialCount++
 		peers := st.listPeers()
 		for range peers {
 			if f.peerIndex = (f.peerIndex + 1) % len(peers); f.cancelByPeer[peers[f.peerIndex].GetRelayId()] == nil {
@@ -135,12 +139,9 @@ func (p *followedPeer) handleFrame(frame wire.Frame) error {
 		st.updateStatusLocked(st.server.config.Now())
 		return nil
 	}
-	header, err := p.route.verifier.VerifyFrame(frame)
-	hasCurrentKey := err == nil
-	if !hasCurrentKey {
-		if header, err = p.route.backlogVerifier.VerifyFrame(frame); err != nil {
-			return err
-		}
+	header, hasCurrentKey, err := p.route.verifyPeerFrame(frame)
+	if err != nil {
+		return err
 	}
 	if !header.IsAfter(p.latest) {
 		return fmt.Errorf("peer sent first sequence %d out of order", header.FirstSequence)

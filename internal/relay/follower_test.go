@@ -46,7 +46,8 @@ func TestRelayFollowsAPeerWhileItsPublisherLinkIsCut(t *testing.T) {
 	subscriber.expectFrames(live)
 
 	peer := f.dialAs(0, f.relayKeys[1])
-	peer.sendControl(wire.TypeFetch, &apiv1.Fetch{StreamId: testStream})
+	require.NoError(t, peer.WriteFrames(slices.Concat(wire.EncodeControl(wire.TypeFetch, &apiv1.Fetch{StreamId: testStream}), wire.EncodeControl(wire.TypePing, &apiv1.Ping{}))))
+	peer.expectFrames(append(batches, live)...)
 	peer.expectClose(apiv1.CloseCode_CLOSE_CODE_COMPLETE)
 
 	f.startRun(0, connected.run)

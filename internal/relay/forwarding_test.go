@@ -261,14 +261,6 @@ func TestNewFeedOnAnEmptyLogOmitsTheResentHistory(t *testing.T) {
 	batches := []wire.Frame{run.SignPayloads(past, "a"), run.SignPayloads(past, "b"), run.SignPayloads(recent, "c"), run.SignPayloads(past, "d")}
 	publisher, _ := f.attachRun(0, run)
 	publisher.publishFrames(batches...)
-	for subscriber, expected := range map[*client][]wire.Frame{fromNew: batches[2:], fromStart: batches} {
-		for len(expected) > 0 {
-			frame, err := subscriber.ReadFrame()
-			require.NoError(t, err)
-			if frame.Type() != wire.TypeStatus {
-				require.Equal(t, expected[0], frame)
-				expected = expected[1:]
-			}
-		}
-	}
+	fromNew.expectFramesAmongStatuses(batches[2:]...)
+	fromStart.expectFramesAmongStatuses(batches...)
 }

@@ -192,3 +192,25 @@ func TestReplacedPublisherKeyLosesTheStreamAndSubscribersStay(t *testing.T) {
 	subscriber.requestRepair(1, 0, base+9)
 	subscriber.expectRepair(1, batches...)
 }
+
+func TestRelayIsAWitnessOnlyWhileItHasCarriedTheStreamSinceAPublishersFrame(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2)
+	isWitness := func(relayIndex int) bool {
+		_, ack := f.attachRun(relayIndex, nil)
+		require.NotEmpty(t, ack.GetHeadProof())
+		return ack.GetWitness()
+	}
+	publisher := f.startPublisher(0)
+	publisher.publishBatches(1)
+	f.subscribeAt(1, nil)
+	f.waitUntil(1, func(s relay.Statistics) bool { return s.ReceivedCount == 1 })
+	require.True(t, isWitness(0))
+	require.False(t, isWitness(1), "the frame came from a peer")
+
+	f.servers[0].SetRoutes(nil)
+	f.advanceClock(time.Minute)
+	publisher.waitForAck(func(ack *apiv1.StreamAck) bool { return ack.GetRefusal() != 0 })
+	f.updateRoute(func(*apiv1.StreamRoute) {})
+	require.False(t, isWitness(0), "the relay was unassigned meanwhile")
+}

@@ -41,8 +41,10 @@ type Server struct {
 	ctx         context.Context
 	cancel      context.CancelFunc
 	workers     sync.WaitGroup
+	// workerMutex orders startWorker and the end of ctx. No other mutex is acquired while it is held.
+	workerMutex sync.Mutex
 
-	followLimiter, replayLimiter *rate.Limiter
+	followLimiter, fillLimiter, replayLimiter *rate.Limiter
 	// historyBytes is the sum over all streams.
 	historyBytes            atomic.Int64
 	receivedCount, gapCount atomic.Uint64
@@ -69,6 +71,7 @@ func Start(config Config) (*Server, error) {
 		nodeKey:       config.Key.Public(),
 		lossReports:   make(chan LossReport, maxQueuedLossReports),
 		followLimiter: rate.NewLimiter(followRate, 4*followRate),
+		fillLimiter:   rate.NewLimiter(followRate, 4*followRate),
 		replayLimiter: rate.NewLimiter(rate.Limit(config.Limits.ReplayBytesPerSecond), maxReplayCredit),
 		streams:       make(map[protocol.StreamID]*stream),
 		subscribers:   admission.NewCapacity[*subscriber](),
@@ -104,10 +107,23 @@ func (s *Server) startWorkers() (err error) {
 	return nil
 }
 
+// startWorker may be called on any goroutine. It reports false once the Server is closing.
+func (s *Server) startWorker(work func()) bool {
+	s.workerMutex.Lock()
+	defer s.workerMutex.Unlock()
+	if s.ctx.Err() != nil {
+		return false
+	}
+	s.workers.Go(work)
+	return true
+}
+
 // Close sends the pending batches, tells every client to move, and waits until the Server's goroutines have
 // ended. A client that does not read delays it by about two seconds. It always returns nil.
 func (s *Server) Close() error {
+	s.workerMutex.Lock()
 	s.cancel()
+	s.workerMutex.Unlock()
 	_ = s.config.Listener.Close()
 	s.workers.Wait()
 	for _, sh := range s.shards {

@@ -20,7 +20,7 @@ const (
 	// repairShareDivisor limits a stream's history for repairs to this fraction of the free memory, which leaves any
 	// stream this many times as much for a burst.
 	repairShareDivisor = 16
-	// backpressureFactor is the lag that causes backpressure, as a multiple of the history for repairs. It is above 1
+	// backpressureFactor is the least lag that causes backpressure, as a multiple of the history for repairs. It is above 1
 	// so that a backlog of that history alone causes none.
 	backpressureFactor = 2
 	// drainDelay is how long a stream that has left the routes still accepts the batches that were in flight.
@@ -42,7 +42,7 @@ type stream struct {
 	// fanOuts has an element for each shard, which is nil while the shard has no feed of the stream.
 	fanOuts     []*fanOut
 	subscribers map[identity.PublicKey]*subscriber
-	fetches     map[identity.PublicKey]*fetch
+	fetches     map[fetchID]*fetch
 	// links are the publisher links that this stream admitted, oldest first.
 	links []*publisherLink
 	// laggingCount counts the feeds that cause backpressure.
@@ -54,6 +54,9 @@ type stream struct {
 	// acceptedAt is when the log last accepted a frame.
 	acceptedAt time.Time
 	follower   followerState
+	filler     fillerState
+	// isWitness means that a publisher link has delivered a frame since the stream was last assigned.
+	isWitness bool
 	// hasPublisher and isStalled are what the feeds were last told.
 	hasPublisher, isStalled bool
 
@@ -67,7 +70,7 @@ type stream struct {
 func newStream(server *Server, assigned *route) *stream {
 	st := &stream{
 		server: server, id: protocol.StreamID(assigned.GetStreamId()), fanOuts: make([]*fanOut, len(server.shards)), isStalled: true,
-		subscribers: make(map[identity.PublicKey]*subscriber), fetches: make(map[identity.PublicKey]*fetch),
+		subscribers: make(map[identity.PublicKey]*subscriber), fetches: make(map[fetchID]*fetch),
 	}
 	st.follower.peerIndex = rand.IntN(math.MaxInt32)
 	st.route.Store(assigned)
@@ -76,21 +79,25 @@ func newStream(server *Server, assigned *route) *stream {
 
 // appendFrameLocked adds a verified frame, which came from source or, if that is nil, from a peer.
 func (st *stream) appendFrameLocked(header wire.Header, frame wire.Frame, source *publisherLink, now time.Time) streamlog.Outcome {
-	previousRun, previousHead, previousBytes := st.log.GetRun(), st.log.GetHead(), st.log.GetByteCount()
+	previousRun, previousBytes := st.log.GetRun(), st.log.GetByteCount()
+	_, previousFrameCount := st.log.GetEmptyFrame()
 	outcome := st.log.Append(header, frame, protocol.NewTimestamp(now))
 	if outcome == streamlog.Superseded {
 		return outcome
 	}
-	if header.GetRun() != previousRun {
+	if st.log.GetRun() != previousRun {
 		st.dismissPublisherLocked()
 	}
-	if source != nil {
-		st.publisher, st.publisherSeenAt = source, now
+	if source != nil && header.GetRun() == st.log.GetRun() {
+		st.publisher, st.publisherSeenAt, st.isWitness = source, now, true
 	}
 	if outcome != streamlog.Duplicate {
 		st.acceptedAt = now
-		if outcome == streamlog.AcceptedAfterGap && previousHead != 0 {
+		if outcome == streamlog.AcceptedAfterGap && previousFrameCount == 0 {
+			st.filler.floor = header.Previous.Sequence
+		} else if outcome == streamlog.AcceptedAfterGap {
 			st.server.gapCount.Add(1)
+			st.requestFillLocked()
 		}
 		if header.Type == wire.TypeBatch {
 			st.batchCount, st.batchBytes = st.batchCount+1, st.batchBytes+int64(len(frame))
@@ -173,6 +180,17 @@ func (s *Server) getHistoryLimits() (repairBytes, unreadBytes int) {
 	return max(min(s.config.Limits.StreamHistoryBytes, freeBytes/repairShareDivisor), minHistoryBytes), max(freeBytes, minHistoryBytes)
 }
 
+// getLagLimits returns the lags at which a feed starts and stops causing backpressure. Backpressure delays every
+// subscriber, so it starts only when the lag approaches half of what the stream can retain.
+func (st *stream) getLagLimits() (startBytes, stopBytes int64) {
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	repairBytes, freeBytes := st.server.getHistoryLimits()
+	retainableBytes, minBytes := (st.log.GetByteCount()+freeBytes)/2, backpressureFactor*repairBytes
+	startBytes = int64(max(retainableBytes/2-minBytes, minBytes))
+	return startBytes, startBytes - int64(repairBytes)
+}
+
 func (st *stream) trimLogLocked(now time.Time) {
 	retention := streamlog.Retention{
 		OldestCursor: maxSequence,
@@ -201,13 +219,14 @@ func (st *stream) checkTimeouts(now time.Time) (isExpired bool) {
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
 	if !st.isClosed && st.isUnassignedForLocked(drainDelay, now) {
-		st.isClosed = true
+		st.isClosed, st.isWitness = true, false
 		st.dismissPublisherLocked()
 		st.scheduleFanOutsLocked()
 	}
 	st.trimLogLocked(now)
 	st.updateStatusLocked(now)
 	st.checkFollowerLocked(now)
+	st.checkFillerLocked(now)
 	return st.isUnassignedForLocked(wire.GetRetentionTime(st.server.config.EpochLength), now)
 }
 

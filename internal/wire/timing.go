@@ -12,3 +12,7 @@ func GetHeartbeatInterval(epochLength time.Duration) time.Duration {
 func GetRetentionTime(epochLength time.Duration) time.Duration {
 	return max(2*epochLength, 5*time.Minute)
 }
+
+// BackpressureWindow separates a burst, for which a reader may slow the publisher, from a rate that the reader cannot
+// sustain. Relays ignore a reader that is behind by more, and publishers average a stream's rate over it.
+const BackpressureWindow = time.Minute

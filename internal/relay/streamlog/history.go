@@ -1,6 +1,7 @@
 package streamlog
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -19,8 +20,9 @@ const (
 type history struct {
 	// floor is the last message that was evicted.
 	floor protocol.Sequence
-	// gapEnd is the last message that was never received.
-	gapEnd protocol.Sequence
+	// gaps are the ranges above floor that the history lacks, in order. evictedGapEnd is the end of the last below it.
+	gaps          []Gap
+	evictedGapEnd protocol.Sequence
 	// segments are not empty, and are ordered oldest first.
 	segments []segment
 	// byteCount is the sum of the segments' capacities.
@@ -29,12 +31,14 @@ type history struct {
 	appendedBytes int64
 }
 
+// Gap is the range (After, Until] of missing messages.
+type Gap struct{ After, Until protocol.Sequence }
+
 // segment holds batches with no gap between them.
 type segment struct {
 	entries []entry
 	frames  []byte
-	// gapEnd and offset are the history's gapEnd and appendedBytes before the first batch.
-	gapEnd         protocol.Sequence
+	// offset is the size of all earlier batches, evicted ones included.
 	offset         int64
 	lastReceivedAt protocol.Timestamp
 }
@@ -69,27 +73,84 @@ type Chunk struct {
 	BatchCount, MessageCount int
 	// LagBytes is the size of the batches after the chunk.
 	LagBytes int64
+	// ReceivedAt is no earlier than the arrival of the chunk's batches.
+	ReceivedAt protocol.Timestamp
 }
 
-func (h *history) appendBatch(header wire.Header, frame wire.Frame, now protocol.Timestamp) {
-	var last *segment
-	if len(h.segments) > 0 {
-		last = &h.segments[len(h.segments)-1]
+// searchGaps returns the index of the first gap that ends above after.
+func (h *history) searchGaps(after protocol.Sequence) int {
+	return sort.Search(len(h.gaps), func(index int) bool { return h.gaps[index].Until > after })
+}
+
+// searchSegments returns the index of the first segment that ends above after.
+func (h *history) searchSegments(after protocol.Sequence) int {
+	switch lastIndex := len(h.segments) - 1; {
+	case lastIndex < 0 || after >= h.segments[lastIndex].getLastEntry().last:
+		return len(h.segments)
+	case after >= h.segments[lastIndex].entries[0].last:
+		return lastIndex
+	default:
+		return sort.Search(lastIndex, func(index int) bool { return h.segments[index].getLastEntry().last > after })
 	}
-	if last == nil || last.gapEnd != h.gapEnd || len(last.frames)+len(frame) > cap(last.frames) {
-		if last != nil {
-			h.byteCount -= last.releaseSpareBytes()
-		}
-		size := max(min(h.byteCount, MaxChunkBytes), minSegmentBytes, len(frame))
-		h.segments = append(h.segments, segment{
-			entries: make([]entry, 0, size/len(frame)), frames: make([]byte, 0, size), gapEnd: h.gapEnd, offset: h.appendedBytes,
-		})
-		h.byteCount += size
-		last = &h.segments[len(h.segments)-1]
+}
+
+// appendGap merges the gaps that successive heartbeats of one run reveal.
+func (h *history) appendGap(gap Gap) {
+	if index := len(h.gaps) - 1; index >= 0 && h.gaps[index].Until == gap.After && wire.GetGeneration(gap.After) == wire.GetGeneration(gap.Until) {
+		h.gaps[index].Until = gap.Until
+	} else {
+		h.gaps = append(h.gaps, gap)
 	}
-	last.frames, last.lastReceivedAt = append(last.frames, frame...), now
-	last.entries = append(last.entries, entry{header.GetHead().Sequence, int32(header.MessageCount), int32(len(last.frames))})
+}
+
+func (h *history) isWithinGap(header wire.Header) bool {
+	index := h.searchGaps(header.GetHead().Sequence - 1)
+	return header.Type == wire.TypeBatch && index < len(h.gaps) && h.gaps[index].After < header.FirstSequence
+}
+
+// shrinkGap leaves what precedes and follows a batch that isWithinGap.
+func (h *history) shrinkGap(header wire.Header) {
+	last := header.GetHead().Sequence
+	index := h.searchGaps(last - 1)
+	remainders := []Gap{{h.gaps[index].After, header.Previous.Sequence}, {last, h.gaps[index].Until}}
+	h.gaps = slices.Replace(h.gaps, index, index+1, slices.DeleteFunc(remainders, func(gap Gap) bool { return gap.After >= gap.Until })...)
+}
+
+// insertBatch returns its copy of frame.
+func (h *history) insertBatch(header wire.Header, frame wire.Frame, now protocol.Timestamp) wire.Frame {
+	index := h.prepareSegment(header.FirstSequence, len(frame))
+	target := &h.segments[index]
+	target.frames, target.lastReceivedAt = append(target.frames, frame...), now
+	target.entries = append(target.entries, entry{header.GetHead().Sequence, int32(header.MessageCount), int32(len(target.frames))})
+	for index++; index < len(h.segments); index++ {
+		h.segments[index].offset += int64(len(frame))
+	}
 	h.appendedBytes += int64(len(frame))
+	return target.frames[len(target.frames)-len(frame):]
+}
+
+// prepareSegment returns the index of the segment at whose end the batch that starts at first belongs and fits.
+func (h *history) prepareSegment(first protocol.Sequence, frameSize int) int {
+	index := h.searchSegments(first)
+	if index > 0 {
+		previous := &h.segments[index-1]
+		followsGap := h.searchGaps(previous.getLastEntry().last) != h.searchGaps(first)
+		if !followsGap && len(previous.frames)+frameSize <= cap(previous.frames) {
+			return index - 1
+		}
+		h.byteCount -= previous.releaseSpareBytes()
+	}
+	size, offset := max(min(h.byteCount, MaxChunkBytes), minSegmentBytes, frameSize), h.appendedBytes
+	if index < len(h.segments) {
+		// No later segment releases the spare bytes of this one, and a peer chooses the order in which a gap fills.
+		size, offset = max(minSegmentBytes, frameSize), h.segments[index].offset
+		if index > 0 && h.segments[index-1].getLastEntry().last+1 == first {
+			size = max(size, min(2*len(h.segments[index-1].frames), MaxChunkBytes))
+		}
+	}
+	h.segments = slices.Insert(h.segments, index, segment{entries: make([]entry, 0, size/frameSize), frames: make([]byte, 0, size), offset: offset})
+	h.byteCount += size
+	return index
 }
 
 // Retention selects the batches that Trim keeps.
@@ -111,6 +172,9 @@ func (h *history) Trim(retention Retention) {
 			return
 		}
 		h.floor = oldest.getLastEntry().last
+		if count := h.searchGaps(h.floor); count > 0 {
+			h.evictedGapEnd, h.gaps = h.gaps[count-1].Until, h.gaps[count:]
+		}
 		h.byteCount -= cap(oldest.frames)
 		*oldest = segment{}
 		h.segments = h.segments[1:]
@@ -124,35 +188,53 @@ func (h *history) GetByteCount() int { return h.byteCount }
 func (h *history) GetFloor() protocol.Sequence { return h.floor }
 
 // GetGapEnd returns the last message that was never received, or 0.
-func (h *history) GetGapEnd() protocol.Sequence { return h.gapEnd }
+func (h *history) GetGapEnd() protocol.Sequence {
+	if len(h.gaps) == 0 {
+		return h.evictedGapEnd
+	}
+	return h.gaps[len(h.gaps)-1].Until
+}
+
+// FindGap returns the first missing range above after.
+func (h *history) FindGap(after protocol.Sequence) (gap Gap, isFound bool) {
+	index := h.searchGaps(after)
+	if index == len(h.gaps) {
+		return Gap{}, false
+	}
+	return Gap{max(after, h.gaps[index].After), h.gaps[index].Until}, true
+}
 
 // GetOldestCursor returns the lowest cursor from which the next Chunk is not a gap and omits nothing.
 func (h *history) GetOldestCursor() protocol.Sequence {
-	if len(h.segments) == 0 {
-		return max(h.floor, h.gapEnd)
+	leadingCount := len(h.gaps)
+	if len(h.segments) > 0 {
+		leadingCount = h.searchGaps(h.segments[0].entries[0].last)
 	}
-	return max(h.floor, h.segments[0].gapEnd)
+	if leadingCount == 0 {
+		return h.floor
+	}
+	return h.gaps[leadingCount-1].Until
 }
 
 // ReadChunk returns the start of what is retained of (after, until].
 func (h *history) ReadChunk(after, until protocol.Sequence) Chunk {
-	index := len(h.segments) - 1
-	if index < 0 || after >= h.segments[index].getLastEntry().last {
-		return newGapChunk(after, min(until, h.gapEnd))
+	if after >= until {
+		return Chunk{}
 	}
-	if after < h.segments[index].entries[0].last {
-		index = sort.Search(index, func(index int) bool { return h.segments[index].getLastEntry().last > after })
+	index := h.searchSegments(after)
+	if gap, isFound := h.FindGap(after); isFound && (index == len(h.segments) || gap.Until < h.segments[index].entries[0].last) {
+		return Chunk{Last: min(until, gap.Until)}
+	}
+	if index == len(h.segments) {
+		return Chunk{}
 	}
 	found := &h.segments[index]
-	if after < found.gapEnd || after >= until {
-		return newGapChunk(after, min(until, found.gapEnd))
-	}
 	skippedCount := sort.Search(len(found.entries), func(index int) bool { return found.entries[index].last > after })
 	var start int32
 	if skippedCount > 0 {
 		start = found.entries[skippedCount-1].end
 	}
-	var chunk Chunk
+	chunk := Chunk{ReceivedAt: found.lastReceivedAt}
 	for _, batch := range found.entries[skippedCount:] {
 		if batch.getFirst() > until {
 			break
@@ -163,11 +245,4 @@ func (h *history) ReadChunk(after, until protocol.Sequence) Chunk {
 		chunk.MessageCount += int(batch.messageCount)
 	}
 	return chunk
-}
-
-func newGapChunk(after, until protocol.Sequence) Chunk {
-	if after >= until {
-		return Chunk{}
-	}
-	return Chunk{Last: until}
 }

@@ -28,8 +28,10 @@ type Outcome uint8
 const (
 	// Accepted means that the frame follows the head.
 	Accepted Outcome = iota
-	// AcceptedAfterGap means that the messages between the head and the frame are given up.
+	// AcceptedAfterGap means that the messages between the head and the frame become a gap.
 	AcceptedAfterGap
+	// Filled means that the frame is a batch of a gap. The head and the run stay.
+	Filled
 	// Duplicate means that the frame belongs to the highest run, and has nothing new.
 	Duplicate
 	// Superseded means that the frame belongs to a run that cannot become the highest.
@@ -44,6 +46,8 @@ func (l *Log) IsHigherRun(run wire.Run, now protocol.Timestamp) bool {
 // Classify returns what Append would.
 func (l *Log) Classify(header wire.Header, now protocol.Timestamp) Outcome {
 	switch run := header.GetRun(); {
+	case l.isWithinGap(header) && (run == l.run || run.Generation < l.run.Generation):
+		return Filled
 	case run != l.run && !l.IsHigherRun(run, now):
 		return Superseded
 	case !header.IsAfter(l.latest) || header.FirstSequence <= l.head:
@@ -61,13 +65,15 @@ func (l *Log) Append(header wire.Header, frame wire.Frame, now protocol.Timestam
 	switch outcome {
 	case Duplicate, Superseded:
 		return outcome
+	case Filled:
+		l.shrinkGap(header)
+		l.insertBatch(header, frame, now)
+		return outcome
 	case AcceptedAfterGap:
-		l.gapEnd = header.Previous.Sequence
+		l.appendGap(Gap{After: l.head, Until: header.Previous.Sequence})
 	}
 	if header.Type == wire.TypeBatch {
-		l.appendBatch(header, frame, now)
-		frames := l.segments[len(l.segments)-1].frames
-		l.latestFrame = frames[len(frames)-len(frame):]
+		l.latestFrame = l.insertBatch(header, frame, now)
 	} else {
 		l.latestFrame = slices.Clone(frame)
 	}

@@ -2,6 +2,7 @@ package streamlog_test
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"testing"
@@ -28,11 +29,12 @@ func decodeFrame(t require.TestingT, frame wire.Frame) signedFrame {
 	return signedFrame{header, frame}
 }
 
-// checkAgainstList compares a Log with a list, over frames that are skipped and repeated, restarts and evictions.
+// checkAgainstList compares a Log with a list, over frames that are skipped, filled in and repeated, restarts and evictions.
 func checkAgainstList(t *rapid.T) {
 	var log streamlog.Log
 	var accepted []signedFrame
 	var skipped []protocol.Sequence
+	skippedBatches := map[protocol.Sequence]signedFrame{}
 	run := wiretest.Stream{Key: identity.GenerateKey()}.StartFirstRun()
 	positions := []protocol.Sequence{0, math.MaxUint64}
 	signBatch := func(t *rapid.T) signedFrame {
@@ -53,7 +55,26 @@ func checkAgainstList(t *rapid.T) {
 			require.Equal(t, wire.NewHeadProof(batch.frame), log.ProveRun())
 			accepted = append(accepted, batch)
 		},
-		"skip":    func(t *rapid.T) { skipped = append(skipped, signBatch(t).GetHead().Sequence) },
+		"skip": func(t *rapid.T) {
+			for range rapid.IntRange(1, 4).Draw(t, "batchCount") {
+				batch := signBatch(t)
+				skipped, skippedBatches[batch.GetHead().Sequence] = append(skipped, batch.GetHead().Sequence), batch
+			}
+		},
+		"fill": func(t *rapid.T) {
+			if len(skipped) == 0 {
+				t.Skip("no batch is missing")
+			}
+			index := rapid.IntRange(0, len(skipped)-1).Draw(t, "index")
+			if skipped[index] <= log.GetFloor() || skipped[index] > log.GetHead() {
+				t.Skip("the batch is in no gap")
+			}
+			batch, proof := skippedBatches[skipped[index]], log.ProveRun()
+			require.Equal(t, streamlog.Filled, log.Append(batch.Header, batch.frame, 0))
+			require.Equal(t, proof, log.ProveRun())
+			skipped, accepted = slices.Delete(skipped, index, index+1), append(accepted, batch)
+			slices.SortFunc(accepted, func(first, second signedFrame) int { return cmp.Compare(first.FirstSequence, second.FirstSequence) })
+		},
 		"restart": func(t *rapid.T) { run = run.StartNextRun(rapid.Bool().Draw(t, "hasCrashed")) },
 		"heartbeat": func(t *rapid.T) {
 			heartbeat := decodeFrame(t, run.SignHeartbeat(time.Unix(1, 0)))
@@ -90,10 +111,15 @@ func checkAgainstList(t *rapid.T) {
 				if actual = append(actual, chunk.Frames...); len(chunk.Frames) == 0 {
 					undeclared = slices.DeleteFunc(undeclared, func(sequence protocol.Sequence) bool { return sequence > after && sequence <= chunk.Last })
 				}
+				if len(chunk.Frames) > 0 && until == math.MaxUint64 {
+					require.EqualValues(t, len(expected)-len(actual), chunk.LagBytes)
+				}
 				after = chunk.Last
 			}
 			require.True(t, bytes.Equal(expected, actual), "got %d bytes, expected %d", len(actual), len(expected))
 			require.Empty(t, undeclared)
+			missingCount, _ := slices.BinarySearch(skipped, log.GetHead()+1)
+			require.Equal(t, slices.Max(append([]protocol.Sequence{0}, skipped[:missingCount]...)), log.GetGapEnd())
 		},
 	})
 }

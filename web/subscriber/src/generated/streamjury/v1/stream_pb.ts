@@ -231,7 +231,7 @@ export type RepairEnd = Message<"streamjury.v1.RepairEnd"> & {
   requestId: bigint;
 
   /**
-   * The relay's head. Messages above it may still reach the relay; missing ones up to it will not.
+   * The relay's head. Messages above it may still reach the relay; missing ones up to it only from its peers.
    *
    * @generated from field: uint64 head = 2;
    */
@@ -246,7 +246,7 @@ export const RepairEndSchema: GenMessage<RepairEnd> = /*@__PURE__*/
   messageDesc(file_streamjury_v1_stream, 7);
 
 /**
- * Gap declares that the relay never received the range's messages. The live feed continues above it.
+ * Gap declares that the relay lacks the range's messages. The live feed continues above it.
  *
  * @generated from message streamjury.v1.Gap
  */
@@ -454,7 +454,7 @@ export enum CloseCode {
   UNSPECIFIED = 0,
 
   /**
-   * A probe has ended, or there is no subscriber to probe or publisher to follow.
+   * A probe or the fetch of a range has ended, or there is no subscriber to probe or publisher to follow.
    *
    * @generated from enum value: CLOSE_CODE_COMPLETE = 1;
    */
