@@ -44,10 +44,10 @@ type Tick struct{}
 type NetworkUpdated struct {
 	Status *apiv1.NetworkStatus
 	// WatchedDeliveries and UnwatchedDeliveries are the reported deliveries per epoch on streams with and without a
-	// sentinel. A Peer counts its own. A Sentinel counts its sponsor's, at the relays of its shard, as watched.
+	// sentinel. A Peer counts its own. A Sentinel counts its sponsor's as watched.
 	WatchedDeliveries, UnwatchedDeliveries uint64
 	// Positions are the candidates for background audits. A Peer lists the other relays of each of its streams. A
-	// Sentinel lists each relay of its shard that serves the sponsor, once, with any Stream.
+	// Sentinel lists each relay that serves the sponsor, once, with any Stream.
 	Positions []Position
 }
 
@@ -99,6 +99,9 @@ type Ticket struct {
 
 // SampleEnded answers RunSample, once Sample.IsDone.
 type SampleEnded struct{ Sample *Sample }
+
+// SampleProgressed is the loss that a running Sample has seen. It precedes that sample's SampleEnded.
+type SampleProgressed struct{ sample *Sample }
 
 // ProbeEnded answers SendProbe.
 type ProbeEnded struct {
@@ -176,16 +179,17 @@ type ForwardReport struct{ Receipt *apiv1.Receipt }
 // ReportDeliveryQuality.
 type Submit struct{ Body *apiv1.TransactionBody }
 
-func (Tick) isEvent()           {}
-func (NetworkUpdated) isEvent() {}
-func (LossReported) isEvent()   {}
-func (CaseUpdated) isEvent()    {}
-func (TargetFetched) isEvent()  {}
-func (TicketsFetched) isEvent() {}
-func (SampleEnded) isEvent()    {}
-func (ProbeEnded) isEvent()     {}
-func (HandshakeEnded) isEvent() {}
-func (SurveyEnded) isEvent()    {}
+func (Tick) isEvent()             {}
+func (NetworkUpdated) isEvent()   {}
+func (LossReported) isEvent()     {}
+func (CaseUpdated) isEvent()      {}
+func (TargetFetched) isEvent()    {}
+func (TicketsFetched) isEvent()   {}
+func (SampleEnded) isEvent()      {}
+func (SampleProgressed) isEvent() {}
+func (ProbeEnded) isEvent()       {}
+func (HandshakeEnded) isEvent()   {}
+func (SurveyEnded) isEvent()      {}
 
 func (FetchTarget) isAction()      {}
 func (FetchTickets) isAction()     {}

@@ -81,6 +81,8 @@ func (e *engine) applyEvent(now time.Time, event Event) {
 		e.applyTarget(now, event)
 	case TicketsFetched:
 		e.applyTickets(now, event)
+	case SampleProgressed:
+		e.applyProgress(now, event.sample)
 	case SampleEnded:
 		e.applySample(now, event.Sample)
 	}
@@ -101,15 +103,11 @@ func (e *engine) scheduleSuspect(now time.Time, audited *suspect) {
 }
 
 func (e *engine) wakeSuspect(now time.Time, audited *suspect) {
-	fresh, aged := &audited.samplers[freshSampler], &audited.samplers[agedSampler]
 	switch {
 	case audited.isCleared(now, e.config.EpochLength):
 		e.removeSuspect(audited)
 	case audited.opensAtWake:
-		due := fresh
-		if e.config.Random.Float64()*(fresh.samplesPerS+aged.samplesPerS) >= fresh.samplesPerS {
-			due = aged
-		}
+		due := audited.drawSampler(e.config.Random)
 		due.waitingCount, due.waitingRate = min(maxQueuedSamples, due.waitingCount+1), due.samplesPerS
 		e.openSamples(now, due)
 		e.refreshTarget(now, audited, now.Add(-audited.allowances.periodLength))
@@ -201,7 +199,7 @@ func (e *engine) openSample(now time.Time, due *sampler, planned plannedSample, 
 	e.actions = append(e.actions, RunSample{Sample: &Sample{
 		Target: audited.endpoint, Stream: stream, Ticket: planned.ticket,
 		UseWebSocket: audited.endpoint.GetWebsocketUrl() != "" && e.config.Random.Uint32N(100) < stream.GetWebsocketPercent(),
-		sampler:      due, window: planned.order.window, exposure: samplesPerS / planned.order.window.weightSum, reservation: reservation,
+		sampler:      due, window: planned.order.window, exposure: samplesPerS * planned.order.window.getRelativeExposure() / planned.order.window.weightSum, reservation: reservation,
 		timing: subscribercore.Timing{
 			EpochLength: e.config.EpochLength, Deadline: time.Duration(stream.GetDeadlineMs()) * time.Millisecond,
 			DeclaredRate: stream.GetDeclaredMessagesPerS(),
@@ -215,7 +213,7 @@ func (e *engine) applySample(now time.Time, sample *Sample) {
 	if !e.isAudited(audited) {
 		return
 	}
-	audited.addSampleScore(now, sample, e.config.EpochLength)
+	audited.addSampleScore(sample)
 	if sample.isConclusive() {
 		audited.recordTraffic(now, sample, e.config.EpochLength)
 		e.verifySample(now, audited, sample)

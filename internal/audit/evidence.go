@@ -21,6 +21,8 @@ type allowances struct {
 	periodLength time.Duration
 	lastPeriod   int
 	counts       [testCount]float64
+	// largest holds, for each period, the largest count since its start, at the current message rates.
+	largest [testCount]float64
 	// unreported is the allowance for the deliveries that the latest report may lack.
 	unreported float64
 }
@@ -31,19 +33,26 @@ func (a *allowances) getPeriod(at time.Time) int { return int(at.Sub(a.startedAt
 func (a *allowances) recordDeliveries(now time.Time, deliveries float64) {
 	count, period := max(1, rules.AllowedLoss*deliveries), a.getPeriod(now)
 	for skipped := max(a.lastPeriod, period-testCount) + 1; skipped <= period; skipped++ {
-		a.counts[skipped%testCount] = count
+		a.counts[skipped%testCount], a.largest[skipped%testCount] = count, count
 	}
 	a.lastPeriod, a.counts[period%testCount] = period, max(a.counts[period%testCount], count)
+	for index := range a.largest {
+		a.largest[index] = max(a.largest[index], count)
+	}
+}
+
+// followRates takes a change of the deliveries that message rates explain. A rate counts the last epoch's messages, so
+// its fall lowers the allowance of the window that ends now. A fall of the audience does not.
+func (a *allowances) followRates(change float64) {
+	for index := range a.largest {
+		a.largest[index] += rules.AllowedLoss * change
+	}
 }
 
 // sumSince covers the time from the start of firstPeriod with whole epochs, and with one that ends now. The last
 // deliveries of a whole epoch are reported in the period after it.
 func (a *allowances) sumSince(firstPeriod int) float64 {
-	// A fall in the reported deliveries does not take the allowance from the losses before it.
-	var sum float64
-	for period := a.lastPeriod - (a.lastPeriod-firstPeriod)%periodsPerEpoch; period <= a.lastPeriod; period++ {
-		sum = max(sum, a.counts[period%testCount]+a.unreported)
-	}
+	sum := a.largest[(a.lastPeriod-(a.lastPeriod-firstPeriod)%periodsPerEpoch)%testCount] + a.unreported
 	for next := firstPeriod + periodsPerEpoch; next <= a.lastPeriod; next += periodsPerEpoch {
 		sum += max(a.counts[(next-2)%testCount], a.counts[(next-1)%testCount], a.counts[next%testCount])
 	}
@@ -82,13 +91,15 @@ func (e *evidence) addSample(sample *Sample, allowed *allowances) {
 			*current = test{period: period, allowance: allowed.counts[period%testCount]}
 		}
 		for measure, losses := range sample.loss {
-			lostCount := 0.0
+			var lostCount, countedCount float64
 			for class, count := range losses {
-				if lostCount += count; lostCount == 0 || sample.openedAt.Before(e.restartedAt[class]) {
+				lostCount, countedCount = lostCount+count, countedCount+sample.counted.loss[measure][class]
+				if lostCount == countedCount || sample.openedAt.Before(e.restartedAt[class]) {
 					continue
 				}
 				for index, penalty := range penalties {
-					current.logProducts[class][measure][index] += math.Log1p(lostCount * penalty / (current.allowance * sample.exposure))
+					bet := penalty / (current.allowance * sample.exposure)
+					current.logProducts[class][measure][index] += math.Log((1 + lostCount*bet) / (1 + countedCount*bet))
 				}
 			}
 		}

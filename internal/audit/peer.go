@@ -40,8 +40,8 @@ func (p *Peer) Step(now time.Time, event Event) []Action {
 		p.applyLossReport(now, event)
 	case ProbeEnded:
 		// A missing receipt shows nothing, because many subscribers never sign and many positions have none.
-		if float64(event.Receipt.GetMissedCount()) > scoreDrift*float64(event.Receipt.GetReceivedCount()) {
-			p.addComplaint(now, event.Relay, backgroundComplaint, event.Receipt.GetUnavailable())
+		if float64(event.Receipt.GetMissedCount()) > neutralLoss*float64(event.Receipt.GetReceivedCount()) {
+			p.addComplaint(now, event.Relay, event.Receipt.GetUnavailable())
 		}
 	}
 	return p.actions

@@ -5,7 +5,7 @@ import "github.com/streamjury/streamjury/internal/rules"
 // A peer hears of a dropper once or twice, so one report starts a check, and only while the bucket is nearly full. A
 // flag and a screening vote are no evidence: they need only more loss than the allowance explains, in several samples.
 var peerPolicy = policy{
-	logThreshold: -3, minFailures: 4, scoreRate: 800, fullScore: 3, scoreExponent: 0.3, reserveExponent: 10, ticketCount: 8,
+	logThreshold: -3, minFailures: 4, ticketCount: 8,
 	watchedShare: 0.0002, unwatchedShare: 0.002, backgroundShare: 0.15, bucketEpochs: rules.WindowEpochs,
 }
 

@@ -11,8 +11,8 @@ import (
 
 // windowClass is one kind of sample. Its durations are in epochs.
 type windowClass struct {
-	// A window opens at the subscription age ageEpochs, and lasts for meanMessages at the reported rate, up to maxWindowEpochs.
-	ageEpochs, meanMessages float64
+	// A window opens at the subscription age ageEpochs, and lasts for meanMessages at the reported rate, up to maxEpochs.
+	ageEpochs, meanMessages, maxEpochs float64
 	// weights are the shares of the class's measures in the e-value.
 	weights [measureCount]float64
 }
@@ -21,26 +21,22 @@ type windowClass struct {
 const (
 	freshSampler = iota
 	agedSampler
+	rapidSampler
 )
 
 // A fresh window holds about as many messages as its overhead costs, and rarely two losses, of which the second proves
 // less. An aged one starts above the age of T/5 that P3 covers, and holds about as many messages as its ageing costs.
-// Independent loss gets the largest weight, because its delay is the one to minimize.
+// Rapid samples convict steady loss soon after it exceeds the allowance. Their windows are shorter, so their exposure
+// builds up sooner, and they are so many that their weight hardly matters.
 var windowClasses = [...]windowClass{
-	freshSampler: {meanMessages: 4, weights: [measureCount]float64{0.6, 0.2}},
-	agedSampler:  {ageEpochs: 0.25, meanMessages: 24, weights: [measureCount]float64{0.1, 0.1}},
+	freshSampler: {meanMessages: 4, maxEpochs: 0.12, weights: [measureCount]float64{0.55, 0.2}},
+	agedSampler:  {ageEpochs: 0.25, meanMessages: 24, maxEpochs: 0.12, weights: [measureCount]float64{0.1, 0.1}},
+	rapidSampler: {meanMessages: 6, maxEpochs: 0.04, weights: [measureCount]float64{0.04, 0.01}},
 }
-
-// A window on a slow stream lasts maxWindowEpochs. While a score is high it lasts urgentWindowEpochs, which costs more
-// for each message and returns the result sooner.
-const (
-	maxWindowEpochs    = 0.12
-	urgentWindowEpochs = 0.035
-)
 
 // penalties are the values of k in the e-process: the log evidence that one epoch's allowance explains. The smallest
 // needs the fewest failed samples, and the largest the least time.
-var penalties = [...]float64{4, 16, 64}
+var penalties = [...]float64{5, 15, 45, 135}
 
 // jurorThreshold keeps a jury's error under the 1e-4 of P2: P(Binomial(21, 0.15 + 0.85/250) >= 11) is 9e-5.
 const jurorThreshold = 250
@@ -51,13 +47,9 @@ type policy struct {
 	logThreshold float64
 	minFailures  uint32
 
-	// The sampling rate adds baseRate, shareRate at a full complaint share, and scoreRate at a full score. The rates are
-	// in audit messages per epoch, or for a seat in budgets per duration. Aged samples get agedShare of the rate.
-	baseRate, shareRate, scoreRate, agedShare float64
-	// fullScore is the score that earns scoreRate. The rate is the power scoreExponent of the part that is reached.
-	fullScore, scoreExponent float64
-	// reserveExponent is the power of the budget's fill by which a report's score shrinks.
-	reserveExponent float64
+	// baseRate is a fixed sampling rate, and 0 for one that follows suspicion. It is in audit messages per epoch, or for a
+	// seat in budgets per duration. Aged samples add agedShare of it.
+	baseRate, agedShare float64
 	// ticketCount is the size of a request for tickets. It is 1 for an auditor that issues them itself, at no cost.
 	ticketCount int
 
@@ -74,7 +66,6 @@ type policy struct {
 const forwardingShare = 0.001
 
 var sentinelPolicy = policy{
-	logThreshold: math.Log(rules.RecordThreshold), shareRate: 7000, scoreRate: 90_000, agedShare: 0.25,
-	fullScore: 8, scoreExponent: 3, reserveExponent: 1.5, ticketCount: 1,
+	logThreshold: math.Log(rules.RecordThreshold), ticketCount: 1,
 	watchedShare: 0.0056, backgroundShare: 0.02, bucketEpochs: 1,
 }

@@ -78,10 +78,15 @@ type Sample struct {
 	outage      outage
 
 	// servedAt is the time of the last frame that was not late.
-	servedAt  time.Time
+	servedAt time.Time
+	// skipCount is the number of runs of messages that relay faults lost in the window.
+	skipCount float64
 	delivered cost
 	loss      [measureCount][classCount]float64
-	cost      cost
+	// counted is the part of the result that the Core already has, and isProgress marks a copy with a further part.
+	counted    sampleCounts
+	isProgress bool
+	cost       cost
 }
 
 // IsDone reports whether the sample has ended.
@@ -208,7 +213,9 @@ func (s *Sample) recordLoss(now time.Time, fault subscribercore.Fault, runLength
 		// The control's head shows how much of the run was published within the span.
 		s.recordOpeningLoss(referenceAt, class, min(count, s.countMissing()))
 	}
-	s.runStart = now
+	if s.runStart = now; class == classRelay && count > 0 && !now.Before(s.windowStart) {
+		s.skipCount++
+	}
 }
 
 // recordOpeningLoss scales the count messages that were lost from runStart to now.
@@ -242,7 +249,9 @@ func (s *Sample) advanceOpening(now time.Time) bool {
 	if !s.servedAt.IsZero() || s.window.age > 0 {
 		return s.delivered.frames > 0 || !s.servedAt.IsZero() && !s.hasLoss() || s.awaitTime(now, end)
 	}
-	if !s.awaitTime(now, end.Add(-s.getControlTimeout())) {
+	if s.window.isRapid {
+		return s.awaitTime(now, end)
+	} else if !s.awaitTime(now, end.Add(-s.getControlTimeout())) {
 		return false
 	} else if s.hasLoss() || isDue(now, end) {
 		return true
@@ -279,6 +288,8 @@ func (s *Sample) advanceState(now time.Time) []LinkAction {
 		s.closeLink(now, &s.link)
 		s.closeLink(now, &s.outage.control)
 		s.endedAt = now
+	} else if s.hasProgress() {
+		s.actions = append(s.actions, LinkAction{Kind: ReportProgress})
 	}
 	s.wakeAt = subscribercore.GetEarliest(s.wakeAt, subscribercore.GetEarliest(s.link.getWakeTime(), s.outage.control.getWakeTime()))
 	return s.actions

@@ -23,6 +23,8 @@ const (
 	PingLink
 	// CloseLink closes the connection. The Sample ignores its later events.
 	CloseLink
+	// ReportProgress passes Sample.TakeProgress to the Core. It concerns no link.
+	ReportProgress
 )
 
 // LinkAction is an output of a Sample.

@@ -1,11 +1,13 @@
 package audit
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/rules"
 )
 
 const (
@@ -23,6 +25,8 @@ type window struct {
 	// age is the time from the subscription to the window. A backup link spends it without a live feed.
 	age, duration time.Duration
 	isBackup      bool
+	// isRapid marks a sample that reports each loss at once, and leaves a silence to the other classes.
+	isRapid bool
 	// meanMessages is the window's content at the reported rate, and maxBatches ends it early.
 	meanMessages, maxBatches float64
 	// weightSum is the sampler's sum of subscribers / duration, in 1/s, when the stream was drawn.
@@ -31,6 +35,12 @@ type window struct {
 
 func (w window) countMessages(duration time.Duration) float64 {
 	return w.meanMessages * duration.Seconds() / w.duration.Seconds()
+}
+
+// getRelativeExposure is lower where a window is mostly overhead. As in stratified sampling, the best effort falls with
+// the square root of the cost. The floor keeps a stream sampled that is reported as silent.
+func (w window) getRelativeExposure() float64 {
+	return math.Sqrt(max(rules.AllowedLoss, w.meanMessages/(w.meanMessages+exchangeMessages)))
 }
 
 // getBackupProbability bounds the mean cost of ageing at any rate. Some samples always age on the live feed, because
@@ -57,12 +67,12 @@ type sampler struct {
 	index int
 	// samplesPerS is the rate at which the suspect's next opening was drawn.
 	samplesPerS float64
-	// isUrgent selects urgentWindowEpochs.
-	isUrgent bool
 
 	// cumulativeWeights is parallel to suspect.streams.
 	cumulativeWeights []float64
 	meanCost          cost
+	// meanMessages is the mean content of a window.
+	meanMessages float64
 
 	// waitingCount openings wait for a ticket, the last of them drawn at waitingRate. omittedCount got none.
 	waitingCount, omittedCount int
@@ -83,26 +93,22 @@ type plannedSample struct {
 
 func (s *sampler) getWindow(stream *apiv1.AuditStream, epochLength time.Duration) window {
 	class, messagesPerEpoch := windowClasses[s.index], float64(stream.GetMessagesPerEpoch())
-	maxEpochs := maxWindowEpochs
-	if s.isUrgent {
-		maxEpochs = urgentWindowEpochs
-	}
-	duration := max(minWindow, scaleDuration(epochLength, min(maxEpochs, class.meanMessages/messagesPerEpoch)))
+	duration := max(minWindow, scaleDuration(epochLength, min(class.maxEpochs, class.meanMessages/messagesPerEpoch)))
 	return window{
 		age: scaleDuration(epochLength, class.ageEpochs), duration: duration, meanMessages: messagesPerEpoch * duration.Seconds() / epochLength.Seconds(),
-		maxBatches: maxBurstFactor * class.meanMessages,
+		maxBatches: maxBurstFactor * class.meanMessages, isRapid: s.index == rapidSampler,
 	}
 }
 
 // planStreams recomputes the weights after a change of the suspect's streams.
 func (s *sampler) planStreams(epochLength time.Duration) {
-	var weightSum float64
+	var weightSum, messageSum float64
 	var costSum cost
 	s.cumulativeWeights, s.meanCost = slices.Grow(s.cumulativeWeights[:0], len(s.suspect.streams)), cost{}
 	for _, stream := range s.suspect.streams {
 		planned := s.getWindow(stream, epochLength)
-		weight := float64(stream.GetSubscriberCount()) / planned.duration.Seconds()
-		weightSum += weight
+		weight := float64(stream.GetSubscriberCount()) * planned.getRelativeExposure() / planned.duration.Seconds()
+		weightSum, messageSum = weightSum+weight, messageSum+weight*planned.meanMessages
 		costSum.add(planned.estimateCost(), weight*(1-planned.getBackupProbability()))
 		planned.isBackup = true
 		costSum.add(planned.estimateCost(), weight*planned.getBackupProbability())
@@ -110,6 +116,7 @@ func (s *sampler) planStreams(epochLength time.Duration) {
 	}
 	if weightSum > 0 {
 		s.meanCost.add(costSum, 1/weightSum)
+		s.meanMessages = messageSum / weightSum
 	}
 	// A sample that was planned for more subscribers would weigh its loss against an allowance for fewer.
 	s.tickets = slices.DeleteFunc(s.tickets, func(planned plannedSample) bool { return planned.order.window.weightSum > unreportedGrowth*weightSum })

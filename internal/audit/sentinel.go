@@ -3,7 +3,6 @@ package audit
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -28,13 +27,9 @@ type epochRecord struct {
 	pay map[protocol.RelayID]uint64
 }
 
-// NewSentinel returns the Core of one shard of sponsor's sentinel. It has no budget until the first NetworkUpdated.
+// NewSentinel returns the Core of sponsor's sentinel. It has no budget until the first NetworkUpdated.
 func NewSentinel(config Config, sponsor protocol.SponsorID) *Sentinel {
-	// A background audit costs the integral of the rate that its score earns while it decays.
-	parameters := &sentinelPolicy
-	level := math.Pow(reportScore*backgroundComplaint/parameters.fullScore, parameters.scoreExponent)
-	backgroundMessages := parameters.scoreRate * level / (parameters.scoreExponent * scoreDecay)
-	sentinel := &Sentinel{watcher: newWatcher(config, parameters, backgroundMessages), epochs: map[protocol.Epoch]*epochRecord{}}
+	sentinel := &Sentinel{watcher: newWatcher(config, &sentinelPolicy, 30), epochs: map[protocol.Epoch]*epochRecord{}}
 	sentinel.sponsor, sentinel.judgeSample = sponsor, sentinel.recordSample
 	return sentinel
 }
@@ -43,7 +38,7 @@ func NewSentinel(config Config, sponsor protocol.SponsorID) *Sentinel {
 func (s *Sentinel) Step(now time.Time, event Event) []Action {
 	s.applyEvent(now, event)
 	if position, isDue := s.drawBackground(now); isDue {
-		s.addComplaint(now, position.Relay, backgroundComplaint, false)
+		s.addComplaint(now, position.Relay, false)
 	}
 	switch event := event.(type) {
 	case NetworkUpdated:

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -44,6 +45,7 @@ type suspect struct {
 	opensAtWake bool
 	heapIndex   int
 
+	target   *apiv1.AuditTarget
 	endpoint *apiv1.RelayEndpoint
 	// streams are those that this auditor can sample. deliveries counts all, per epoch.
 	streams     []*apiv1.AuditStream
@@ -67,6 +69,8 @@ type suspect struct {
 }
 
 func (s *suspect) setTarget(fetched TargetFetched, sponsor protocol.SponsorID, epochLength time.Duration) {
+	s.allowances.followRates(unreportedGrowth * sumRateChanges(s.target, fetched.Target))
+	s.target = fetched.Target
 	s.endpoint, s.isAbsent, s.deliveries, s.payPerEpoch = fetched.Target.GetRelay(), fetched.IsAbsent, 0, 0
 	s.streams = slices.Grow(s.streams[:0], len(fetched.Target.GetStreams()))
 	for _, stream := range fetched.Target.GetStreams() {
@@ -86,6 +90,18 @@ func (s *suspect) setTarget(fetched TargetFetched, sponsor protocol.SponsorID, e
 	for index := range s.samplers {
 		s.samplers[index].planStreams(epochLength)
 	}
+}
+
+// sumRateChanges returns the change of the deliveries that is due to message rates. It leaves out a rate that halves at
+// once, as after a restart of the publisher, which forgets its count.
+func sumRateChanges(previous, current *apiv1.AuditTarget) (sum float64) {
+	for index, before := range previous.GetStreams()[:min(len(previous.GetStreams()), len(current.GetStreams()))] {
+		after := current.GetStreams()[index]
+		if change := float64(after.GetMessagesPerEpoch()) - float64(before.GetMessagesPerEpoch()); after.GetStreamId() == before.GetStreamId() && -change < float64(after.GetMessagesPerEpoch()) {
+			sum += change * float64(before.GetSubscriberCount())
+		}
+	}
+	return sum
 }
 
 // hasStream reports whether the relay must still accept a ticket that was ordered for stream.
@@ -113,21 +129,27 @@ func (s *suspect) showsOnlyPathFaults() bool {
 
 // updateRates sets each sampler's rate, and returns their sum in samples per second.
 func (s *suspect) updateRates(now time.Time, epochLength time.Duration) (sum float64) {
-	s.decaySuspicion(now, epochLength)
 	for index := range s.samplers {
 		current := &s.samplers[index]
 		if current.samplesPerS = 0; len(s.streams) == 0 || s.budget.getFill(now) < s.budget.getShare(current.meanCost) || now.Before(s.pausedUntil) {
 			continue
 		}
-		rate, isUrgent := s.getRate(now, index)
-		if isUrgent != current.isUrgent {
-			current.isUrgent = isUrgent
-			current.planStreams(epochLength)
-		}
-		current.samplesPerS = rate * s.rateScale / max(1, s.budget.capacity.frames) / s.budget.getShare(current.meanCost) / epochLength.Seconds()
+		current.samplesPerS = s.getRate(now, index) * s.rateScale / max(1, s.budget.capacity.frames) / s.budget.getShare(current.meanCost) / epochLength.Seconds()
 		sum += current.samplesPerS
 	}
 	return sum
+}
+
+// drawSampler selects the sampler of an opening in proportion to the rates.
+func (s *suspect) drawSampler(random *rand.Rand) (drawn *sampler) {
+	var sum float64
+	for index := range s.samplers {
+		current := &s.samplers[index]
+		if sum += current.samplesPerS; drawn == nil || random.Float64()*sum < current.samplesPerS {
+			drawn = current
+		}
+	}
+	return drawn
 }
 
 // recordTraffic estimates from recent samples the deliveries of the time that reports lag. A relay whose traffic has
@@ -138,17 +160,26 @@ func (s *suspect) recordTraffic(now time.Time, sample *Sample, epochLength time.
 		messages *= max(1, sample.window.duration.Seconds()/max(span, minWindow).Seconds())
 	}
 	decay := math.Exp(-now.Sub(s.rateAt).Seconds() / lag.Seconds())
-	s.rateSum, s.rateWeight, s.rateAt = s.rateSum*decay+messages*sample.window.weightSum, s.rateWeight*decay+1, now
+	s.rateSum, s.rateWeight, s.rateAt = s.rateSum*decay+messages*sample.window.weightSum/sample.window.getRelativeExposure(), s.rateWeight*decay+1, now
 	s.allowances.unreported = rules.AllowedLoss * s.rateSum / s.rateWeight * lag.Seconds()
 }
 
 // addEvidence takes a conclusive sample.
 func (s *suspect) addEvidence(sample *Sample, epochLength time.Duration) {
+	current := sample.sampler
+	if sample.hasLoss() {
+		if current.evidence == nil {
+			current.evidence = &evidence{weights: windowClasses[current.index].weights, isBrief: s.policy.durationEpochs > 0}
+		}
+		current.evidence.addSample(sample, &s.allowances)
+	}
+	if sample.isProgress {
+		return
+	}
 	s.sampleCount++
 	// The commitment chains the previous one | stream ID (4) | opening time in ms (8) | 1 for loss, else 0 (1).
 	entry := binary.BigEndian.AppendUint32(s.commitment[:], sample.Stream.GetStreamId())
 	entry = append(binary.BigEndian.AppendUint64(entry, uint64(sample.openedAt.UnixMilli())), 0)
-	current := sample.sampler
 	if sample.hasLoss() {
 		entry[len(entry)-1], s.suspectedAt = 1, sample.endedAt
 		class := classRelay
@@ -156,10 +187,6 @@ func (s *suspect) addEvidence(sample *Sample, epochLength time.Duration) {
 			class++
 		}
 		s.failedCounts[class]++
-		if current.evidence == nil {
-			current.evidence = &evidence{weights: windowClasses[current.index].weights, isBrief: s.policy.durationEpochs > 0}
-		}
-		current.evidence.addSample(sample, &s.allowances)
 	}
 	s.commitment = sha256.Sum256(entry)
 	current.history.addSample(sample, epochLength)

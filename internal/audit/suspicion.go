@@ -8,110 +8,113 @@ import (
 	"github.com/streamjury/streamjury/internal/subscribercore"
 )
 
-// scoreDrift is what one delivered batch takes from a score, about 0.04, when a lost one adds 1. The score is then the
-// CUSUM of the log likelihood ratio of the ejected loss to the allowed loss.
-var scoreDrift = math.Log((1-rules.AllowedLoss)/(1-rules.EjectedLoss)) / math.Log(rules.EjectedLoss/rules.AllowedLoss)
+var (
+	// failureScore is the log likelihood ratio of the ejected loss to the allowed loss for a lost batch, about 2.3, and
+	// deliveryScore is the opposite for a delivered one, about 0.1.
+	failureScore  = math.Log(rules.EjectedLoss / rules.AllowedLoss)
+	deliveryScore = math.Log((1 - rules.AllowedLoss) / (1 - rules.EjectedLoss))
+	// neutralLoss, about 4%, neither raises nor lowers a score.
+	neutralLoss = deliveryScore / (failureScore + deliveryScore)
+)
 
+// journal/sentinel-scores.md has the ablations of these numbers.
 const (
-	// reportScore is the score of reports from all of a relay's subscribers. An ordinary report then counts as 1.6 lost
-	// batches. One from a large subscriber stands for at most maxReportShare, because it may lie.
-	reportScore    = 400
-	maxReportShare = 0.03
-	// A score stops at maxScoreRatio times the full one, so that a run of clean samples does not slow a conviction.
-	maxScoreRatio = 2.5
-	// scoreDecay is the decay of the sentinel's scores per epoch. It keeps the reports of a relay at the allowed loss
-	// from adding up to a full score.
-	scoreDecay = 10
-
-	// fullShare is the complaint share that earns policy.shareRate. A lost batch in a sample adds faultShare.
-	fullShare  = 0.4
-	faultShare = 0.02
-	// shareDrift is the loss below which samples lower the share.
-	shareDrift = 3 * rules.AllowedLoss
-	// searchShare is what a relay that fails a tenth of its subscribers gets. It earns searchRatePart of the share rate,
-	// which exposes about 50 subscriptions before it decays.
-	searchShare    = 0.065
-	searchRatePart = 0.08
-	// provedRateFactor slows the samples of downtime that is already proved, or that only a jury can act on.
+	// dropperReportRate is the reports per epoch that a dropper with quiet streams causes.
+	dropperReportRate = 60.0
+	// convictionRate, in messages per epoch, proves a loss of whole samples within an epoch.
+	convictionRate = 3500.0
+	// The score that earns convictionRate is a price, which rises from minPrice to maxPrice as the budget empties.
+	// Reports alone never earn maxPrice, so a crowd of honest suspects yields to those whose samples fail.
+	minPrice = 8.0
+	maxPrice = 12.0
+	// maxRapidMessages is the most messages per epoch that rapid samples observe. The allowed loss is then 400 of them,
+	// and a third more is proof.
+	maxRapidMessages = 40_000.0
+	// rapidEpochs is the duration of such a proof. No faster one is started than the budget can finish.
+	rapidEpochs = 0.3
+	// provedRateFactor slows the samples of downtime that is already proved.
 	provedRateFactor = 0.15
 )
 
-// suspicion directs the samples of one relay, and is never evidence. Reports, probes and samples feed it on two time
-// scales. The scores react within seconds, and find steady loss quickly. The share lasts until a subscriber may report
-// again, and keeps sampling a relay whose loss is intermittent, or that behaves while it is watched.
+// suspicion directs the samples of one relay, and is never evidence. Its scores are cumulative sums of log likelihood
+// ratios, and sampling rates are exponential in them. The cost of clearing a relay is then only linear in its score,
+// and a cleared relay's rate falls with the inverse of the time, which holds one that behaves while it is watched.
 type suspicion struct {
-	scores    [len(windowClasses)]float64
-	share     float64
-	updatedAt time.Time
+	// reportScore shows that reports arrive faster than the relay's usual reportRate, which is per epoch. peakScore is
+	// the part of it that the other scores already have.
+	reportScore, peakScore, reportRate float64
+	reportedAt                         time.Time
+	// scores is indexed by sampler. Rapid samples share the scores of fresh ones.
+	scores [rapidSampler]lossScores
 }
 
-// decaySuspicion leaves the scores of a role without a share rate, whose samples are too sparse to renew them.
-func (s *suspect) decaySuspicion(now time.Time, epochLength time.Duration) {
-	epochs := now.Sub(s.updatedAt).Seconds() / epochLength.Seconds()
-	s.share, s.updatedAt = s.share*math.Exp(-epochs/subscribercore.ReportIntervalEpochs), now
-	for index := 0; index < len(s.scores) && s.policy.shareRate > 0; index++ {
-		s.scores[index] *= math.Exp(-scoreDecay * epochs)
-	}
-}
+// lossScores holds one score for each way to spread a loss. Steady loss strikes batches independently, so a few samples
+// confirm or refute it. Confined loss strikes whole subscriptions, streams or periods, so a sample is one observation.
+type lossScores struct{ steady, confined float64 }
 
-func (s *suspect) addScore(index int, increment float64) {
-	s.scores[index] = min(maxScoreRatio*s.policy.fullScore, max(0, s.scores[index]+increment))
-}
+func (s *suspicion) getScores(index int) *lossScores { return &s.scores[index%rapidSampler] }
 
-// addComplaint takes a report that stands for share of the relay's service. It adds less to the scores when the budget
-// is short, so that a crowd of honest suspects yields to those whose samples fail, and when it is no news.
-func (s *suspect) addComplaint(now time.Time, share float64, isOutage bool, epochLength time.Duration) {
-	s.decaySuspicion(now, epochLength)
-	share, s.suspectedAt = min(share, maxReportShare), now
-	if isOutage && s.policy.shareRate > 0 {
-		// Every subscriber reports a restart, and mostly after it has ended. Half of them get a report through.
-		s.share = max(s.share, min(0.7*fullShare, s.share+2*share))
-		return
-	}
-	s.share = min(1, s.share+share)
+// addComplaint takes a report. Liars and poor links raise a relay's usual rate, which discounts each of their reports.
+func (s *suspect) addComplaint(now time.Time, isOutage bool, epochLength time.Duration) {
+	const memoryEpochs = subscribercore.ReportIntervalEpochs
+	epochs := now.Sub(s.reportedAt).Seconds() / epochLength.Seconds()
+	s.reportRate, s.reportedAt, s.suspectedAt = s.reportRate*math.Exp(-epochs/memoryEpochs)+1.0/memoryEpochs, now, now
+	s.reportScore = min(maxPrice, max(0, s.reportScore-dropperReportRate*epochs)+math.Log1p(dropperReportRate/(2+s.reportRate)))
+	s.peakScore = max(0, s.peakScore-epochs*(maxPrice-minPrice)/rules.WindowEpochs)
+	rise := max(0, s.reportScore-s.peakScore)
+	s.peakScore += rise
+	raiseScore := func(score *float64, limit float64) { *score = max(*score, min(*score+rise, s.reportScore, limit)) }
 	for index := range s.scores {
-		s.addScore(index, reportScore*share*(1-s.share)*(1-s.share)*math.Pow(s.budget.getFill(now), s.policy.reserveExponent))
+		if raiseScore(&s.scores[index].confined, minPrice); !isOutage {
+			raiseScore(&s.scores[index].steady, maxPrice)
+		}
 	}
 }
 
-// addSampleScore applies the result of one sample.
-func (s *suspect) addSampleScore(now time.Time, sample *Sample, epochLength time.Duration) {
-	s.decaySuspicion(now, epochLength)
-	batchSize := max(1, sample.delivered.messages) / max(1, sample.delivered.frames)
-	lostCount := (sample.getLoss(classRelay) + sample.getDowntimeLoss()) / batchSize
-	// An empty sample counts as a part of a batch, so that the audit of a relay without traffic ends.
-	deliveredCount := max(sample.delivered.frames, 1/windowClasses[freshSampler].meanMessages)
-	s.share = min(1, max(0, s.share+min(fullShare/2, faultShare*(lostCount-shareDrift*sample.delivered.frames))))
-	s.addScore(sample.sampler.index, lostCount-scoreDrift*deliveredCount)
-}
-
-// getScoreLevel returns the part of policy.scoreRate that a sampler has earned.
-func (s *suspect) getScoreLevel(index int) float64 {
-	if s.scores[index] == 0 {
-		return 0
+// addSampleScore applies the part of a sample's result that it has not applied before.
+func (s *suspect) addSampleScore(sample *Sample) {
+	scores, frameCount := s.getScores(sample.sampler.index), sample.delivered.frames-sample.counted.frameCount
+	if !sample.window.isRapid {
+		// An empty sample counts as a part of a batch, so that the audit of a relay without traffic ends.
+		frameCount = max(frameCount, 1/windowClasses[freshSampler].meanMessages)
+		lostCount := sample.getLoss(classRelay) + sample.getDowntimeLoss()
+		lostShare := lostCount / max(1, lostCount+sample.delivered.messages)
+		scores.confined = min(maxPrice+failureScore, max(0, scores.confined+lostShare-neutralLoss*min(1, frameCount)))
 	}
-	return math.Pow(min(1, s.scores[index]/s.policy.fullScore), s.policy.scoreExponent)
+	// Rapid samples are so many that a run of clean ones is common. It must not slow a conviction.
+	scores.steady = min(2*maxPrice, max(0, scores.steady+failureScore*(sample.skipCount-sample.counted.skipCount)-deliveryScore*frameCount))
 }
 
-// getRate returns a sampler's rate in the policy's unit, and whether its score makes most of that.
-func (s *suspect) getRate(now time.Time, index int) (rate float64, isUrgent bool) {
-	fill, searchLevel, level := s.budget.getFill(now), min(1, s.share/searchShare), min(1, s.share/fullShare)
-	// A full budget searches in proportion to the complaints. A short one uses their square, which leaves little to a
-	// relay about which only liars complain, and gives up speed first.
-	searchLevel *= max(searchLevel, math.Pow(fill, s.policy.reserveExponent))
-	shareRate := s.policy.baseRate + s.policy.shareRate*(searchRatePart*searchLevel+(1-searchRatePart)*level*level)*math.Sqrt(fill)
-	scoreRate := s.policy.scoreRate * s.getScoreLevel(index)
+// getRate returns a sampler's rate in the policy's unit.
+func (s *suspect) getRate(now time.Time, index int) (rate float64) {
 	switch {
-	case now.Before(s.provedUntil):
-		shareRate, scoreRate = provedRateFactor*shareRate, 0
-	case s.policy.shareRate == 0:
-	case s.showsOnlyPathFaults(): // They eject nobody on the sentinel's word, so speed gains little.
-		scoreRate *= provedRateFactor * fill * fill * fill
+	case s.policy.baseRate == 0:
+		rate = s.getScoreRate(now, index)
+	case index == freshSampler:
+		rate = s.policy.baseRate
+	case index == agedSampler:
+		rate = s.policy.baseRate * s.policy.agedShare
+	}
+	if now.Before(s.provedUntil) {
+		rate *= provedRateFactor
+	}
+	return rate * math.Sqrt(s.budget.getFill(now))
+}
+
+func (s *suspect) getScoreRate(now time.Time, index int) float64 {
+	fill, scores, current, fresh := s.budget.getFill(now), s.getScores(index), &s.samplers[index], &s.samplers[freshSampler]
+	price := maxPrice - (maxPrice-minPrice)*fill
+	getRate := func(score float64) float64 { return convictionRate * math.Expm1(score) / math.Exp(price) }
+	switch {
+	case index == rapidSampler && scores.steady > price:
+		maxRate := min(maxRapidMessages*current.meanCost.messages/current.meanMessages, s.budget.capacity.frames/rapidEpochs)
+		return min(getRate(scores.steady), maxRate*fill)
+	case index == rapidSampler:
+		return 0
+	case index == agedSampler && (s.scores[freshSampler].steady > maxPrice || s.scores[freshSampler].confined > minPrice):
+		return 0 // The loss that fresh samples have confirmed explains the reports.
 	default:
-		scoreRate *= fill * fill
+		// A dearer sample needs a score that is higher in proportion.
+		return min(convictionRate, getRate(max(scores.steady, scores.confined))*fresh.meanCost.messages/current.meanCost.messages)
 	}
-	if rate = shareRate + scoreRate; index == agedSampler {
-		return rate * s.policy.agedShare * (1 - s.getScoreLevel(freshSampler)), false
-	}
-	return rate, s.policy.shareRate > 0 && scoreRate > s.policy.shareRate
 }

@@ -8,14 +8,11 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/rules"
 	"github.com/streamjury/streamjury/internal/subscribercore"
-	"github.com/streamjury/streamjury/internal/ticket"
 )
 
 const (
 	// maxReporters bounds the memory for duplicate reports. It exceeds the reports of one epoch at 6,000 relays.
 	maxReporters = 1 << 20
-	// backgroundComplaint is the share of a relay's service that a background audit stands for.
-	backgroundComplaint = 0.01
 	// accusationEpochs is the least time between two accusations of one class: the voting period of a jury on a record.
 	accusationEpochs = 0.25
 )
@@ -35,14 +32,12 @@ type watcher struct {
 	reporters    [subscribercore.ReportIntervalEpochs + 1]map[uint64]struct{}
 	reportersAt  time.Time
 	reporterSeed maphash.Seed
-	// unweighedReports wait for the target of their relay.
-	unweighedReports map[protocol.RelayID][]*apiv1.Receipt
 }
 
 func newWatcher(config Config, parameters *policy, backgroundMessages float64) watcher {
 	return watcher{
 		engine: engine{config: config}, policy: parameters, backgroundMessages: backgroundMessages, reporterSeed: maphash.MakeSeed(),
-		budget: budget{refillTime: scaleDuration(config.EpochLength, parameters.bucketEpochs)}, unweighedReports: map[protocol.RelayID][]*apiv1.Receipt{},
+		budget: budget{refillTime: scaleDuration(config.EpochLength, parameters.bucketEpochs)},
 	}
 }
 
@@ -109,7 +104,7 @@ func (w *watcher) admitReporter(now time.Time, receipt *apiv1.Receipt) bool {
 	return true
 }
 
-func (w *watcher) addComplaint(now time.Time, relay protocol.RelayID, share float64, isOutage bool) {
+func (w *watcher) addComplaint(now time.Time, relay protocol.RelayID, isOutage bool) {
 	if relay == w.config.Self {
 		return
 	}
@@ -117,53 +112,15 @@ func (w *watcher) addComplaint(now time.Time, relay protocol.RelayID, share floa
 	if audited == nil {
 		audited = w.addSuspect(now, relay, w.policy, &w.budget)
 	}
-	audited.addComplaint(now, share, isOutage, w.config.EpochLength)
+	audited.addComplaint(now, isOutage, w.config.EpochLength)
 	w.scheduleSuspect(now, audited)
 }
 
-// addReport weighs a loss report by the relay's current traffic, for which it may have to wait.
+// addReport also renews the target, which may lack the reporter's stream.
 func (w *watcher) addReport(now time.Time, receipt *apiv1.Receipt) {
 	relay := protocol.RelayID(receipt.GetRelayId())
-	if relay == w.config.Self {
-		return
+	w.addComplaint(now, relay, receipt.GetUnavailable())
+	if audited := w.suspects[relay]; audited != nil {
+		w.refreshTarget(now, audited, now.Add(-2*getRefreshInterval(w.config.EpochLength)))
 	}
-	audited := w.suspects[relay]
-	if audited == nil {
-		audited = w.addSuspect(now, relay, w.policy, &w.budget)
-	}
-	if w.refreshTarget(now, audited, now.Add(-2*getRefreshInterval(w.config.EpochLength))) {
-		w.addComplaint(now, relay, audited.getReportShare(receipt), receipt.GetUnavailable())
-	} else if len(w.unweighedReports[relay]) < maxQueuedSamples {
-		w.unweighedReports[relay] = append(w.unweighedReports[relay], receipt)
-	}
-}
-
-// applyEvent extends that of the engine by the reports that have waited for a target.
-func (w *watcher) applyEvent(now time.Time, event Event) {
-	w.engine.applyEvent(now, event)
-	fetched, isTarget := event.(TargetFetched)
-	if !isTarget {
-		return
-	}
-	for _, receipt := range w.unweighedReports[fetched.Relay] {
-		if audited := w.suspects[fetched.Relay]; audited != nil {
-			w.addComplaint(now, fetched.Relay, audited.getReportShare(receipt), receipt.GetUnavailable())
-		}
-	}
-	delete(w.unweighedReports, fetched.Relay)
-}
-
-// getReportShare returns the share of the relay's service that a report stands for. Dividing by the probability of its
-// right makes the expected sum of all reports independent of the traffic for which the rights were drawn.
-func (s *suspect) getReportShare(receipt *apiv1.Receipt) float64 {
-	ownRate, deliveries, subscriberCount := 1.0, 0.0, 0.0
-	for _, stream := range s.streams {
-		rate, count := float64(max(1, stream.GetMessagesPerEpoch())), float64(stream.GetSubscriberCount())
-		deliveries, subscriberCount = deliveries+rate*count, subscriberCount+count
-		if stream.GetStreamId() == receipt.GetTicket().GetStreamId() {
-			ownRate = rate
-		}
-	}
-	probability := float64(max(1, receipt.GetReportRight().GetProbabilityMillionths())) / ticket.Million
-	return ticket.GetServiceShare(ownRate/max(ownRate, deliveries), 1/max(1, subscriberCount)) / probability
 }

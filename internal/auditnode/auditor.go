@@ -93,14 +93,14 @@ func (a *auditor) newCoreConfig(self protocol.RelayID) audit.Config {
 }
 
 // executeAction returns the event that answers action, or nil for an action without one. now is the time of its core.
-func (a *auditor) executeAction(ctx context.Context, now time.Time, action audit.Action) audit.Event {
+func (a *auditor) executeAction(ctx context.Context, now time.Time, action audit.Action, sendEvent eventSender) audit.Event {
 	switch action := action.(type) {
 	case audit.FetchTarget:
 		return a.fetchTarget(ctx, action.Relay)
 	case audit.FetchTickets:
 		return audit.TicketsFetched{Request: action, Tickets: a.tickets.fetchTickets(ctx, action)}
 	case audit.RunSample:
-		a.runSample(ctx, now, action.Sample)
+		a.runSample(ctx, now, action.Sample, sendEvent)
 		return audit.SampleEnded(action)
 	case audit.SendProbe:
 		return a.probePeer(ctx, action.Position)

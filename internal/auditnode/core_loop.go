@@ -11,10 +11,13 @@ import (
 // maxQueuedReports holds all reports about four relays.
 const maxQueuedReports = 1024
 
+// eventSender passes an event to the core while an action runs.
+type eventSender func(context.Context, audit.Event)
+
 // coreLoop runs one audit.Core.
 type coreLoop struct {
 	getTime       func() time.Time
-	executeAction func(context.Context, time.Time, audit.Action) audit.Event
+	executeAction func(context.Context, time.Time, audit.Action, eventSender) audit.Event
 	// events is unbuffered: each sender is a goroutine that the core's budget or a request limit bounds.
 	events chan audit.Event
 	// reports wait until the core has a budget, which it lacks until its first traffic is reported. It would discard
@@ -70,7 +73,7 @@ func (l *coreLoop) runCore(ctx context.Context, core audit.Core) {
 		for _, action := range core.Step(now, event) {
 			startedAt := now
 			actions.Go(func() {
-				if answer := l.executeAction(ctx, startedAt, action); answer != nil {
+				if answer := l.executeAction(ctx, startedAt, action, l.sendEvent); answer != nil {
 					l.sendEvent(ctx, answer)
 				}
 			})

@@ -23,6 +23,7 @@ type sampleRun struct {
 	clock      sampleClock
 	links      map[audit.LinkID]*relaylink.Link
 	events     chan linkEvent
+	sendEvent  eventSender
 }
 
 type linkEvent struct {
@@ -31,7 +32,7 @@ type linkEvent struct {
 }
 
 // runSample returns when sample is done or ctx ends.
-func (a *auditor) runSample(ctx context.Context, now time.Time, sample *audit.Sample) {
+func (a *auditor) runSample(ctx context.Context, now time.Time, sample *audit.Sample, sendEvent eventSender) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	held := sample.Ticket.Credential.(*credential)
@@ -42,7 +43,7 @@ func (a *auditor) runSample(ctx context.Context, now time.Time, sample *audit.Sa
 	run := &sampleRun{
 		auditor: a, sample: sample, credential: held, clock: sampleClock{startTime: now, startedAt: time.Now(), latest: now},
 		verifier: newVerifier(a.Client.NetworkID(), held.route, false),
-		links:    map[audit.LinkID]*relaylink.Link{}, events: make(chan linkEvent),
+		links:    map[audit.LinkID]*relaylink.Link{}, events: make(chan linkEvent), sendEvent: sendEvent,
 	}
 	for run.executeActions(ctx, sample.Tick(now)); !sample.IsDone(); {
 		select {
@@ -72,6 +73,9 @@ func (r *sampleRun) executeActions(ctx context.Context, actions []audit.LinkActi
 		switch action.Kind {
 		case audit.OpenLink:
 			r.links[action.Link] = r.openLink(ctx, action)
+		case audit.ReportProgress:
+			r.sendEvent(ctx, r.sample.TakeProgress(r.clock.latest))
+			continue
 		case audit.SetLinkMode:
 			r.links[action.Link].SetMode(action.Mode)
 		case audit.PingLink:
