@@ -350,8 +350,10 @@ type SubscribeAck struct {
 	// The live feed starts above this sequence number. When it exceeds the requested one, the relay does not retain the
 	// messages between the two.
 	AfterSequence uint64 `protobuf:"varint,4,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only for a ticket whose subscriber key is the service key: the route's endorsement of that key.
+	ServiceKeyEndorsement []byte `protobuf:"bytes,5,opt,name=service_key_endorsement,json=serviceKeyEndorsement,proto3" json:"service_key_endorsement,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *SubscribeAck) Reset() {
@@ -410,6 +412,13 @@ func (x *SubscribeAck) GetAfterSequence() uint64 {
 		return x.AfterSequence
 	}
 	return 0
+}
+
+func (x *SubscribeAck) GetServiceKeyEndorsement() []byte {
+	if x != nil {
+		return x.ServiceKeyEndorsement
+	}
+	return nil
 }
 
 // Renew replaces the connection's ticket by one for the same stream and subscriber key. There is no answer, except
@@ -1256,13 +1265,14 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"head_proof\x18\x04 \x01(\fR\theadProof\"\\\n" +
 	"\aSetMode\x12*\n" +
 	"\x05start\x18\x01 \x01(\x0e2\x14.streamjury.v1.StartR\x05start\x12%\n" +
-	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\"\x82\x01\n" +
+	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\"\xba\x01\n" +
 	"\fSubscribeAck\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x18\n" +
 	"\astalled\x18\x02 \x01(\bR\astalled\x12\x1d\n" +
 	"\n" +
 	"head_proof\x18\x03 \x01(\fR\theadProof\x12%\n" +
-	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\"6\n" +
+	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\x126\n" +
+	"\x17service_key_endorsement\x18\x05 \x01(\fR\x15serviceKeyEndorsement\"6\n" +
 	"\x05Renew\x12-\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x15.streamjury.v1.TicketR\x06ticket\"u\n" +
 	"\x06Repair\x12\x1d\n" +

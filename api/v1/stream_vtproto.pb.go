@@ -100,6 +100,11 @@ func (m *SubscribeAck) CloneVT() *SubscribeAck {
 		copy(tmpBytes, rhs)
 		r.HeadProof = tmpBytes
 	}
+	if rhs := m.ServiceKeyEndorsement; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ServiceKeyEndorsement = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -481,6 +486,9 @@ func (this *SubscribeAck) EqualVT(that *SubscribeAck) bool {
 		return false
 	}
 	if this.AfterSequence != that.AfterSequence {
+		return false
+	}
+	if string(this.ServiceKeyEndorsement) != string(that.ServiceKeyEndorsement) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1021,6 +1029,13 @@ func (m *SubscribeAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ServiceKeyEndorsement) > 0 {
+		i -= len(m.ServiceKeyEndorsement)
+		copy(dAtA[i:], m.ServiceKeyEndorsement)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ServiceKeyEndorsement)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.AfterSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterSequence))
@@ -1827,6 +1842,10 @@ func (m *SubscribeAck) SizeVT() (n int) {
 	if m.AfterSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterSequence))
 	}
+	l = len(m.ServiceKeyEndorsement)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2575,6 +2594,40 @@ func (m *SubscribeAck) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceKeyEndorsement", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ServiceKeyEndorsement = append(m.ServiceKeyEndorsement[:0], dAtA[iNdEx:postIndex]...)
+			if m.ServiceKeyEndorsement == nil {
+				m.ServiceKeyEndorsement = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -168,10 +168,14 @@ func (sub *subscriber) acknowledgeMode(mode *apiv1.SetMode) error {
 		return errUnreadAnswers
 	}
 	ack, err := sub.setMode(mode)
-	if err == nil {
-		sub.sendControl(wire.TypeSubscribeAck, ack)
+	if err != nil {
+		return err
 	}
-	return err
+	if r := sub.stream.route.Load(); sub.access.subscriberKey == r.serviceKey {
+		ack.ServiceKeyEndorsement = r.GetServiceKeyEndorsement()
+	}
+	sub.sendControl(wire.TypeSubscribeAck, ack)
+	return nil
 }
 
 func (sub *subscriber) renewTicket(renewal *apiv1.Renew) error {

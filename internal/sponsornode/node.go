@@ -153,6 +153,7 @@ func (d *daemon) runServices(ctx context.Context) error {
 	ready := make(chan struct{})
 	group.Go(func() error { return d.view.Run(ctx) })
 	group.Go(func() error { return d.followSponsor(ctx, ready) })
+	group.Go(func() error { d.recoverEndorsement(ctx); return nil })
 	select {
 	case <-ready: // Until then clients wait in the accept queue: one that pins the sponsor key needs the endorsement.
 	case <-ctx.Done():
@@ -198,7 +199,7 @@ func (d *daemon) followSponsor(ctx context.Context, ready chan<- struct{}) error
 		if sponsor == nil && !hasWarned {
 			d.config.Logger.Warn("no sponsor has registered this service key, so the daemon issues no tickets", "service_key", d.config.ServiceKey.Public())
 		}
-		if hasWarned = sponsor == nil; sponsor == nil || sponsor == known {
+		if hasWarned = sponsor == nil; sponsor == known || !snapshot.HasSponsorKey(d.config.ServiceKey.Public().Bytes()) {
 			continue
 		}
 		certificate, err := transport.NewCertificate(d.config.ServiceKey, issuerclient.NewEndorsementURI(sponsor.GetServices().GetEndorsement()))

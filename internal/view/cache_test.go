@@ -80,6 +80,28 @@ func TestNewUsesOnlyAnIntactCacheOfItsOwnFilter(t *testing.T) {
 	}
 }
 
+func TestReplacedServiceKeyLeavesItsCacheToTheNext(t *testing.T) {
+	ledger, err := client.New(client.Config{Genesis: statetest.NewGenesis(time.Minute)})
+	require.NoError(t, err)
+	defer ledger.Close()
+	oldKey, newKey := statetest.DeriveKey("old").Public(), statetest.DeriveKey("new").Public()
+	config := Config{Client: ledger, Filter: NewSponsorFilter(oldKey), CachePath: filepath.Join(t.TempDir(), "view")}
+	replaced := New(config)
+	for _, update := range []*apiv1.WatchUpdate{{
+		Version: 1, Sponsors: []*apiv1.Sponsor{{Id: 1, Services: &apiv1.SponsorServices{ServiceKey: oldKey.Bytes()}}},
+		Routes: []*apiv1.StreamRoute{{StreamId: 7, ServiceKey: oldKey.Bytes()}},
+	}, {Version: 2, ReplacesAll: true}} {
+		replaced.publishUpdate(update)
+		replaced.saveCache()
+	}
+	config.Filter = NewSponsorFilter(newKey)
+	next := New(config)
+	require.False(t, next.GetSnapshot().HasSponsorKey(newKey.Bytes()))
+	next.AdoptServiceKey([]byte{1})
+	require.True(t, next.GetSnapshot().HasSponsorKey(newKey.Bytes()))
+	require.Equal(t, oldKey.Bytes(), next.GetSnapshot().Routes[7].PreviousServiceKey)
+}
+
 // FuzzDecodeCache also feeds bodies that have a valid checksum, which would otherwise stop every mutation.
 func FuzzDecodeCache(f *testing.F) {
 	content, err := os.ReadFile(fixturePath)

@@ -13,6 +13,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/issuer"
+	"github.com/streamjury/streamjury/internal/sponsornode"
 	"github.com/streamjury/streamjury/subscriber"
 )
 
@@ -63,6 +64,32 @@ func TestSubscriberFollowsReplacedServiceKey(t *testing.T) {
 		n.exchangeMessages(subscription, 2)
 	}
 	require.Less(t, subscription.GetStats().Dials, uint64(50))
+}
+
+func TestIssuerStartsWithANewServiceKeyWhileTheLedgerIsDown(t *testing.T) {
+	n := startNetwork(t, networkOptions{epochLength: 10 * time.Minute})
+	n.subscribe()
+	n.stopIssuers()
+	cached, homeIndex := n.issuers[int(n.stream)%issuerCount], int(n.stream)%issuerCount
+	n.sponsor.ServiceKey, n.issuers[homeIndex].dataDirectory = identity.GenerateKey(), "" // The cache never sees the new key.
+	n.startIssuers(2)
+	n.stopIssuers()
+	n.setRoutes(n.getRoute())
+	n.publisherConfig.StateDirectory = t.TempDir()
+	n.restartPublisher()
+	n.publishToAllRelays(1, 8)
+	n.ledger.StopNode(1)
+
+	config := sponsornode.Config{
+		Genesis: n.ledger.Genesis, ServiceKey: n.sponsor.ServiceKey, DataDirectory: cached.dataDirectory, Logger: n.logger,
+		IssuerListener: n.listen(cached.address), IssuerIndex: homeIndex, Access: issuer.Access{TokenSecrets: [][]byte{tokenSecret}},
+	}
+	result := make(chan error)
+	go func() { result <- sponsornode.Run(t.Context(), config) }()
+	t.Cleanup(func() { require.NoError(t, <-result) })
+	request := n.newRequest()
+	request.Source.IssuerAddress, request.Source.ServiceKey = cached.address, n.sponsor.Key.Public()
+	n.exchangeMessages(n.subscribeWith(request), 2)
 }
 
 func TestSubscriberFollowsReplacedPublisherKey(t *testing.T) {
