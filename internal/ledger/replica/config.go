@@ -13,6 +13,7 @@ import (
 
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
+	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/transport"
 )
@@ -42,6 +43,8 @@ type Config struct {
 	// OnDirect receives the payloads of peers' SendDirect and Broadcast. It is called concurrently for
 	// different peers, and must not block.
 	OnDirect func(from protocol.ReplicaID, payload []byte)
+	// OnDigest is like OnDirect, for peers' BroadcastDigest.
+	OnDigest func(from protocol.ReplicaID, digest *replicapb.StateDigest)
 
 	// SnapshotIntervalBytes is the log growth between snapshots. The default is 64 MiB.
 	SnapshotIntervalBytes int
@@ -80,6 +83,9 @@ func (c Config) applyDefaults() Config {
 	}
 	if c.OnDirect == nil {
 		c.OnDirect = func(protocol.ReplicaID, []byte) {}
+	}
+	if c.OnDigest == nil {
+		c.OnDigest = func(protocol.ReplicaID, *replicapb.StateDigest) {}
 	}
 	return c
 }

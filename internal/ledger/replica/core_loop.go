@@ -66,6 +66,10 @@ func (r *Replica) runCore() (err error) {
 
 func (r *Replica) dispatchOutput() {
 	output := r.core.Flush()
+	if output.ForkReason != "" {
+		r.config.Logger.Error("replica stops voting and answering", "reason", output.ForkReason)
+		r.stopOnError(r.store.MarkForked(output.ForkReason))
+	}
 	if output.Peers != nil {
 		r.transport.SetPeers(output.Peers)
 		r.voterIDs.Store(new(output.VoterIDs))
@@ -87,10 +91,14 @@ func (r *Replica) dispatchOutput() {
 
 func (r *Replica) receiveEnvelope(envelope *replicapb.Envelope) {
 	isOwnLineage := envelope.LineageId == r.status.Load().LineageID
-	if body, isDirect := envelope.Body.(*replicapb.Envelope_Direct); isDirect {
+	switch body := envelope.Body.(type) {
+	case *replicapb.Envelope_Direct:
 		if isOwnLineage {
 			r.config.OnDirect(protocol.ReplicaID(envelope.From), body.Direct)
 		}
+		return
+	case *replicapb.Envelope_StateDigest:
+		r.config.OnDigest(protocol.ReplicaID(envelope.From), body.StateDigest)
 		return
 	}
 	if introduction := envelope.GetIntroduction(); isOwnLineage && introduction.GetIssuerId() == envelope.From {

@@ -103,6 +103,9 @@ func (r *Replica) open() (err error) {
 	if r.store, err = storage.Open(config.FS, config.Directory, config.Network); err != nil {
 		return err
 	}
+	if err := r.store.CheckNotForked(); err != nil {
+		return err
+	}
 	var stored consensus.StoredState
 	if r.applier, stored, err = LoadState(config.StateMachine, r.store, config.Logger); err != nil {
 		return err
@@ -119,6 +122,7 @@ func (r *Replica) open() (err error) {
 		Logger: config.Logger, DroppedEnvelopes: r.metrics.droppedEnvelopes,
 		OnEnvelope: r.receiveEnvelope, OnSnapshot: r.receiveSnapshot, GetIntroduction: r.introductions.find, OnIntroduction: r.checkIntroduction,
 		OnDisconnect: func(id protocol.ReplicaID) { r.postPeerEvent(func() { r.core.ReportDisconnect(id) }) },
+		OnReceiving:  func(id protocol.ReplicaID) { r.postPeerEvent(func() { r.core.ReportReceiving(id) }) },
 	})
 	return err
 }
@@ -172,9 +176,19 @@ func (r *Replica) ListVoters() []protocol.ReplicaID { return *r.voterIDs.Load() 
 
 // SendDirect sends payload to one peer outside the log, without blocking. It may be lost.
 func (r *Replica) SendDirect(to protocol.ReplicaID, payload []byte) {
-	r.transport.Send(&replicapb.Envelope{
-		From: uint64(r.config.ID), To: uint64(to), LineageId: r.Status().LineageID, Body: &replicapb.Envelope_Direct{Direct: payload},
-	})
+	r.sendOutsideLog(to, &replicapb.Envelope{Body: &replicapb.Envelope_Direct{Direct: payload}})
+}
+
+// BroadcastDigest sends digest to every other member's Config.OnDigest, without blocking. It may be lost.
+func (r *Replica) BroadcastDigest(digest *replicapb.StateDigest) {
+	for _, id := range r.transport.ListPeers() {
+		r.sendOutsideLog(id, &replicapb.Envelope{Body: &replicapb.Envelope_StateDigest{StateDigest: digest}})
+	}
+}
+
+func (r *Replica) sendOutsideLog(to protocol.ReplicaID, envelope *replicapb.Envelope) {
+	envelope.From, envelope.To, envelope.LineageId = uint64(r.config.ID), uint64(to), r.Status().LineageID
+	r.transport.Send(envelope)
 }
 
 // Broadcast is SendDirect to every other member.

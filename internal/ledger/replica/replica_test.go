@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -53,6 +54,37 @@ func TestCommandSizeLimit(t *testing.T) {
 	require.ErrorIs(t, err, replica.ErrCommandTooLarge)
 	c.waitUntil("the largest command is applied", func() bool {
 		_, err := c.replicas[follower].Propose(t.Context(), make([]byte, consensus.MaxCommandBytes))
+		return err == nil
+	})
+}
+
+// throttledConnection writes at most bytesPerSecond.
+type throttledConnection struct {
+	net.Conn
+	bytesPerSecond int
+}
+
+func (c throttledConnection) Write(data []byte) (int, error) {
+	time.Sleep(time.Duration(len(data)) * time.Second / time.Duration(c.bytesPerSecond))
+	return c.Conn.Write(data)
+}
+
+// Each hop takes three election timeouts, and the two hops together exceed the request timeout.
+func TestCommandThatIsSlowToTransferIsAcknowledged(t *testing.T) {
+	t.Parallel()
+	const commandBytes = 512 << 10
+	c := newCluster(t, 3)
+	c.configure = func(config *replica.Config) {
+		config.Dial = func(ctx context.Context, network, name string) (net.Conn, error) {
+			connection, err := c.dial(ctx, network, name)
+			return throttledConnection{connection, commandBytes / 3}, err
+		}
+	}
+	c.startAll()
+	c.requireApplied(c.propose(1, "first", 1))
+	c.waitUntil("the command is acknowledged", func() bool {
+		follower := c.replicas[1].Status().Leader%3 + 1
+		_, err := c.replicas[follower].Propose(t.Context(), make([]byte, commandBytes))
 		return err == nil
 	})
 }

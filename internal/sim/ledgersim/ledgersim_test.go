@@ -15,13 +15,23 @@ var (
 	traceFlag     = flag.Bool("trace-seed", false, "print the faults and the replicas' logs; use with -seed-count=1")
 )
 
+const maxCoverageSeedCount = 240
+
 func TestSeeds(t *testing.T) {
 	var options Options
 	if *traceFlag {
 		options.Trace = t.Output()
 	}
-	result, err := RunSeeds(t.Context(), *firstSeedFlag, *seedCountFlag, options, nil)
-	require.NoError(t, err, "replay with: go test ./internal/sim/ledgersim -run TestSeeds -trace-seed -seed-count=1 -first-seed=SEED")
+	counts, nextSeed := map[string]int{}, *firstSeedFlag
+	runNextSeeds := func(seedCount int) {
+		result, err := RunSeeds(t.Context(), nextSeed, seedCount, options, nil)
+		require.NoError(t, err, "replay with: go test ./internal/sim/ledgersim -run TestSeeds -trace-seed -seed-count=1 -first-seed=SEED")
+		for name, count := range result.Counts {
+			counts[name] += count
+		}
+		nextSeed += uint64(seedCount)
+	}
+	runNextSeeds(*seedCountFlag)
 	if *seedCountFlag < 40 {
 		return
 	}
@@ -32,9 +42,13 @@ func TestSeeds(t *testing.T) {
 		"restore", "lossless restore", "start on an abandoned lineage", "clone", "process superseded", "latent damage",
 		"record repaired", "step of all clocks", "rules activation", "node downgraded",
 	} {
-		assert.Positive(t, result.Counts[name], "count of %q", name)
+		// Any change to the ledger redraws every seed's faults, so a rare one may first occur in a later seed.
+		for counts[name] == 0 && nextSeed < *firstSeedFlag+maxCoverageSeedCount {
+			runNextSeeds(20)
+		}
+		assert.Positive(t, counts[name], "count of %q", name)
 	}
-	t.Log(result.Counts)
+	t.Log(counts)
 }
 
 func TestSeedReplaysExactly(t *testing.T) {

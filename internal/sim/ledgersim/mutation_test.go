@@ -73,7 +73,7 @@ var mutations = []mutation{
 	},
 	{
 		"founders on old disks ignore newer members", "replica/consensus/introductions.go",
-		"Index)) > 0 {", "Index)) > 0 && c.isEmpty() {", lostDataChecks + "|lineage",
+		"c.getNewestMembership()) {", "c.getNewestMembership()) && c.isEmpty() {", lostDataChecks + "|lineage",
 	},
 	{
 		"node of an abandoned lineage is admitted", "replica/consensus/lineage.go",

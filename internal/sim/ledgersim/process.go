@@ -106,6 +106,9 @@ func (p *process) receive(envelope *replicapb.Envelope) {
 func (p *process) flush() {
 	p.stepDriver()
 	output := p.core.Flush()
+	if output.ForkReason != "" && !p.isAbandoned {
+		p.world.fail("lineage", "node %d: %s", p.node.id, output.ForkReason)
+	}
 	if output.Peers != nil {
 		p.peers, p.voterIDs = output.Peers, output.VoterIDs
 	}

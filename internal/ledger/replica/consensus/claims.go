@@ -89,6 +89,11 @@ func (c *Core) reincarnate(generation uint64) {
 	} else if c.generation > 1 {
 		resumeTick += probeIntervalTicks
 	}
+	c.replaceIncarnation(generation)
+	c.recovery.resumeTick = resumeTick
+}
+
+func (c *Core) replaceIncarnation(generation uint64) {
 	if c.role == raft.StateFollower {
 		_ = c.node.ForgetLeader()
 	} else {
@@ -97,7 +102,6 @@ func (c *Core) reincarnate(generation uint64) {
 	c.drainRaft()
 	c.failInflightBatches(ErrUnavailable)
 	c.startIncarnation(generation)
-	c.recovery.resumeTick = resumeTick
 }
 
 func (c *Core) startIncarnation(generation uint64) {

@@ -57,6 +57,7 @@ type Core struct {
 	snapshots  snapshotState
 	proposals  proposalState
 	reads      readState
+	fork       forkState
 }
 
 // peerState is what the core remembers about another replica.
@@ -154,6 +155,7 @@ func (c *Core) Flush() Output {
 	c.flushProposals()
 	c.flushReads()
 	c.drainRaft()
+	c.flushFork()
 	c.flushPeers()
 	output := c.output
 	c.output = Output{}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -54,6 +55,38 @@ func TestLostAndDuplicatedForwardsApplyOnce(t *testing.T) {
 	h.propose(2, "duplicated")
 	h.inFlight = append(append(h.inFlight, h.inFlight...), late...)
 	h.requireAppliedEverywhere("lost", "duplicated")
+}
+
+func TestSlowTransferKeepsTheLeaderAndTheProposalAndIsNotRepeated(t *testing.T) {
+	for _, isProbing := range []bool{false, true} {
+		h := newHarness(t, 3)
+		before := h.replicas[1].GetStatus()
+		if isProbing {
+			h.replicas[1].ReportDisconnect(2)
+			h.replicas[1].ReportDisconnect(3)
+		}
+		outcome := h.propose(2, "large")
+		isToLeader := matchFromTo(2, 1).or(matchFromTo(3, 1))
+		for range 2 * requestTimeoutTicks {
+			h.deliver(isToLeader)
+			h.replicas[2].ReportReceiving(1)
+			h.replicas[3].ReportReceiving(1)
+			h.tickReplicas()
+		}
+		copies := slices.DeleteFunc(slices.Clone(h.inFlight), func(e *replicapb.Envelope) bool { return !strings.Contains(string(e.GetRaft()), "large") })
+		require.Len(t, copies, 2, "one copy for each follower")
+		h.requireAppliedEverywhere("large")
+		require.NoError(t, *outcome)
+		require.Equal(t, before, h.replicas[1].GetStatus())
+	}
+}
+
+func TestLostCommandIsNotResentAfterItsTimeout(t *testing.T) {
+	h := newHarness(t, 3)
+	outcome := h.propose(2, "lost")
+	h.runTicks(requestTimeoutTicks, filter(matchAll).andNot(matchFromTo(2, 1)))
+	h.requireAppliedEverywhere()
+	require.ErrorIs(t, *outcome, ErrUnavailable)
 }
 
 func TestProposalsPastTheByteLimitAreRefused(t *testing.T) {

@@ -2,8 +2,10 @@ package consensus
 
 import (
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -22,6 +24,34 @@ func (c *Core) ReportDisconnect(id protocol.ReplicaID) {
 	c.drainRaft()
 	c.node.ReportUnreachable(uint64(id))
 	c.suspectLeader(uint64(id))
+}
+
+// ReportReceiving tells the core that part of a long envelope has arrived from a peer. Heartbeats and their responses
+// wait behind that envelope, so its bytes replace them; otherwise every large entry would depose a leader on a slow link.
+func (c *Core) ReportReceiving(from protocol.ReplicaID) {
+	c.drainRaft()
+	if id := uint64(from); c.isLeading() {
+		c.markFollowerActive(id)
+	} else if id == c.leader {
+		c.observeLeader(id)
+		envelope := c.newEnvelope(id)
+		envelope.Body = &replicapb.Envelope_ReceivingTerm{ReceivingTerm: c.hardState.Term}
+		c.send(envelope)
+	}
+}
+
+// markFollowerActive makes id count in the leader's next quorum check. The library has no call for that, and a heartbeat
+// response would make it resend the entry. A rejection of an index that is not in flight has no other effect.
+func (c *Core) markFollowerActive(id uint64) {
+	progress, isMember := c.node.Status().Progress[id]
+	if !isMember {
+		return
+	}
+	index := progress.Next
+	if progress.State == tracker.StateReplicate {
+		index = progress.Match
+	}
+	c.stepLocal(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &id, Term: new(c.hardState.Term), Reject: new(true), Index: &index})
 }
 
 func (c *Core) suspectLeader(id uint64) {

@@ -68,6 +68,10 @@ func (f filter) and(other filter) filter {
 	return func(e *replicapb.Envelope) bool { return f(e) && other(e) }
 }
 
+func (f filter) or(other filter) filter {
+	return func(e *replicapb.Envelope) bool { return f(e) || other(e) }
+}
+
 func (f filter) andNot(other filter) filter {
 	return func(e *replicapb.Envelope) bool { return f(e) && !other(e) }
 }
@@ -184,15 +188,19 @@ func (h *harness) deliver(isSelected filter) {
 
 func (h *harness) drop(isSelected filter) { h.inFlight = slices.DeleteFunc(h.inFlight, isSelected) }
 
+func (h *harness) tickReplicas() {
+	for id := uint64(1); id <= uint64(len(h.replicas)); id++ {
+		if r := h.replicas[id]; r.Core != nil {
+			r.Tick()
+			h.flush(id)
+		}
+	}
+}
+
 // runTicks ticks every replica, and loses the envelopes that are not selected.
 func (h *harness) runTicks(count int, isSelected filter) {
 	for range count {
-		for id := uint64(1); id <= uint64(len(h.replicas)); id++ {
-			if r := h.replicas[id]; r.Core != nil {
-				r.Tick()
-				h.flush(id)
-			}
-		}
+		h.tickReplicas()
 		h.deliver(isSelected)
 		h.drop(matchAll)
 	}

@@ -25,16 +25,25 @@ func (c *Core) issueIntroduction(id uint64) {
 }
 
 func (c *Core) tickIntroductions() {
-	if c.tickCount%introductionIntervalTicks == 0 {
-		for _, member := range c.membership.committed.Members {
-			c.issueIntroduction(member.Id)
-		}
+	if c.tickCount%introductionIntervalTicks != 0 {
+		return
+	}
+	for _, member := range c.membership.committed.Members {
+		c.issueIntroduction(member.Id)
+	}
+	if c.fork.isStopped {
+		c.broadcastForkEvidence()
 	}
 }
 
 // Introduce takes an Introduction that this member issued earlier, and that its holder has now presented. The driver
 // has checked the signature.
 func (c *Core) Introduce(introduction *replicapb.Introduction) {
+	if c.canPropose() {
+		// The leader supplies that membership, or this log is a fork, whose Raft messages must not reach the holder.
+		c.checkForFork(introduction)
+		return
+	}
 	c.membership.introductions[introduction.Member.Id], c.membership.isPeerSetStale = introduction, true
 }
 
@@ -42,12 +51,15 @@ func (c *Core) Introduce(introduction *replicapb.Introduction) {
 // member's Introduction is older than its removal, so it has no effect on a replica that knows of the removal.
 func (c *Core) listIntroducedMembers() (members []*replicapb.Member) {
 	for _, id := range slices.Sorted(maps.Keys(c.membership.introductions)) {
-		introduction := c.membership.introductions[id]
-		if cmp.Or(compareLineages(introduction.Lineage, c.lineage), cmp.Compare(introduction.MembershipIndex, c.getNewestMembership().Index)) > 0 {
+		if introduction := c.membership.introductions[id]; c.isNewerThan(introduction, c.getNewestMembership()) {
 			members = append(members, introduction.Member)
 		}
 	}
 	return members
+}
+
+func (c *Core) isNewerThan(introduction *replicapb.Introduction, membership *replicapb.Membership) bool {
+	return cmp.Or(compareLineages(introduction.GetLineage(), c.lineage), cmp.Compare(introduction.GetMembershipIndex(), membership.Index)) > 0
 }
 
 // IsIntroductionNewer reports whether a holder should keep received in place of held, which may be nil.

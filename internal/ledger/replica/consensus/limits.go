@@ -16,8 +16,10 @@ const (
 	probeIntervalTicks   = 4
 	// retryTicks is how long a forwarded batch or a read request stays unanswered before the core follows up.
 	retryTicks = 10
-	// requestTimeoutTicks covers several failed elections.
+	// requestTimeoutTicks covers several failed elections. No command is sent to a leader after it.
 	requestTimeoutTicks = 100
+	// leaderLossTicks is how long a batch that was sent outlives its leader. It covers the next election.
+	leaderLossTicks = 2 * electionTicks
 	// writeStallTicks is how long a leader waits for its own disk before it transfers leadership.
 	writeStallTicks = 40
 	// transferRetryTicks follows a failed snapshot transfer, because each capture delays the leader's applying.

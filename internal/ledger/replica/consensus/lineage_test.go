@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -58,6 +59,52 @@ func TestIntroductionKeepsFoundersOnOldDisksFromContinuing(t *testing.T) {
 	}
 	h.runTicks(3*electionTicks, matchAll)
 	h.requireBlocked("member 4 belongs to a newer membership", 1, 2, 3)
+}
+
+func TestFoundersOnOldDisksWaitForAMajorityOfTheConfiguredMembers(t *testing.T) {
+	h := newHarness(t, 3)
+	restartWithSeeds := func(seedCount uint64) {
+		h.adjustConfig = func(config *Config) {
+			for id := range seedCount {
+				config.SeedMembers = append(config.SeedMembers, newTestMember(id+1))
+			}
+		}
+		for id := range uint64(3) {
+			h.start(id + 1)
+		}
+		h.runTicks(3*electionTicks, matchAll)
+	}
+	restartWithSeeds(7)
+	h.requireBlocked("no answer from members [4 5 6 7]", 1, 2, 3)
+	restartWithSeeds(4)
+	require.True(t, h.replicas[1].GetStatus().IsRecovered, "a member that is configured before its addition blocks nothing")
+}
+
+func TestIntroductionToOneReplicaStopsARunningFork(t *testing.T) {
+	for contactedID := uint64(1); contactedID <= 3; contactedID++ {
+		h := newHarness(t, 3)
+		contacted := h.replicas[contactedID]
+		contacted.Introduce(&replicapb.Introduction{Member: encodeMember(newTestMember(4), false), Lineage: contacted.lineage, MembershipIndex: 9})
+		h.runTicks(3*electionTicks, matchAll)
+		h.requireBlocked("the ledger is forked", contactedID)
+		for id, r := range h.replicas {
+			writeOutcome, readOutcome := h.propose(id, "a"), errPending
+			r.Read(func(err error) { readOutcome = err })
+			h.runTicks(requestTimeoutTicks, matchAll)
+			require.ErrorIs(t, *writeOutcome, ErrUnavailable)
+			require.ErrorIs(t, readOutcome, ErrUnavailable)
+		}
+	}
+}
+
+func TestReplicaThatLagsBehindAMembershipIsNotForked(t *testing.T) {
+	h := newHarness(t, 3)
+	h.desired = append(h.desired, newTestMember(4))
+	h.propose(1, "add")
+	h.runTicks(2*requestTimeoutTicks, filter(matchAll).andNot(matchFromTo(1, 3).and(matchType(raftpb.MsgApp))))
+	require.NotEmpty(t, h.replicas[3].reads.waiting, "the peers' introductions have started a check")
+	h.requireAppliedEverywhere("add")
+	require.True(t, h.replicas[3].GetStatus().IsRecovered)
 }
 
 func TestIntroductionOfARemovedMemberHasNoEffect(t *testing.T) {

@@ -28,6 +28,14 @@ func (c *Core) Step(envelope *replicapb.Envelope) error {
 		}
 	case *replicapb.Envelope_Forward:
 		return c.acceptForward(body.Forward)
+	case *replicapb.Envelope_ReceivingTerm:
+		if c.drainRaft(); isForThisIncarnation && body.ReceivingTerm == c.hardState.Term {
+			c.markFollowerActive(envelope.From)
+		}
+	case *replicapb.Envelope_Introduction:
+		c.checkForFork(body.Introduction)
+	case *replicapb.Envelope_ForkEvidence:
+		c.checkForFork(body.ForkEvidence)
 	case *replicapb.Envelope_Raft:
 		if !isForThisIncarnation {
 			c.send(c.newEnvelope(envelope.From))

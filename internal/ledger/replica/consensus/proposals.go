@@ -28,6 +28,8 @@ type proposalState struct {
 	inflightBytes int
 	lastSequence  uint64
 	lastSendTick  uint64
+	// lastLeaderTick is the last tick at which a leader was known.
+	lastLeaderTick uint64
 	// lastForwarded maps an incarnation to the last sequence that this leader accepted from it in this term.
 	lastForwarded map[uint64]uint64
 }
@@ -81,6 +83,10 @@ func failProposals(proposals []Proposal, err error) {
 
 func (c *Core) flushProposals() {
 	state := &c.proposals
+	for len(state.queue) > 0 && state.queue[0].deadlineTick <= c.tickCount {
+		state.queue[0].Finish(nil, ErrUnavailable)
+		state.queue, state.queuedBytes = state.queue[1:], state.queuedBytes-state.queue[0].getSizeBytes()
+	}
 	for c.canPropose() && len(state.queue) > 0 && (len(state.inflight) < maxPartialBatches || state.queuedBytes >= maxBatchBytes) {
 		count, size := 0, 0
 		for count < len(state.queue) && size < maxBatchBytes {
@@ -164,14 +170,16 @@ func (c *Core) failInflightBatches(err error) {
 	}
 }
 
+// tickProposals fails no batch while there is a leader. That would not stop its replication, and the caller's retry
+// would be as slow, so a command that needs longer than the timeout would never be acknowledged.
 func (c *Core) tickProposals() {
 	state := &c.proposals
-	for len(state.inflight) > 0 && state.inflight[0].proposals[0].deadlineTick <= c.tickCount {
-		failProposals(c.popInflightBatch(), ErrUnavailable)
+	if c.leader != 0 {
+		state.lastLeaderTick = c.tickCount
 	}
-	for len(state.queue) > 0 && state.queue[0].deadlineTick <= c.tickCount {
-		state.queue[0].Finish(nil, ErrUnavailable)
-		state.queue, state.queuedBytes = state.queue[1:], state.queuedBytes-state.queue[0].getSizeBytes()
+	isLeaderLost := c.tickCount-state.lastLeaderTick >= leaderLossTicks
+	for isLeaderLost && len(state.inflight) > 0 && state.inflight[0].proposals[0].deadlineTick <= c.tickCount {
+		failProposals(c.popInflightBatch(), ErrUnavailable)
 	}
 	if len(state.inflight) > 0 && c.canPropose() && !c.isLeading() && c.tickCount-state.lastSendTick >= retryTicks {
 		c.sendBatch(nil) // Once this empty batch is committed, the outcome of every earlier one is known.

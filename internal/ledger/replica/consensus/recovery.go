@@ -232,7 +232,7 @@ func (c *Core) evaluateRound() (term uint64, floor Position, obstacle string) {
 		return 0, floor, fmt.Sprintf("member %d belongs to a newer membership and has not answered", introduced[0].Id)
 	}
 	membership := c.getNewestMembership()
-	if obstacle := c.describeMissingVoters(membership); obstacle != "" {
+	if obstacle := cmp.Or(c.describeMissingVoters(membership), c.describeMissingSeeds(membership)); obstacle != "" {
 		return 0, floor, obstacle
 	}
 	for _, report := range c.recovery.reports {
@@ -279,6 +279,22 @@ func (c *Core) describeMissingVoters(membership *replicapb.Membership) string {
 		}
 	}
 	return fmt.Sprintf("no leader, and no answer from voters %v", missingIDs)
+}
+
+// describeMissingSeeds returns "" unless the configured members that are newer than membership, and have not reported,
+// are a majority of the configured ones. Such members may be running the ledger without any of its voters.
+func (c *Core) describeMissingSeeds(membership *replicapb.Membership) string {
+	lastID := membership.Members[len(membership.Members)-1].Id
+	var missingIDs []uint64
+	for _, seed := range c.config.SeedMembers {
+		if id := uint64(seed.ID); id > lastID && c.recovery.reports[id] == nil && !c.isLost(id) {
+			missingIDs = append(missingIDs, id)
+		}
+	}
+	if len(missingIDs) <= len(c.config.SeedMembers)/2 {
+		return ""
+	}
+	return fmt.Sprintf("no answer from members %v, which the members setting lists and no voter's data directory does", missingIDs)
 }
 
 func (c *Core) admit(term uint64, floor Position, source string) {

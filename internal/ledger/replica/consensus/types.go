@@ -52,7 +52,7 @@ type Status struct {
 	// IsLeader is true once this replica leads and has applied every entry of earlier terms.
 	IsLeader bool
 	// IsRecovered is true once this replica has applied everything that was committed before it started.
-	// Until then it must not sign or answer. It becomes false again only when another process has used its key.
+	// Until then it must not sign or answer. It becomes false again only after a fork, or when another process has used its key.
 	IsRecovered bool
 	// IsVoter is false while this replica is joining and after its removal.
 	IsVoter bool
@@ -153,4 +153,6 @@ type Output struct {
 	Peers []Member
 	// VoterIDs accompanies Peers, and lists the voters of the applied membership.
 	VoterIDs []protocol.ReplicaID
+	// ForkReason is set once, when the log turns out to be a fork. No replica may start from this stored state again.
+	ForkReason string
 }

@@ -167,7 +167,31 @@ func writeKeepalives(ctx context.Context, connection *tls.Conn) {
 	}
 }
 
-func (l *link) receiveEnvelopes(reader *bufio.Reader) error {
+// progressReader calls onProgress while the body of one envelope takes longer than receivingInterval.
+type progressReader struct {
+	source     *bufio.Reader
+	onProgress func()
+	reportedAt time.Time
+}
+
+// ReadByte reads the length that precedes an envelope.
+func (r *progressReader) ReadByte() (byte, error) {
+	value, err := r.source.ReadByte()
+	r.reportedAt = time.Now()
+	return value, err
+}
+
+func (r *progressReader) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer)
+	if count > 0 && time.Since(r.reportedAt) >= receivingInterval {
+		r.reportedAt = time.Now()
+		r.onProgress()
+	}
+	return count, err
+}
+
+func (l *link) receiveEnvelopes(source *bufio.Reader) error {
+	reader := &progressReader{source: source, onProgress: func() { l.transport.config.OnReceiving(l.member.ID) }}
 	for {
 		envelope := new(replicapb.Envelope)
 		if err := (protodelim.UnmarshalOptions{MaxSize: consensus.MaxEnvelopeBytes}).UnmarshalFrom(reader, envelope); err != nil {

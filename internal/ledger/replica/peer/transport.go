@@ -30,6 +30,8 @@ const (
 
 	handshakeTimeout  = 3 * time.Second
 	keepaliveInterval = 500 * time.Millisecond
+	// receivingInterval is that of Raft's heartbeats.
+	receivingInterval = 2 * consensus.TickInterval
 	// keepaliveTimeout replaces a connection sooner than TCP's retransmission backoff would resume it.
 	keepaliveTimeout = 4 * time.Second
 	// snapshotIdleTimeout limits each read and write of a transfer, including the wait for the receiver's sync.
@@ -58,6 +60,8 @@ type Config struct {
 
 	// OnEnvelope receives each envelope, with an authenticated From. Blocking slows the sender.
 	OnEnvelope func(*replicapb.Envelope)
+	// OnReceiving reports, at most every receivingInterval, that bytes of an incomplete envelope keep arriving.
+	OnReceiving func(protocol.ReplicaID)
 	// OnSnapshot reads exactly one snapshot from source.
 	OnSnapshot func(offer *replicapb.Envelope, source io.Reader) error
 	// OnDisconnect reports that a peer's connection to this replica has ended.

@@ -51,6 +51,7 @@ func startPeer(t *testing.T, id protocol.ReplicaID) *testPeer {
 		DroppedEnvelopes: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "dropped"}, []string{"reason"}),
 		OnEnvelope:       func(envelope *replicapb.Envelope) { p.envelopes <- envelope },
 		OnDisconnect:     func(id protocol.ReplicaID) { p.disconnects <- id },
+		OnReceiving:      func(protocol.ReplicaID) {},
 		GetIntroduction:  func(protocol.ReplicaID) *replicapb.Introduction { return nil },
 		OnIntroduction:   func(identity.PublicKey, *replicapb.Introduction) {},
 		OnSnapshot: func(offer *replicapb.Envelope, source io.Reader) error {

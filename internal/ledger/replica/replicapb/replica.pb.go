@@ -491,6 +491,9 @@ type Envelope struct {
 	//	*Envelope_Direct
 	//	*Envelope_Introduction
 	//	*Envelope_Refusal
+	//	*Envelope_ReceivingTerm
+	//	*Envelope_ForkEvidence
+	//	*Envelope_StateDigest
 	Body isEnvelope_Body `protobuf_oneof:"body"`
 	// With from_incarnation, the sender's Claim. It is 0 from a release without claims.
 	Generation uint64 `protobuf:"varint,11,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -640,6 +643,33 @@ func (x *Envelope) GetRefusal() *Refusal {
 	return nil
 }
 
+func (x *Envelope) GetReceivingTerm() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_ReceivingTerm); ok {
+			return x.ReceivingTerm
+		}
+	}
+	return 0
+}
+
+func (x *Envelope) GetForkEvidence() *Introduction {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_ForkEvidence); ok {
+			return x.ForkEvidence
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetStateDigest() *StateDigest {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_StateDigest); ok {
+			return x.StateDigest
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
@@ -707,6 +737,20 @@ type Envelope_Refusal struct {
 	Refusal *Refusal `protobuf:"bytes,16,opt,name=refusal,proto3,oneof"`
 }
 
+type Envelope_ReceivingTerm struct {
+	// The sender is still receiving a long Envelope from the recipient, its leader in this term.
+	ReceivingTerm uint64 `protobuf:"varint,17,opt,name=receiving_term,json=receivingTerm,proto3,oneof"`
+}
+
+type Envelope_ForkEvidence struct {
+	// The sender has stopped because its log lacks the committed membership that this names.
+	ForkEvidence *Introduction `protobuf:"bytes,18,opt,name=fork_evidence,json=forkEvidence,proto3,oneof"`
+}
+
+type Envelope_StateDigest struct {
+	StateDigest *StateDigest `protobuf:"bytes,19,opt,name=state_digest,json=stateDigest,proto3,oneof"`
+}
+
 func (*Envelope_Raft) isEnvelope_Body() {}
 
 func (*Envelope_Probe) isEnvelope_Body() {}
@@ -723,6 +767,65 @@ func (*Envelope_Introduction) isEnvelope_Body() {}
 
 func (*Envelope_Refusal) isEnvelope_Body() {}
 
+func (*Envelope_ReceivingTerm) isEnvelope_Body() {}
+
+func (*Envelope_ForkEvidence) isEnvelope_Body() {}
+
+func (*Envelope_StateDigest) isEnvelope_Body() {}
+
+// StateDigest is what the sender's state machine has computed from the log so far.
+type StateDigest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RecordCount   uint64                 `protobuf:"varint,1,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	RootHash      []byte                 `protobuf:"bytes,2,opt,name=root_hash,json=rootHash,proto3" json:"root_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateDigest) Reset() {
+	*x = StateDigest{}
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateDigest) ProtoMessage() {}
+
+func (x *StateDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateDigest.ProtoReflect.Descriptor instead.
+func (*StateDigest) Descriptor() ([]byte, []int) {
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StateDigest) GetRecordCount() uint64 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
+func (x *StateDigest) GetRootHash() []byte {
+	if x != nil {
+		return x.RootHash
+	}
+	return nil
+}
+
 // Refusal states why an Envelope was ignored.
 type Refusal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -738,7 +841,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[8]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +853,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[8]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +866,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Refusal) GetReason() isRefusal_Reason {
@@ -835,7 +938,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[9]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +950,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[9]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +963,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Probe) GetRound() uint64 {
@@ -899,7 +1002,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[10]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1014,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[10]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1027,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Report) GetRound() uint64 {
@@ -1001,7 +1104,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[11]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1116,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[11]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1129,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Forward) GetTerm() uint64 {
@@ -1060,7 +1163,7 @@ type FileHeader struct {
 
 func (x *FileHeader) Reset() {
 	*x = FileHeader{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[12]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1175,7 @@ func (x *FileHeader) String() string {
 func (*FileHeader) ProtoMessage() {}
 
 func (x *FileHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[12]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1188,7 @@ func (x *FileHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileHeader.ProtoReflect.Descriptor instead.
 func (*FileHeader) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FileHeader) GetFormatVersion() uint32 {
@@ -1136,7 +1239,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[13]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1251,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[13]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1264,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogRecord) GetTerm() uint64 {
@@ -1204,7 +1307,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[14]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1319,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[14]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1332,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -1298,7 +1401,7 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\fR\anetwork\x12F\n" +
 	"\x0esnapshot_offer\x18\x03 \x01(\v2\x1f.streamjury.replica.v1.EnvelopeR\rsnapshotOffer\x12G\n" +
-	"\fintroduction\x18\x04 \x01(\v2#.streamjury.replica.v1.IntroductionR\fintroduction\"\x94\x05\n" +
+	"\fintroduction\x18\x04 \x01(\v2#.streamjury.replica.v1.IntroductionR\fintroduction\"\xd2\x06\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12)\n" +
@@ -1312,7 +1415,10 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"\x06direct\x18\n" +
 	" \x01(\fH\x00R\x06direct\x12I\n" +
 	"\fintroduction\x18\x0f \x01(\v2#.streamjury.replica.v1.IntroductionH\x00R\fintroduction\x12:\n" +
-	"\arefusal\x18\x10 \x01(\v2\x1e.streamjury.replica.v1.RefusalH\x00R\arefusal\x12\x1e\n" +
+	"\arefusal\x18\x10 \x01(\v2\x1e.streamjury.replica.v1.RefusalH\x00R\arefusal\x12'\n" +
+	"\x0ereceiving_term\x18\x11 \x01(\x04H\x00R\rreceivingTerm\x12J\n" +
+	"\rfork_evidence\x18\x12 \x01(\v2#.streamjury.replica.v1.IntroductionH\x00R\fforkEvidence\x12G\n" +
+	"\fstate_digest\x18\x13 \x01(\v2\".streamjury.replica.v1.StateDigestH\x00R\vstateDigest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\v \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
@@ -1320,7 +1426,10 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"lineage_id\x18\f \x01(\x06R\tlineageId\x12\x19\n" +
 	"\bis_empty\x18\r \x01(\bR\aisEmpty\x12'\n" +
 	"\x0fmachine_version\x18\x0e \x01(\rR\x0emachineVersionB\x06\n" +
-	"\x04body\"\xd9\x01\n" +
+	"\x04body\"M\n" +
+	"\vStateDigest\x12!\n" +
+	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12\x1b\n" +
+	"\troot_hash\x18\x02 \x01(\fR\brootHash\"\xd9\x01\n" +
 	"\aRefusal\x12E\n" +
 	"\rother_lineage\x18\x01 \x01(\v2\x1e.streamjury.replica.v1.LineageH\x00R\fotherLineage\x12:\n" +
 	"\x18required_machine_version\x18\x02 \x01(\rH\x00R\x16requiredMachineVersion\x12A\n" +
@@ -1374,7 +1483,7 @@ func file_streamjury_replica_v1_replica_proto_rawDescGZIP() []byte {
 	return file_streamjury_replica_v1_replica_proto_rawDescData
 }
 
-var file_streamjury_replica_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_streamjury_replica_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_streamjury_replica_v1_replica_proto_goTypes = []any{
 	(*Position)(nil),     // 0: streamjury.replica.v1.Position
 	(*Membership)(nil),   // 1: streamjury.replica.v1.Membership
@@ -1384,13 +1493,14 @@ var file_streamjury_replica_v1_replica_proto_goTypes = []any{
 	(*Introduction)(nil), // 5: streamjury.replica.v1.Introduction
 	(*Hello)(nil),        // 6: streamjury.replica.v1.Hello
 	(*Envelope)(nil),     // 7: streamjury.replica.v1.Envelope
-	(*Refusal)(nil),      // 8: streamjury.replica.v1.Refusal
-	(*Probe)(nil),        // 9: streamjury.replica.v1.Probe
-	(*Report)(nil),       // 10: streamjury.replica.v1.Report
-	(*Forward)(nil),      // 11: streamjury.replica.v1.Forward
-	(*FileHeader)(nil),   // 12: streamjury.replica.v1.FileHeader
-	(*LogRecord)(nil),    // 13: streamjury.replica.v1.LogRecord
-	(*LogEntry)(nil),     // 14: streamjury.replica.v1.LogEntry
+	(*StateDigest)(nil),  // 8: streamjury.replica.v1.StateDigest
+	(*Refusal)(nil),      // 9: streamjury.replica.v1.Refusal
+	(*Probe)(nil),        // 10: streamjury.replica.v1.Probe
+	(*Report)(nil),       // 11: streamjury.replica.v1.Report
+	(*Forward)(nil),      // 12: streamjury.replica.v1.Forward
+	(*FileHeader)(nil),   // 13: streamjury.replica.v1.FileHeader
+	(*LogRecord)(nil),    // 14: streamjury.replica.v1.LogRecord
+	(*LogEntry)(nil),     // 15: streamjury.replica.v1.LogEntry
 }
 var file_streamjury_replica_v1_replica_proto_depIdxs = []int32{
 	2,  // 0: streamjury.replica.v1.Membership.members:type_name -> streamjury.replica.v1.Member
@@ -1398,29 +1508,31 @@ var file_streamjury_replica_v1_replica_proto_depIdxs = []int32{
 	3,  // 2: streamjury.replica.v1.Introduction.lineage:type_name -> streamjury.replica.v1.Lineage
 	7,  // 3: streamjury.replica.v1.Hello.snapshot_offer:type_name -> streamjury.replica.v1.Envelope
 	5,  // 4: streamjury.replica.v1.Hello.introduction:type_name -> streamjury.replica.v1.Introduction
-	9,  // 5: streamjury.replica.v1.Envelope.probe:type_name -> streamjury.replica.v1.Probe
-	10, // 6: streamjury.replica.v1.Envelope.report:type_name -> streamjury.replica.v1.Report
-	11, // 7: streamjury.replica.v1.Envelope.forward:type_name -> streamjury.replica.v1.Forward
+	10, // 5: streamjury.replica.v1.Envelope.probe:type_name -> streamjury.replica.v1.Probe
+	11, // 6: streamjury.replica.v1.Envelope.report:type_name -> streamjury.replica.v1.Report
+	12, // 7: streamjury.replica.v1.Envelope.forward:type_name -> streamjury.replica.v1.Forward
 	5,  // 8: streamjury.replica.v1.Envelope.introduction:type_name -> streamjury.replica.v1.Introduction
-	8,  // 9: streamjury.replica.v1.Envelope.refusal:type_name -> streamjury.replica.v1.Refusal
-	3,  // 10: streamjury.replica.v1.Refusal.other_lineage:type_name -> streamjury.replica.v1.Lineage
-	4,  // 11: streamjury.replica.v1.Refusal.higher_claim:type_name -> streamjury.replica.v1.Claim
-	0,  // 12: streamjury.replica.v1.Report.last:type_name -> streamjury.replica.v1.Position
-	1,  // 13: streamjury.replica.v1.Report.committed_membership:type_name -> streamjury.replica.v1.Membership
-	1,  // 14: streamjury.replica.v1.Report.last_membership:type_name -> streamjury.replica.v1.Membership
-	0,  // 15: streamjury.replica.v1.Report.admission:type_name -> streamjury.replica.v1.Position
-	0,  // 16: streamjury.replica.v1.Report.committed:type_name -> streamjury.replica.v1.Position
-	3,  // 17: streamjury.replica.v1.Report.lineage:type_name -> streamjury.replica.v1.Lineage
-	4,  // 18: streamjury.replica.v1.Report.claims:type_name -> streamjury.replica.v1.Claim
-	0,  // 19: streamjury.replica.v1.FileHeader.position:type_name -> streamjury.replica.v1.Position
-	1,  // 20: streamjury.replica.v1.FileHeader.membership:type_name -> streamjury.replica.v1.Membership
-	3,  // 21: streamjury.replica.v1.FileHeader.lineage:type_name -> streamjury.replica.v1.Lineage
-	14, // 22: streamjury.replica.v1.LogRecord.entries:type_name -> streamjury.replica.v1.LogEntry
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	9,  // 9: streamjury.replica.v1.Envelope.refusal:type_name -> streamjury.replica.v1.Refusal
+	5,  // 10: streamjury.replica.v1.Envelope.fork_evidence:type_name -> streamjury.replica.v1.Introduction
+	8,  // 11: streamjury.replica.v1.Envelope.state_digest:type_name -> streamjury.replica.v1.StateDigest
+	3,  // 12: streamjury.replica.v1.Refusal.other_lineage:type_name -> streamjury.replica.v1.Lineage
+	4,  // 13: streamjury.replica.v1.Refusal.higher_claim:type_name -> streamjury.replica.v1.Claim
+	0,  // 14: streamjury.replica.v1.Report.last:type_name -> streamjury.replica.v1.Position
+	1,  // 15: streamjury.replica.v1.Report.committed_membership:type_name -> streamjury.replica.v1.Membership
+	1,  // 16: streamjury.replica.v1.Report.last_membership:type_name -> streamjury.replica.v1.Membership
+	0,  // 17: streamjury.replica.v1.Report.admission:type_name -> streamjury.replica.v1.Position
+	0,  // 18: streamjury.replica.v1.Report.committed:type_name -> streamjury.replica.v1.Position
+	3,  // 19: streamjury.replica.v1.Report.lineage:type_name -> streamjury.replica.v1.Lineage
+	4,  // 20: streamjury.replica.v1.Report.claims:type_name -> streamjury.replica.v1.Claim
+	0,  // 21: streamjury.replica.v1.FileHeader.position:type_name -> streamjury.replica.v1.Position
+	1,  // 22: streamjury.replica.v1.FileHeader.membership:type_name -> streamjury.replica.v1.Membership
+	3,  // 23: streamjury.replica.v1.FileHeader.lineage:type_name -> streamjury.replica.v1.Lineage
+	15, // 24: streamjury.replica.v1.LogRecord.entries:type_name -> streamjury.replica.v1.LogEntry
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_replica_v1_replica_proto_init() }
@@ -1437,8 +1549,11 @@ func file_streamjury_replica_v1_replica_proto_init() {
 		(*Envelope_Direct)(nil),
 		(*Envelope_Introduction)(nil),
 		(*Envelope_Refusal)(nil),
+		(*Envelope_ReceivingTerm)(nil),
+		(*Envelope_ForkEvidence)(nil),
+		(*Envelope_StateDigest)(nil),
 	}
-	file_streamjury_replica_v1_replica_proto_msgTypes[8].OneofWrappers = []any{
+	file_streamjury_replica_v1_replica_proto_msgTypes[9].OneofWrappers = []any{
 		(*Refusal_OtherLineage)(nil),
 		(*Refusal_RequiredMachineVersion)(nil),
 		(*Refusal_HigherClaim)(nil),
@@ -1449,7 +1564,7 @@ func file_streamjury_replica_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_replica_v1_replica_proto_rawDesc), len(file_streamjury_replica_v1_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bufio"
-	"errors"
 
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
@@ -46,12 +45,5 @@ func (s *Store) WriteIntroductions(introductions []*replicapb.Introduction) erro
 	if err != nil {
 		return err
 	}
-	file, name, err := s.createStagedFile()
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(writeAndSync(file, s.getPath(name), buffer), file.Close()); err != nil {
-		return err
-	}
-	return s.renameAndSync(name, introductionsName)
+	return s.replaceFile(introductionsName, buffer)
 }

@@ -4,6 +4,7 @@
 //	snapshot-N    the state machine at index N
 //	staged-N      a snapshot or log that is being written; removed on the next start
 //	introductions what the other replicas have issued to this one
+//	forked        present once the log is known to be a fork
 //	quarantine/   the files that the last failed start set aside
 //
 // Storing a snapshot rewrites the log, and renaming the new log is the only commit point. Damage never needs
@@ -137,6 +138,17 @@ func (s *Store) createStagedFile() (vfs.File, string, error) {
 		return nil, "", fmt.Errorf("create %s: %w", s.getPath(name), err)
 	}
 	return file, name, nil
+}
+
+func (s *Store) replaceFile(name string, content []byte) error {
+	file, stagedName, err := s.createStagedFile()
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(writeAndSync(file, s.getPath(stagedName), content), file.Close()); err != nil {
+		return err
+	}
+	return s.renameAndSync(stagedName, name)
 }
 
 func (s *Store) removeFiles(shouldRemove func(name string) bool) error {
