@@ -1,7 +1,7 @@
 export CGO_ENABLED ?= 0
 
 .PHONY: build dist demo test test-browser fuzz lint generate bench-peers bench-failover \
-	ledger-seeds ledger-mutations trials robustness robustness-mutations
+	ledger-seeds ledger-mutations trials scenarios robustness robustness-mutations
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -21,9 +21,16 @@ dist:
 demo: build
 	bin/streamjury-sim demo
 
-# The race detector needs cgo.
+# Tests that open sockets or start daemons run on the protocol's real timeouts, so they run after the simulations, which
+# fill every core, and only REAL_TIME_JOBS packages at once. The race detector needs cgo.
+REAL_TIME_JOBS ?= 3
+GO_TEST = CGO_ENABLED=1 go test -race -timeout 30m
+REAL_TIME_PACKAGES = $(filter-out %/ledgersim %/layout,$(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | \
+	grep -E '[[ ](net|net/http/httptest|os/exec|[^ ]*/(ledgertest|devnet|internal/relay))[] ]' | cut -d ' ' -f 1))
+
 test:
-	CGO_ENABLED=1 go test -race -timeout 30m ./...
+	@$(GO_TEST) $(filter-out $(REAL_TIME_PACKAGES),$(shell go list ./...))
+	@$(GO_TEST) -p $(REAL_TIME_JOBS) $(REAL_TIME_PACKAGES)
 
 # Needs npm and Chromium; CHROMIUM may name the program.
 test-browser:
@@ -69,6 +76,10 @@ ledger-mutations:
 # Full-scale statistical trials in virtual time; see docs/guarantees.md. TRIALS_FLAGS passes options, such as --seed 7.
 trials: build
 	bin/streamjury-sim trials $(TRIALS_FLAGS)
+
+# Real processes, one line for each scenario; see docs/simulator.md. SCENARIOS selects files.
+scenarios: build
+	@scenarios/run-all $(SCENARIOS)
 
 # Real processes under faults; see docs/robustness.md. ROBUSTNESS_FLAGS passes options, such as --seed 7 --faults 400.
 robustness: build out/first-release/streamjury

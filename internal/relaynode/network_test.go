@@ -3,6 +3,7 @@ package relaynode_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -233,8 +235,15 @@ func (n *network) startSubscribers() {
 	issuers := issuerclient.NewPool(nil)
 	defer issuers.Close()
 	for range idleTicketCount {
-		_, err := issuers.NewSession(n.source.IssuerAddress, n.source.ServiceKey, streamName, identity.GenerateKey()).RequestGrant(n.ctx, "")
-		require.NoError(n.t, err)
+		session := issuers.NewSession(n.source.IssuerAddress, n.source.ServiceKey, streamName, identity.GenerateKey())
+		n.WaitUntil("the issuer grants a ticket", func() bool {
+			_, err := session.RequestGrant(n.ctx, "")
+			if errors.Is(err, context.DeadlineExceeded) || connect.CodeOf(err) == connect.CodeDeadlineExceeded {
+				return false
+			}
+			require.NoError(n.t, err)
+			return true
+		})
 	}
 }
 

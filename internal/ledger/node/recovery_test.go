@@ -32,10 +32,12 @@ func startTransfers(t *testing.T, cluster *ledgertest.Cluster, recipient identit
 	var isStopping atomic.Bool
 	var senders sync.WaitGroup
 	for range 4 {
-		sender, ctx := cluster.NewClient(identity.PrivateKey{}), cluster.NewContext()
+		sender := cluster.NewClient(identity.PrivateKey{})
 		senders.Go(func() {
 			for !isStopping.Load() {
-				if _, err := sender.Submit(ctx, cluster.AdminKey, ledgertest.NewTransfer(recipient, 1)); !assert.NoError(t, err) {
+				ctx, cancel := context.WithTimeout(context.Background(), ledgertest.Timeout)
+				_, err := sender.Submit(ctx, cluster.AdminKey, ledgertest.NewTransfer(recipient, 1))
+				if cancel(); !assert.NoError(t, err) {
 					return
 				}
 				acknowledgedCount.Add(1)
