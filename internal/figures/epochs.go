@@ -2,8 +2,10 @@ package figures
 
 import (
 	"math"
+	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 // FillEpochs returns one element for each epoch from first to last: the item of that epoch, or the zero value for an
@@ -29,12 +31,13 @@ func NewCalendar(network *apiv1.Network) Calendar {
 	return Calendar{network.GetStatus().GetLaunchTimeMs(), network.GetParameters().GetEpochMs()}
 }
 
+func (c Calendar) getSchedule() protocol.EpochSchedule {
+	return protocol.EpochSchedule{LaunchTime: protocol.Timestamp(c.LaunchTimeMs), Length: time.Duration(c.EpochMs) * time.Millisecond}
+}
+
 // GetEpoch returns the epoch that contains timeMs.
 func (c Calendar) GetEpoch(timeMs int64) uint64 {
-	if c.LaunchTimeMs == 0 || timeMs < c.LaunchTimeMs {
-		return 0
-	}
-	return uint64((timeMs-c.LaunchTimeMs)/c.EpochMs) + 1
+	return uint64(c.getSchedule().GetEpoch(protocol.Timestamp(timeMs)))
 }
 
 // GetEndMs returns the end of epoch, or the greatest time when that is unknown or out of range.
@@ -42,7 +45,7 @@ func (c Calendar) GetEndMs(epoch uint64) int64 {
 	if c.LaunchTimeMs == 0 || epoch > uint64((math.MaxInt64-c.LaunchTimeMs)/c.EpochMs) {
 		return math.MaxInt64
 	}
-	return c.LaunchTimeMs + int64(epoch)*c.EpochMs
+	return int64(c.getSchedule().GetEnd(protocol.Epoch(epoch)))
 }
 
 // GetEpochs returns the epochs whose last millisecond lies in period, which are those whose settlements an account

@@ -38,7 +38,7 @@ func (s EpochSchedule) GetEpoch(instant Timestamp) Epoch {
 	if s.LaunchTime == 0 || instant < s.LaunchTime {
 		return 0
 	}
-	return Epoch(instant.Sub(s.LaunchTime)/s.Length) + 1
+	return Epoch(int64(instant-s.LaunchTime)/s.Length.Milliseconds()) + 1
 }
 
 // GetEnd returns the instant at which epoch ends.
