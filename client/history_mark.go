@@ -61,20 +61,22 @@ func (h *seenHistory) observeRefusal(err error) {
 	h.refusalWarning.Do(func() { h.logger.Warn("a ledger node was forked or rolled back", "error", err) })
 }
 
-// markingTransport sends the seen mark with each request, and takes the node's from each response.
+// markingTransport sends the seen mark, or before the first one the known members, and takes the mark of each response.
 type markingTransport struct {
-	next    *http.Client
-	history *seenHistory
+	next  *http.Client
+	nodes *nodePool
 }
 
 // Do implements connect.HTTPClient.
 func (t markingTransport) Do(request *http.Request) (*http.Response, error) {
-	if header := t.history.getHeader(); header != "" {
+	if header := t.nodes.history.getHeader(); header != "" {
 		request.Header.Set(rpc.HistoryHeader, header)
+	} else {
+		request.Header.Set(rpc.MembersHeader, t.nodes.describeMembers().Encode())
 	}
 	response, err := t.next.Do(request)
 	if err == nil {
-		t.history.observeHeader(response.Header.Get(rpc.HistoryHeader))
+		t.nodes.history.observeHeader(response.Header.Get(rpc.HistoryHeader))
 	}
 	return response, err
 }

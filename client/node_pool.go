@@ -43,7 +43,8 @@ type nodePool struct {
 	// nodes[0] is the node in use.
 	nodes []*nodeConnection
 	// refreshAt is when the member list is next requested.
-	refreshAt time.Time
+	refreshAt     time.Time
+	failoverCount int
 }
 
 func newNodePool(dial transport.DialFunc, certificates []tls.Certificate, history *seenHistory) *nodePool {
@@ -66,7 +67,7 @@ func (p *nodePool) newConnection(member *apiv1.LedgerMember) (*nodeConnection, e
 		member:     member,
 		httpClient: httpClient,
 		getService: sync.OnceValue(func() apiv1connect.LedgerServiceClient {
-			return apiv1connect.NewLedgerServiceClient(markingTransport{httpClient, p.history},
+			return apiv1connect.NewLedgerServiceClient(markingTransport{httpClient, p},
 				"https://"+member.ApiAddress, rpc.WithCodec(), rpc.WithResponseLimit(rpc.MaxResponseBytes))
 		}),
 	}, nil
@@ -116,6 +117,17 @@ func (p *nodePool) getMembers() []*apiv1.LedgerMember {
 	return members
 }
 
+func (p *nodePool) describeMembers() rpc.KnownMembers {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	known := rpc.KnownMembers{HasTriedAll: p.failoverCount >= len(p.nodes)}
+	for _, node := range p.nodes {
+		known.IDs = append(known.IDs, ReplicaID(node.member.Id))
+	}
+	slices.Sort(known.IDs)
+	return known
+}
+
 // getCurrent returns the node in use and the number of nodes.
 func (p *nodePool) getCurrent() (*nodeConnection, int) {
 	p.mutex.Lock()
@@ -153,6 +165,7 @@ func (p *nodePool) failOver(failed *nodeConnection) {
 		return
 	}
 	p.nodes = append(p.nodes[1:], failed)
+	p.failoverCount++
 	// A failed node may have been removed from the ledger.
 	if soon := time.Now().Add(memberRefreshAfterFailure); soon.Before(p.refreshAt) {
 		p.refreshAt = soon

@@ -75,7 +75,7 @@ func (c *ledgerStatusCommand) Run(s *session) error {
 	return cmp.Or(forkErr, majorityErr)
 }
 
-// markForkedNodes compares each history with that of a reference node: a serving one, and of the newest lineage.
+// markForkedNodes compares each history with that of a reference node: the newest serving member of the newest lineage.
 func (s *session) markForkedNodes(answers []*nodeAnswer) (err error) {
 	holders := slices.DeleteFunc(slices.Clone(answers), func(answer *nodeAnswer) bool { return answer.status.GetHead().GetRecordCount() == 0 })
 	candidates := slices.DeleteFunc(slices.Clone(holders), func(answer *nodeAnswer) bool { return !answer.status.Serving })
@@ -86,7 +86,7 @@ func (s *session) markForkedNodes(answers []*nodeAnswer) (err error) {
 		return nil
 	}
 	reference := slices.MaxFunc(candidates, func(a, b *nodeAnswer) int {
-		return cmp.Compare(a.status.Lineage.GetStartedAtMs(), b.status.Lineage.GetStartedAtMs())
+		return cmp.Or(cmp.Compare(a.status.Lineage.GetStartedAtMs(), b.status.Lineage.GetStartedAtMs()), cmp.Compare(a.member.Id, b.member.Id))
 	})
 	for _, answer := range holders {
 		if answer.isForked = s.areHistoriesDifferent(answer, reference); answer.isForked {

@@ -11,12 +11,15 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/overlaytest"
 )
 
@@ -242,6 +245,28 @@ func TestReleaseThatComputesOtherRecordsExitsAndChangesNothing(t *testing.T) {
 	}
 }
 
+// watchTotalPaid follows the events of node id. stop returns the sum over the settlements that it has sent.
+func (l *ledger) watchTotalPaid(id int) (stop func() (totalPaid uint64)) {
+	genesis, err := client.LoadGenesis(filepath.Join(l.directory, "genesis.json"))
+	require.NoError(l.t, err)
+	watcher, err := client.New(client.Config{Genesis: genesis, Members: genesis.Members[id-1 : id]})
+	require.NoError(l.t, err)
+	l.t.Cleanup(watcher.Close)
+	var totalPaid uint64
+	var watch sync.WaitGroup
+	watch.Go(func() {
+		_ = watcher.WatchEvents(l.t.Context(), &apiv1.WatchEventsRequest{FirstSequence: 1}, func(_ uint64, event *apiv1.Event) error {
+			totalPaid += event.GetEpochSettled().GetTotalPaid()
+			return nil
+		})
+	})
+	return func() uint64 {
+		watcher.Close()
+		watch.Wait()
+		return totalPaid
+	}
+}
+
 func (l *ledger) checkDivergence(diverging, peerBinary string) {
 	t := l.t
 	waitForDivergence := func() {
@@ -257,8 +282,10 @@ func (l *ledger) checkDivergence(diverging, peerBinary string) {
 		}
 		return regexp.MustCompile(`(?m)^1 .* leader `).MatchString(l.mustRun("ledger status"))
 	})
+	stopWatch := l.watchTotalPaid(1)
 	l.mustRun("admin launch")
 	waitForDivergence()
+	require.Zero(t, stopWatch(), "pay that node 1 reported, but the majority did not compute")
 	l.mustRun("export --out before.export")
 
 	l.restartNodes(diverging, 1)

@@ -32,6 +32,9 @@ func (s *service) exchangeHistoryMarks(next http.Handler) http.Handler {
 			if isRestored {
 				request = request.WithContext(context.WithValue(request.Context(), restoredContextKey{}, true))
 			}
+		} else if err := s.checkKnownMembers(request.Context(), request.Header); err != nil {
+			_ = errorWriter.Write(writer, request, err)
+			return
 		}
 		next.ServeHTTP(&markingWriter{ResponseWriter: writer, service: s}, request)
 	})
@@ -76,6 +79,29 @@ func (s *service) checkHistoryMark(ctx context.Context, text string) (isRestored
 		s.id, own.RecordCount, own.LineageID, seen.RecordCount, seen.LineageID)
 }
 
+// checkKnownMembers refuses a client that has seen no record yet, if most of the members that it knows never belonged
+// to this history. They may be running the ledger without any member of it. A restore can drop such members too, so a
+// restored ledger answers a client that has tried them all.
+func (s *service) checkKnownMembers(ctx context.Context, header http.Header) error {
+	known, err := rpc.ParseKnownMembers(header)
+	if err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	isAccepted := func() bool {
+		current := s.ledger.summary.Load()
+		return !known.IsMajorityAbove(current.lastMemberID) || known.HasTriedAll && current.lineage.GetFirstRecordIndex() > 0
+	}
+	if isAccepted() {
+		return nil
+	}
+	if err := s.passBarrier(ctx); err != nil || isAccepted() {
+		return err
+	}
+	s.metrics.refusals.WithLabelValues("history_mark").Inc()
+	return newError(connect.CodeDataLoss, "node %d holds a history without any member above %d, but the caller's members are %v: the node has an old data directory, or the members setting is wrong",
+		s.id, s.ledger.summary.Load().lastMemberID, known.IDs)
+}
+
 func (s *service) containsMark(seen rpc.HistoryMark) (bool, error) {
 	own := s.getHistoryMark()
 	if seen.LineageID != own.LineageID || max(seen.RecordCount, seen.CheckpointRecordCount) > own.RecordCount {
@@ -97,7 +123,9 @@ type markingWriter struct {
 
 func (w *markingWriter) startResponse() {
 	if !w.isStarted && w.service.quorum.isInContact() {
-		w.Header().Set(rpc.HistoryHeader, w.service.getHistoryMark().Encode())
+		mark := w.service.getHistoryMark()
+		mark.RecordCount = w.service.ledger.confirmer.getConfirmedRecordCount()
+		w.Header().Set(rpc.HistoryHeader, mark.Encode())
 	}
 	w.isStarted = true
 }

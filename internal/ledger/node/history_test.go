@@ -127,9 +127,10 @@ func (l *administeredLedger) damageRecord(id protocol.ReplicaID, recordIndex uin
 	require.NoError(l.t, errors.Join(err, file.Close()))
 }
 
-func TestFoundersOfAGrownLedgerRejoinFromEmptyAndOldDirectories(t *testing.T) {
-	l := startAdministeredLedger(t, ledgertest.Config{NodeCount: 3, EpochLength: time.Minute})
-	rollBack := l.copyDirectories(1, 2, 3)
+// startGrownLedger grows 3 nodes to 7 and then funds the account with 5000. rollBack returns a founder to before both.
+func startGrownLedger(t *testing.T) (l *administeredLedger, rollBack func(protocol.ReplicaID)) {
+	l = startAdministeredLedger(t, ledgertest.Config{NodeCount: 3, EpochLength: time.Minute})
+	rollBack = l.copyDirectories(1, 2, 3)
 	forEachNode(l.StartNode, 1, 2, 3)
 	for range 4 {
 		added := l.ReplaceMember(0)
@@ -140,7 +141,42 @@ func TestFoundersOfAGrownLedgerRejoinFromEmptyAndOldDirectories(t *testing.T) {
 		return bytes.Count(content, l.GetMember(7).NodeKey) == 6
 	})
 	l.Fund(l.account, 5000)
+	return l, rollBack
+}
 
+func TestForkOfIsolatedFoundersIsRefusedByInformedClientsAndStopsOnContact(t *testing.T) {
+	l, rollBack := startGrownLedger(t)
+	l.requireBalance(5000, 4, 5, 6, 7)
+	l.Isolate(1, 2, 3)
+	forEachNode(rollBack, 1, 2, 3)
+	forEachNode(l.StartNode, 1, 2, 3)
+	l.WaitUntilServing(1, 2, 3)
+	balance, err := l.NewClientWith(client.Config{Members: l.Client.Members(), PreferredNode: 1}).GetBalance(l.NewContext(), l.account)
+	require.NoError(t, err)
+	require.EqualValues(t, 5000, balance)
+
+	l.Isolate()
+	var markedIDs []protocol.ReplicaID
+	l.WaitUntil("a majority of the founders reports the fork", func() bool {
+		markedIDs = slices.DeleteFunc([]protocol.ReplicaID{1, 2, 3}, func(id protocol.ReplicaID) bool {
+			return !strings.Contains(l.GetNodeStatus(id).GetRecoveryObstacle(), "the ledger is forked")
+		})
+		return len(markedIDs) >= 2
+	})
+	l.requireBalance(5000, 4, 5, 6, 7)
+	l.StopNode(markedIDs[0])
+	l.StartNode(markedIDs[0])
+	require.ErrorContains(t, l.TryStopNode(markedIDs[0]), "holds a fork of the ledger")
+
+	// The last founder has no quorum for the check, and may have exited on the leader's log instead.
+	forEachNode(func(id protocol.ReplicaID) { _ = l.TryStopNode(id) }, 1, 2, 3)
+	forEachNode(l.WipeNode, 1, 2, 3)
+	forEachNode(l.StartNode, 1, 2, 3)
+	l.requireBalance(5000, 1, 2, 3)
+}
+
+func TestFoundersOfAGrownLedgerRejoinFromEmptyAndOldDirectories(t *testing.T) {
+	l, rollBack := startGrownLedger(t)
 	l.Isolate(1, 2, 3)
 	forEachNode(l.WipeNode, 1, 2, 3)
 	forEachNode(l.StartNode, 1, 2, 3)

@@ -10,6 +10,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/archive"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
+	"github.com/streamjury/streamjury/internal/ledger/member"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/ledger/watch"
@@ -21,10 +22,11 @@ import (
 type sharedLedger struct {
 	// Verify, GetRequirements and Snapshot only read, on the goroutine that writes, so they need no lock.
 	*durable.Machine
-	mutex    sync.RWMutex
-	hub      *watch.Hub
-	archive  *archive.Archive
-	onEvents func([]*apiv1.Event)
+	mutex     sync.RWMutex
+	hub       *watch.Hub
+	archive   *archive.Archive
+	confirmer *confirmer
+	onEvents  func([]*apiv1.Event)
 
 	progress atomic.Pointer[progress]
 	// agreedCheckpoint is the last one whose signature matched this history; nil before the first.
@@ -36,22 +38,23 @@ var _ replica.StateMachine = (*sharedLedger)(nil)
 
 // progress is replaced after every log entry.
 type progress struct {
-	appliedIndex, recordCount uint64
-	rootHash                  protocol.Hash
+	member.Head
+	appliedIndex uint64
 }
 
 // summary is the immutable part of the state that is read without the lock. It is replaced after every entry that
 // is not a plain transaction.
 type summary struct {
-	view       machine.View
-	status     *apiv1.NetworkStatus
-	checkpoint *apiv1.LedgerCheckpoint
-	lineage    *apiv1.Lineage
-	superseded chan struct{}
+	view         machine.View
+	status       *apiv1.NetworkStatus
+	checkpoint   *apiv1.LedgerCheckpoint
+	lineage      *apiv1.Lineage
+	lastMemberID protocol.ReplicaID
+	superseded   chan struct{}
 }
 
-func newSharedLedger(store *durable.Machine, events *archive.Archive, onEvents func([]*apiv1.Event)) *sharedLedger {
-	ledger := &sharedLedger{Machine: store, archive: events, onEvents: onEvents}
+func newSharedLedger(id protocol.ReplicaID, store *durable.Machine, events *archive.Archive, onEvents func([]*apiv1.Event)) *sharedLedger {
+	ledger := &sharedLedger{Machine: store, archive: events, confirmer: newConfirmer(id), onEvents: onEvents}
 	ledger.hub = watch.NewHub(ledger.mutex.RLocker())
 	ledger.announceReplacement()
 	return ledger
@@ -65,7 +68,9 @@ func (l *sharedLedger) Apply(index uint64, commands [][]byte) ([]any, error) {
 	if err != nil {
 		return nil, err
 	}
-	changesSummary, version := false, getVersion(l.GetMachine().GetRecordCount())
+	head := l.computeHead()
+	l.confirmer.addOwnHead(head)
+	changesSummary, version := false, getVersion(head.RecordCount)
 	for _, result := range results {
 		applied := result.(machine.Applied)
 		if applied.Record == nil {
@@ -78,7 +83,7 @@ func (l *sharedLedger) Apply(index uint64, commands [][]byte) ([]any, error) {
 		}
 		changesSummary = changesSummary || applied.Result == nil || applied.Changes.LedgerMembers
 	}
-	l.publishProgress(index)
+	l.progress.Store(&progress{head, index})
 	if changesSummary || l.getState().GetNextEpochEnd() != l.summary.Load().view.NextEpochEnd {
 		l.publishSummary()
 	}
@@ -87,9 +92,12 @@ func (l *sharedLedger) Apply(index uint64, commands [][]byte) ([]any, error) {
 
 // Verify implements replica.StateMachine.
 func (l *sharedLedger) Verify() error {
+	l.confirmer.broadcastHead()
 	err := l.Machine.Verify()
 	if err == nil {
-		l.agreedCheckpoint.Store(l.GetMachine().GetCheckpoint())
+		checkpoint := l.GetMachine().GetCheckpoint()
+		l.agreedCheckpoint.Store(checkpoint)
+		l.confirmer.addCheckpoint(checkpoint.GetRecordCount())
 	}
 	return err
 }
@@ -113,28 +121,30 @@ func (l *sharedLedger) replaceState(replace func() error) error {
 }
 
 func (l *sharedLedger) announceReplacement() {
-	recordCount := l.GetMachine().GetRecordCount()
-	l.hub.Reset(l.getState(), getVersion(recordCount))
-	l.archive.Enqueue(0, recordCount)
-	l.publishProgress(0)
+	head := l.computeHead()
+	l.confirmer.resetHead(head)
+	l.hub.Reset(l.getState(), getVersion(head.RecordCount))
+	l.archive.Enqueue(0, head.RecordCount)
+	l.progress.Store(&progress{Head: head})
 	l.publishSummary()
 }
 
 // getVersion returns the watch version of the state after recordCount records. Version 0 means no state.
 func getVersion(recordCount uint64) uint64 { return recordCount + 1 }
 
-func (l *sharedLedger) publishProgress(appliedIndex uint64) {
-	l.progress.Store(&progress{appliedIndex, l.GetMachine().GetRecordCount(), l.GetMachine().GetRootHash()})
+func (l *sharedLedger) computeHead() member.Head {
+	return member.Head{RecordCount: l.GetMachine().GetRecordCount(), RootHash: l.GetMachine().GetRootHash()}
 }
 
 func (l *sharedLedger) publishSummary() {
 	current := l.GetMachine()
 	previous := l.summary.Swap(&summary{
-		view:       current.GetView(),
-		status:     current.GetState().GetStatus(),
-		checkpoint: current.GetCheckpoint(),
-		lineage:    current.GetLineage(),
-		superseded: make(chan struct{}),
+		view:         current.GetView(),
+		status:       current.GetState().GetStatus(),
+		checkpoint:   current.GetCheckpoint(),
+		lineage:      current.GetLineage(),
+		lastMemberID: current.GetState().GetLastMemberID(),
+		superseded:   make(chan struct{}),
 	})
 	if previous != nil {
 		close(previous.superseded)
@@ -151,12 +161,12 @@ func (l *sharedLedger) read(visit func(*state.State)) {
 	visit(l.getState())
 }
 
-func (l *sharedLedger) getRecordCount() uint64 { return l.progress.Load().recordCount }
+func (l *sharedLedger) getRecordCount() uint64 { return l.progress.Load().RecordCount }
 
 // getHead describes the history after the entry at appliedIndex, which is 0 for a state that came from a snapshot.
 func (l *sharedLedger) getHead() (_ *apiv1.HistoryHead, appliedIndex uint64) {
 	current := l.progress.Load()
-	return &apiv1.HistoryHead{RecordCount: current.recordCount, RootHash: current.rootHash[:]}, current.appliedIndex
+	return &apiv1.HistoryHead{RecordCount: current.RecordCount, RootHash: current.RootHash[:]}, current.appliedIndex
 }
 
 // waitForCheckpoint returns the first signed checkpoint that covers at least recordCount records.

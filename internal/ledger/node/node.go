@@ -39,7 +39,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer func() { err = errors.Join(err, disk.close()) }()
 
 	metrics := newMetrics(config.Metrics)
-	ledger := newSharedLedger(disk.machine, disk.archive, metrics.observeEvents)
+	ledger := newSharedLedger(id, disk.machine, disk.archive, metrics.observeEvents)
 	rounds := newRoundRunner(&config, id, ledger)
 	networkID := genesis.GetNetworkID(config.Genesis)
 	log, err := replica.Start(replica.Config{
@@ -55,6 +55,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		StateMachine:          ledger,
 		OnStatus:              rounds.notifyStatus,
 		OnDirect:              rounds.enqueueReport,
+		OnDigest:              ledger.confirmer.receiveDigest,
 		SnapshotIntervalBytes: config.SnapshotIntervalBytes,
 		FS:                    config.FS,
 		Dial:                  config.Dial,
@@ -104,6 +105,7 @@ func serve(ctx context.Context, api *service) error {
 	failing.Go(func() error { return api.rounds.run(ctx, api.replica) })
 	failing.Go(func() error { return newScrubRunner(api).run(ctx) })
 	var tasks sync.WaitGroup
+	tasks.Go(func() { api.ledger.confirmer.run(ctx, api.replica) })
 	tasks.Go(func() { api.quorum.run(ctx, api.confirmState, newContactReporter(config)) })
 	tasks.Go(func() {
 		api.presence.run(ctx, genesis.GetPresenceInterval(config.Genesis.Parameters), func(relayIDs []protocol.RelayID, onDone func(error)) {

@@ -79,7 +79,7 @@ func newServer(config *Config, listener net.Listener, service *service, metrics 
 		return nil, err
 	}
 	_, handler := apiv1connect.NewLedgerServiceHandler(service, rpc.WithCodec(),
-		rpc.WithRequestLimit(rpc.MaxRequestBytes), connect.WithInterceptors(metrics.newInterceptor()))
+		rpc.WithRequestLimit(rpc.MaxRequestBytes), connect.WithInterceptors(metrics.newInterceptor(), responseGate{service}))
 	errorWriter := connect.NewErrorWriter()
 	limits := config.Limits
 

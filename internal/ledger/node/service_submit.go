@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
@@ -156,6 +157,8 @@ func (s *service) replicate(ctx context.Context, batch *submission) error {
 	select {
 	case <-ctx.Done():
 		return ctx.Err()
+	case <-time.After(queryTimeout):
+		return newError(connect.CodeUnavailable, "node %d has not applied the transactions after %v", s.id, queryTimeout)
 	case <-done:
 	}
 	if err := failure.Load(); err == nil {

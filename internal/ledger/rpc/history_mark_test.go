@@ -1,6 +1,7 @@
 package rpc_test
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,4 +29,15 @@ func FuzzParseHistoryMark(f *testing.F) {
 			require.Equal(t, mark, parsed)
 		}
 	})
+}
+
+func TestVersion1KnownMembersParse(t *testing.T) {
+	const encoded = `{"ids":[1,2,4,5],"has_tried_all":true}`
+	known, err := rpc.ParseKnownMembers(http.Header{rpc.MembersHeader: {encoded}})
+	require.NoError(t, err)
+	require.JSONEq(t, encoded, known.Encode())
+	require.True(t, known.IsMajorityAbove(1))
+	require.False(t, known.IsMajorityAbove(2))
+	_, err = rpc.ParseKnownMembers(http.Header{rpc.MembersHeader: {"1,2"}})
+	require.ErrorContains(t, err, rpc.MembersHeader)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 // maxLaunchDelayMs catches a launch time in the wrong unit.
@@ -131,4 +132,9 @@ func cloneMembers(members []*apiv1.LedgerMember) []*apiv1.LedgerMember {
 		clones[index] = member.CloneVT()
 	}
 	return clones
+}
+
+// GetLastMemberID returns the highest ID that a ledger member has ever had. Every added member has a higher one.
+func (s *State) GetLastMemberID() protocol.ReplicaID {
+	return protocol.ReplicaID(s.header.LastMemberId)
 }
