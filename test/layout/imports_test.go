@@ -35,6 +35,10 @@ func findDependencies(t *testing.T, path string, forbidden *regexp.Regexp) []str
 	return slices.DeleteFunc(listPackages(t, "Deps", path), func(dependency string) bool { return !forbidden.MatchString(dependency) })
 }
 
+func TestHistoryChecksShareOnlyTheSchemasWithTheProduct(t *testing.T) {
+	require.Equal(t, []string{module + "api/v1"}, findDependencies(t, "test/robustness/history", regexp.MustCompile(regexp.QuoteMeta(module))))
+}
+
 func TestPublicPackagesLeaveOutHeavyDependencies(t *testing.T) {
 	for path, forbidden := range map[string]*regexp.Regexp{
 		"subscriber": regexp.MustCompile(`ledger/court|internal/beacon|bls12|pebble`),

@@ -21,6 +21,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/overlaytest"
+	"github.com/streamjury/streamjury/internal/sim/supervisor"
 )
 
 const (
@@ -54,7 +55,7 @@ type ledger struct {
 	directory, host, account string
 	binary                   string
 	environment              []string
-	nodes                    map[int]*exec.Cmd
+	nodes                    map[int]*supervisor.Process
 }
 
 func (l *ledger) newCommand(binary string, arguments string) *exec.Cmd {
@@ -98,12 +99,12 @@ func createLedger(t *testing.T, binary string) *ledger {
 
 func newLedger(t *testing.T, host string) *ledger {
 	l := &ledger{
-		t: t, directory: t.TempDir(), host: host, nodes: map[int]*exec.Cmd{},
+		t: t, directory: t.TempDir(), host: host, nodes: map[int]*supervisor.Process{},
 		environment: []string{"STREAMJURY_GENESIS=genesis.json", "STREAMJURY_ADMIN_KEY=admin.key"},
 	}
 	t.Cleanup(func() {
 		for id, process := range l.nodes {
-			if _ = process.Wait(); t.Failed() {
+			if _ = process.GetExitError(); t.Failed() {
 				t.Logf("log of node %d:\n%s", id, l.readLog(id))
 			}
 		}
@@ -122,8 +123,8 @@ func (l *ledger) readLog(id int) string {
 
 func (l *ledger) stopNode(id int) {
 	if process := l.nodes[id]; process != nil {
-		_ = process.Process.Signal(syscall.SIGTERM)
-		_ = process.Wait()
+		process.SendSignal(syscall.SIGTERM)
+		_ = process.GetExitError()
 	}
 }
 
@@ -142,8 +143,10 @@ func (l *ledger) restartNodes(binary string, ids ...int) {
 func (l *ledger) startProcess(id int, command *exec.Cmd) {
 	log, err := os.Create(l.getPath("%d.log", id))
 	require.NoError(l.t, err)
-	l.nodes[id], command.Stdout, command.Stderr = command, log, log
-	require.NoError(l.t, command.Start())
+	command.Stdout, command.Stderr = log, log
+	process, err := supervisor.StartCommand(command)
+	require.NoError(l.t, err)
+	l.nodes[id] = process
 	require.NoError(l.t, log.Close())
 }
 
@@ -271,7 +274,7 @@ func (l *ledger) checkDivergence(diverging, peerBinary string) {
 	t := l.t
 	waitForDivergence := func() {
 		l.waitUntil("node 1 notices", func() bool { return strings.Contains(l.readLog(1), "history differs from the majority") })
-		require.ErrorContains(t, l.nodes[1].Wait(), "exit status 1")
+		require.ErrorContains(t, l.nodes[1].GetExitError(), "exit status 1")
 	}
 	// A leader that diverges is the harder case, because no round is revealed that would show it.
 	l.restartNodes(diverging, 1)

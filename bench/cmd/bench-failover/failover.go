@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/streamjury/streamjury/bench/internal/network"
-	"github.com/streamjury/streamjury/bench/internal/process"
+	"github.com/streamjury/streamjury/internal/sim/supervisor"
 	"github.com/streamjury/streamjury/publisher"
 )
 
@@ -46,7 +46,7 @@ func measureFailover(ctx context.Context, o *options, fault string) (result, err
 		return result{}, err
 	}
 	defer os.RemoveAll(directory)
-	cores, err := process.ListCores()
+	cores, err := supervisor.ListCores()
 	if err != nil {
 		return result{}, err
 	}
@@ -54,10 +54,10 @@ func measureFailover(ctx context.Context, o *options, fault string) (result, err
 	for index := range o.Relays {
 		config.RelayCores = append(config.RelayCores, []int{cores[(o.LibraryCores+index)%len(cores)]})
 	}
-	if err := process.PinSelf(config.SupportCores); err != nil {
+	if err := supervisor.PinSelf(config.SupportCores); err != nil {
 		return result{}, err
 	}
-	defer func() { _ = process.PinSelf(cores) }() // These cores were available a moment ago.
+	defer func() { _ = supervisor.PinSelf(cores) }() // These cores were available a moment ago.
 	running, err := network.Start(ctx, config)
 	if err != nil {
 		return result{}, err
@@ -80,8 +80,8 @@ func measureFailover(ctx context.Context, o *options, fault string) (result, err
 		return result{}, err
 	}
 	load.isAfterFault.Store(true)
-	if err := running.Relays[faultedRelay-1].Process.Signal(faultSignals[fault]); err != nil {
-		return result{}, err
+	if !running.Relays[faultedRelay-1].Process.SendSignal(faultSignals[fault]) {
+		return result{}, fmt.Errorf("relay %d exited before its fault", faultedRelay)
 	}
 	if _, err := load.publishMessages(o.PhaseTime); err != nil {
 		return result{}, err

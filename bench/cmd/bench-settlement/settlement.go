@@ -70,8 +70,8 @@ func (b *benchmark) measureSettlement(ctx context.Context, epoch uint64, endAt t
 		return err
 	}
 	leaderProcess := b.cluster.Processes[leader]
-	if signal, isFault := map[string]syscall.Signal{"kill": syscall.SIGKILL, "freeze": syscall.SIGSTOP}[fault]; isFault {
-		err = leaderProcess.Signal(signal)
+	if signal, isFault := map[string]syscall.Signal{"kill": syscall.SIGKILL, "freeze": syscall.SIGSTOP}[fault]; isFault && !leaderProcess.SendSignal(signal) {
+		err = errors.New("the leader exited before its fault")
 	}
 	usage, idleTime := ledgercluster.SumUsage(b.cluster.Processes), time.Since(idleStart)
 	err = errors.Join(err, waitForSettlement(ctx, observer, epoch))
@@ -94,7 +94,7 @@ func (b *benchmark) measureSettlement(ctx context.Context, epoch uint64, endAt t
 	if fault == "none" {
 		return nil
 	}
-	leaderProcess.Stop()
+	leaderProcess.Terminate()
 	return b.cluster.StartNode(leader)
 }
 

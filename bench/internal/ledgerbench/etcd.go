@@ -17,7 +17,7 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/streamjury/streamjury/bench/internal/ledgercluster"
-	"github.com/streamjury/streamjury/bench/internal/process"
+	"github.com/streamjury/streamjury/internal/sim/supervisor"
 )
 
 const (
@@ -47,7 +47,7 @@ func serveEtcd(settings etcdConfig) error {
 }
 
 type etcdSystem struct {
-	processes []*process.Process
+	processes []*supervisor.Process
 	clients   []*clientv3.Client
 	batchers  []*etcdBatcher
 	// latest models etcd from the acknowledgements.
@@ -156,7 +156,7 @@ func (s *etcdSystem) checkState(ctx context.Context) error {
 	return nil
 }
 
-func (s *etcdSystem) getProcesses() []*process.Process { return s.processes }
+func (s *etcdSystem) getProcesses() []*supervisor.Process { return s.processes }
 
 func (s *etcdSystem) markMeasurement() {}
 
@@ -165,6 +165,6 @@ func (s *etcdSystem) stop() {
 		_ = connection.Close()
 	}
 	for _, running := range s.processes {
-		running.Stop()
+		running.Terminate()
 	}
 }

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/streamjury/streamjury/bench/internal/ledgercluster"
-	"github.com/streamjury/streamjury/bench/internal/process"
 	"github.com/streamjury/streamjury/internal/retry"
+	"github.com/streamjury/streamjury/internal/sim/supervisor"
 )
 
 const zipfExponent = 1.1
@@ -23,7 +23,7 @@ type system interface {
 	write(ctx context.Context, writer, key int) error
 	// checkState compares every key on every node with what the acknowledged writes imply.
 	checkState(ctx context.Context) error
-	getProcesses() []*process.Process
+	getProcesses() []*supervisor.Process
 	// markMeasurement is called when the measurement starts and when it ends.
 	markMeasurement()
 	stop()

@@ -11,10 +11,10 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/bench/internal/ledgercluster"
-	"github.com/streamjury/streamjury/bench/internal/process"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/node"
+	"github.com/streamjury/streamjury/internal/sim/supervisor"
 )
 
 const (
@@ -101,7 +101,7 @@ func (s *streamjurySystem) checkState(ctx context.Context) error {
 	return readers.Wait()
 }
 
-func (s *streamjurySystem) getProcesses() []*process.Process { return s.Processes }
+func (s *streamjurySystem) getProcesses() []*supervisor.Process { return s.Processes }
 
 func (s *streamjurySystem) markMeasurement() {
 	if s.isProfiled {

@@ -13,13 +13,13 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/bench/internal/process"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/node"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/retry"
+	"github.com/streamjury/streamjury/internal/sim/supervisor"
 )
 
 const nodeRole = "streamjury"
@@ -39,7 +39,7 @@ type Config struct {
 type Cluster struct {
 	Genesis   *apiv1.Genesis
 	AdminKey  identity.PrivateKey
-	Processes []*process.Process
+	Processes []*supervisor.Process
 	config    Config
 	nodes     []nodeConfig
 }
@@ -88,7 +88,7 @@ func Start(ctx context.Context, config Config) (_ *Cluster, err error) {
 			c.Stop()
 		}
 	}()
-	c.Processes = make([]*process.Process, len(c.nodes))
+	c.Processes = make([]*supervisor.Process, len(c.nodes))
 	for index := range c.nodes {
 		if err := c.StartNode(index); err != nil {
 			return nil, err
@@ -111,7 +111,7 @@ func (c *Cluster) StartNode(index int) error {
 func (c *Cluster) Stop() {
 	for _, running := range c.Processes {
 		if running != nil {
-			running.Stop()
+			running.Terminate()
 		}
 	}
 }
@@ -175,6 +175,6 @@ func profileOnSignal(pathPrefix string) {
 // ToggleProfiles starts or ends the profiles of every node.
 func (c *Cluster) ToggleProfiles() {
 	for _, running := range c.Processes {
-		_ = running.Signal(syscall.SIGUSR1) // A node that has ended writes no profile.
+		running.SendSignal(syscall.SIGUSR1)
 	}
 }

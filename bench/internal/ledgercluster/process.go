@@ -7,7 +7,7 @@ import (
 	"os"
 	"os/exec"
 
-	"github.com/streamjury/streamjury/bench/internal/process"
+	"github.com/streamjury/streamjury/internal/sim/supervisor"
 )
 
 // A server is this executable with its role and JSON configuration in the environment.
@@ -17,7 +17,7 @@ const (
 )
 
 // StartRole runs this executable as role on cores, with its output in logPath.
-func StartRole(role string, config any, cores []int, logPath string) (*process.Process, error) {
+func StartRole(role string, config any, cores []int, logPath string) (*supervisor.Process, error) {
 	encoded, err := json.Marshal(config)
 	if err != nil {
 		return nil, err
@@ -26,7 +26,7 @@ func StartRole(role string, config any, cores []int, logPath string) (*process.P
 	if err != nil {
 		return nil, err
 	}
-	log, err := os.OpenFile(logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	log, err := supervisor.OpenLog(logPath)
 	if err != nil {
 		return nil, err
 	}
@@ -34,7 +34,7 @@ func StartRole(role string, config any, cores []int, logPath string) (*process.P
 	command := exec.Command(executable)
 	command.Env = append(os.Environ(), roleVariable+"="+role, configVariable+"="+string(encoded))
 	command.Stdout, command.Stderr = log, log
-	return process.Start(command, cores)
+	return supervisor.StartOnCores(command, cores)
 }
 
 // ServeRole runs serve and exits if this process was started as role. Otherwise it returns.
@@ -61,7 +61,7 @@ type Cores struct {
 // AssignCores gives each of nodeCount servers coresPerNode cores, and pins this process to the remaining ones. On a
 // machine without a core to spare, all processes share all cores.
 func AssignCores(nodeCount, coresPerNode int) (Cores, error) {
-	all, err := process.ListCores()
+	all, err := supervisor.ListCores()
 	if err != nil {
 		return Cores{}, err
 	}
@@ -73,11 +73,11 @@ func AssignCores(nodeCount, coresPerNode int) (Cores, error) {
 			cores.Nodes, cores.Load = append(cores.Nodes, cores.Load[:coresPerNode]), cores.Load[coresPerNode:]
 		}
 	}
-	return cores, process.PinSelf(cores.Load)
+	return cores, supervisor.PinSelf(cores.Load)
 }
 
 // Release gives this process all of its cores back.
-func (c Cores) Release() { _ = process.PinSelf(c.all) } // These cores were available a moment ago.
+func (c Cores) Release() { _ = supervisor.PinSelf(c.all) } // These cores were available a moment ago.
 
 // FindFreeAddresses returns loopback addresses that nothing listens on. Their host is not the source address of
 // outgoing connections, so none of those takes one of the ports.
@@ -94,7 +94,7 @@ func FindFreeAddresses(count int) (addresses []string, err error) {
 }
 
 // SumUsage returns the total CPU time of the running processes, and the memory of the largest.
-func SumUsage(processes []*process.Process) (total process.Usage) {
+func SumUsage(processes []*supervisor.Process) (total supervisor.Usage) {
 	for _, running := range processes {
 		usage, _ := running.GetUsage() // A process that has ended counts as zero.
 		total.CPUTime += usage.CPUTime

@@ -13,12 +13,12 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/bench/internal/ledgercluster"
-	"github.com/streamjury/streamjury/bench/internal/process"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/retry"
+	"github.com/streamjury/streamjury/internal/sim/supervisor"
 	"github.com/streamjury/streamjury/subscriber"
 )
 
@@ -48,7 +48,7 @@ type Network struct {
 
 	config        Config
 	cluster       *ledgercluster.Cluster
-	sponsor       *process.Process
+	sponsor       *supervisor.Process
 	issuerAddress string
 }
 
@@ -56,7 +56,7 @@ type Network struct {
 type Relay struct {
 	Key     identity.PublicKey
 	Address string
-	Process *process.Process
+	Process *supervisor.Process
 }
 
 // Start returns once epoch 1 has begun and every daemon serves.
@@ -91,10 +91,10 @@ func Start(ctx context.Context, config Config) (_ *Network, err error) {
 // Stop ends every process.
 func (n *Network) Stop() {
 	for _, relay := range n.Relays {
-		relay.Process.Stop()
+		relay.Process.Terminate()
 	}
 	if n.sponsor != nil {
-		n.sponsor.Stop()
+		n.sponsor.Terminate()
 	}
 	if n.Ledger != nil {
 		n.Ledger.Close()
@@ -119,7 +119,7 @@ func (n *Network) submit(ctx context.Context, signer identity.PrivateKey, action
 	return err
 }
 
-func (n *Network) startDaemon(role, name string, key identity.PrivateKey, addresses []string, cores []int) (*process.Process, error) {
+func (n *Network) startDaemon(role, name string, key identity.PrivateKey, addresses []string, cores []int) (*supervisor.Process, error) {
 	directory := filepath.Join(n.config.Directory, name)
 	config := daemonConfig{Seed: key.Seed(), GenesisPath: filepath.Join(n.config.Directory, "genesis.json"), Directory: directory, Addresses: addresses}
 	return ledgercluster.StartRole(role, config, cores, directory+".log")

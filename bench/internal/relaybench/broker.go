@@ -6,12 +6,12 @@ import (
 	"crypto/tls"
 	"time"
 
-	"github.com/streamjury/streamjury/bench/internal/process"
+	"github.com/streamjury/streamjury/internal/sim/supervisor"
 )
 
 // broker is a running server under test with its wire protocol. Streams are indexed from 0.
 type broker interface {
-	getProcess() *process.Process
+	getProcess() *supervisor.Process
 	// connectPublisher and connectSubscriber return once the server has confirmed the connection's role.
 	// They dial with dialPolled.
 	connectPublisher(ctx context.Context) (*tls.Conn, error)

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/streamjury/streamjury/bench/internal/process"
+	"github.com/streamjury/streamjury/internal/sim/supervisor"
 )
 
 const (
@@ -71,7 +71,7 @@ func (r Results) GetRatio(caseName string, figure func(Measurement) float64) flo
 // Compare measures the systems alternately, runCount times each, with a new server process every time.
 // The server gets the last available cores, and the load generator the ones before them.
 func Compare(ctx context.Context, options Options, runCount int, progress io.Writer) (Results, error) {
-	cores, err := process.ListCores()
+	cores, err := supervisor.ListCores()
 	if err != nil {
 		return nil, err
 	}
@@ -79,10 +79,10 @@ func Compare(ctx context.Context, options Options, runCount int, progress io.Wri
 		return nil, fmt.Errorf("the server would get %d of %d cores, expected at least 1 for it and 1 for the load", options.ServerCores, len(cores))
 	}
 	serverIndex := len(cores) - options.ServerCores
-	if err := process.PinSelf(cores[max(0, serverIndex-maxGeneratorCores):serverIndex]); err != nil {
+	if err := supervisor.PinSelf(cores[max(0, serverIndex-maxGeneratorCores):serverIndex]); err != nil {
 		return nil, err
 	}
-	defer func() { _ = process.PinSelf(cores) }() // These cores were available a moment ago.
+	defer func() { _ = supervisor.PinSelf(cores) }() // These cores were available a moment ago.
 
 	workloads := map[string]Workload{"many": {100, 5000, options.PayloadSize}, "few": {1, 10, options.PayloadSize}}
 	results := Results{}

@@ -16,8 +16,8 @@ import (
 
 	"github.com/streamjury/streamjury/bench/internal/ledgercluster"
 	"github.com/streamjury/streamjury/bench/internal/network"
-	"github.com/streamjury/streamjury/bench/internal/process"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/sim/supervisor"
 	"github.com/streamjury/streamjury/internal/transport"
 )
 
@@ -28,7 +28,7 @@ tls { cert_file: %q, key_file: %q, handshake_first: true, timeout: 10 }
 `
 
 type natsBroker struct {
-	server  *process.Process
+	server  *supervisor.Process
 	address string
 	key     identity.PrivateKey
 }
@@ -43,7 +43,7 @@ func startNATS(ctx context.Context, executable string, env environment) (broker,
 	if err != nil {
 		return nil, err
 	}
-	if b.server, err = process.Start(exec.Command(executable, "--config", configurationPath), env.cores); err != nil {
+	if b.server, err = supervisor.StartOnCores(exec.Command(executable, "--config", configurationPath), env.cores); err != nil {
 		return nil, err
 	}
 	if err := network.WaitForListener(ctx, b.address); err != nil {
@@ -69,11 +69,11 @@ func (b *natsBroker) writeConfiguration(directory string) (string, error) {
 		os.WriteFile(path, fmt.Appendf(nil, natsConfiguration, b.address, certificatePath, keyPath), 0o600))
 }
 
-func (b *natsBroker) getProcess() *process.Process { return b.server }
+func (b *natsBroker) getProcess() *supervisor.Process { return b.server }
 
 func (b *natsBroker) runAudit(context.Context) error { return nil }
 
-func (b *natsBroker) stop() { b.server.Stop() }
+func (b *natsBroker) stop() { b.server.Terminate() }
 
 func (b *natsBroker) connectPublisher(ctx context.Context) (*tls.Conn, error) {
 	return b.connect(ctx, "")

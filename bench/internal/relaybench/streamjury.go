@@ -14,10 +14,10 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/bench/internal/network"
-	"github.com/streamjury/streamjury/bench/internal/process"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/payloadkey"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/sim/supervisor"
 	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/wire"
@@ -45,7 +45,7 @@ type streamjuryBroker struct {
 }
 
 func startStreamjury(ctx context.Context, env environment) (broker, error) {
-	supportCores, err := process.ListCores()
+	supportCores, err := supervisor.ListCores()
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +65,7 @@ func startStreamjury(ctx context.Context, env environment) (broker, error) {
 	return b, nil
 }
 
-func (b *streamjuryBroker) getProcess() *process.Process { return b.relay.Process }
+func (b *streamjuryBroker) getProcess() *supervisor.Process { return b.relay.Process }
 
 func (b *streamjuryBroker) stop() { b.network.Stop() }
 

@@ -1,4 +1,5 @@
-// Package supervisor starts child processes that cannot outlive their parent, and measures their resource use.
+// Package supervisor starts the child processes of the simulator, the benchmarks and the tests, and measures their
+// resource use.
 //
 // Two mechanisms end a child when its parent dies, even by SIGKILL: the child's standard input, a pipe from the
 // parent, reaches end of file, and on Linux the kernel sends SIGKILL, which also ends a stopped child.
@@ -18,8 +19,11 @@ import (
 	"time"
 )
 
-// maxOutputLineBytes bounds one line of a child's standard output.
-const maxOutputLineBytes = 16 << 20
+const (
+	// maxOutputLineBytes bounds one line of a child's standard output.
+	maxOutputLineBytes = 16 << 20
+	terminationTimeout = 10 * time.Second
+)
 
 // Command describes a child process.
 type Command struct {
@@ -55,9 +59,9 @@ var getSpawner = sync.OnceValue(func() chan<- func() {
 	return requests
 })
 
-// Start starts a child in a process group of its own, so that Ctrl-C reaches only the parent.
+// Start starts a child that reports in lines on its standard output.
 func Start(description Command) (*Process, error) {
-	logFile, err := os.OpenFile(description.LogPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	logFile, err := OpenLog(description.LogPath)
 	if err != nil {
 		return nil, err
 	}
@@ -65,26 +69,44 @@ func Start(description Command) (*Process, error) {
 	command := exec.Command(description.Path, description.Arguments...)
 	command.Env = append(os.Environ(), description.Environment...)
 	command.Stderr = logFile
+	output, err := command.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	return startProcess(command, command.Start, func() error { return readLines(output, description.HandleLine) })
+}
+
+// StartCommand starts a child whose directory, environment and output the caller has set.
+func StartCommand(command *exec.Cmd) (*Process, error) {
+	return startProcess(command, command.Start, nil)
+}
+
+// OpenLog opens a file to which children append their output.
+func OpenLog(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+}
+
+// startProcess gives the child a process group of its own, so that Ctrl-C reaches only the parent. spawn must call
+// command.Start. An error of readOutput, which may be nil, kills the child.
+func startProcess(command *exec.Cmd, spawn, readOutput func() error) (*Process, error) {
 	command.SysProcAttr = newProcessAttributes()
 	input, err := command.StdinPipe()
 	if err != nil {
 		return nil, err
 	}
-	output, err := command.StdoutPipe()
-	if err != nil {
-		return nil, err
-	}
 	started := make(chan error)
-	getSpawner() <- func() { started <- command.Start() }
+	getSpawner() <- func() { started <- spawn() }
 	if err := <-started; err != nil {
-		return nil, fmt.Errorf("start %s: %w", description.Path, err)
+		return nil, fmt.Errorf("start %s: %w", command.Path, err)
 	}
 	process := &Process{command: command, input: input, exited: make(chan struct{})}
 	go func() {
 		defer close(process.exited)
-		readError := readLines(output, description.HandleLine)
-		if readError != nil {
-			_ = command.Process.Kill()
+		var readError error
+		if readOutput != nil {
+			if readError = readOutput(); readError != nil {
+				_ = command.Process.Kill()
+			}
 		}
 		process.exitError = errors.Join(readError, command.Wait())
 	}()
@@ -108,20 +130,45 @@ func (p *Process) GetExitError() error {
 	return p.exitError
 }
 
+// GetExitCode does not wait. As in a shell, a signal gives 128 plus its number.
+func (p *Process) GetExitCode() (code int, exited bool) {
+	select {
+	case <-p.exited:
+	default:
+		return 0, false
+	}
+	status := p.command.ProcessState.Sys().(syscall.WaitStatus)
+	if status.Signaled() {
+		return 128 + int(status.Signal()), true
+	}
+	return status.ExitStatus(), true
+}
+
+// GetID returns the child's process ID.
+func (p *Process) GetID() int { return p.command.Process.Pid }
+
+// GetInput returns the child's standard input.
+func (p *Process) GetInput() io.WriteCloser { return p.input }
+
 // WriteLine writes line and a newline to the child's standard input.
 func (p *Process) WriteLine(line []byte) error {
 	_, err := p.input.Write(append(slices.Clip(line), '\n'))
 	return err
 }
 
-// SendSignal has no effect on a child that has exited.
-func (p *Process) SendSignal(signal syscall.Signal) { _ = p.command.Process.Signal(signal) }
+// SendSignal returns false for a child that has exited.
+func (p *Process) SendSignal(signal syscall.Signal) (isSent bool) {
+	return p.command.Process.Signal(signal) == nil
+}
 
 // Kill ends the child at once and waits for it.
 func (p *Process) Kill() {
 	p.SendSignal(syscall.SIGKILL)
 	<-p.exited
 }
+
+// Terminate is Stop with SIGTERM and terminationTimeout.
+func (p *Process) Terminate() { p.Stop(syscall.SIGTERM, terminationTimeout) }
 
 // Stop sends signal, resumes the child if it is stopped, and kills it unless it exits within timeout.
 func (p *Process) Stop(signal syscall.Signal, timeout time.Duration) {

@@ -3,12 +3,29 @@ package supervisor
 import (
 	"math"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/procfs"
 )
 
 func newProcessAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}
+
+// Usage is a process's resource use so far.
+type Usage struct {
+	CPUTime       time.Duration
+	ResidentBytes int
+}
+
+// GetUsage reads the process's resource use.
+func (p *Process) GetUsage() (Usage, error) {
+	entry, err := procfs.NewProc(p.GetID())
+	if err != nil {
+		return Usage{}, err
+	}
+	stat, err := entry.Stat()
+	return Usage{CPUTime: time.Duration(stat.CPUTime() * float64(time.Second)), ResidentBytes: stat.ResidentMemory()}, err
 }
 
 // getAvailableMemoryBytes returns math.MaxInt64 when the amount is unknown.

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/streamjury/streamjury/internal/sim/supervisor"
 )
 
 // Process is one `streamjury` command that can be started repeatedly. One goroutine at a time may start or stop it.
@@ -29,10 +31,8 @@ type Process struct {
 }
 
 type execution struct {
-	command *exec.Cmd
-	input   io.WriteCloser
-	exited  chan struct{}
-	killed  atomic.Bool
+	*supervisor.Process
+	killed atomic.Bool
 }
 
 // NewProcess describes a command with its own data directory and log file. It does not start it.
@@ -50,7 +50,7 @@ func (p *Process) GetLogPath() string { return filepath.Join(p.cluster.Directory
 
 // Start runs the command and appends its output to NAME.log.
 func (p *Process) Start() error {
-	log, err := os.OpenFile(p.GetLogPath(), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
+	log, err := supervisor.OpenLog(p.GetLogPath())
 	if err != nil {
 		return err
 	}
@@ -59,30 +59,24 @@ func (p *Process) Start() error {
 		return err
 	}
 	fmt.Fprintf(log, "--- %s started at %s\n", filepath.Base(p.Binary), time.Now().Format(time.RFC3339Nano))
-	started := &execution{command: p.cluster.newCommand(p.Binary, slices.Concat(p.arguments, p.ExtraArguments)), exited: make(chan struct{})}
-	started.command.Env = append(started.command.Env, "CLOCK_OFFSET_FILE="+p.getClockPath())
-	started.command.Stdout, started.command.Stderr = log, log
-	if started.input, err = started.command.StdinPipe(); err != nil {
-		return err
+	command := p.cluster.newCommand(p.Binary, slices.Concat(p.arguments, p.ExtraArguments))
+	command.Env = append(command.Env, "CLOCK_OFFSET_FILE="+p.getClockPath())
+	command.Stdout, command.Stderr = log, log
+	started, err := supervisor.StartCommand(command)
+	if err != nil {
+		return fmt.Errorf("%s: %w", p.Name, err)
 	}
-	if err := started.command.Start(); err != nil {
-		return fmt.Errorf("start %s: %w", p.Name, err)
-	}
-	p.current.Store(started)
-	go func() {
-		_ = started.command.Wait() // GetExitCode reports the result.
-		close(started.exited)
-	}()
+	p.current.Store(&execution{Process: started})
 	return nil
 }
 
 // Input returns the standard input of the running command.
-func (p *Process) Input() io.WriteCloser { return p.current.Load().input }
+func (p *Process) Input() io.WriteCloser { return p.current.Load().GetInput() }
 
 // Signal sends signal to the command, if it runs.
 func (p *Process) Signal(signal syscall.Signal) {
 	if running := p.current.Load(); running != nil {
-		_ = running.command.Process.Signal(signal) // It fails only after the exit, which GetExitCode reports.
+		running.SendSignal(signal)
 	}
 }
 
@@ -98,7 +92,7 @@ func (p *Process) Kill() {
 func (p *Process) Stop() {
 	p.Kill()
 	if running := p.current.Load(); running != nil {
-		<-running.exited
+		running.Kill()
 	}
 }
 
@@ -115,16 +109,7 @@ func (p *Process) GetExitCode() (code int, exited bool) {
 	if running == nil || running.killed.Load() {
 		return 0, false
 	}
-	select {
-	case <-running.exited:
-		status := running.command.ProcessState.Sys().(syscall.WaitStatus)
-		if status.Signaled() {
-			return 128 + int(status.Signal()), true
-		}
-		return status.ExitStatus(), true
-	default:
-		return 0, false
-	}
+	return running.GetExitCode()
 }
 
 // waitUntilPaused returns once every thread has stopped or exited. SIGSTOP takes effect asynchronously.
@@ -133,11 +118,9 @@ func (p *Process) waitUntilPaused() {
 		status, err := os.ReadFile(path)
 		return err == nil && !bytes.Contains(status, []byte(") T ")) && !bytes.Contains(status, []byte(") Z "))
 	}
-	for pattern := fmt.Sprintf("/proc/%d/task/*/stat", p.current.Load().command.Process.Pid); ; time.Sleep(time.Millisecond) {
-		select {
-		case <-p.current.Load().exited:
+	for pattern := fmt.Sprintf("/proc/%d/task/*/stat", p.current.Load().GetID()); ; time.Sleep(time.Millisecond) {
+		if _, exited := p.current.Load().GetExitCode(); exited {
 			return
-		default:
 		}
 		if paths, _ := filepath.Glob(pattern); !slices.ContainsFunc(paths, isRunning) {
 			return
@@ -147,7 +130,7 @@ func (p *Process) waitUntilPaused() {
 
 func (p *Process) listSocketInodes() map[string]bool {
 	if running := p.current.Load(); running != nil {
-		return listSocketInodes(running.command.Process.Pid)
+		return listSocketInodes(running.GetID())
 	}
 	return nil
 }
