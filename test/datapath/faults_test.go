@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"sync/atomic"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +14,7 @@ import (
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/relay"
+	"github.com/streamjury/streamjury/internal/sim/netfault"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
@@ -174,12 +176,21 @@ func (c filteringConn) Write(frames []byte) (int, error) {
 
 // faultyPath is a client's network. A broken connection is half open: it loses all data, and neither end sees a close.
 type faultyPath struct {
-	breakCount atomic.Int64
 	// isDown makes new connections broken too.
 	isDown atomic.Bool
+
+	mutex       sync.Mutex
+	connections []*netfault.Connection
 }
 
-func (p *faultyPath) breakConnections() { p.breakCount.Add(1) }
+func (p *faultyPath) breakConnections() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, connection := range p.connections {
+		connection.MakeHalfOpen()
+	}
+	p.connections = nil
+}
 
 func (p *faultyPath) disconnect() {
 	p.isDown.Store(true)
@@ -187,33 +198,15 @@ func (p *faultyPath) disconnect() {
 }
 
 func (p *faultyPath) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	breakCount := p.breakCount.Load()
-	if p.isDown.Load() {
-		breakCount = -1
-	}
 	socket, err := new(net.Dialer).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
-	return pathConn{Conn: socket, isBroken: func() bool { return p.breakCount.Load() != breakCount }}, nil
-}
-
-type pathConn struct {
-	net.Conn
-	isBroken func() bool
-}
-
-func (c pathConn) Write(data []byte) (int, error) {
-	if c.isBroken() {
-		return len(data), nil
+	connection := netfault.WrapSocket(socket, nil, nil)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.connections = append(p.connections, connection); p.isDown.Load() {
+		connection.MakeHalfOpen()
 	}
-	return c.Conn.Write(data)
-}
-
-func (c pathConn) Read(buffer []byte) (int, error) {
-	for {
-		if byteCount, err := c.Conn.Read(buffer); err != nil || !c.isBroken() {
-			return byteCount, err
-		}
-	}
+	return connection, nil
 }

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -49,17 +51,20 @@ func (q *segmentQueue) popBytes(limit int) []byte {
 	return data
 }
 
-// connection delays both directions of a socket. While idle it holds no goroutine, timer or buffer: Read waits
+// Connection delays, holds or discards both directions of a socket. While idle it holds no goroutine, timer or buffer: Read waits
 // on the socket's deadline, and a goroutine exists only while writes are in transit.
-type connection struct {
+type Connection struct {
 	net.Conn
 	outbound, inbound *direction
 	closesAtOnce      bool
+	isHalfOpen        atomic.Bool
 
 	// readMutex and writeMutex serialize callers; mutex guards the fields below it.
 	readMutex  sync.Mutex
 	writeMutex sync.Mutex
 	received   segmentQueue
+	// isEndHidden is true once Read has discarded the end of a half-open socket.
+	isEndHidden bool
 	// readSignal and writeSignal wake a blocked caller after a change of the guarded fields.
 	readSignal  chan struct{}
 	writeSignal chan struct{}
@@ -71,10 +76,12 @@ type connection struct {
 	isFlushing    bool
 	writeError    error
 	isClosed      bool
+	// hasWritten is true once data has left for the peer.
+	hasWritten bool
 }
 
-func newConnection(socket net.Conn, outbound, inbound *direction, closesAtOnce bool) *connection {
-	return &connection{
+func newConnection(socket net.Conn, outbound, inbound *direction, closesAtOnce bool) *Connection {
+	return &Connection{
 		Conn: socket, outbound: outbound, inbound: inbound, closesAtOnce: closesAtOnce,
 		readSignal: make(chan struct{}, 1), writeSignal: make(chan struct{}, 1),
 	}
@@ -87,21 +94,22 @@ func sendSignal(signal chan struct{}) {
 	}
 }
 
-// waitForSignal returns on signal or at deadline; a zero deadline never expires.
-func waitForSignal(signal chan struct{}, deadline time.Time) {
-	if deadline.IsZero() {
-		<-signal
-		return
+// waitForSignal returns on either signal or at deadline; a zero deadline never expires.
+func waitForSignal(signal, healed chan struct{}, deadline time.Time) {
+	var expired <-chan time.Time
+	if !deadline.IsZero() {
+		timer := time.NewTimer(time.Until(deadline))
+		defer timer.Stop()
+		expired = timer.C
 	}
-	timer := time.NewTimer(time.Until(deadline))
-	defer timer.Stop()
 	select {
 	case <-signal:
-	case <-timer.C:
+	case <-healed:
+	case <-expired:
 	}
 }
 
-func (c *connection) checkUsableLocked(deadline time.Time) error {
+func (c *Connection) checkUsableLocked(deadline time.Time) error {
 	if c.isClosed {
 		return net.ErrClosed
 	}
@@ -113,7 +121,7 @@ func (c *connection) checkUsableLocked(deadline time.Time) error {
 
 // Read keeps reading from the socket while it waits for the first queued segment, so that consecutive segments
 // are delayed concurrently.
-func (c *connection) Read(buffer []byte) (int, error) {
+func (c *Connection) Read(buffer []byte) (int, error) {
 	c.readMutex.Lock()
 	defer c.readMutex.Unlock()
 	for len(buffer) > 0 {
@@ -123,8 +131,10 @@ func (c *connection) Read(buffer []byte) (int, error) {
 			c.mutex.Unlock()
 			return 0, err
 		}
-		canRead := true
-		if queued := c.received.segments; len(queued) > 0 {
+		canRead, healed := !c.isEndHidden, c.inbound.link.getHealSignal()
+		if queued := c.received.segments; len(queued) > 0 && healed != nil {
+			canRead = false
+		} else if len(queued) > 0 {
 			if !time.Now().Before(queued[0].arrivesAt) {
 				c.mutex.Unlock()
 				if queued[0].err != nil {
@@ -135,20 +145,24 @@ func (c *connection) Read(buffer []byte) (int, error) {
 			if wakeAt.IsZero() || queued[0].arrivesAt.Before(wakeAt) {
 				wakeAt = queued[0].arrivesAt
 			}
-			canRead = queued[len(queued)-1].err == nil && c.received.byteCount < maxQueuedBytes
+			canRead = canRead && queued[len(queued)-1].err == nil && c.received.byteCount < maxQueuedBytes
 		}
 		_ = c.Conn.SetReadDeadline(wakeAt) // It fails only on a closed socket, which the read reports.
 		c.mutex.Unlock()
 		if !canRead {
-			waitForSignal(c.readSignal, wakeAt)
+			waitForSignal(c.readSignal, healed, wakeAt)
 			continue
 		}
 		count, err := c.Conn.Read(buffer)
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			continue
 		}
+		if c.isHalfOpen.Load() {
+			c.isEndHidden = err != nil
+			continue
+		}
 		transitTime := c.inbound.getTransitTime()
-		if transitTime == 0 && len(c.received.segments) == 0 {
+		if transitTime == 0 && len(c.received.segments) == 0 && !c.inbound.link.isBlocked() {
 			return count, err
 		}
 		c.received.pushSegment(segment{data: bytes.Clone(buffer[:count]), err: err, arrivesAt: time.Now().Add(transitTime)})
@@ -156,7 +170,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	return 0, nil
 }
 
-func (c *connection) Write(data []byte) (int, error) {
+func (c *Connection) Write(data []byte) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	for {
@@ -166,8 +180,13 @@ func (c *connection) Write(data []byte) (int, error) {
 			c.mutex.Unlock()
 			return 0, err
 		}
+		if c.isHalfOpen.Load() {
+			c.mutex.Unlock()
+			return len(data), nil
+		}
 		transitTime := c.outbound.getTransitTime()
-		if transitTime == 0 && !c.isFlushing {
+		if transitTime == 0 && !c.isFlushing && !c.outbound.link.isBlocked() {
+			c.hasWritten = true
 			_ = c.Conn.SetWriteDeadline(deadline)
 			c.mutex.Unlock()
 			return c.Conn.Write(data)
@@ -178,11 +197,11 @@ func (c *connection) Write(data []byte) (int, error) {
 			return len(data), nil
 		}
 		c.mutex.Unlock()
-		waitForSignal(c.writeSignal, deadline)
+		waitForSignal(c.writeSignal, nil, deadline)
 	}
 }
 
-func (c *connection) enqueueWriteLocked(next segment) {
+func (c *Connection) enqueueWriteLocked(next segment) {
 	c.pending.pushSegment(next)
 	if !c.isFlushing {
 		c.isFlushing = true
@@ -192,11 +211,20 @@ func (c *connection) enqueueWriteLocked(next segment) {
 }
 
 // flushWrites sends each pending segment at its arrival time, and closes the socket at the segment that Close queued.
-func (c *connection) flushWrites() {
+func (c *Connection) flushWrites() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for len(c.pending.segments) > 0 {
+		if healed := c.outbound.link.getHealSignal(); healed != nil {
+			c.mutex.Unlock()
+			<-healed
+			if c.mutex.Lock(); c.isClosed {
+				_ = c.Conn.SetWriteDeadline(time.Now().Add(closeFlushTimeout))
+			}
+			continue
+		}
 		head := c.pending.segments[0]
+		c.hasWritten = true
 		c.mutex.Unlock()
 		time.Sleep(time.Until(head.arrivesAt))
 		var err error
@@ -216,7 +244,7 @@ func (c *connection) flushWrites() {
 }
 
 // Close takes effect locally at once. The peer sees it after the pending writes.
-func (c *connection) Close() error {
+func (c *Connection) Close() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isClosed {
@@ -225,8 +253,13 @@ func (c *connection) Close() error {
 	c.isClosed = true
 	sendSignal(c.readSignal)
 	sendSignal(c.writeSignal)
-	transitTime := c.outbound.getTransitTime()
-	if transitTime == 0 && !c.isFlushing || c.closesAtOnce && transitTime > c.outbound.delay {
+	if c.isHalfOpen.Load() {
+		go c.closeAfterPeer()
+		return c.Conn.SetDeadline(time.Unix(1, 0))
+	}
+	transitTime, isBlocked := c.outbound.getTransitTime(), c.outbound.link.isBlocked()
+	// A dial that is abandoned on a blocked link has never reached the peer, so it need not keep a socket until the heal.
+	if isBlocked && !c.hasWritten || transitTime == 0 && !c.isFlushing && !isBlocked || c.closesAtOnce && transitTime > c.outbound.delay {
 		return c.Conn.Close()
 	}
 	c.enqueueWriteLocked(segment{err: net.ErrClosed, arrivesAt: time.Now().Add(transitTime)})
@@ -235,11 +268,25 @@ func (c *connection) Close() error {
 	return nil
 }
 
-func (c *connection) SetDeadline(deadline time.Time) error {
+// MakeHalfOpen loses all further data in both directions. Neither end learns when the other closes.
+func (c *Connection) MakeHalfOpen() { c.isHalfOpen.Store(true) }
+
+func (c *Connection) closeAfterPeer() {
+	// Close and a blocked Read must return before the deadline is cleared.
+	c.readMutex.Lock()
+	c.mutex.Lock()
+	_ = c.Conn.SetReadDeadline(time.Time{})
+	c.mutex.Unlock()
+	c.readMutex.Unlock()
+	_, _ = io.Copy(io.Discard, c.Conn)
+	_ = c.Conn.Close()
+}
+
+func (c *Connection) SetDeadline(deadline time.Time) error {
 	return errors.Join(c.SetReadDeadline(deadline), c.SetWriteDeadline(deadline))
 }
 
-func (c *connection) SetReadDeadline(deadline time.Time) error {
+func (c *Connection) SetReadDeadline(deadline time.Time) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isClosed {
@@ -251,7 +298,7 @@ func (c *connection) SetReadDeadline(deadline time.Time) error {
 	return c.Conn.SetReadDeadline(time.Unix(1, 0))
 }
 
-func (c *connection) SetWriteDeadline(deadline time.Time) error {
+func (c *Connection) SetWriteDeadline(deadline time.Time) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isClosed {

@@ -1,5 +1,5 @@
-// Package netfault injects delay, partitions, stalls and resets without privileges, by wrapping the dialing side of
-// each TCP connection. An outage holds data back until it ends, as TCP retransmission does.
+// Package netfault injects delay, partitions, stalls, resets and half-open connections without privileges, by wrapping
+// the dialing side of each TCP connection. An outage holds data back until it ends, as TCP retransmission does.
 package netfault
 
 import (
@@ -85,6 +85,7 @@ type direction struct {
 	// outages are disjoint and in time order.
 	outages  []workload.Interval
 	timeline *timeline.Timeline
+	link     *Link
 }
 
 func (n *Network) getDirection(from, to Endpoint) *direction {

@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/sim/netfault"
 )
 
 // firstPort is below the range of ephemeral ports, so no outgoing connection takes a stopped process's port.
@@ -35,9 +36,7 @@ type Cluster struct {
 	listeners []net.Listener
 	// connections holds the open connections of all proxies.
 	connections map[*connection]struct{}
-	// blockedLinks counts the faults that block each link. linksChanged is signaled after each change.
-	blockedLinks map[Link]int
-	linksChanged *sync.Cond
+	links       map[Link]*netfault.Link
 }
 
 // New reserves a random loopback address. directory must not exist.
@@ -45,9 +44,8 @@ func New(binary, directory string) (*Cluster, error) {
 	if err := os.Mkdir(directory, 0o755); err != nil {
 		return nil, err
 	}
-	c := &Cluster{Directory: directory, binary: binary, nextPort: firstPort, connections: map[*connection]struct{}{}, blockedLinks: map[Link]int{}}
+	c := &Cluster{Directory: directory, binary: binary, nextPort: firstPort, connections: map[*connection]struct{}{}, links: map[Link]*netfault.Link{}}
 	c.redirects = map[Link]Endpoint{}
-	c.linksChanged = sync.NewCond(&c.mutex)
 	c.host = fmt.Sprintf("127.%d.%d.%d", 200+rand.IntN(50), rand.IntN(256), 1+rand.IntN(254))
 	reservation, err := net.Listen("tcp", c.AllocateAddress())
 	if err != nil {
@@ -93,6 +91,4 @@ func (c *Cluster) Close() {
 	for _, listener := range c.listeners {
 		listener.Close()
 	}
-	clear(c.blockedLinks)
-	c.linksChanged.Broadcast()
 }

@@ -1,12 +1,13 @@
 package cluster
 
 import (
+	"io"
 	"maps"
 	"net"
 	"os"
 	"slices"
-	"sync"
-	"sync/atomic"
+
+	"github.com/streamjury/streamjury/internal/sim/netfault"
 )
 
 // Link is one direction of traffic. A nil end stands for every client of a proxy that does not identify its clients.
@@ -14,9 +15,9 @@ type Link struct{ From, To *Process }
 
 // connection is one client's connection to a proxy.
 type connection struct {
-	inbound      net.Conn
-	target       *Process
-	isDiscarding atomic.Bool
+	inbound  net.Conn
+	target   *Process
+	outbound *netfault.Connection
 }
 
 // Endpoint is a listener behind a proxy.
@@ -44,7 +45,7 @@ func (c *Cluster) listConnections(source *Process, targets []*Process) []*connec
 func (c *Cluster) DiscardTraffic(source *Process, targets []*Process) (connectionCount int) {
 	connections := c.listConnections(source, targets)
 	for _, open := range connections {
-		open.isDiscarding.Store(true)
+		open.outbound.MakeHalfOpen()
 	}
 	return len(connections)
 }
@@ -83,24 +84,25 @@ func (c *Cluster) registerConnection(open *connection) (unregister func()) {
 // BlockLinks holds all traffic on links until the returned function is called. As in a real partition, connections
 // stay open and nothing is reset.
 func (c *Cluster) BlockLinks(links []Link) (heal func()) {
-	update := func(change int) {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		for _, link := range links {
-			c.blockedLinks[link] += change
-		}
-		c.linksChanged.Broadcast()
+	var heals []func()
+	for _, link := range links {
+		heals = append(heals, c.resolveLink(link).Block())
 	}
-	update(1)
-	return func() { update(-1) }
+	return func() {
+		for _, healLink := range heals {
+			healLink()
+		}
+	}
 }
 
-func (c *Cluster) waitUntilOpen(link Link) {
+// resolveLink creates the injector's link at its first use.
+func (c *Cluster) resolveLink(link Link) *netfault.Link {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for c.blockedLinks[link] > 0 {
-		c.linksChanged.Wait()
+	if c.links[link] == nil {
+		c.links[link] = new(netfault.Link)
 	}
+	return c.links[link]
 }
 
 // StartProxy returns a public address that forwards to target at listenAddress. With identifiesClients, the proxy
@@ -138,34 +140,19 @@ func (c *Cluster) serveConnection(inbound net.Conn, target Endpoint, identifiesC
 		}
 		c.mutex.Unlock()
 	}
-	outbound, err := net.Dial("tcp", target.Address)
+	socket, err := net.Dial("tcp", target.Address)
 	if err != nil {
 		return
 	}
-	defer outbound.Close()
-	open := &connection{inbound: inbound, target: target.Process}
-	defer c.registerConnection(open)()
-	var group sync.WaitGroup
-	group.Go(func() { c.forwardBytes(outbound, inbound, Link{target.Process, source}, &open.isDiscarding) })
-	c.forwardBytes(inbound, outbound, Link{source, target.Process}, &open.isDiscarding)
-	group.Wait()
-}
-
-// forwardBytes checks link after each read, so nothing that is sent after BlockLinks returns passes before the heal.
-func (c *Cluster) forwardBytes(from, to net.Conn, link Link, isDiscarding *atomic.Bool) {
-	buffer := make([]byte, 16<<10)
-	for {
-		count, readErr := from.Read(buffer)
-		c.waitUntilOpen(link)
-		if isDiscarding.Load() {
-			if readErr != nil {
-				return
-			}
-		} else if _, err := to.Write(buffer[:count]); err != nil || readErr != nil {
-			to.Close()
-			return
-		}
-	}
+	outbound := netfault.WrapSocket(socket, c.resolveLink(Link{source, target.Process}), c.resolveLink(Link{target.Process, source}))
+	defer c.registerConnection(&connection{inbound: inbound, outbound: outbound, target: target.Process})()
+	go func() {
+		defer outbound.Close()
+		_, _ = io.Copy(outbound, inbound)
+		// After a failed write, the client learns of the close only through the opposite link.
+		_, _ = io.Copy(io.Discard, inbound)
+	}()
+	_, _ = io.Copy(inbound, outbound)
 }
 
 // findClient returns the process that dialed inbound. All processes dial from 127.0.0.1, so only the socket's owner
