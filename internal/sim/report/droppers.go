@@ -221,6 +221,7 @@ func (r *run) checkDroppers(report *Report, violations, unjudged, warnings findi
 	}
 	violations.addFindings(broken)
 	unjudged.addFindings(undecided)
+	r.checkKeptPay(report.Droppers, violations, unjudged)
 }
 
 // checkPenalty returns what is wrong with the money of a dropper that is ejected or past its deadline, or "".
