@@ -20,9 +20,9 @@ func (l *ledgerInjector) stepClocks(ctx context.Context, nodes []*ledgerNode) er
 		return err
 	}
 	minority, _ := l.splitMinority(l.shuffleNodes(ctx))
-	offset := drawElement(l.random, clockOffsets)
-	end, err := l.startClockStep("clock step on a minority", minority, offset)
-	if l.random.IntN(2) == 0 {
+	offset, hasRestart := drawElement(l.random, clockOffsets), l.random.IntN(2) == 0
+	end, err := l.startClockStep("clock step on a minority", minority, offset, hasRestart)
+	if hasRestart {
 		err = errors.Join(err, l.killAndRestart(ctx, "kill of a minority", minority, 0))
 	}
 	l.sleepBetween(ctx, 1, 3)
@@ -34,7 +34,7 @@ func (l *ledgerInjector) stepClocks(ctx context.Context, nodes []*ledgerNode) er
 		if err := l.waitForClockOffset(ctx, minority[0], 0); err != nil {
 			return err
 		}
-		end, err := l.startClockStep("clock step on a majority", nodes[:3+l.random.IntN(3)], offset)
+		end, err := l.startClockStep("clock step on a majority", nodes[:3+l.random.IntN(3)], offset, false)
 		l.sleepBetween(ctx, 1, 4)
 		if err := errors.Join(err, end()); err != nil {
 			return err
@@ -43,7 +43,7 @@ func (l *ledgerInjector) stepClocks(ctx context.Context, nodes []*ledgerNode) er
 	return l.waitForRounds(ctx, nodes[0], 4)
 }
 
-func (l *ledgerInjector) startClockStep(kind string, nodes []*ledgerNode, offset time.Duration) (end func() error, err error) {
+func (l *ledgerInjector) startClockStep(kind string, nodes []*ledgerNode, offset time.Duration, hasRestart bool) (end func() error, err error) {
 	setClocks := func(offset time.Duration) (err error) {
 		for _, node := range nodes {
 			err = errors.Join(err, node.SetClockOffset(offset))
@@ -54,7 +54,7 @@ func (l *ledgerInjector) startClockStep(kind string, nodes []*ledgerNode, offset
 	l.logProgress("clock offset: %v", offset)
 	return func() error {
 		err := setClocks(0)
-		appendRecord(l.run, &l.history.ClockSteps, history.ClockStep{Interval: endFault(), Offset: offset, IsMajority: len(nodes) > ledgerNodeCount/2})
+		appendRecord(l.run, &l.history.ClockSteps, history.ClockStep{Interval: endFault(), Offset: offset, IsMajority: len(nodes) > ledgerNodeCount/2, HasRestart: hasRestart})
 		return err
 	}, setClocks(offset)
 }

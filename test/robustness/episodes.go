@@ -38,6 +38,14 @@ var allEpisodes = []episode{
 	{"clock", (*ledgerInjector).stepClocks},
 }
 
+func formatEpisodeNames() string {
+	var names []string
+	for _, listed := range allEpisodes {
+		names = append(names, listed.name)
+	}
+	return strings.Join(names, ",")
+}
+
 func selectEpisodes(names string) ([]episode, error) {
 	if names == "" {
 		return allEpisodes, nil
@@ -46,7 +54,7 @@ func selectEpisodes(names string) ([]episode, error) {
 	for name := range strings.SplitSeq(names, ",") {
 		index := slices.IndexFunc(allEpisodes, func(candidate episode) bool { return candidate.name == name })
 		if index < 0 {
-			return nil, fmt.Errorf("--episodes names %q, which docs/robustness.md does not list", name)
+			return nil, fmt.Errorf("--episodes names %q, expected one of %s", name, formatEpisodeNames())
 		}
 		selected = append(selected, allEpisodes[index])
 	}

@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -121,18 +119,13 @@ func (r *run) readFinalState(ctx context.Context) (*history.FinalState, error) {
 	return state, err
 }
 
-func (r *run) verifyExport() error {
-	const name = "ledger.export"
-	if _, err := r.RunCommand("export", "--out", name, "--timeout", recoveryTimeout.String()); err != nil {
+func (r *run) verifyExport() (err error) {
+	if _, err := r.RunCommand("export", "--out", exportFileName, "--timeout", recoveryTimeout.String()); err != nil {
 		return fmt.Errorf("%w: %w", errNoProgress, err)
 	}
-	if _, err := r.RunCommand("verify", name); err != nil {
+	if _, err := r.RunCommand("verify", exportFileName); err != nil {
 		r.reportFailure("verify", "%v", err)
 	}
-	content, err := os.ReadFile(filepath.Join(r.Directory, name))
-	if err != nil {
-		return err
-	}
-	r.history.Export, err = history.ParseExport(content)
+	r.history.Export, err = readExport(r.Directory)
 	return err
 }

@@ -18,6 +18,12 @@ import (
 	"time"
 )
 
+// A full run has at least the default size, and every scenario and episode.
+const (
+	defaultFaultCount   = 240
+	defaultNetworkCount = 3
+)
+
 func main() {
 	var base options
 	flag.StringVar(&base.binary, "binary", "bin/streamjury", "the program under test")
@@ -26,23 +32,30 @@ func main() {
 	flag.StringVar((*string)(&base.scenario), "scenario", "", "plain, growth or upgrade; by default the seed modulo 3 selects one")
 	flag.Uint64Var(&base.seed, "seed", 0, "seed of the first network; each further network adds 1; 0 selects a random seed")
 	flag.DurationVar(&base.epoch, "epoch", 10*time.Second, "length of an epoch")
-	flag.StringVar(&base.episodeNames, "episodes", "", "comma-separated ledger episodes to draw from; the default is all")
+	flag.StringVar(&base.episodeNames, "episodes", "", "comma-separated ledger episodes to draw from; the default is "+formatEpisodeNames())
 	flag.IntVar(&base.fillerMiB, "filler-mib", 60, "size of the rejected transactions that bring the first snapshot forward")
 	flag.Float64Var(&base.rateFactor, "rate-factor", 1, "multiplies the message rate of every stream")
-	faultCount := flag.Int("faults", 240, "least number of ledger faults, over all networks; relay and publisher faults are additional")
-	networkCount := flag.Int("networks", 3, "number of networks that run in parallel")
+	faultCount := flag.Int("faults", defaultFaultCount, "least number of ledger faults, over all networks; relay and publisher faults are additional")
+	networkCount := flag.Int("networks", defaultNetworkCount, "number of networks that run in parallel")
 	outputDirectory := flag.String("out", "out/robustness", "directory for each seed's logs, history and export")
+	recordDirectory := flag.String("recheck", "", "instead of a run, check the record in this directory of an earlier run's seed")
 	flag.Parse()
 	if base.seed == 0 {
 		base.seed = 1 + rand.Uint64N(1_000_000_000)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := checkNetworks(ctx, base, *faultCount, *networkCount, *outputDirectory)
+	var err error
+	if *recordDirectory != "" {
+		err = recheckHistory(*recordDirectory)
+	} else {
+		err = checkNetworks(ctx, base, *faultCount, *networkCount, *outputDirectory)
+	}
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
+	fmt.Println("no violation")
 }
 
 func checkNetworks(ctx context.Context, base options, faultCount, networkCount int, outputDirectory string) error {
@@ -82,9 +95,12 @@ func checkNetworks(ctx context.Context, base options, faultCount, networkCount i
 			errs = append(errs, fmt.Errorf("VIOLATION seed %d, %s: %s", result.seed, violation.Check, violation.Detail))
 		}
 	}
+	isFullRun := faultCount >= defaultFaultCount && networkCount >= defaultNetworkCount && base.scenario == "" && base.episodeNames == ""
+	if missing := listMissingCounts(summaries); isFullRun && len(missing) > 0 {
+		errs = append(errs, fmt.Errorf("the counts %q are 0, expected each in a full run", missing))
+	}
 	if err := errors.Join(errs...); err != nil {
 		return fmt.Errorf("%w\nlogs and histories are in %s", err, outputDirectory)
 	}
-	fmt.Println("no violation")
 	return nil
 }

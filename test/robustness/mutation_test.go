@@ -93,7 +93,7 @@ var mutations = []struct {
 	},
 	{
 		name: "a clock step is followed too fast", path: "member/clock.go",
-		original: "elapsed/slewDivisor", replacement: "elapsed*slewDivisor",
+		original: "const slewDivisor = 10", replacement: "const slewDivisor = 1",
 		episodeNames: "clock", expectedCheck: "ledger_time",
 	},
 	{

@@ -99,7 +99,7 @@ func checkNetwork(ctx context.Context, config options) (summary, error) {
 	}
 	result := summarizeHistory(r.seed, &r.history)
 	encoded, encodeErr := json.Marshal(&r.history)
-	err = errors.Join(err, encodeErr, os.WriteFile(filepath.Join(r.Directory, "history.json"), encoded, 0o644))
+	err = errors.Join(err, encodeErr, os.WriteFile(filepath.Join(r.Directory, historyFileName), encoded, 0o644))
 	if err != nil {
 		return result, fmt.Errorf("seed %d: %w", r.seed, err)
 	}

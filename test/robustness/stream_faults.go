@@ -116,7 +116,7 @@ func (f *streamInjector) killPublisherAfterLoss(ctx context.Context, s *stream) 
 	ids, positions := f.listRouteRelayIDs(ctx, s), f.random.Perm(relaysPerStream)[:1+f.random.IntN(2)]
 	for _, position := range positions {
 		if position < len(ids) {
-			f.cutConnections(s.publisher, f.relays[ids[position]-1])
+			f.cutConnections(s, f.relays[ids[position]-1])
 		}
 	}
 	sleepFor(ctx, drawDuration(f.random, 100*time.Millisecond, 1500*time.Millisecond))
@@ -179,13 +179,18 @@ func (f *streamInjector) rotatePublisherKey(ctx context.Context, s *stream) erro
 	return errors.Join(err, f.savePublisherImage(ctx, s))
 }
 
-// cutConnections makes source's connections to relays half-open. A nil source selects the subscribers.
-func (r *run) cutConnections(source *cluster.Process, relays ...*relayNode) {
+// cutConnections makes the connections of a stream's publisher to relays half-open. A nil s selects all subscribers.
+func (r *run) cutConnections(s *stream, relays ...*relayNode) {
+	var source *cluster.Process
+	var streamName string
+	if s != nil {
+		source, streamName = s.publisher, s.source.StreamName
+	}
 	var group sync.WaitGroup
 	for _, relay := range relays {
 		group.Go(func() {
 			if start := r.getElapsed(); r.DiscardTraffic(source, []*cluster.Process{relay.Process}) > 0 {
-				appendRecord(r, &r.history.Cuts, history.Cut{Interval: history.Interval{Start: start, End: r.getElapsed()}, RelayID: relay.id})
+				appendRecord(r, &r.history.Cuts, history.Cut{Interval: history.Interval{Start: start, End: r.getElapsed()}, RelayID: relay.id, Stream: streamName})
 			}
 		})
 	}
@@ -197,7 +202,7 @@ func (f *streamInjector) cutPublisherConnections(ctx context.Context, s *stream)
 	if err := f.waitForCurrentRun(ctx, s); err != nil {
 		return err
 	}
-	f.cutConnections(s.publisher, f.relays...)
+	f.cutConnections(s, f.relays...)
 	if f.random.IntN(2) == 0 {
 		return nil
 	}

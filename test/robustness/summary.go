@@ -22,16 +22,17 @@ type summary struct {
 func summarizeHistory(seed uint64, h *history.History) summary {
 	result := summary{seed: seed, violations: history.Check(h)}
 	counts := map[string]int{
-		"faults":               len(h.Faults),
-		"transactions":         len(h.Transactions),
-		"reads":                len(h.CounterReads) + len(h.NetworkReads) + len(h.SettlementReads) + len(h.CaseReads),
-		"fee probes":           len(h.FeeProbes),
-		"access probes":        len(h.AccessProbes),
-		"subscriptions":        len(h.Subscriptions),
-		"beacon key rotations": len(h.KeyRotations),
-		"settled epochs":       len(h.ListSettlements()),
-		"panels drawn":         len(h.ListDraws()),
-		"violations":           len(result.violations),
+		"faults":                       len(h.Faults),
+		"transactions":                 len(h.Transactions),
+		"reads":                        len(h.CounterReads) + len(h.NetworkReads) + len(h.SettlementReads) + len(h.CaseReads),
+		"fee probes":                   len(h.FeeProbes),
+		"access probes":                len(h.AccessProbes),
+		"subscriptions":                len(h.Subscriptions),
+		"beacon key rotations":         len(h.KeyRotations),
+		"settled epochs":               len(h.ListSettlements()),
+		"panels drawn":                 len(h.ListDraws()),
+		"damaged bytes of old history": len(h.Damages),
+		"violations":                   len(result.violations),
 	}
 	for _, fault := range h.Faults {
 		counts["faults: "+fault.Kind]++
@@ -50,6 +51,16 @@ func summarizeHistory(seed uint64, h *history.History) summary {
 	for _, subscription := range h.Subscriptions {
 		counts["deliveries"] += len(subscription.Deliveries)
 		counts["gap reports"] += len(subscription.Gaps)
+		if subscription.ResumedAfter != nil {
+			counts["resumed subscriptions"]++
+		}
+	}
+	for _, cut := range h.Cuts {
+		if cut.Stream == "" {
+			counts["half-open links of subscribers"]++
+		} else {
+			counts["half-open links of publishers"]++
+		}
 	}
 	for _, drawn := range h.ListDraws() {
 		if panels := drawn.GetPanels(); len(panels) > 0 && panels[len(panels)-1].GetKind() != apiv1.PanelKind_PANEL_KIND_SCREENING {

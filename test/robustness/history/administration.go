@@ -42,7 +42,8 @@ func checkRepairs(h *History, report reportFunc) {
 }
 
 // checkLedgerTime lets the ledger's time lead the true time only by a tenth of the time for which a majority's clocks
-// were ahead. While any clock is ahead, the leader may add the lead that docs/beacon.md states.
+// were ahead. A minority's clocks add at most the leader's lead of docs/beacon.md, and unless they restarted, at that
+// same rate.
 func checkLedgerTime(h *History, report reportFunc) {
 	// clockTolerance covers rounding, and the slew of the machine's wall clock against its monotonic clock.
 	const clockTolerance = 50 * time.Millisecond
@@ -53,9 +54,14 @@ func checkLedgerTime(h *History, report reportFunc) {
 			if step.Offset <= 0 || step.Start >= read.End {
 				continue
 			}
-			leaderLead = max(leaderLead, maxLeaderLead-max(0, read.End-step.End))
-			if step.IsMajority {
-				maxLead += (min(step.End, read.End) - step.Start) / 10
+			slew, timeSinceEnd := (min(step.End, read.End)-step.Start)/10, max(0, read.End-step.End)
+			switch {
+			case step.IsMajority:
+				maxLead += slew
+			case step.HasRestart:
+				leaderLead = max(leaderLead, maxLeaderLead-timeSinceEnd)
+			default:
+				leaderLead = max(leaderLead, min(slew, maxLeaderLead)-timeSinceEnd)
 			}
 		}
 		if lead := h.convertLedgerTime(read.TimeMs) - read.End; lead > maxLead+leaderLead {

@@ -53,7 +53,7 @@ func newValidHistory() *History {
 		RelayOutages:  []RelayOutage{{Interval: newInterval(1, 5), RelayID: 1}},
 		Restores:      []Restore{{Lineage: "a", NodeLineages: []string{"a", "a"}, Return: Partition{Interval: newInterval(26, 29), Minority: []uint64{4}}, IsForkShown: true, IsExtension: true}},
 		Damages:       []Damage{{Original: 1, Final: 1}},
-		ClockSteps:    []ClockStep{{newInterval(0, 10), time.Hour, true}},
+		ClockSteps:    []ClockStep{{newInterval(0, 10), time.Hour, true, false}},
 		AccessProbes:  []AccessProbe{{IsValid: true, IsServed: true}, {}},
 		LedgerOutages: []Interval{newInterval(30, 60)},
 		Transactions: []Transaction{

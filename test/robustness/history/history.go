@@ -135,6 +135,8 @@ type RelayOutage struct {
 type Cut struct {
 	Interval
 	RelayID uint32
+	// Stream is the publisher's, and empty for the subscribers.
+	Stream string
 }
 
 // PublisherRun is the life of one publisher process. Line i of its input was written at WriteTimes[i].
@@ -214,6 +216,8 @@ type ClockStep struct {
 	Interval
 	Offset     time.Duration
 	IsMajority bool
+	// HasRestart is true when those nodes started with the wrong clocks.
+	HasRestart bool
 }
 
 // StreamDeadline is every stream's deadline_ms.

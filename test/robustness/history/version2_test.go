@@ -45,8 +45,12 @@ func replacePublisher(h *History) {
 }
 
 func withholdAfterCut(h *History) {
-	h.Cuts = []Cut{{newInterval(12, 12), 1}}
+	h.Cuts = []Cut{{newInterval(12, 12), 1, ""}}
 	addDeduction(h, &apiv1.PayDeduction{RelayId: 1, Epoch: 2, Amount: 1, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS, Claim: &apiv1.WithholdingClaim{OutageAmount: 1}})
+}
+
+func restartWithFastClock(h *History) {
+	h.ClockSteps[0], h.NetworkReads[1].TimeMs = ClockStep{Interval: newInterval(0, 12), Offset: time.Hour, HasRestart: true}, 14_500
 }
 
 func openAbsenceCase(h *History) {
@@ -67,8 +71,10 @@ var version2Changes = []struct {
 	{"lineage", "old directory answers a transaction", nil, func(h *History) { h.Transactions[0].Attempts[2].Call = newCall(4, 27, 28) }},
 	{"repair", "damage remains", nil, func(h *History) { h.Damages[0].Final = 3 }},
 	{"monotonic_status", "time moves back", nil, func(h *History) { h.NetworkReads[1].TimeMs = 4_999 }},
-	{"ledger_time", "step is followed too fast", nil, func(h *History) { h.NetworkReads[1].TimeMs += 600 }},
+	{"ledger_time", "step is followed too fast", nil, func(h *History) { h.NetworkReads[1].TimeMs += 100 }},
 	{"ledger_time", "minority moves the time", nil, func(h *History) { h.ClockSteps[0].IsMajority = false }},
+	{"ledger_time", "running minority takes the leader's whole lead", restartWithFastClock, func(h *History) { h.ClockSteps[0].HasRestart = false }},
+	{"ledger_time", "restarted minority exceeds the leader's lead", restartWithFastClock, func(h *History) { h.NetworkReads[1].TimeMs += 100 }},
 	{"activation", "rules 1 remain", activateRules, func(h *History) { h.Final.Status.RulesVersion = 1 }},
 	{"activation", "no event", nil, func(h *History) { h.IsUpgraded = true }},
 	{"activation", "within an epoch", activateRules, func(h *History) { h.Export[0].Events = h.Export[0].Events[1:] }},
