@@ -23,6 +23,7 @@ func (r *run) injectFaults(ctx context.Context, episodes []episode) error {
 		}
 	}
 	r.startFault("relay kill without restart", r.relays[deadRelayID-1].Name)()
+	r.history.DeadRelayKilledAt = r.getElapsed()
 	r.relays[deadRelayID-1].Stop()
 	scheduleCtx, endSchedule := context.WithCancel(ctx)
 	var group errgroup.Group

@@ -71,7 +71,7 @@ func (r *run) interruptRelay(ctx context.Context, relay *relayNode, kind string,
 	default:
 		err = r.restartRelay(ctx, relay, duration, cluster.DiskOld)
 	}
-	return history.RelayOutage{Interval: end(), RelayID: relay.id, IsShared: isShared, HasOldDisk: kind == "kill with an old disk"}, err
+	return history.RelayOutage{Interval: end(), RelayID: relay.id, IsShared: isShared, HasOldDisk: kind == "kill with an old disk", IsRunning: kind == "partition"}, err
 }
 
 func (r *run) restartRelay(ctx context.Context, relay *relayNode, downtime time.Duration, fault cluster.DiskFault) error {

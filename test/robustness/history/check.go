@@ -34,6 +34,7 @@ var checks = []struct {
 	{"payments", true, checkPayments},
 	{"deposits", true, checkDeposits},
 	{"unobserved_time", true, checkUnobservedTime},
+	{"served_time", true, checkServedTime},
 	{"closed_streams", true, checkClosedStreams},
 	{"activation", true, checkActivation},
 	{"deductions", true, checkDeductions},

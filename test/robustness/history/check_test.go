@@ -146,12 +146,7 @@ var violatingChanges = []historyChange{
 	{"burned", "fee goes to the treasury", func(h *History) { h.Final.Status.Burned, h.Final.Status.Treasury = 3, 4 }},
 	{"burned", "admin pays a fee", func(h *History) { h.Final.Status.Burned, h.Final.Balances[0] = 5, 66 }},
 	{"held_pay", "early release", func(h *History) { h.Final.Relays[0].HeldPay-- }},
-	{"held_pay", "no release", func(h *History) {
-		for epoch := uint64(3); epoch <= 5; epoch++ {
-			h.Export[5].Events = append(h.Export[5].Events, newSettlement(epoch, 0))
-		}
-		h.Final.Status.SettledEpoch, h.Final.Relays[0].HeldPay = 5, 55
-	}},
+	{"held_pay", "no release", func(h *History) { holdFivePayments(h); interruptLedger(h, 0) }},
 	{"held_pay", "forfeit without an ejection", func(h *History) { h.Final.Relays[0].ForfeitedPay = 1 }},
 	{"held_pay", "ejected relay keeps its pay", func(h *History) { h.Final.Relays[1].HeldPay = 1 }},
 	{"stakes", "stake is lost without a flag", func(h *History) { h.Final.Relays[0].Stake-- }},

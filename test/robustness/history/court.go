@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 
@@ -85,11 +86,14 @@ func (h *History) IsProtected(relayID uint32) bool {
 	return relayID != h.DeadRelayID
 }
 
-// hasOutage reports whether the relay was down at some time in period.
-func (h *History) hasOutage(relayID uint32, period Interval) bool {
-	return relayID == h.DeadRelayID || slices.ContainsFunc(h.RelayOutages, func(outage RelayOutage) bool {
-		if outage.RelayID != relayID || outage.Start > period.End {
-			return false
+// listOutages returns the periods in which the relay could not serve.
+func (h *History) listOutages(relayID uint32) (outages []Interval) {
+	if relayID == h.DeadRelayID {
+		outages = append(outages, Interval{h.DeadRelayKilledAt, math.MaxInt64})
+	}
+	for _, outage := range h.RelayOutages {
+		if outage.RelayID != relayID {
+			continue
 		}
 		if outage.HasOldDisk {
 			if read, found := h.findFirstNetworkRead(outage.End); found {
@@ -97,8 +101,14 @@ func (h *History) hasOutage(relayID uint32, period Interval) bool {
 				outage.End = read.End + min(read.End-outage.End, maxLedgerBackoff)
 			}
 		}
-		return period.Start <= outage.End
-	})
+		outages = append(outages, outage.Interval)
+	}
+	return outages
+}
+
+// hasOutage reports whether the relay was down at some time in period.
+func (h *History) hasOutage(relayID uint32, period Interval) bool {
+	return slices.ContainsFunc(h.listOutages(relayID), func(outage Interval) bool { return outage.Start <= period.End && period.Start <= outage.End })
 }
 
 // checkEjections relies on the workload: no relay drops a message, so none may be slashed.

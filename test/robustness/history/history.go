@@ -129,6 +129,8 @@ type RelayOutage struct {
 	IsRestart bool
 	// HasOldDisk is true when the relay returned with outdated routes, so that it needs the ledger before it can serve.
 	HasOldDisk bool
+	// IsRunning is true for a partition, in which the relay still reaches the ledger.
+	IsRunning bool
 }
 
 // Cut is the period in which the connections of a publisher, or of all subscribers, to one relay were made half-open.
@@ -258,7 +260,8 @@ type History struct {
 	InitialValues map[int][]uint64
 	Streams       map[uint32]StreamTerms
 	// DeadRelayID is stopped for good. Every other relay forwards honestly.
-	DeadRelayID uint32
+	DeadRelayID       uint32
+	DeadRelayKilledAt time.Duration
 
 	Faults         []Fault
 	Partitions     []Partition

@@ -2,14 +2,37 @@ package history
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 )
 
-// heldEpochCount is the number of settlements after which a payment is released.
-const heldEpochCount = 4
+// getGrace returns the silence after which a relay is absent, and the delay of a round after which time is unobserved.
+func (h *History) getGrace() time.Duration { return 3*max(h.Epoch/60, time.Second) + 3*time.Second }
+
+func (h *History) getEpochInterval(settlement *apiv1.Settlement) Interval {
+	end := h.convertLedgerTime(settlement.GetEpochEndMs())
+	return Interval{end - h.Epoch, end}
+}
+
+// listReportPeriods returns the periods from the start of unobserved time until publishers have had time to report
+// service for it. An epoch that ends in such a period counts as one with the next, for withholding and for held pay.
+func (h *History) listReportPeriods() (periods []Interval) {
+	var previousMs int64
+	for _, record := range h.Export {
+		if previousMs > 0 && record.SealTimeMs-previousMs > h.getGrace().Milliseconds() {
+			periods = append(periods, Interval{h.convertLedgerTime(previousMs), h.convertLedgerTime(record.SealTimeMs) + h.Epoch/4 + h.getGrace()})
+		}
+		previousMs = max(previousMs, record.SealTimeMs)
+	}
+	return periods
+}
+
+func containsTime(periods []Interval, at time.Duration) bool {
+	return slices.ContainsFunc(periods, func(period Interval) bool { return period.Start < at && at <= period.End })
+}
 
 func checkEpochOrder(h *History, report reportFunc) {
 	status, epochMs := h.Final.Status, h.Epoch.Milliseconds()
@@ -106,7 +129,6 @@ func (h *History) computeMaxCharge(settlement *apiv1.Settlement, charge *apiv1.S
 // such time at most once, and only on a publisher's report.
 func checkUnobservedTime(h *History, report reportFunc) {
 	var unobservedMs, outageMs int64
-	grace := 3*max(h.Epoch/60, time.Second) + 3*time.Second
 	reportedMs := map[uint32]int64{}
 	for _, settlement := range h.ListSettlements() {
 		unobservedMs += settlement.GetUnobservedMs()
@@ -119,7 +141,7 @@ func checkUnobservedTime(h *History, report reportFunc) {
 		}
 		epochEnd := h.convertLedgerTime(settlement.GetEpochEndMs())
 		for _, outage := range slices.Concat(h.LedgerOutages, h.RestoreOutages) {
-			if outage.End-outage.Start <= grace+h.Epoch/10 {
+			if outage.End-outage.Start <= h.getGrace()+h.Epoch/10 {
 				continue
 			}
 			// The round that was due at either end of an outage may count as observed.
@@ -131,43 +153,27 @@ func checkUnobservedTime(h *History, report reportFunc) {
 	}
 }
 
-func (h *History) listDeductions() (deductions []*apiv1.PayDeduction) {
-	for _, event := range h.ListEvents() {
-		deductions = append(deductions, event.GetCourt().GetDeductions()...)
-	}
-	return deductions
-}
-
-// checkDeductions requires each deduction to concern an epoch in which the relay had an outage, and to stay within that
-// epoch's pay.
-func checkDeductions(h *History, report reportFunc) {
-	type relayEpoch struct {
-		relayID uint32
-		epoch   uint64
-	}
-	remainingPay, totals := map[relayEpoch]uint64{}, map[uint32]uint64{}
+// checkServedTime requires that a relay earns nothing in an epoch throughout which its process was stopped, once the
+// grace has passed. A publisher's report may concern an earlier epoch.
+func checkServedTime(h *History, report reportFunc) {
+	outages := append(slices.Clone(h.RelayOutages), RelayOutage{Interval: Interval{h.DeadRelayKilledAt, math.MaxInt64}, RelayID: h.DeadRelayID})
+	reportPeriods := h.listReportPeriods()
 	for _, settlement := range h.ListSettlements() {
-		for _, payment := range settlement.GetPayments() {
-			remainingPay[relayEpoch{payment.GetRelayId(), settlement.GetEpoch()}] = payment.GetAmount()
-		}
-	}
-	for _, deduction := range h.listDeductions() {
-		key, amount := relayEpoch{deduction.GetRelayId(), deduction.GetEpoch()}, deduction.GetAmount()
-		epochEnd := h.convertLedgerTime(h.Final.Status.GetLaunchTimeMs()) + time.Duration(key.epoch)*h.Epoch
-		// A half-open connection is a partition of one link. It counts once, until the dialer notices.
-		isCut := deduction.GetCause() == apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS && deduction.GetClaim().GetLossAmount() == 0 &&
-			slices.ContainsFunc(h.Cuts, func(cut Cut) bool {
-				return cut.RelayID == key.relayID && cut.Start <= epochEnd && epochEnd-h.Epoch <= cut.End+h.Epoch/20+StreamDeadline
+		epoch := h.getEpochInterval(settlement)
+		for _, outage := range outages {
+			if outage.IsRunning || !outage.Contains(Interval{epoch.Start - h.getGrace(), epoch.End}) {
+				continue
+			}
+			// Reports are accepted for 1.5 epochs.
+			mayBeReported := slices.ContainsFunc(reportPeriods, func(period Interval) bool {
+				return period.Start < outage.Start && epoch.Start < period.End+3*h.Epoch/2
 			})
-		if hasOutage := isCut || h.hasOutage(key.relayID, Interval{epochEnd - h.Epoch, epochEnd}); amount > remainingPay[key] || (amount > 0 && !hasOutage) {
-			report("deduction {%v} is from a pay of %d; the relay had an outage in that epoch: %t", deduction, remainingPay[key], hasOutage)
-		}
-		remainingPay[key] -= min(amount, remainingPay[key])
-		totals[key.relayID] += amount
-	}
-	for _, relay := range h.Final.Relays {
-		if deducted := relay.GetPenalties().GetDeductedPay(); deducted > totals[relay.GetId()] {
-			report("relay %d has deducted_pay %d, but its deduction events add up to %d", relay.GetId(), deducted, totals[relay.GetId()])
+			for _, charge := range settlement.GetCharges() {
+				index := slices.Index(charge.GetRelayIds(), outage.RelayID)
+				if index >= 0 && charge.GetRelayAmounts()[index] > 0 && (!mayBeReported || charge.GetReportedServiceMs() == 0) {
+					report("epoch %d has the charge {%v} during the outage %+v", settlement.GetEpoch(), charge, outage)
+				}
+			}
 		}
 	}
 }
@@ -202,89 +208,6 @@ func checkBurned(h *History, report reportFunc) {
 	}
 	if burned := h.Final.Status.GetBurned(); burned != fees+forfeitedPay {
 		report("burned is %d, expected fees of %d plus forfeited and deducted pay of %d", burned, fees, forfeitedPay)
-	}
-}
-
-// computeDowntime returns the part of the epoch from a relay's fault until the ledger could hear from it again.
-func (h *History) computeDowntime(relayID uint32, settlement *apiv1.Settlement) (downtime time.Duration) {
-	epochEnd := h.convertLedgerTime(settlement.GetEpochEndMs())
-	for _, outage := range h.RelayOutages {
-		if outage.RelayID != relayID {
-			continue
-		}
-		if read, found := h.findFirstNetworkRead(outage.End); found {
-			outage.End = read.End + maxLedgerBackoff
-		}
-		downtime += max(0, min(outage.End, epochEnd)-max(outage.Start, epochEnd-h.Epoch))
-	}
-	return downtime
-}
-
-// sumUnreleasedPay returns each relay's payments that fewer than heldEpochCount half-served epochs have followed.
-func (h *History) sumUnreleasedPay() map[uint32]uint64 {
-	sums, servedCounts := map[uint32]uint64{}, map[uint32]int{}
-	for _, settlement := range slices.Backward(h.ListSettlements()) {
-		for _, payment := range settlement.GetPayments() {
-			if id := payment.GetRelayId(); settlement.GetEpoch() <= h.Final.Status.GetSettledEpoch() && servedCounts[id] < heldEpochCount {
-				sums[id] += payment.GetAmount()
-				// unpaid_ms omits silence that interruptions of the ledger kept from becoming an absence.
-				unpaidMs := max(payment.GetUnpaidMs(), h.computeDowntime(id, settlement).Milliseconds())
-				if 2*(unpaidMs+settlement.GetUnobservedMs()) <= h.Epoch.Milliseconds() && len(settlement.GetStatus().GetUnobservedPeriods()) == 0 {
-					servedCounts[id]++
-				}
-			}
-		}
-	}
-	return sums
-}
-
-// checkHeldPay requires a relay to hold its last heldEpochCount payments, less what deductions and the restoration of
-// its stake took meanwhile. Unless a case delayed the release, it holds only unreleased payments and seat fees.
-func checkHeldPay(h *History, report reportFunc) {
-	settledEpoch, settledAtMs, unreleasedPay := h.Final.Status.GetSettledEpoch(), int64(0), h.sumUnreleasedPay()
-	recentPay, maxSeatFees, hadRecentCase := map[uint32]uint64{}, map[uint32]uint64{}, map[uint32]bool{}
-	for _, settlement := range h.ListSettlements() {
-		if epoch := settlement.GetEpoch(); epoch <= settledEpoch && epoch+heldEpochCount > settledEpoch {
-			settledAtMs = settlement.GetSettledAtMs()
-			for _, payment := range settlement.GetPayments() {
-				recentPay[payment.GetRelayId()] += payment.GetAmount()
-			}
-		}
-	}
-	reducingKinds := []apiv1.MovementKind{
-		apiv1.MovementKind_MOVEMENT_KIND_PAY_WITHHOLDING, apiv1.MovementKind_MOVEMENT_KIND_DOWNTIME_DEDUCTION, apiv1.MovementKind_MOVEMENT_KIND_STAKE_RESTORATION,
-	}
-	for _, event := range h.ListEvents() {
-		for _, movement := range event.GetMoneyMoved().GetMovements() {
-			if id := movement.GetSource().GetRelayId(); slices.Contains(reducingKinds, movement.GetKind()) && movement.GetEpoch()+heldEpochCount > settledEpoch {
-				recentPay[id] -= min(recentPay[id], movement.GetAmount())
-			}
-		}
-	}
-	for _, closed := range h.ListClosedCases() {
-		if closed.GetClosedAtMs() >= settledAtMs {
-			hadRecentCase[closed.GetAccusedId()] = true
-		}
-	}
-	for _, drawn := range h.ListDraws() {
-		if panels := drawn.GetPanels(); len(panels) > 0 {
-			for _, jurorID := range panels[len(panels)-1].GetSeats() {
-				maxSeatFees[jurorID] += h.SeatFee
-			}
-		}
-	}
-	for _, relay := range h.Final.Relays {
-		id, heldPay := relay.GetId(), relay.GetHeldPay()
-		switch {
-		case relay.GetStatus() == apiv1.RelayStatus_RELAY_STATUS_EJECTED:
-			if heldPay != 0 || relay.GetForfeitedPay() < recentPay[id] {
-				report("ejected relay %d has held_pay %d and forfeited_pay %d, expected 0 and at least %d", id, heldPay, relay.GetForfeitedPay(), recentPay[id])
-			}
-		case heldPay < recentPay[id] || relay.GetForfeitedPay() != 0:
-			report("relay %d has held_pay %d and forfeited_pay %d, expected at least %d and 0", id, heldPay, relay.GetForfeitedPay(), recentPay[id])
-		case heldPay > unreleasedPay[id]+maxSeatFees[id] && relay.GetOpenCaseId() == 0 && !hadRecentCase[id]:
-			report("relay %d has held_pay %d, expected at most payments of %d plus seat fees of %d", id, heldPay, unreleasedPay[id], maxSeatFees[id])
-		}
 	}
 }
 

@@ -44,9 +44,24 @@ func replacePublisher(h *History) {
 	h.Subscriptions[2].Deliveries = slices.Insert(h.Subscriptions[2].Deliveries, 0, Delivery{66 * time.Second, 3, 0, 2})
 }
 
+// interruptLedger leaves the time from 1 ms to endMs unobserved.
+func interruptLedger(h *History, endMs int64) {
+	h.Export[0].SealTimeMs, h.Export[4].SealTimeMs = 1, endMs
+}
+
+// holdFivePayments lets epochs 1 and 2 end while publishers may still report.
+func holdFivePayments(h *History) {
+	for epoch := uint64(3); epoch <= 5; epoch++ {
+		h.Export[5].Events = append(h.Export[5].Events, newSettlement(epoch, 0))
+	}
+	h.Final.Status.SettledEpoch, h.Final.Relays[0].HeldPay = 5, 55
+	interruptLedger(h, 11_500)
+}
+
+// withholdAfterCut takes the pay of 3.5 s, rounded up: a position earns 5 in an epoch, and 2 s were unpaid.
 func withholdAfterCut(h *History) {
 	h.Cuts = []Cut{{newInterval(12, 12), 1, ""}}
-	addDeduction(h, &apiv1.PayDeduction{RelayId: 1, Epoch: 2, Amount: 1, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS, Claim: &apiv1.WithholdingClaim{OutageAmount: 1}})
+	addDeduction(h, &apiv1.PayDeduction{RelayId: 1, Epoch: 2, Amount: 2})
 }
 
 func restartWithFastClock(h *History) {
@@ -104,12 +119,28 @@ var version2Changes = []struct {
 	}},
 	{"unobserved_time", "outage counts as observed", nil, func(h *History) { h.RestoreOutages = []Interval{newInterval(5, 15)} }},
 	{
-		"deductions", "more than the epoch's pay",
-		func(h *History) { addDeduction(h, &apiv1.PayDeduction{RelayId: 1, Epoch: 1, Amount: 10}) },
+		"deductions", "downtime is paid for twice",
+		func(h *History) { addDeduction(h, &apiv1.PayDeduction{RelayId: 1, Epoch: 1, Amount: 1}) },
 		func(h *History) { addDeduction(h, &apiv1.PayDeduction{RelayId: 1, Epoch: 1, Amount: 1}) },
 	},
 	{"deductions", "epoch without an outage", withholdAfterCut, func(h *History) { h.Cuts[0].RelayID = 3 }},
-	{"deductions", "half-open connection counts as loss", withholdAfterCut, func(h *History) { h.listDeductions()[0].Claim.LossAmount = 1 }},
+	{"deductions", "half-open connection costs more than its time", withholdAfterCut, func(h *History) { h.listDeductions()[0].Amount++ }},
+	{
+		"deductions", "pay of another epoch",
+		func(h *History) {
+			withholdAfterCut(h)
+			h.listDeductions()[0].Epoch = 1
+			interruptLedger(h, 7_000)
+		},
+		func(h *History) { interruptLedger(h, 6_000) },
+	},
+	{"held_pay", "epoch long after unobserved time does not count", holdFivePayments, func(h *History) { interruptLedger(h, 11_499) }},
+	{"served_time", "dead relay is paid", func(h *History) { h.DeadRelayID, h.DeadRelayKilledAt = 1, 5*time.Second }, func(h *History) { h.DeadRelayKilledAt -= time.Second }},
+	{
+		"served_time", "stopped relay is paid",
+		func(h *History) { h.RelayOutages[0].End, h.RelayOutages[0].IsRunning = 20*time.Second, true },
+		func(h *History) { h.RelayOutages[0].IsRunning = false },
+	},
 	{"deductions", "no event", nil, func(h *History) { h.Final.Relays[0].Penalties = &apiv1.RelayPenalties{DeductedPay: 1} }},
 	{"burned", "deducted pay is not burned", nil, func(h *History) { h.Final.Relays[0].Penalties = &apiv1.RelayPenalties{DeductedPay: 1} }},
 	{"unpaid_time", "verdict takes unpaid time again", nil, func(h *History) { addDeduction(h, &apiv1.PayDeduction{RelayId: 1, Epoch: 1, DownMs: 1}) }},

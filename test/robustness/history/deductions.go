@@ -1,0 +1,95 @@
+package history
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+)
+
+func (h *History) listDeductions() (deductions []*apiv1.PayDeduction) {
+	for _, event := range h.ListEvents() {
+		deductions = append(deductions, event.GetCourt().GetDeductions()...)
+	}
+	return deductions
+}
+
+// groupSettlements joins the epochs that count as one around unobserved time.
+func (h *History) groupSettlements() (groups [][]*apiv1.Settlement) {
+	reportPeriods := h.listReportPeriods()
+	for _, settlement := range h.ListSettlements() {
+		if len(groups) == 0 || !containsTime(reportPeriods, h.getEpochInterval(settlement).Start) {
+			groups = append(groups, nil)
+		}
+		groups[len(groups)-1] = append(groups[len(groups)-1], settlement)
+	}
+	return groups
+}
+
+// sumDowntime returns the time in period for which the relay was down or had a half-open link.
+func (h *History) sumDowntime(relayID uint32, period Interval) (downtime time.Duration) {
+	outages := h.listOutages(relayID)
+	for _, cut := range h.Cuts {
+		if cut.RelayID == relayID {
+			// The dialer notices within a heartbeat interval plus the deadline.
+			outages = append(outages, Interval{cut.Start, cut.End + h.Epoch/20 + StreamDeadline})
+		}
+	}
+	slices.SortFunc(outages, func(a, b Interval) int { return int(a.Start - b.Start) })
+	for _, outage := range outages {
+		downtime += max(0, min(outage.End, period.End)-max(outage.Start, period.Start))
+		period.Start = max(period.Start, min(outage.End, period.End))
+	}
+	return downtime
+}
+
+// computeMaxDeduction returns the pay of the relay's positions for the part of its downtime that was not unpaid already.
+func (h *History) computeMaxDeduction(relayID uint32, group []*apiv1.Settlement) (amount uint64, paidDowntime time.Duration) {
+	paidDowntime = h.sumDowntime(relayID, Interval{h.getEpochInterval(group[0]).Start, h.getEpochInterval(group[len(group)-1]).End})
+	positionPay, totalPay := map[uint32]float64{}, uint64(0)
+	for _, settlement := range group {
+		for _, payment := range settlement.GetPayments() {
+			if payment.GetRelayId() == relayID {
+				totalPay += payment.GetAmount()
+				paidDowntime = max(0, paidDowntime-time.Duration(payment.GetUnpaidMs())*time.Millisecond)
+			}
+		}
+		for _, charge := range settlement.GetCharges() {
+			if id := charge.GetStreamId(); charge.GetAmount() > 0 && slices.Contains(charge.GetRelayIds(), relayID) {
+				fundedFraction := float64(charge.GetAmount()) / float64(charge.GetAmount()+charge.GetShortfall())
+				positionPay[id] = max(positionPay[id], fundedFraction*float64(h.Streams[id].PayPerEpoch)/float64(h.Streams[id].RelayCount))
+			}
+		}
+	}
+	for _, pay := range positionPay {
+		amount += uint64(math.Ceil(pay * paidDowntime.Seconds() / h.Epoch.Seconds()))
+	}
+	return min(amount, totalPay), paidDowntime
+}
+
+// checkDeductions requires verdicts and receipts together to take at most the pay for a relay's downtime, once.
+func checkDeductions(h *History, report reportFunc) {
+	groups, deductions := h.groupSettlements(), h.listDeductions()
+	for _, relay := range h.Final.Relays {
+		var total uint64
+		for _, group := range groups {
+			first, last, amount := group[0].GetEpoch(), group[len(group)-1].GetEpoch(), uint64(0)
+			var selected []*apiv1.PayDeduction
+			for _, deduction := range deductions {
+				if deduction.GetRelayId() == relay.GetId() && first <= deduction.GetEpoch() && deduction.GetEpoch() <= last {
+					selected, amount = append(selected, deduction), amount+deduction.GetAmount()
+				}
+			}
+			if total += amount; amount == 0 {
+				continue
+			}
+			if maxAmount, downtime := h.computeMaxDeduction(relay.GetId(), group); amount > maxAmount {
+				report("relay %d lost %d in epochs %d to %d, expected at most %d for %v of paid downtime: %v", relay.GetId(), amount, first, last, maxAmount, downtime, selected)
+			}
+		}
+		if deducted := relay.GetPenalties().GetDeductedPay(); deducted > total {
+			report("relay %d has deducted_pay %d, but its deduction events add up to %d", relay.GetId(), deducted, total)
+		}
+	}
+}
