@@ -33,8 +33,9 @@ func (c *planCommand) Run() error {
 	for machine := range runPlan.Hosts {
 		required := runner.EstimateResources(runPlan, machine)
 		largest.Cores, largest.MemoryBytes = max(largest.Cores, required.Cores), max(largest.MemoryBytes, required.MemoryBytes)
+		largest.FileDescriptors = max(largest.FileDescriptors, required.FileDescriptors)
 	}
-	fmt.Fprintf(table, "machines\t%d, coordinated by %d; each needs up to about %.1f cores and %d MiB at the base rates\n",
-		len(runPlan.Hosts), runPlan.CoordinatorMachine, largest.Cores, largest.MemoryBytes>>20)
+	fmt.Fprintf(table, "machines\t%d, coordinated by %d; each needs up to about %.1f cores and %d MiB at the base rates, and %d file descriptors for one process\n",
+		len(runPlan.Hosts), runPlan.CoordinatorMachine, largest.Cores, largest.MemoryBytes>>20, largest.FileDescriptors)
 	return table.Flush()
 }

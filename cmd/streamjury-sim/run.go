@@ -88,6 +88,12 @@ func runPlan(ctx context.Context, options runner.Options) error {
 		return err
 	}
 	options.RoleCommand, options.Progress = []string{executable, "role"}, os.Stdout
+	if len(options.Input.Hosts) == 1 {
+		options.OnDrained = func(partial *record.Partial) {
+			fmt.Println("\npreliminary report; the checks of the ledger are still running")
+			_ = writeReport(options.OutputDirectory, []*record.Partial{partial}) // The final report decides the exit code.
+		}
+	}
 	partial, err := runner.Run(ctx, options)
 	if err != nil {
 		return err

@@ -5,12 +5,18 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 )
 
-// Ledger is the part of client.Client that the check uses.
+// maxConcurrentAccounts hides the round trips, of which a full-scale network needs over 13,000.
+const maxConcurrentAccounts = 16
+
+// Ledger is the part of client.Client that the check uses. It must be safe for concurrent use.
 type Ledger interface {
 	GetAccountStatement(context.Context, *apiv1.GetAccountStatementRequest) (*apiv1.AccountStatement, error)
 	ListMovements(context.Context, *apiv1.ListMovementsRequest) (*apiv1.ListMovementsResponse, error)
@@ -30,10 +36,30 @@ func ReconcileAccounts(ctx context.Context, ledger Ledger, genesis *apiv1.Genesi
 	for _, account := range genesis.Accounts {
 		addAccount(account.Key, account.Balance)
 	}
-	for ; accountCount < len(keys); accountCount++ {
-		key := keys[accountCount]
-		if err := reconcileAccount(ctx, ledger, []byte(key), initialBalances[key], func(recipient []byte) { addAccount(recipient, 0) }); err != nil {
-			return accountCount, fmt.Errorf("account %x: %w", key, err)
+	for accountCount < len(keys) {
+		pending := keys[accountCount:]
+		recipients := make([][][]byte, len(pending))
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(maxConcurrentAccounts)
+		for index, key := range pending {
+			group.Go(func() error {
+				addRecipient := func(recipient []byte) {
+					if _, isKnown := initialBalances[string(recipient)]; !isKnown {
+						recipients[index] = append(recipients[index], recipient)
+					}
+				}
+				if err := reconcileAccount(ctx, ledger, []byte(key), initialBalances[key], addRecipient); err != nil {
+					return fmt.Errorf("account %x: %w", key, err)
+				}
+				return nil
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return accountCount, err
+		}
+		accountCount += len(pending)
+		for _, recipient := range slices.Concat(recipients...) {
+			addAccount(recipient, 0)
 		}
 	}
 	return accountCount, nil

@@ -78,6 +78,17 @@ func TestFullScenarioHasTheStatedScale(t *testing.T) {
 	loads := plan.ListPhaseLoads()
 	require.InEpsilon(t, 300_000, loads[0].DeliveriesPerS, 0.1)
 	require.InEpsilon(t, 300_000, loads[len(loads)-1].MessagesPerS, 0.1)
+	countsByRecognition := map[bool]int{}
+	for _, table := range plan.Scenario.Droppers {
+		countsByRecognition[table.RecognizesAuditors] += table.Count
+	}
+	require.Equal(t, map[bool]int{false: 150, true: 150}, countsByRecognition)
+
+	tenth := newTestPlan(t, "full-tenth.toml", 10)
+	require.Equal(t, plan.Scenario.Run, tenth.Scenario.Run)
+	require.Equal(t, plan.Scenario.Events, tenth.Scenario.Events)
+	require.Equal(t, plan.CountTrackedRelays(), 10*tenth.CountTrackedRelays())
+	require.InEpsilon(t, loads[0].DeliveriesPerS, 10*tenth.ListPhaseLoads()[0].DeliveriesPerS, 0.2)
 }
 
 func TestHostListErrorsNameTheLine(t *testing.T) {

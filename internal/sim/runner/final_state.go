@@ -10,6 +10,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/retry"
 	"github.com/streamjury/streamjury/internal/sim/observer"
@@ -95,7 +96,7 @@ func (c *coordinator) readFinalState(ctx context.Context) (*observer.FinalState,
 	if state.Relays, err = c.listRelays(ctx); err != nil {
 		return nil, err
 	}
-	for page, err := range client.IteratePages(ctx, c.ledger.ListStreams, &apiv1.ListStreamsRequest{}) {
+	for page, err := range client.IteratePages(ctx, c.ledger.ListStreams, &apiv1.ListStreamsRequest{Page: &apiv1.Page{Size: rpc.MaxPageSize}}) {
 		if err != nil {
 			return nil, err
 		}

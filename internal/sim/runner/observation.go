@@ -95,8 +95,8 @@ func (c *coordinator) watchEvents(ctx context.Context, ledgerIndex int, lastSequ
 }
 
 // concludeRun reads back what the ledger acknowledged, and exports and verifies its history. Each failure is a
-// finding of the run.
-func (c *coordinator) concludeRun(ctx context.Context) {
+// finding of the run. It closes stateRead once the record has every figure of the report.
+func (c *coordinator) concludeRun(ctx context.Context, stateRead chan<- struct{}) {
 	ledgerContext, cancel := context.WithTimeout(ctx, exportTimeout)
 	defer cancel()
 	recordFailure := func(step string, err error) {
@@ -112,13 +112,17 @@ func (c *coordinator) concludeRun(ctx context.Context) {
 	path := filepath.Join(c.OutputDirectory, ExportFileName)
 	exportError := c.exportLedger(ledgerContext, path)
 	recordFailure("P1: the export failed", exportError)
+	if exportError == nil {
+		recordFailure("P4: the audit's transactions cannot be counted", c.countAuditTransactions(path))
+	}
 	recordFailure("P6: the final state cannot be read", c.checkFinalState(ledgerContext))
+	close(stateRead)
 	recordFailure("P6: acknowledged events are missing", c.replayEvents(ledgerContext))
+	c.printProgress("reconciling the account statements")
 	_, err := statementtest.ReconcileAccounts(ledgerContext, c.ledger, c.plan.Genesis)
 	recordFailure("P6: a statement does not reconcile", err)
 	recordFailure("run", c.addToCounter(ledgerContext, plan.CounterExported, 1))
 	if exportError == nil {
-		recordFailure("P4: the audit's transactions cannot be counted", c.countAuditTransactions(path))
 		recordFailure("P1: the export does not verify", c.verifyExport(ctx, path))
 	}
 }

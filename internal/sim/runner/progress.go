@@ -32,7 +32,7 @@ func (r *runner) reportProgress(ctx context.Context) {
 	var previous progressCounts
 	var previousAt time.Duration
 	for retry.Sleep(ctx, progressInterval) == nil {
-		partial, err := r.writePartial(false)
+		partial, err := r.writePartial()
 		if err != nil {
 			r.printProgress("warning: %v", err)
 		}
@@ -68,7 +68,9 @@ func (r *runner) reportProgress(ctx context.Context) {
 }
 
 // writePartial writes and returns a copy of the result so far.
-func (r *runner) writePartial(isFinished bool) (*record.Partial, error) {
+func (r *runner) writePartial() (*record.Partial, error) {
+	r.partialFileMutex.Lock()
+	defer r.partialFileMutex.Unlock()
 	r.mutex.Lock()
 	r.partial.Measurements.Merge(r.recorder.TakeMeasurements())
 	partial := new(*r.partial)
@@ -79,7 +81,7 @@ func (r *runner) writePartial(isFinished bool) (*record.Partial, error) {
 	}
 	r.mutex.Unlock()
 
-	partial.IsFinished, partial.ProcessCounts = isFinished, map[plan.Role]int{}
+	partial.ProcessCounts = map[plan.Role]int{}
 	for processRole, children := range r.children {
 		for _, child := range children {
 			if child.wasStarted() {
@@ -90,7 +92,7 @@ func (r *runner) writePartial(isFinished bool) (*record.Partial, error) {
 	if r.coordinator != nil {
 		partial.Coordinator = r.coordinator.getRecord()
 	}
-	if !isFinished {
+	if !partial.IsFinished {
 		// Subscribers count what they are owed in advance, so only the buckets that have drained can be judged.
 		drainedCount, _ := r.plan.Buckets.FindIndex(min(r.timeline.GetElapsed()-r.plan.GetDrainTimeout(), r.plan.GetDuration()-time.Second))
 		for _, name := range []record.SeriesName{record.SeriesOwed, record.SeriesReceived} {

@@ -12,6 +12,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/retry"
@@ -121,7 +122,7 @@ func (r *runner) waitForCounter(ctx context.Context, counter plan.Counter) error
 }
 
 func (r *runner) listRelays(ctx context.Context) (relays []*apiv1.Relay, err error) {
-	for page, err := range client.IteratePages(ctx, r.ledger.ListRelays, &apiv1.ListRelaysRequest{}) {
+	for page, err := range client.IteratePages(ctx, r.ledger.ListRelays, &apiv1.ListRelaysRequest{Page: &apiv1.Page{Size: rpc.MaxPageSize}}) {
 		if err != nil {
 			return nil, err
 		}

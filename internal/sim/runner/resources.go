@@ -3,41 +3,63 @@ package runner
 import (
 	"github.com/streamjury/streamjury/internal/sim/plan"
 	"github.com/streamjury/streamjury/internal/sim/supervisor"
+	"github.com/streamjury/streamjury/internal/wire"
 )
 
-// Unit costs, rounded up from runs of scenarios/reference.toml.
+// Unit costs, fitted to runs of 120 to 600 relays (journal/real-machine-runs.md).
 const (
 	bytesPerProcess      = 12 << 20
 	bytesPerLedgerNode   = 100 << 20
-	bytesPerSubscription = 60 << 10
-	// deliveriesPerCore covers both the relay's and the subscriber's work.
-	deliveriesPerCore = 11_000
-	coresPerProcess   = 0.005
+	bytesPerSubscription = 90 << 10
+	// bytesPerPlannedStream is in every process, because each derives the whole plan.
+	bytesPerPlannedStream = 600
+	// secondsPerFrame covers both the relay's and the subscriber's work. A frame that is new to its subscriber client
+	// adds secondsPerUnsharedFrame, for a signature check and the wake-up of both processes.
+	secondsPerFrame         = 70e-6
+	secondsPerUnsharedFrame = 400e-6
+	coresPerProcess         = 0.005
 	// descriptorsPerSubscription covers a repair and a failover connection beside the subscription's own.
 	descriptorsPerSubscription = 3
-	descriptorsPerChild        = 4
-	spareDescriptors           = 256
+	// descriptorsPerProcess applies to the runner's children, and to all processes as clients of a ledger or sponsor node.
+	descriptorsPerProcess = 4
+	spareDescriptors      = 256
 )
 
 // EstimateResources returns roughly what machine's share of runPlan needs.
 func EstimateResources(runPlan *plan.Plan, machine int) supervisor.Resources {
-	processCount := 0
+	processCount, clientCount := 0, 0
+	ledgerCount := len(runPlan.ListLocalProcesses(machine, plan.RoleLedger))
 	for _, processRole := range plan.ListRoles() {
 		processCount += len(runPlan.ListLocalProcesses(machine, processRole))
+		clientCount += len(runPlan.Processes[processRole])
+	}
+	if ledgerCount+len(runPlan.ListLocalProcesses(machine, plan.RoleSponsor)) == 0 {
+		clientCount = processCount
 	}
 	subscriberProcessCount := max(1, len(runPlan.Processes[plan.RoleSubscriber]))
 	localShare := float64(len(runPlan.ListLocalProcesses(machine, plan.RoleSubscriber))) / float64(subscriberProcessCount)
-	subscriptionCount, deliveriesPerS := runPlan.Audience.CountSubscriptions(), 0.0
-	for index := range runPlan.Streams {
-		deliveriesPerS += runPlan.Streams[index].GetDeliveriesPerS()
-	}
-	ledgerCount := len(runPlan.ListLocalProcesses(machine, plan.RoleLedger))
+	subscriptionCount := runPlan.Audience.CountSubscriptions()
 	return supervisor.Resources{
-		Cores:       localShare*deliveriesPerS/deliveriesPerCore + float64(processCount)*coresPerProcess,
-		MemoryBytes: int64(processCount*bytesPerProcess+ledgerCount*bytesPerLedgerNode) + int64(localShare*float64(subscriptionCount)*bytesPerSubscription),
+		Cores: localShare*estimateDeliveryCores(runPlan) + float64(processCount)*coresPerProcess,
+		MemoryBytes: int64(processCount*(bytesPerProcess+bytesPerPlannedStream*len(runPlan.Streams))+ledgerCount*bytesPerLedgerNode) +
+			int64(localShare*float64(subscriptionCount)*bytesPerSubscription),
 		FileDescriptors: uint64(spareDescriptors +
-			max(descriptorsPerChild*processCount, descriptorsPerSubscription*subscriptionCount/subscriberProcessCount)),
+			max(descriptorsPerProcess*clientCount, descriptorsPerSubscription*subscriptionCount/subscriberProcessCount)),
 	}
+}
+
+func estimateDeliveryCores(runPlan *plan.Plan) (cores float64) {
+	heartbeatsPerS := 1 / wire.GetHeartbeatInterval(runPlan.GetEpochLength()).Seconds()
+	clientCount := len(runPlan.Processes[plan.RoleSubscriber]) * len(runPlan.Scenario.Network.SiteShares)
+	if runPlan.Scenario.Subscribers.SeparateClients {
+		clientCount = runPlan.Audience.CountSubscribers()
+	}
+	for index := range runPlan.Streams {
+		stream := &runPlan.Streams[index]
+		cores += (stream.MessagesPerS + heartbeatsPerS) *
+			(secondsPerFrame*float64(stream.SubscriberCount) + secondsPerUnsharedFrame*float64(min(stream.SubscriberCount, clientCount)))
+	}
+	return cores
 }
 
 func (r *runner) checkResources() error {

@@ -40,6 +40,8 @@ type Options struct {
 	// RoleCommand is the executable and the arguments that call role.Run.
 	RoleCommand []string
 	Progress    io.Writer
+	// OnDrained, when set, gets the coordinator's result if the checks of the ledger outlast the subscribers.
+	OnDrained func(*record.Partial)
 }
 
 type runner struct {
@@ -59,7 +61,8 @@ type runner struct {
 	// abort ends the run with an error.
 	abort context.CancelCauseFunc
 
-	progressMutex sync.Mutex
+	// partialFileMutex keeps an older result from replacing a newer one.
+	progressMutex, partialFileMutex sync.Mutex
 
 	// mutex guards the fields below it.
 	mutex   sync.Mutex
@@ -96,7 +99,7 @@ func Run(ctx context.Context, options Options) (*record.Partial, error) {
 	r.abort(nil)
 	background.Wait()
 	r.stopChildren(plan.ListRoles()...)
-	partial, writeError := r.writePartial(err == nil)
+	partial, writeError := r.writePartial()
 	if err == nil {
 		r.removeState()
 	}
@@ -162,17 +165,39 @@ func (r *runner) runPhases(ctx context.Context) error {
 		return err
 	}
 	// The export does not wait for the drain, so that a run that is cut short after its traffic time still has one.
-	var conclusion sync.WaitGroup
-	if r.coordinator != nil {
-		conclusion.Go(func() { r.coordinator.concludeRun(ctx) })
-	}
+	stateRead, concluded := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(concluded)
+		if r.coordinator != nil {
+			r.coordinator.concludeRun(ctx, stateRead)
+		}
+	}()
 	r.drainSubscribers(ctx)
 	r.stopChildren(plan.RoleSubscriber, plan.RoleSponsor, plan.RolePublisher, plan.RoleRelay)
-	conclusion.Wait()
+	r.mutex.Lock()
+	r.partial.IsFinished = ctx.Err() == nil
+	r.mutex.Unlock()
+	select {
+	case <-concluded:
+	case <-stateRead:
+		r.waitForConclusion(concluded)
+	}
 	if r.isDistributed() && len(r.children[plan.RoleLedger]) > 0 {
 		r.waitForExport(ctx)
 	}
 	return ctx.Err()
+}
+
+// waitForConclusion calls OnDrained unless concluded is closed within progressInterval.
+func (r *runner) waitForConclusion(concluded <-chan struct{}) {
+	select {
+	case <-concluded:
+	case <-time.After(progressInterval):
+		if partial, err := r.writePartial(); err == nil && r.OnDrained != nil {
+			r.OnDrained(partial)
+		}
+		<-concluded
+	}
 }
 
 func (r *runner) runTraffic(ctx context.Context) error {
