@@ -156,20 +156,18 @@ func TestForkOfIsolatedFoundersIsRefusedByInformedClientsAndStopsOnContact(t *te
 	require.EqualValues(t, 5000, balance)
 
 	l.Isolate()
-	var markedIDs []protocol.ReplicaID
-	l.WaitUntil("a majority of the founders reports the fork", func() bool {
-		markedIDs = slices.DeleteFunc([]protocol.ReplicaID{1, 2, 3}, func(id protocol.ReplicaID) bool {
-			return !strings.Contains(l.GetNodeStatus(id).GetRecoveryObstacle(), "the ledger is forked")
+	for id := protocol.ReplicaID(1); id <= 3; id++ {
+		l.WaitUntil("the founder reports the fork", func() bool {
+			return strings.Contains(l.GetNodeStatus(id).GetRecoveryObstacle(), "the ledger is forked")
 		})
-		return len(markedIDs) >= 2
-	})
+		_, err := newRawClient(l.Cluster, id).GetAccount(l.NewContext(), &apiv1.GetAccountRequest{Key: l.account.Bytes()})
+		require.Error(t, err)
+	}
 	l.requireBalance(5000, 4, 5, 6, 7)
-	l.StopNode(markedIDs[0])
-	l.StartNode(markedIDs[0])
-	require.ErrorContains(t, l.TryStopNode(markedIDs[0]), "holds a fork of the ledger")
+	l.StopNode(1)
+	l.StartNode(1)
+	require.ErrorContains(t, l.TryStopNode(1), "holds a fork of the ledger")
 
-	// The last founder has no quorum for the check, and may have exited on the leader's log instead.
-	forEachNode(func(id protocol.ReplicaID) { _ = l.TryStopNode(id) }, 1, 2, 3)
 	forEachNode(l.WipeNode, 1, 2, 3)
 	forEachNode(l.StartNode, 1, 2, 3)
 	l.requireBalance(5000, 1, 2, 3)

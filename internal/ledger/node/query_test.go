@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -184,7 +185,8 @@ func TestAcknowledgementLeadsToAnInclusionProof(t *testing.T) {
 
 func TestRelayIsAbsentUntilItSendsKeepAlives(t *testing.T) {
 	t.Parallel()
-	cluster := ledgertest.Start(t, ledgertest.Config{})
+	// The grace period counts rounds. Long ones keep it from depending on how fast the node signs.
+	cluster := ledgertest.Start(t, ledgertest.Config{EpochLength: time.Minute})
 	relay := cluster.AddRelay("relay.invalid:7000", relayStake)
 	cluster.Launch()
 	cluster.WaitUntil("the silent relay is absent", func() bool { return cluster.GetStatus().AbsentRelayCount == 1 })

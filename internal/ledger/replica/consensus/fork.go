@@ -29,6 +29,15 @@ func (c *Core) checkForFork(evidence *replicapb.Introduction) {
 	})
 }
 
+// receiveForkEvidence needs no read, for which the fork may have no quorum left: every voter of the fork's membership
+// took part in its admission, so one that has recovered with that membership holds the same log.
+func (c *Core) receiveForkEvidence(evidence *replicapb.ForkEvidence) {
+	own := c.membership.committed
+	if c.recovery.isRecovered && evidence.GetMembershipIndex() == own.Index && c.isNewerThan(evidence.GetMissing(), own) {
+		c.fork.evidence = evidence.GetMissing()
+	}
+}
+
 // flushFork makes a forked replica ignore every peer for the rest of its run.
 func (c *Core) flushFork() {
 	evidence := c.fork.evidence
@@ -50,7 +59,9 @@ func (c *Core) broadcastForkEvidence() {
 	for _, member := range c.membership.committed.Members {
 		if member.Id != c.id {
 			envelope := c.newEnvelope(member.Id)
-			envelope.Body = &replicapb.Envelope_ForkEvidence{ForkEvidence: c.fork.evidence}
+			envelope.Body = &replicapb.Envelope_ForkEvidence{ForkEvidence: &replicapb.ForkEvidence{
+				Missing: c.fork.evidence, MembershipIndex: c.membership.committed.Index,
+			}}
 			c.send(envelope)
 		}
 	}

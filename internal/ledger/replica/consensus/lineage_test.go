@@ -86,7 +86,7 @@ func TestIntroductionToOneReplicaStopsARunningFork(t *testing.T) {
 		contacted := h.replicas[contactedID]
 		contacted.Introduce(&replicapb.Introduction{Member: encodeMember(newTestMember(4), false), Lineage: contacted.lineage, MembershipIndex: 9})
 		h.runTicks(3*electionTicks, matchAll)
-		h.requireBlocked("the ledger is forked", contactedID)
+		h.requireBlocked("the ledger is forked", 1, 2, 3)
 		for id, r := range h.replicas {
 			writeOutcome, readOutcome := h.propose(id, "a"), errPending
 			r.Read(func(err error) { readOutcome = err })

@@ -35,7 +35,7 @@ func (c *Core) Step(envelope *replicapb.Envelope) error {
 	case *replicapb.Envelope_Introduction:
 		c.checkForFork(body.Introduction)
 	case *replicapb.Envelope_ForkEvidence:
-		c.checkForFork(body.ForkEvidence)
+		c.receiveForkEvidence(body.ForkEvidence)
 	case *replicapb.Envelope_Raft:
 		if !isForThisIncarnation {
 			c.send(c.newEnvelope(envelope.From))

@@ -652,7 +652,7 @@ func (x *Envelope) GetReceivingTerm() uint64 {
 	return 0
 }
 
-func (x *Envelope) GetForkEvidence() *Introduction {
+func (x *Envelope) GetForkEvidence() *ForkEvidence {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_ForkEvidence); ok {
 			return x.ForkEvidence
@@ -743,8 +743,7 @@ type Envelope_ReceivingTerm struct {
 }
 
 type Envelope_ForkEvidence struct {
-	// The sender has stopped because its log lacks the committed membership that this names.
-	ForkEvidence *Introduction `protobuf:"bytes,18,opt,name=fork_evidence,json=forkEvidence,proto3,oneof"`
+	ForkEvidence *ForkEvidence `protobuf:"bytes,18,opt,name=fork_evidence,json=forkEvidence,proto3,oneof"`
 }
 
 type Envelope_StateDigest struct {
@@ -773,6 +772,61 @@ func (*Envelope_ForkEvidence) isEnvelope_Body() {}
 
 func (*Envelope_StateDigest) isEnvelope_Body() {}
 
+// ForkEvidence states that the sender has stopped because its log is a fork.
+type ForkEvidence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names the committed membership that the fork lacks.
+	Missing *Introduction `protobuf:"bytes,1,opt,name=missing,proto3" json:"missing,omitempty"`
+	// Index of the fork's own membership.
+	MembershipIndex uint64 `protobuf:"varint,2,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ForkEvidence) Reset() {
+	*x = ForkEvidence{}
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForkEvidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForkEvidence) ProtoMessage() {}
+
+func (x *ForkEvidence) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForkEvidence.ProtoReflect.Descriptor instead.
+func (*ForkEvidence) Descriptor() ([]byte, []int) {
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ForkEvidence) GetMissing() *Introduction {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+func (x *ForkEvidence) GetMembershipIndex() uint64 {
+	if x != nil {
+		return x.MembershipIndex
+	}
+	return 0
+}
+
 // StateDigest is what the sender's state machine has computed from the log so far.
 type StateDigest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -784,7 +838,7 @@ type StateDigest struct {
 
 func (x *StateDigest) Reset() {
 	*x = StateDigest{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[8]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +850,7 @@ func (x *StateDigest) String() string {
 func (*StateDigest) ProtoMessage() {}
 
 func (x *StateDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[8]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +863,7 @@ func (x *StateDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateDigest.ProtoReflect.Descriptor instead.
 func (*StateDigest) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StateDigest) GetRecordCount() uint64 {
@@ -841,7 +895,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[9]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +907,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[9]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +920,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Refusal) GetReason() isRefusal_Reason {
@@ -938,7 +992,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[10]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1004,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[10]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1017,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Probe) GetRound() uint64 {
@@ -1002,7 +1056,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[11]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1068,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[11]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1081,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Report) GetRound() uint64 {
@@ -1104,7 +1158,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[12]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1170,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[12]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1183,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Forward) GetTerm() uint64 {
@@ -1163,7 +1217,7 @@ type FileHeader struct {
 
 func (x *FileHeader) Reset() {
 	*x = FileHeader{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[13]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1229,7 @@ func (x *FileHeader) String() string {
 func (*FileHeader) ProtoMessage() {}
 
 func (x *FileHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[13]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1242,7 @@ func (x *FileHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileHeader.ProtoReflect.Descriptor instead.
 func (*FileHeader) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FileHeader) GetFormatVersion() uint32 {
@@ -1239,7 +1293,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[14]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1305,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[14]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1318,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogRecord) GetTerm() uint64 {
@@ -1307,7 +1361,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[15]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1373,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[15]
+	mi := &file_streamjury_replica_v1_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1386,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_replica_v1_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -1417,7 +1471,7 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"\fintroduction\x18\x0f \x01(\v2#.streamjury.replica.v1.IntroductionH\x00R\fintroduction\x12:\n" +
 	"\arefusal\x18\x10 \x01(\v2\x1e.streamjury.replica.v1.RefusalH\x00R\arefusal\x12'\n" +
 	"\x0ereceiving_term\x18\x11 \x01(\x04H\x00R\rreceivingTerm\x12J\n" +
-	"\rfork_evidence\x18\x12 \x01(\v2#.streamjury.replica.v1.IntroductionH\x00R\fforkEvidence\x12G\n" +
+	"\rfork_evidence\x18\x12 \x01(\v2#.streamjury.replica.v1.ForkEvidenceH\x00R\fforkEvidence\x12G\n" +
 	"\fstate_digest\x18\x13 \x01(\v2\".streamjury.replica.v1.StateDigestH\x00R\vstateDigest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\v \x01(\x04R\n" +
@@ -1426,7 +1480,10 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"lineage_id\x18\f \x01(\x06R\tlineageId\x12\x19\n" +
 	"\bis_empty\x18\r \x01(\bR\aisEmpty\x12'\n" +
 	"\x0fmachine_version\x18\x0e \x01(\rR\x0emachineVersionB\x06\n" +
-	"\x04body\"M\n" +
+	"\x04body\"x\n" +
+	"\fForkEvidence\x12=\n" +
+	"\amissing\x18\x01 \x01(\v2#.streamjury.replica.v1.IntroductionR\amissing\x12)\n" +
+	"\x10membership_index\x18\x02 \x01(\x04R\x0fmembershipIndex\"M\n" +
 	"\vStateDigest\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12\x1b\n" +
 	"\troot_hash\x18\x02 \x01(\fR\brootHash\"\xd9\x01\n" +
@@ -1483,7 +1540,7 @@ func file_streamjury_replica_v1_replica_proto_rawDescGZIP() []byte {
 	return file_streamjury_replica_v1_replica_proto_rawDescData
 }
 
-var file_streamjury_replica_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_streamjury_replica_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_streamjury_replica_v1_replica_proto_goTypes = []any{
 	(*Position)(nil),     // 0: streamjury.replica.v1.Position
 	(*Membership)(nil),   // 1: streamjury.replica.v1.Membership
@@ -1493,14 +1550,15 @@ var file_streamjury_replica_v1_replica_proto_goTypes = []any{
 	(*Introduction)(nil), // 5: streamjury.replica.v1.Introduction
 	(*Hello)(nil),        // 6: streamjury.replica.v1.Hello
 	(*Envelope)(nil),     // 7: streamjury.replica.v1.Envelope
-	(*StateDigest)(nil),  // 8: streamjury.replica.v1.StateDigest
-	(*Refusal)(nil),      // 9: streamjury.replica.v1.Refusal
-	(*Probe)(nil),        // 10: streamjury.replica.v1.Probe
-	(*Report)(nil),       // 11: streamjury.replica.v1.Report
-	(*Forward)(nil),      // 12: streamjury.replica.v1.Forward
-	(*FileHeader)(nil),   // 13: streamjury.replica.v1.FileHeader
-	(*LogRecord)(nil),    // 14: streamjury.replica.v1.LogRecord
-	(*LogEntry)(nil),     // 15: streamjury.replica.v1.LogEntry
+	(*ForkEvidence)(nil), // 8: streamjury.replica.v1.ForkEvidence
+	(*StateDigest)(nil),  // 9: streamjury.replica.v1.StateDigest
+	(*Refusal)(nil),      // 10: streamjury.replica.v1.Refusal
+	(*Probe)(nil),        // 11: streamjury.replica.v1.Probe
+	(*Report)(nil),       // 12: streamjury.replica.v1.Report
+	(*Forward)(nil),      // 13: streamjury.replica.v1.Forward
+	(*FileHeader)(nil),   // 14: streamjury.replica.v1.FileHeader
+	(*LogRecord)(nil),    // 15: streamjury.replica.v1.LogRecord
+	(*LogEntry)(nil),     // 16: streamjury.replica.v1.LogEntry
 }
 var file_streamjury_replica_v1_replica_proto_depIdxs = []int32{
 	2,  // 0: streamjury.replica.v1.Membership.members:type_name -> streamjury.replica.v1.Member
@@ -1508,31 +1566,32 @@ var file_streamjury_replica_v1_replica_proto_depIdxs = []int32{
 	3,  // 2: streamjury.replica.v1.Introduction.lineage:type_name -> streamjury.replica.v1.Lineage
 	7,  // 3: streamjury.replica.v1.Hello.snapshot_offer:type_name -> streamjury.replica.v1.Envelope
 	5,  // 4: streamjury.replica.v1.Hello.introduction:type_name -> streamjury.replica.v1.Introduction
-	10, // 5: streamjury.replica.v1.Envelope.probe:type_name -> streamjury.replica.v1.Probe
-	11, // 6: streamjury.replica.v1.Envelope.report:type_name -> streamjury.replica.v1.Report
-	12, // 7: streamjury.replica.v1.Envelope.forward:type_name -> streamjury.replica.v1.Forward
+	11, // 5: streamjury.replica.v1.Envelope.probe:type_name -> streamjury.replica.v1.Probe
+	12, // 6: streamjury.replica.v1.Envelope.report:type_name -> streamjury.replica.v1.Report
+	13, // 7: streamjury.replica.v1.Envelope.forward:type_name -> streamjury.replica.v1.Forward
 	5,  // 8: streamjury.replica.v1.Envelope.introduction:type_name -> streamjury.replica.v1.Introduction
-	9,  // 9: streamjury.replica.v1.Envelope.refusal:type_name -> streamjury.replica.v1.Refusal
-	5,  // 10: streamjury.replica.v1.Envelope.fork_evidence:type_name -> streamjury.replica.v1.Introduction
-	8,  // 11: streamjury.replica.v1.Envelope.state_digest:type_name -> streamjury.replica.v1.StateDigest
-	3,  // 12: streamjury.replica.v1.Refusal.other_lineage:type_name -> streamjury.replica.v1.Lineage
-	4,  // 13: streamjury.replica.v1.Refusal.higher_claim:type_name -> streamjury.replica.v1.Claim
-	0,  // 14: streamjury.replica.v1.Report.last:type_name -> streamjury.replica.v1.Position
-	1,  // 15: streamjury.replica.v1.Report.committed_membership:type_name -> streamjury.replica.v1.Membership
-	1,  // 16: streamjury.replica.v1.Report.last_membership:type_name -> streamjury.replica.v1.Membership
-	0,  // 17: streamjury.replica.v1.Report.admission:type_name -> streamjury.replica.v1.Position
-	0,  // 18: streamjury.replica.v1.Report.committed:type_name -> streamjury.replica.v1.Position
-	3,  // 19: streamjury.replica.v1.Report.lineage:type_name -> streamjury.replica.v1.Lineage
-	4,  // 20: streamjury.replica.v1.Report.claims:type_name -> streamjury.replica.v1.Claim
-	0,  // 21: streamjury.replica.v1.FileHeader.position:type_name -> streamjury.replica.v1.Position
-	1,  // 22: streamjury.replica.v1.FileHeader.membership:type_name -> streamjury.replica.v1.Membership
-	3,  // 23: streamjury.replica.v1.FileHeader.lineage:type_name -> streamjury.replica.v1.Lineage
-	15, // 24: streamjury.replica.v1.LogRecord.entries:type_name -> streamjury.replica.v1.LogEntry
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	10, // 9: streamjury.replica.v1.Envelope.refusal:type_name -> streamjury.replica.v1.Refusal
+	8,  // 10: streamjury.replica.v1.Envelope.fork_evidence:type_name -> streamjury.replica.v1.ForkEvidence
+	9,  // 11: streamjury.replica.v1.Envelope.state_digest:type_name -> streamjury.replica.v1.StateDigest
+	5,  // 12: streamjury.replica.v1.ForkEvidence.missing:type_name -> streamjury.replica.v1.Introduction
+	3,  // 13: streamjury.replica.v1.Refusal.other_lineage:type_name -> streamjury.replica.v1.Lineage
+	4,  // 14: streamjury.replica.v1.Refusal.higher_claim:type_name -> streamjury.replica.v1.Claim
+	0,  // 15: streamjury.replica.v1.Report.last:type_name -> streamjury.replica.v1.Position
+	1,  // 16: streamjury.replica.v1.Report.committed_membership:type_name -> streamjury.replica.v1.Membership
+	1,  // 17: streamjury.replica.v1.Report.last_membership:type_name -> streamjury.replica.v1.Membership
+	0,  // 18: streamjury.replica.v1.Report.admission:type_name -> streamjury.replica.v1.Position
+	0,  // 19: streamjury.replica.v1.Report.committed:type_name -> streamjury.replica.v1.Position
+	3,  // 20: streamjury.replica.v1.Report.lineage:type_name -> streamjury.replica.v1.Lineage
+	4,  // 21: streamjury.replica.v1.Report.claims:type_name -> streamjury.replica.v1.Claim
+	0,  // 22: streamjury.replica.v1.FileHeader.position:type_name -> streamjury.replica.v1.Position
+	1,  // 23: streamjury.replica.v1.FileHeader.membership:type_name -> streamjury.replica.v1.Membership
+	3,  // 24: streamjury.replica.v1.FileHeader.lineage:type_name -> streamjury.replica.v1.Lineage
+	16, // 25: streamjury.replica.v1.LogRecord.entries:type_name -> streamjury.replica.v1.LogEntry
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_replica_v1_replica_proto_init() }
@@ -1553,7 +1612,7 @@ func file_streamjury_replica_v1_replica_proto_init() {
 		(*Envelope_ForkEvidence)(nil),
 		(*Envelope_StateDigest)(nil),
 	}
-	file_streamjury_replica_v1_replica_proto_msgTypes[9].OneofWrappers = []any{
+	file_streamjury_replica_v1_replica_proto_msgTypes[10].OneofWrappers = []any{
 		(*Refusal_OtherLineage)(nil),
 		(*Refusal_RequiredMachineVersion)(nil),
 		(*Refusal_HigherClaim)(nil),
@@ -1564,7 +1623,7 @@ func file_streamjury_replica_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_replica_v1_replica_proto_rawDesc), len(file_streamjury_replica_v1_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

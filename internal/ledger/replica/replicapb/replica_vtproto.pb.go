@@ -307,6 +307,24 @@ func (m *Envelope_StateDigest) CloneVT() isEnvelope_Body {
 	return r
 }
 
+func (m *ForkEvidence) CloneVT() *ForkEvidence {
+	if m == nil {
+		return (*ForkEvidence)(nil)
+	}
+	r := new(ForkEvidence)
+	r.Missing = m.Missing.CloneVT()
+	r.MembershipIndex = m.MembershipIndex
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ForkEvidence) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *StateDigest) CloneVT() *StateDigest {
 	if m == nil {
 		return (*StateDigest)(nil)
@@ -972,10 +990,10 @@ func (this *Envelope_ForkEvidence) EqualVT(thatIface isEnvelope_Body) bool {
 	}
 	if p, q := this.ForkEvidence, that.ForkEvidence; p != q {
 		if p == nil {
-			p = &Introduction{}
+			p = &ForkEvidence{}
 		}
 		if q == nil {
-			q = &Introduction{}
+			q = &ForkEvidence{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1009,6 +1027,28 @@ func (this *Envelope_StateDigest) EqualVT(thatIface isEnvelope_Body) bool {
 	return true
 }
 
+func (this *ForkEvidence) EqualVT(that *ForkEvidence) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !this.Missing.EqualVT(that.Missing) {
+		return false
+	}
+	if this.MembershipIndex != that.MembershipIndex {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ForkEvidence) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ForkEvidence)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *StateDigest) EqualVT(that *StateDigest) bool {
 	if this == that {
 		return true
@@ -1999,6 +2039,54 @@ func (m *Envelope_StateDigest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	}
 	return len(dAtA) - i, nil
 }
+func (m *ForkEvidence) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ForkEvidence) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ForkEvidence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MembershipIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembershipIndex))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Missing != nil {
+		size, err := m.Missing.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *StateDigest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2849,6 +2937,23 @@ func (m *Envelope_StateDigest) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *ForkEvidence) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Missing != nil {
+		l = m.Missing.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MembershipIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MembershipIndex))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *StateDigest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4499,7 +4604,7 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Introduction{}
+				v := &ForkEvidence{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -4547,6 +4652,112 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Envelope_StateDigest{StateDigest: v}
 			}
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ForkEvidence) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ForkEvidence: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ForkEvidence: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Missing", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Missing == nil {
+				m.Missing = &Introduction{}
+			}
+			if err := m.Missing.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembershipIndex", wireType)
+			}
+			m.MembershipIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MembershipIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
