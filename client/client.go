@@ -17,6 +17,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/daemoncalls"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/transport"
 )
@@ -29,7 +30,7 @@ type Config struct {
 	Genesis *apiv1.Genesis
 	// Members replaces the genesis members as the first nodes to contact.
 	Members []*apiv1.LedgerMember
-	// Key is presented as the TLS client certificate. KeepAlive and Backup need it. A funded key, or a sponsor's, also
+	// Key is presented as the TLS client certificate. Backup needs it. A funded key, or a sponsor's, also
 	// has watch slots, export slots and room for large requests that anonymous callers cannot take.
 	Key PrivateKey
 	// PreferredNode is tried first. By default a random node is, which spreads clients evenly.
@@ -47,6 +48,7 @@ type Config struct {
 
 // Client is safe for concurrent use. It connects on first use, and runs nothing while it is idle.
 type Client struct {
+	daemonCalls
 	config    Config
 	networkID NetworkID
 	nodes     *nodePool
@@ -54,6 +56,8 @@ type Client struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
 }
+
+type daemonCalls = daemoncalls.Calls
 
 // New returns a client for the network that config.Genesis defines.
 func New(config Config) (*Client, error) {
@@ -78,6 +82,7 @@ func New(config Config) (*Client, error) {
 		certificates = append(certificates, certificate)
 	}
 	client := &Client{config: config, networkID: genesis.GetNetworkID(config.Genesis)}
+	client.daemonCalls = daemoncalls.New(config.Genesis.Parameters, client.callWithin)
 	client.lifetime, client.cancel = context.WithCancel(context.Background())
 	client.nodes = newNodePool(config.Dial, certificates, newSeenHistory(cmp.Or(config.Logger, slog.Default())))
 	if err := client.SetMembers(config.Members); err != nil {

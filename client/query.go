@@ -106,11 +106,6 @@ func (c *Client) ListStreams(ctx context.Context, request *apiv1.ListStreamsRequ
 	return call(ctx, c, service.ListStreams, request)
 }
 
-// GetAuditTarget returns the streams and traffic that a relay owes.
-func (c *Client) GetAuditTarget(ctx context.Context, id RelayID) (*apiv1.AuditTarget, error) {
-	return call(ctx, c, service.GetAuditTarget, &apiv1.GetAuditTargetRequest{RelayId: uint32(id)})
-}
-
 // GetCase returns an open or a closed case.
 func (c *Client) GetCase(ctx context.Context, id CaseID) (*apiv1.Case, error) {
 	return call(ctx, c, service.GetCase, &apiv1.GetCaseRequest{Id: uint64(id)})

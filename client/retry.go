@@ -1,14 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/internal/ledger/daemoncalls"
 	"github.com/streamjury/streamjury/internal/retry"
 )
 
@@ -89,23 +90,22 @@ func (c *Client) sleep(ctx context.Context, duration time.Duration) {
 func call[Request, Response any](
 	ctx context.Context, c *Client,
 	method func(apiv1connect.LedgerServiceClient, context.Context, *Request) (*Response, error), request *Request,
-) (*Response, error) {
-	return callWithin(ctx, c, math.MaxInt64, maxBackoff, method, request)
-}
-
-// callWithin is call with limits on the attempt timeout and on the backoff.
-func callWithin[Request, Response any](
-	ctx context.Context, c *Client, maxTimeout, backoffLimit time.Duration,
-	method func(apiv1connect.LedgerServiceClient, context.Context, *Request) (*Response, error), request *Request,
 ) (response *Response, err error) {
-	err = c.retryWithin(ctx, backoffLimit, func(current *attempt) error {
-		ctx, cancel := context.WithTimeout(ctx, min(current.timeout, maxTimeout))
-		defer cancel()
-		defer context.AfterFunc(c.lifetime, cancel)()
-		response, err = method(current.node.getService(), ctx, request)
+	err = c.callWithin(ctx, daemoncalls.RetryLimits{}, func(ctx context.Context, node service) error {
+		response, err = method(node, ctx, request)
 		return err
 	})
 	return response, err
+}
+
+// callWithin is a daemoncalls.Failover.
+func (c *Client) callWithin(ctx context.Context, limits daemoncalls.RetryLimits, try func(context.Context, service) error) error {
+	return c.retryWithin(ctx, min(cmp.Or(limits.Backoff, maxBackoff), maxBackoff), func(current *attempt) error {
+		ctx, cancel := context.WithTimeout(ctx, min(cmp.Or(limits.AttemptTimeout, current.timeout), current.timeout))
+		defer cancel()
+		defer context.AfterFunc(c.lifetime, cancel)()
+		return try(ctx, current.node.getService())
+	})
 }
 
 func (c *Client) refreshMembersWhenDue() {

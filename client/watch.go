@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
 )
 
@@ -74,13 +73,4 @@ func (c *Client) WatchEvents(ctx context.Context, request *apiv1.WatchEventsRequ
 		}
 		return err
 	})
-}
-
-// KeepAlive tells one ledger node that the relay whose node key is Config.Key is present.
-func (c *Client) KeepAlive(ctx context.Context) error {
-	// A relay is unpaid after three missed intervals and 3 s. This timeout lets it pass two silent nodes by then,
-	// and this backoff keeps the failures of a ledger outage from using up that time once the ledger is back.
-	interval := genesis.GetPresenceInterval(c.config.Genesis.Parameters)
-	_, err := callWithin(ctx, c, interval*3/2, min(interval/4, maxBackoff), service.KeepAlive, &apiv1.KeepAliveRequest{})
-	return err
 }
