@@ -130,6 +130,7 @@ var violatingChanges = []historyChange{
 	{"delivery", "altered payload", func(h *History) { h.Subscriptions[0].Deliveries[1].Run = -1 }},
 	{"delivery", "reported gap", func(h *History) { h.Subscriptions[0].Errors = []string{"gap"} }},
 	{"delivery", "killed publisher's last message reached only another subscriber", func(h *History) {
+		h.PublisherRuns[1].Handover = newInterval(2, 2)
 		h.Subscriptions[2].Deliveries = slices.Insert(h.Subscriptions[2].Deliveries, 0, Delivery{66 * time.Second, 3, 0, 2})
 	}},
 	{"delivery", "resumption skips a message", func(h *History) { h.Subscriptions[2].Deliveries = h.Subscriptions[2].Deliveries[1:] }},

@@ -27,13 +27,17 @@ func (h *History) groupSettlements() (groups [][]*apiv1.Settlement) {
 	return groups
 }
 
+// getCutOutage lasts until the dialer must have noticed, after a heartbeat interval plus the deadline.
+func (h *History) getCutOutage(cut Cut) Interval {
+	return Interval{cut.Start, cut.End + h.Epoch/20 + StreamDeadline}
+}
+
 // sumDowntime returns the time in period for which the relay was down or had a half-open link.
 func (h *History) sumDowntime(relayID uint32, period Interval) (downtime time.Duration) {
 	outages := h.listOutages(relayID)
 	for _, cut := range h.Cuts {
 		if cut.RelayID == relayID {
-			// The dialer notices within a heartbeat interval plus the deadline.
-			outages = append(outages, Interval{cut.Start, cut.End + h.Epoch/20 + StreamDeadline})
+			outages = append(outages, h.getCutOutage(cut))
 		}
 	}
 	slices.SortFunc(outages, func(a, b Interval) int { return int(a.Start - b.Start) })

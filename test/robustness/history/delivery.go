@@ -6,11 +6,19 @@ import (
 	"time"
 )
 
+const (
+	// A publisher redials a relay within redialTime of its return.
+	redialTime = 5 * time.Second
+	// A line has left for every connected relay within sendTime of its writing.
+	sendTime = 100 * time.Millisecond
+)
+
 type messageID struct{ run, line int }
 
 // checkDelivery requires each subscriber to get, once and in order, every message written after it subscribed or
-// after the one that it resumed from. A killed publisher's last messages may be missing only if nobody received them,
-// and a replaced publisher's only if nobody had received them when its replacement began and a gap covers them.
+// after the one that it resumed from. A killed publisher's last messages may be missing only if nobody received them, or
+// if a gap covers them and no reachable relay need have had them. A replaced publisher's may be missing only if a gap
+// covers them and nobody had received them when its replacement began.
 func checkDelivery(h *History, report reportFunc) {
 	type streamSequence struct {
 		stream   string
@@ -45,7 +53,7 @@ func checkDelivery(h *History, report reportFunc) {
 }
 
 // countPublishedLines returns how many of run's first lines are known to have left the publisher: all if it was
-// flushed, and otherwise those up to the last one that any subscriber received. No gap excuses the first requiredCount.
+// flushed, and otherwise those up to the last one that any subscriber received. The first requiredCount preceded any replacement.
 func (h *History) countPublishedLines(run *PublisherRun) (lineCount, requiredCount int, firstSequence uint64) {
 	if run.Flushed {
 		return len(run.WriteTimes), len(run.WriteTimes), 0
@@ -93,7 +101,8 @@ func (h *History) FindMissingLines(run *PublisherRun) map[int]int {
 			}
 		}
 		for line := range lineCount {
-			if subscription.isOwed(run, line) && !isReceived[line] && (line < requiredCount || !subscription.hasGapAt(firstSequence+uint64(line))) {
+			if subscription.isOwed(run, line) && !isReceived[line] &&
+				(!subscription.hasGapAt(firstSequence+uint64(line)) || line < requiredCount && !h.mayBeUnreachable(run, line)) {
 				missingLines[index] = line
 				break
 			}
@@ -142,15 +151,59 @@ func checkGaps(h *History, report reportFunc) {
 	}
 }
 
-// canProveEnd reports whether three quarters of the stream's relays had no fault from shortly before run's handover
-// until end.
-func (h *History) canProveEnd(run *PublisherRun, end time.Duration) bool {
-	// A publisher redials a relay within redialTime of its return.
-	const redialTime = 5 * time.Second
-	intactIDs := slices.DeleteFunc(slices.Clone(run.RelayIDs), func(id uint32) bool {
+// listRouteRelays falls back on the relays that each epoch around the handover paid, if the ledger did not answer then.
+func (h *History) listRouteRelays(run *PublisherRun) (ids []uint32) {
+	if len(run.RelayIDs) > 0 {
+		return slices.Clone(run.RelayIDs)
+	}
+	for _, settlement := range h.ListSettlements() {
+		if epoch := h.getEpochInterval(settlement); epoch.End < run.Handover.Start-h.Epoch || epoch.Start > run.Handover.End {
+			continue
+		}
+		for _, charge := range settlement.GetCharges() {
+			if h.Streams[charge.GetStreamId()].Name != run.Stream {
+				continue
+			}
+			if ids == nil {
+				ids = slices.Clone(charge.GetRelayIds())
+			}
+			ids = slices.DeleteFunc(ids, func(id uint32) bool { return !slices.Contains(charge.GetRelayIds(), id) })
+		}
+	}
+	return ids
+}
+
+// listIntactRelays returns the relays of run that had no outage from shortly before its handover until end.
+func (h *History) listIntactRelays(run *PublisherRun, end time.Duration) []uint32 {
+	return slices.DeleteFunc(h.listRouteRelays(run), func(id uint32) bool {
 		return h.hasOutage(id, Interval{run.Handover.Start - redialTime, end})
 	})
-	return 4*len(intactIDs) >= 3*h.findStream(run.Stream).RelayCount
+}
+
+// canProveEnd needs every relay of the stream: one that does not answer may be the only honest one of a majority that
+// confirmed another run.
+func (h *History) canProveEnd(run *PublisherRun, end time.Duration) bool {
+	return len(h.listIntactRelays(run, end)) >= max(len(h.listRouteRelays(run)), h.findStream(run.Stream).RelayCount)
+}
+
+// mayBeUnreachable reports whether every copy of a killed publisher's line may have been on a relay that was down when
+// the next run started.
+func (h *History) mayBeUnreachable(run *PublisherRun, line int) bool {
+	index := slices.IndexFunc(h.PublisherRuns, func(next *PublisherRun) bool { return next.Stream == run.Stream && next.Run == run.Run+1 })
+	if run.Flushed || run.ReplacedAt != 0 || index < 0 {
+		return false
+	}
+	next := h.PublisherRuns[index]
+	intactIDs, age := h.listIntactRelays(next, next.Handover.End+time.Second), next.Handover.Start-run.WriteTimes[line]
+	if len(intactIDs) > 0 && len(intactIDs) == len(h.listRouteRelays(next)) {
+		return false
+	}
+	hasCopy := func(id uint32) bool {
+		return !slices.ContainsFunc(h.Cuts, func(cut Cut) bool {
+			return cut.RelayID == id && cut.Stream == run.Stream && h.getCutOutage(cut).Contains(Interval{run.WriteTimes[line] + sendTime, run.WriteTimes[line]})
+		})
+	}
+	return age < sendTime || age < redialTime && !slices.ContainsFunc(intactIDs, hasCopy)
 }
 
 func (h *History) findStream(name string) StreamTerms {

@@ -68,6 +68,12 @@ func restartWithFastClock(h *History) {
 	h.ClockSteps[0], h.NetworkReads[1].TimeMs = ClockStep{Interval: newInterval(0, 12), Offset: time.Hour, HasRestart: true}, 14_500
 }
 
+// loseOnlyCopy lets the killed publisher's last line reach only relay 1, which is down when the next run starts.
+func loseOnlyCopy(h *History) {
+	replacePublisher(h)
+	h.PublisherRuns[0].ReplacedAt, h.PublisherRuns[1].Handover, h.Cuts = 0, newInterval(2, 2), []Cut{{RelayID: 3, Stream: "s"}}
+}
+
 func openAbsenceCase(h *History) {
 	drawn := h.ListDraws()[0]
 	drawn.RulesVersion, drawn.AccusedId, drawn.AbsenceEvidence, h.Export[4].Events[1].TimeMs = 2, 1, &apiv1.AbsenceEvidence{}, 20_000
@@ -103,9 +109,17 @@ var version2Changes = []struct {
 		func(h *History) { h.PublisherRuns[0].Flushed, h.PublisherRuns[1].RelayIDs[1] = true, h.DeadRelayID },
 		func(h *History) { h.PublisherRuns[1].RelayIDs[1] = 3 },
 	},
+	{
+		"gaps", "gap after a clean restart during a ledger fault",
+		func(h *History) { h.PublisherRuns[0].Flushed, h.PublisherRuns[1].RelayIDs = true, nil },
+		func(h *History) { h.ListSettlements()[0].Charges[0].RelayIds = []uint32{1, 3} },
+	},
 	{"delivery", "replaced publisher's line is lost silently", replacePublisher, func(h *History) { h.Subscriptions[0].Gaps = nil }},
 	{"delivery", "gap covers a line from before the replacement", replacePublisher, func(h *History) { h.PublisherRuns[0].ReplacedAt = time.Hour }},
 	{"delivery", "replaced publisher exits with 0 and loses a line", replacePublisher, func(h *History) { h.PublisherRuns[0].Flushed = true }},
+	{"delivery", "unreachable line is lost silently", loseOnlyCopy, func(h *History) { h.Subscriptions[0].Gaps = nil }},
+	{"delivery", "another relay has the lost line", loseOnlyCopy, func(h *History) { h.Cuts = nil }},
+	{"delivery", "the only relay with the lost line is reachable", loseOnlyCopy, func(h *History) { h.RelayOutages = nil }},
 	{"closed_streams", "subscription does not end", closeStream, func(h *History) { h.Subscriptions[0].IsEnded = false }},
 	{"closed_streams", "subscription of an open stream ends", nil, func(h *History) { h.Subscriptions[0].IsEnded = true }},
 	{"closed_streams", "charge after the closing", closeStream, func(h *History) {
