@@ -10,6 +10,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/retry"
 	"github.com/streamjury/streamjury/internal/subscribercore"
+	"github.com/streamjury/streamjury/internal/wire"
 )
 
 const (
@@ -133,7 +134,10 @@ func (s *Subscription) replaceGrantLocked(next *grant) {
 	}
 	s.grant, s.endErr, renewal.isRefreshDue, renewal.isUrgent = next, nil, false, false
 	s.stats.Grants++
-	s.showTicketLocked(next.GetTicket())
+	if s.showTicketLocked(next.GetTicket()); previous == nil && s.request.AfterSequence == 0 {
+		s.series.Tickets = append(next.GetLimitedTickets(), next.GetTicket())
+		s.ticket = s.series.GetTicket()
+	}
 	renewal.reserveTimer.Reset(next.getReserveTime().Sub(next.receivedAt))
 	route := next.newCoreRoute(previous, s.request)
 	if s.stats.PrimaryRelay = 0; len(route.Relays) > 0 {
@@ -158,8 +162,25 @@ func (s *Subscription) showTicketLocked(shown *apiv1.Ticket) {
 	if shown == nil || shown.EqualVT(s.ticket) {
 		return
 	}
-	s.ticket = shown
+	s.ticket, s.series.Tickets = shown, nil
 	for _, link := range s.links {
 		link.RenewTicket(shown)
+	}
+}
+
+func (s *Subscription) getTicketLocked(relay RelayID) *apiv1.Ticket {
+	if s.ticket.GetBatchLimit() > 0 && RelayID(s.ticket.GetRelayId()) != relay {
+		return s.grant.GetTicket()
+	}
+	return s.ticket
+}
+
+func (s *Subscription) advanceTicketLocked(header wire.Header) {
+	if !s.series.ObserveHeader(header) {
+		return
+	}
+	primary := s.links[RelayID(s.ticket.GetRelayId())]
+	if s.ticket = s.series.GetTicket(); primary != nil {
+		primary.RenewTicket(s.ticket)
 	}
 }

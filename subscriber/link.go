@@ -46,7 +46,9 @@ func (s *Subscription) executeOnLinkLocked(action *subscribercore.Action) {
 		s.stats.Pings++
 		target.SendPing()
 	case subscribercore.ActionRepair:
-		s.stats.RepairRequests++
+		if s.stats.RepairRequests++; s.getTicketLocked(action.Relay).GetBatchLimit() > 0 {
+			s.showTicketLocked(s.grant.GetTicket())
+		}
 		target.RequestRepair(action.After, action.Until)
 	case subscribercore.ActionReport:
 		target.SendReport(s.newLossReportLocked(action.Service))
@@ -68,7 +70,7 @@ func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode) *
 	}
 	opened.Link = relaylink.Open(s.lifetime, relaylink.Config{
 		Dial: dial, Relay: s.grant.findRelay(relay), UseWebSocket: s.request.UseWebSocket, RunProof: s.highestRun.proof,
-		Network: s.grant.stream.Network, Key: s.key, Ticket: s.ticket, Mode: mode, Verifier: s.client.signatures.getVerifier(s.grant.stream, s.grant.keys),
+		Network: s.grant.stream.Network, Key: s.key, Ticket: s.getTicketLocked(relay), Mode: mode, Verifier: s.client.signatures.getVerifier(s.grant.stream, s.grant.keys),
 		AnswerProbe: func(nonce []byte) *apiv1.Receipt { return s.answerProbe(relay, nonce) },
 		HandleEvent: func(event subscribercore.LinkEvent) {
 			if event.Kind == subscribercore.LinkAck && handshake.Err() == nil {
@@ -116,6 +118,7 @@ func (s *Subscription) handleLinkEvent(source *link, event subscribercore.LinkEv
 		s.highestRun = provenRun{generation, wire.NewHeadProof(event.Frame)}
 	}
 	source.err = event.Err
+	s.advanceTicketLocked(event.Header)
 	s.stepLocked(subscribercore.Event{Kind: subscribercore.EventLink, Relay: source.relay, Link: event})
 }
 

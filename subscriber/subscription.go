@@ -15,6 +15,7 @@ import (
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/issuerclient"
 	"github.com/streamjury/streamjury/internal/subscribercore"
+	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
@@ -40,12 +41,14 @@ type Subscription struct {
 	reader batchReader
 
 	// mutex guards the following fields. Whichever goroutine has an event steps the core and executes its actions.
-	mutex      sync.Mutex
-	core       *subscribercore.Subscription
-	timer      *time.Timer
-	timerAt    time.Time
-	grant      *grant
-	ticket     *apiv1.Ticket
+	mutex   sync.Mutex
+	core    *subscribercore.Subscription
+	timer   *time.Timer
+	timerAt time.Time
+	grant   *grant
+	ticket  *apiv1.Ticket
+	// series holds the tickets that the primary is shown before that of the first grant.
+	series     ticket.Series
 	renewal    renewalState
 	links      map[RelayID]*link
 	highestRun provenRun

@@ -228,8 +228,11 @@ type Grant struct {
 	// For a WebSocket subscriber, which may be unable to pin a TLS key: the service key's signature of the ticket, time_ms,
 	// and the route's publisher keys, sponsor key and endorsement.
 	KeysSignature []byte `protobuf:"bytes,13,opt,name=keys_signature,json=keysSignature,proto3" json:"keys_signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In a first grant: what a subscription of new messages shows its primary relay before ticket, as an auditor does. It
+	// shows the next one when the stream has advanced by half of the batch_limit.
+	LimitedTickets []*Ticket `protobuf:"bytes,14,rep,name=limited_tickets,json=limitedTickets,proto3" json:"limited_tickets,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -342,6 +345,13 @@ func (x *Grant) GetMinReceiptMillionths() uint32 {
 func (x *Grant) GetKeysSignature() []byte {
 	if x != nil {
 		return x.KeysSignature
+	}
+	return nil
+}
+
+func (x *Grant) GetLimitedTickets() []*Ticket {
+	if x != nil {
+		return x.LimitedTickets
 	}
 	return nil
 }
@@ -573,7 +583,9 @@ type IssueAuditTicketsRequest struct {
 	RelayId uint32              `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
 	Orders  []*AuditTicketOrder `protobuf:"bytes,2,rep,name=orders,proto3" json:"orders,omitempty"`
 	// The case on whose panel the caller sits; 0 for a stream peer or a sentinel.
-	CaseId        uint64 `protobuf:"varint,3,opt,name=case_id,json=caseId,proto3" json:"case_id,omitempty"`
+	CaseId uint64 `protobuf:"varint,3,opt,name=case_id,json=caseId,proto3" json:"case_id,omitempty"`
+	// The key of the original caller, when one issuer forwards the request to the one that keeps that caller's budget.
+	AuditorKey    []byte `protobuf:"bytes,4,opt,name=auditor_key,json=auditorKey,proto3" json:"auditor_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -629,12 +641,22 @@ func (x *IssueAuditTicketsRequest) GetCaseId() uint64 {
 	return 0
 }
 
+func (x *IssueAuditTicketsRequest) GetAuditorKey() []byte {
+	if x != nil {
+		return x.AuditorKey
+	}
+	return nil
+}
+
 type AuditTicketOrder struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	StreamId       uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	SubscriberKeys [][]byte               `protobuf:"bytes,2,rep,name=subscriber_keys,json=subscriberKeys,proto3" json:"subscriber_keys,omitempty"`
 	// True for slots whose first backup is the target. Otherwise the target is their primary.
-	Backup        bool `protobuf:"varint,4,opt,name=backup,proto3" json:"backup,omitempty"`
+	Backup bool `protobuf:"varint,4,opt,name=backup,proto3" json:"backup,omitempty"`
+	// The batches by which the stream may advance during a sample. Only the sponsor gets an unlimited ticket for more than
+	// the limited ones cover.
+	BatchCount    uint32 `protobuf:"varint,5,opt,name=batch_count,json=batchCount,proto3" json:"batch_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -690,6 +712,13 @@ func (x *AuditTicketOrder) GetBackup() bool {
 	return false
 }
 
+func (x *AuditTicketOrder) GetBatchCount() uint32 {
+	if x != nil {
+		return x.BatchCount
+	}
+	return 0
+}
+
 type IssueAuditTicketsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One batch for each order. It is empty when the target does not carry the stream, or the caller may not audit it.
@@ -739,7 +768,8 @@ type AuditTicketBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The route holds only what verifies the stream's frames, and up to three other relays, which act as controls.
 	Route *StreamRoute `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
-	// In the order of subscriber_keys. The list ends early at the limit of audit tickets for the target.
+	// The tickets of each subscriber key, in the order in which it shows them. A key has none when the caller's budget is
+	// spent, or when the key is new and the target's limit of audit keys is reached.
 	Tickets       []*Ticket `protobuf:"bytes,2,rep,name=tickets,proto3" json:"tickets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -972,7 +1002,7 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x13IssueTicketResponse\x12,\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.streamjury.v1.GrantH\x00R\x05grant\x12+\n" +
 	"\x10redirect_address\x18\x02 \x01(\tH\x00R\x0fredirectAddressB\t\n" +
-	"\aoutcome\"\x9f\x04\n" +
+	"\aoutcome\"\xdf\x04\n" +
 	"\x05Grant\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\fR\tnetworkId\x12\x19\n" +
@@ -987,7 +1017,8 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	" \x01(\x03R\flaunchTimeMs\x12=\n" +
 	"\freport_right\x18\v \x01(\v2\x1a.streamjury.v1.ReportRightR\vreportRight\x124\n" +
 	"\x16min_receipt_millionths\x18\f \x01(\rR\x14minReceiptMillionths\x12%\n" +
-	"\x0ekeys_signature\x18\r \x01(\fR\rkeysSignatureJ\x04\b\x05\x10\x06\".\n" +
+	"\x0ekeys_signature\x18\r \x01(\fR\rkeysSignature\x12>\n" +
+	"\x0flimited_tickets\x18\x0e \x03(\v2\x15.streamjury.v1.TicketR\x0elimitedTicketsJ\x04\b\x05\x10\x06\".\n" +
 	"\n" +
 	"PayloadKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
@@ -998,15 +1029,19 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x15ReleaseTicketResponse\"S\n" +
 	"\x14SubmitReceiptRequest\x12;\n" +
 	"\areceipt\x18\x01 \x01(\v2!.streamjury.v1.WithholdingReceiptR\areceipt\"\x17\n" +
-	"\x15SubmitReceiptResponse\"\x87\x01\n" +
+	"\x15SubmitReceiptResponse\"\xa8\x01\n" +
 	"\x18IssueAuditTicketsRequest\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x127\n" +
 	"\x06orders\x18\x02 \x03(\v2\x1f.streamjury.v1.AuditTicketOrderR\x06orders\x12\x17\n" +
-	"\acase_id\x18\x03 \x01(\x04R\x06caseId\"v\n" +
+	"\acase_id\x18\x03 \x01(\x04R\x06caseId\x12\x1f\n" +
+	"\vauditor_key\x18\x04 \x01(\fR\n" +
+	"auditorKey\"\x97\x01\n" +
 	"\x10AuditTicketOrder\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12'\n" +
 	"\x0fsubscriber_keys\x18\x02 \x03(\fR\x0esubscriberKeys\x12\x16\n" +
-	"\x06backup\x18\x04 \x01(\bR\x06backupJ\x04\b\x03\x10\x04\"V\n" +
+	"\x06backup\x18\x04 \x01(\bR\x06backup\x12\x1f\n" +
+	"\vbatch_count\x18\x05 \x01(\rR\n" +
+	"batchCountJ\x04\b\x03\x10\x04\"V\n" +
 	"\x19IssueAuditTicketsResponse\x129\n" +
 	"\abatches\x18\x01 \x03(\v2\x1f.streamjury.v1.AuditTicketBatchR\abatches\"u\n" +
 	"\x10AuditTicketBatch\x120\n" +
@@ -1072,28 +1107,29 @@ var file_streamjury_v1_issuer_proto_depIdxs = []int32{
 	15, // 4: streamjury.v1.Grant.reserve_ticket:type_name -> streamjury.v1.Ticket
 	3,  // 5: streamjury.v1.Grant.payload_keys:type_name -> streamjury.v1.PayloadKey
 	17, // 6: streamjury.v1.Grant.report_right:type_name -> streamjury.v1.ReportRight
-	15, // 7: streamjury.v1.ReleaseTicketRequest.ticket:type_name -> streamjury.v1.Ticket
-	18, // 8: streamjury.v1.SubmitReceiptRequest.receipt:type_name -> streamjury.v1.WithholdingReceipt
-	9,  // 9: streamjury.v1.IssueAuditTicketsRequest.orders:type_name -> streamjury.v1.AuditTicketOrder
-	11, // 10: streamjury.v1.IssueAuditTicketsResponse.batches:type_name -> streamjury.v1.AuditTicketBatch
-	16, // 11: streamjury.v1.AuditTicketBatch.route:type_name -> streamjury.v1.StreamRoute
-	15, // 12: streamjury.v1.AuditTicketBatch.tickets:type_name -> streamjury.v1.Ticket
-	14, // 13: streamjury.v1.ForwardClaimsRequest.claims:type_name -> streamjury.v1.AccountClaim
-	0,  // 14: streamjury.v1.IssuerService.IssueTicket:input_type -> streamjury.v1.IssueTicketRequest
-	4,  // 15: streamjury.v1.IssuerService.ReleaseTicket:input_type -> streamjury.v1.ReleaseTicketRequest
-	6,  // 16: streamjury.v1.IssuerService.SubmitReceipt:input_type -> streamjury.v1.SubmitReceiptRequest
-	8,  // 17: streamjury.v1.IssuerService.IssueAuditTickets:input_type -> streamjury.v1.IssueAuditTicketsRequest
-	12, // 18: streamjury.v1.IssuerService.ForwardClaims:input_type -> streamjury.v1.ForwardClaimsRequest
-	1,  // 19: streamjury.v1.IssuerService.IssueTicket:output_type -> streamjury.v1.IssueTicketResponse
-	5,  // 20: streamjury.v1.IssuerService.ReleaseTicket:output_type -> streamjury.v1.ReleaseTicketResponse
-	7,  // 21: streamjury.v1.IssuerService.SubmitReceipt:output_type -> streamjury.v1.SubmitReceiptResponse
-	10, // 22: streamjury.v1.IssuerService.IssueAuditTickets:output_type -> streamjury.v1.IssueAuditTicketsResponse
-	13, // 23: streamjury.v1.IssuerService.ForwardClaims:output_type -> streamjury.v1.ForwardClaimsResponse
-	19, // [19:24] is the sub-list for method output_type
-	14, // [14:19] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 7: streamjury.v1.Grant.limited_tickets:type_name -> streamjury.v1.Ticket
+	15, // 8: streamjury.v1.ReleaseTicketRequest.ticket:type_name -> streamjury.v1.Ticket
+	18, // 9: streamjury.v1.SubmitReceiptRequest.receipt:type_name -> streamjury.v1.WithholdingReceipt
+	9,  // 10: streamjury.v1.IssueAuditTicketsRequest.orders:type_name -> streamjury.v1.AuditTicketOrder
+	11, // 11: streamjury.v1.IssueAuditTicketsResponse.batches:type_name -> streamjury.v1.AuditTicketBatch
+	16, // 12: streamjury.v1.AuditTicketBatch.route:type_name -> streamjury.v1.StreamRoute
+	15, // 13: streamjury.v1.AuditTicketBatch.tickets:type_name -> streamjury.v1.Ticket
+	14, // 14: streamjury.v1.ForwardClaimsRequest.claims:type_name -> streamjury.v1.AccountClaim
+	0,  // 15: streamjury.v1.IssuerService.IssueTicket:input_type -> streamjury.v1.IssueTicketRequest
+	4,  // 16: streamjury.v1.IssuerService.ReleaseTicket:input_type -> streamjury.v1.ReleaseTicketRequest
+	6,  // 17: streamjury.v1.IssuerService.SubmitReceipt:input_type -> streamjury.v1.SubmitReceiptRequest
+	8,  // 18: streamjury.v1.IssuerService.IssueAuditTickets:input_type -> streamjury.v1.IssueAuditTicketsRequest
+	12, // 19: streamjury.v1.IssuerService.ForwardClaims:input_type -> streamjury.v1.ForwardClaimsRequest
+	1,  // 20: streamjury.v1.IssuerService.IssueTicket:output_type -> streamjury.v1.IssueTicketResponse
+	5,  // 21: streamjury.v1.IssuerService.ReleaseTicket:output_type -> streamjury.v1.ReleaseTicketResponse
+	7,  // 22: streamjury.v1.IssuerService.SubmitReceipt:output_type -> streamjury.v1.SubmitReceiptResponse
+	10, // 23: streamjury.v1.IssuerService.IssueAuditTickets:output_type -> streamjury.v1.IssueAuditTicketsResponse
+	13, // 24: streamjury.v1.IssuerService.ForwardClaims:output_type -> streamjury.v1.ForwardClaimsResponse
+	20, // [20:25] is the sub-list for method output_type
+	15, // [15:20] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_issuer_proto_init() }

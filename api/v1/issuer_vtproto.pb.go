@@ -118,6 +118,13 @@ func (m *Grant) CloneVT() *Grant {
 		copy(tmpBytes, rhs)
 		r.KeysSignature = tmpBytes
 	}
+	if rhs := m.LimitedTickets; rhs != nil {
+		tmpContainer := make([]*Ticket, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LimitedTickets = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -236,6 +243,11 @@ func (m *IssueAuditTicketsRequest) CloneVT() *IssueAuditTicketsRequest {
 		}
 		r.Orders = tmpContainer
 	}
+	if rhs := m.AuditorKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.AuditorKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -254,6 +266,7 @@ func (m *AuditTicketOrder) CloneVT() *AuditTicketOrder {
 	r := new(AuditTicketOrder)
 	r.StreamId = m.StreamId
 	r.Backup = m.Backup
+	r.BatchCount = m.BatchCount
 	if rhs := m.SubscriberKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -545,6 +558,23 @@ func (this *Grant) EqualVT(that *Grant) bool {
 	if string(this.KeysSignature) != string(that.KeysSignature) {
 		return false
 	}
+	if len(this.LimitedTickets) != len(that.LimitedTickets) {
+		return false
+	}
+	for i, vx := range this.LimitedTickets {
+		vy := that.LimitedTickets[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Ticket{}
+			}
+			if q == nil {
+				q = &Ticket{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -679,6 +709,9 @@ func (this *IssueAuditTicketsRequest) EqualVT(that *IssueAuditTicketsRequest) bo
 	if this.CaseId != that.CaseId {
 		return false
 	}
+	if string(this.AuditorKey) != string(that.AuditorKey) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -708,6 +741,9 @@ func (this *AuditTicketOrder) EqualVT(that *AuditTicketOrder) bool {
 		}
 	}
 	if this.Backup != that.Backup {
+		return false
+	}
+	if this.BatchCount != that.BatchCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1066,6 +1102,18 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LimitedTickets) > 0 {
+		for iNdEx := len(m.LimitedTickets) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LimitedTickets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x72
+		}
+	}
 	if len(m.KeysSignature) > 0 {
 		i -= len(m.KeysSignature)
 		copy(dAtA[i:], m.KeysSignature)
@@ -1395,6 +1443,13 @@ func (m *IssueAuditTicketsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AuditorKey) > 0 {
+		i -= len(m.AuditorKey)
+		copy(dAtA[i:], m.AuditorKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AuditorKey)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.CaseId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CaseId))
 		i--
@@ -1449,6 +1504,11 @@ func (m *AuditTicketOrder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BatchCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BatchCount))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Backup {
 		i--
@@ -1843,6 +1903,12 @@ func (m *Grant) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.LimitedTickets) > 0 {
+		for _, e := range m.LimitedTickets {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1934,6 +2000,10 @@ func (m *IssueAuditTicketsRequest) SizeVT() (n int) {
 	if m.CaseId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CaseId))
 	}
+	l = len(m.AuditorKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1955,6 +2025,9 @@ func (m *AuditTicketOrder) SizeVT() (n int) {
 	}
 	if m.Backup {
 		n += 2
+	}
+	if m.BatchCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BatchCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2788,6 +2861,40 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				m.KeysSignature = []byte{}
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LimitedTickets", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LimitedTickets = append(m.LimitedTickets, &Ticket{})
+			if err := m.LimitedTickets[len(m.LimitedTickets)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3316,6 +3423,40 @@ func (m *IssueAuditTicketsRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditorKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AuditorKey = append(m.AuditorKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.AuditorKey == nil {
+				m.AuditorKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3438,6 +3579,25 @@ func (m *AuditTicketOrder) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Backup = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BatchCount", wireType)
+			}
+			m.BatchCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BatchCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -34,7 +34,11 @@ type Ticket struct {
 	// By the sponsor's service key, over the stream's scope and the other fields.
 	Signature []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
 	// Marks a grant's reserve_ticket, which no issuer counts against a relay's capacity. It selects the signature's domain.
-	Reserve       bool `protobuf:"varint,6,opt,name=reserve,proto3" json:"reserve,omitempty"`
+	Reserve bool `protobuf:"varint,6,opt,name=reserve,proto3" json:"reserve,omitempty"`
+	// Above 0 in a limited ticket, which has no repairs. Relay relay_id sends at most this many batches for its slot and
+	// subscriber key, over all connections, and every other relay sends one.
+	BatchLimit    uint32 `protobuf:"varint,7,opt,name=batch_limit,json=batchLimit,proto3" json:"batch_limit,omitempty"`
+	RelayId       uint32 `protobuf:"varint,8,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +113,20 @@ func (x *Ticket) GetReserve() bool {
 		return x.Reserve
 	}
 	return false
+}
+
+func (x *Ticket) GetBatchLimit() uint32 {
+	if x != nil {
+		return x.BatchLimit
+	}
+	return 0
+}
+
+func (x *Ticket) GetRelayId() uint32 {
+	if x != nil {
+		return x.RelayId
+	}
+	return 0
 }
 
 // ReportRight lets one subscriber key report loss at the primary relay of its slot. The primary never sees it.
@@ -481,14 +499,17 @@ var File_streamjury_v1_ticket_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_ticket_proto_rawDesc = "" +
 	"\n" +
-	"\x1astreamjury/v1/ticket.proto\x12\rstreamjury.v1\"\xbc\x01\n" +
+	"\x1astreamjury/v1/ticket.proto\x12\rstreamjury.v1\"\xf8\x01\n" +
 	"\x06Ticket\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x06R\x04slot\x12%\n" +
 	"\x0esubscriber_key\x18\x03 \x01(\fR\rsubscriberKey\x12\"\n" +
 	"\rexpires_at_ms\x18\x04 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
 	"\tsignature\x18\x05 \x01(\fR\tsignature\x12\x18\n" +
-	"\areserve\x18\x06 \x01(\bR\areserve\"\x86\x01\n" +
+	"\areserve\x18\x06 \x01(\bR\areserve\x12\x1f\n" +
+	"\vbatch_limit\x18\a \x01(\rR\n" +
+	"batchLimit\x12\x19\n" +
+	"\brelay_id\x18\b \x01(\rR\arelayId\"\x86\x01\n" +
 	"\vReportRight\x12\"\n" +
 	"\rexpires_at_ms\x18\x01 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x125\n" +

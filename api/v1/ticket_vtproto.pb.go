@@ -29,6 +29,8 @@ func (m *Ticket) CloneVT() *Ticket {
 	r.Slot = m.Slot
 	r.ExpiresAtMs = m.ExpiresAtMs
 	r.Reserve = m.Reserve
+	r.BatchLimit = m.BatchLimit
+	r.RelayId = m.RelayId
 	if rhs := m.SubscriberKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -185,6 +187,12 @@ func (this *Ticket) EqualVT(that *Ticket) bool {
 		return false
 	}
 	if this.Reserve != that.Reserve {
+		return false
+	}
+	if this.BatchLimit != that.BatchLimit {
+		return false
+	}
+	if this.RelayId != that.RelayId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -365,6 +373,16 @@ func (m *Ticket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RelayId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayId))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.BatchLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BatchLimit))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Reserve {
 		i--
@@ -729,6 +747,12 @@ func (m *Ticket) SizeVT() (n int) {
 	if m.Reserve {
 		n += 2
 	}
+	if m.BatchLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BatchLimit))
+	}
+	if m.RelayId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1022,6 +1046,44 @@ func (m *Ticket) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Reserve = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BatchLimit", wireType)
+			}
+			m.BatchLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BatchLimit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayId", wireType)
+			}
+			m.RelayId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -19,6 +19,8 @@ type sampleRun struct {
 	auditor    *auditor
 	sample     *audit.Sample
 	credential *credential
+	tickets    *sampleTickets
+	targetLink *relaylink.Link
 	verifier   *wire.Verifier
 	clock      sampleClock
 	links      map[audit.LinkID]*relaylink.Link
@@ -28,7 +30,8 @@ type sampleRun struct {
 
 type linkEvent struct {
 	subscribercore.LinkEvent
-	link audit.LinkID
+	link     audit.LinkID
+	isTarget bool
 }
 
 // runSample returns when sample is done or ctx ends.
@@ -45,15 +48,31 @@ func (a *auditor) runSample(ctx context.Context, now time.Time, sample *audit.Sa
 		verifier: newVerifier(a.Client.NetworkID(), held.route, false),
 		links:    map[audit.LinkID]*relaylink.Link{}, events: make(chan linkEvent), sendEvent: sendEvent,
 	}
+	run.tickets = newSampleTickets(held, ticket.NewStream(a.Client.NetworkID(), held.route), a.Key, a.epochLength, a.View.Now())
 	for run.executeActions(ctx, sample.Tick(now)); !sample.IsDone(); {
 		select {
 		case event := <-run.events:
 			run.executeActions(ctx, sample.Step(run.clock.getTime(sample.GetWakeTime()), event.link, event.LinkEvent))
+			if event.isTarget && !sample.IsDone() && run.tickets.observeHeader(event.Header) {
+				run.showNextTicket(ctx)
+			}
+		case <-run.tickets.renewals:
+			run.tickets.renewTicket(a.View.Now())
+			run.showNextTicket(ctx)
 		case <-newWakeTimer(run.clock.latest, sample.GetWakeTime()):
 			run.executeActions(ctx, sample.Tick(run.clock.getTime(sample.GetWakeTime())))
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+func (r *sampleRun) showNextTicket(ctx context.Context) {
+	if next := r.tickets.getTicket(true); next != nil {
+		r.targetLink.RenewTicket(next)
+		r.auditor.meter.addMessages(kindSubscription, 1)
+	} else {
+		r.executeActions(ctx, r.sample.EndEarly(r.clock.latest))
 	}
 }
 
@@ -72,7 +91,9 @@ func (r *sampleRun) executeActions(ctx context.Context, actions []audit.LinkActi
 	for _, action := range actions {
 		switch action.Kind {
 		case audit.OpenLink:
-			r.links[action.Link] = r.openLink(ctx, action)
+			if r.links[action.Link] = r.openLink(ctx, action); uint32(action.Relay) == r.sample.Target.GetRelayId() {
+				r.targetLink = r.links[action.Link]
+			}
 		case audit.ReportProgress:
 			r.sendEvent(ctx, r.sample.TakeProgress(r.clock.latest))
 			continue
@@ -96,12 +117,13 @@ func (r *sampleRun) openLink(ctx context.Context, action audit.LinkAction) *rela
 			relay, verifier = control, newVerifier(network, r.credential.route, true)
 		}
 	}
+	isTarget := relay == r.sample.Target
 	// Only the link's goroutine uses receipt. An auditor that left probes unanswered would reveal itself.
-	receipt, openedAt := &apiv1.Receipt{Ticket: r.credential.ticket, RelayId: relay.GetRelayId(), Websocket: r.sample.UseWebSocket}, time.Now()
+	receipt, openedAt := &apiv1.Receipt{RelayId: relay.GetRelayId(), Websocket: r.sample.UseWebSocket}, time.Now()
 	limiter := newFrameLimiter(r.clock.latest.Add(-max(r.auditor.epochLength/4, time.Minute)))
 	return relaylink.Open(ctx, relaylink.Config{
 		Dial: r.auditor.AuditDial, Relay: relay, UseWebSocket: r.sample.UseWebSocket, Network: network,
-		Key: r.credential.key, Ticket: r.credential.ticket, Mode: action.Mode, Verifier: verifier,
+		Key: r.credential.key, Ticket: r.tickets.getTicket(isTarget), Mode: action.Mode, Verifier: verifier,
 		HandleEvent: func(event subscribercore.LinkEvent) {
 			receipt.Head = max(receipt.Head, uint64(event.Header.GetHead().Sequence))
 			if event.Kind == subscribercore.LinkFrame && event.Header.MessageCount > 0 {
@@ -110,13 +132,14 @@ func (r *sampleRun) openLink(ctx context.Context, action audit.LinkAction) *rela
 			}
 			event.Frame = nil
 			select {
-			case r.events <- linkEvent{event, action.Link}:
+			case r.events <- linkEvent{event, action.Link, isTarget}:
 			case <-ctx.Done():
 			}
 			limiter.waitAfterFrame(ctx, event)
 		},
 		AnswerProbe: func(nonce []byte) *apiv1.Receipt {
 			limiter.waitAfterFrame(ctx, subscribercore.LinkEvent{})
+			receipt.Ticket = r.tickets.getTicket(isTarget)
 			receipt.Nonce, receipt.SignedAtMs, receipt.SubscriptionAgeMs = nonce, r.auditor.View.Now().UnixMilli(), time.Since(openedAt).Milliseconds()
 			ticket.NewStream(network, r.credential.route).SignReceipt(r.credential.key, receipt)
 			return receipt

@@ -1,8 +1,10 @@
 package auditnode
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -27,18 +29,21 @@ type TicketIssuer func(context.Context, *apiv1.IssueAuditTicketsRequest) (*apiv1
 
 // credential is the audit.Ticket.Credential of this driver.
 type credential struct {
-	use    credentialUse
-	key    identity.PrivateKey
-	ticket *apiv1.Ticket
+	use        credentialUse
+	isBackup   bool
+	batchCount uint32
+	key        identity.PrivateKey
+	// tickets are those of a ticket.Series.
+	tickets []*apiv1.Ticket
+	// lifetime is that of the tickets when they arrived, if the auditor can sign them itself, and otherwise 0.
+	lifetime time.Duration
 	// route has the control relays.
 	route *apiv1.StreamRoute
 }
 
 type credentialUse struct {
-	target     protocol.RelayID
-	stream     protocol.StreamID
-	isBackup   bool
-	serviceKey string
+	target protocol.RelayID
+	stream protocol.StreamID
 }
 
 // ticketSource gets audit tickets from issuers. It is safe for concurrent use.
@@ -47,7 +52,7 @@ type ticketSource struct {
 	issuers *issuerclient.Pool
 	// localIssuer, when set, replaces the issuers.
 	localIssuer TicketIssuer
-	// used holds the credentials of finished samples. One serves again when the target's limit of audit tickets is
+	// used holds the credentials of finished samples. A key serves again when the target's limit of audit keys is
 	// reached, which a cartel can arrange: the target then recognizes the auditor, but cannot stop it.
 	used *lru.Cache[*credential, struct{}]
 }
@@ -61,20 +66,29 @@ func (s *ticketSource) fetchTickets(ctx context.Context, fetch audit.FetchTicket
 	credentials := make([]*credential, len(fetch.Orders))
 	credentialsBySponsor, streamsBySponsor := map[uint32][]*credential{}, map[uint32]*apiv1.AuditStream{}
 	for index, order := range fetch.Orders {
-		use := credentialUse{fetch.Relay, protocol.StreamID(order.Stream.GetStreamId()), order.IsBackup, string(order.Stream.GetServiceKey())}
-		credentials[index] = &credential{use: use, key: identity.GenerateKey()}
+		use := credentialUse{fetch.Relay, protocol.StreamID(order.Stream.GetStreamId())}
+		credentials[index] = &credential{use: use, key: identity.GenerateKey(), isBackup: order.IsBackup, batchCount: order.GetBatchCount()}
+		if s.isSponsor(order.Stream) {
+			credentials[index].batchCount = math.MaxUint32
+		}
 		sponsor := order.Stream.GetSponsorId()
 		credentialsBySponsor[sponsor], streamsBySponsor[sponsor] = append(credentialsBySponsor[sponsor], credentials[index]), order.Stream
 	}
 	var requests sync.WaitGroup
 	for sponsor, unsigned := range credentialsBySponsor {
-		requests.Go(func() { s.fillCredentials(ctx, fetch, streamsBySponsor[sponsor], unsigned) })
+		requests.Go(func() {
+			if reused := s.reuseKeys(s.fillCredentials(ctx, fetch, streamsBySponsor[sponsor], unsigned)); len(reused) > 0 {
+				s.fillCredentials(ctx, fetch, streamsBySponsor[sponsor], reused)
+			}
+		})
 	}
 	requests.Wait()
 	tickets := make([]audit.Ticket, len(credentials))
 	for index, filled := range credentials {
-		if filled.ticket != nil {
-			tickets[index].Credential = filled
+		if len(filled.tickets) > 0 {
+			if tickets[index].Credential = filled; s.isSponsor(fetch.Orders[index].Stream) {
+				filled.lifetime = time.UnixMilli(filled.tickets[0].GetExpiresAtMs()).Sub(s.auditor.View.Now())
+			}
 			for _, control := range filled.route.GetRelays() {
 				tickets[index].Controls = append(tickets[index].Controls, protocol.RelayID(control.GetRelayId()))
 			}
@@ -83,15 +97,22 @@ func (s *ticketSource) fetchTickets(ctx context.Context, fetch audit.FetchTicket
 	return tickets
 }
 
-// fillCredentials gives a ticket and a route to as many credentials as it can. All belong to the sponsor of stream.
-func (s *ticketSource) fillCredentials(ctx context.Context, fetch audit.FetchTickets, stream *apiv1.AuditStream, credentials []*credential) {
+func (s *ticketSource) isSponsor(stream *apiv1.AuditStream) bool {
+	return bytes.Equal(stream.GetServiceKey(), s.auditor.Key.Public().Bytes())
+}
+
+// fillCredentials gives tickets and a route to the credentials, which belong to the sponsor of stream. It returns those
+// that the issuer refused.
+func (s *ticketSource) fillCredentials(ctx context.Context, fetch audit.FetchTickets, stream *apiv1.AuditStream, credentials []*credential) (refused []*credential) {
 	request := &apiv1.IssueAuditTicketsRequest{RelayId: uint32(fetch.Relay), CaseId: uint64(fetch.Case)}
 	var groups [][]*credential // Parallel to request.Orders.
 	for _, unsigned := range credentials {
-		index := slices.IndexFunc(groups, func(group []*credential) bool { return group[0].use == unsigned.use })
+		index := slices.IndexFunc(groups, func(group []*credential) bool {
+			return group[0].use == unsigned.use && group[0].isBackup == unsigned.isBackup && group[0].batchCount == unsigned.batchCount
+		})
 		if index < 0 {
 			index, groups = len(groups), append(groups, nil)
-			request.Orders = append(request.Orders, &apiv1.AuditTicketOrder{StreamId: uint32(unsigned.use.stream), Backup: unsigned.use.isBackup})
+			request.Orders = append(request.Orders, &apiv1.AuditTicketOrder{StreamId: uint32(unsigned.use.stream), Backup: unsigned.isBackup, BatchCount: unsigned.batchCount})
 		}
 		groups[index] = append(groups[index], unsigned)
 		request.Orders[index].SubscriberKeys = append(request.Orders[index].SubscriberKeys, unsigned.key.Public().Bytes())
@@ -99,17 +120,21 @@ func (s *ticketSource) fillCredentials(ctx context.Context, fetch audit.FetchTic
 	response, err := s.requestTickets(ctx, stream, request)
 	if err != nil || len(response.GetBatches()) != len(groups) {
 		s.auditor.Logger.Debug("no audit tickets", "sponsor_id", stream.GetSponsorId(), "relay_id", fetch.Relay, "error", err)
-		return
+		return nil
 	}
 	for groupIndex, batch := range response.GetBatches() {
-		for index, unsigned := range groups[groupIndex] {
-			if unsigned.route = batch.GetRoute(); index < len(batch.GetTickets()) {
-				unsigned.ticket = batch.GetTickets()[index]
-			} else if unsigned.route != nil {
-				s.reuseTicket(s.auditor.View.Now(), unsigned)
+		for _, unsigned := range groups[groupIndex] {
+			for _, issued := range batch.GetTickets() {
+				if bytes.Equal(issued.GetSubscriberKey(), unsigned.key.Public().Bytes()) {
+					unsigned.tickets = append(unsigned.tickets, issued)
+				}
+			}
+			if unsigned.route = batch.GetRoute(); unsigned.route != nil && len(unsigned.tickets) == 0 {
+				refused = append(refused, unsigned)
 			}
 		}
 	}
+	return refused
 }
 
 // requestTickets asks the issuer of stream, and then one of the sponsor's others.
@@ -140,16 +165,17 @@ func (s *ticketSource) requestTickets(ctx context.Context, stream *apiv1.AuditSt
 	return callIssuer(others[rand.IntN(len(others))])
 }
 
-func (s *ticketSource) reuseTicket(now time.Time, unsigned *credential) {
-	// A control that accepts an expired ticket would turn the target's refusal into downtime. A core keeps a ticket for
-	// up to half an epoch, and a sample's window ends within another half.
-	minExpiry := now.Add(s.auditor.epochLength).UnixMilli()
-	for _, used := range s.used.Keys() {
-		if used.use == unsigned.use && s.used.Remove(used) && used.ticket.GetExpiresAtMs() > minExpiry {
-			unsigned.key, unsigned.ticket = used.key, used.ticket
-			return
+// reuseKeys returns those of refused that it could give the key of a finished sample.
+func (s *ticketSource) reuseKeys(refused []*credential) (reused []*credential) {
+	for _, unsigned := range refused {
+		for _, used := range slices.Backward(s.used.Keys()) {
+			if used.use == unsigned.use && s.used.Remove(used) {
+				unsigned.key, reused = used.key, append(reused, unsigned)
+				break
+			}
 		}
 	}
+	return reused
 }
 
 func (s *ticketSource) returnCredential(used *credential) { s.used.Add(used, struct{}{}) }

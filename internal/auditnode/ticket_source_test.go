@@ -1,28 +1,28 @@
 package auditnode
 
 import (
+	"context"
 	"testing"
-	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/audit"
+	"github.com/streamjury/streamjury/internal/identity"
 )
 
-func TestUsedTicketServesAgainOnlyIfAnHonestRelayAcceptsItForAWholeSample(t *testing.T) {
-	const epochLength = 600 * time.Second
-	now := time.UnixMilli(1_000_000)
-	isReused := func(lifetime time.Duration, serviceKey string) bool {
-		used, err := lru.New[*credential, struct{}](1)
-		require.NoError(t, err)
-		source := &ticketSource{auditor: &auditor{epochLength: epochLength}, used: used}
-		source.returnCredential(&credential{use: credentialUse{serviceKey: serviceKey}, ticket: &apiv1.Ticket{ExpiresAtMs: now.Add(lifetime).UnixMilli()}})
-		unsigned := &credential{use: credentialUse{serviceKey: "current"}}
-		source.reuseTicket(now, unsigned)
-		return unsigned.ticket != nil
+func TestUsedKeyGetsNewTicketsWhenTheIssuerRefusesNewKeys(t *testing.T) {
+	used, err := lru.New[*credential, struct{}](1)
+	require.NoError(t, err)
+	usedKey := identity.GenerateKey()
+	tickets := []*apiv1.Ticket{{SubscriberKey: usedKey.Public().Bytes(), BatchLimit: 48}}
+	source := &ticketSource{auditor: &auditor{Config: Config{Key: identity.GenerateKey()}}, used: used}
+	source.localIssuer = func(context.Context, *apiv1.IssueAuditTicketsRequest) (*apiv1.IssueAuditTicketsResponse, error) {
+		return &apiv1.IssueAuditTicketsResponse{Batches: []*apiv1.AuditTicketBatch{{Route: new(apiv1.StreamRoute), Tickets: tickets}}}, nil
 	}
-	require.True(t, isReused(2*epochLength, "current"))
-	require.False(t, isReused(epochLength/2, "current"))
-	require.False(t, isReused(2*epochLength, "replaced"))
+	source.returnCredential(&credential{key: usedKey, tickets: []*apiv1.Ticket{{}}})
+	fetched := source.fetchTickets(t.Context(), audit.FetchTickets{Orders: make([]audit.TicketOrder, 2)})
+	require.Equal(t, tickets, fetched[0].Credential.(*credential).tickets)
+	require.Nil(t, fetched[1].Credential, "two samples with one key would replace each other's connection")
 }

@@ -28,6 +28,7 @@ type relayRunCommand struct {
 	BrowserListenAddress string `env:"STREAMJURY_BROWSER_LISTEN_ADDRESS" placeholder:"HOST:PORT" help:"Address to bind for browsers: the issuer's API, or a relay's WebSocket endpoint."`
 	MaxConnections       uint32 `env:"STREAMJURY_MAX_CONNECTIONS" placeholder:"COUNT" help:"Limit of client connections. The default is about 16,000."`
 	HistoryMiB           uint16 `name:"history-mib" env:"STREAMJURY_HISTORY_MIB" placeholder:"MIB" help:"Memory for the batches of all streams. The default is 256."`
+	BandwidthMbit        uint32 `env:"STREAMJURY_BANDWIDTH_MBIT" placeholder:"MBIT" help:"Megabits a second that the host can send. Subscriptions beyond that are closed. The default is 1,000."`
 	browserTLSFlags
 	auditEgressFlags
 }
@@ -35,7 +36,7 @@ type relayRunCommand struct {
 func (c *relayRunCommand) Run(s *session) (err error) {
 	config := relaynode.Config{
 		DataDirectory: c.DataDirectory,
-		Limits:        relay.Limits{MaxConnections: int(c.MaxConnections), TotalHistoryBytes: int(c.HistoryMiB) << 20},
+		Limits:        relay.Limits{MaxConnections: int(c.MaxConnections), TotalHistoryBytes: int(c.HistoryMiB) << 20, LiveBytesPerSecond: uint64(c.BandwidthMbit) * 1e6 / 8},
 	}
 	endpoints := relay.ListenerConfig{Address: c.ListenAddress, WebSocketAddress: c.BrowserListenAddress}
 	if c.ListenAddress == "" {

@@ -1,6 +1,7 @@
 package issuer
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -35,6 +36,8 @@ type audienceTable struct {
 	leaseCount int
 	loads      map[protocol.RelayID]*relayLoad
 	isBilling  bool
+	// maxAccessDuration is the longest on any stream, and stands for the streams of other issuers.
+	maxAccessDuration time.Duration
 	// reported holds the ledger's figures for each of the sponsor's streams; nil until they are first read.
 	reported map[protocol.StreamID]reportedTraffic
 	deposits map[protocol.StreamID]uint64
@@ -177,5 +180,5 @@ func (t *audienceTable) getAccessDuration(stream protocol.StreamID) time.Duratio
 	if a := t.audiences[stream]; a != nil && a.maxAccessDuration > 0 {
 		return a.maxAccessDuration
 	}
-	return t.leaseDuration
+	return cmp.Or(t.maxAccessDuration, t.leaseDuration)
 }

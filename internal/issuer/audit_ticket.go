@@ -3,6 +3,7 @@ package issuer
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/api/v1/apiv1connect"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/issuerclient"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -26,6 +28,30 @@ func (i *Issuer) IssueAuditTickets(ctx context.Context, request *apiv1.IssueAudi
 	caller, err := transport.GetCallerKey(ctx)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnauthenticated, err)
+	}
+	if caller != i.config.ServiceKey.Public() {
+		return i.routeAuditRequest(ctx, caller, request)
+	}
+	if len(request.GetAuditorKey()) > 0 {
+		if caller, err = identity.NewPublicKey(request.GetAuditorKey()); err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("auditor_key: %w", err))
+		}
+	}
+	return i.issueAuditTickets(ctx, caller, request)
+}
+
+// routeAuditRequest lets one issuer keep all budgets of a caller, which could otherwise spend them at each. While that
+// one does not answer, this one serves the request.
+func (i *Issuer) routeAuditRequest(ctx context.Context, caller identity.PublicKey, request *apiv1.IssueAuditTicketsRequest) (*apiv1.IssueAuditTicketsResponse, error) {
+	addresses := i.getRoutes().getIssuerAddresses()
+	if index := int(binary.BigEndian.Uint16(caller[:])) % max(1, len(addresses)); len(addresses) > 1 && index != i.config.ShardIndex {
+		forwardContext, cancel := context.WithTimeout(ctx, ledgerTimeout)
+		defer cancel()
+		request.AuditorKey = caller.Bytes()
+		keeper := issuerclient.Issuer{Address: addresses[index], Trust: issuerclient.Trust{ServiceKey: i.config.ServiceKey.Public()}}
+		if response, err := issuerclient.Call(forwardContext, i.config.Peers, keeper, apiv1connect.IssuerServiceClient.IssueAuditTickets, request); err == nil || connect.IsWireError(err) {
+			return response, err
+		}
 	}
 	return i.issueAuditTickets(ctx, caller, request)
 }
@@ -45,9 +71,11 @@ func (i *Issuer) issueAuditTickets(ctx context.Context, caller identity.PublicKe
 		return nil, connect.NewError(connect.CodeInvalidArgument,
 			fmt.Errorf("request has %d tickets, limit is %d", ticketCount, issuerclient.MaxAuditTicketsPerRequest))
 	}
-	target, isSeated := protocol.RelayID(request.GetRelayId()), request.GetCaseId() != 0
+	target, isSeated, isSponsor := protocol.RelayID(request.GetRelayId()), request.GetCaseId() != 0, caller == i.config.ServiceKey.Public()
+	var budget auditBudget
+	var err error
 	if isSeated {
-		if err := i.auditors.checkSeat(ctx, caller, protocol.CaseID(request.GetCaseId()), target); err != nil {
+		if budget, err = i.auditors.findSeatBudget(ctx, caller, protocol.CaseID(request.GetCaseId()), target); err != nil {
 			i.tickets.WithLabelValues("refused").Inc()
 			return nil, err
 		}
@@ -57,36 +85,49 @@ func (i *Issuer) issueAuditTickets(ctx context.Context, caller identity.PublicKe
 		route, batch := routes.Routes[protocol.StreamID(order.GetStreamId())], new(apiv1.AuditTicketBatch)
 		response.Batches = append(response.Batches, batch)
 		position := slices.IndexFunc(route.GetRelays(), func(relay *apiv1.RelayEndpoint) bool { return target != 0 && relay.GetRelayId() == uint32(target) })
-		isPeer := slices.ContainsFunc(route.GetRelays(), func(relay *apiv1.RelayEndpoint) bool { return bytes.Equal(relay.GetNodeKey(), caller[:]) })
-		if isAuditor := isPeer || isSeated || caller == i.config.ServiceKey.Public(); position < 0 || !isAuditor {
+		callerPosition := slices.IndexFunc(route.GetRelays(), func(relay *apiv1.RelayEndpoint) bool { return bytes.Equal(relay.GetNodeKey(), caller[:]) })
+		if isAuditor := callerPosition >= 0 || isSeated || isSponsor; position < 0 || !isAuditor {
 			continue
 		}
+		if !isSponsor && budget.relay == 0 {
+			budget = i.getPeerBudget(routes, protocol.RelayID(route.GetRelays()[callerPosition].GetRelayId()))
+		}
 		batch.Route = newAuditRoute(route, target)
-		var err error
-		if batch.Tickets, err = i.signAuditTickets(caller, order, route, position, len(routes.getIssuerAddresses())); err != nil {
+		if batch.Tickets, err = i.signAuditTickets(caller, budget, order, route, position); err != nil {
 			return nil, connect.NewError(connect.CodeInvalidArgument, err)
 		}
 	}
 	return response, nil
 }
 
-func (i *Issuer) signAuditTickets(caller identity.PublicKey, order *apiv1.AuditTicketOrder, route *apiv1.StreamRoute, position, issuerCount int) (tickets []*apiv1.Ticket, err error) {
-	stream, target, now := ticket.NewStream(i.network, route), route.GetRelays()[position], i.getTime()
-	limit := int(auditCapacityShare*float64(protocol.GetRelayCapacity(target.GetCapacity()))) / max(1, issuerCount)
-	// Where tokens are short, so are subscribers' tickets. A sample needs a ticket for up to an epoch.
-	accessDuration := max(i.audiences.getAccessDuration(stream.ID), i.epochLength*3/2+minTicketLifetime)
+func (i *Issuer) signAuditTickets(caller identity.PublicKey, budget auditBudget, order *apiv1.AuditTicketOrder, route *apiv1.StreamRoute, position int) (tickets []*apiv1.Ticket, err error) {
+	stream, now, isSponsor := ticket.NewStream(i.network, route), i.getTime(), caller == i.config.ServiceKey.Public()
+	target, capacity := protocol.RelayID(route.GetRelays()[position].GetRelayId()), protocol.GetRelayCapacity(route.GetRelays()[position].GetCapacity())
+	keyLimit := int(auditCapacityShare*float64(capacity)) / max(1, len(route.GetIssuerAddresses()))
+	batchLimits, isCovered := ticket.ListBatchLimits(order.GetBatchCount())
+	price := i.getTicketPrice(stream.ID, slices.Max(batchLimits))
+	// Where tokens are short, so are subscribers' tickets. The sentinel renews its own with a quarter of their life left.
+	accessDuration := max(i.audiences.getAccessDuration(stream.ID), 4*minTicketLifetime)
+	if !isSponsor { // A relay keeps a ticket for up to half an epoch, and its sample needs up to another.
+		accessDuration = max(accessDuration, i.epochLength*3/2+minTicketLifetime)
+	}
 	for _, key := range order.GetSubscriberKeys() {
 		subscriber, err := identity.NewPublicKey(key)
 		if err != nil {
 			return nil, fmt.Errorf("subscriber_keys of stream %d: %w", stream.ID, err)
 		}
-		expiry := now.Add(min(accessDuration, drawLeaseDuration(i.epochLength)))
-		if caller != i.config.ServiceKey.Public() &&
-			!i.auditTickets.admitTicket(protocol.RelayID(target.GetRelayId()), limit, auditTicket{auditorStream{caller, stream.ID}, expiry}) {
-			i.tickets.WithLabelValues("refused").Inc()
-			break
+		slot, expiry := drawAuditSlot(position, len(route.GetRelays()), order.GetBackup()), now.Add(min(accessDuration, drawLeaseDuration(i.epochLength)))
+		admitTicket := func() bool {
+			return i.auditTickets.admitTicket(target, keyLimit, auditKey{auditorStream{caller, stream.ID}, subscriber}, expiry)
 		}
-		tickets = append(tickets, stream.Issue(i.config.ServiceKey, drawAuditSlot(position, len(route.GetRelays()), order.GetBackup()), subscriber, expiry))
+		if !isSponsor && !i.budgets.chargeTicket(budget, price, now, admitTicket) {
+			i.tickets.WithLabelValues("refused").Inc()
+			continue
+		}
+		model := &apiv1.Ticket{Slot: uint64(slot), SubscriberKey: key, ExpiresAtMs: int64(expiry)}
+		if tickets = append(tickets, stream.IssueLimited(i.config.ServiceKey, model, target, batchLimits)...); isSponsor && !isCovered {
+			tickets = append(tickets, stream.Issue(i.config.ServiceKey, slot, subscriber, expiry))
+		}
 		i.tickets.WithLabelValues("audit").Inc()
 	}
 	return tickets, nil

@@ -1,7 +1,7 @@
 package issuer
 
 import (
-	"slices"
+	"maps"
 	"sync"
 
 	"github.com/streamjury/streamjury/internal/identity"
@@ -10,7 +10,7 @@ import (
 
 const (
 	// guaranteedAuditTickets is what an auditor gets on each stream whatever others hold, so that neither a cartel nor a
-	// small declared capacity stops an audit. An auditor that is refused more uses these again; the second is for a restart.
+	// small declared capacity stops an audit. An auditor that is refused more uses their keys again; the second is for a restart.
 	guaranteedAuditTickets = 2
 	// freeTicketsPerHeldTicket is the dynamic threshold of Choudhury and Hahne: an auditor gets a ticket while this many
 	// remain free for each that it holds. Greedy auditors then end with equal shares, and leave some to a newcomer.
@@ -22,18 +22,19 @@ type auditorStream struct {
 	stream  protocol.StreamID
 }
 
-type auditTicket struct {
+// auditKey holds at most one connection at a relay, however many tickets it has.
+type auditKey struct {
 	auditorStream
-	expiresAt protocol.Timestamp
+	subscriber identity.PublicKey
 }
 
 type targetTickets struct {
-	tickets         []auditTicket
+	expiries        map[auditKey]protocol.Timestamp
 	countsByAuditor map[identity.PublicKey]int
 	countsByStream  map[auditorStream]int
 }
 
-// auditTicketTable caps the unexpired tickets that relays hold for auditing each target. It is safe for concurrent use.
+// auditTicketTable caps the keys with unexpired tickets that relays hold for auditing each target. It is safe for concurrent use.
 type auditTicketTable struct {
 	mutex   sync.Mutex
 	targets map[protocol.RelayID]*targetTickets
@@ -43,20 +44,24 @@ func newAuditTicketTable() *auditTicketTable {
 	return &auditTicketTable{targets: map[protocol.RelayID]*targetTickets{}}
 }
 
-// admitTicket counts one ticket against target's limit, and reports whether it may be issued.
-func (t *auditTicketTable) admitTicket(target protocol.RelayID, limit int, requested auditTicket) bool {
+// admitTicket counts a new key against target's limit, and reports whether its ticket may be issued.
+func (t *auditTicketTable) admitTicket(target protocol.RelayID, limit int, requested auditKey, expiry protocol.Timestamp) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	held := t.targets[target]
 	if held == nil {
-		held = &targetTickets{countsByAuditor: map[identity.PublicKey]int{}, countsByStream: map[auditorStream]int{}}
+		held = &targetTickets{expiries: map[auditKey]protocol.Timestamp{}, countsByAuditor: map[identity.PublicKey]int{}, countsByStream: map[auditorStream]int{}}
 		t.targets[target] = held
 	}
+	if earlierExpiry, isCounted := held.expiries[requested]; isCounted {
+		held.expiries[requested] = max(earlierExpiry, expiry)
+		return true
+	}
 	if held.countsByStream[requested.auditorStream] >= guaranteedAuditTickets &&
-		held.countsByAuditor[requested.auditor]*freeTicketsPerHeldTicket >= limit-len(held.tickets) {
+		held.countsByAuditor[requested.auditor]*freeTicketsPerHeldTicket >= limit-len(held.expiries) {
 		return false
 	}
-	held.tickets = append(held.tickets, requested)
+	held.expiries[requested] = expiry
 	held.countsByAuditor[requested.auditor]++
 	held.countsByStream[requested.auditorStream]++
 	return true
@@ -66,14 +71,14 @@ func (t *auditTicketTable) removeExpired(now protocol.Timestamp) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for target, held := range t.targets {
-		held.tickets = slices.DeleteFunc(held.tickets, func(issued auditTicket) bool {
-			if issued.expiresAt <= now {
+		maps.DeleteFunc(held.expiries, func(issued auditKey, expiry protocol.Timestamp) bool {
+			if expiry <= now {
 				decrementCount(held.countsByAuditor, issued.auditor)
 				decrementCount(held.countsByStream, issued.auditorStream)
 			}
-			return issued.expiresAt <= now
+			return expiry <= now
 		})
-		if len(held.tickets) == 0 {
+		if len(held.expiries) == 0 {
 			delete(t.targets, target)
 		}
 	}

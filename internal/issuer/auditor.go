@@ -56,27 +56,32 @@ func newAuditorTable(ledger *client.Client, epochLength time.Duration) *auditorT
 	return &auditorTable{ledger: ledger, epochLength: epochLength, auditors: auditors, ledgerQueries: rate.NewLimiter(maxLedgerQueryRate, 4*maxLedgerQueryRate)}
 }
 
-// checkSeat returns nil when nodeKey sits on the current panel of an open case against accused.
-func (t *auditorTable) checkSeat(ctx context.Context, nodeKey identity.PublicKey, id protocol.CaseID, accused protocol.RelayID) error {
+// findSeatBudget returns the budget of the seats of nodeKey on the current panel of an open case against accused.
+func (t *auditorTable) findSeatBudget(ctx context.Context, nodeKey identity.PublicKey, id protocol.CaseID, accused protocol.RelayID) (auditBudget, error) {
 	// The list of relays is shared, so a caller must not be able to abort it by disconnecting.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), ledgerTimeout)
 	defer cancel()
 	juror, err := t.identifyAuditor(ctx, nodeKey)
 	if err != nil {
-		return err
+		return auditBudget{}, err
 	}
 	if !juror.requests.Allow() {
-		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("relay %d is past its %d requests an epoch", juror.relay, seatRequestsPerEpoch))
+		return auditBudget{}, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("relay %d is past its %d requests an epoch", juror.relay, seatRequestsPerEpoch))
 	}
 	record, err := t.ledger.GetCase(ctx, id)
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
-		return connect.NewError(connect.CodeUnavailable, err)
+		return auditBudget{}, connect.NewError(connect.CodeUnavailable, err)
 	}
-	if panels := record.GetPanels(); len(panels) == 0 || record.GetAccusedId() != uint32(accused) ||
-		record.GetStatus() == apiv1.CaseStatus_CASE_STATUS_CLOSED || !slices.Contains(panels[len(panels)-1].GetSeats(), uint32(juror.relay)) {
-		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("relay %d has no seat in an open case %d against relay %d", juror.relay, id, accused))
+	budget, seatCount := auditBudget{budgetID: budgetID{juror.relay, id, len(record.GetPanels()) - 1}}, 0
+	if budget.panelIndex >= 0 {
+		panel := record.GetPanels()[budget.panelIndex]
+		seatCount = len(slices.DeleteFunc(panel.GetSeats(), func(holder uint32) bool { return holder != uint32(juror.relay) }))
+		budget.capacity = float64(seatCount) * float64(panel.GetSeatMessageBudget())
 	}
-	return nil
+	if seatCount == 0 || record.GetAccusedId() != uint32(accused) || record.GetStatus() == apiv1.CaseStatus_CASE_STATUS_CLOSED {
+		return auditBudget{}, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("relay %d has no seat in an open case %d against relay %d", juror.relay, id, accused))
+	}
+	return budget, nil
 }
 
 func (t *auditorTable) identifyAuditor(ctx context.Context, nodeKey identity.PublicKey) (auditor, error) {

@@ -30,7 +30,7 @@ func TestCartelCanNeitherFloodATargetNorExhaustItsAuditTickets(t *testing.T) {
 	const limit = 4000
 	table := newAuditTicketTable()
 	takeAll := func(auditor byte) (ticketCount int) {
-		for table.admitTicket(1, limit, auditTicket{auditorStream{identity.PublicKey{auditor}, 1}, 1000}) {
+		for table.admitTicket(1, limit, auditKey{auditorStream{identity.PublicKey{auditor}, 1}, identity.PublicKey{byte(ticketCount), byte(ticketCount >> 8)}}, 1000) {
 			ticketCount++
 		}
 		return ticketCount
@@ -44,4 +44,17 @@ func TestCartelCanNeitherFloodATargetNorExhaustItsAuditTickets(t *testing.T) {
 	require.Equal(t, guaranteedAuditTickets, takeAll(200))
 	table.removeExpired(1000)
 	require.Empty(t, table.targets)
+}
+
+func TestOnlyAPeersBudgetIsRefilled(t *testing.T) {
+	table := newBudgetTable()
+	takeAll := func(budget auditBudget, now protocol.Timestamp) (ticketCount int) {
+		require.False(t, table.chargeTicket(budget, 3, now, func() bool { return false }))
+		for table.chargeTicket(budget, 3, now, func() bool { return true }) {
+			ticketCount++
+		}
+		return ticketCount
+	}
+	peer, seat := auditBudget{budgetID{relay: 1}, 300, 150}, auditBudget{budgetID{relay: 1, caseID: 1}, 120, 0}
+	require.Equal(t, []int{100, 40, 50, 0}, []int{takeAll(peer, 1000), takeAll(seat, 1000), takeAll(peer, 2000), takeAll(seat, 2000)})
 }

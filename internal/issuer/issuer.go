@@ -72,6 +72,7 @@ type Issuer struct {
 	hasher       keyedHasher
 	audiences    *audienceTable
 	auditors     *auditorTable
+	budgets      *budgetTable
 	auditTickets *auditTicketTable
 	receipts     *receiptTable
 	secrets      *lru.Cache[identity.PublicKey, payloadkey.Secret]
@@ -95,7 +96,7 @@ func New(config Config) (*Issuer, error) {
 	epochLength := protocol.GetEpochLength(config.Ledger.Genesis().GetParameters())
 	secrets, _ := lru.New[identity.PublicKey, payloadkey.Secret](maxCachedSecrets) // It fails only for a size below 1.
 	issuer := &Issuer{
-		config: config, network: config.Ledger.NetworkID(), epochLength: epochLength, hasher: newKeyedHasher(config.ServiceKey),
+		config: config, network: config.Ledger.NetworkID(), epochLength: epochLength, hasher: newKeyedHasher(config.ServiceKey), budgets: newBudgetTable(),
 		audiences: newAudienceTable(config.MaxTickets, config.MaxTicketsPerSubject, getMaxLeaseDuration(epochLength)),
 		auditors:  newAuditorTable(config.Ledger, epochLength), auditTickets: newAuditTicketTable(),
 		receipts: newReceiptTable(config.MaxTickets), secrets: secrets,

@@ -92,9 +92,9 @@ func (t *audienceTable) refreshLoads(routes map[protocol.StreamID]*apiv1.StreamR
 		}
 		return routes[stream] == nil && len(a.leases) == 0
 	})
-	t.leaseCount = 0
+	t.leaseCount, t.maxAccessDuration = 0, 0
 	for _, a := range t.audiences {
-		t.leaseCount += len(a.leases)
+		t.leaseCount, t.maxAccessDuration = t.leaseCount+len(a.leases), max(t.maxAccessDuration, a.maxAccessDuration)
 	}
 	t.weighFreeAccountsLocked()
 	clear(t.loads)

@@ -105,6 +105,10 @@ func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, ro
 	if accessDuration > leaseDuration {
 		grant.ReserveTicket = stream.IssueReserve(i.config.ServiceKey, grant.Ticket, now.Add(accessDuration))
 	}
+	if request.GetPreviousTicket() == nil {
+		limits, _ := ticket.ListBatchLimits(math.MaxUint32)
+		grant.LimitedTickets = stream.IssueLimited(i.config.ServiceKey, grant.Ticket, protocol.RelayID(ticket.GetPrimaryRelay(route, terms.slot).GetRelayId()), limits)
+	}
 	if request.GetWebsocket() {
 		stream.SignGrantKeys(i.config.ServiceKey, grant)
 	}

@@ -61,6 +61,8 @@ type Limits struct {
 	// ReplayBytesPerSecond bounds the backlogs and repairs of all connections together, beyond what each would have
 	// received live. The default is 32 MiB.
 	ReplayBytesPerSecond int
+	// LiveBytesPerSecond bounds the mean traffic of all subscriptions together. The default is 1 Gbit/s.
+	LiveBytesPerSecond uint64
 }
 
 func (c *Config) applyDefaults() error {
@@ -76,6 +78,7 @@ func (c *Config) applyDefaults() error {
 	limits.StreamHistoryBytes = cmp.Or(limits.StreamHistoryBytes, 8<<20)
 	limits.TotalHistoryBytes = cmp.Or(limits.TotalHistoryBytes, 256<<20)
 	limits.ReplayBytesPerSecond = cmp.Or(limits.ReplayBytesPerSecond, 32<<20)
+	limits.LiveBytesPerSecond = cmp.Or(limits.LiveBytesPerSecond, 1e9/8)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	if c.Now == nil {
 		c.Now = time.Now

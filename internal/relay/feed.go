@@ -45,6 +45,7 @@ type feed struct {
 	// gapReachedAt is when the feed first waited at a gap since it was last at the head, or zero.
 	gapReachedAt time.Time
 	credit       credit
+	batchLimit   batchLimit
 	fanOut       *fanOut
 	// index is the feed's position in fanOut.feeds.
 	index int
@@ -117,6 +118,9 @@ func (f *feed) queueFrame(head protocol.Sequence, frameType wire.FrameType, body
 
 func (f *feed) answerPing(ping *apiv1.Ping) error {
 	view := f.stream.readView(maxSequence, maxSequence)
+	if f.isPaused() {
+		view.head = min(view.head, f.cursor)
+	}
 	f.queueFrame(view.head, wire.TypePong, &apiv1.Pong{Nonce: ping.GetNonce(), Head: uint64(view.head), Stalled: view.isStalled})
 	return nil
 }
@@ -143,6 +147,8 @@ func (f *feed) sendNext() (cost int, hasMore bool) {
 	after, until := f.cursor, maxSequence
 	if !f.isLive {
 		after = maxSequence
+	} else if f.isPaused() {
+		until = f.cursor
 	} else if len(f.queue) > 0 {
 		until = f.queue[0].head
 	}
@@ -155,6 +161,8 @@ func (f *feed) sendNext() (cost int, hasMore bool) {
 	case f.isLive && f.isStalled != view.isStalled && !view.isClosed && !f.isPeer && f.shard.server.ctx.Err() == nil:
 		f.isStalled = view.isStalled
 		f.queueFrame(view.head, wire.TypeStatus, &apiv1.Status{Stalled: f.isStalled})
+	case f.isPaused() && f.cursor < view.head && (len(f.queue) == 0 || f.cursor < f.queue[0].head):
+		return 0, false
 	case view.chunk.Last != 0:
 		isSent := f.sendLiveChunk(view.chunk)
 		if f.cursor == view.head {
@@ -202,6 +210,9 @@ func (f *feed) sendLiveChunk(chunk streamlog.Chunk) bool {
 	counters, isBacklog := &f.shard.counters, f.cursor < f.backlogEnd
 	if isBacklog && !f.spendReplayCredit(len(chunk.Frames)+writeCost) {
 		return false
+	}
+	if f.batchLimit.maxCount > 0 {
+		chunk = f.limitChunk(chunk)
 	}
 	if isBacklog || f.isPeer {
 		counters.BacklogDeliveryCount += uint64(chunk.MessageCount)

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
@@ -45,6 +46,7 @@ type Server struct {
 	workerMutex sync.Mutex
 
 	followLimiter, fillLimiter, replayLimiter *rate.Limiter
+	limitedHolders                            *lru.Cache[limitedHolder, *atomic.Uint32]
 	// historyBytes is the sum over all streams.
 	historyBytes            atomic.Int64
 	receivedCount, gapCount atomic.Uint64
@@ -77,6 +79,7 @@ func Start(config Config) (*Server, error) {
 		subscribers:   admission.NewCapacity[*subscriber](),
 		probes:        admission.Pool[identity.PublicKey]{Size: maxPendingProbes},
 	}
+	s.limitedHolders, _ = lru.New[limitedHolder, *atomic.Uint32](maxLimitedHolders) // It fails only for a size below 1.
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if err := s.startWorkers(); err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -186,6 +189,7 @@ func (s *Server) listStreams() []*stream {
 func (s *Server) runMaintenance() {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
+	var meter bandwidthMeter
 	for tickCount := 0; ; tickCount++ {
 		select {
 		case <-s.ctx.Done():
@@ -198,6 +202,7 @@ func (s *Server) runMaintenance() {
 				sh.Execute(sh.checkConnections)
 			}
 		}
+		s.shedTraffic(&meter)
 		now := s.config.Now()
 		for _, st := range s.listStreams() {
 			if isExpired := st.checkTimeouts(now); isExpired {

@@ -59,6 +59,7 @@ func (s *Server) authorizeSubscriber(c *connection, client *Client) (role, error
 }
 
 func (sub *subscriber) start() error {
+	sub.batchLimit = sub.stream.openBatchLimit(sub.access)
 	if err := sub.register(); err != nil {
 		return err
 	}
@@ -81,6 +82,9 @@ func (sub *subscriber) register() error {
 		s.subscribers.Remove(replaced)
 		replaced.postClose(errReplaced)
 	}
+	if !s.subscribers.ReserveBandwidth(request) {
+		return errNoBandwidth
+	}
 	limit := cmp.Or(s.config.Limits.MaxConnections, s.declaredCapacity)
 	if displaced, isFull := s.subscribers.Admit(sub, request, limit); displaced == sub {
 		return newRefusal(apiv1.CloseCode_CLOSE_CODE_OVERLOADED, "relay has its limit of %d subscriptions", limit)
@@ -96,6 +100,7 @@ func (sub *subscriber) register() error {
 func (sub *subscriber) newCapacityRequest() admission.Request {
 	s, r := sub.stream.server, sub.stream.route.Load()
 	request := admission.Request{Sponsor: protocol.SponsorID(r.GetSponsorId()), Stream: sub.stream.id, Pay: r.GetPayPerEpoch() / uint64(len(r.GetRelays()))}
+	request.IsLimited = sub.access.batchLimit > 0
 	isPrimary := bytes.Equal(ticket.GetPrimaryRelay(r.StreamRoute, sub.access.slot).GetNodeKey(), s.nodeKey[:])
 	switch isReserve := sub.access.isReserve; {
 	case isReserve && isPrimary:
@@ -141,6 +146,9 @@ func (sub *subscriber) handleFrames(frames []wire.Frame) error {
 
 func (sub *subscriber) handleFrame(frame wire.Frame) error {
 	if frame.Type() == wire.TypeRepair {
+		if sub.access.batchLimit > 0 {
+			return newRefusal(apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, "a ticket with batch_limit %d has no repairs", sub.access.batchLimit)
+		}
 		return decodeAndHandle(frame, sub.queueRepair)
 	}
 	if err := sub.credit.spendControlFrame(); err != nil {
@@ -188,12 +196,17 @@ func (sub *subscriber) renewTicket(renewal *apiv1.Renew) error {
 	if granted.subscriberKey != sub.access.subscriberKey {
 		return newRefusal(apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED, "renewed ticket is for key %s, expected %s", granted.subscriberKey, sub.access.subscriberKey)
 	}
+	wasLimited := sub.access.batchLimit > 0
+	sub.batchLimit = st.openBatchLimit(granted)
 	st.mutex.Lock()
 	sub.access = granted
 	st.mutex.Unlock()
 	request := sub.newCapacityRequest()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if wasLimited && !s.subscribers.ReserveBandwidth(request) {
+		return errNoBandwidth
+	}
 	s.subscribers.Update(sub, request)
 	return nil
 }

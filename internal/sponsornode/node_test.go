@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -179,4 +180,29 @@ func TestAuditTicketsNeedASeatOrAPositionOnTheStream(t *testing.T) {
 	}
 	_, err := requestTickets(stranger.NodeKey, 1)
 	require.ErrorContains(t, err, "has no seat")
+}
+
+func TestPeerHasOneBudgetOfLimitedTicketsAtAllIssuers(t *testing.T) {
+	n := startSponsorNetwork(t)
+	certificate, err := transport.NewCertificate(n.relays[1].NodeKey)
+	require.NoError(t, err)
+	pool := issuerclient.NewPool(nil, certificate)
+	defer pool.Close()
+	requestTickets := func(address string) []*apiv1.Ticket {
+		order := &apiv1.AuditTicketOrder{StreamId: uint32(n.stream), BatchCount: math.MaxUint32}
+		for range 100 {
+			order.SubscriberKeys = append(order.SubscriberKeys, identity.GenerateKey().Public().Bytes())
+		}
+		response, err := issuerclient.Call(n.NewContext(), pool, issuerclient.Issuer{Address: address, Trust: issuerclient.Trust{SponsorKey: n.sponsor.Key.Public()}},
+			apiv1connect.IssuerServiceClient.IssueAuditTickets, &apiv1.IssueAuditTicketsRequest{RelayId: uint32(n.relays[0].ID), Orders: []*apiv1.AuditTicketOrder{order}})
+		require.NoError(t, err)
+		return response.Batches[0].Tickets
+	}
+	tickets := requestTickets(n.addresses[0])
+	require.NotEmpty(t, tickets)
+	for _, issued := range tickets {
+		require.Positive(t, issued.BatchLimit)
+	}
+	require.Empty(t, requestTickets(n.addresses[0]))
+	require.Empty(t, requestTickets(n.addresses[1]))
 }

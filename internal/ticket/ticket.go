@@ -19,6 +19,7 @@ const WireVersion = 2
 const (
 	ticketDomain  identity.Domain = "ticket.2"
 	reserveDomain identity.Domain = "reserve-ticket"
+	limitedDomain identity.Domain = "limited-ticket"
 	proofDomain   identity.Domain = "ticket-proof"
 	releaseDomain identity.Domain = "ticket-release"
 )
@@ -84,11 +85,16 @@ func (s Stream) Authenticate(ticket *apiv1.Ticket) (identity.PublicKey, error) {
 	if err != nil {
 		return identity.PublicKey{}, fmt.Errorf("%w: subscriber_key: %w", ErrInvalid, err)
 	}
-	domain := ticketDomain
+	domain, payload := ticketDomain, s.encodeTicket(ticket)
 	if ticket.GetReserve() {
 		domain = reserveDomain
+	} else if ticket.GetBatchLimit() > 0 {
+		domain = limitedDomain
 	}
-	if ticket.GetStreamId() != uint32(s.ID) || !s.isSignedByIssuer(domain, s.encodeTicket(ticket), ticket.GetSignature()) {
+	if ticket.GetBatchLimit() > 0 {
+		payload = s.encodeLimitedTicket(ticket)
+	}
+	if ticket.GetStreamId() != uint32(s.ID) || !s.isSignedByIssuer(domain, payload, ticket.GetSignature()) {
 		return identity.PublicKey{}, fmt.Errorf("%w: not signed for stream %d by service key %s", ErrInvalid, s.ID, s.ServiceKeys)
 	}
 	return subscriber, nil

@@ -3,6 +3,7 @@ package datapath_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -60,4 +61,11 @@ func TestAuditTicketReceivesBatchesButCannotDecryptThem(t *testing.T) {
 	grant, err := pool.NewSession(home.Address, n.sponsor.Key.Public(), streamName, key).RequestGrant(n.ctx, n.newToken(issuer.Claims{}))
 	require.NoError(t, err)
 	require.True(t, containsPayloadKey(t, grant, batch))
+}
+
+func TestSubscriberPassesItsLimitedTicketsOnItsPrimary(t *testing.T) {
+	n := startNetwork(t, networkOptions{epochLength: 10 * time.Minute})
+	subscription, primary := n.subscribe()
+	n.exchangeMessages(subscription, 200)
+	n.ledger.WaitUntil("the primary has sent every batch", func() bool { return primary.server.GetStatistics().DeliveryCount >= 200 })
 }

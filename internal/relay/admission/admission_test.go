@@ -83,3 +83,35 @@ func TestGreedyHoldersLeaveSlotsForANewOne(t *testing.T) {
 	require.False(t, pool.Acquire(0))
 	require.True(t, pool.Acquire(holderCount))
 }
+
+func TestFullRelayAdmitsALimitedTicket(t *testing.T) {
+	for _, isFloodLimited := range []bool{false, true} {
+		capacity := admission.NewCapacity[int]()
+		for index := range 1000 {
+			capacity.Admit(index, admission.Request{Priority: admission.Primary, IsLimited: isFloodLimited}, 100)
+		}
+		const auditor = -1
+		removed, _ := capacity.Admit(auditor, admission.Request{Priority: admission.Primary, IsLimited: true}, 100)
+		require.NotEqual(t, auditor, removed)
+		require.Equal(t, 100, capacity.GetCount())
+	}
+}
+
+func TestTrafficIsShedFromTheFloodedStream(t *testing.T) {
+	capacity, byteRates := admission.NewCapacity[int](), map[protocol.StreamID]float64{1: 100, 2: 1}
+	fast, slow := admission.Request{Stream: 1, Priority: admission.Primary}, admission.Request{Stream: 2, Priority: admission.Primary}
+	sample := admission.Request{Stream: 1, Priority: admission.Primary, IsLimited: true}
+	for index, request := range []admission.Request{{Stream: 1, Priority: admission.Backup}, fast, fast, fast, fast, sample, slow} {
+		capacity.Admit(index, request, 100)
+	}
+	require.Empty(t, capacity.ShedTraffic(byteRates, 501))
+	require.Equal(t, []int{0, 4, 3}, capacity.ShedTraffic(byteRates, 201))
+	require.False(t, capacity.ReserveBandwidth(fast))
+	require.True(t, capacity.ReserveBandwidth(sample))
+	require.True(t, capacity.ReserveBandwidth(slow))
+	capacity.Remove(1)
+	capacity.Remove(5)
+	require.Empty(t, capacity.ShedTraffic(byteRates, 201))
+	require.True(t, capacity.ReserveBandwidth(fast))
+	require.False(t, capacity.ReserveBandwidth(fast))
+}

@@ -27,13 +27,18 @@ type Request struct {
 	// Pay is what the relay earns for the stream in an epoch.
 	Pay      uint64
 	Priority Priority
+	// IsLimited is true for a limited ticket, with which every sample starts.
+	IsLimited bool
 }
 
 // Capacity bounds a relay's subscriptions. At the limit it removes one of the lowest priority: the newest, from the
-// sponsor and then the stream that has the most subscriptions for its pay.
+// sponsor and then the stream that has the most subscriptions for its pay. For a limited ticket it removes the oldest
+// instead, so that no number of tickets makes the relay refuse an auditor.
 type Capacity[Subscription comparable] struct {
 	entries  map[Subscription]entry
 	sponsors map[protocol.SponsorID]*sponsorShare
+	// freeByteRate is the bandwidth that the last ShedTraffic left, without what has been reserved since.
+	freeByteRate float64
 }
 
 type entry struct {
@@ -56,6 +61,9 @@ type streamShare struct {
 	share
 	// subscriptions hold Subscription values, oldest first.
 	subscriptions [priorityCount]list.List
+	// byteRate is what one subscription receives a second. minPriority is above that of the last one that was shed.
+	byteRate    float64
+	minPriority Priority
 }
 
 // NewCapacity returns a Capacity without subscriptions.
@@ -74,7 +82,9 @@ func (c *Capacity[Subscription]) Admit(subscription Subscription, request Reques
 		var sponsor *sponsorShare
 		if sponsor, isFull = findMostLoaded(c.sponsors, request.Sponsor, priority); isFull {
 			stream, _ := findMostLoaded(sponsor.streams, request.Stream, priority)
-			removed = stream.subscriptions[priority].Back().Value.(Subscription)
+			if removed = stream.subscriptions[priority].Back().Value.(Subscription); request.IsLimited {
+				removed = stream.subscriptions[priority].Front().Value.(Subscription)
+			}
 			c.Remove(removed)
 		}
 	}

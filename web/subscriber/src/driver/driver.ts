@@ -51,9 +51,9 @@ export class Driver {
   ) {
     this.core = new Core({ mode: settings.mode, hasLiveBackup: settings.liveBackup ?? false, random: Math.random });
     this.issuer = new IssuerSession(settings, key);
-    this.keeper = new GrantKeeper(this.issuer, {
+    this.keeper = new GrantKeeper(this.issuer, settings.mode.after !== undefined, {
       handleGrant: (grant) => this.handleGrant(grant),
-      handleTicket: (ticket) => this.links.forEach((link) => link.renewTicket(ticket)),
+      handleTicket: (ticket, relayId) => this.links.forEach((link, id) => id === (relayId ?? id) && link.renewTicket(ticket)),
       handleRefusal: (refusal) => this.handleRefusal(refusal),
     });
     this.receipts = new Receipts(key, this.keeper, this.issuer);
@@ -181,6 +181,7 @@ export class Driver {
       case ActionKind.Ping:
         return link?.sendPing();
       case ActionKind.Repair:
+        this.keeper.showUnlimitedTicket(action.relay);
         return link?.requestRepair(action.after, action.until);
       case ActionKind.Report:
         return void this.receipts.signLossReport(this.createStatement(this.primaryRelayId, action.service)).then((report) => link?.sendReceipt(report));
@@ -202,11 +203,11 @@ export class Driver {
   }
 
   private openLink(relayId: RelayId, mode: Mode): void {
-    const { grant, ticket } = this.keeper.credentials;
+    const { grant } = this.keeper.credentials;
     const link: RelayLink = new RelayLink({
       relay: grant.route.relays.find((relay) => relay.relayId === relayId)!,
       grant,
-      ticket,
+      ticket: this.keeper.getTicket(relayId),
       key: this.key,
       mode,
       runFrame: this.highestRun?.frame,
@@ -224,6 +225,7 @@ export class Driver {
       const generation = getGeneration(event.header.firstSequence);
       if (generation > (this.highestRun?.generation ?? 0n)) this.highestRun = { generation, frame: event.frame.slice() };
     }
+    if ("header" in event) this.keeper.advanceTicket(event.header);
     while (this.core.isPaused && this.links.get(relay) === source) await this.changed.wait();
     if (this.links.get(relay) === source) this.handleEvent({ kind: EventKind.Link, relay, link: event });
   }

@@ -1,10 +1,12 @@
 import { AccessError } from "../api.js";
 import type { Ticket } from "../generated/streamjury/v1/ticket_pb.js";
 import { distantPast, getBackoff, millisecond, second } from "../time.js";
+import type { Header } from "../wire/header.js";
 import { getTime, Timer } from "./clock.js";
 import { convertToError } from "./errors.js";
 import type { Grant } from "./grant.js";
 import type { IssuerSession } from "./issuer.js";
+import { TicketSeries } from "./ticket_series.js";
 
 /** The first delay between two ticket requests. It doubles while they change nothing. */
 const minGrantInterval = 250 * millisecond;
@@ -13,8 +15,8 @@ const maxUrgentGrantInterval = 5 * second;
 
 export interface GrantListener {
   handleGrant(grant: Grant): void;
-  /** Receives the ticket that links must show from now on. */
-  handleTicket(ticket: Ticket): void;
+  /** Receives the ticket that the link to relayId, or else every link, must show from now on. */
+  handleTicket(ticket: Ticket, relayId?: number): void;
   /** Receives a refusal after which no ticket gives access to new messages. */
   handleRefusal(refusal: AccessError): void;
 }
@@ -25,6 +27,7 @@ export class GrantKeeper {
   error: Error | undefined;
 
   private current: { grant: Grant; ticket: Ticket } | undefined;
+  private series = new TicketSeries([]);
   private isRequesting = false;
   private answeredAt = distantPast;
   /** Counts consecutive requests that failed, or came early and changed nothing. */
@@ -37,6 +40,7 @@ export class GrantKeeper {
 
   constructor(
     private readonly issuer: IssuerSession,
+    private readonly isResumed: boolean,
     private readonly listener: GrantListener,
   ) {}
 
@@ -44,7 +48,7 @@ export class GrantKeeper {
     return this.current !== undefined;
   }
 
-  /** The latest grant, and the one of its tickets to show. */
+  /** The latest grant, and the one of its tickets to show the primary relay. */
   get credentials(): { readonly grant: Grant; readonly ticket: Ticket } {
     if (!this.current) throw new Error("the subscription has no grant yet");
     return this.current;
@@ -67,8 +71,28 @@ export class GrantKeeper {
     this.scheduleRenewal();
   }
 
+  getTicket(relayId: number): Ticket {
+    const { grant, ticket } = this.credentials;
+    return ticket.batchLimit > 0 && ticket.relayId !== relayId ? grant.ticket : ticket;
+  }
+
+  advanceTicket(header: Header): void {
+    if (!this.current || this.current.ticket.batchLimit === 0) return;
+    const shown = this.current.ticket;
+    this.series.observeHeader(header);
+    this.current.ticket = this.series.ticket ?? this.current.grant.ticket;
+    if (this.current.ticket !== shown) this.listener.handleTicket(this.current.ticket, shown.relayId);
+  }
+
+  showUnlimitedTicket(relayId: number): void {
+    if (this.getTicket(relayId).batchLimit > 0) this.showTicket(this.credentials.grant.ticket);
+  }
+
   showReserveTicket(): void {
-    const ticket = this.current?.grant.message.reserveTicket;
+    this.showTicket(this.current?.grant.message.reserveTicket);
+  }
+
+  private showTicket(ticket: Ticket | undefined): void {
     if (!this.current || !ticket || ticket === this.current.ticket) return;
     this.current.ticket = ticket;
     this.listener.handleTicket(ticket);
@@ -97,7 +121,8 @@ export class GrantKeeper {
 
   private replaceGrant(grant: Grant): void {
     if (!this.refresh || grant.route.routeVersion !== this.current?.grant.route.routeVersion) this.attemptCount = 0;
-    this.current = { grant, ticket: grant.ticket };
+    this.series = new TicketSeries(this.current || this.isResumed ? [] : grant.message.limitedTickets);
+    this.current = { grant, ticket: this.series.ticket ?? grant.ticket };
     this.error = this.refresh = undefined;
     this.reserveTimer.schedule(grant.reserveAt);
     this.listener.handleTicket(grant.ticket);

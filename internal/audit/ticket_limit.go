@@ -1,0 +1,33 @@
+package audit
+
+import (
+	"math"
+	"time"
+
+	"github.com/streamjury/streamjury/internal/rules"
+)
+
+// GetBatchCount returns the batches that the sample's tickets must cover: twice as many as it expects.
+func (o TicketOrder) GetBatchCount() uint32 {
+	return uint32(min(2*o.window.estimateCost().frames, math.MaxUint32))
+}
+
+// EndEarly ends a sample whose last ticket is used up. An outage that is not yet confirmed does not count, because the
+// relay may now stop sending.
+func (s *Sample) EndEarly(now time.Time) []LinkAction {
+	s.actions = s.actions[:0]
+	s.closeLink(now, &s.link)
+	s.closeLink(now, &s.outage.control)
+	s.endedAt = now
+	return s.actions
+}
+
+// GetPeerBudget returns the capacity and the refill, in messages, of the bucket to which a sponsor holds a peer with
+// deliveriesPerEpoch on its streams. Where no sentinel watches, every peer must be able to complete a check.
+func GetPeerBudget(deliveriesPerEpoch float64, hasSentinel bool) (capacity, refillPerEpoch float64) {
+	share, minCapacity := peerPolicy.unwatchedShare, float64(peerCheckMessages)
+	if hasSentinel {
+		share, minCapacity = peerPolicy.watchedShare, 0
+	}
+	return max(minCapacity, rules.WindowEpochs*share*deliveriesPerEpoch), share * deliveriesPerEpoch
+}

@@ -1,0 +1,91 @@
+package issuer
+
+import (
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/streamjury/streamjury/internal/audit"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+const (
+	// batchesPerChargedBatch makes a ticket's price the least that its holder's own budget charges for the sample: it orders
+	// twice the batches that it expects, a ticket covers half of its limit, and the limits are a factor of 4 apart.
+	batchesPerChargedBatch = 16
+	// minBatchInterval is about the least time between a publisher's batches.
+	minBatchInterval = time.Millisecond
+)
+
+// budgetID names a relay's budget as a stream peer or, with a case, that of its seats on one panel.
+type budgetID struct {
+	relay      protocol.RelayID
+	caseID     protocol.CaseID
+	panelIndex int
+}
+
+// auditBudget is a token bucket of audit messages.
+type auditBudget struct {
+	budgetID
+	capacity   float64
+	refillPerS float64
+}
+
+type spending struct {
+	messageCount float64
+	updatedAt    protocol.Timestamp
+}
+
+// budgetTable holds relays to the budgets that honest ones keep by themselves. It is safe for concurrent use.
+type budgetTable struct {
+	mutex     sync.Mutex
+	spendings *simplelru.LRU[budgetID, spending]
+}
+
+func newBudgetTable() *budgetTable {
+	spendings, _ := simplelru.NewLRU[budgetID, spending](maxAuditorCount, nil) // It fails only for a size below 1.
+	return &budgetTable{spendings: spendings}
+}
+
+// chargeTicket charges price if budget covers it and admitTicket then returns true, which it reports.
+func (t *budgetTable) chargeTicket(budget auditBudget, price float64, now protocol.Timestamp, admitTicket func() bool) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	spent, _ := t.spendings.Get(budget.budgetID)
+	now = max(now, spent.updatedAt)
+	spent.messageCount = max(0, spent.messageCount-budget.refillPerS*now.Sub(spent.updatedAt).Seconds())
+	if spent.messageCount+price > budget.capacity || !admitTicket() {
+		return false
+	}
+	t.spendings.Add(budget.budgetID, spending{spent.messageCount + price, now})
+	return true
+}
+
+// getTicketPrice returns the audit messages that a ticket of stream with batchLimit is charged.
+func (i *Issuer) getTicketPrice(stream protocol.StreamID, batchLimit uint32) float64 {
+	messagesPerBatch := max(1, float64(i.audiences.getMessagesPerEpoch(stream))*minBatchInterval.Seconds()/i.epochLength.Seconds())
+	return messagesPerBatch * float64(batchLimit) / batchesPerChargedBatch
+}
+
+// getPeerBudget returns what the sponsor's deliveries at relay let it spend as a stream peer.
+func (i *Issuer) getPeerBudget(routes *routeTable, relay protocol.RelayID) auditBudget {
+	sponsor := routes.GetOwnSponsor()
+	capacity, refillPerEpoch := audit.GetPeerBudget(i.audiences.getDeliveries(relay), len(sponsor.GetServices().GetSentinelAddresses()) > 0 && !sponsor.GetRestricted())
+	return auditBudget{budgetID{relay: relay}, capacity, refillPerEpoch / i.epochLength.Seconds()}
+}
+
+func (t *audienceTable) getMessagesPerEpoch(stream protocol.StreamID) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.reported[stream].messagesPerEpoch
+}
+
+func (t *audienceTable) getDeliveries(relay protocol.RelayID) float64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if load := t.loads[relay]; load != nil {
+		return load.deliveryWeight
+	}
+	return 0
+}
