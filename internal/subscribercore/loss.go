@@ -50,9 +50,11 @@ func (s *Subscription) startLossRecord(primary protocol.RelayID) {
 	s.loss = lossState{relay: primary, since: s.now, policy: NewLossPolicy(s.now, s.route.EpochLength, s.config.Random)}
 }
 
+// recordPrimaryFault leaves out a declared gap in the feed's backlog, which may precede the relay's assignment.
 func (s *Subscription) recordPrimaryFault(event LinkEvent, fault Fault) {
 	s.loss.lastFault = cmp.Or(fault, s.loss.lastFault)
-	if event.Kind == LinkFrame && fault != FaultNone && fault != FaultLate {
+	isOldGap := fault == FaultDeclaredGap && event.Header.Previous.Sequence <= s.relays[0].link.backlogUntil
+	if event.Kind == LinkFrame && fault != FaultNone && fault != FaultLate && !isOldGap {
 		s.loss.omittedUntil, s.loss.omissionFault = event.Header.Previous.Sequence, fault
 	}
 }

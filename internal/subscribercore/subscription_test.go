@@ -213,6 +213,16 @@ var scenarios = map[string]func(*testing.T, *model){
 		m.advance(time.Minute)
 		require.Zero(t, m.getLostCount())
 	},
+	"declared_gap_in_a_backlog_is_no_loss": func(t *testing.T, m *model) {
+		m.publishBatches(10, time.Second)
+		m.advance(2 * deadline)
+		m.relays[0].setBehavior(behavior{dropRate: 0.5, declaresGaps: true})
+		m.subscribe(Config{Mode: Mode{Start: StartAfter, After: m.batches[0].GetHead().Sequence}})
+		m.advance(time.Minute)
+		m.requireNoGap()
+		require.Positive(t, m.core.GetCounters().RepairedMessages)
+		require.Zero(t, m.getLostCount())
+	},
 	"pause_is_no_fault": func(t *testing.T, m *model) {
 		m.subscribe(Config{})
 		m.setPaused(true)

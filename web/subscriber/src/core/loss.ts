@@ -57,10 +57,12 @@ export function startLossRecord(core: Core, primary: RelayId): void {
   core.loss = new LossState(core, primary);
 }
 
-export function recordPrimaryFault({ loss }: Core, event: LinkEvent, fault: Fault): void {
+/** Leaves out a declared gap in the feed's backlog, which may precede the relay's assignment. */
+export function recordPrimaryFault({ loss, primary }: Core, event: LinkEvent, fault: Fault): void {
   if (fault === Fault.None) return;
   loss.lastFault = fault;
   if (event.kind === LinkEventKind.Frame && fault !== Fault.Late) {
+    if (fault === Fault.DeclaredGap && event.header.previous.sequence <= primary.link!.backlogUntil) return;
     loss.omittedUntil = event.header.previous.sequence;
     loss.omissionFault = fault;
   }
