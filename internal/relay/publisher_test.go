@@ -214,3 +214,23 @@ func TestRelayIsAWitnessOnlyWhileItHasCarriedTheStreamSinceAPublishersFrame(t *t
 	f.updateRoute(func(*apiv1.StreamRoute) {})
 	require.False(t, isWitness(0), "the relay was unassigned meanwhile")
 }
+
+func TestRelayEvictsBatchesOfAKeyThatWasReplacedTwice(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	var batches []wire.Frame
+	var head wire.Position
+	for index := range wire.Generation(3) {
+		f.publisherKey = identity.GenerateKey()
+		f.updateRoute(func(route *apiv1.StreamRoute) {
+			route.PreviousPublisherKey, route.PublisherKey = route.PublisherKey, f.publisherKey.Public().Bytes()
+		})
+		publisher := f.startRun(0, f.getStream().StartRun(wire.Run{Generation: wire.MinGeneration + index, ID: 1}, head, false))
+		batches = append(batches, publisher.publishBatches(1)...)
+		head = publisher.run.GetNextHeader().Previous
+	}
+	subscriber := f.subscribeAt(0, startAfter(0))
+	subscriber.expectFrames(batches[1:]...)
+	subscriber.requestRepair(1, 0, head.Sequence)
+	subscriber.expectRepair(1, batches[1:]...)
+}

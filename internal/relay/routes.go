@@ -139,7 +139,7 @@ func (s *Server) SetRoutes(routes []*apiv1.StreamRoute) {
 	defer s.mutex.Unlock()
 	s.declaredCapacity = int(protocol.GetRelayCapacity(declaredCapacity))
 	for id, st := range s.streams {
-		if r := assigned[id]; r != nil && r.tickets.Scope != st.route.Load().tickets.Scope {
+		if r := assigned[id]; r != nil && !st.canContinue(r) {
 			s.removeStreamLocked(st, now)
 		} else {
 			st.setRoute(r, now)
@@ -171,8 +171,7 @@ func (st *stream) setRoute(updated *route, now time.Time) {
 	st.route.Store(updated)
 	st.unassignedAt, st.isClosed = time.Time{}, false
 	if updated.publisherKey != current.publisherKey {
-		st.dismissPublisherLocked()
-		st.follower.cancelAll()
+		st.replacePublisherKeyLocked()
 	}
 }
 

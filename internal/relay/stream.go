@@ -37,6 +37,8 @@ type stream struct {
 	// mutex guards the fields below.
 	mutex sync.Mutex
 	log   streamlog.Log
+	// keyStart is the log's head when the publisher key was last replaced.
+	keyStart protocol.Sequence
 	// batchCount and batchBytes cover every batch that the log has accepted.
 	batchCount, batchBytes int64
 	// fanOuts has an element for each shard, which is nil while the shard has no feed of the stream.

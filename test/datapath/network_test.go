@@ -33,6 +33,8 @@ const (
 	relayCount  = 5
 	issuerCount = 2
 	streamName  = "quotes"
+	// testTimeout only ends a test that hangs. It covers all of a test's waits together.
+	testTimeout = 10 * time.Minute
 )
 
 var tokenSecret = bytes.Repeat([]byte{7}, issuer.MinTokenSecretSize)
@@ -76,8 +78,10 @@ func newNetwork(t testing.TB, options networkOptions) *testNetwork {
 	ledger := ledgertest.Start(t, ledgertest.Config{
 		EpochLength: options.epochLength, AdjustGenesis: func(g *apiv1.Genesis) { g.FormatVersion = genesis.MaxFormatVersion },
 	})
+	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
+	t.Cleanup(cancel)
 	n := &testNetwork{
-		networkOptions: options, t: t, ctx: ledger.NewContext(), logger: slog.New(slog.DiscardHandler), ledger: ledger,
+		networkOptions: options, t: t, ctx: ctx, logger: slog.New(slog.DiscardHandler), ledger: ledger,
 		relays: map[protocol.RelayID]*testRelay{}, lossReports: make(chan relay.LossReport, 1000),
 	}
 	for range relayCount {

@@ -171,12 +171,19 @@ func (h *history) Trim(retention Retention) {
 		if h.byteCount <= maxBytes && oldest.lastReceivedAt >= retention.OldestReceiveTime {
 			return
 		}
-		h.floor = oldest.getLastEntry().last
-		if count := h.searchGaps(h.floor); count > 0 {
-			h.evictedGapEnd, h.gaps = h.gaps[count-1].Until, h.gaps[count:]
-		}
-		h.byteCount -= cap(oldest.frames)
-		*oldest = segment{}
+		h.EvictThrough(oldest.getLastEntry().last)
+	}
+}
+
+// EvictThrough raises the floor to last, which ends a batch.
+func (h *history) EvictThrough(last protocol.Sequence) {
+	h.floor = max(h.floor, last)
+	if count := h.searchGaps(last); count > 0 {
+		h.evictedGapEnd, h.gaps = h.gaps[count-1].Until, h.gaps[count:]
+	}
+	for len(h.segments) > 0 && h.segments[0].getLastEntry().last <= last {
+		h.byteCount -= cap(h.segments[0].frames)
+		h.segments[0] = segment{}
 		h.segments = h.segments[1:]
 	}
 }
@@ -218,7 +225,7 @@ func (h *history) GetOldestCursor() protocol.Sequence {
 
 // ReadChunk returns the start of what is retained of (after, until].
 func (h *history) ReadChunk(after, until protocol.Sequence) Chunk {
-	if after >= until {
+	if after = max(after, h.floor); after >= until {
 		return Chunk{}
 	}
 	index := h.searchSegments(after)
