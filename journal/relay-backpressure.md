@@ -32,7 +32,19 @@ gets 64 MiB through backpressure.
 - A relay without a publisher link picked peers at random, with a doubling delay. In one of four test runs it had not tried
   all three peers after about ten minutes of its clock. It now rotates through them.
 
-## Removed
+## One slow reader
 
-Version 1 held live messages for up to 6 s while it asked peers to fill a gap. Subscribers now repair from a backup
-themselves, so the relay declares the gap and goes on.
+The flag first rose at a lag of 16 MiB, and a stream without a declared rate then fell to 1 MiB/s for as long as the reader liked.
+A reader that is slow for a burst and one that is slow for ever look the same at first, so the design can only bound the effect.
+
+| Option | Outcome |
+|---|---|
+| No backpressure without a declared rate | Not built. A relay with hundreds of busy streams has only megabytes free for a burst. |
+| A time limit for each connection | Not built. The reader reconnects, and a lying relay needs no reader. |
+| A time budget in the publisher | Not built. A fast stream would fall to 1 MiB/s whenever the budget had refilled. |
+| The flag rises only near half of what the stream can retain | Chosen. In the test a 40 MiB burst raises none. |
+| A reader that is over a minute behind raises none | Chosen. Otherwise one that stays far behind a slow stream flattens all its bursts. |
+| The floor is twice the stream's moving average | Chosen. A steady stream is never slowed, and under a lasting flag the floor grows by a factor of e each minute. In the test a new stream of 2 MB/s is slowed at first, and no longer after 90 s. |
+
+The higher floor does not apply while a majority of relays is slow, because it would only overflow the publisher's buffer sooner.
+The cost is that backpressure now protects a burst that the reader needs about a minute for, and no longer one of any length.

@@ -43,8 +43,8 @@ These too were compared on paper.
 | After a crash, sign the highest head of a majority as the exact end | One lying or restarted relay in the intersection hides a confirmed message. |
 | Generation above the relays' signed proofs, the ledger's time and the disk; each relay grants it to one run ID | Chosen. It costs two round trips at the start. |
 
-A run names its predecessor's end as exact only from a signed `RunEnd`, and only when three quarters of the relays show a
-proof. If a late relay then reveals a later message, the publisher starts another run that is marked uncertain. The same
+A run names its predecessor's end as exact only from a signed `RunEnd`, and only when every relay is a
+witness. If a late relay then reveals a later message, the publisher starts another run that is marked uncertain. The same
 mechanism continues a run that has used its 2^26 numbers.
 
 The ledger's time first looked like a sufficient lower bound, in whole seconds. A test that crashed a publisher and
@@ -56,14 +56,37 @@ publishers now take the median of the times that the relays state.
 A lying relay can grant one generation twice, as can a start that reaches only a minority. Each frame therefore names
 the run ID of its previous message too, which turns that case into a reported gap, for 8 bytes a batch.
 
-The first draft required proofs from a bare majority. One liar of five could then hide a whole confirmed run, if the two
-other relays that had it stayed unreachable. Requiring every relay would turn each restart into a reported gap while any
-one relay is down, and a lying majority could still confirm a run and show it to nobody. With three quarters, five relays
-tolerate one that is down or one that lies.
+## What a run can know
 
-Two liars of five can still hide a run that only they and one unreachable relay received. The next publisher then sees four
-equal proofs and one silent relay, exactly as after a clean restart with one relay down, so no threshold separates the two
-cases. That needs a witness outside the relays, such as each run's generation on the ledger, which is not built.
+Of n relays, any majority m confirms. Suppose that the new run hears nothing from k relays, or that they have forgotten
+the stream, and that f relays may lie. If k + f >= m, two histories give it, its disk, the ledger and every subscriber the same inputs:
+
+1. The last run ended cleanly, and k relays are down.
+2. After that run another host reached only those k relays and the liars, saw its messages confirmed, and stopped.
+
+The second needs a report, so the first gets one too. With five relays and two liars, k must be 0: one can have no
+silent gap, or no false alarm while a relay is down, but not both.
+
+| option | result |
+|---|---|
+| Proofs from a bare majority (first draft) | One liar of five hides a run. |
+| Proofs from three quarters (second draft) | Two liars hide a run, and two relays that are down still cause a false alarm. |
+| Trust the publisher's own disk | Not built. It shows this host's runs, and says nothing of a standby's. |
+| A register of generations at the ledger or the issuers | Not built. If it is optional, history 2 did not write it. If it is required, a standby gets no confirmation during an outage. |
+| A run needs three quarters before anything is confirmed, and its successor reads three quarters | Not built. It is safe and tolerates one relay that is down, but a start with two down fails every `Flush`. |
+| Report only when the honest relay returns with its proof | Kept as a second line. Alone it is silent for ever if that relay has restarted. |
+| Every relay is a witness, and the disk records no later run | Chosen. A false alarm costs less than a silent gap. One lying relay can cause that alarm at each restart. |
+
+Now one honest relay of the confirming majority is enough, and a run from the same state directory cannot be hidden at all once
+its generation is on disk. Two cases remain, in which nobody who could tell has the information:
+
+- Every relay that confirmed another host's run lies, or has restarted and then heard an older run that was still publishing.
+- No new run starts. The older run continues beside the hidden one, and its subscribers learn of that one only when an honest relay that
+  holds it is reachable. They pass none of its sequence numbers before.
+
+Writing the argument down showed two more ways to hide a run. A restarted relay counted if it had copied an old `RunEnd` from a lying
+peer, so the relay now states whether it is a witness. And with no liar at all, another run could be confirmed between
+the proofs and the claim; as in Paxos, only the answer to the claim itself can be relied on.
 
 Subscribers show each relay a proof of the highest run that they have seen, so restarted relays do not confirm a superseded
-publisher. The next publisher does not count such a proof toward the three quarters, because the relay has forgotten the rest.
+publisher. Such a proof makes no relay a witness.
