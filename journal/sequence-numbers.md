@@ -84,8 +84,9 @@ its generation is on disk. Two cases remain, in which nobody who could tell has 
 - No new run starts. The older run continues beside the hidden one, and its subscribers learn of that one only when an honest relay that
   holds it is reachable. They pass none of its sequence numbers before.
 
-Writing the argument down showed two more ways to hide a run. A restarted relay counted if it had copied an old `RunEnd` from a lying
-peer, so the relay now states whether it is a witness. And with no liar at all, another run could be confirmed between
+Writing the argument down showed three more ways to hide a run. A restarted relay counted if it had copied an old `RunEnd` from a lying
+peer, so the relay now states whether it is a witness. A relay that left a position vacant was not missed, so its peers now stop being
+witnesses. And with no liar at all, another run could be confirmed between
 the proofs and the claim; as in Paxos, only the answer to the claim itself can be relied on.
 
 Subscribers show each relay a proof of the highest run that they have seen, so restarted relays do not confirm a superseded

@@ -1031,8 +1031,8 @@ type StreamAck struct {
 	// True while a subscriber that keeps reading is far behind. The publisher then accepts new messages no faster than
 	// the stream's declared rate. It goes on sending those that it has accepted, and the relay goes on reading.
 	Backpressure bool `protobuf:"varint,7,opt,name=backpressure,proto3" json:"backpressure,omitempty"`
-	// True when the relay has carried the stream, without a restart, since it last took a frame from a publisher. A
-	// head_proof from a peer or subscriber does not show that the relay has forgotten no later run.
+	// True when, since the relay last took a frame from a publisher, it has not restarted and neither it nor a peer has
+	// left the stream. A head_proof from a peer or subscriber does not show that no later run was forgotten.
 	Witness       bool `protobuf:"varint,8,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -72,7 +72,7 @@ func (st *stream) listPeers() []*apiv1.RelayEndpoint {
 // checkFollowerLocked starts to follow one more peer when that is due, and stops once the publisher is back.
 func (st *stream) checkFollowerLocked(now time.Time) {
 	f, attempts := &st.follower, &st.follower.attempts
-	// A newly assigned relay has no link to wait for, and the publisher may not know of it yet.
+	// After a change of the route, the publisher may not know of this relay yet.
 	isUrgent := !st.isWitness && f.currentCount == 0 && f.dialCount < followedPeerCount
 	switch {
 	case st.hasPublisher || st.isClosed:

@@ -213,6 +213,11 @@ func TestRelayIsAWitnessOnlyWhileItHasCarriedTheStreamSinceAPublishersFrame(t *t
 	publisher.waitForAck(func(ack *apiv1.StreamAck) bool { return ack.GetRefusal() != 0 })
 	f.updateRoute(func(*apiv1.StreamRoute) {})
 	require.False(t, isWitness(0), "the relay was unassigned meanwhile")
+
+	publisher.publishBatches(1)
+	require.True(t, isWitness(0))
+	f.updateRoute(func(route *apiv1.StreamRoute) { route.Relays[1] = new(apiv1.RelayEndpoint) })
+	require.False(t, isWitness(0), "a peer has left")
 }
 
 func TestRelayEvictsBatchesOfAKeyThatWasReplacedTwice(t *testing.T) {

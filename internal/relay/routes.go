@@ -168,6 +168,11 @@ func (st *stream) setRoute(updated *route, now time.Time) {
 	} else {
 		updated.previousServiceKeyExpiry = now.Add(st.server.config.getRenewalTimeout())
 	}
+	for _, peer := range current.GetRelays() { // A peer that has left cannot show what it confirmed.
+		if key, err := identity.NewPublicKey(peer.GetNodeKey()); err == nil && updated.findRelay(key) == nil {
+			st.isWitness = false
+		}
+	}
 	st.route.Store(updated)
 	st.unassignedAt, st.isClosed = time.Time{}, false
 	if updated.publisherKey != current.publisherKey {

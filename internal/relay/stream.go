@@ -57,7 +57,7 @@ type stream struct {
 	acceptedAt time.Time
 	follower   followerState
 	filler     fillerState
-	// isWitness means that a publisher link has delivered a frame since the stream was last assigned.
+	// isWitness means that a publisher link has delivered a frame since the stream was assigned or last lost a relay.
 	isWitness bool
 	// hasPublisher and isStalled are what the feeds were last told.
 	hasPublisher, isStalled bool
