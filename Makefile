@@ -22,15 +22,15 @@ demo: build
 	bin/streamjury-sim demo
 
 # Tests that open sockets or start daemons run on the protocol's real timeouts, so they run after the simulations, which
-# fill every core, and only REAL_TIME_JOBS packages at once. The race detector needs cgo.
-REAL_TIME_JOBS ?= 3
+# fill every core, and only a few at once. The race detector needs cgo.
+REAL_TIME_FLAGS ?= -p 3 -parallel 8
 GO_TEST = CGO_ENABLED=1 go test -race -timeout 30m
 REAL_TIME_PACKAGES = $(filter-out %/ledgersim %/layout,$(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | \
 	grep -E '[[ ](net|net/http/httptest|os/exec|[^ ]*/(ledgertest|devnet|internal/relay))[] ]' | cut -d ' ' -f 1))
 
 test:
 	@$(GO_TEST) $(filter-out $(REAL_TIME_PACKAGES),$(shell go list ./...))
-	@$(GO_TEST) -p $(REAL_TIME_JOBS) $(REAL_TIME_PACKAGES)
+	@$(GO_TEST) $(REAL_TIME_FLAGS) $(REAL_TIME_PACKAGES)
 
 # Needs npm and Chromium; CHROMIUM may name the program.
 test-browser:
