@@ -10,7 +10,7 @@ other records, and served them. Nothing tied the archive to the history, or a cl
 | Option | Result (by argument, unless a test is named) |
 |---|---|
 | The leader puts its root in each seal | A diverged leader writes an entry that stops every correct node at each replay |
-| A majority confirms the root before each answer | One more round trip for every call, and the first release cannot answer. Not built |
+| A majority confirms the root before each answer | Rejected at first for its round trip, and built later (below) |
 | Check every reveal's signature | A replay of one snapshot interval holds thousands of pairings |
 | **Check the newest reveal of each batch** | Chosen. One root covers all earlier records, and it works with leaders of the first release |
 | **Compare roots in the members' reports** | Chosen too. A node whose round numbers are off ignores every reveal, and a diverged leader produces none |
@@ -18,7 +18,24 @@ other records, and served them. Nothing tied the archive to the history, or a cl
 I expected those two to be enough. Writing `test/upgrade` showed a third case: a diverged leader whose followers run the
 first release gets neither a reveal nor a root. It now exits when a majority's shares do not sign its checkpoint.
 
-What remains is up to one round in which a node answers from a record that it has just computed differently.
+## Before each answer
+
+Those checks left up to one round in which a node answered from a record that it had just computed differently. In
+`test/upgrade`, a watcher received the wrong settlement beside peers of either release.
+
+I had assumed a request to the peers for each call. Nodes can instead send their root after each batch, so a call waits
+only when it has read a record that is younger than one message delay. One interceptor covers every call, also its errors.
+
+| Three alternating runs | Median of one transfer at a time, ms | Transfers/s from 1,000 goroutines |
+|---|---|---|
+| Without the wait | 2.02, 1.74, 1.60 | 18,779; 25,531; 24,836 |
+| With it | 1.80, 1.89, 1.78 | 25,217; 24,557; 26,840 |
+
+A throwaway test ran three nodes and their clients in one process, with 6 processors at raised priority on a busy
+machine. Between sites, a write through the leader needs one more round trip, which I did not measure.
+
+Skipping the wait between equal builds would miss faulty memory and nondeterminism. The first release sends no root, so
+beside a majority of it the signed rounds confirm. It also logs each root as a malformed message, and therefore gets none.
 
 ## The archive
 

@@ -44,7 +44,7 @@ list only one another.
 | The newer member shows the admin's transaction | Needs the chain of admin keys too |
 | **It shows the founder's own earlier signature** | Chosen. Wiped founders now also rejoin without a `members` setting |
 
-Founders that are also cut off from every newer member cannot know, by any protocol. That is left to the clients.
+Founders that are also cut off from every newer member cannot know, by any protocol.
 
 The simulation found a gap in my version (seeds 27, 145, 301, 325 and 380 of 600): founders on directories from before
 both a restore and the growth admitted one another. Honouring introductions of a newer lineage did not cure it, because
@@ -57,3 +57,22 @@ themselves. A refusal by a newer lineage now blocks admission too.
 lineage. Continuing from a minority of disks used to be automatic and silent, and now takes `salvage` and `restore`.
 Salvage applies entries beyond the stored commit index, which lags: with that line removed, seed 49 lost applied records
 although a majority of directories was intact.
+
+## A fork that is already running
+
+Introductions only blocked an admission. Founders that had admitted one another kept serving after a newer member reached
+them, and exchanged Raft messages with it.
+
+| How a running node knows | Result |
+|---|---|
+| Any introduction newer than its membership | Also true of a lagging follower |
+| One that is newer than its admission's floor | Also true of a paused original whose clone saw the change |
+| **A linearizable read still lacks the introduced membership** | Chosen. Only a second quorum can answer such a read |
+
+The node stays up to report the fork, and marks its directory: after an exit, systemd would start the same fork again.
+My first version let each founder make its own read, so the last one had no quorum and never knew. It now takes the
+evidence of a node with the same membership.
+
+Nodes and fresh clients use their configured members only when a *majority* of them is unknown to the history. Any
+unknown member would refuse the guide's own procedure, which lists a member before it is added. Within the fault bound,
+the founders are a minority, so a current list always has that majority.

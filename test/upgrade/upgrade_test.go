@@ -204,6 +204,7 @@ func TestRollingUpgradeFromTheFirstRelease(t *testing.T) {
 		l.restartNodes(step.binary, step.id)
 		l.requireAgreement()
 	}
+	require.NotContains(t, l.readLog(3), "envelope was ignored")
 	_, err := l.runCommand("admin activate-rules 2 --members 1.json")
 	require.ErrorContains(t, err, "ledger member 3")
 	l.mustRun("export --out mixed.export")

@@ -101,6 +101,11 @@ func (r *Replica) receiveEnvelope(envelope *replicapb.Envelope) {
 		r.config.OnDigest(protocol.ReplicaID(envelope.From), body.StateDigest)
 		return
 	}
+	if envelope.Generation > 0 {
+		r.digestReaders.LoadOrStore(envelope.From, nil)
+	} else {
+		r.digestReaders.Delete(envelope.From)
+	}
 	if introduction := envelope.GetIntroduction(); isOwnLineage && introduction.GetIssuerId() == envelope.From {
 		r.introductions.add(introduction)
 	}

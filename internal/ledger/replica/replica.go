@@ -43,6 +43,8 @@ type Replica struct {
 	voterIDs  atomic.Pointer[[]protocol.ReplicaID]
 
 	introductions *heldIntroductions
+	// digestReaders holds the IDs of the peers whose release has claims. An older one logs every digest as malformed.
+	digestReaders sync.Map
 
 	// proposals and reads are emptied on every turn of runCore; the core enforces their limits.
 	proposals *mailbox[consensus.Proposal]
@@ -182,7 +184,9 @@ func (r *Replica) SendDirect(to protocol.ReplicaID, payload []byte) {
 // BroadcastDigest sends digest to every other member's Config.OnDigest, without blocking. It may be lost.
 func (r *Replica) BroadcastDigest(digest *replicapb.StateDigest) {
 	for _, id := range r.transport.ListPeers() {
-		r.sendOutsideLog(id, &replicapb.Envelope{Body: &replicapb.Envelope_StateDigest{StateDigest: digest}})
+		if _, isReader := r.digestReaders.Load(uint64(id)); isReader {
+			r.sendOutsideLog(id, &replicapb.Envelope{Body: &replicapb.Envelope_StateDigest{StateDigest: digest}})
+		}
 	}
 }
 
