@@ -310,7 +310,8 @@ type SponsorServices struct {
 	ServiceKey []byte                 `protobuf:"bytes,1,opt,name=service_key,json=serviceKey,proto3" json:"service_key,omitempty"`
 	// Stream s is served by issuer_addresses[s.id % count].
 	IssuerAddresses []string `protobuf:"bytes,2,rep,name=issuer_addresses,json=issuerAddresses,proto3" json:"issuer_addresses,omitempty"`
-	// The first one that is available audits; the others are standbys. Empty when the sponsor runs no sentinel.
+	// The first ones, one for every 1,024 relays, divide the audit; the others are standbys.
+	// Empty when the sponsor runs no sentinel.
 	SentinelAddresses []string `protobuf:"bytes,3,rep,name=sentinel_addresses,json=sentinelAddresses,proto3" json:"sentinel_addresses,omitempty"`
 	// The sponsor key's signature of service_key, of at most 256 bytes. The ledger does not interpret it.
 	Endorsement   []byte `protobuf:"bytes,4,opt,name=endorsement,proto3" json:"endorsement,omitempty"`

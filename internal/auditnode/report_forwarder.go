@@ -44,7 +44,7 @@ func newReportForwarder(epochLength time.Duration, callSentinel sentinelCall) *r
 	return &reportForwarder{callSentinel: callSentinel, retryInterval: traffic.GetTickInterval(epochLength), failedAt: failedAt}
 }
 
-// forwardReport sends a relay's report to the first of its stream's sentinels that answers.
+// forwardReport sends a relay's report to the first by rank of its stream's sentinels that answers.
 func (f *reportForwarder) forwardReport(ctx context.Context, snapshot *view.Snapshot, report *apiv1.Receipt) {
 	route := snapshot.Routes[protocol.StreamID(report.GetTicket().GetStreamId())]
 	services := snapshot.Sponsors[protocol.SponsorID(route.GetSponsorId())].GetServices()
@@ -52,9 +52,11 @@ func (f *reportForwarder) forwardReport(ctx context.Context, snapshot *view.Snap
 	if err != nil {
 		return
 	}
-	addresses := f.removeFailed(serviceKey, services.GetSentinelAddresses())
+	shardCount := countShards(int(snapshot.Status.GetActiveRelayCount()), len(services.GetSentinelAddresses()))
+	ranked := rankSentinels(services.GetSentinelAddresses(), shardCount, int(report.GetRelayId())%shardCount)
+	addresses := f.removeFailed(serviceKey, ranked)
 	if len(addresses) == 0 {
-		addresses = services.GetSentinelAddresses()
+		addresses = ranked
 	}
 	// A sentinel would refuse the report as too old after this time.
 	ctx, cancel := context.WithTimeout(ctx, getMaxReportAge(snapshot))

@@ -55,16 +55,17 @@ func (s *reportService) ForwardReport(ctx context.Context, request *apiv1.Forwar
 	return &apiv1.ForwardReportResponse{}, nil
 }
 
-// acceptReport never passes on what another of the sponsor's sentinels has verified and handed over.
+// acceptReport never passes on what another of the sponsor's sentinels has verified and handed over. It ignores the
+// end of ctx, with which a caller could activate a standby.
 func (s *reportService) acceptReport(ctx context.Context, caller identity.PublicKey, report *apiv1.Receipt) error {
-	services := s.getSnapshot().GetOwnSponsor().GetServices()
-	if bytes.Equal(caller[:], services.GetServiceKey()) {
+	snapshot := s.getSnapshot()
+	if bytes.Equal(caller[:], snapshot.GetOwnSponsor().GetServices().GetServiceKey()) {
 		if !s.standby.isLedgerConnected() {
 			return connect.NewError(connect.CodeUnavailable, errors.New("sentinel has no connection to the ledger"))
 		}
 	} else if err := s.verifyReport(caller, report); err != nil {
 		return connect.NewError(connect.CodePermissionDenied, err)
-	} else if s.standby.handOverReport(context.WithoutCancel(ctx), services, report) { // A caller that cancels must not activate a standby.
+	} else if s.standby.handOverReport(context.WithoutCancel(ctx), snapshot, protocol.RelayID(report.GetRelayId()), report) {
 		return nil
 	}
 	if report != nil {

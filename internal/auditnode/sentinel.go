@@ -23,7 +23,7 @@ type SentinelConfig struct {
 	LocalIssuer TicketIssuer
 }
 
-// Sentinel audits a sponsor's relays, or is a standby for another that does.
+// Sentinel audits a sponsor's relays or one shard of them, or is a standby for another that does.
 type Sentinel struct {
 	auditor *auditor
 	loop    *coreLoop
@@ -47,7 +47,7 @@ func NewSentinel(config SentinelConfig) (*Sentinel, error) {
 func (s *Sentinel) NewHandler() http.Handler {
 	a := s.auditor
 	service := newReportService(a.Client.NetworkID(), a.View.GetSnapshot, a.View.Now, s.standby, func(report *apiv1.Receipt) {
-		a.Logger.Debug("loss report", "relay_id", report.GetRelayId(), "probability_millionths", report.GetReportRight().GetProbabilityMillionths(), "unavailable", report.GetUnavailable())
+		a.Logger.Debug("loss report", "relay_id", report.GetRelayId(), "unavailable", report.GetUnavailable())
 		s.loop.sendReport(audit.LossReported{Receipt: report})
 	})
 	_, handler := apiv1connect.NewSentinelServiceHandler(service, rpc.WithRequestLimit(maxReportRequestSize))
@@ -64,23 +64,10 @@ func (s *Sentinel) Run(ctx context.Context) {
 	}
 	var tasks sync.WaitGroup
 	tasks.Go(func() {
-		a.followNetwork(ctx, s.loop, s.readDeliveries, func(snapshot *view.Snapshot) []audit.Position { return s.listRelays(ctx, snapshot) })
+		a.followNetwork(ctx, s.loop, s.readDeliveries, func(snapshot *view.Snapshot) []audit.Position { return s.standby.listRelays(ctx, snapshot) })
 	})
 	s.loop.runCore(ctx, audit.NewSentinel(a.newCoreConfig(0), protocol.SponsorID(snapshot.GetOwnSponsor().GetId())))
 	tasks.Wait()
-}
-
-// listRelays returns the candidates for background audits. A standby has none.
-func (s *Sentinel) listRelays(ctx context.Context, snapshot *view.Snapshot) []audit.Position {
-	if s.standby.handOverReport(ctx, snapshot.GetOwnSponsor().GetServices(), nil) {
-		return nil
-	}
-	isListed := map[protocol.RelayID]bool{}
-	return listPositions(snapshot, func(relay protocol.RelayID) bool {
-		isNew := !isListed[relay]
-		isListed[relay] = true
-		return isNew
-	})
 }
 
 func (s *Sentinel) readDeliveries(ctx context.Context, snapshot *view.Snapshot) (watched, unwatched uint64, err error) {
@@ -98,5 +85,5 @@ func (s *Sentinel) readDeliveries(ctx context.Context, snapshot *view.Snapshot) 
 			}
 		}
 	}
-	return watched, 0, nil
+	return watched / uint64(countOwnShards(snapshot)), 0, nil
 }

@@ -108,3 +108,35 @@ func TestRelayCannotActivateAStandby(t *testing.T) {
 		require.Equal(t, [3]int{2, 0, 0}, group.reportCounts)
 	})
 }
+
+func TestEachRelayHasOneSentinel(t *testing.T) {
+	for name, c := range map[string]struct {
+		relayCount, streamCount int
+		isDown                  [3]bool
+		// The sentinels' counts of the report about relay 7, and of the candidates among relays 7 and 8.
+		expectedReports, expectedCandidates [3]int
+	}{
+		"small network":       {relayCount: relaysPerShard, streamCount: 4000, expectedReports: [3]int{1, 0, 0}, expectedCandidates: [3]int{2, 0, 0}},
+		"small sponsor":       {relayCount: 6000, streamCount: 100, expectedReports: [3]int{1, 0, 0}, expectedCandidates: [3]int{2, 0, 0}},
+		"two shards":          {relayCount: 2000, streamCount: 4000, expectedReports: [3]int{0, 1, 0}, expectedCandidates: [3]int{1, 1, 0}},
+		"failover to standby": {relayCount: 2000, streamCount: 4000, isDown: [3]bool{1: true}, expectedReports: [3]int{0, 0, 1}, expectedCandidates: [3]int{1, 0, 1}},
+		"failover to a shard": {relayCount: 6000, streamCount: 4000, isDown: [3]bool{1: true}, expectedReports: [3]int{0, 0, 1}, expectedCandidates: [3]int{0, 0, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				group := newSentinelGroup()
+				group.isDown, group.snapshot.Status = c.isDown, &apiv1.NetworkStatus{ActiveRelayCount: uint32(c.relayCount)}
+				for index := range c.streamCount {
+					group.snapshot.Routes[protocol.StreamID(6+index)] = new(apiv1.StreamRoute)
+				}
+				group.relay.forwardReport(t.Context(), group.snapshot, group.newReport())
+				require.Equal(t, c.expectedReports, group.reportCounts)
+				for index, service := range group.services {
+					if !c.isDown[index] {
+						require.Len(t, service.standby.listRelays(t.Context(), group.snapshot), c.expectedCandidates[index], "sentinel %d", index)
+					}
+				}
+			})
+		})
+	}
+}

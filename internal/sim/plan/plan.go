@@ -153,9 +153,10 @@ func (p *Plan) GetIssuer(streamIndex int) Process {
 	return sponsors[int(GetStreamID(streamIndex))%len(sponsors)]
 }
 
-// RunsSentinel reports whether a sponsor node runs a sentinel: the first does, and the second is its standby.
+// RunsSentinel reports whether a sponsor node runs a sentinel. There is one for each shard, and at least one standby.
 func (p *Plan) RunsSentinel(sponsorIndex int) bool {
-	return p.Scenario.Sponsors.Sentinel && sponsorIndex < 2
+	const relaysPerSentinel = 1000
+	return p.Scenario.Sponsors.Sentinel && sponsorIndex <= divideRoundingUp(p.Scenario.Relays.Count, relaysPerSentinel)
 }
 
 // GetPublisher returns the process that publishes a stream.

@@ -20,9 +20,10 @@ const (
 	coresPerProcess         = 0.005
 	// descriptorsPerSubscription covers a repair and a failover connection beside the subscription's own.
 	descriptorsPerSubscription = 3
-	// descriptorsPerProcess applies to the runner's children, and to all processes as clients of a ledger or sponsor node.
-	descriptorsPerProcess = 4
-	spareDescriptors      = 256
+	descriptorsPerChild        = 4
+	// descriptorsPerClient is what a ledger or sponsor node needs for each process of the run.
+	descriptorsPerClient = 2
+	spareDescriptors     = 256
 )
 
 // EstimateResources returns roughly what machine's share of runPlan needs.
@@ -34,7 +35,7 @@ func EstimateResources(runPlan *plan.Plan, machine int) supervisor.Resources {
 		clientCount += len(runPlan.Processes[processRole])
 	}
 	if ledgerCount+len(runPlan.ListLocalProcesses(machine, plan.RoleSponsor)) == 0 {
-		clientCount = processCount
+		clientCount = 0
 	}
 	subscriberProcessCount := max(1, len(runPlan.Processes[plan.RoleSubscriber]))
 	localShare := float64(len(runPlan.ListLocalProcesses(machine, plan.RoleSubscriber))) / float64(subscriberProcessCount)
@@ -44,7 +45,7 @@ func EstimateResources(runPlan *plan.Plan, machine int) supervisor.Resources {
 		MemoryBytes: int64(processCount*(bytesPerProcess+bytesPerPlannedStream*len(runPlan.Streams))+ledgerCount*bytesPerLedgerNode) +
 			int64(localShare*float64(subscriptionCount)*bytesPerSubscription),
 		FileDescriptors: uint64(spareDescriptors +
-			max(descriptorsPerProcess*clientCount, descriptorsPerSubscription*subscriptionCount/subscriberProcessCount)),
+			max(descriptorsPerChild*processCount, descriptorsPerClient*clientCount, descriptorsPerSubscription*subscriptionCount/subscriberProcessCount)),
 	}
 }
 
