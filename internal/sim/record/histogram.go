@@ -22,6 +22,9 @@ const (
 	HistogramPauseStall HistogramName = "pause_stall"
 )
 
+// HistogramTimerDelay is the lateness of a periodic timer in each subscriber process, which no fault pauses.
+const HistogramTimerDelay HistogramName = "timer_delay"
+
 // GetLatencyHistogram names the time from publication to the application, in one phase.
 func GetLatencyHistogram(phaseIndex int) HistogramName {
 	return HistogramName(fmt.Sprint("latency/", phaseIndex))

@@ -7,6 +7,7 @@ import (
 	"gonum.org/v1/gonum/stat/distuv"
 
 	"github.com/streamjury/streamjury/internal/sim/adversary"
+	"github.com/streamjury/streamjury/internal/sim/record"
 )
 
 // The figures of docs/guarantees.md.
@@ -29,6 +30,8 @@ const (
 	// maxLostDepositFraction of its stake is the most that an honest relay may lose, net, by flagging.
 	maxLostDepositFraction = 0.25
 
+	// maxTimerDelayMs is half of the shortest default deadline.
+	maxTimerDelayMs = 1000
 	// maxListedCount bounds the relays that one check names.
 	maxListedCount = 10
 )
@@ -91,6 +94,9 @@ func (r *run) checkPromises(report *Report) {
 	}
 	if count := int64(r.plan.Scenario.Subscribers.Count); report.SubscriberCount < count && len(r.unfinishedMachines) == 0 {
 		warnings.addFinding("the tiers have subscriptions for only %d of the %d subscribers", report.SubscriberCount, count)
+	}
+	if delayMs := r.GetHistogram(record.HistogramTimerDelay).GetPercentileMs(100); delayMs > maxTimerDelayMs {
+		warnings.addFinding("a subscriber process waited %.1f s for a processor; late or missing messages may be due to that", delayMs/1000)
 	}
 	if report.PublishedPerS < 0.99*report.ScheduledPerS {
 		warnings.addFinding("publishers sent %.0f of the %.0f scheduled messages per second", report.PublishedPerS, report.ScheduledPerS)

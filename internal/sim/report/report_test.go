@@ -299,3 +299,12 @@ func TestVersion2PartialsStillMerge(t *testing.T) {
 	require.InDelta(t, 1, servesOnlyAuditors.AssignedLoss, 0.02)
 	require.Equal(t, 2, servesOnlyAuditors.KeptPayEpochs)
 }
+
+func TestProcessorShortageIsAWarningAndExcusesNothing(t *testing.T) {
+	r := newResult(t)
+	r.worker.Measurements.GetHistogram(record.HistogramTimerDelay).RecordDuration(3 * time.Second)
+	r.worker.Measurements.AddToSeries(record.SeriesOwed, 0, 1)
+	report := r.judge(t)
+	require.Contains(t, strings.Join(report.Warnings, "\n"), "waited 3.0 s for a processor")
+	require.Contains(t, strings.Join(report.Violations, "\n"), "P9")
+}

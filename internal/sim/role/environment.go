@@ -78,7 +78,13 @@ func (e *environment) signalReady() {
 
 func (e *environment) writeStatusPeriodically(ctx context.Context) {
 	interval := min(max(e.plan.GetEpochLength()/60, time.Second), 5*time.Second)
-	for retry.Sleep(ctx, interval) == nil {
+	for startedAt := time.Now(); retry.Sleep(ctx, interval) == nil; startedAt = time.Now() {
+		if bucketIndex, isMeasured := e.plan.Buckets.FindIndex(e.timeline.GetElapsed()); isMeasured && e.process.Role == plan.RoleSubscriber &&
+			!e.plan.Buckets.Phases[e.plan.Buckets.List[bucketIndex].PhaseIndex].BestEffort {
+			e.recorder.Update(func(measurements *record.Measurements) {
+				measurements.GetHistogram(record.HistogramTimerDelay).RecordDuration(time.Since(startedAt) - interval)
+			})
+		}
 		e.writeStatus()
 	}
 }
