@@ -58,18 +58,28 @@ Two options were rejected by argument. Counting reserve tickets against capacity
 churn fill a relay. Parts in proportion to limits need no median, but give one large account most of a stream's pay, and so
 widen the spread of what an honest relay loses.
 
+## Second pass
+
+| finding | fix | rejected, by argument |
+|---|---|---|
+| An issuer with a new service key ignored its cache, and a daemon whose key was replaced emptied it. It also lacked the endorsement | The cache outlives the key, and a relay supplies the endorsement | Letting the old daemon cache it, which may be stopped first. A second file for the operator to copy |
+| A report right stated its share for two epochs, from the load that one issuer had seen so far | Auditors no longer take a share from the right, and every stream has reporters on every relay | Early renewals, which a change of load causes for everybody at once |
+| Each issuer could fill a relay | Each fills an equal part | Counts from the ledger, which lag and omit released tickets |
+| A relay that withdrew its WebSocket URL failed browsers without a failed sample | Their next grant names another primary | Failing its samples: the URL is optional |
+| Tokens under `1.5 T` marked every auditor | The sentinel's tickets are as short, and it renews them itself | Tickets that outlive the token |
+| Three old rounds in a row set network time back | Only a round that was sealed after a linearizable query does | A limit on the rate of correction, which never recovers from a wrong start |
+| Idle connections, or a thousand sources, exhausted an issuer | The least recently used connection is closed. Relays have their own bucket, and a source's share shrinks as a bucket empties | |
+
+[limited-tickets.md](limited-tickets.md) bounds audit tickets, and [free-accounts.md](free-accounts.md) shows why free accounts must count.
+
 ## Open
 
 These come from reading, and have no test.
 
 | finding | effect |
 |---|---|
-| Issuers do not see each other's tickets for a stream that is not theirs | With several issuers, free accounts can exceed a relay's capacity, and it then refuses auditors |
-| A sponsor without billed accounts has no cap on free ones | They set the weights and the report rights. A relay whose 1% is on one stream can be made to exceed it |
 | A declared gap counts without a control | A publisher that discards messages gives all of its relays downtime |
-| A relay without a WebSocket URL is sampled over TLS only | Withdrawing the URL fails browsers without a failed sample |
-| Tokens under `1.5 T` give subscribers shorter tickets than auditors | A relay recognizes every auditor, and only withholding applies |
 | An issuer refuses receipts after its restart or a new service key, until each subscriber renews | Up to about two epochs withhold too little |
 | An auditor that is short of CPU, but not paused, can lag on the target's link and not on a new control's | Lateness on that auditor's path |
-| Three old rounds in a row, as after a pause or from a lagging ledger node, set network time back | Tickets get wrong expiries, and downtime wrong times, until a current round arrives |
-| A thousand sources, or idle connections, still exhaust an issuer | No tickets for jurors, and no receipts, meanwhile |
+| A subscriber renews its ticket after a disconnection or an invalid frame, and an auditor does not | A relay that provokes one recognizes auditors, and only withholding applies |
+| Tokens under `1.5 T` give subscribers shorter tickets than peers and jurors | A relay recognizes those, as it can by their addresses |

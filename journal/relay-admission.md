@@ -23,7 +23,13 @@ One run on a busy machine, with the benchmark's covert subscriptions raised from
 relay on one core with 5,000 subscribers. Every delivery arrived. The p99 was 9, 18 and 80 ms at 4,400, 30,000 and 60,000
 deliveries/s.
 
-## Not solved
+## Overload
 
-Capacity counts connections, and not their bandwidth. A relay full of subscribers of one very fast stream can exceed its
-link while it is within its capacity.
+Sponsors do not see one another's tickets, so together they can exceed a relay's capacity. The relay used to refuse the newest
+subscription, and a sample is always the newest. For a [limited ticket](limited-tickets.md) it now removes the oldest of the most
+loaded stream. A higher priority for those tickets would have let one sponsor's idle ones displace another's subscribers.
+
+Capacity counts connections, and a relay full of subscribers of one fast stream exceeded its link. The relay now measures each
+stream's bytes, and closes subscriptions above its configured bandwidth, in the same order and sparing limited tickets. Issuers cannot do
+that: they know no message sizes, and rates rise after admission. Detecting the overload from blocked sockets would need no setting,
+but slow readers could fake it. A relay cannot tell billed accounts from free ones, so either may be closed.
