@@ -2,7 +2,7 @@ package audit
 
 import "time"
 
-// A skipped batch on a slow stream may precede the end of its sample by a window and a heartbeat interval. A rapid
+// A skipped batch on a slow stream may precede the end of its sample by a window and a heartbeat interval. A
 // sample therefore passes on each loss at once. The e-process takes the same factor for the sample, in parts.
 
 // sampleCounts is a part of a sample's result.
@@ -12,7 +12,7 @@ type sampleCounts struct {
 }
 
 func (s *Sample) hasProgress() bool {
-	return s.window.isRapid && s.loss != s.counted.loss && s.getDowntimeLoss() == 0
+	return s.loss != s.counted.loss && s.getDowntimeLoss() == 0
 }
 
 // TakeProgress returns the event that ReportProgress asks for.

@@ -21,6 +21,10 @@ var (
 const (
 	// dropperReportRate is the reports per epoch that a dropper with quiet streams causes.
 	dropperReportRate = 60.0
+	priorRate = 2.0
+	confinedCap = 0.0
+	rapidFloor = 0.3
+	eOffset = 0.0
 	// convictionRate, in messages per epoch, proves a loss of whole samples within an epoch.
 	convictionRate = 3500.0
 	// The score that earns convictionRate is a price, which rises from minPrice to maxPrice as the budget empties.
@@ -59,27 +63,30 @@ func (s *suspect) addComplaint(now time.Time, isOutage bool, epochLength time.Du
 	const memoryEpochs = subscribercore.ReportIntervalEpochs
 	epochs := now.Sub(s.reportedAt).Seconds() / epochLength.Seconds()
 	s.reportRate, s.reportedAt, s.suspectedAt = s.reportRate*math.Exp(-epochs/memoryEpochs)+1.0/memoryEpochs, now, now
-	s.reportScore = min(maxPrice, max(0, s.reportScore-dropperReportRate*epochs)+math.Log1p(dropperReportRate/(2+s.reportRate)))
-	s.peakScore = max(0, s.peakScore-epochs*(maxPrice-minPrice)/rules.WindowEpochs)
+	change := math.Log1p(dropperReportRate/(priorRate+s.reportRate)) - min(s.reportScore, dropperReportRate*epochs)
+	s.reportScore, s.peakScore = min(maxPrice, s.reportScore+change), max(0, s.peakScore-epochs*(maxPrice-minPrice)/rules.WindowEpochs)
 	rise := max(0, s.reportScore-s.peakScore)
 	s.peakScore += rise
 	raiseScore := func(score *float64, limit float64) { *score = max(*score, min(*score+rise, s.reportScore, limit)) }
-	for index := range s.scores {
-		if raiseScore(&s.scores[index].confined, minPrice); !isOutage {
-			raiseScore(&s.scores[index].steady, maxPrice)
-		}
+	fresh, aged := &s.scores[freshSampler], &s.scores[agedSampler]
+	raiseScore(&fresh.confined, minPrice+confinedCap)
+	raiseScore(&aged.confined, minPrice+confinedCap)
+	if !isOutage {
+		raiseScore(&aged.steady, maxPrice)
+		// This score is cheap to refute, so it follows every change and not only a new peak.
+		fresh.steady = max(0, min(fresh.steady+change, max(fresh.steady, maxPrice)))
 	}
 }
 
 // addSampleScore applies the part of a sample's result that it has not applied before.
 func (s *suspect) addSampleScore(sample *Sample) {
 	scores, frameCount := s.getScores(sample.sampler.index), sample.delivered.frames-sample.counted.frameCount
-	if !sample.window.isRapid {
+	if !sample.window.isRapid && !sample.isProgress {
 		// An empty sample counts as a part of a batch, so that the audit of a relay without traffic ends.
 		frameCount = max(frameCount, 1/windowClasses[freshSampler].meanMessages)
 		lostCount := sample.getLoss(classRelay) + sample.getDowntimeLoss()
 		lostShare := lostCount / max(1, lostCount+sample.delivered.messages)
-		scores.confined = min(maxPrice+failureScore, max(0, scores.confined+lostShare-neutralLoss*min(1, frameCount)))
+		scores.confined = min(maxPrice+failureScore, max(0, scores.confined+lostShare-neutralLoss*min(1, max(frameCount, sample.delivered.frames))))
 	}
 	// Rapid samples are so many that a run of clean ones is common. It must not slow a conviction.
 	scores.steady = min(2*maxPrice, max(0, scores.steady+failureScore*(sample.skipCount-sample.counted.skipCount)-deliveryScore*frameCount))
@@ -106,15 +113,18 @@ func (s *suspect) getScoreRate(now time.Time, index int) float64 {
 	price := maxPrice - (maxPrice-minPrice)*fill
 	getRate := func(score float64) float64 { return convictionRate * math.Expm1(score) / math.Exp(price) }
 	switch {
-	case index == rapidSampler && scores.steady > price:
-		maxRate := min(maxRapidMessages*current.meanCost.messages/current.meanMessages, s.budget.capacity.frames/rapidEpochs)
-		return min(getRate(scores.steady), maxRate*fill)
 	case index == rapidSampler:
-		return 0
-	case index == agedSampler && (s.scores[freshSampler].steady > maxPrice || s.scores[freshSampler].confined > minPrice):
+		maxRate := min(maxRapidMessages*current.meanCost.messages/current.meanMessages, s.budget.capacity.frames/rapidEpochs)
+		return max(0, min(getRate(scores.steady), maxRate*(fill-rapidFloor)/(1-rapidFloor)/math.Sqrt(fill))-convictionRate)
+	case index == agedSampler && (s.scores[freshSampler].steady > maxPrice || s.scores[freshSampler].confined > minPrice+confinedCap):
 		return 0 // The loss that fresh samples have confirmed explains the reports.
 	default:
+		score := max(scores.steady, scores.confined)
+		if current.evidence != nil {
+			// Clean samples do not lower the e-value, so it holds the rate between the periods of an intermittent loss.
+			score = max(score, maxPrice+eOffset+current.evidence.getLogValue(classRelay, &s.allowances))
+		}
 		// A dearer sample needs a score that is higher in proportion.
-		return min(convictionRate, getRate(max(scores.steady, scores.confined))*fresh.meanCost.messages/current.meanCost.messages)
+		return min(convictionRate, getRate(score)*fresh.meanCost.messages/current.meanCost.messages)
 	}
 }
