@@ -58,8 +58,8 @@ func (s *Subscription) submitReceipt(ctx context.Context, receipt *apiv1.Withhol
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err != nil && !connect.IsWireError(err) {
-		s.refreshGrantLocked(true) // The next attempt goes to the issuer that answers.
+	if err != nil && (!connect.IsWireError(err) || connect.CodeOf(err) == connect.CodeUnavailable) {
+		s.refreshGrantLocked(true) // The next attempt goes to an issuer that answers, and knows the subscription.
 		return false
 	}
 	if err == nil {

@@ -2252,19 +2252,22 @@ func (x *WithholdPay) GetClaims() []*WithholdingClaim {
 	return nil
 }
 
-// WithholdingClaim burns loss_amount, plus what outage_amount exceeds the pay already lost to downtime by, less 5% of
-// the relay's pay from the sponsor in the epoch, and at most that pay.
+// WithholdingClaim burns the pay for loss_ms, plus what outage_ms exceeds the time that is unpaid already by, less 5% of
+// the relay's pay from the sponsor in the epoch.
 type WithholdingClaim struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	RelayId uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
-	// Pay for loss outside excused outages, already multiplied by five.
-	LossAmount uint64 `protobuf:"varint,2,opt,name=loss_amount,json=lossAmount,proto3" json:"loss_amount,omitempty"`
-	// Pay for the time of excused outages, counted once.
-	OutageAmount uint64 `protobuf:"varint,3,opt,name=outage_amount,json=outageAmount,proto3" json:"outage_amount,omitempty"`
+	// Service lost outside excused outages, already multiplied by five.
+	LossMs uint64 `protobuf:"varint,2,opt,name=loss_ms,json=lossMs,proto3" json:"loss_ms,omitempty"`
+	// The time of excused outages, counted once.
+	OutageMs uint64 `protobuf:"varint,3,opt,name=outage_ms,json=outageMs,proto3" json:"outage_ms,omitempty"`
 	// Receipts, or failed samples for WITHHOLDING_CAUSE_PATH_FAULTS.
-	ReceiptCount  uint32 `protobuf:"varint,4,opt,name=receipt_count,json=receiptCount,proto3" json:"receipt_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReceiptCount uint32 `protobuf:"varint,4,opt,name=receipt_count,json=receiptCount,proto3" json:"receipt_count,omitempty"`
+	// All lost deliveries, as the time in which the relay is assigned that many. It bounds the burn: to nothing at 1% of
+	// the paid time, rising to all pay at 10%.
+	DeliveryLossMs uint64 `protobuf:"varint,5,opt,name=delivery_loss_ms,json=deliveryLossMs,proto3" json:"delivery_loss_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WithholdingClaim) Reset() {
@@ -2304,16 +2307,16 @@ func (x *WithholdingClaim) GetRelayId() uint32 {
 	return 0
 }
 
-func (x *WithholdingClaim) GetLossAmount() uint64 {
+func (x *WithholdingClaim) GetLossMs() uint64 {
 	if x != nil {
-		return x.LossAmount
+		return x.LossMs
 	}
 	return 0
 }
 
-func (x *WithholdingClaim) GetOutageAmount() uint64 {
+func (x *WithholdingClaim) GetOutageMs() uint64 {
 	if x != nil {
-		return x.OutageAmount
+		return x.OutageMs
 	}
 	return 0
 }
@@ -2321,6 +2324,13 @@ func (x *WithholdingClaim) GetOutageAmount() uint64 {
 func (x *WithholdingClaim) GetReceiptCount() uint32 {
 	if x != nil {
 		return x.ReceiptCount
+	}
+	return 0
+}
+
+func (x *WithholdingClaim) GetDeliveryLossMs() uint64 {
+	if x != nil {
+		return x.DeliveryLossMs
 	}
 	return 0
 }
@@ -3222,13 +3232,13 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bbatch_id\x18\x02 \x01(\x06R\abatchId\x125\n" +
 	"\x05cause\x18\x03 \x01(\x0e2\x1f.streamjury.v1.WithholdingCauseR\x05cause\x127\n" +
-	"\x06claims\x18\x04 \x03(\v2\x1f.streamjury.v1.WithholdingClaimR\x06claims\"\x98\x01\n" +
+	"\x06claims\x18\x04 \x03(\v2\x1f.streamjury.v1.WithholdingClaimR\x06claims\"\xb2\x01\n" +
 	"\x10WithholdingClaim\x12\x19\n" +
-	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x1f\n" +
-	"\vloss_amount\x18\x02 \x01(\x04R\n" +
-	"lossAmount\x12#\n" +
-	"\routage_amount\x18\x03 \x01(\x04R\foutageAmount\x12#\n" +
-	"\rreceipt_count\x18\x04 \x01(\rR\freceiptCount\"\xaf\x02\n" +
+	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x17\n" +
+	"\aloss_ms\x18\x02 \x01(\x04R\x06lossMs\x12\x1b\n" +
+	"\toutage_ms\x18\x03 \x01(\x04R\boutageMs\x12#\n" +
+	"\rreceipt_count\x18\x04 \x01(\rR\freceiptCount\x12(\n" +
+	"\x10delivery_loss_ms\x18\x05 \x01(\x04R\x0edeliveryLossMs\"\xaf\x02\n" +
 	"\fPayDeduction\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +

@@ -549,9 +549,10 @@ func (m *WithholdingClaim) CloneVT() *WithholdingClaim {
 	}
 	r := new(WithholdingClaim)
 	r.RelayId = m.RelayId
-	r.LossAmount = m.LossAmount
-	r.OutageAmount = m.OutageAmount
+	r.LossMs = m.LossMs
+	r.OutageMs = m.OutageMs
 	r.ReceiptCount = m.ReceiptCount
+	r.DeliveryLossMs = m.DeliveryLossMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1678,13 +1679,16 @@ func (this *WithholdingClaim) EqualVT(that *WithholdingClaim) bool {
 	if this.RelayId != that.RelayId {
 		return false
 	}
-	if this.LossAmount != that.LossAmount {
+	if this.LossMs != that.LossMs {
 		return false
 	}
-	if this.OutageAmount != that.OutageAmount {
+	if this.OutageMs != that.OutageMs {
 		return false
 	}
 	if this.ReceiptCount != that.ReceiptCount {
+		return false
+	}
+	if this.DeliveryLossMs != that.DeliveryLossMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3674,18 +3678,23 @@ func (m *WithholdingClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeliveryLossMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliveryLossMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ReceiptCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceiptCount))
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.OutageAmount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageAmount))
+	if m.OutageMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageMs))
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.LossAmount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossAmount))
+	if m.LossMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossMs))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -4943,14 +4952,17 @@ func (m *WithholdingClaim) SizeVT() (n int) {
 	if m.RelayId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayId))
 	}
-	if m.LossAmount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LossAmount))
+	if m.LossMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LossMs))
 	}
-	if m.OutageAmount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutageAmount))
+	if m.OutageMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutageMs))
 	}
 	if m.ReceiptCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReceiptCount))
+	}
+	if m.DeliveryLossMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeliveryLossMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9421,9 +9433,9 @@ func (m *WithholdingClaim) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LossAmount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LossMs", wireType)
 			}
-			m.LossAmount = 0
+			m.LossMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9433,16 +9445,16 @@ func (m *WithholdingClaim) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LossAmount |= uint64(b&0x7F) << shift
+				m.LossMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OutageAmount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageMs", wireType)
 			}
-			m.OutageAmount = 0
+			m.OutageMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9452,7 +9464,7 @@ func (m *WithholdingClaim) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.OutageAmount |= uint64(b&0x7F) << shift
+				m.OutageMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9472,6 +9484,25 @@ func (m *WithholdingClaim) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReceiptCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeliveryLossMs", wireType)
+			}
+			m.DeliveryLossMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeliveryLossMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -223,7 +223,7 @@ type Grant struct {
 	// Present when the subscriber may report loss.
 	ReportRight *ReportRight `protobuf:"bytes,11,opt,name=report_right,json=reportRight,proto3" json:"report_right,omitempty"`
 	// Above 0 for a billed account: the least probability, in millionths, with which it sends a withholding receipt for an
-	// epoch with any loss. It is high where one subscription's part is a large share of a relay's pay.
+	// epoch with any loss. It is high where one subscription is a large share of a relay's service.
 	MinReceiptMillionths uint32 `protobuf:"varint,12,opt,name=min_receipt_millionths,json=minReceiptMillionths,proto3" json:"min_receipt_millionths,omitempty"`
 	// For a WebSocket subscriber, which may be unable to pin a TLS key: the service key's signature of the ticket, time_ms,
 	// and the route's publisher keys, sponsor key and endorsement.
@@ -907,15 +907,18 @@ func (*ForwardClaimsResponse) Descriptor() ([]byte, []int) {
 	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{13}
 }
 
-// AccountClaim is a receipt in units of money, before its account's limit applies.
+// AccountClaim is one receipt's part of a WithholdingClaim, before its account's limit applies.
 type AccountClaim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A keyed hash of the token's subject.
-	Account       uint64  `protobuf:"fixed64,1,opt,name=account,proto3" json:"account,omitempty"`
-	AccountLimit  float64 `protobuf:"fixed64,2,opt,name=account_limit,json=accountLimit,proto3" json:"account_limit,omitempty"`
-	RelayId       uint32  `protobuf:"varint,3,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
-	LossAmount    float64 `protobuf:"fixed64,4,opt,name=loss_amount,json=lossAmount,proto3" json:"loss_amount,omitempty"`
-	OutageAmount  float64 `protobuf:"fixed64,5,opt,name=outage_amount,json=outageAmount,proto3" json:"outage_amount,omitempty"`
+	Account        uint64  `protobuf:"fixed64,1,opt,name=account,proto3" json:"account,omitempty"`
+	AccountLimit   float64 `protobuf:"fixed64,2,opt,name=account_limit,json=accountLimit,proto3" json:"account_limit,omitempty"`
+	RelayId        uint32  `protobuf:"varint,3,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	LossMs         float64 `protobuf:"fixed64,4,opt,name=loss_ms,json=lossMs,proto3" json:"loss_ms,omitempty"`
+	OutageMs       float64 `protobuf:"fixed64,5,opt,name=outage_ms,json=outageMs,proto3" json:"outage_ms,omitempty"`
+	DeliveryLossMs float64 `protobuf:"fixed64,6,opt,name=delivery_loss_ms,json=deliveryLossMs,proto3" json:"delivery_loss_ms,omitempty"`
+	// The most that the ledger can have paid the relay for a millisecond.
+	PayPerMs      float64 `protobuf:"fixed64,7,opt,name=pay_per_ms,json=payPerMs,proto3" json:"pay_per_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -971,16 +974,30 @@ func (x *AccountClaim) GetRelayId() uint32 {
 	return 0
 }
 
-func (x *AccountClaim) GetLossAmount() float64 {
+func (x *AccountClaim) GetLossMs() float64 {
 	if x != nil {
-		return x.LossAmount
+		return x.LossMs
 	}
 	return 0
 }
 
-func (x *AccountClaim) GetOutageAmount() float64 {
+func (x *AccountClaim) GetOutageMs() float64 {
 	if x != nil {
-		return x.OutageAmount
+		return x.OutageMs
+	}
+	return 0
+}
+
+func (x *AccountClaim) GetDeliveryLossMs() float64 {
+	if x != nil {
+		return x.DeliveryLossMs
+	}
+	return 0
+}
+
+func (x *AccountClaim) GetPayPerMs() float64 {
+	if x != nil {
+		return x.PayPerMs
 	}
 	return 0
 }
@@ -1050,14 +1067,16 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x14ForwardClaimsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x123\n" +
 	"\x06claims\x18\x02 \x03(\v2\x1b.streamjury.v1.AccountClaimR\x06claims\"\x17\n" +
-	"\x15ForwardClaimsResponse\"\xae\x01\n" +
+	"\x15ForwardClaimsResponse\"\xe6\x01\n" +
 	"\fAccountClaim\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x06R\aaccount\x12#\n" +
 	"\raccount_limit\x18\x02 \x01(\x01R\faccountLimit\x12\x19\n" +
-	"\brelay_id\x18\x03 \x01(\rR\arelayId\x12\x1f\n" +
-	"\vloss_amount\x18\x04 \x01(\x01R\n" +
-	"lossAmount\x12#\n" +
-	"\routage_amount\x18\x05 \x01(\x01R\foutageAmount2\xe1\x03\n" +
+	"\brelay_id\x18\x03 \x01(\rR\arelayId\x12\x17\n" +
+	"\aloss_ms\x18\x04 \x01(\x01R\x06lossMs\x12\x1b\n" +
+	"\toutage_ms\x18\x05 \x01(\x01R\boutageMs\x12(\n" +
+	"\x10delivery_loss_ms\x18\x06 \x01(\x01R\x0edeliveryLossMs\x12\x1c\n" +
+	"\n" +
+	"pay_per_ms\x18\a \x01(\x01R\bpayPerMs2\xe1\x03\n" +
 	"\rIssuerService\x12T\n" +
 	"\vIssueTicket\x12!.streamjury.v1.IssueTicketRequest\x1a\".streamjury.v1.IssueTicketResponse\x12Z\n" +
 	"\rReleaseTicket\x12#.streamjury.v1.ReleaseTicketRequest\x1a$.streamjury.v1.ReleaseTicketResponse\x12Z\n" +

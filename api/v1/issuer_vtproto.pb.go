@@ -382,8 +382,10 @@ func (m *AccountClaim) CloneVT() *AccountClaim {
 	r.Account = m.Account
 	r.AccountLimit = m.AccountLimit
 	r.RelayId = m.RelayId
-	r.LossAmount = m.LossAmount
-	r.OutageAmount = m.OutageAmount
+	r.LossMs = m.LossMs
+	r.OutageMs = m.OutageMs
+	r.DeliveryLossMs = m.DeliveryLossMs
+	r.PayPerMs = m.PayPerMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -892,10 +894,16 @@ func (this *AccountClaim) EqualVT(that *AccountClaim) bool {
 	if this.RelayId != that.RelayId {
 		return false
 	}
-	if this.LossAmount != that.LossAmount {
+	if this.LossMs != that.LossMs {
 		return false
 	}
-	if this.OutageAmount != that.OutageAmount {
+	if this.OutageMs != that.OutageMs {
+		return false
+	}
+	if this.DeliveryLossMs != that.DeliveryLossMs {
+		return false
+	}
+	if this.PayPerMs != that.PayPerMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1750,15 +1758,27 @@ func (m *AccountClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.OutageAmount != 0 {
+	if m.PayPerMs != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.OutageAmount))))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.PayPerMs))))
+		i--
+		dAtA[i] = 0x39
+	}
+	if m.DeliveryLossMs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.DeliveryLossMs))))
+		i--
+		dAtA[i] = 0x31
+	}
+	if m.OutageMs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.OutageMs))))
 		i--
 		dAtA[i] = 0x29
 	}
-	if m.LossAmount != 0 {
+	if m.LossMs != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.LossAmount))))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.LossMs))))
 		i--
 		dAtA[i] = 0x21
 	}
@@ -2113,10 +2133,16 @@ func (m *AccountClaim) SizeVT() (n int) {
 	if m.RelayId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayId))
 	}
-	if m.LossAmount != 0 {
+	if m.LossMs != 0 {
 		n += 9
 	}
-	if m.OutageAmount != 0 {
+	if m.OutageMs != 0 {
+		n += 9
+	}
+	if m.DeliveryLossMs != 0 {
+		n += 9
+	}
+	if m.PayPerMs != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -4052,7 +4078,7 @@ func (m *AccountClaim) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LossAmount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LossMs", wireType)
 			}
 			var v uint64
 			if (iNdEx + 8) > l {
@@ -4060,10 +4086,10 @@ func (m *AccountClaim) UnmarshalVT(dAtA []byte) error {
 			}
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-			m.LossAmount = float64(math.Float64frombits(v))
+			m.LossMs = float64(math.Float64frombits(v))
 		case 5:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OutageAmount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageMs", wireType)
 			}
 			var v uint64
 			if (iNdEx + 8) > l {
@@ -4071,7 +4097,29 @@ func (m *AccountClaim) UnmarshalVT(dAtA []byte) error {
 			}
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-			m.OutageAmount = float64(math.Float64frombits(v))
+			m.OutageMs = float64(math.Float64frombits(v))
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeliveryLossMs", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.DeliveryLossMs = float64(math.Float64frombits(v))
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PayPerMs", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.PayPerMs = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1181,8 +1181,10 @@ type StreamRoute struct {
 	PayPerEpoch     uint64   `protobuf:"varint,15,opt,name=pay_per_epoch,json=payPerEpoch,proto3" json:"pay_per_epoch,omitempty"`
 	// See StreamSettings.
 	DeclaredMessagesPerS uint32 `protobuf:"varint,16,opt,name=declared_messages_per_s,json=declaredMessagesPerS,proto3" json:"declared_messages_per_s,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The last replacement of service_key or publisher_key while the stream was open, if any.
+	KeyChange     *KeyChange `protobuf:"bytes,17,opt,name=key_change,json=keyChange,proto3" json:"key_change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamRoute) Reset() {
@@ -1327,6 +1329,66 @@ func (x *StreamRoute) GetDeclaredMessagesPerS() uint32 {
 	return 0
 }
 
+func (x *StreamRoute) GetKeyChange() *KeyChange {
+	if x != nil {
+		return x.KeyChange
+	}
+	return nil
+}
+
+// KeyChange holds the ledger's time and last sealed round when a key was replaced.
+type KeyChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyChange) Reset() {
+	*x = KeyChange{}
+	mi := &file_streamjury_v1_records_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyChange) ProtoMessage() {}
+
+func (x *KeyChange) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_records_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
+func (*KeyChange) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *KeyChange) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *KeyChange) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 // AuditTarget is what an auditor needs to sample one relay in proportion to its deliveries.
 type AuditTarget struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1338,7 +1400,7 @@ type AuditTarget struct {
 
 func (x *AuditTarget) Reset() {
 	*x = AuditTarget{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[8]
+	mi := &file_streamjury_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1412,7 @@ func (x *AuditTarget) String() string {
 func (*AuditTarget) ProtoMessage() {}
 
 func (x *AuditTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[8]
+	mi := &file_streamjury_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1425,7 @@ func (x *AuditTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditTarget.ProtoReflect.Descriptor instead.
 func (*AuditTarget) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AuditTarget) GetRelay() *RelayEndpoint {
@@ -1401,7 +1463,7 @@ type AuditStream struct {
 
 func (x *AuditStream) Reset() {
 	*x = AuditStream{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[9]
+	mi := &file_streamjury_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1475,7 @@ func (x *AuditStream) String() string {
 func (*AuditStream) ProtoMessage() {}
 
 func (x *AuditStream) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[9]
+	mi := &file_streamjury_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1488,7 @@ func (x *AuditStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditStream.ProtoReflect.Descriptor instead.
 func (*AuditStream) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AuditStream) GetStreamId() uint32 {
@@ -1546,7 +1608,7 @@ type NetworkStatus struct {
 
 func (x *NetworkStatus) Reset() {
 	*x = NetworkStatus{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[10]
+	mi := &file_streamjury_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1620,7 @@ func (x *NetworkStatus) String() string {
 func (*NetworkStatus) ProtoMessage() {}
 
 func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[10]
+	mi := &file_streamjury_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1633,7 @@ func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus.ProtoReflect.Descriptor instead.
 func (*NetworkStatus) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NetworkStatus) GetTimeMs() int64 {
@@ -1732,7 +1794,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[11]
+	mi := &file_streamjury_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1806,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[11]
+	mi := &file_streamjury_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1819,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Period) GetStartMs() int64 {
@@ -1785,7 +1847,7 @@ type Settlement struct {
 	Payments []*Payment `protobuf:"bytes,5,rep,name=payments,proto3" json:"payments,omitempty"`
 	// In ascending stream_id order. A stream on which no relay earned time has none.
 	Charges []*StreamCharge `protobuf:"bytes,6,rep,name=charges,proto3" json:"charges,omitempty"`
-	// The network's status just after this settlement.
+	// The network's status just after this settlement, without its rules versions, admin key and unobserved periods.
 	Status *NetworkStatus `protobuf:"bytes,7,opt,name=status,proto3" json:"status,omitempty"`
 	// Time in the epoch that the ledger did not observe. A later settlement pays the part that publishers vouch for.
 	UnobservedMs int64 `protobuf:"varint,8,opt,name=unobserved_ms,json=unobservedMs,proto3" json:"unobserved_ms,omitempty"`
@@ -1800,7 +1862,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[12]
+	mi := &file_streamjury_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1874,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[12]
+	mi := &file_streamjury_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1887,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Settlement) GetEpoch() uint64 {
@@ -1914,7 +1976,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[13]
+	mi := &file_streamjury_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +1988,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[13]
+	mi := &file_streamjury_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2001,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Payment) GetRelayId() uint32 {
@@ -1990,7 +2052,7 @@ type StreamCharge struct {
 
 func (x *StreamCharge) Reset() {
 	*x = StreamCharge{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[14]
+	mi := &file_streamjury_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2064,7 @@ func (x *StreamCharge) String() string {
 func (*StreamCharge) ProtoMessage() {}
 
 func (x *StreamCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[14]
+	mi := &file_streamjury_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2077,7 @@ func (x *StreamCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCharge.ProtoReflect.Descriptor instead.
 func (*StreamCharge) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StreamCharge) GetStreamId() uint32 {
@@ -2177,7 +2239,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x14deliveries_per_epoch\x18\x06 \x01(\x04R\x12deliveriesPerEpoch\x12G\n" +
 	" unconfirmed_deliveries_per_epoch\x18\a \x01(\x04R\x1dunconfirmedDeliveriesPerEpoch\x12\x1b\n" +
 	"\trunway_ms\x18\b \x01(\x03R\brunwayMs\x12&\n" +
-	"\x0ffunded_until_ms\x18\t \x01(\x03R\rfundedUntilMs\"\x8d\x05\n" +
+	"\x0ffunded_until_ms\x18\t \x01(\x03R\rfundedUntilMs\"\xc6\x05\n" +
 	"\vStreamRoute\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1d\n" +
 	"\n" +
@@ -2199,7 +2261,12 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x16previous_publisher_key\x18\r \x01(\fR\x14previousPublisherKey\x12)\n" +
 	"\x10issuer_addresses\x18\x0e \x03(\tR\x0fissuerAddresses\x12\"\n" +
 	"\rpay_per_epoch\x18\x0f \x01(\x04R\vpayPerEpoch\x125\n" +
-	"\x17declared_messages_per_s\x18\x10 \x01(\rR\x14declaredMessagesPerS\"w\n" +
+	"\x17declared_messages_per_s\x18\x10 \x01(\rR\x14declaredMessagesPerS\x127\n" +
+	"\n" +
+	"key_change\x18\x11 \x01(\v2\x18.streamjury.v1.KeyChangeR\tkeyChange\":\n" +
+	"\tKeyChange\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"w\n" +
 	"\vAuditTarget\x122\n" +
 	"\x05relay\x18\x01 \x01(\v2\x1c.streamjury.v1.RelayEndpointR\x05relay\x124\n" +
 	"\astreams\x18\x02 \x03(\v2\x1a.streamjury.v1.AuditStreamR\astreams\"\xaf\x03\n" +
@@ -2312,7 +2379,7 @@ func file_streamjury_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_streamjury_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_streamjury_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_streamjury_v1_records_proto_goTypes = []any{
 	(RelayStatus)(0),        // 0: streamjury.v1.RelayStatus
 	(StreamStatus)(0),       // 1: streamjury.v1.StreamStatus
@@ -2325,35 +2392,37 @@ var file_streamjury_v1_records_proto_goTypes = []any{
 	(*Stream)(nil),          // 8: streamjury.v1.Stream
 	(*StreamStanding)(nil),  // 9: streamjury.v1.StreamStanding
 	(*StreamRoute)(nil),     // 10: streamjury.v1.StreamRoute
-	(*AuditTarget)(nil),     // 11: streamjury.v1.AuditTarget
-	(*AuditStream)(nil),     // 12: streamjury.v1.AuditStream
-	(*NetworkStatus)(nil),   // 13: streamjury.v1.NetworkStatus
-	(*Period)(nil),          // 14: streamjury.v1.Period
-	(*Settlement)(nil),      // 15: streamjury.v1.Settlement
-	(*Payment)(nil),         // 16: streamjury.v1.Payment
-	(*StreamCharge)(nil),    // 17: streamjury.v1.StreamCharge
-	(*RelayPenalties)(nil),  // 18: streamjury.v1.RelayPenalties
+	(*KeyChange)(nil),       // 11: streamjury.v1.KeyChange
+	(*AuditTarget)(nil),     // 12: streamjury.v1.AuditTarget
+	(*AuditStream)(nil),     // 13: streamjury.v1.AuditStream
+	(*NetworkStatus)(nil),   // 14: streamjury.v1.NetworkStatus
+	(*Period)(nil),          // 15: streamjury.v1.Period
+	(*Settlement)(nil),      // 16: streamjury.v1.Settlement
+	(*Payment)(nil),         // 17: streamjury.v1.Payment
+	(*StreamCharge)(nil),    // 18: streamjury.v1.StreamCharge
+	(*RelayPenalties)(nil),  // 19: streamjury.v1.RelayPenalties
 }
 var file_streamjury_v1_records_proto_depIdxs = []int32{
 	4,  // 0: streamjury.v1.Sponsor.services:type_name -> streamjury.v1.SponsorServices
 	0,  // 1: streamjury.v1.Relay.status:type_name -> streamjury.v1.RelayStatus
-	18, // 2: streamjury.v1.Relay.penalties:type_name -> streamjury.v1.RelayPenalties
+	19, // 2: streamjury.v1.Relay.penalties:type_name -> streamjury.v1.RelayPenalties
 	7,  // 3: streamjury.v1.Stream.settings:type_name -> streamjury.v1.StreamSettings
 	1,  // 4: streamjury.v1.Stream.status:type_name -> streamjury.v1.StreamStatus
 	9,  // 5: streamjury.v1.Stream.standing:type_name -> streamjury.v1.StreamStanding
 	2,  // 6: streamjury.v1.StreamStanding.problems:type_name -> streamjury.v1.StreamProblem
 	6,  // 7: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
-	6,  // 8: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
-	12, // 9: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
-	14, // 10: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
-	16, // 11: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
-	17, // 12: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
-	13, // 13: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 8: streamjury.v1.StreamRoute.key_change:type_name -> streamjury.v1.KeyChange
+	6,  // 9: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
+	13, // 10: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
+	15, // 11: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
+	17, // 12: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
+	18, // 13: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
+	14, // 14: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_records_proto_init() }
@@ -2368,7 +2437,7 @@ func file_streamjury_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_records_proto_rawDesc), len(file_streamjury_v1_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -342,14 +342,20 @@ type WithholdingReceipt struct {
 	Epoch   uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The time in that epoch for which relay_id was the subscription's primary.
 	DurationMs int64 `protobuf:"varint,4,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
-	// The shares of the subscription's part of the pay to withhold, in millionths: for loss, and for the two longest
-	// outages. Their sum is at most 1,000,000.
+	// The lost shares of the batches, in millionths: outside the two longest outages, and in them. Their sum is at most
+	// 1,000,000.
 	LossMillionths   uint32 `protobuf:"varint,5,opt,name=loss_millionths,json=lossMillionths,proto3" json:"loss_millionths,omitempty"`
 	OutageMillionths uint32 `protobuf:"varint,6,opt,name=outage_millionths,json=outageMillionths,proto3" json:"outage_millionths,omitempty"`
 	// By the ticket's subscriber key, over the stream's scope and the other fields.
-	Signature     []byte `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Signature []byte `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The length of those two outages, each from its first lost batch to its last.
+	OutageMs uint32 `protobuf:"varint,8,opt,name=outage_ms,json=outageMs,proto3" json:"outage_ms,omitempty"`
+	// Grant.min_receipt_millionths when the subscriber decided to send the receipt.
+	MinReceiptMillionths uint32 `protobuf:"varint,9,opt,name=min_receipt_millionths,json=minReceiptMillionths,proto3" json:"min_receipt_millionths,omitempty"`
+	// The messages in all lost batches.
+	LostMessageCount uint32 `protobuf:"varint,10,opt,name=lost_message_count,json=lostMessageCount,proto3" json:"lost_message_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WithholdingReceipt) Reset() {
@@ -429,6 +435,27 @@ func (x *WithholdingReceipt) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *WithholdingReceipt) GetOutageMs() uint32 {
+	if x != nil {
+		return x.OutageMs
+	}
+	return 0
+}
+
+func (x *WithholdingReceipt) GetMinReceiptMillionths() uint32 {
+	if x != nil {
+		return x.MinReceiptMillionths
+	}
+	return 0
+}
+
+func (x *WithholdingReceipt) GetLostMessageCount() uint32 {
+	if x != nil {
+		return x.LostMessageCount
+	}
+	return 0
 }
 
 // ServiceKeyEndorsement is the content of SponsorServices.endorsement. With it a client that trusts the sponsor key
@@ -528,7 +555,7 @@ const file_streamjury_v1_ticket_proto_rawDesc = "" +
 	"\x13subscription_age_ms\x18\n" +
 	" \x01(\x03R\x11subscriptionAgeMs\x12\x1c\n" +
 	"\twebsocket\x18\v \x01(\bR\twebsocket\x12=\n" +
-	"\freport_right\x18\f \x01(\v2\x1a.streamjury.v1.ReportRightR\vreportRight\"\x89\x02\n" +
+	"\freport_right\x18\f \x01(\v2\x1a.streamjury.v1.ReportRightR\vreportRight\"\x8a\x03\n" +
 	"\x12WithholdingReceipt\x12-\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x15.streamjury.v1.TicketR\x06ticket\x12\x19\n" +
 	"\brelay_id\x18\x02 \x01(\rR\arelayId\x12\x14\n" +
@@ -537,7 +564,11 @@ const file_streamjury_v1_ticket_proto_rawDesc = "" +
 	"durationMs\x12'\n" +
 	"\x0floss_millionths\x18\x05 \x01(\rR\x0elossMillionths\x12+\n" +
 	"\x11outage_millionths\x18\x06 \x01(\rR\x10outageMillionths\x12\x1c\n" +
-	"\tsignature\x18\a \x01(\fR\tsignature\"l\n" +
+	"\tsignature\x18\a \x01(\fR\tsignature\x12\x1b\n" +
+	"\toutage_ms\x18\b \x01(\rR\boutageMs\x124\n" +
+	"\x16min_receipt_millionths\x18\t \x01(\rR\x14minReceiptMillionths\x12,\n" +
+	"\x12lost_message_count\x18\n" +
+	" \x01(\rR\x10lostMessageCount\"l\n" +
 	"\x15ServiceKeyEndorsement\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\fR\tnetworkId\x12\x16\n" +

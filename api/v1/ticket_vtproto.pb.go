@@ -122,6 +122,9 @@ func (m *WithholdingReceipt) CloneVT() *WithholdingReceipt {
 	r.DurationMs = m.DurationMs
 	r.LossMillionths = m.LossMillionths
 	r.OutageMillionths = m.OutageMillionths
+	r.OutageMs = m.OutageMs
+	r.MinReceiptMillionths = m.MinReceiptMillionths
+	r.LostMessageCount = m.LostMessageCount
 	if rhs := m.Signature; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -307,6 +310,15 @@ func (this *WithholdingReceipt) EqualVT(that *WithholdingReceipt) bool {
 		return false
 	}
 	if string(this.Signature) != string(that.Signature) {
+		return false
+	}
+	if this.OutageMs != that.OutageMs {
+		return false
+	}
+	if this.MinReceiptMillionths != that.MinReceiptMillionths {
+		return false
+	}
+	if this.LostMessageCount != that.LostMessageCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -624,6 +636,21 @@ func (m *WithholdingReceipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostMessageCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostMessageCount))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.MinReceiptMillionths != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinReceiptMillionths))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.OutageMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageMs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.Signature) > 0 {
 		i -= len(m.Signature)
 		copy(dAtA[i:], m.Signature)
@@ -855,6 +882,15 @@ func (m *WithholdingReceipt) SizeVT() (n int) {
 	l = len(m.Signature)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OutageMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutageMs))
+	}
+	if m.MinReceiptMillionths != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinReceiptMillionths))
+	}
+	if m.LostMessageCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostMessageCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1768,6 +1804,63 @@ func (m *WithholdingReceipt) UnmarshalVT(dAtA []byte) error {
 				m.Signature = []byte{}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageMs", wireType)
+			}
+			m.OutageMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinReceiptMillionths", wireType)
+			}
+			m.MinReceiptMillionths = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinReceiptMillionths |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostMessageCount", wireType)
+			}
+			m.LostMessageCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostMessageCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

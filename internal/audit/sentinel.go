@@ -137,12 +137,12 @@ func (s *Sentinel) submitClaims(now time.Time, epoch protocol.Epoch) {
 				worst = estimate
 			}
 		}
-		outage, payPerS := worst.longestOutages[0]+worst.longestOutages[1], float64(pay[relay])/epochLength.Seconds()
+		outage := worst.longestOutages[0] + worst.longestOutages[1]
 		claim := &apiv1.WithholdingClaim{
-			RelayId: uint32(relay), ReceiptCount: uint32(worst.failedCount), OutageAmount: uint64(payPerS * outage.Seconds()),
-			LossAmount: uint64(payPerS * min(epochLength, rules.WithholdingMultiplier*(worst.total-outage)).Seconds()),
+			RelayId: uint32(relay), ReceiptCount: uint32(worst.failedCount), OutageMs: uint64(outage.Milliseconds()), DeliveryLossMs: uint64(worst.total.Milliseconds()),
+			LossMs: uint64(min(epochLength, rules.WithholdingMultiplier*(worst.total-outage)).Milliseconds()),
 		}
-		if delete(pay, relay); claim.GetOutageAmount()+claim.GetLossAmount() > 0 {
+		if delete(pay, relay); claim.GetDeliveryLossMs() > 0 {
 			claims = append(claims, claim)
 		}
 	}

@@ -80,7 +80,7 @@ func (f *fixture) fileSponsorReports(relayCount int) {
 		for id := firstID; id <= min(relayCount, firstID+rules.MaxReportedRelays-1); id++ {
 			report.Relays = append(report.Relays, &apiv1.DeliveryQuality{RelayId: uint32(id), SampleCount: 40})
 			if id%10 == 3 {
-				batch.Claims = append(batch.Claims, &apiv1.WithholdingClaim{RelayId: uint32(id), LossAmount: 500, ReceiptCount: 9})
+				batch.Claims = append(batch.Claims, &apiv1.WithholdingClaim{RelayId: uint32(id), LossMs: 300_000, DeliveryLossMs: 60_000, ReceiptCount: 9})
 			}
 		}
 		for _, action := range []transaction.Action{report, batch} {

@@ -66,7 +66,7 @@ func TestBooksAgreeAfterWithholdingAnEjectionAndARefund(t *testing.T) {
 	f.Launch()
 	f.WaitForEpoch(2)
 	f.submit(f.service, &apiv1.WithholdPay{Epoch: 1, BatchId: 1, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS,
-		Claims: []*apiv1.WithholdingClaim{{RelayId: 3, LossAmount: 5000, ReceiptCount: 7}}})
+		Claims: []*apiv1.WithholdingClaim{{RelayId: 3, LossMs: 1_000_000, DeliveryLossMs: 1_000_000, ReceiptCount: 7}}})
 	for range 2 { // The second report replaces the first.
 		f.submit(f.service, &apiv1.ReportDeliveryQuality{Epoch: 1, Relays: []*apiv1.DeliveryQuality{
 			{RelayId: 1, SampleCount: 50}, {RelayId: 2, SampleCount: 50, FailedSampleCount: 6},

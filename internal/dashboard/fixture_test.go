@@ -178,7 +178,7 @@ func (f *fixture) reportLoss() {
 	}}))
 	f.Submit(f.sponsor.ServiceKey, transaction.NewBody(&apiv1.WithholdPay{
 		Epoch: f.disputedEpoch, BatchId: 1, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS,
-		Claims: []*apiv1.WithholdingClaim{{RelayId: disputedRelayID, LossAmount: 100_000_000, ReceiptCount: 34}},
+		Claims: []*apiv1.WithholdingClaim{{RelayId: disputedRelayID, LossMs: 100_000_000, DeliveryLossMs: 100_000_000, ReceiptCount: 34}},
 	}))
 }
 

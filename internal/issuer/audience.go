@@ -22,12 +22,14 @@ type lease struct {
 	slot                      protocol.Slot
 	account                   accountID
 	withholdingLimit          float64
-	startedAt, expiresAt      protocol.Timestamp
+	expiresAt                 protocol.Timestamp
 	isReleased, usesWebSocket bool
 	// accessDuration is the lifetime of the holder's longest ticket.
 	accessDuration time.Duration
-	// partReduction is the share of a billed lease that does not count when the stream's pay is divided.
-	partReduction float64
+	// billedWeight is the lease's weight in withholding. It is 0 until weighBilledLeases has counted the lease against its
+	// account's limit, and set usesLimit.
+	billedWeight float64
+	usesLimit    bool
 	// claims is indexed by the epoch's parity, because receipts of two epochs are accepted at once.
 	claims [2]claimedTime
 }
@@ -78,9 +80,8 @@ type audience struct {
 	webSocketPercent uint32
 	// coveredPercent is the last result of measureCoveredPercent.
 	coveredPercent uint32
-	// maxAccessDuration is the longest of the leases, and partReduction their sum as of the last reduceParts.
+	// maxAccessDuration is the longest of the leases.
 	maxAccessDuration time.Duration
-	partReduction     float64
 }
 
 func newAudience() *audience {
@@ -183,18 +184,13 @@ func (a *audience) removeExpired(now protocol.Timestamp) {
 	})
 }
 
-// countParts returns the number of parts into which the stream's pay is divided, without the inherited subscribers.
-func (a *audience) countParts() float64 {
-	return max(0, float64(a.sumPositions().billed)-a.partReduction)
-}
-
-// measureCoveredPercent returns the share of the stream's pay that receipts can withhold: each billed subscription has
-// its part, up to its account's limit. reportedPercent stands while the limits of inherited subscribers are unknown.
+// measureCoveredPercent returns the share of the stream's pay that its billed subscriptions' limits add up to.
+// reportedPercent stands while the limits of inherited subscribers are unknown.
 func (a *audience) measureCoveredPercent(payPerEpoch uint64, reportedPercent uint32) uint32 {
-	sum, partCount, share := a.sumPositions(), a.countParts(), 0.0
+	sum, share := a.sumPositions(), 0.0
 	for _, held := range a.leases {
-		if held.isBilled() && !held.isReleased {
-			share += min(getPayShare(held.partReduction, partCount), held.withholdingLimit/float64(max(1, payPerEpoch)))
+		if !held.isReleased {
+			share = min(1, share+held.withholdingLimit/float64(max(1, payPerEpoch)))
 		}
 	}
 	percent := uint32(math.Round(100 * share))

@@ -12,9 +12,6 @@ import (
 	"github.com/streamjury/streamjury/internal/traffic"
 )
 
-// trafficReadTicks is the interval at which an issuer reads the streams' rates and the other issuers' counts.
-const trafficReadTicks = traffic.TicksPerEpoch / 4
-
 // reportAudiences keeps the ledger's subscriber counts, from which it derives relay loads and audit weights, close
 // to this issuer's leases until ctx ends.
 func (i *Issuer) reportAudiences(ctx context.Context) {
@@ -25,7 +22,7 @@ func (i *Issuer) reportAudiences(ctx context.Context) {
 	}
 	isRead, confirmedTick := i.readTraffic(ctx, inheritUntil), -traffic.ConfirmationTicks
 	for tick := range traffic.IterateTicks(ctx, i.epochLength) {
-		if !isRead || tick%trafficReadTicks == 0 {
+		if !isRead || tick%traffic.ReadTicks == 0 {
 			isRead = i.readTraffic(ctx, inheritUntil) || isRead
 		}
 		if time.Now().After(inheritUntil) {
@@ -42,7 +39,7 @@ func (i *Issuer) reportAudiences(ctx context.Context) {
 func (i *Issuer) readTraffic(ctx context.Context, inheritUntil time.Time) bool {
 	ctx, cancel := context.WithTimeout(ctx, i.getTickTimeout())
 	defer cancel()
-	routes, reported, deposits := i.getRoutes(), map[protocol.StreamID]reportedTraffic{}, map[protocol.StreamID]uint64{}
+	routes, reported := i.getRoutes(), map[protocol.StreamID]reportedTraffic{}
 	if routes.GetOwnSponsor() == nil {
 		return false
 	}
@@ -53,13 +50,11 @@ func (i *Issuer) readTraffic(ctx context.Context, inheritUntil time.Time) bool {
 			return false
 		}
 		for _, stream := range page.GetStreams() {
-			deposits[protocol.StreamID(stream.GetId())] = stream.GetDeposit()
 			reported[protocol.StreamID(stream.GetId())] = reportedTraffic{
 				stream.GetMessagesPerEpoch(), stream.GetSubscriberCounts(), stream.GetUnweightedSubscriberCount(), stream.GetWebsocketPercent(), stream.GetCoveredPercent(),
 			}
 		}
 	}
-	i.audiences.setDeposits(deposits)
 	i.audiences.setReported(reported, func(stream protocol.StreamID) *apiv1.StreamRoute {
 		if routes.isHome(stream) && time.Now().Before(inheritUntil) {
 			return routes.Routes[stream]

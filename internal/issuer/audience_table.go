@@ -40,7 +40,6 @@ type audienceTable struct {
 	maxAccessDuration time.Duration
 	// reported holds the ledger's figures for each of the sponsor's streams; nil until they are first read.
 	reported map[protocol.StreamID]reportedTraffic
-	deposits map[protocol.StreamID]uint64
 }
 
 // leaseRequest asks for a new lease, or renews one.
@@ -98,11 +97,12 @@ func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
 	}
 	renewed := &lease{
 		account: request.account, withholdingLimit: request.withholdingLimit, usesWebSocket: request.usesWebSocket,
-		startedAt: request.now, expiresAt: request.expiresAt, accessDuration: request.accessDuration,
+		expiresAt: request.expiresAt, accessDuration: request.accessDuration,
 	}
 	t.isBilling = t.isBilling || renewed.isBilled()
 	if held != nil && renewed.hasTransport(request.route, protocol.GetPrimaryPosition(held.slot, len(a.positions))) {
-		renewed.slot, renewed.startedAt, renewed.claims, renewed.partReduction = held.slot, held.startedAt, held.claims, held.partReduction
+		// The earlier ticket stays valid when a shorter token renews it.
+		renewed.slot, renewed.expiresAt, renewed.claims, renewed.billedWeight = held.slot, max(held.expiresAt, renewed.expiresAt), held.claims, held.billedWeight
 	} else if err := t.assignSlotLocked(a, request, renewed); err != nil {
 		return leaseTerms{}, err
 	}

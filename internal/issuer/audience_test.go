@@ -155,20 +155,19 @@ func TestRestartDoesNotInflateAnAudience(t *testing.T) {
 	require.EqualValues(t, 1, table.countSubscribers(1, 0))
 }
 
-func TestReceiptsClaimOnlyTheTimeOfABilledLeaseOnce(t *testing.T) {
+func TestBilledLeaseClaimsTheElapsedTimeOnce(t *testing.T) {
 	table := newTestAudiences(t, 1, 0)
 	free, billed := table.newRequest(1, 0), table.newRequest(1, 10)
-	billed.now = 400
 	table.requireLease(free)
 	table.requireLease(billed)
-	receipt := &apiv1.WithholdingReceipt{Ticket: &apiv1.Ticket{StreamId: 1}, Epoch: 1, DurationMs: 600}
-	_, _, err := table.claimTime(receipt, free.subscriber, 0, 600)
+	receipt, elapsed := &apiv1.WithholdingReceipt{Ticket: &apiv1.Ticket{StreamId: 1}, Epoch: 1, DurationMs: 600}, 200*time.Millisecond
+	_, err := table.claimTime(receipt, free.subscriber, elapsed)
 	require.ErrorContains(t, err, "no ticket of a billed account")
-	_, duration, err := table.claimTime(receipt, billed.subscriber, 0, 600)
+	_, err = table.claimTime(receipt, billed.subscriber, elapsed)
 	require.NoError(t, err)
-	require.Equal(t, 200*time.Millisecond, duration)
+	require.EqualValues(t, 200, receipt.DurationMs)
 	table.requireLease(billed)
-	_, _, err = table.claimTime(receipt, billed.subscriber, 0, 600)
+	_, err = table.claimTime(receipt, billed.subscriber, elapsed)
 	require.ErrorContains(t, err, "no unclaimed time")
 }
 

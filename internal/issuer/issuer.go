@@ -99,7 +99,7 @@ func New(config Config) (*Issuer, error) {
 		config: config, network: config.Ledger.NetworkID(), epochLength: epochLength, hasher: newKeyedHasher(config.ServiceKey), budgets: newBudgetTable(),
 		audiences: newAudienceTable(config.MaxTickets, config.MaxTicketsPerSubject, getMaxLeaseDuration(epochLength)),
 		auditors:  newAuditorTable(config.Ledger, epochLength), auditTickets: newAuditTicketTable(),
-		receipts: newReceiptTable(config.MaxTickets), secrets: secrets,
+		receipts: newReceiptTable(config.Ledger.Genesis().GetParameters(), config.MaxTickets), secrets: secrets,
 		tickets: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "streamjury_issuer_tickets_total", Help: "Tickets by outcome: issued, audit or refused.",
 		}, []string{"outcome"}),

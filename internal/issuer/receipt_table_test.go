@@ -1,103 +1,101 @@
 package issuer
 
 import (
-	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/ticket"
+	"github.com/streamjury/streamjury/internal/withholding"
 )
 
-func TestReceiptsWithholdTheirPartWithinTheAccountsLimit(t *testing.T) {
-	table, routes := newReceiptTable(100), newTestAudiences(t, 2, 0).routes
-	for _, billedCount := range []float64{5, 15} { // Each part is 100.
-		table.recordAudience(7, routes[1], billedCount, math.MaxUint64)
-		table.recordAudience(7, routes[2], billedCount, math.MaxUint64)
-	}
-	addReceipt := func(stream, relay uint32, holder lease, epochShare float64) error {
-		return table.addReceipt(&apiv1.WithholdingReceipt{
-			Ticket: &apiv1.Ticket{StreamId: stream}, Epoch: 7, RelayId: relay, LossMillionths: 750_000, OutageMillionths: 250_000,
-		}, holder, epochShare)
-	}
-	generous, limited := lease{slot: 0, account: 1, withholdingLimit: 1000}, lease{slot: 1, account: 2, withholdingLimit: 40}
-	require.NoError(t, addReceipt(1, 1, generous, 0.8))
-	require.NoError(t, addReceipt(1, 2, limited, 1))
-	require.NoError(t, addReceipt(2, 2, limited, 1))
-	require.ErrorContains(t, addReceipt(1, 3, generous, 1), "not the subscription's primary")
-
-	require.Empty(t, table.priceReceipts(6))
-	claims := table.priceReceipts(7)[7]
-	require.ErrorContains(t, addReceipt(1, 1, generous, 1), "takes no receipts")
-	require.NoError(t, table.addClaims(7, claims))
-	require.Equal(t, []*apiv1.WithholdingClaim{
-		{RelayId: 1, LossAmount: 60, OutageAmount: 20, ReceiptCount: 1}, {RelayId: 2, LossAmount: 30, OutageAmount: 10, ReceiptCount: 2},
-	}, table.limitClaims(7)[7])
-	require.ErrorContains(t, table.addClaims(7, claims), "already submitted")
-	require.Zero(t, table.claimCount)
+// measureLoad returns stream 1's load after a tick.
+func (a *testAudiences) measureLoad() withholding.StreamLoad {
+	a.reported = map[protocol.StreamID]reportedTraffic{1: {messagesPerEpoch: 600}}
+	a.countSubscribers(1, 0)
+	load, isKnown := a.measureStreamLoad(a.routes[1], true)
+	require.True(a.t, isKnown)
+	return load
 }
 
-func TestOneAccountsIdleSubscriptionsDoNotDiluteOthersParts(t *testing.T) {
-	table, receipts := newTestAudiences(t, 40, 0), newReceiptTable(100)
-	for stream := range table.routes {
-		table.addSubscribers(1, stream, 1000)
-		for range table.maxAccountLeases {
-			idle := table.newRequest(stream, 1000)
-			idle.account = 0
-			table.requireLease(idle)
-		}
+func sumBilled(load withholding.StreamLoad) (count float64) {
+	for _, position := range load.Positions {
+		count += position.BilledCount
 	}
-	request := table.newRequest(1, 1000)
+	return count
+}
+
+func TestReceiptPassesBothStagesOnce(t *testing.T) {
+	audiences, table := newTestAudiences(t, 1, 0), newReceiptTable(&apiv1.Parameters{EpochMs: 600_000, RoundMs: 2000}, 1)
+	request := audiences.newRequest(1, 1000)
 	request.keyedSlot = 0
-	table.requireLease(request)
-	table.countSubscribers(1, 0)
-	receipts.recordAudience(1, request.route, table.countBilled(request.route), math.MaxUint64)
-	receipt := &apiv1.WithholdingReceipt{Ticket: &apiv1.Ticket{StreamId: 1}, Epoch: 1, RelayId: 1, DurationMs: 600, LossMillionths: 1_000_000}
-	holder, _, err := table.claimTime(receipt, request.subscriber, 0, 600)
+	audiences.requireLease(request)
+	tick := withholding.Tick{Now: 2, Status: &apiv1.NetworkStatus{LaunchTimeMs: 1}}
+	table.recordTick(1, tick, audiences.routes, []withholding.StreamLoad{audiences.measureLoad()})
+
+	receipt := &apiv1.WithholdingReceipt{
+		Ticket: &apiv1.Ticket{StreamId: 1}, Epoch: 1, RelayId: 2, DurationMs: 900_000, LossMillionths: 500_000, LostMessageCount: 30,
+	}
+	holder, err := audiences.claimTime(receipt, request.subscriber, time.Minute)
 	require.NoError(t, err)
-	require.NoError(t, receipts.addReceipt(receipt, holder, 1))
-	require.InDelta(t, 490, receipts.priceReceipts(1)[1][0].GetLossAmount(), 10, "two subscriptions share a pay of 1,000")
+	require.ErrorContains(t, table.addReceipt(receipt, holder, request.route), "not the subscription's primary")
+	receipt.RelayId = 1
+	require.NoError(t, table.addReceipt(receipt, holder, request.route))
+	require.ErrorContains(t, table.addReceipt(receipt, holder, request.route), "limit of 1 receipts")
+	_, err = audiences.claimTime(receipt.CloneVT(), request.subscriber, time.Minute)
+	require.ErrorContains(t, err, "no unclaimed time")
+
+	require.Empty(t, table.weighReceipts(0))
+	claims := table.weighReceipts(1)[1]
+	require.ErrorContains(t, table.addReceipt(receipt, holder, request.route), "closed to receipts")
+	require.NoError(t, table.addClaims(1, claims))
+	require.Equal(t, []*apiv1.WithholdingClaim{{RelayId: 1, LossMs: 60_000, DeliveryLossMs: 30_000, ReceiptCount: 1}}, table.limitClaims(1)[1])
+	require.ErrorContains(t, table.addClaims(1, claims), "already submitted")
+	require.Empty(t, table.routes)
+	require.Empty(t, table.claims)
 }
 
-func addHalfEpochOutage(table *receiptTable, epoch uint64) error {
-	receipt := &apiv1.WithholdingReceipt{Ticket: &apiv1.Ticket{StreamId: 1}, Epoch: epoch, RelayId: 1, OutageMillionths: 500_000}
-	return table.addReceipt(receipt, lease{withholdingLimit: 1e6}, 1)
-}
-
-func TestOutageCostsAtMostThePositionsFundedPayForThatTime(t *testing.T) {
-	for deposit, expectedAmount := range map[uint64]uint64{5000: 100, 100: 10, 0: 0} {
-		table := newReceiptTable(100)
-		table.recordAudience(7, newTestAudiences(t, 1, 0).routes[1], 2, deposit)
-		for range 2 { // One relay of five has both subscribers of a stream that pays 1,000.
-			require.NoError(t, addHalfEpochOutage(table, 7))
+func TestOneAccountsSubscriptionsDoNotDiluteTheOthers(t *testing.T) {
+	newRequest := func(table *testAudiences, stream protocol.StreamID, account accountID, accessDuration time.Duration) leaseRequest {
+		request := table.newRequest(stream, 1000)
+		request.account, request.accessDuration = account, accessDuration
+		return request
+	}
+	for name, addLeases := range map[string]func(*testAudiences){
+		"idle on every stream": func(table *testAudiences) {
+			for stream := range table.routes {
+				table.requireLease(newRequest(table, stream, 0, time.Hour))
+			}
+		},
+		"moving between streams": func(table *testAudiences) {
+			for stream, route := range table.routes {
+				request := newRequest(table, stream, 0, time.Hour)
+				if table.requireLease(request); stream != 1 {
+					table.releaseLease(route, request.subscriber, nil)
+				}
+			}
+		},
+		"with an expiring token": func(table *testAudiences) { table.requireLease(newRequest(table, 1, 0, minTicketLifetime)) },
+	} {
+		table := newTestAudiences(t, 40, 0)
+		table.leaseDuration = 30 * time.Minute
+		for stream := range table.routes {
+			table.requireLease(newRequest(table, stream, accountID(stream), time.Hour))
 		}
-		require.Equal(t, expectedAmount, sumClaims(table.priceReceipts(7)[7])[0].OutageAmount)
+		table.measureLoad()
+		addLeases(table)
+		betweenTicks, _ := table.measureStreamLoad(table.routes[1], true)
+		require.InDeltaSlice(t, []float64{1, 1}, []float64{sumBilled(betweenTicks), sumBilled(table.measureLoad())}, 0.06, name)
 	}
 }
 
-func TestRelayThatServedNothingLosesItsSubscribersWholeParts(t *testing.T) {
-	table := newReceiptTable(100)
-	table.recordAudience(7, newTestAudiences(t, 1, 0).routes[1], 2, math.MaxUint64)
-	receipt := &apiv1.WithholdingReceipt{Ticket: &apiv1.Ticket{StreamId: 1}, Epoch: 7, RelayId: 1, OutageMillionths: ticket.Million}
-	require.NoError(t, table.addReceipt(receipt, lease{withholdingLimit: 1e6}, 1))
-	require.EqualValues(t, 500, sumClaims(table.priceReceipts(7)[7])[0].OutageAmount)
-}
-
-func TestEpochsAroundAKeyReplacementTakeNoReceipts(t *testing.T) {
-	original := newTestAudiences(t, 1, 0).routes[1]
-	withServiceKey, withPublisherKey := original.CloneVT(), original.CloneVT()
-	withServiceKey.PreviousServiceKey, withPublisherKey.PreviousPublisherKey = []byte{1}, []byte{1}
-	for _, replaced := range []*apiv1.StreamRoute{withServiceKey, withPublisherKey} {
-		table := newReceiptTable(100)
-		table.recordAudience(6, original, 1, math.MaxUint64)
-		table.recordAudience(7, original, 1, math.MaxUint64)
-		for _, epoch := range []protocol.Epoch{7, 8, 9} {
-			table.recordAudience(epoch, replaced, 1, math.MaxUint64)
-		}
-		for epoch, isAccepted := range map[uint64]bool{6: true, 7: false, 8: false, 9: true} {
-			require.Equal(t, isAccepted, addHalfEpochOutage(table, epoch) == nil, "epoch %d", epoch)
-		}
-	}
+func TestSubscribersOfAVacantPositionCountAtTheirPrimary(t *testing.T) {
+	table := newTestAudiences(t, 1, 0)
+	table.addSubscribers(10, 1, 1000)
+	table.routes[1].Relays[0] = new(apiv1.RelayEndpoint)
+	load := table.measureLoad()
+	require.Zero(t, load.Positions[0].BilledCount)
+	require.InDelta(t, 10, sumBilled(load), 0)
 }

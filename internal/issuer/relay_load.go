@@ -7,12 +7,8 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/ticket"
+	"github.com/streamjury/streamjury/internal/withholding"
 )
-
-// receiptsPerRelay is the expected number of withholding receipts for a relay all of whose billed subscribers lost a
-// little. Each then withholds 0.2% of the pay of a relay at the allowed loss, and together they cost a sixth of the
-// audit budget at the lowest supported load.
-const receiptsPerRelay = 25
 
 // reportedTraffic is what the ledger holds about one stream.
 type reportedTraffic struct {
@@ -25,12 +21,13 @@ type reportedTraffic struct {
 type relayLoad struct {
 	streamCount, ticketCount         int
 	subscriberWeight, deliveryWeight float64
-	payPerEpoch                      float64
+	receiptLoad                      withholding.Load
 }
 
 func (l *relayLoad) addSubscribers(ticketCount int, weight float64, messagesPerEpoch uint64) {
 	l.ticketCount += ticketCount
 	l.subscriberWeight += weight
+	l.receiptLoad.AddSubscriptions(weight, messagesPerEpoch)
 	l.deliveryWeight += weight * float64(max(1, messagesPerEpoch))
 }
 
@@ -65,16 +62,16 @@ func (t *audienceTable) getTermsLocked(a *audience, route *apiv1.StreamRoute, he
 		terms.reportProbability *= a.getPosition(held.slot).freeReportWeight
 		return terms
 	}
-	payShare := getPayShare(held.partReduction, a.countParts()+float64(a.sumPositions().inherited))
-	part := min(held.withholdingLimit, payShare*float64(route.GetPayPerEpoch()))
-	terms.minReceiptProbability = min(1, receiptsPerRelay*part/max(1, load.payPerEpoch))
+	sum := a.sumPositions()
+	billedFraction := float64(sum.billed) / (float64(sum.billed) + a.getPosition(held.slot).freeWeight*float64(sum.free))
+	terms.minReceiptProbability = load.receiptLoad.GetMinReceiptProbability(uint64(messagesPerEpoch), billedFraction)
 	return terms
 }
 
 // refreshLoads drops the expired leases and the closed streams, and recomputes the weights and the relays' loads.
 // The weights of a stream for which isHome is false come from the ledger.
 func (t *audienceTable) refreshLoads(routes map[protocol.StreamID]*apiv1.StreamRoute, isHome func(protocol.StreamID) bool, now protocol.Timestamp) {
-	t.reduceParts(now)
+	t.weighBilledLeases(now)
 	for stream, route := range routes { // The mutex is free between streams, since there are millions of leases.
 		t.mutex.Lock()
 		if isHome(stream) || t.audiences[stream] != nil {
@@ -113,7 +110,6 @@ func (t *audienceTable) refreshLoads(routes map[protocol.StreamID]*apiv1.StreamR
 			load := t.openLoadLocked(relay)
 			load.streamCount++
 			load.addSubscribers(int(ticketCount), float64(weightedCount), traffic.messagesPerEpoch)
-			load.payPerEpoch += float64(route.GetPayPerEpoch()) / float64(len(route.GetRelays()))
 		}
 	}
 }

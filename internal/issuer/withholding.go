@@ -20,6 +20,7 @@ import (
 	"github.com/streamjury/streamjury/internal/rules"
 	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/transport"
+	"github.com/streamjury/streamjury/internal/withholding"
 )
 
 const (
@@ -31,6 +32,9 @@ const (
 	maxClaimEpochs = 144
 )
 
+// errUnknownLease follows a restart of the issuer, or a failover to it.
+var errUnknownLease = errors.New("this issuer has no record")
+
 // SubmitReceipt implements the RPC of that name.
 func (i *Issuer) SubmitReceipt(_ context.Context, request *apiv1.SubmitReceiptRequest) (*apiv1.SubmitReceiptResponse, error) {
 	receipt := request.GetReceipt()
@@ -38,7 +42,7 @@ func (i *Issuer) SubmitReceipt(_ context.Context, request *apiv1.SubmitReceiptRe
 	if err != nil {
 		return nil, err
 	}
-	subscriber, err := ticket.NewStream(i.network, route).VerifyWithholdingReceipt(receipt)
+	subscriber, err := i.withPreviousKey(ticket.NewStream(i.network, route), route).VerifyWithholdingReceipt(receipt)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnauthenticated, err)
 	}
@@ -46,61 +50,78 @@ func (i *Issuer) SubmitReceipt(_ context.Context, request *apiv1.SubmitReceiptRe
 	if epoch > schedule.GetEpoch(now) || epoch < max(1, schedule.GetEpoch(now.Add(-i.getReceiptDelay()))) {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("epoch %d is not open to receipts in epoch %d", epoch, schedule.GetEpoch(now)))
 	}
-	holder, duration, err := i.audiences.claimTime(receipt, subscriber, schedule.GetEnd(epoch-1), min(now, schedule.GetEnd(epoch)))
+	holder, err := i.audiences.claimTime(receipt, subscriber, min(now, schedule.GetEnd(epoch)).Sub(schedule.GetEnd(epoch-1)))
 	if err == nil {
-		i.recordNewRoute(schedule.GetEpoch(now), route)
-		err = i.receipts.addReceipt(receipt, holder, duration.Seconds()/i.epochLength.Seconds())
+		err = i.receipts.addReceipt(receipt, holder, route)
 	}
-	if err != nil {
+	switch {
+	case errors.Is(err, errUnknownLease): // The subscriber renews its ticket and retries.
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	case err != nil:
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	return &apiv1.SubmitReceiptResponse{}, nil
 }
 
-// claimTime returns the subscriber's lease, and as much of the receipt's duration as the lease was held from start to
-// end and no earlier receipt claimed.
-func (t *audienceTable) claimTime(receipt *apiv1.WithholdingReceipt, subscriber identity.PublicKey, start, end protocol.Timestamp) (lease, time.Duration, error) {
+// claimTime returns the subscriber's lease. It reduces receipt.DurationMs to the part of elapsed, the epoch's time so
+// far, that no earlier receipt claimed.
+func (t *audienceTable) claimTime(receipt *apiv1.WithholdingReceipt, subscriber identity.PublicKey, elapsed time.Duration) (lease, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	a, epoch := t.audiences[protocol.StreamID(receipt.GetTicket().GetStreamId())], protocol.Epoch(receipt.GetEpoch())
-	if a == nil || a.leases[subscriber] == nil || !a.leases[subscriber].isBilled() || a.leases[subscriber].isReleased {
-		return lease{}, 0, fmt.Errorf("subscriber key %s holds no ticket of a billed account at this issuer", subscriber)
+	if a == nil || a.leases[subscriber] == nil {
+		return lease{}, fmt.Errorf("%w of subscriber key %s", errUnknownLease, subscriber)
 	}
 	holder := a.leases[subscriber]
+	if !holder.isBilled() || holder.isReleased {
+		return lease{}, fmt.Errorf("subscriber key %s holds no ticket of a billed account", subscriber)
+	}
 	claimed := &holder.claims[epoch%2]
 	if claimed.epoch != epoch {
 		*claimed = claimedTime{epoch: epoch}
 	}
-	durationMs := min(receipt.GetDurationMs(), int64(end-max(start, holder.startedAt))-claimed.durationMs)
-	if durationMs <= 0 || claimed.receiptCount == maxReceiptsPerEpoch {
-		return lease{}, 0, fmt.Errorf("subscriber key %s has no unclaimed time in epoch %d", subscriber, epoch)
+	receipt.DurationMs = min(receipt.GetDurationMs(), elapsed.Milliseconds()-claimed.durationMs)
+	if receipt.DurationMs <= 0 || claimed.receiptCount == maxReceiptsPerEpoch {
+		return lease{}, fmt.Errorf("subscriber key %s has no unclaimed time in epoch %d", subscriber, epoch)
 	}
-	claimed.durationMs, claimed.receiptCount = claimed.durationMs+durationMs, claimed.receiptCount+1
-	return *holder, time.Duration(durationMs) * time.Millisecond, nil
+	claimed.durationMs, claimed.receiptCount = claimed.durationMs+receipt.DurationMs, claimed.receiptCount+1
+	return *holder, nil
 }
 
-// countBilled includes the inherited subscribers, so that a restart does not enlarge the others' parts.
-func (t *audienceTable) countBilled(route *apiv1.StreamRoute) float64 {
+// measureStreamLoad returns false until the ledger's figures are read. Before that the rates are unknown, and so are
+// the subscribers from before the issuer's start, who count as billed so that a restart enlarges nobody's weight.
+func (t *audienceTable) measureStreamLoad(route *apiv1.StreamRoute, isHome bool) (load withholding.StreamLoad, isKnown bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	a := t.openAudienceLocked(route)
-	return a.countParts() + float64(a.sumPositions().inherited)
-}
-
-// getDeposit returns the stream's deposit as last read from the ledger, and before that its pay for one epoch.
-func (t *audienceTable) getDeposit(route *apiv1.StreamRoute) uint64 {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if deposit, isKnown := t.deposits[protocol.StreamID(route.GetStreamId())]; isKnown {
-		return deposit
+	stream, relays := protocol.StreamID(route.GetStreamId()), route.GetRelays()
+	load = withholding.StreamLoad{
+		Stream: stream, IsHome: isHome, MessagesPerEpoch: t.reported[stream].messagesPerEpoch, PayPerEpoch: route.GetPayPerEpoch(),
+		KeyChange: route.GetKeyChange(), Positions: make([]withholding.PositionLoad, len(relays)),
 	}
-	return route.GetPayPerEpoch()
+	for index, relay := range relays {
+		load.Positions[index].Relay = protocol.RelayID(relay.GetRelayId())
+		load.Positions[index].SubscriberCount = float64(getCount(t.reported[stream].subscriberCounts, index))
+	}
+	if isHome {
+		a := t.openAudienceLocked(route)
+		for index, position := range a.positions {
+			load.Positions[index].BilledCount = float64(position.inherited)
+		}
+		for _, held := range a.leases {
+			if held.isBilled() && !held.isReleased {
+				load.Positions[findPrimaryPosition(route, held.slot)].BilledCount += held.billedWeight
+			}
+		}
+	}
+	return load, t.reported != nil
 }
 
-func (t *audienceTable) setDeposits(deposits map[protocol.StreamID]uint64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.deposits = deposits
+// findPrimaryPosition skips vacant positions, unless all are.
+func findPrimaryPosition(route *apiv1.StreamRoute, slot protocol.Slot) int {
+	if position := protocol.GetPrimaryPosition(slot, len(route.GetRelays())); route.GetRelays()[position].GetRelayId() != 0 {
+		return position
+	}
+	return max(0, slices.Index(route.GetRelays(), ticket.GetPrimaryRelay(route, slot)))
 }
 
 // ForwardClaims implements the RPC of that name.
@@ -118,7 +139,7 @@ func (i *Issuer) getSchedule(routes *routeTable) protocol.EpochSchedule {
 	return protocol.EpochSchedule{LaunchTime: protocol.Timestamp(routes.Status.GetLaunchTimeMs()), Length: i.epochLength}
 }
 
-// getReceiptDelay returns how long after an epoch's end its receipts are priced. Subscribers send them in half of that
+// getReceiptDelay returns how long after an epoch's end its receipts are weighed. Subscribers send them in half of that
 // time, and the claims have as long again to reach their accounts' issuers.
 func (i *Issuer) getReceiptDelay() time.Duration { return i.epochLength / 2 }
 
@@ -126,25 +147,19 @@ func (r *routeTable) allowsWithholding() bool {
 	return r.Status.GetRulesVersion() >= 2 && !r.GetOwnSponsor().GetRestricted() && len(r.getIssuerAddresses()) > 0
 }
 
-// recordNewRoute admits a receipt that precedes the first tick of its epoch or route.
-func (i *Issuer) recordNewRoute(epoch protocol.Epoch, route *apiv1.StreamRoute) {
-	if routes := i.getRoutes(); routes.allowsWithholding() && routes.isHome(protocol.StreamID(route.GetStreamId())) && !i.receipts.hasRoute(epoch, route) {
-		i.receipts.recordAudience(epoch, route, i.audiences.countBilled(route), i.audiences.getDeposit(route))
-	}
-}
-
-// advanceWithholding records the audiences, and starts in tasks the transfers that are due. Claims that a failure loses
-// withhold nothing.
+// advanceWithholding runs at each tick. It records the loads, and starts the transfers of the epochs that close.
 func (i *Issuer) advanceWithholding(ctx context.Context, tasks *sync.WaitGroup, routes *routeTable, now protocol.Timestamp) {
 	schedule := i.getSchedule(routes)
 	if !routes.allowsWithholding() {
 		return
 	}
+	loads := make([]withholding.StreamLoad, 0, len(routes.Routes))
 	for stream, route := range routes.Routes {
-		if routes.isHome(stream) {
-			i.receipts.recordAudience(schedule.GetEpoch(now), route, i.audiences.countBilled(route), i.audiences.getDeposit(route))
+		if load, isKnown := i.audiences.measureStreamLoad(route, routes.isHome(stream)); isKnown {
+			loads = append(loads, load)
 		}
 	}
+	i.receipts.recordTick(schedule.GetEpoch(now), withholding.Tick{Now: now, Status: routes.Status}, routes.Routes, loads)
 	getEndedEpoch := func(delay time.Duration) protocol.Epoch { return max(1, schedule.GetEpoch(now.Add(-delay))) - 1 }
 	startTransfer := func(epoch protocol.Epoch, timeout time.Duration, transfer func(context.Context) error) {
 		tasks.Go(func() {
@@ -155,7 +170,7 @@ func (i *Issuer) advanceWithholding(ctx context.Context, tasks *sync.WaitGroup, 
 			}
 		})
 	}
-	for epoch, claims := range i.receipts.priceReceipts(getEndedEpoch(i.getReceiptDelay())) {
+	for epoch, claims := range i.receipts.weighReceipts(getEndedEpoch(i.getReceiptDelay())) {
 		claimsByIssuer := map[int][]*apiv1.AccountClaim{}
 		for _, claim := range claims {
 			index := int(claim.Account % uint64(len(routes.getIssuerAddresses())))

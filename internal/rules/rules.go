@@ -34,6 +34,8 @@ const (
 	WithholdingMultiplier = 5
 	// WithholdingDeductiblePercent is the share of a relay's pay that the allowed loss can withhold. It is not burned.
 	WithholdingDeductiblePercent = WithholdingMultiplier * AllowedLossPercent
+	// WithholdingRangePercent is the loss, beyond the allowed one, from which a claim can burn all of an epoch's pay.
+	WithholdingRangePercent = EjectedLossPercent - AllowedLossPercent
 	// ReportEpochs is the number of settled epochs for which the ledger accepts WithholdPay and ReportDeliveryQuality.
 	ReportEpochs = 2
 	// MaxReportedRelays bounds the relays in one of those transactions.

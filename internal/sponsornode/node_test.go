@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -68,15 +69,25 @@ func startSponsorNetwork(t *testing.T) *sponsorNetwork {
 }
 
 func (n *sponsorNetwork) replaceServiceKey() {
-	for _, stop := range n.stopIssuer {
-		stop()
-	}
-	n.sponsor.ServiceKey, n.serial, n.stopIssuer = identity.GenerateKey(), n.serial+1, nil
+	n.stopIssuers()
+	n.sponsor.ServiceKey, n.serial = identity.GenerateKey(), n.serial+1
 	serviceKey := n.sponsor.ServiceKey
 	n.Submit(n.sponsor.Key, transaction.NewBody(&apiv1.SponsorServices{
 		ServiceKey: serviceKey.Public().Bytes(), IssuerAddresses: n.addresses,
 		Endorsement: ticket.EndorseServiceKey(n.sponsor.Key, n.Client.NetworkID(), serviceKey.Public(), n.serial),
 	}))
+	n.restartIssuers()
+}
+
+func (n *sponsorNetwork) stopIssuers() {
+	for _, stop := range n.stopIssuer {
+		stop()
+	}
+	n.stopIssuer = nil
+}
+
+func (n *sponsorNetwork) restartIssuers() {
+	n.stopIssuers()
 	for index, address := range n.addresses {
 		listener, err := net.Listen("tcp", address)
 		require.NoError(n.t, err)
@@ -84,7 +95,7 @@ func (n *sponsorNetwork) replaceServiceKey() {
 		var running sync.WaitGroup
 		var isReady atomic.Bool
 		config := sponsornode.Config{
-			Genesis: n.Genesis, ServiceKey: serviceKey, DataDirectory: n.t.TempDir(), IssuerListener: listener, IssuerIndex: index,
+			Genesis: n.Genesis, ServiceKey: n.sponsor.ServiceKey, DataDirectory: n.t.TempDir(), IssuerListener: listener, IssuerIndex: index,
 			Access: issuer.Access{TokenSecrets: [][]byte{tokenSecret}}, Logger: slog.New(slog.DiscardHandler), OnReady: func() { isReady.Store(true) },
 		}
 		running.Go(func() { assert.NoError(n.t, sponsornode.Run(ctx, config)) })
@@ -127,6 +138,22 @@ func TestGrantEndsWithItsToken(t *testing.T) {
 
 	_, err := n.newSession(n.sponsor.Key).RequestGrant(n.NewContext(), n.newToken(-time.Minute, 0))
 	require.ErrorIs(t, err, issuerclient.ErrDenied)
+}
+
+func TestRestartedIssuerTakesAReceiptAfterARenewal(t *testing.T) {
+	n := startSponsorNetwork(t)
+	n.Launch()
+	session, token := n.newSession(n.sponsor.Key), n.newToken(time.Hour, 50)
+	grant := n.requireGrant(session, token)
+	primary := ticket.GetPrimaryRelay(grant.Route, protocol.Slot(grant.Ticket.Slot))
+	receipt := &apiv1.WithholdingReceipt{RelayId: primary.RelayId, Epoch: 1, DurationMs: 1, LossMillionths: ticket.Million}
+	n.restartIssuers()
+	n.WaitUntil("the issuer asks for a renewal", func() bool {
+		err := session.SubmitReceipt(n.NewContext(), receipt)
+		return connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeUnavailable
+	})
+	n.requireGrant(session, token)
+	require.NoError(t, session.SubmitReceipt(n.NewContext(), receipt))
 }
 
 func TestAnyIssuerServesAStreamWhoseHomeIsDown(t *testing.T) {

@@ -74,7 +74,7 @@ func (s *Subscription) attributeBatch(relay *relayState, event LinkEvent, isFirs
 	case relay == primary:
 		loss.policy.RecordDelivery(s.now, 1)
 	case header.FirstSequence <= loss.omittedUntil:
-		s.recordLoss(header.Previous.Sequence, header.GetHead().Sequence, loss.omissionFault)
+		s.recordLoss(header.Previous.Sequence, header.FirstSequence, header.GetHead().Sequence, loss.omissionFault)
 	case len(loss.pending) < maxPendingBatches && (relay.link.getDelay(s.now, header) <= s.route.Deadline || isWithholding(primary.link)):
 		dueAt := s.now.Add(s.route.Deadline + relay.link.queueDelay)
 		loss.pending = slices.Insert(loss.pending, index, pendingBatch{after: header.Previous.Sequence, first: header.FirstSequence, last: header.GetHead().Sequence, arrivedAt: s.now, dueAt: dueAt})
@@ -85,14 +85,14 @@ func isWithholding(link *Link) bool {
 	return link != nil && !link.isAwaitingResponse() && (link.fault == FaultSilence || link.fault == FaultStall)
 }
 
-// recordLoss counts the batch (after, last]. That happens up to a deadline late, between the deliveries of a primary
+// recordLoss counts the batch [first, last]. That happens up to a deadline late, between the deliveries of a primary
 // that has recovered, so the order of the stream decides which losses form one outage.
-func (s *Subscription) recordLoss(after, last protocol.Sequence, fault Fault) {
+func (s *Subscription) recordLoss(after, first, last protocol.Sequence, fault Fault) {
 	if after == s.loss.lostUntil {
 		s.loss.policy.ContinueOutage()
 	}
 	s.loss.lostUntil = last
-	isReportDue := s.loss.policy.RecordLoss(s.now, 1, fault)
+	isReportDue := s.loss.policy.RecordLoss(s.now, 1, uint64(last-first+1), fault)
 	if backup := findOpenRelay(s.relays[1:]); isReportDue && s.route.MayReport && backup != nil {
 		s.emitAction(Action{Kind: ActionReport, Relay: backup.id, Service: s.loss.policy.TakeReport(s.now)})
 	}
@@ -109,7 +109,7 @@ func (s *Subscription) settleLoss() {
 		loss.pending = loss.pending[1:]
 		// A dial that waits for the subscriber's own host is no failure of the primary.
 		if primary := s.relays[0]; primary.link == nil || !primary.link.isQueued {
-			s.recordLoss(overdue.after, overdue.last, loss.lastFault)
+			s.recordLoss(overdue.after, overdue.first, overdue.last, loss.lastFault)
 		}
 	}
 	for epoch, end := s.getClaimEpoch(); epoch > 0 && s.hasReached(end); epoch, end = s.getClaimEpoch() {

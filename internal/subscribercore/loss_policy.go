@@ -36,10 +36,19 @@ type LossPolicy struct {
 	recentCount float64
 	service     Service
 
-	totalCount, lostCount, currentOutage uint64
-	longestOutages                       [2]uint64
+	totalCount, lostCount, lostMessageCount uint64
+	currentOutage                           outage
+	longestOutages                          [2]outage
+	// lastOutageLossAt is the time of currentOutage's last loss, also if that was in an earlier epoch, or zero.
+	lastOutageLossAt time.Time
 	// hasOutageEnded means that the next loss does not belong to currentOutage.
 	hasOutageEnded bool
+}
+
+// outage lasts from its first lost batch to its last, so its duration does not exceed the primary's downtime.
+type outage struct {
+	batchCount uint64
+	duration   time.Duration
 }
 
 // NewLossPolicy starts the record of a primary relay. random returns uniform numbers in [0, 1).
@@ -60,20 +69,24 @@ func (p *LossPolicy) RecordDelivery(now time.Time, batchCount uint64) {
 // ContinueOutage states that the next loss directly follows the last in the stream, whatever was recorded between them.
 func (p *LossPolicy) ContinueOutage() { p.hasOutageEnded = false }
 
-// RecordLoss counts batches that the primary lacked, because of fault, and a backup delivered. It returns true when a
-// report is due; a caller that holds a report right then calls TakeReport.
-func (p *LossPolicy) RecordLoss(now time.Time, batchCount uint64, fault Fault) (isReportDue bool) {
+// RecordLoss counts batches, of messageCount messages in all, that the primary lacked because of fault and a backup
+// delivered. It returns true when a report is due; a caller that holds a report right then calls TakeReport.
+func (p *LossPolicy) RecordLoss(now time.Time, batchCount, messageCount uint64, fault Fault) (isReportDue bool) {
 	if batchCount == 0 {
 		return false
 	}
 	p.countBatches(now, batchCount)
 	if p.hasOutageEnded {
-		p.endOutage()
+		p.rankOutage()
+		p.lastOutageLossAt, p.hasOutageEnded = time.Time{}, false
 	}
 	p.lostCount += batchCount
+	p.lostMessageCount += messageCount
 	p.service.MissedCount += batchCount
 	if p.service.IsUnavailable = fault.GetClass() != ClassRelay; p.service.IsUnavailable {
-		p.currentOutage += batchCount
+		p.currentOutage.batchCount += batchCount
+		p.currentOutage.duration += now.Sub(GetEarliest(p.lastOutageLossAt, now))
+		p.lastOutageLossAt = now
 	}
 	if now.Before(p.nextReportAt) {
 		return false
@@ -95,10 +108,14 @@ func (p *LossPolicy) TakeReport(now time.Time) Service {
 
 // EndEpoch returns the loss since its last call. ticket.EpochLoss.DrawReceipt turns that into a withholding receipt.
 func (p *LossPolicy) EndEpoch() ticket.EpochLoss {
-	p.endOutage()
-	outageCount := p.longestOutages[0] + p.longestOutages[1]
-	loss := ticket.EpochLoss{TotalCount: p.totalCount, OutageCount: outageCount, LossCount: p.lostCount - outageCount}
-	p.totalCount, p.lostCount, p.longestOutages = 0, 0, [2]uint64{}
+	p.rankOutage()
+	longest, second := p.longestOutages[0], p.longestOutages[1]
+	outageCount := longest.batchCount + second.batchCount
+	loss := ticket.EpochLoss{
+		TotalCount: p.totalCount, OutageCount: outageCount, OutageTime: longest.duration + second.duration,
+		LossCount: p.lostCount - outageCount, LostMessageCount: p.lostMessageCount,
+	}
+	p.totalCount, p.lostCount, p.lostMessageCount, p.longestOutages = 0, 0, 0, [2]outage{}
 	return loss
 }
 
@@ -108,8 +125,12 @@ func (p *LossPolicy) countBatches(now time.Time, batchCount uint64) {
 	p.totalCount += batchCount
 }
 
-func (p *LossPolicy) endOutage() {
-	longest, second := p.longestOutages[0], p.longestOutages[1]
-	p.longestOutages = [2]uint64{max(longest, p.currentOutage), max(second, min(longest, p.currentOutage))}
-	p.currentOutage, p.hasOutageEnded = 0, false
+// rankOutage moves currentOutage into longestOutages, or discards it.
+func (p *LossPolicy) rankOutage() {
+	for index, ranked := range p.longestOutages {
+		if p.currentOutage.batchCount > ranked.batchCount {
+			p.longestOutages[index], p.currentOutage = p.currentOutage, ranked
+		}
+	}
+	p.currentOutage = outage{}
 }

@@ -14,12 +14,28 @@ func TestOnlyTwoOutagesOfAnEpochAreExcused(t *testing.T) {
 	policy := NewLossPolicy(origin, epochLength, rand.Float64)
 	for _, outageLength := range []uint64{3, 10, 2, 7} {
 		policy.RecordDelivery(origin, 10)
-		policy.RecordLoss(origin, outageLength-1, FaultDisconnected)
-		policy.RecordLoss(origin, 1, FaultStall)
+		policy.RecordLoss(origin, outageLength-1, outageLength-1, FaultDisconnected)
+		policy.RecordLoss(origin, 1, 1, FaultStall)
 	}
-	policy.RecordLoss(origin, 20, FaultSkip)
-	require.Equal(t, ticket.EpochLoss{TotalCount: 82, OutageCount: 17, LossCount: 25}, policy.EndEpoch())
+	policy.RecordLoss(origin, 20, 20, FaultSkip)
+	require.Equal(t, ticket.EpochLoss{TotalCount: 82, OutageCount: 17, LossCount: 25, LostMessageCount: 42}, policy.EndEpoch())
 	require.Zero(t, policy.EndEpoch())
+}
+
+func TestOutageLastsFromItsFirstLossToItsLast(t *testing.T) {
+	policy := NewLossPolicy(origin, epochLength, rand.Float64)
+	loseBatches := func(seconds ...time.Duration) {
+		for _, second := range seconds {
+			policy.RecordLoss(origin.Add(second*time.Second), 1, 1, FaultSilence)
+		}
+	}
+	loseBatches(1, 2, 4)
+	require.Equal(t, 3*time.Second, policy.EndEpoch().OutageTime)
+	loseBatches(9)
+	policy.RecordDelivery(origin.Add(10*time.Second), 1)
+	require.Equal(t, 5*time.Second, policy.EndEpoch().OutageTime, "the outage began in the previous epoch")
+	loseBatches(20, 21)
+	require.Equal(t, time.Second, policy.EndEpoch().OutageTime)
 }
 
 func TestReportFollowsTheSameShareOfLossAtAnyRate(t *testing.T) {
@@ -32,7 +48,7 @@ func TestReportFollowsTheSameShareOfLossAtAnyRate(t *testing.T) {
 			for ; now.Sub(origin) < epochLength; now = now.Add(time.Second) {
 				policy.RecordDelivery(now, batchesPerSecond)
 			}
-			for ; !policy.RecordLoss(now, batchesPerSecond/10, FaultSkip); now = now.Add(time.Second) {
+			for ; !policy.RecordLoss(now, batchesPerSecond/10, batchesPerSecond/10, FaultSkip); now = now.Add(time.Second) {
 				policy.RecordDelivery(now, batchesPerSecond*9/10)
 				totalDelay += time.Second
 			}
@@ -44,8 +60,8 @@ func TestReportFollowsTheSameShareOfLossAtAnyRate(t *testing.T) {
 func TestReportsAreTwoEpochsApart(t *testing.T) {
 	policy := NewLossPolicy(origin, epochLength, func() float64 { return 0 })
 	policy.RecordDelivery(origin, 5)
-	require.True(t, policy.RecordLoss(origin, 2, FaultSilence))
+	require.True(t, policy.RecordLoss(origin, 2, 2, FaultSilence))
 	require.Equal(t, Service{ReceivedCount: 5, MissedCount: 2, IsUnavailable: true}, policy.TakeReport(origin))
-	require.False(t, policy.RecordLoss(origin.Add(2*epochLength-1), 1, FaultSkip))
-	require.True(t, policy.RecordLoss(origin.Add(2*epochLength), 1, FaultSkip))
+	require.False(t, policy.RecordLoss(origin.Add(2*epochLength-1), 1, 1, FaultSkip))
+	require.True(t, policy.RecordLoss(origin.Add(2*epochLength), 1, 1, FaultSkip))
 }

@@ -81,13 +81,16 @@ func TestWithholdingReceiptCoversEveryField(t *testing.T) {
 	_, err := stream.VerifyWithholdingReceipt(genuine)
 	require.NoError(t, err)
 	for field, alter := range map[string]func(*apiv1.WithholdingReceipt){
-		"slot":     func(r *apiv1.WithholdingReceipt) { r.Ticket.Slot++ },
-		"relay":    func(r *apiv1.WithholdingReceipt) { r.RelayId++ },
-		"epoch":    func(r *apiv1.WithholdingReceipt) { r.Epoch++ },
-		"duration": func(r *apiv1.WithholdingReceipt) { r.DurationMs++ },
-		"loss":     func(r *apiv1.WithholdingReceipt) { r.LossMillionths++ },
-		"outage":   func(r *apiv1.WithholdingReceipt) { r.OutageMillionths++ },
-		"more than a whole part": func(r *apiv1.WithholdingReceipt) {
+		"slot":        func(r *apiv1.WithholdingReceipt) { r.Ticket.Slot++ },
+		"relay":       func(r *apiv1.WithholdingReceipt) { r.RelayId++ },
+		"epoch":       func(r *apiv1.WithholdingReceipt) { r.Epoch++ },
+		"duration":    func(r *apiv1.WithholdingReceipt) { r.DurationMs++ },
+		"loss":        func(r *apiv1.WithholdingReceipt) { r.LossMillionths++ },
+		"outage":      func(r *apiv1.WithholdingReceipt) { r.OutageMillionths++ },
+		"outage time": func(r *apiv1.WithholdingReceipt) { r.OutageMs++ },
+		"probability": func(r *apiv1.WithholdingReceipt) { r.MinReceiptMillionths++ },
+		"messages":    func(r *apiv1.WithholdingReceipt) { r.LostMessageCount++ },
+		"more than all batches": func(r *apiv1.WithholdingReceipt) {
 			r.OutageMillionths = ticket.Million
 			stream.SignWithholdingReceipt(subscriberKey, r)
 		},
@@ -99,16 +102,11 @@ func TestWithholdingReceiptCoversEveryField(t *testing.T) {
 	}
 }
 
-func TestDrawnReceiptsWithholdTheClaimOnAverage(t *testing.T) {
-	const drawCount = 10_000
-	for _, minMillionths := range []uint32{1, 300_000, ticket.Million} {
-		var lossSum, outageSum float64
-		for index := range drawCount {
-			receipt := ticket.EpochLoss{TotalCount: 100, LossCount: 2, OutageCount: 5}.DrawReceipt(minMillionths, (float64(index)+0.5)/drawCount)
-			lossSum, outageSum = lossSum+float64(receipt.GetLossMillionths()), outageSum+float64(receipt.GetOutageMillionths())
-		}
-		require.InDelta(t, 0.10, lossSum/drawCount/ticket.Million, 1e-3)
-		require.InDelta(t, 0.05, outageSum/drawCount/ticket.Million, 1e-3)
+func TestReceiptIsSentWithTheProbabilityOfItsClaim(t *testing.T) {
+	loss := ticket.EpochLoss{TotalCount: 100, LossCount: 2, OutageCount: 5}
+	for minMillionths, probability := range map[uint32]float64{1: 0.15, 300_000: 0.3} {
+		require.InDelta(t, probability, ticket.GetReceiptProbability(loss.DrawReceipt(minMillionths, probability-1e-6)), 1e-9)
+		require.Nil(t, loss.DrawReceipt(minMillionths, probability))
 	}
 	require.Nil(t, ticket.EpochLoss{TotalCount: 100, LossCount: 100}.DrawReceipt(0, 0), "a free account")
 }

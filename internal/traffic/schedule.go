@@ -14,6 +14,8 @@ const (
 	TicksPerEpoch = 20
 	// ConfirmationTicks is the interval at which a reporter confirms the figures that have not changed.
 	ConfirmationTicks = TicksPerEpoch / genesis.ConfirmationsPerEpoch
+	// ReadTicks is the interval at which an issuer reads the streams' rates and the other issuers' counts.
+	ReadTicks = TicksPerEpoch / 4
 	// MaxReportSize is the ledger's limit on the streams of one report.
 	MaxReportSize = 1000
 	// minUrgentChange keeps the noise of small counts from causing a report on every tick.

@@ -27,7 +27,9 @@ func TestTicketsMatchVersion2Vectors(t *testing.T) {
 	}
 	stream.SignReportRight(serviceKey, held, report.ReportRight)
 	stream.SignReceipt(subscriberKey, report)
-	receipt := &apiv1.WithholdingReceipt{Ticket: held, RelayId: 18, Epoch: 19, DurationMs: 20, LossMillionths: 21, OutageMillionths: 22}
+	receipt := &apiv1.WithholdingReceipt{
+		Ticket: held, RelayId: 18, Epoch: 19, DurationMs: 20, LossMillionths: 21, OutageMillionths: 22, OutageMs: 23, MinReceiptMillionths: 24, LostMessageCount: 25,
+	}
 	stream.SignWithholdingReceipt(subscriberKey, receipt)
 
 	seed := subscriberKey.Seed()

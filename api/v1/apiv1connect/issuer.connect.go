@@ -57,6 +57,7 @@ type IssuerServiceClient interface {
 	// ReleaseTicket removes a departing subscriber from the stream's audience count.
 	ReleaseTicket(context.Context, *v1.ReleaseTicketRequest) (*v1.ReleaseTicketResponse, error)
 	// SubmitReceipt accepts one receipt for each subscription, relay and epoch, until half an epoch after that epoch's end.
+	// It fails with `unavailable` when the issuer does not know the subscription, which then renews its ticket and retries.
 	SubmitReceipt(context.Context, *v1.SubmitReceiptRequest) (*v1.SubmitReceiptResponse, error)
 	// IssueAuditTickets issues tickets that a relay cannot tell from a subscriber's. The client certificate must be the
 	// sponsor's service key, the node key of a relay of the stream, or that of a seat on the target's case.
@@ -171,6 +172,7 @@ type IssuerServiceHandler interface {
 	// ReleaseTicket removes a departing subscriber from the stream's audience count.
 	ReleaseTicket(context.Context, *v1.ReleaseTicketRequest) (*v1.ReleaseTicketResponse, error)
 	// SubmitReceipt accepts one receipt for each subscription, relay and epoch, until half an epoch after that epoch's end.
+	// It fails with `unavailable` when the issuer does not know the subscription, which then renews its ticket and retries.
 	SubmitReceipt(context.Context, *v1.SubmitReceiptRequest) (*v1.SubmitReceiptResponse, error)
 	// IssueAuditTickets issues tickets that a relay cannot tell from a subscriber's. The client certificate must be the
 	// sponsor's service key, the node key of a relay of the stream, or that of a seat on the target's case.

@@ -41,6 +41,13 @@ func GetPresenceInterval(parameters *apiv1.Parameters) time.Duration {
 	return time.Duration(max(parameters.GetEpochMs()/60, 1000)) * time.Millisecond
 }
 
+// GetPresenceGrace returns the silence after which a relay is absent: three intervals, and the time to move to another
+// ledger node when its own fails.
+func GetPresenceGrace(parameters *apiv1.Parameters) time.Duration {
+	const missedIntervalLimit, failoverTime = 3, 3 * time.Second
+	return missedIntervalLimit*GetPresenceInterval(parameters) + failoverTime
+}
+
 // ValidateParameters returns an error for parameters under which the protocol's guarantees do not hold.
 func ValidateParameters(parameters *apiv1.Parameters) error {
 	switch {

@@ -26,3 +26,5 @@ func (r ratio) isBelow(other ratio) bool {
 	otherHigh, otherLow := bits.Mul64(other.numerator, r.denominator)
 	return high < otherHigh || high == otherHigh && low < otherLow
 }
+
+func subtractSaturating(minuend, subtrahend uint64) uint64 { return minuend - min(minuend, subtrahend) }

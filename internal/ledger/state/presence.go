@@ -8,14 +8,8 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-const (
-	// A relay is absent after missedIntervalLimit presence intervals plus failoverMs without a report. failoverMs
-	// lets it move to another ledger node when its own fails.
-	missedIntervalLimit = 3
-	failoverMs          = 3000
-	// A seal that is over interruptionDelayMs late follows an interruption, also under the same leader.
-	interruptionDelayMs = 2000
-)
+// A seal that is over interruptionDelayMs late follows an interruption, also under the same leader.
+const interruptionDelayMs = 2000
 
 // RecordPresence notes that a ledger node heard from each of relayIDs. It ignores unknown and departed relays.
 func (s *State) RecordPresence(relayIDs []protocol.RelayID) Outcome {
@@ -125,7 +119,7 @@ func (s *State) getMissedKeepaliveMs(r *relay) int64 {
 	return r.HeardAtMs + s.getPresenceIntervalMs() + s.parameters.RoundMs
 }
 
-func (s *State) getGraceMs() int64 { return missedIntervalLimit*s.getPresenceIntervalMs() + failoverMs }
+func (s *State) getGraceMs() int64 { return genesis.GetPresenceGrace(s.parameters).Milliseconds() }
 
 func (s *State) getPresenceIntervalMs() int64 {
 	return genesis.GetPresenceInterval(s.parameters).Milliseconds()

@@ -209,6 +209,7 @@ func (s *State) GetStreamRoute(id protocol.StreamID) *apiv1.StreamRoute {
 		IssuerAddresses:       slices.Clone(owner.Services.GetIssuerAddresses()),
 		PayPerEpoch:           record.Settings.PayPerEpoch,
 		DeclaredMessagesPerS:  record.Settings.DeclaredMessagesPerS,
+		KeyChange:             found.KeyChange.CloneVT(),
 	}
 	for position, relayID := range record.RelayIds {
 		route.Relays[position] = newEndpoint(lookUp(s.relays, relayID))

@@ -76,9 +76,10 @@ func (s *State) setSponsorServices(signer identity.PublicKey, services *apiv1.Sp
 
 	if owner.Services != nil {
 		delete(s.sponsorsByKey, identity.PublicKey(owner.Services.ServiceKey))
-		if !bytes.Equal(owner.Services.ServiceKey, services.ServiceKey) && s.rules.keepsPreviousKeys {
-			owner.PreviousServiceKey = owner.Services.ServiceKey
-		}
+	}
+	replacesKey := owner.Services != nil && !bytes.Equal(owner.Services.ServiceKey, services.ServiceKey) && s.rules.keepsPreviousKeys
+	if replacesKey {
+		owner.PreviousServiceKey = owner.Services.ServiceKey
 	}
 	deliveries := owner.deliveriesPerEpoch
 	s.addDeliveries(owner, -deliveries)
@@ -88,7 +89,9 @@ func (s *State) setSponsorServices(signer identity.PublicKey, services *apiv1.Sp
 	s.markSponsorChanged(owner)
 	for _, streamID := range owner.streamIDs {
 		if owned := lookUp(s.streams, streamID); owned.isOpen() {
-			s.markRouteChanged(owned)
+			if s.markRouteChanged(owned); replacesKey {
+				owned.KeyChange = s.newKeyChange()
+			}
 		}
 	}
 	return nil

@@ -61,6 +61,7 @@ func (s *State) changeSettings(changed *stream, settings *apiv1.StreamSettings) 
 	if !bytes.Equal(current.PublisherKey, settings.PublisherKey) {
 		s.unindexPublisher(changed)
 		record.PreviousPublisherKey, current.PublisherKey = current.PublisherKey, settings.PublisherKey
+		changed.KeyChange = s.newKeyChange()
 		s.indexPublisher(changed)
 		s.inheritUsedFreeUnits(identity.PublicKey(record.PreviousPublisherKey), changed.getPublisherKey())
 	}
@@ -76,6 +77,10 @@ func (s *State) changeSettings(changed *stream, settings *apiv1.StreamSettings) 
 	if s.header.Epoch == 0 {
 		s.applyDeferredSettings(changed)
 	}
+}
+
+func (s *State) newKeyChange() *apiv1.KeyChange {
+	return &apiv1.KeyChange{TimeMs: s.header.TimeMs, Round: s.header.SealedRound}
 }
 
 func (s *State) applyDeferredSettings(changed *stream) {

@@ -132,10 +132,11 @@ func selectClaimSum(pay *apiv1.SponsorPay, cause apiv1.WithholdingCause) **apiv1
 func addClaim(pay *apiv1.SponsorPay, cause apiv1.WithholdingCause, claim *apiv1.WithholdingClaim) {
 	total := selectClaimSum(pay, cause)
 	*total = &apiv1.WithholdingClaim{
-		RelayId:      claim.RelayId,
-		LossAmount:   addSaturating((*total).GetLossAmount(), claim.LossAmount),
-		OutageAmount: addSaturating((*total).GetOutageAmount(), claim.OutageAmount),
-		ReceiptCount: uint32(min(uint64((*total).GetReceiptCount())+uint64(claim.ReceiptCount), math.MaxUint32)),
+		RelayId:        claim.RelayId,
+		LossMs:         addSaturating((*total).GetLossMs(), claim.LossMs),
+		OutageMs:       addSaturating((*total).GetOutageMs(), claim.OutageMs),
+		DeliveryLossMs: addSaturating((*total).GetDeliveryLossMs(), claim.DeliveryLossMs),
+		ReceiptCount:   uint32(min(uint64((*total).GetReceiptCount())+uint64(claim.ReceiptCount), math.MaxUint32)),
 	}
 }
 
@@ -163,18 +164,14 @@ func (s *State) raiseDeductions(r *relay, earned *apiv1.EpochPay, cause *apiv1.P
 // computeDeduction returns what the downtime and claim, which may be nil, take from pay together. It takes the pay of an outage once.
 func computeDeduction(earned *apiv1.EpochPay, pay *apiv1.SponsorPay, claim *apiv1.WithholdingClaim) uint64 {
 	paidMs, unpaidMs := uint64(max(earned.PaidMs+pay.ReportedMs, 1)), uint64(max(earned.UnpaidMs-pay.ReportedMs, 0))
-	downtimeAmount := scaleSaturating(pay.Amount, min(uint64(earned.DownMs), paidMs), paidMs)
-	unearnedAmount := scaleSaturating(pay.Amount, unpaidMs, paidMs)
-	// The deductible applies to the unearned pay too, and absorbs the difference between two measurements of an outage.
-	lostAmount := addSaturating(addSaturating(unearnedAmount, downtimeAmount), getDeductible(unearnedAmount))
-	outageAmount := claim.GetOutageAmount() - min(claim.GetOutageAmount(), lostAmount)
-	withheld := addSaturating(claim.GetLossAmount(), outageAmount)
-	withheld -= min(withheld, getDeductible(pay.Amount))
-	return min(pay.Amount, addSaturating(downtimeAmount, withheld))
-}
-
-func getDeductible(amount uint64) uint64 {
-	return uint64(protocol.Amount(amount).Scale(rules.WithholdingDeductiblePercent, 100))
+	downMs := min(uint64(earned.DownMs), paidMs)
+	// The deductible applies to the unpaid time too, and absorbs the difference between two measurements of an outage.
+	outageMs := subtractSaturating(claim.GetOutageMs(), unpaidMs+downMs+unpaidMs*rules.WithholdingDeductiblePercent/100)
+	withheldMs := subtractSaturating(addSaturating(claim.GetLossMs(), outageMs), paidMs*rules.WithholdingDeductiblePercent/100)
+	// A relay may spend its allowed loss on any of its subscriptions (P2).
+	excessLossMs := subtractSaturating(claim.GetDeliveryLossMs(), paidMs*rules.AllowedLossPercent/100)
+	withheldMs = min(withheldMs, scaleSaturating(excessLossMs, 100, rules.WithholdingRangePercent), paidMs-downMs)
+	return scaleSaturating(pay.Amount, downMs+withheldMs, paidMs)
 }
 
 // burnHeldPay applies, completes and returns the deduction. An ejected relay has no held pay left to burn.

@@ -7,15 +7,48 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 )
 
 const deductible = positionPay / 20
 
+// newWithholding claims the times in which a position earns the amounts, for a relay that lost all deliveries.
 func (n *courtNetwork) newWithholding(batchID, lossAmount, outageAmount uint64) *apiv1.WithholdPay {
-	return &apiv1.WithholdPay{
-		Epoch: 1, BatchId: batchID, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS,
-		Claims: []*apiv1.WithholdingClaim{{RelayId: uint32(n.accusedID), LossAmount: lossAmount, OutageAmount: outageAmount, ReceiptCount: 3}},
+	msPerUnit := uint64(epochLength.Milliseconds() / positionPay)
+	return &apiv1.WithholdPay{Epoch: 1, BatchId: batchID, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS, Claims: []*apiv1.WithholdingClaim{{
+		RelayId: uint32(n.accusedID), DeliveryLossMs: math.MaxUint64, ReceiptCount: 3,
+		LossMs: min(lossAmount, math.MaxUint64/msPerUnit) * msPerUnit, OutageMs: min(outageAmount, math.MaxUint64/msPerUnit) * msPerUnit,
+	}}}
+}
+
+func TestLossInDeliveriesBoundsTheBurn(t *testing.T) {
+	for lossPercent, expected := range map[uint64]uint64{0: 0, 1: 0, 4: positionPay / 3, 10: positionPay - deductible} {
+		n := launchCourtNetwork(t)
+		n.AdvanceEpochs(1)
+		batch := n.newWithholding(1, positionPay/2, positionPay/2)
+		batch.Claims[0].DeliveryLossMs = lossPercent * uint64(epochLength.Milliseconds()) / 100
+		n.MustSubmit(service, batch)
+		require.Equal(t, expected, n.getAccused().Penalties.GetDeductedPay(), "loss of %d%%", lossPercent)
+	}
+}
+
+func TestRouteDatesTheLastKeyChange(t *testing.T) {
+	n := launchCourtNetwork(t)
+	require.Nil(t, n.GetStreamRoute(1).KeyChange)
+	for _, replaceKey := range []func(key []byte){
+		func(key []byte) {
+			n.MustSubmit(sponsor, newUpdates(&apiv1.StreamUpdate{StreamId: 1, PublisherKey: key}))
+		},
+		func(key []byte) {
+			n.MustSubmit(sponsor, &apiv1.SponsorServices{ServiceKey: key, IssuerAddresses: []string{"issuer:1"}})
+		},
+	} {
+		n.AdvanceEpochs(1)
+		status := n.GetStatus()
+		replaceKey(identity.GenerateKey().Public().Bytes())
+		n.AdvanceEpochs(1)
+		require.True(t, forkNetwork(t, n.Network).GetStreamRoute(1).KeyChange.EqualVT(&apiv1.KeyChange{TimeMs: status.TimeMs, Round: status.SealedRound}))
 	}
 }
 

@@ -3,6 +3,7 @@ package role
 import (
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"os"
 	"time"
@@ -116,7 +117,9 @@ func (l *liar) accusePrimary(ctx context.Context, relayID uint32) {
 	}
 	epochLength := l.env.plan.GetEpochLength()
 	if endedEpoch := uint64(l.env.timeline.GetElapsed() / epochLength); l.isBilled && endedEpoch > l.claimedEpoch {
-		receipt := &apiv1.WithholdingReceipt{RelayId: relayID, Epoch: endedEpoch, DurationMs: epochLength.Milliseconds(), LossMillionths: ticket.Million}
+		receipt := &apiv1.WithholdingReceipt{
+			RelayId: relayID, Epoch: endedEpoch, DurationMs: epochLength.Milliseconds(), LossMillionths: ticket.Million, LostMessageCount: math.MaxUint32,
+		}
 		if l.session.SubmitReceipt(ctx, receipt) == nil {
 			l.claimedEpoch = endedEpoch
 		}

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
 import type { Event } from "../src/core/event.js";
-import { drawWithheldShares } from "../src/core/loss_policy.js";
+import { drawStatedLoss } from "../src/core/loss_policy.js";
 import { Core } from "../src/core/state.js";
 import { type CoreStatus, getCoreStatus } from "../src/core/status.js";
 import { stepCore } from "../src/core/subscription.js";
@@ -67,10 +67,11 @@ test("a vector with another action fails", () => {
   assert.throws(() => replayVector(altered), assert.AssertionError);
 });
 
-test("a withholding receipt's expected shares equal the claim", () => {
-  const loss = { totalCount: 64, outageCount: 11, lossCount: 1 };
-  assert.deepEqual(drawWithheldShares(loss, 1, 0.24), { lossMillionths: 312_500, outageMillionths: 687_500 });
-  assert.equal(drawWithheldShares(loss, 1, 0.25), undefined);
-  assert.deepEqual(drawWithheldShares(loss, 1_000_000, 0.99), { lossMillionths: 78_125, outageMillionths: 171_875 });
-  assert.equal(drawWithheldShares(loss, 0, 0), undefined);
+test("a withholding receipt is sent with the probability of its claim", () => {
+  const loss = { totalCount: 64, outageCount: 11, outageTime: 7_000_000, lossCount: 1, lostMessageCount: 30 };
+  const stated = { lossMillionths: 15_625, outageMillionths: 171_875, outageMs: 7000, lostMessageCount: 30 };
+  assert.deepEqual(drawStatedLoss(loss, 1, 0.24), { ...stated, minReceiptMillionths: 1 });
+  assert.equal(drawStatedLoss(loss, 1, 0.25), undefined);
+  assert.deepEqual(drawStatedLoss(loss, 1_000_000, 0.99), { ...stated, minReceiptMillionths: 1_000_000 });
+  assert.equal(drawStatedLoss(loss, 0, 0), undefined);
 });

@@ -941,8 +941,10 @@ type StreamState struct {
 	CreditedUntilMs []int64 `protobuf:"varint,9,rep,packed,name=credited_until_ms,json=creditedUntilMs,proto3" json:"credited_until_ms,omitempty"`
 	// The part of ended_periods that ReportService added.
 	ReportedServiceMs int64 `protobuf:"varint,10,opt,name=reported_service_ms,json=reportedServiceMs,proto3" json:"reported_service_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// See StreamRoute.
+	KeyChange     *v1.KeyChange `protobuf:"bytes,11,opt,name=key_change,json=keyChange,proto3" json:"key_change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamState) Reset() {
@@ -1043,6 +1045,13 @@ func (x *StreamState) GetReportedServiceMs() int64 {
 		return x.ReportedServiceMs
 	}
 	return 0
+}
+
+func (x *StreamState) GetKeyChange() *v1.KeyChange {
+	if x != nil {
+		return x.KeyChange
+	}
+	return nil
 }
 
 // Reservation lets a relay take a position back when its suspension or maintenance ends.
@@ -1699,7 +1708,7 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\rstarted_at_ms\x18\x03 \x01(\x03R\vstartedAtMs\"I\n" +
 	"\x0eStreamPosition\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\rR\bposition\"\xba\x03\n" +
+	"\bposition\x18\x02 \x01(\rR\bposition\"\xf3\x03\n" +
 	"\vStreamState\x12-\n" +
 	"\x06record\x18\x01 \x01(\v2\x15.streamjury.v1.StreamR\x06record\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12#\n" +
@@ -1711,7 +1720,9 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\rrounding_gain\x18\b \x01(\x12R\froundingGain\x12*\n" +
 	"\x11credited_until_ms\x18\t \x03(\x03R\x0fcreditedUntilMs\x12.\n" +
 	"\x13reported_service_ms\x18\n" +
-	" \x01(\x03R\x11reportedServiceMs\"D\n" +
+	" \x01(\x03R\x11reportedServiceMs\x127\n" +
+	"\n" +
+	"key_change\x18\v \x01(\v2\x18.streamjury.v1.KeyChangeR\tkeyChange\"D\n" +
 	"\vReservation\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\rR\bposition\"A\n" +
@@ -1788,10 +1799,11 @@ var file_streamjury_v1_state_snapshot_proto_goTypes = []any{
 	(*v1.Relay)(nil),             // 20: streamjury.v1.Relay
 	(*v1.RelayCourtState)(nil),   // 21: streamjury.v1.RelayCourtState
 	(*v1.Stream)(nil),            // 22: streamjury.v1.Stream
-	(*v1.TransactionResult)(nil), // 23: streamjury.v1.TransactionResult
-	(*v1.Account)(nil),           // 24: streamjury.v1.Account
-	(*v1.Sponsor)(nil),           // 25: streamjury.v1.Sponsor
-	(*v1.CourtSnapshot)(nil),     // 26: streamjury.v1.CourtSnapshot
+	(*v1.KeyChange)(nil),         // 23: streamjury.v1.KeyChange
+	(*v1.TransactionResult)(nil), // 24: streamjury.v1.TransactionResult
+	(*v1.Account)(nil),           // 25: streamjury.v1.Account
+	(*v1.Sponsor)(nil),           // 26: streamjury.v1.Sponsor
+	(*v1.CourtSnapshot)(nil),     // 27: streamjury.v1.CourtSnapshot
 }
 var file_streamjury_v1_state_snapshot_proto_depIdxs = []int32{
 	17, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
@@ -1809,22 +1821,23 @@ var file_streamjury_v1_state_snapshot_proto_depIdxs = []int32{
 	22, // 12: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
 	11, // 13: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
 	10, // 14: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
-	23, // 15: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
-	16, // 16: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
-	0,  // 17: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
-	24, // 18: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
-	14, // 19: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
-	13, // 20: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
-	25, // 21: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
-	6,  // 22: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
-	9,  // 23: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
-	12, // 24: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
-	26, // 25: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	23, // 15: streamjury.v1.StreamState.key_change:type_name -> streamjury.v1.KeyChange
+	24, // 16: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
+	16, // 17: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
+	0,  // 18: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
+	25, // 19: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
+	14, // 20: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
+	13, // 21: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
+	26, // 22: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
+	6,  // 23: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
+	9,  // 24: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
+	12, // 25: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
+	27, // 26: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_state_snapshot_proto_init() }

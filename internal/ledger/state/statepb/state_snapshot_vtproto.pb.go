@@ -298,6 +298,7 @@ func (m *StreamState) CloneVT() *StreamState {
 	r.Starved = m.Starved
 	r.RoundingGain = m.RoundingGain
 	r.ReportedServiceMs = m.ReportedServiceMs
+	r.KeyChange = m.KeyChange.CloneVT()
 	if rhs := m.PeriodStarts; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1101,6 +1102,9 @@ func (this *StreamState) EqualVT(that *StreamState) bool {
 		}
 	}
 	if this.ReportedServiceMs != that.ReportedServiceMs {
+		return false
+	}
+	if !this.KeyChange.EqualVT(that.KeyChange) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2348,6 +2352,16 @@ func (m *StreamState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeyChange != nil {
+		size, err := m.KeyChange.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
+	}
 	if m.ReportedServiceMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedServiceMs))
 		i--
@@ -3360,6 +3374,10 @@ func (m *StreamState) SizeVT() (n int) {
 	}
 	if m.ReportedServiceMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReportedServiceMs))
+	}
+	if m.KeyChange != nil {
+		l = m.KeyChange.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6069,6 +6087,42 @@ func (m *StreamState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyChange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.KeyChange == nil {
+				m.KeyChange = &v1.KeyChange{}
+			}
+			if err := m.KeyChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -55,10 +55,11 @@ func (w *Workload) sendHeartbeats() {
 }
 
 func (w *Workload) withholdPay() {
+	epochMs := uint64(w.ledger.GetState().GetParameters().GetEpochMs())
 	picked, owner := w.pickStream()
 	w.submitAction(owner.GetServices().GetServiceKey(), &apiv1.WithholdPay{
 		Epoch: uint64(w.ledger.GetState().GetEpoch()) - 1, BatchId: w.requestCount, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS,
-		Claims: []*apiv1.WithholdingClaim{{RelayId: w.pickHolder(picked), LossAmount: w.random.Uint64N(300), OutageAmount: w.random.Uint64N(300)}},
+		Claims: []*apiv1.WithholdingClaim{{RelayId: w.pickHolder(picked), LossMs: w.random.Uint64N(epochMs), OutageMs: w.random.Uint64N(epochMs), DeliveryLossMs: epochMs / 20}},
 	})
 }
 

@@ -1,26 +1,24 @@
 package world
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/rules"
 	"github.com/streamjury/streamjury/internal/ticket"
+	"github.com/streamjury/streamjury/internal/traffic"
+	"github.com/streamjury/streamjury/internal/withholding"
 )
-
-// receiptsPerRelay is the issuer's least expected number of receipts for a relay all of whose subscribers lost something.
-const receiptsPerRelay = 25
 
 // epochPay is one relay's money and service in one epoch.
 type epochPay struct {
 	// assigned is the run's own record of the pay for the time that the relay ran. settled and deducted are the ledger's.
 	assigned, settled, deducted float64
-	// lossAmount, outageAmount and receiptCount sum the withholding receipts.
-	lossAmount, outageAmount float64
-	receiptCount             uint32
-	deliveries               lossCount
+	deliveries                  lossCount
 }
 
 // getWithholdingDelay returns when the issuer submits an epoch's claims, after its end.
@@ -37,6 +35,20 @@ func (w *world) accruePay(member *relay) {
 
 // startWithholding collects the receipts at the end of each epoch, and submits their sums as the issuer does.
 func (w *world) startWithholding() {
+	w.receipts = withholding.NewTable(w.ledger.GetParameters())
+	tickInterval := traffic.GetTickInterval(w.epochLength)
+	// The issuer knows the rates only as it last read them.
+	readRates, readInterval := make([]uint64, len(w.streams)), traffic.ReadTicks*tickInterval
+	w.scheduleEvery(w.now+time.Duration(w.random.Int64N(int64(readInterval))), readInterval, func() {
+		for index := range w.streams {
+			readRates[index] = w.streams[index].reportedRate
+		}
+	})
+	w.scheduleEvery(w.now+tickInterval/2, tickInterval, func() {
+		w.receipts.RecordTick(withholding.Tick{Now: protocol.NewTimestamp(w.getTime()), Status: w.ledger.GetStatus()}, func(yield func(withholding.StreamLoad) bool) {
+			w.visitStreamLoads(readRates, yield)
+		})
+	})
 	w.scheduleEvery(0, w.epochLength, func() {
 		epochIndex := w.getEpochIndex() - 1
 		for _, member := range w.relaysByID[1:] {
@@ -51,6 +63,41 @@ func (w *world) startWithholding() {
 	})
 }
 
+func (w *world) visitStreamLoads(rates []uint64, yield func(withholding.StreamLoad) bool) {
+	var positions []withholding.PositionLoad
+	for index := range w.streams {
+		loaded := &w.streams[index]
+		positions = positions[:0]
+		for slot := range loaded.positions {
+			held := &loaded.positions[slot]
+			load := withholding.PositionLoad{SubscriberCount: float64(held.reportedCount), BilledCount: w.countBilled(held)}
+			if held.relay != nil {
+				load.Relay = held.relay.id
+			}
+			positions = append(positions, load)
+		}
+		if !yield(withholding.StreamLoad{
+			Stream: loaded.id, IsHome: true, MessagesPerEpoch: rates[index], PayPerEpoch: uint64(loaded.Tier.PayPerEpoch), Positions: positions,
+		}) {
+			return
+		}
+	}
+}
+
+// countBilled returns the expected count for a position whose subscribers are not simulated.
+func (w *world) countBilled(held *position) float64 {
+	count := float64(held.billedLiarCount)
+	if held.subscribers == nil {
+		return count + float64(held.subscriberCount)*w.scenario.Subscribers.BilledFraction
+	}
+	for index := range held.subscribers {
+		if held.subscribers[index].isBilled {
+			count++
+		}
+	}
+	return count
+}
+
 func (w *world) claimEpochLoss(held *position, epochIndex int) {
 	for index := range held.subscribers {
 		w.claimLoss(held, &held.subscribers[index])
@@ -59,7 +106,7 @@ func (w *world) claimEpochLoss(held *position, epochIndex int) {
 		w.stopSubscribers(held)
 	}
 	for index := 0; index < held.billedLiarCount && epochIndex >= 0 && held.relay.isHonest(); index++ {
-		w.sendWithholdingReceipt(held, ticket.EpochLoss{TotalCount: 1, LossCount: 1}, epochIndex, w.epochLength)
+		w.sendWithholdingReceipt(held, ticket.EpochLoss{TotalCount: 1, LossCount: 1, LostMessageCount: math.MaxUint32}, epochIndex, w.epochLength)
 	}
 }
 
@@ -72,30 +119,27 @@ func (w *world) claimLoss(held *position, claimant *subscriber) {
 }
 
 func (w *world) sendWithholdingReceipt(held *position, loss ticket.EpochLoss, epochIndex int, duration time.Duration) {
-	part := min(w.withholdingLimit, float64(held.stream.Tier.PayPerEpoch)/max(1, held.stream.billedCount))
-	receipt := loss.DrawReceipt(uint32(max(1, ticket.Million*min(1, receiptsPerRelay*part/max(1, held.relay.payPerEpoch)))), w.random.Float64())
+	if loss.LossCount+loss.OutageCount == 0 {
+		return
+	}
+	load, billedFraction := held.relay.getLoad(), min(1, max(1, held.stream.billedCount)/max(1, held.stream.subscriberCount))
+	minProbability := load.receiptLoad.GetMinReceiptProbability(held.stream.reportedRate, billedFraction)
+	receipt := loss.DrawReceipt(uint32(math.Ceil(minProbability*ticket.Million)), w.random.Float64())
 	if receipt == nil {
 		return
 	}
 	w.countAudit(SpenderWithholding, 2, receiptSize)
-	epoch, unit := &held.relay.epochs[epochIndex], part*duration.Seconds()/w.epochLength.Seconds()/ticket.Million
-	epoch.lossAmount += unit * float64(receipt.LossMillionths)
-	epoch.outageAmount += unit * float64(receipt.OutageMillionths)
-	epoch.receiptCount++
+	receipt.RelayId, receipt.Epoch, receipt.DurationMs = uint32(held.relay.id), uint64(epochIndex+1), duration.Milliseconds()
+	// Each account has one subscription.
+	w.receipts.AddReceipt(withholding.Subscription{Stream: held.stream.id, Account: w.random.Uint64(), AccountLimit: w.withholdingLimit, BilledCount: 1}, receipt)
 }
 
 func (w *world) submitClaims(epochIndex int) {
-	var claims []*apiv1.WithholdingClaim
-	for _, member := range w.relaysByID[1:] {
-		if epoch := member.epochs[epochIndex]; epoch.lossAmount >= 1 || epoch.outageAmount >= 1 {
-			claims = append(claims, &apiv1.WithholdingClaim{
-				RelayId: uint32(member.id), LossAmount: uint64(epoch.lossAmount), OutageAmount: uint64(epoch.outageAmount), ReceiptCount: epoch.receiptCount,
-			})
-		}
-	}
+	epoch := protocol.Epoch(epochIndex + 1)
+	claims := withholding.SumClaims(w.receipts.CloseEpochs(epoch)[epoch])
 	for batch := range slices.Chunk(claims, rules.MaxReportedRelays) {
 		body := transaction.NewBody(&apiv1.WithholdPay{
-			Epoch: uint64(epochIndex + 1), BatchId: w.random.Uint64() | 1, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS, Claims: batch,
+			Epoch: uint64(epoch), BatchId: w.random.Uint64() | 1, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS, Claims: batch,
 		})
 		w.countAudit(SpenderWithholding, 2, float64(body.SizeVT()))
 		w.applyRequired(w.sponsorKey, body)

@@ -16,6 +16,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/workload"
+	"github.com/streamjury/streamjury/internal/withholding"
 )
 
 // Config describes one run.
@@ -56,6 +57,7 @@ type world struct {
 	// sponsorKey is also the sponsor's service key and its publisher key.
 	sponsorKey       identity.PublicKey
 	withholdingLimit float64
+	receipts         *withholding.Table
 
 	// relays has the order of pool.Relays. relaysByID[0] is nil.
 	relays     []*relay

@@ -96,7 +96,7 @@ function recordLoss(core: Core, header: Header, fault: Fault): void {
   if (header.previous.sequence === core.loss.lostUntil) policy.continueOutage();
   core.loss.lostUntil = getHead(header).sequence;
   const backup = core.backups.find((relay) => relay.isOpen);
-  if (policy.recordLoss(core.now, fault) && core.route.mayReport && backup) {
+  if (policy.recordLoss(core.now, header.messageCount, fault) && core.route.mayReport && backup) {
     core.emitAction({ kind: ActionKind.Report, relay: backup.id, service: policy.takeReport(core.now) });
   }
   // On a slow stream the next frame reveals an omission too late for a repair.

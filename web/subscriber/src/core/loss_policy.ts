@@ -1,5 +1,5 @@
 import { allowedLossPercent, withholdingMultiplier } from "../rules.js";
-import { distantPast, type Duration, type Time } from "../time.js";
+import { distantPast, type Duration, millisecond, type Time } from "../time.js";
 import { type Fault, isRelayFault } from "./fault.js";
 
 /** The share of an epoch's batches that a subscription loses, on average, before it reports. */
@@ -8,6 +8,7 @@ const reportIntervalEpochs = 2;
 /** Keeps a new subscription from taking one burst for the stream's rate. */
 const minRateWindowEpochs = 0.1;
 const million = 1_000_000;
+export const maxUint32 = 2 ** 32 - 1;
 
 /** Counts the batches that a relay delivered and missed. */
 export interface Service {
@@ -25,22 +26,32 @@ export function createService(): Service {
 export interface EpochLoss {
   totalCount: number;
   outageCount: number;
+  outageTime: Duration;
   lossCount: number;
+  lostMessageCount: number;
 }
 
-export interface WithheldShares {
+export interface StatedLoss {
   lossMillionths: number;
   outageMillionths: number;
+  outageMs: number;
+  lostMessageCount: number;
+  minReceiptMillionths: number;
 }
 
-/** Returns shares whose expected value is the subscription's claim, or undefined for no receipt. uniform is in [0, 1). */
-export function drawWithheldShares({ totalCount, outageCount, lossCount }: EpochLoss, minReceiptMillionths: number, uniform: number): WithheldShares | undefined {
-  if (minReceiptMillionths === 0 || lossCount + outageCount === 0) return undefined;
-  const outage = Math.min(1, outageCount / totalCount);
-  const loss = Math.min(1 - outage, (withholdingMultiplier * lossCount) / totalCount);
-  const probability = Math.min(1, Math.max(loss + outage, minReceiptMillionths / million));
-  if (uniform >= probability) return undefined;
-  return { lossMillionths: Math.trunc((loss / probability) * million), outageMillionths: Math.trunc((outage / probability) * million) };
+/** Returns the content of a withholding receipt, or undefined for no receipt. uniform is in [0, 1). */
+export function drawStatedLoss(loss: EpochLoss, minReceiptMillionths: number, uniform: number): StatedLoss | undefined {
+  if (minReceiptMillionths === 0 || loss.lossCount + loss.outageCount === 0) return undefined;
+  const lossMillionths = Math.trunc((loss.lossCount * million) / loss.totalCount);
+  const outageMillionths = Math.trunc((loss.outageCount * million) / loss.totalCount);
+  if (uniform * million >= Math.max(withholdingMultiplier * lossMillionths + outageMillionths, minReceiptMillionths)) return undefined;
+  const outageMs = Math.min(Math.trunc(loss.outageTime / millisecond), maxUint32);
+  return { lossMillionths, outageMillionths, outageMs, lostMessageCount: Math.min(loss.lostMessageCount, maxUint32), minReceiptMillionths };
+}
+
+/** An outage lasts from its first lost batch to its last. */
+function createOutage() {
+  return { batchCount: 0, duration: 0 };
 }
 
 /** Decides when a subscription reports its primary relay, and what it withholds from it. */
@@ -54,10 +65,13 @@ export class LossPolicy {
   private recentCount = 0;
   private totalCount = 0;
   private lostCount = 0;
-  private currentOutage = 0;
+  private lostMessageCount = 0;
+  private currentOutage = createOutage();
+  /** The time of currentOutage's last loss, also if that was in an earlier epoch. */
+  private lastOutageLossAt: Time | undefined;
   private hasOutageEnded = false;
-  private longestOutage = 0;
-  private secondLongestOutage = 0;
+  private longestOutage = createOutage();
+  private secondLongestOutage = createOutage();
 
   constructor(
     private readonly startedAt: Time,
@@ -77,13 +91,22 @@ export class LossPolicy {
   }
 
   /** Counts a batch that the primary lacked and a backup delivered. Returns true when a report is due. */
-  recordLoss(now: Time, fault: Fault): boolean {
+  recordLoss(now: Time, messageCount: number, fault: Fault): boolean {
     this.countBatch(now);
-    if (this.hasOutageEnded) this.endOutage();
+    if (this.hasOutageEnded) {
+      this.rankOutage();
+      this.lastOutageLossAt = undefined;
+      this.hasOutageEnded = false;
+    }
     this.lostCount++;
+    this.lostMessageCount += messageCount;
     this.service.missedCount++;
     this.service.isUnavailable = !isRelayFault(fault);
-    if (this.service.isUnavailable) this.currentOutage++;
+    if (this.service.isUnavailable) {
+      this.currentOutage.batchCount++;
+      this.currentOutage.duration += now - (this.lastOutageLossAt ?? now);
+      this.lastOutageLossAt = now;
+    }
     if (now < this.nextReportAt) return false;
     const ageEpochs = Math.max((now - this.startedAt) / this.epochLength, minRateWindowEpochs);
     const batchesPerEpoch = this.recentCount / -Math.expm1(-ageEpochs);
@@ -99,10 +122,13 @@ export class LossPolicy {
 
   /** Returns the loss since its last call. */
   endEpoch(): EpochLoss {
-    this.endOutage();
-    const outageCount = this.longestOutage + this.secondLongestOutage;
-    const loss = { totalCount: this.totalCount, outageCount, lossCount: this.lostCount - outageCount };
-    this.totalCount = this.lostCount = this.longestOutage = this.secondLongestOutage = 0;
+    this.rankOutage();
+    const { totalCount, lostMessageCount, longestOutage, secondLongestOutage } = this;
+    const outageCount = longestOutage.batchCount + secondLongestOutage.batchCount;
+    const outageTime = longestOutage.duration + secondLongestOutage.duration;
+    const loss = { totalCount, outageCount, outageTime, lossCount: this.lostCount - outageCount, lostMessageCount };
+    this.totalCount = this.lostCount = this.lostMessageCount = 0;
+    this.longestOutage = this.secondLongestOutage = createOutage();
     return loss;
   }
 
@@ -112,10 +138,12 @@ export class LossPolicy {
     this.totalCount++;
   }
 
-  private endOutage(): void {
-    this.secondLongestOutage = Math.max(this.secondLongestOutage, Math.min(this.longestOutage, this.currentOutage));
-    this.longestOutage = Math.max(this.longestOutage, this.currentOutage);
-    this.currentOutage = 0;
-    this.hasOutageEnded = false;
+  private rankOutage(): void {
+    if (this.currentOutage.batchCount > this.longestOutage.batchCount) {
+      [this.longestOutage, this.secondLongestOutage] = [this.currentOutage, this.longestOutage];
+    } else if (this.currentOutage.batchCount > this.secondLongestOutage.batchCount) {
+      this.secondLongestOutage = this.currentOutage;
+    }
+    this.currentOutage = createOutage();
   }
 }

@@ -1,7 +1,7 @@
 import { create } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 import type { Claim, RelayId } from "../core/event.js";
-import { drawWithheldShares, type Service } from "../core/loss_policy.js";
+import { drawStatedLoss, maxUint32, type Service } from "../core/loss_policy.js";
 import { type Receipt, ReceiptSchema, type WithholdingReceipt, WithholdingReceiptSchema } from "../generated/streamjury/v1/ticket_pb.js";
 import { type Duration, millisecond, type Time } from "../time.js";
 import type { SubscriberKey } from "../wire/identity.js";
@@ -13,7 +13,6 @@ import type { IssuerSession } from "./issuer.js";
 
 /** These attempts, within a quarter of an epoch, end before the issuer stops accepting a receipt. */
 const maxReceiptAttempts = 4;
-const maxUint32 = 2 ** 32 - 1;
 const transportFailures = [Code.Unknown, Code.Unavailable, Code.DeadlineExceeded];
 
 /** What a subscription states about one relay. */
@@ -49,9 +48,9 @@ export class Receipts {
 
   /** Submits the receipt, if one is drawn, at a random time, because the epochs of all subscribers end at once. */
   scheduleClaim(relayId: RelayId, { epoch, duration, loss }: Claim): void {
-    const shares = drawWithheldShares(loss, this.keeper.credentials.grant.message.minReceiptMillionths, Math.random());
-    if (!shares) return;
-    const receipt = create(WithholdingReceiptSchema, { ...shares, relayId, epoch: BigInt(epoch), durationMs: convertToMs(duration) });
+    const stated = drawStatedLoss(loss, this.keeper.credentials.grant.message.minReceiptMillionths, Math.random());
+    if (!stated) return;
+    const receipt = create(WithholdingReceiptSchema, { ...stated, relayId, epoch: BigInt(epoch), durationMs: convertToMs(duration) });
     this.scheduleReceipt(receipt, Math.random(), maxReceiptAttempts);
   }
 
@@ -75,7 +74,7 @@ export class Receipts {
       this.counters.withholdingReceiptCount++;
     } catch (cause) {
       if (this.isFlushed || attemptLimit === 1 || !transportFailures.includes(ConnectError.from(cause).code)) return;
-      this.keeper.refreshGrant("urgent"); // The next attempt goes to the issuer that answers.
+      this.keeper.refreshGrant("urgent"); // The next attempt goes to an issuer that answers, and knows the subscription.
       this.scheduleReceipt(receipt, 1 / maxReceiptAttempts, attemptLimit - 1);
     }
   }

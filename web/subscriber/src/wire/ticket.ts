@@ -60,6 +60,9 @@ export function encodeWithholdingReceipt(stream: Stream, ticket: Ticket, receipt
     encodeInteger(receipt.durationMs, 8),
     encodeInteger(receipt.lossMillionths, 4),
     encodeInteger(receipt.outageMillionths, 4),
+    encodeInteger(receipt.outageMs, 4),
+    encodeInteger(receipt.minReceiptMillionths, 4),
+    encodeInteger(receipt.lostMessageCount, 4),
   ]);
 }
 

@@ -177,7 +177,7 @@ export type Grant = Message<"streamjury.v1.Grant"> & {
 
   /**
    * Above 0 for a billed account: the least probability, in millionths, with which it sends a withholding receipt for an
-   * epoch with any loss. It is high where one subscription's part is a large share of a relay's pay.
+   * epoch with any loss. It is high where one subscription is a large share of a relay's service.
    *
    * @generated from field: uint32 min_receipt_millionths = 12;
    */
@@ -325,6 +325,7 @@ export const IssuerService: GenService<{
   },
   /**
    * SubmitReceipt accepts one receipt for each subscription, relay and epoch, until half an epoch after that epoch's end.
+   * It fails with `unavailable` when the issuer does not know the subscription, which then renews its ticket and retries.
    *
    * @generated from rpc streamjury.v1.IssuerService.SubmitReceipt
    */

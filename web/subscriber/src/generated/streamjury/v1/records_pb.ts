@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file streamjury/v1/records.proto.
  */
 export const file_streamjury_v1_records: GenFile = /*@__PURE__*/
-  fileDesc("ChtzdHJlYW1qdXJ5L3YxL3JlY29yZHMucHJvdG8SDXN0cmVhbWp1cnkudjEibQoNUmVsYXlFbmRwb2ludBIQCghyZWxheV9pZBgBIAEoDRIQCghub2RlX2tleRgCIAEoDBIPCgdhZGRyZXNzGAMgASgJEhUKDXdlYnNvY2tldF91cmwYBCABKAkSEAoIY2FwYWNpdHkYBSABKA0ipgMKC1N0cmVhbVJvdXRlEhEKCXN0cmVhbV9pZBgBIAEoDRISCgpzcG9uc29yX2lkGAIgASgNEgwKBG5hbWUYAyABKAkSFQoNcHVibGlzaGVyX2tleRgEIAEoDBITCgtzZXJ2aWNlX2tleRgFIAEoDBIWCg5pc3N1ZXJfYWRkcmVzcxgGIAEoCRITCgtkZWFkbGluZV9tcxgHIAEoAxIVCg1yb3V0ZV92ZXJzaW9uGAggASgEEiwKBnJlbGF5cxgJIAMoCzIcLnN0cmVhbWp1cnkudjEuUmVsYXlFbmRwb2ludBITCgtzcG9uc29yX2tleRgKIAEoDBIfChdzZXJ2aWNlX2tleV9lbmRvcnNlbWVudBgLIAEoDBIcChRwcmV2aW91c19zZXJ2aWNlX2tleRgMIAEoDBIeChZwcmV2aW91c19wdWJsaXNoZXJfa2V5GA0gASgMEhgKEGlzc3Vlcl9hZGRyZXNzZXMYDiADKAkSFQoNcGF5X3Blcl9lcG9jaBgPIAEoBBIfChdkZWNsYXJlZF9tZXNzYWdlc19wZXJfcxgQIAEoDUIvWi1naXRodWIuY29tL3N0cmVhbWp1cnkvc3RyZWFtanVyeS9hcGkvdjE7YXBpdjFiBnByb3RvMw");
+  fileDesc("ChtzdHJlYW1qdXJ5L3YxL3JlY29yZHMucHJvdG8SDXN0cmVhbWp1cnkudjEibQoNUmVsYXlFbmRwb2ludBIQCghyZWxheV9pZBgBIAEoDRIQCghub2RlX2tleRgCIAEoDBIPCgdhZGRyZXNzGAMgASgJEhUKDXdlYnNvY2tldF91cmwYBCABKAkSEAoIY2FwYWNpdHkYBSABKA0i1AMKC1N0cmVhbVJvdXRlEhEKCXN0cmVhbV9pZBgBIAEoDRISCgpzcG9uc29yX2lkGAIgASgNEgwKBG5hbWUYAyABKAkSFQoNcHVibGlzaGVyX2tleRgEIAEoDBITCgtzZXJ2aWNlX2tleRgFIAEoDBIWCg5pc3N1ZXJfYWRkcmVzcxgGIAEoCRITCgtkZWFkbGluZV9tcxgHIAEoAxIVCg1yb3V0ZV92ZXJzaW9uGAggASgEEiwKBnJlbGF5cxgJIAMoCzIcLnN0cmVhbWp1cnkudjEuUmVsYXlFbmRwb2ludBITCgtzcG9uc29yX2tleRgKIAEoDBIfChdzZXJ2aWNlX2tleV9lbmRvcnNlbWVudBgLIAEoDBIcChRwcmV2aW91c19zZXJ2aWNlX2tleRgMIAEoDBIeChZwcmV2aW91c19wdWJsaXNoZXJfa2V5GA0gASgMEhgKEGlzc3Vlcl9hZGRyZXNzZXMYDiADKAkSFQoNcGF5X3Blcl9lcG9jaBgPIAEoBBIfChdkZWNsYXJlZF9tZXNzYWdlc19wZXJfcxgQIAEoDRIsCgprZXlfY2hhbmdlGBEgASgLMhguc3RyZWFtanVyeS52MS5LZXlDaGFuZ2UiKwoJS2V5Q2hhbmdlEg8KB3RpbWVfbXMYASABKAMSDQoFcm91bmQYAiABKARCL1otZ2l0aHViLmNvbS9zdHJlYW1qdXJ5L3N0cmVhbWp1cnkvYXBpL3YxO2FwaXYxYgZwcm90bzM");
 
 /**
  * RelayEndpoint is what a client needs to connect to a relay. relay_id is 0 for a vacant position.
@@ -150,6 +150,13 @@ export type StreamRoute = Message<"streamjury.v1.StreamRoute"> & {
    * @generated from field: uint32 declared_messages_per_s = 16;
    */
   declaredMessagesPerS: number;
+
+  /**
+   * The last replacement of service_key or publisher_key while the stream was open, if any.
+   *
+   * @generated from field: streamjury.v1.KeyChange key_change = 17;
+   */
+  keyChange?: KeyChange | undefined;
 };
 
 /**
@@ -158,4 +165,28 @@ export type StreamRoute = Message<"streamjury.v1.StreamRoute"> & {
  */
 export const StreamRouteSchema: GenMessage<StreamRoute> = /*@__PURE__*/
   messageDesc(file_streamjury_v1_records, 1);
+
+/**
+ * KeyChange holds the ledger's time and last sealed round when a key was replaced.
+ *
+ * @generated from message streamjury.v1.KeyChange
+ */
+export type KeyChange = Message<"streamjury.v1.KeyChange"> & {
+  /**
+   * @generated from field: int64 time_ms = 1;
+   */
+  timeMs: bigint;
+
+  /**
+   * @generated from field: uint64 round = 2;
+   */
+  round: bigint;
+};
+
+/**
+ * Describes the message streamjury.v1.KeyChange.
+ * Use `create(KeyChangeSchema)` to create a new message.
+ */
+export const KeyChangeSchema: GenMessage<KeyChange> = /*@__PURE__*/
+  messageDesc(file_streamjury_v1_records, 2);
 

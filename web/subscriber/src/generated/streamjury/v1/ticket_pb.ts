@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file streamjury/v1/ticket.proto.
  */
 export const file_streamjury_v1_ticket: GenFile = /*@__PURE__*/
-  fileDesc("ChpzdHJlYW1qdXJ5L3YxL3RpY2tldC5wcm90bxINc3RyZWFtanVyeS52MSKjAQoGVGlja2V0EhEKCXN0cmVhbV9pZBgBIAEoDRIMCgRzbG90GAIgASgGEhYKDnN1YnNjcmliZXJfa2V5GAMgASgMEhUKDWV4cGlyZXNfYXRfbXMYBCABKAMSEQoJc2lnbmF0dXJlGAUgASgMEg8KB3Jlc2VydmUYBiABKAgSEwoLYmF0Y2hfbGltaXQYByABKA0SEAoIcmVsYXlfaWQYCCABKA0iVwoLUmVwb3J0UmlnaHQSFQoNZXhwaXJlc19hdF9tcxgBIAEoAxIRCglzaWduYXR1cmUYAiABKAwSHgoWcHJvYmFiaWxpdHlfbWlsbGlvbnRocxgDIAEoDSKtAgoHUmVjZWlwdBIlCgZ0aWNrZXQYASABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldBIQCghyZWxheV9pZBgCIAEoDRINCgVub25jZRgDIAEoDBIWCg5yZWNlaXZlZF9jb3VudBgEIAEoDRIUCgxtaXNzZWRfY291bnQYBSABKA0SDAoEaGVhZBgGIAEoBBIUCgxzaWduZWRfYXRfbXMYByABKAMSEwoLdW5hdmFpbGFibGUYCCABKAgSEQoJc2lnbmF0dXJlGAkgASgMEhsKE3N1YnNjcmlwdGlvbl9hZ2VfbXMYCiABKAMSEQoJd2Vic29ja2V0GAsgASgIEjAKDHJlcG9ydF9yaWdodBgMIAEoCzIaLnN0cmVhbWp1cnkudjEuUmVwb3J0UmlnaHQiuAEKEldpdGhob2xkaW5nUmVjZWlwdBIlCgZ0aWNrZXQYASABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldBIQCghyZWxheV9pZBgCIAEoDRINCgVlcG9jaBgDIAEoBBITCgtkdXJhdGlvbl9tcxgEIAEoAxIXCg9sb3NzX21pbGxpb250aHMYBSABKA0SGQoRb3V0YWdlX21pbGxpb250aHMYBiABKA0SEQoJc2lnbmF0dXJlGAcgASgMIk4KFVNlcnZpY2VLZXlFbmRvcnNlbWVudBISCgpuZXR3b3JrX2lkGAEgASgMEg4KBnNlcmlhbBgCIAEoBBIRCglzaWduYXR1cmUYAyABKAxCL1otZ2l0aHViLmNvbS9zdHJlYW1qdXJ5L3N0cmVhbWp1cnkvYXBpL3YxO2FwaXYxYgZwcm90bzM");
+  fileDesc("ChpzdHJlYW1qdXJ5L3YxL3RpY2tldC5wcm90bxINc3RyZWFtanVyeS52MSKjAQoGVGlja2V0EhEKCXN0cmVhbV9pZBgBIAEoDRIMCgRzbG90GAIgASgGEhYKDnN1YnNjcmliZXJfa2V5GAMgASgMEhUKDWV4cGlyZXNfYXRfbXMYBCABKAMSEQoJc2lnbmF0dXJlGAUgASgMEg8KB3Jlc2VydmUYBiABKAgSEwoLYmF0Y2hfbGltaXQYByABKA0SEAoIcmVsYXlfaWQYCCABKA0iVwoLUmVwb3J0UmlnaHQSFQoNZXhwaXJlc19hdF9tcxgBIAEoAxIRCglzaWduYXR1cmUYAiABKAwSHgoWcHJvYmFiaWxpdHlfbWlsbGlvbnRocxgDIAEoDSKtAgoHUmVjZWlwdBIlCgZ0aWNrZXQYASABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldBIQCghyZWxheV9pZBgCIAEoDRINCgVub25jZRgDIAEoDBIWCg5yZWNlaXZlZF9jb3VudBgEIAEoDRIUCgxtaXNzZWRfY291bnQYBSABKA0SDAoEaGVhZBgGIAEoBBIUCgxzaWduZWRfYXRfbXMYByABKAMSEwoLdW5hdmFpbGFibGUYCCABKAgSEQoJc2lnbmF0dXJlGAkgASgMEhsKE3N1YnNjcmlwdGlvbl9hZ2VfbXMYCiABKAMSEQoJd2Vic29ja2V0GAsgASgIEjAKDHJlcG9ydF9yaWdodBgMIAEoCzIaLnN0cmVhbWp1cnkudjEuUmVwb3J0UmlnaHQihwIKEldpdGhob2xkaW5nUmVjZWlwdBIlCgZ0aWNrZXQYASABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldBIQCghyZWxheV9pZBgCIAEoDRINCgVlcG9jaBgDIAEoBBITCgtkdXJhdGlvbl9tcxgEIAEoAxIXCg9sb3NzX21pbGxpb250aHMYBSABKA0SGQoRb3V0YWdlX21pbGxpb250aHMYBiABKA0SEQoJc2lnbmF0dXJlGAcgASgMEhEKCW91dGFnZV9tcxgIIAEoDRIeChZtaW5fcmVjZWlwdF9taWxsaW9udGhzGAkgASgNEhoKEmxvc3RfbWVzc2FnZV9jb3VudBgKIAEoDSJOChVTZXJ2aWNlS2V5RW5kb3JzZW1lbnQSEgoKbmV0d29ya19pZBgBIAEoDBIOCgZzZXJpYWwYAiABKAQSEQoJc2lnbmF0dXJlGAMgASgMQi9aLWdpdGh1Yi5jb20vc3RyZWFtanVyeS9zdHJlYW1qdXJ5L2FwaS92MTthcGl2MWIGcHJvdG8z");
 
 /**
  * Ticket admits one subscriber key to one stream, at any of its relays. Nothing in it shows whether its holder is
@@ -231,8 +231,8 @@ export type WithholdingReceipt = Message<"streamjury.v1.WithholdingReceipt"> & {
   durationMs: bigint;
 
   /**
-   * The shares of the subscription's part of the pay to withhold, in millionths: for loss, and for the two longest
-   * outages. Their sum is at most 1,000,000.
+   * The lost shares of the batches, in millionths: outside the two longest outages, and in them. Their sum is at most
+   * 1,000,000.
    *
    * @generated from field: uint32 loss_millionths = 5;
    */
@@ -249,6 +249,27 @@ export type WithholdingReceipt = Message<"streamjury.v1.WithholdingReceipt"> & {
    * @generated from field: bytes signature = 7;
    */
   signature: Uint8Array;
+
+  /**
+   * The length of those two outages, each from its first lost batch to its last.
+   *
+   * @generated from field: uint32 outage_ms = 8;
+   */
+  outageMs: number;
+
+  /**
+   * Grant.min_receipt_millionths when the subscriber decided to send the receipt.
+   *
+   * @generated from field: uint32 min_receipt_millionths = 9;
+   */
+  minReceiptMillionths: number;
+
+  /**
+   * The messages in all lost batches.
+   *
+   * @generated from field: uint32 lost_message_count = 10;
+   */
+  lostMessageCount: number;
 };
 
 /**

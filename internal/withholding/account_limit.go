@@ -1,0 +1,55 @@
+package withholding
+
+import (
+	"maps"
+	"slices"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/rules"
+)
+
+// getAmounts returns the most that claim adds to the pay that the ledger withholds, and to its bound on that.
+func getAmounts(claim *apiv1.AccountClaim) (withheld, bound float64) {
+	return claim.PayPerMs * (claim.LossMs + claim.OutageMs), claim.PayPerMs * claim.DeliveryLossMs * 100 / rules.WithholdingRangePercent
+}
+
+// getScale returns the factor that reduces amount to at most limit.
+func getScale(amount, limit float64) float64 {
+	if amount <= limit {
+		return 1
+	}
+	return limit / amount
+}
+
+// SumClaims takes all claims of some accounts in one epoch, and returns each relay's sum by ascending relay ID. The
+// ledger burns the lesser of two amounts. An account's limit applies to both, so that it bounds what the account adds
+// to the burn, whatever other accounts claim.
+func SumClaims(claims []*apiv1.AccountClaim) (sums []*apiv1.WithholdingClaim) {
+	accountTotals := map[uint64]float64{}
+	for _, claim := range claims {
+		withheld, bound := getAmounts(claim)
+		accountTotals[claim.Account] += min(claim.AccountLimit, max(withheld, bound))
+	}
+	type relayTotal struct {
+		lossMs, outageMs, deliveryLossMs float64
+		receiptCount                     uint32
+	}
+	relayTotals := map[uint32]relayTotal{}
+	for _, claim := range claims {
+		withheld, bound := getAmounts(claim)
+		limit := min(claim.AccountLimit, max(withheld, bound)) * getScale(accountTotals[claim.Account], claim.AccountLimit)
+		total := relayTotals[claim.RelayId]
+		total.lossMs += claim.LossMs * getScale(withheld, limit)
+		total.outageMs += claim.OutageMs * getScale(withheld, limit)
+		total.deliveryLossMs += claim.DeliveryLossMs * getScale(bound, limit)
+		total.receiptCount++
+		relayTotals[claim.RelayId] = total
+	}
+	for _, relay := range slices.Sorted(maps.Keys(relayTotals)) {
+		total := relayTotals[relay]
+		sums = append(sums, &apiv1.WithholdingClaim{
+			RelayId: relay, LossMs: uint64(total.lossMs), OutageMs: uint64(total.outageMs), DeliveryLossMs: uint64(total.deliveryLossMs), ReceiptCount: total.receiptCount,
+		})
+	}
+	return sums
+}

@@ -1,0 +1,102 @@
+package withholding
+
+import (
+	"maps"
+	"slices"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/ticket"
+)
+
+// Subscription is what an issuer knows of a receipt's sender.
+type Subscription struct {
+	Stream       protocol.StreamID
+	Account      uint64
+	AccountLimit float64
+	// BilledCount is what the subscription adds to PositionLoad.BilledCount: at most 1.
+	BilledCount float64
+}
+
+type storedReceipt struct {
+	Subscription
+	relay       protocol.RelayID
+	probability float64
+	loss        lostTime
+}
+
+// AddReceipt takes a verified receipt of an epoch that is not closed.
+func (t *Table) AddReceipt(sender Subscription, receipt *apiv1.WithholdingReceipt) {
+	record := t.openEpoch(protocol.Epoch(receipt.GetEpoch()))
+	record.receipts = append(record.receipts, storedReceipt{sender, protocol.RelayID(receipt.GetRelayId()), ticket.GetReceiptProbability(receipt), newLostTime(receipt)})
+}
+
+// CountReceipts returns the number of receipts in the epochs that are not closed.
+func (t *Table) CountReceipts() (count int) {
+	for _, record := range t.epochs {
+		count += len(record.receipts)
+	}
+	return count
+}
+
+// CloseEpochs forgets the epochs up to last, and returns the claims of their receipts. A receipt claims nothing when no
+// tick of its epoch showed the relay on its stream.
+func (t *Table) CloseEpochs(last protocol.Epoch) map[protocol.Epoch][]*apiv1.AccountClaim {
+	claims := map[protocol.Epoch][]*apiv1.AccountClaim{}
+	for _, epoch := range slices.Sorted(maps.Keys(t.epochs)) {
+		if epoch > last {
+			break
+		}
+		record := t.epochs[epoch]
+		peaks := record.measurePeaks()
+		for _, receipt := range record.receipts {
+			relay, stream, history := receipt.relay, record.streams[receipt.Stream], t.histories[receipt.Stream]
+			if stream == nil || history == nil || stream.findPosition(relay) < 0 || history.findHolder(relay) == nil {
+				continue
+			}
+			holder, loss := history.findHolder(relay), receipt.loss
+			loss.excuseTime(t.sumPropagationMs(epoch, history.keyChanges...), t.sumPropagationMs(epoch, holder.assignment, holder.removal))
+			if loss.outageMs+loss.otherMs == 0 {
+				continue
+			}
+			count := receipt.BilledCount / receipt.probability
+			// The reported rate can be too high or too low, and must not enlarge the loss in either case.
+			epochMs := float64(t.epochLength.Milliseconds())
+			deliveryLossMs := min(loss.batchLossMs, loss.messageCount*epochMs/float64(max(1, stream.messagesPerEpoch)))
+			sampleShare, deliveryShare := peaks[relay].getShares(stream.messagesPerEpoch)
+			claims[epoch] = append(claims[epoch], &apiv1.AccountClaim{
+				Account: receipt.Account, AccountLimit: receipt.AccountLimit, RelayId: uint32(relay),
+				PayPerMs: record.peakPay[relay] / epochMs,
+				LossMs:   count * sampleShare * min(rules.WithholdingMultiplier*loss.otherMs, loss.durationMs-loss.outageMs),
+				OutageMs: count * sampleShare * loss.outageMs, DeliveryLossMs: count * deliveryShare * deliveryLossMs,
+			})
+		}
+		delete(t.epochs, epoch)
+	}
+	return claims
+}
+
+// lostTime is one subscription's loss as parts of the durationMs that its receipt covers.
+type lostTime struct {
+	durationMs, outageMs, otherMs float64
+	// batchLossMs and messageCount describe all lost batches, whatever their cause.
+	batchLossMs, messageCount float64
+}
+
+func newLostTime(receipt *apiv1.WithholdingReceipt) lostTime {
+	durationMs := float64(receipt.GetDurationMs())
+	outageMs, otherMs := durationMs*float64(receipt.GetOutageMillionths())/ticket.Million, durationMs*float64(receipt.GetLossMillionths())/ticket.Million
+	return lostTime{
+		// An outage during a burst has a greater share of the batches than of the time.
+		durationMs: durationMs, outageMs: min(outageMs, float64(receipt.GetOutageMs())), otherMs: otherMs,
+		batchLossMs: outageMs + otherMs, messageCount: float64(receipt.GetLostMessageCount()),
+	}
+}
+
+// excuseTime removes the propagation times of changed keys, under which valid frames can look invalid, and of a changed
+// holder, which explains only an outage.
+func (l *lostTime) excuseTime(keyChangeMs, holderChangeMs float64) {
+	l.outageMs = max(0, l.outageMs-holderChangeMs)
+	l.outageMs, l.otherMs = max(0, l.outageMs-keyChangeMs), max(0, l.otherMs-max(0, keyChangeMs-l.outageMs))
+}

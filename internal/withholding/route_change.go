@@ -1,0 +1,99 @@
+package withholding
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// historyEpochs covers an epoch and the time until it closes.
+const historyEpochs = 2
+
+// routeChange is a change of a stream's keys or of a position's holder. The publisher, the relays and the subscribers
+// learn of it at different times, and the loss from that is no relay's fault. It has propagated once the ledger has
+// sealed the rounds of a presence grace after it. The zero value is no change.
+type routeChange struct {
+	// The change happened after notBefore, and at the latest in round.
+	notBefore protocol.Timestamp
+	round     uint64
+}
+
+// routeHistory holds the recent changes of one stream.
+type routeHistory struct {
+	seenAt     protocol.Timestamp
+	keyChanges []routeChange
+	holders    []holderHistory
+}
+
+// holderHistory forgets the removal of a relay that returns, which could otherwise excuse its loss with maintenance.
+type holderHistory struct {
+	relay               protocol.RelayID
+	seenAt              protocol.Timestamp
+	assignment, removal routeChange
+}
+
+// newObservedChange dates a change that tick shows and the last tick did not.
+func (t *Table) newObservedChange(tick Tick) routeChange {
+	return routeChange{notBefore: cmp.Or(protocol.Timestamp(t.lastTick.Status.GetTimeMs()), tick.Now), round: tick.Status.GetSealedRound()}
+}
+
+func (t *Table) isExpired(instant protocol.Timestamp) bool {
+	return t.lastTick.Now.Sub(instant) > historyEpochs*t.epochLength
+}
+
+func (t *Table) recordRoute(load StreamLoad, observed routeChange) {
+	history, now := t.histories[load.Stream], t.lastTick.Now
+	if history == nil {
+		history = new(routeHistory)
+		t.histories[load.Stream] = history
+	}
+	history.seenAt = now
+	keyChange := routeChange{notBefore: protocol.Timestamp(load.KeyChange.GetTimeMs()), round: load.KeyChange.GetRound()}
+	if load.KeyChange != nil && !slices.Contains(history.keyChanges, keyChange) {
+		history.keyChanges = append(history.keyChanges, keyChange)
+	}
+	history.keyChanges = slices.DeleteFunc(history.keyChanges, func(change routeChange) bool { return t.isExpired(t.getPropagationEnd(change)) })
+	for _, position := range load.Positions {
+		holder := history.findHolder(position.Relay)
+		if holder == nil {
+			history.holders = append(history.holders, holderHistory{relay: position.Relay, assignment: observed})
+			holder = &history.holders[len(history.holders)-1]
+		}
+		holder.seenAt, holder.removal = now, routeChange{}
+	}
+	for index := range history.holders {
+		if holder := &history.holders[index]; holder.seenAt != now {
+			holder.removal = cmp.Or(holder.removal, observed)
+		}
+	}
+	history.holders = slices.DeleteFunc(history.holders, func(holder holderHistory) bool { return t.isExpired(holder.seenAt) })
+}
+
+func (h *routeHistory) findHolder(relay protocol.RelayID) *holderHistory {
+	if index := slices.IndexFunc(h.holders, func(holder holderHistory) bool { return holder.relay == relay }); index >= 0 {
+		return &h.holders[index]
+	}
+	return nil
+}
+
+// getPropagationEnd returns the latest time at which the change can have propagated. It counts back from the last
+// tick in rounds, so an outage of the ledger extends the propagation.
+func (t *Table) getPropagationEnd(change routeChange) protocol.Timestamp {
+	roundCount := int64(t.lastTick.Status.GetSealedRound()) - int64(change.round)
+	sealedTime := time.Duration(roundCount*t.parameters.GetRoundMs()) * time.Millisecond
+	return t.lastTick.Now.Add(-max(0, sealedTime-genesis.GetPresenceGrace(t.parameters)))
+}
+
+// sumPropagationMs returns the time in epoch for which changes were propagating.
+func (t *Table) sumPropagationMs(epoch protocol.Epoch, changes ...routeChange) (totalMs float64) {
+	start, end := t.getSchedule().GetEnd(epoch-1), t.getSchedule().GetEnd(epoch)
+	for _, change := range changes {
+		if change != (routeChange{}) {
+			totalMs += float64(max(0, min(end, t.getPropagationEnd(change))-max(start, change.notBefore)))
+		}
+	}
+	return totalMs
+}

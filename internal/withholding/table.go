@@ -1,0 +1,149 @@
+// Package withholding turns billed subscribers' receipts into claims on their relays' time, which the ledger prices.
+//
+// A relay's billed subscriptions are a sample of its service, so a claim is their weighted mean. A stream's home issuer
+// weighs its receipts in a Table. An account's home issuer then applies the account's limit in SumClaims. The package
+// reads no clock, and the trials run it too.
+package withholding
+
+import (
+	"iter"
+	"maps"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/traffic"
+)
+
+// Tick is an issuer's view of the ledger at one of its traffic.TicksPerEpoch ticks.
+type Tick struct {
+	// Now is network time. Status may be older.
+	Now    protocol.Timestamp
+	Status *apiv1.NetworkStatus
+}
+
+// StreamLoad describes one of the sponsor's streams at a Tick.
+type StreamLoad struct {
+	Stream protocol.StreamID
+	// IsHome is true when this issuer takes the stream's receipts.
+	IsHome                        bool
+	MessagesPerEpoch, PayPerEpoch uint64
+	KeyChange                     *apiv1.KeyChange
+	Positions                     []PositionLoad
+}
+
+// PositionLoad counts the subscriptions whose primary is Relay, which is 0 for a vacant position.
+type PositionLoad struct {
+	Relay protocol.RelayID
+	// SubscriberCount includes the free subscriptions that count toward the audit's weights. BilledCount is known only
+	// for a home stream.
+	SubscriberCount, BilledCount float64
+}
+
+// Table holds an issuer's receipts, and the loads that weigh them, until their epoch closes. It is not safe for
+// concurrent use.
+type Table struct {
+	parameters  *apiv1.Parameters
+	epochLength time.Duration
+	lastTick    Tick
+	epochs      map[protocol.Epoch]*epochRecord
+	histories   map[protocol.StreamID]*routeHistory
+}
+
+type epochRecord struct {
+	streams map[protocol.StreamID]*streamRecord
+	// peakPay is the greatest pay per epoch that each relay's positions offered at once.
+	peakPay  map[protocol.RelayID]float64
+	receipts []storedReceipt
+}
+
+type streamRecord struct {
+	isHome           bool
+	messagesPerEpoch uint64
+	positions        []positionRecord
+}
+
+// positionRecord keeps each tick's counts, because the rates that weigh them are known only after the epoch.
+type positionRecord struct {
+	relay                          protocol.RelayID
+	subscriberCounts, billedCounts [traffic.TicksPerEpoch]float32
+}
+
+// NewTable returns an empty Table for a network with the given parameters.
+func NewTable(parameters *apiv1.Parameters) *Table {
+	return &Table{
+		parameters: parameters, epochLength: protocol.GetEpochLength(parameters),
+		epochs: map[protocol.Epoch]*epochRecord{}, histories: map[protocol.StreamID]*routeHistory{},
+	}
+}
+
+func (t *Table) getSchedule() protocol.EpochSchedule {
+	return protocol.EpochSchedule{LaunchTime: protocol.Timestamp(t.lastTick.Status.GetLaunchTimeMs()), Length: t.epochLength}
+}
+
+func (t *Table) openEpoch(epoch protocol.Epoch) *epochRecord {
+	if t.epochs[epoch] == nil {
+		t.epochs[epoch] = &epochRecord{streams: map[protocol.StreamID]*streamRecord{}, peakPay: map[protocol.RelayID]float64{}}
+	}
+	return t.epochs[epoch]
+}
+
+// RecordTick takes every open stream of the sponsor. It keeps no StreamLoad.Positions.
+func (t *Table) RecordTick(tick Tick, loads iter.Seq[StreamLoad]) {
+	observed := t.newObservedChange(tick)
+	t.lastTick = tick
+	epoch := t.getSchedule().GetEpoch(tick.Now)
+	var slot int
+	var previousStreams map[protocol.StreamID]*streamRecord
+	if epoch > 0 {
+		slot = int(tick.Now.Sub(t.getSchedule().GetEnd(epoch-1)) * traffic.TicksPerEpoch / t.epochLength)
+	}
+	// A rate covers the last epoch length, and an issuer reads it every traffic.ReadTicks.
+	if previous := t.epochs[epoch-1]; previous != nil && slot <= traffic.ReadTicks {
+		previousStreams = previous.streams
+	}
+	record, pay := t.openEpoch(epoch), map[protocol.RelayID]float64{}
+	for load := range loads {
+		record.recordStream(slot, load)
+		if previous := previousStreams[load.Stream]; previous != nil {
+			previous.messagesPerEpoch = load.MessagesPerEpoch
+		}
+		if load.IsHome {
+			t.recordRoute(load, observed)
+		}
+		for _, position := range load.Positions {
+			pay[position.Relay] += float64(load.PayPerEpoch) / float64(len(load.Positions))
+		}
+	}
+	for relay, amount := range pay {
+		record.peakPay[relay] = max(record.peakPay[relay], amount)
+	}
+	maps.DeleteFunc(t.histories, func(_ protocol.StreamID, history *routeHistory) bool { return t.isExpired(history.seenAt) })
+}
+
+func (e *epochRecord) recordStream(slot int, load StreamLoad) {
+	stream := e.streams[load.Stream]
+	if stream == nil {
+		stream = &streamRecord{positions: make([]positionRecord, 0, len(load.Positions))}
+		e.streams[load.Stream] = stream
+	}
+	stream.isHome, stream.messagesPerEpoch = stream.isHome || load.IsHome, load.MessagesPerEpoch
+	for _, position := range load.Positions {
+		index := stream.findPosition(position.Relay)
+		if index < 0 {
+			index, stream.positions = len(stream.positions), append(stream.positions, positionRecord{relay: position.Relay})
+		}
+		stream.positions[index].subscriberCounts[slot] = float32(max(position.SubscriberCount, position.BilledCount))
+		stream.positions[index].billedCounts[slot] = float32(position.BilledCount)
+	}
+}
+
+// findPosition returns -1 when relay held no position. It copies no element, unlike slices.IndexFunc.
+func (s *streamRecord) findPosition(relay protocol.RelayID) int {
+	for index := range s.positions {
+		if s.positions[index].relay == relay {
+			return index
+		}
+	}
+	return -1
+}

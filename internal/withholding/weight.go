@@ -1,0 +1,86 @@
+package withholding
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/traffic"
+)
+
+const (
+	// fullSampleMessages is the number of messages with which a subscription resolves the allowed loss. More add no
+	// weight, because accounts' limits would cut off a claim that rests on the few subscribers of a fast stream.
+	fullSampleMessages = 100 / rules.AllowedLossPercent
+	// receiptsPerRelay is the expected number of receipts for a relay all of whose billed subscribers lost a little.
+	// Together they cost a sixth of the audit budget at the lowest supported load.
+	receiptsPerRelay = 25
+)
+
+// Load sums a relay's subscriptions with two weights.
+type Load struct {
+	// sampleWeight is their evidence of the relay's service, of which a silent stream gives almost none.
+	sampleWeight       float64
+	deliveriesPerEpoch float64
+}
+
+// AddSubscriptions adds count subscriptions of a stream with the given rate.
+func (l *Load) AddSubscriptions(count float64, messagesPerEpoch uint64) {
+	rate := float64(max(1, messagesPerEpoch))
+	l.sampleWeight += count * min(rate, fullSampleMessages)
+	l.deliveriesPerEpoch += count * rate
+}
+
+// getShares returns one subscription's shares of l.
+func (l *Load) getShares(messagesPerEpoch uint64) (sampleShare, deliveryShare float64) {
+	var own Load
+	own.AddSubscriptions(1, messagesPerEpoch)
+	return own.sampleWeight / max(own.sampleWeight, l.sampleWeight), own.deliveriesPerEpoch / max(own.deliveriesPerEpoch, l.deliveriesPerEpoch)
+}
+
+// GetMinReceiptProbability returns the least probability with which a billed subscription of the relay sends a receipt
+// after any loss. It is high where one receipt weighs much. billedFraction is that of the stream's subscriptions.
+func (l *Load) GetMinReceiptProbability(messagesPerEpoch uint64, billedFraction float64) float64 {
+	sampleShare, deliveryShare := l.getShares(messagesPerEpoch)
+	return min(1, receiptsPerRelay*(sampleShare+deliveryShare)/2/billedFraction)
+}
+
+// tickLoad is a relay's load at one tick: all subscriptions, those of home streams, and the billed ones among those.
+type tickLoad struct{ total, home, billed Load }
+
+// measurePeaks returns each relay's greatest load in the epoch. The shares of the subscriptions that existed at any one
+// time then add up to at most 1, so their claims for an outage add up to at most its length (P8). Each issuer claims
+// its home streams' part of that.
+func (e *epochRecord) measurePeaks() map[protocol.RelayID]*Load {
+	loads := map[protocol.RelayID]*[traffic.TicksPerEpoch]tickLoad{}
+	for _, receipt := range e.receipts {
+		if loads[receipt.relay] == nil {
+			loads[receipt.relay] = new([traffic.TicksPerEpoch]tickLoad)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(e.streams)) {
+		stream := e.streams[id]
+		for index := range stream.positions {
+			position := &stream.positions[index]
+			ticks := loads[position.relay]
+			for slot := 0; ticks != nil && slot < len(ticks); slot++ {
+				count := float64(position.subscriberCounts[slot])
+				if ticks[slot].total.AddSubscriptions(count, stream.messagesPerEpoch); stream.isHome {
+					ticks[slot].home.AddSubscriptions(count, stream.messagesPerEpoch)
+					ticks[slot].billed.AddSubscriptions(float64(position.billedCounts[slot]), stream.messagesPerEpoch)
+				}
+			}
+		}
+	}
+	peaks := make(map[protocol.RelayID]*Load, len(loads))
+	for relay, ticks := range loads {
+		peak := new(Load)
+		for _, tick := range ticks {
+			peak.sampleWeight = max(peak.sampleWeight, tick.total.sampleWeight*tick.billed.sampleWeight/max(1, tick.home.sampleWeight))
+			peak.deliveriesPerEpoch = max(peak.deliveriesPerEpoch, tick.total.deliveriesPerEpoch*tick.billed.deliveriesPerEpoch/max(1, tick.home.deliveriesPerEpoch))
+		}
+		peaks[relay] = peak
+	}
+	return peaks
+}

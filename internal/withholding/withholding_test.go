@@ -1,0 +1,231 @@
+package withholding
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/ticket"
+	"github.com/streamjury/streamjury/internal/traffic"
+)
+
+const (
+	epochLength = 600 * time.Second
+	epochMs     = 600_000
+	roundMs     = 2000
+	graceMs     = 33_000
+	tickMs      = epochMs / traffic.TicksPerEpoch
+	launchTime  = protocol.Timestamp(1_000_000)
+	// The receipts are for epoch 2.
+	epochStart = epochLength
+)
+
+// testIssuer observes streams with one position each.
+type testIssuer struct {
+	*Table
+	// The ledger seals no round from outageStart to outageEnd.
+	outageStart, outageEnd time.Duration
+	accountCount           uint64
+}
+
+func newTestIssuer() *testIssuer {
+	return &testIssuer{Table: NewTable(&apiv1.Parameters{EpochMs: epochMs, RoundMs: roundMs})}
+}
+
+func newLoad(stream protocol.StreamID, messagesPerEpoch uint64, billedCount float64) StreamLoad {
+	return StreamLoad{
+		Stream: stream, IsHome: true, MessagesPerEpoch: messagesPerEpoch, PayPerEpoch: 1000,
+		Positions: []PositionLoad{{Relay: 1, SubscriberCount: billedCount, BilledCount: billedCount}},
+	}
+}
+
+// runTicks runs from start until epoch 2 closes. Times are relative to the launch.
+func (i *testIssuer) runTicks(start time.Duration, listLoads func(elapsed time.Duration) []StreamLoad) *testIssuer {
+	for elapsed := start; elapsed <= epochStart+epochLength*3/2; elapsed += traffic.GetTickInterval(epochLength) {
+		sealedTime := elapsed - max(0, min(elapsed, i.outageEnd)-i.outageStart)
+		status := &apiv1.NetworkStatus{LaunchTimeMs: int64(launchTime), TimeMs: int64(launchTime.Add(elapsed)), SealedRound: uint64(sealedTime.Milliseconds() / roundMs)}
+		i.RecordTick(Tick{Now: launchTime.Add(elapsed), Status: status}, slices.Values(listLoads(elapsed)))
+	}
+	return i
+}
+
+func (i *testIssuer) runSteadyTicks(loads ...StreamLoad) *testIssuer {
+	return i.runTicks(0, func(time.Duration) []StreamLoad { return loads })
+}
+
+// addReceipts adds count receipts that are certain to be sent, from accounts without an effective limit.
+func (i *testIssuer) addReceipts(count int, stream protocol.StreamID, duration time.Duration, loss ticket.EpochLoss) {
+	for range count {
+		receipt := loss.DrawReceipt(ticket.Million, 0)
+		receipt.RelayId, receipt.Epoch, receipt.DurationMs = 1, 2, duration.Milliseconds()
+		i.accountCount++
+		i.AddReceipt(Subscription{Stream: stream, Account: i.accountCount, AccountLimit: 1e9, BilledCount: 1}, receipt)
+	}
+}
+
+// closeEpoch returns relay 1's claim, or nil.
+func (i *testIssuer) closeEpoch() *apiv1.WithholdingClaim {
+	return append(SumClaims(i.CloseEpochs(2)[2]), nil)[0]
+}
+
+func newSkips(lostCount, totalCount uint64) ticket.EpochLoss {
+	return ticket.EpochLoss{TotalCount: totalCount, LossCount: lostCount, LostMessageCount: lostCount}
+}
+
+func newOutage(lostCount, totalCount uint64, length time.Duration) ticket.EpochLoss {
+	return ticket.EpochLoss{TotalCount: totalCount, OutageCount: lostCount, OutageTime: length, LostMessageCount: lostCount}
+}
+
+func TestSilentStreamsAndFreeAccountsHideNoLoss(t *testing.T) {
+	crowded := newLoad(1, 600, 10)
+	crowded.Positions[0].SubscriberCount = 1000
+	issuer := newTestIssuer().runSteadyTicks(crowded, newLoad(2, 0, 10), newLoad(3, 600, 0))
+	issuer.addReceipts(10, 1, epochLength, newSkips(60, 600))
+	claim := issuer.closeEpoch()
+	require.InEpsilon(t, epochMs/2, claim.LossMs, 0.02)
+	require.InEpsilon(t, epochMs/10, claim.DeliveryLossMs, 0.02)
+}
+
+func TestDrawnReceiptsClaimTheLossOnAverage(t *testing.T) {
+	const subscriptionCount = 10_000
+	loss := ticket.EpochLoss{TotalCount: 100, LossCount: 2, OutageCount: 5, OutageTime: epochLength / 20, LostMessageCount: 7}
+	for _, minMillionths := range []uint32{1, 300_000, ticket.Million} {
+		issuer := newTestIssuer().runSteadyTicks(newLoad(1, 100, subscriptionCount))
+		for index := range subscriptionCount {
+			if receipt := loss.DrawReceipt(minMillionths, (float64(index)+0.5)/subscriptionCount); receipt != nil {
+				receipt.RelayId, receipt.Epoch, receipt.DurationMs = 1, 2, epochMs
+				issuer.AddReceipt(Subscription{Stream: 1, Account: uint64(index), AccountLimit: 1, BilledCount: 1}, receipt)
+			}
+		}
+		claim := issuer.closeEpoch()
+		require.InEpsilonSlice(t, []uint64{epochMs / 10, epochMs / 20, epochMs * 7 / 100}, []uint64{claim.LossMs, claim.OutageMs, claim.DeliveryLossMs}, 0.01)
+	}
+}
+
+func TestLossOnAQuietStreamCountsAsItsDeliveries(t *testing.T) {
+	for name, listLoads := range map[string]func(time.Duration) []StreamLoad{
+		"steady rates":              func(time.Duration) []StreamLoad { return []StreamLoad{newLoad(1, 10, 50), newLoad(2, 9900, 5)} },
+		"the quiet rate has fallen": func(time.Duration) []StreamLoad { return []StreamLoad{newLoad(1, 100, 50), newLoad(2, 9900, 5)} },
+		"the other rate's rise is read after the epoch": func(elapsed time.Duration) []StreamLoad {
+			if elapsed < epochStart+epochLength*5/4 {
+				return []StreamLoad{newLoad(1, 10, 50), newLoad(2, 99, 5)}
+			}
+			return []StreamLoad{newLoad(1, 10, 50), newLoad(2, 9900, 5)}
+		},
+	} {
+		issuer := newTestIssuer().runTicks(0, listLoads)
+		issuer.addReceipts(50, 1, epochLength, newSkips(10, 10))
+		require.LessOrEqual(t, issuer.closeEpoch().DeliveryLossMs, uint64(epochMs/100), name)
+	}
+}
+
+func TestOutageClaimsAtMostItsLength(t *testing.T) {
+	const outageLength = time.Minute
+	duringBurst := newTestIssuer().runSteadyTicks(newLoad(1, 6000, 10))
+	duringBurst.addReceipts(10, 1, epochLength, newOutage(5500, 6000, outageLength))
+	require.InDelta(t, outageLength.Milliseconds(), duringBurst.closeEpoch().OutageMs, 1)
+
+	briefAudience := newTestIssuer().runTicks(0, func(elapsed time.Duration) []StreamLoad {
+		if epochStart <= elapsed && elapsed < epochStart+outageLength {
+			return []StreamLoad{newLoad(1, 600, 10)}
+		}
+		return []StreamLoad{newLoad(1, 600, 0)}
+	})
+	briefAudience.addReceipts(10, 1, outageLength, newOutage(60, 60, outageLength))
+	require.InDelta(t, outageLength.Milliseconds(), briefAudience.closeEpoch().OutageMs, 1)
+}
+
+func TestIssuersClaimsAddUpToTheOutage(t *testing.T) {
+	var outageMs uint64
+	for home, count := range []int{30, 10} {
+		loads := []StreamLoad{newLoad(1, 600, 30), newLoad(2, 600, 10)}
+		loads[1-home].IsHome, loads[1-home].Positions[0].BilledCount = false, 0
+		issuer := newTestIssuer().runSteadyTicks(loads...)
+		issuer.addReceipts(count, loads[home].Stream, epochLength, newOutage(600, 600, epochLength))
+		outageMs += issuer.closeEpoch().OutageMs
+	}
+	require.InDelta(t, epochMs, outageMs, 2)
+}
+
+func TestKeyChangeExcusesOnlyItsPropagation(t *testing.T) {
+	const changedAt = epochStart + time.Minute
+	for _, c := range []struct {
+		name                              string
+		changedAt, issuerStart, outageEnd time.Duration
+		excusedMs                         uint64
+	}{
+		{name: "in the epoch", changedAt: changedAt, excusedMs: graceMs},
+		{name: "in the previous epoch", changedAt: time.Minute},
+		{name: "before a restart in the previous epoch", changedAt: time.Minute, issuerStart: epochStart / 2},
+		{name: "before a ledger outage", changedAt: changedAt, outageEnd: changedAt + time.Minute, excusedMs: graceMs + 60_000},
+	} {
+		load, issuer := newLoad(1, 600, 1), newTestIssuer()
+		load.KeyChange = &apiv1.KeyChange{TimeMs: int64(launchTime.Add(c.changedAt)), Round: uint64(c.changedAt.Milliseconds() / roundMs)}
+		issuer.outageStart, issuer.outageEnd = c.changedAt, c.outageEnd
+		issuer.runTicks(c.issuerStart, func(time.Duration) []StreamLoad { return []StreamLoad{load} })
+		issuer.addReceipts(1, 1, epochLength, newSkips(120, 600))
+		require.InDelta(t, 5*(120_000-c.excusedMs), issuer.closeEpoch().LossMs, 1, c.name)
+	}
+}
+
+func TestChangeOfHolderExcusesAnOutageUnlessTheRelayReturns(t *testing.T) {
+	const changedAt = epochStart + epochLength/2
+	for _, c := range []struct {
+		name      string
+		isHeld    func(elapsed time.Duration) bool
+		excusedMs uint64
+	}{
+		{"assigned", func(elapsed time.Duration) bool { return elapsed >= changedAt }, tickMs + graceMs},
+		{"removed", func(elapsed time.Duration) bool { return elapsed < changedAt }, tickMs + graceMs},
+		{"often in maintenance", func(elapsed time.Duration) bool { return elapsed%(2*time.Minute) != 30*time.Second }, 0},
+	} {
+		issuer := newTestIssuer().runTicks(0, func(elapsed time.Duration) []StreamLoad {
+			load := newLoad(1, 600, 1)
+			if !c.isHeld(elapsed) {
+				load.Positions[0].Relay = 2
+			}
+			return []StreamLoad{load}
+		})
+		loss := newOutage(150, 300, 150*time.Second)
+		loss.LossCount = 3
+		issuer.addReceipts(1, 1, epochLength/2, loss)
+		claim := issuer.closeEpoch()
+		require.InDeltaSlice(t, []uint64{150_000 - c.excusedMs, 15_000}, []uint64{claim.OutageMs, claim.LossMs}, 1, c.name)
+	}
+}
+
+func TestTableForgetsClosedStreams(t *testing.T) {
+	issuer := newTestIssuer().runTicks(0, func(elapsed time.Duration) []StreamLoad {
+		if elapsed > 0 {
+			return nil
+		}
+		return []StreamLoad{newLoad(1, 600, 1)}
+	})
+	issuer.addReceipts(1, 1, epochLength, newSkips(600, 600))
+	require.Nil(t, issuer.closeEpoch())
+	require.Empty(t, issuer.histories)
+	require.Zero(t, issuer.CountReceipts())
+}
+
+func TestAccountAddsAtMostItsLimitOverAllRelays(t *testing.T) {
+	sums := SumClaims([]*apiv1.AccountClaim{
+		{Account: 1, AccountLimit: 1000, RelayId: 1, PayPerMs: 1, LossMs: 3000, OutageMs: 1000, DeliveryLossMs: 9},
+		{Account: 1, AccountLimit: 1000, RelayId: 2, PayPerMs: 1, LossMs: 100, DeliveryLossMs: 9000},
+		{Account: 2, AccountLimit: 1000, RelayId: 2, PayPerMs: 1, LossMs: 900, DeliveryLossMs: 9},
+	})
+	require.Equal(t, []*apiv1.WithholdingClaim{
+		{RelayId: 1, LossMs: 375, OutageMs: 125, DeliveryLossMs: 9, ReceiptCount: 1},
+		{RelayId: 2, LossMs: 1000, DeliveryLossMs: 45 + 9, ReceiptCount: 2}, // 45 ms raise the bound on the burn by 500.
+	}, sums)
+}
+
+func TestRelayWithLittleLossGetsFewReceipts(t *testing.T) {
+	var load Load
+	load.AddSubscriptions(50, 100_000)
+	load.AddSubscriptions(5000, 10)
+	require.InDelta(t, receiptsPerRelay, 50*load.GetMinReceiptProbability(100_000, 1)+5000*load.GetMinReceiptProbability(10, 1), 1e-6)
+}
