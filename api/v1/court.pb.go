@@ -791,9 +791,14 @@ type SampleSummary struct {
 	// 1,000 times ln(1/p), where p bounds the probability that a relay with 1% loss causes these misses.
 	LogEvidenceMillis uint32 `protobuf:"varint,21,opt,name=log_evidence_millis,json=logEvidenceMillis,proto3" json:"log_evidence_millis,omitempty"`
 	// Rules 2. Set when the samples prove more downtime than the loss allowance explains.
-	Downtime      *DowntimePeriod `protobuf:"bytes,22,opt,name=downtime,proto3" json:"downtime,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Downtime *DowntimePeriod `protobuf:"bytes,22,opt,name=downtime,proto3" json:"downtime,omitempty"`
+	// Rules 2, with downtime.
+	Hint *SamplingHint `protobuf:"bytes,23,opt,name=hint,proto3" json:"hint,omitempty"`
+	// Rules 2, in a ballot or record with downtime. Set when the samples prove more loss than the allowance outside of any two
+	// uninterrupted outages. It is the time of a failure, and another one followed more than a restart later.
+	IntermittentUntilMs int64 `protobuf:"varint,24,opt,name=intermittent_until_ms,json=intermittentUntilMs,proto3" json:"intermittent_until_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SampleSummary) Reset() {
@@ -896,6 +901,102 @@ func (x *SampleSummary) GetDowntime() *DowntimePeriod {
 	return nil
 }
 
+func (x *SampleSummary) GetHint() *SamplingHint {
+	if x != nil {
+		return x.Hint
+	}
+	return nil
+}
+
+func (x *SampleSummary) GetIntermittentUntilMs() int64 {
+	if x != nil {
+		return x.IntermittentUntilMs
+	}
+	return 0
+}
+
+// SamplingHint describes the samples that failed, so that a jury can repeat them cheaply. It is no evidence.
+type SamplingHint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Most of them got no batch in time, so a sample may end with its first batch.
+	IsTotal bool `protobuf:"varint,1,opt,name=is_total,json=isTotal,proto3" json:"is_total,omitempty"`
+	// They were aged subscriptions.
+	IsAged bool `protobuf:"varint,2,opt,name=is_aged,json=isAged,proto3" json:"is_aged,omitempty"`
+	// Those failed only after ageing on a live feed, and not as a backup link.
+	SparesBackups bool `protobuf:"varint,3,opt,name=spares_backups,json=sparesBackups,proto3" json:"spares_backups,omitempty"`
+	// Most samples failed, so that a few prove it.
+	IsMostlyDown bool `protobuf:"varint,4,opt,name=is_mostly_down,json=isMostlyDown,proto3" json:"is_mostly_down,omitempty"`
+	// Batches arrived late.
+	IsLate        bool `protobuf:"varint,5,opt,name=is_late,json=isLate,proto3" json:"is_late,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SamplingHint) Reset() {
+	*x = SamplingHint{}
+	mi := &file_streamjury_v1_court_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SamplingHint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SamplingHint) ProtoMessage() {}
+
+func (x *SamplingHint) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_court_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SamplingHint.ProtoReflect.Descriptor instead.
+func (*SamplingHint) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SamplingHint) GetIsTotal() bool {
+	if x != nil {
+		return x.IsTotal
+	}
+	return false
+}
+
+func (x *SamplingHint) GetIsAged() bool {
+	if x != nil {
+		return x.IsAged
+	}
+	return false
+}
+
+func (x *SamplingHint) GetSparesBackups() bool {
+	if x != nil {
+		return x.SparesBackups
+	}
+	return false
+}
+
+func (x *SamplingHint) GetIsMostlyDown() bool {
+	if x != nil {
+		return x.IsMostlyDown
+	}
+	return false
+}
+
+func (x *SamplingHint) GetIsLate() bool {
+	if x != nil {
+		return x.IsLate
+	}
+	return false
+}
+
 // DowntimePeriod states that a relay was down for down_ms, somewhere from started_at_ms to ended_at_ms.
 type DowntimePeriod struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -910,7 +1011,7 @@ type DowntimePeriod struct {
 
 func (x *DowntimePeriod) Reset() {
 	*x = DowntimePeriod{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[4]
+	mi := &file_streamjury_v1_court_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1023,7 @@ func (x *DowntimePeriod) String() string {
 func (*DowntimePeriod) ProtoMessage() {}
 
 func (x *DowntimePeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[4]
+	mi := &file_streamjury_v1_court_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1036,7 @@ func (x *DowntimePeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DowntimePeriod.ProtoReflect.Descriptor instead.
 func (*DowntimePeriod) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{4}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DowntimePeriod) GetStartedAtMs() int64 {
@@ -981,7 +1082,7 @@ type CastVote struct {
 
 func (x *CastVote) Reset() {
 	*x = CastVote{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[5]
+	mi := &file_streamjury_v1_court_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1094,7 @@ func (x *CastVote) String() string {
 func (*CastVote) ProtoMessage() {}
 
 func (x *CastVote) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[5]
+	mi := &file_streamjury_v1_court_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1107,7 @@ func (x *CastVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CastVote.ProtoReflect.Descriptor instead.
 func (*CastVote) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{5}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CastVote) GetCaseId() uint64 {
@@ -1100,7 +1201,7 @@ type Panel struct {
 
 func (x *Panel) Reset() {
 	*x = Panel{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[6]
+	mi := &file_streamjury_v1_court_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1213,7 @@ func (x *Panel) String() string {
 func (*Panel) ProtoMessage() {}
 
 func (x *Panel) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[6]
+	mi := &file_streamjury_v1_court_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1226,7 @@ func (x *Panel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Panel.ProtoReflect.Descriptor instead.
 func (*Panel) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Panel) GetKind() PanelKind {
@@ -1255,7 +1356,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[7]
+	mi := &file_streamjury_v1_court_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1368,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[7]
+	mi := &file_streamjury_v1_court_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1381,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Vote) GetJurorId() uint32 {
@@ -1333,7 +1434,7 @@ type Flag struct {
 
 func (x *Flag) Reset() {
 	*x = Flag{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[8]
+	mi := &file_streamjury_v1_court_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1446,7 @@ func (x *Flag) String() string {
 func (*Flag) ProtoMessage() {}
 
 func (x *Flag) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[8]
+	mi := &file_streamjury_v1_court_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1459,7 @@ func (x *Flag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flag.ProtoReflect.Descriptor instead.
 func (*Flag) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Flag) GetFlaggerId() uint32 {
@@ -1408,7 +1509,7 @@ type SentinelEvidence struct {
 
 func (x *SentinelEvidence) Reset() {
 	*x = SentinelEvidence{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[9]
+	mi := &file_streamjury_v1_court_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1521,7 @@ func (x *SentinelEvidence) String() string {
 func (*SentinelEvidence) ProtoMessage() {}
 
 func (x *SentinelEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[9]
+	mi := &file_streamjury_v1_court_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1534,7 @@ func (x *SentinelEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SentinelEvidence.ProtoReflect.Descriptor instead.
 func (*SentinelEvidence) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SentinelEvidence) GetSponsorId() uint32 {
@@ -1502,13 +1603,18 @@ type Case struct {
 	IsInterrupted bool `protobuf:"varint,27,opt,name=is_interrupted,json=isInterrupted,proto3" json:"is_interrupted,omitempty"`
 	// The case gets a jury with PANEL_TASK_CONNECT while the accused is absent or suspended.
 	NeedsConnectionTest bool `protobuf:"varint,28,opt,name=needs_connection_test,json=needsConnectionTest,proto3" json:"needs_connection_test,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From a sentinel that saw path faults, or from the majority of the previous case's jury.
+	SamplingHint *SamplingHint `protobuf:"bytes,29,opt,name=sampling_hint,json=samplingHint,proto3" json:"sampling_hint,omitempty"`
+	// The earliest of the case's opening and of the downtime that juries proved or a sentinel alleges. Intermittent
+	// downtime ejects only once it has outlasted an excused outage that began then.
+	SuspectedSinceMs int64 `protobuf:"varint,30,opt,name=suspected_since_ms,json=suspectedSinceMs,proto3" json:"suspected_since_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Case) Reset() {
 	*x = Case{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[10]
+	mi := &file_streamjury_v1_court_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1626,7 @@ func (x *Case) String() string {
 func (*Case) ProtoMessage() {}
 
 func (x *Case) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[10]
+	mi := &file_streamjury_v1_court_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1639,7 @@ func (x *Case) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Case.ProtoReflect.Descriptor instead.
 func (*Case) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Case) GetId() uint64 {
@@ -1732,6 +1838,20 @@ func (x *Case) GetNeedsConnectionTest() bool {
 	return false
 }
 
+func (x *Case) GetSamplingHint() *SamplingHint {
+	if x != nil {
+		return x.SamplingHint
+	}
+	return nil
+}
+
+func (x *Case) GetSuspectedSinceMs() int64 {
+	if x != nil {
+		return x.SuspectedSinceMs
+	}
+	return 0
+}
+
 // AbsenceEvidence states the absence that the ledger recorded, shared outages excluded.
 type AbsenceEvidence struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1744,7 +1864,7 @@ type AbsenceEvidence struct {
 
 func (x *AbsenceEvidence) Reset() {
 	*x = AbsenceEvidence{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[11]
+	mi := &file_streamjury_v1_court_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1876,7 @@ func (x *AbsenceEvidence) String() string {
 func (*AbsenceEvidence) ProtoMessage() {}
 
 func (x *AbsenceEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[11]
+	mi := &file_streamjury_v1_court_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1889,7 @@ func (x *AbsenceEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbsenceEvidence.ProtoReflect.Descriptor instead.
 func (*AbsenceEvidence) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AbsenceEvidence) GetFirstAbsentAtMs() int64 {
@@ -1816,7 +1936,7 @@ type CourtSnapshot struct {
 
 func (x *CourtSnapshot) Reset() {
 	*x = CourtSnapshot{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[12]
+	mi := &file_streamjury_v1_court_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1948,7 @@ func (x *CourtSnapshot) String() string {
 func (*CourtSnapshot) ProtoMessage() {}
 
 func (x *CourtSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[12]
+	mi := &file_streamjury_v1_court_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1961,7 @@ func (x *CourtSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CourtSnapshot.ProtoReflect.Descriptor instead.
 func (*CourtSnapshot) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CourtSnapshot) GetTimeMs() int64 {
@@ -1932,7 +2052,7 @@ type CourtRecord struct {
 
 func (x *CourtRecord) Reset() {
 	*x = CourtRecord{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[13]
+	mi := &file_streamjury_v1_court_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2064,7 @@ func (x *CourtRecord) String() string {
 func (*CourtRecord) ProtoMessage() {}
 
 func (x *CourtRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[13]
+	mi := &file_streamjury_v1_court_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2077,7 @@ func (x *CourtRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CourtRecord.ProtoReflect.Descriptor instead.
 func (*CourtRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CourtRecord) GetRelayId() uint32 {
@@ -2015,7 +2135,7 @@ type PanelBudget struct {
 
 func (x *PanelBudget) Reset() {
 	*x = PanelBudget{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[14]
+	mi := &file_streamjury_v1_court_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2147,7 @@ func (x *PanelBudget) String() string {
 func (*PanelBudget) ProtoMessage() {}
 
 func (x *PanelBudget) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[14]
+	mi := &file_streamjury_v1_court_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2160,7 @@ func (x *PanelBudget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PanelBudget.ProtoReflect.Descriptor instead.
 func (*PanelBudget) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PanelBudget) GetSpentBillionths() uint64 {
@@ -2068,7 +2188,7 @@ type AuditSpending struct {
 
 func (x *AuditSpending) Reset() {
 	*x = AuditSpending{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[15]
+	mi := &file_streamjury_v1_court_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2200,7 @@ func (x *AuditSpending) String() string {
 func (*AuditSpending) ProtoMessage() {}
 
 func (x *AuditSpending) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[15]
+	mi := &file_streamjury_v1_court_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2213,7 @@ func (x *AuditSpending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditSpending.ProtoReflect.Descriptor instead.
 func (*AuditSpending) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AuditSpending) GetIntervalEndMs() int64 {
@@ -2124,7 +2244,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[16]
+	mi := &file_streamjury_v1_court_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2256,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[16]
+	mi := &file_streamjury_v1_court_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2269,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Membership) GetEpoch() uint64 {
@@ -2196,7 +2316,7 @@ type WithholdPay struct {
 
 func (x *WithholdPay) Reset() {
 	*x = WithholdPay{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[17]
+	mi := &file_streamjury_v1_court_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2328,7 @@ func (x *WithholdPay) String() string {
 func (*WithholdPay) ProtoMessage() {}
 
 func (x *WithholdPay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[17]
+	mi := &file_streamjury_v1_court_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2341,7 @@ func (x *WithholdPay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithholdPay.ProtoReflect.Descriptor instead.
 func (*WithholdPay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WithholdPay) GetEpoch() uint64 {
@@ -2272,7 +2392,7 @@ type WithholdingClaim struct {
 
 func (x *WithholdingClaim) Reset() {
 	*x = WithholdingClaim{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[18]
+	mi := &file_streamjury_v1_court_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2404,7 @@ func (x *WithholdingClaim) String() string {
 func (*WithholdingClaim) ProtoMessage() {}
 
 func (x *WithholdingClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[18]
+	mi := &file_streamjury_v1_court_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2417,7 @@ func (x *WithholdingClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithholdingClaim.ProtoReflect.Descriptor instead.
 func (*WithholdingClaim) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WithholdingClaim) GetRelayId() uint32 {
@@ -2357,7 +2477,7 @@ type PayDeduction struct {
 
 func (x *PayDeduction) Reset() {
 	*x = PayDeduction{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[19]
+	mi := &file_streamjury_v1_court_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2489,7 @@ func (x *PayDeduction) String() string {
 func (*PayDeduction) ProtoMessage() {}
 
 func (x *PayDeduction) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[19]
+	mi := &file_streamjury_v1_court_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2502,7 @@ func (x *PayDeduction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayDeduction.ProtoReflect.Descriptor instead.
 func (*PayDeduction) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PayDeduction) GetRelayId() uint32 {
@@ -2461,7 +2581,7 @@ type ReportDeliveryQuality struct {
 
 func (x *ReportDeliveryQuality) Reset() {
 	*x = ReportDeliveryQuality{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[20]
+	mi := &file_streamjury_v1_court_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2593,7 @@ func (x *ReportDeliveryQuality) String() string {
 func (*ReportDeliveryQuality) ProtoMessage() {}
 
 func (x *ReportDeliveryQuality) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[20]
+	mi := &file_streamjury_v1_court_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2606,7 @@ func (x *ReportDeliveryQuality) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDeliveryQuality.ProtoReflect.Descriptor instead.
 func (*ReportDeliveryQuality) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{20}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReportDeliveryQuality) GetEpoch() uint64 {
@@ -2517,7 +2637,7 @@ type DeliveryQuality struct {
 
 func (x *DeliveryQuality) Reset() {
 	*x = DeliveryQuality{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[21]
+	mi := &file_streamjury_v1_court_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2649,7 @@ func (x *DeliveryQuality) String() string {
 func (*DeliveryQuality) ProtoMessage() {}
 
 func (x *DeliveryQuality) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[21]
+	mi := &file_streamjury_v1_court_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2662,7 @@ func (x *DeliveryQuality) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryQuality.ProtoReflect.Descriptor instead.
 func (*DeliveryQuality) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{21}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeliveryQuality) GetRelayId() uint32 {
@@ -2586,7 +2706,7 @@ type CourtEvent struct {
 
 func (x *CourtEvent) Reset() {
 	*x = CourtEvent{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[22]
+	mi := &file_streamjury_v1_court_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2718,7 @@ func (x *CourtEvent) String() string {
 func (*CourtEvent) ProtoMessage() {}
 
 func (x *CourtEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[22]
+	mi := &file_streamjury_v1_court_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2731,7 @@ func (x *CourtEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CourtEvent.ProtoReflect.Descriptor instead.
 func (*CourtEvent) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{22}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CourtEvent) GetDeductions() []*PayDeduction {
@@ -2651,7 +2771,7 @@ type RelayPenalties struct {
 
 func (x *RelayPenalties) Reset() {
 	*x = RelayPenalties{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[23]
+	mi := &file_streamjury_v1_court_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2783,7 @@ func (x *RelayPenalties) String() string {
 func (*RelayPenalties) ProtoMessage() {}
 
 func (x *RelayPenalties) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[23]
+	mi := &file_streamjury_v1_court_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2796,7 @@ func (x *RelayPenalties) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayPenalties.ProtoReflect.Descriptor instead.
 func (*RelayPenalties) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{23}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RelayPenalties) GetDeductions() []*PayDeduction {
@@ -2723,7 +2843,7 @@ type RelayCourtState struct {
 
 func (x *RelayCourtState) Reset() {
 	*x = RelayCourtState{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[24]
+	mi := &file_streamjury_v1_court_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2855,7 @@ func (x *RelayCourtState) String() string {
 func (*RelayCourtState) ProtoMessage() {}
 
 func (x *RelayCourtState) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[24]
+	mi := &file_streamjury_v1_court_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2868,7 @@ func (x *RelayCourtState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCourtState.ProtoReflect.Descriptor instead.
 func (*RelayCourtState) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{24}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RelayCourtState) GetUnservedEpochCount() uint64 {
@@ -2818,7 +2938,7 @@ type EpochPay struct {
 
 func (x *EpochPay) Reset() {
 	*x = EpochPay{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[25]
+	mi := &file_streamjury_v1_court_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2830,7 +2950,7 @@ func (x *EpochPay) String() string {
 func (*EpochPay) ProtoMessage() {}
 
 func (x *EpochPay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[25]
+	mi := &file_streamjury_v1_court_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +2963,7 @@ func (x *EpochPay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochPay.ProtoReflect.Descriptor instead.
 func (*EpochPay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{25}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EpochPay) GetEpoch() uint64 {
@@ -2910,7 +3030,7 @@ type SponsorPay struct {
 
 func (x *SponsorPay) Reset() {
 	*x = SponsorPay{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[26]
+	mi := &file_streamjury_v1_court_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +3042,7 @@ func (x *SponsorPay) String() string {
 func (*SponsorPay) ProtoMessage() {}
 
 func (x *SponsorPay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[26]
+	mi := &file_streamjury_v1_court_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3055,7 @@ func (x *SponsorPay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SponsorPay.ProtoReflect.Descriptor instead.
 func (*SponsorPay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{26}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SponsorPay) GetSponsorId() uint32 {
@@ -3012,7 +3132,7 @@ type PaySubtotal struct {
 
 func (x *PaySubtotal) Reset() {
 	*x = PaySubtotal{}
-	mi := &file_streamjury_v1_court_proto_msgTypes[27]
+	mi := &file_streamjury_v1_court_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3024,7 +3144,7 @@ func (x *PaySubtotal) String() string {
 func (*PaySubtotal) ProtoMessage() {}
 
 func (x *PaySubtotal) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_court_proto_msgTypes[27]
+	mi := &file_streamjury_v1_court_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3037,7 +3157,7 @@ func (x *PaySubtotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaySubtotal.ProtoReflect.Descriptor instead.
 func (*PaySubtotal) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{27}
+	return file_streamjury_v1_court_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PaySubtotal) GetEpoch() uint64 {
@@ -3085,7 +3205,7 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"accused_id\x18\x01 \x01(\rR\taccusedId\x12-\n" +
 	"\x06charge\x18\x02 \x01(\x0e2\x15.streamjury.v1.ChargeR\x06charge\x126\n" +
 	"\asamples\x18\x03 \x01(\v2\x1c.streamjury.v1.SampleSummaryR\asamples\x12&\n" +
-	"\x0fhas_path_faults\x18\x04 \x01(\bR\rhasPathFaults\"\x9b\x03\n" +
+	"\x0fhas_path_faults\x18\x04 \x01(\bR\rhasPathFaults\"\x80\x04\n" +
 	"\rSampleSummary\x12\"\n" +
 	"\rstarted_at_ms\x18\x01 \x01(\x03R\vstartedAtMs\x12\x1e\n" +
 	"\vended_at_ms\x18\x02 \x01(\x03R\tendedAtMs\x12!\n" +
@@ -3099,7 +3219,15 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\rmessage_count\x18\b \x01(\rR\fmessageCount\x12'\n" +
 	"\x0fconcealed_count\x18\x14 \x01(\rR\x0econcealedCount\x12.\n" +
 	"\x13log_evidence_millis\x18\x15 \x01(\rR\x11logEvidenceMillis\x129\n" +
-	"\bdowntime\x18\x16 \x01(\v2\x1d.streamjury.v1.DowntimePeriodR\bdowntime\"m\n" +
+	"\bdowntime\x18\x16 \x01(\v2\x1d.streamjury.v1.DowntimePeriodR\bdowntime\x12/\n" +
+	"\x04hint\x18\x17 \x01(\v2\x1b.streamjury.v1.SamplingHintR\x04hint\x122\n" +
+	"\x15intermittent_until_ms\x18\x18 \x01(\x03R\x13intermittentUntilMs\"\xa8\x01\n" +
+	"\fSamplingHint\x12\x19\n" +
+	"\bis_total\x18\x01 \x01(\bR\aisTotal\x12\x17\n" +
+	"\ais_aged\x18\x02 \x01(\bR\x06isAged\x12%\n" +
+	"\x0espares_backups\x18\x03 \x01(\bR\rsparesBackups\x12$\n" +
+	"\x0eis_mostly_down\x18\x04 \x01(\bR\fisMostlyDown\x12\x17\n" +
+	"\ais_late\x18\x05 \x01(\bR\x06isLate\"m\n" +
 	"\x0eDowntimePeriod\x12\"\n" +
 	"\rstarted_at_ms\x18\x01 \x01(\x03R\vstartedAtMs\x12\x1e\n" +
 	"\vended_at_ms\x18\x02 \x01(\x03R\tendedAtMs\x12\x17\n" +
@@ -3155,7 +3283,7 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\n" +
 	"sponsor_id\x18\x01 \x01(\rR\tsponsorId\x12\x1e\n" +
 	"\vfiled_at_ms\x18\x02 \x01(\x03R\tfiledAtMs\x125\n" +
-	"\x06record\x18\x03 \x01(\v2\x1d.streamjury.v1.SentinelRecordR\x06record\"\x87\n" +
+	"\x06record\x18\x03 \x01(\v2\x1d.streamjury.v1.SentinelRecordR\x06record\"\xf7\n" +
 	"\n" +
 	"\x04Case\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
@@ -3190,7 +3318,9 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\fqueued_round\x18\x19 \x01(\x04R\vqueuedRound\x12!\n" +
 	"\fis_confirmed\x18\x1a \x01(\bR\visConfirmed\x12%\n" +
 	"\x0eis_interrupted\x18\x1b \x01(\bR\risInterrupted\x122\n" +
-	"\x15needs_connection_test\x18\x1c \x01(\bR\x13needsConnectionTest\"\x86\x01\n" +
+	"\x15needs_connection_test\x18\x1c \x01(\bR\x13needsConnectionTest\x12@\n" +
+	"\rsampling_hint\x18\x1d \x01(\v2\x1b.streamjury.v1.SamplingHintR\fsamplingHint\x12,\n" +
+	"\x12suspected_since_ms\x18\x1e \x01(\x03R\x10suspectedSinceMs\"\x86\x01\n" +
 	"\x0fAbsenceEvidence\x12+\n" +
 	"\x12first_absent_at_ms\x18\x01 \x01(\x03R\x0ffirstAbsentAtMs\x12)\n" +
 	"\x11last_absent_at_ms\x18\x02 \x01(\x03R\x0elastAbsentAtMs\x12\x1b\n" +
@@ -3367,7 +3497,7 @@ func file_streamjury_v1_court_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_court_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_streamjury_v1_court_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_streamjury_v1_court_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_streamjury_v1_court_proto_goTypes = []any{
 	(Charge)(0),                   // 0: streamjury.v1.Charge
 	(Finding)(0),                  // 1: streamjury.v1.Finding
@@ -3381,83 +3511,86 @@ var file_streamjury_v1_court_proto_goTypes = []any{
 	(*FlagRelay)(nil),             // 9: streamjury.v1.FlagRelay
 	(*SentinelRecord)(nil),        // 10: streamjury.v1.SentinelRecord
 	(*SampleSummary)(nil),         // 11: streamjury.v1.SampleSummary
-	(*DowntimePeriod)(nil),        // 12: streamjury.v1.DowntimePeriod
-	(*CastVote)(nil),              // 13: streamjury.v1.CastVote
-	(*Panel)(nil),                 // 14: streamjury.v1.Panel
-	(*Vote)(nil),                  // 15: streamjury.v1.Vote
-	(*Flag)(nil),                  // 16: streamjury.v1.Flag
-	(*SentinelEvidence)(nil),      // 17: streamjury.v1.SentinelEvidence
-	(*Case)(nil),                  // 18: streamjury.v1.Case
-	(*AbsenceEvidence)(nil),       // 19: streamjury.v1.AbsenceEvidence
-	(*CourtSnapshot)(nil),         // 20: streamjury.v1.CourtSnapshot
-	(*CourtRecord)(nil),           // 21: streamjury.v1.CourtRecord
-	(*PanelBudget)(nil),           // 22: streamjury.v1.PanelBudget
-	(*AuditSpending)(nil),         // 23: streamjury.v1.AuditSpending
-	(*Membership)(nil),            // 24: streamjury.v1.Membership
-	(*WithholdPay)(nil),           // 25: streamjury.v1.WithholdPay
-	(*WithholdingClaim)(nil),      // 26: streamjury.v1.WithholdingClaim
-	(*PayDeduction)(nil),          // 27: streamjury.v1.PayDeduction
-	(*ReportDeliveryQuality)(nil), // 28: streamjury.v1.ReportDeliveryQuality
-	(*DeliveryQuality)(nil),       // 29: streamjury.v1.DeliveryQuality
-	(*CourtEvent)(nil),            // 30: streamjury.v1.CourtEvent
-	(*RelayPenalties)(nil),        // 31: streamjury.v1.RelayPenalties
-	(*RelayCourtState)(nil),       // 32: streamjury.v1.RelayCourtState
-	(*EpochPay)(nil),              // 33: streamjury.v1.EpochPay
-	(*SponsorPay)(nil),            // 34: streamjury.v1.SponsorPay
-	(*PaySubtotal)(nil),           // 35: streamjury.v1.PaySubtotal
+	(*SamplingHint)(nil),          // 12: streamjury.v1.SamplingHint
+	(*DowntimePeriod)(nil),        // 13: streamjury.v1.DowntimePeriod
+	(*CastVote)(nil),              // 14: streamjury.v1.CastVote
+	(*Panel)(nil),                 // 15: streamjury.v1.Panel
+	(*Vote)(nil),                  // 16: streamjury.v1.Vote
+	(*Flag)(nil),                  // 17: streamjury.v1.Flag
+	(*SentinelEvidence)(nil),      // 18: streamjury.v1.SentinelEvidence
+	(*Case)(nil),                  // 19: streamjury.v1.Case
+	(*AbsenceEvidence)(nil),       // 20: streamjury.v1.AbsenceEvidence
+	(*CourtSnapshot)(nil),         // 21: streamjury.v1.CourtSnapshot
+	(*CourtRecord)(nil),           // 22: streamjury.v1.CourtRecord
+	(*PanelBudget)(nil),           // 23: streamjury.v1.PanelBudget
+	(*AuditSpending)(nil),         // 24: streamjury.v1.AuditSpending
+	(*Membership)(nil),            // 25: streamjury.v1.Membership
+	(*WithholdPay)(nil),           // 26: streamjury.v1.WithholdPay
+	(*WithholdingClaim)(nil),      // 27: streamjury.v1.WithholdingClaim
+	(*PayDeduction)(nil),          // 28: streamjury.v1.PayDeduction
+	(*ReportDeliveryQuality)(nil), // 29: streamjury.v1.ReportDeliveryQuality
+	(*DeliveryQuality)(nil),       // 30: streamjury.v1.DeliveryQuality
+	(*CourtEvent)(nil),            // 31: streamjury.v1.CourtEvent
+	(*RelayPenalties)(nil),        // 32: streamjury.v1.RelayPenalties
+	(*RelayCourtState)(nil),       // 33: streamjury.v1.RelayCourtState
+	(*EpochPay)(nil),              // 34: streamjury.v1.EpochPay
+	(*SponsorPay)(nil),            // 35: streamjury.v1.SponsorPay
+	(*PaySubtotal)(nil),           // 36: streamjury.v1.PaySubtotal
 }
 var file_streamjury_v1_court_proto_depIdxs = []int32{
 	0,  // 0: streamjury.v1.FlagRelay.charge:type_name -> streamjury.v1.Charge
 	11, // 1: streamjury.v1.FlagRelay.samples:type_name -> streamjury.v1.SampleSummary
 	0,  // 2: streamjury.v1.SentinelRecord.charge:type_name -> streamjury.v1.Charge
 	11, // 3: streamjury.v1.SentinelRecord.samples:type_name -> streamjury.v1.SampleSummary
-	12, // 4: streamjury.v1.SampleSummary.downtime:type_name -> streamjury.v1.DowntimePeriod
-	1,  // 5: streamjury.v1.CastVote.finding:type_name -> streamjury.v1.Finding
-	11, // 6: streamjury.v1.CastVote.samples:type_name -> streamjury.v1.SampleSummary
-	3,  // 7: streamjury.v1.Panel.kind:type_name -> streamjury.v1.PanelKind
-	15, // 8: streamjury.v1.Panel.votes:type_name -> streamjury.v1.Vote
-	4,  // 9: streamjury.v1.Panel.admission_class:type_name -> streamjury.v1.AdmissionClass
-	2,  // 10: streamjury.v1.Panel.task:type_name -> streamjury.v1.PanelTask
-	17, // 11: streamjury.v1.Panel.record:type_name -> streamjury.v1.SentinelEvidence
-	12, // 12: streamjury.v1.Panel.downtime:type_name -> streamjury.v1.DowntimePeriod
-	13, // 13: streamjury.v1.Vote.ballot:type_name -> streamjury.v1.CastVote
-	9,  // 14: streamjury.v1.Flag.accusation:type_name -> streamjury.v1.FlagRelay
-	10, // 15: streamjury.v1.SentinelEvidence.record:type_name -> streamjury.v1.SentinelRecord
-	0,  // 16: streamjury.v1.Case.charge:type_name -> streamjury.v1.Charge
-	5,  // 17: streamjury.v1.Case.status:type_name -> streamjury.v1.CaseStatus
-	16, // 18: streamjury.v1.Case.flags:type_name -> streamjury.v1.Flag
-	17, // 19: streamjury.v1.Case.sentinel_evidence:type_name -> streamjury.v1.SentinelEvidence
-	14, // 20: streamjury.v1.Case.panels:type_name -> streamjury.v1.Panel
-	6,  // 21: streamjury.v1.Case.verdict:type_name -> streamjury.v1.Verdict
-	19, // 22: streamjury.v1.Case.absence_evidence:type_name -> streamjury.v1.AbsenceEvidence
-	3,  // 23: streamjury.v1.Case.next_panel_kind:type_name -> streamjury.v1.PanelKind
-	12, // 24: streamjury.v1.Case.prior_downtime:type_name -> streamjury.v1.DowntimePeriod
-	6,  // 25: streamjury.v1.Case.previous_verdict:type_name -> streamjury.v1.Verdict
-	18, // 26: streamjury.v1.CourtSnapshot.open_cases:type_name -> streamjury.v1.Case
-	24, // 27: streamjury.v1.CourtSnapshot.memberships:type_name -> streamjury.v1.Membership
-	21, // 28: streamjury.v1.CourtSnapshot.records:type_name -> streamjury.v1.CourtRecord
-	23, // 29: streamjury.v1.CourtSnapshot.spending:type_name -> streamjury.v1.AuditSpending
-	22, // 30: streamjury.v1.CourtSnapshot.panel_budget:type_name -> streamjury.v1.PanelBudget
-	12, // 31: streamjury.v1.CourtRecord.downtime:type_name -> streamjury.v1.DowntimePeriod
-	7,  // 32: streamjury.v1.WithholdPay.cause:type_name -> streamjury.v1.WithholdingCause
-	26, // 33: streamjury.v1.WithholdPay.claims:type_name -> streamjury.v1.WithholdingClaim
-	7,  // 34: streamjury.v1.PayDeduction.cause:type_name -> streamjury.v1.WithholdingCause
-	26, // 35: streamjury.v1.PayDeduction.claim:type_name -> streamjury.v1.WithholdingClaim
-	29, // 36: streamjury.v1.ReportDeliveryQuality.relays:type_name -> streamjury.v1.DeliveryQuality
-	27, // 37: streamjury.v1.CourtEvent.deductions:type_name -> streamjury.v1.PayDeduction
-	28, // 38: streamjury.v1.CourtEvent.delivery_quality:type_name -> streamjury.v1.ReportDeliveryQuality
-	27, // 39: streamjury.v1.RelayPenalties.deductions:type_name -> streamjury.v1.PayDeduction
-	33, // 40: streamjury.v1.RelayCourtState.epochs:type_name -> streamjury.v1.EpochPay
-	12, // 41: streamjury.v1.RelayCourtState.unpaid_periods:type_name -> streamjury.v1.DowntimePeriod
-	34, // 42: streamjury.v1.EpochPay.sponsors:type_name -> streamjury.v1.SponsorPay
-	26, // 43: streamjury.v1.SponsorPay.receipts:type_name -> streamjury.v1.WithholdingClaim
-	26, // 44: streamjury.v1.SponsorPay.path_faults:type_name -> streamjury.v1.WithholdingClaim
-	35, // 45: streamjury.v1.SponsorPay.subtotals:type_name -> streamjury.v1.PaySubtotal
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	13, // 4: streamjury.v1.SampleSummary.downtime:type_name -> streamjury.v1.DowntimePeriod
+	12, // 5: streamjury.v1.SampleSummary.hint:type_name -> streamjury.v1.SamplingHint
+	1,  // 6: streamjury.v1.CastVote.finding:type_name -> streamjury.v1.Finding
+	11, // 7: streamjury.v1.CastVote.samples:type_name -> streamjury.v1.SampleSummary
+	3,  // 8: streamjury.v1.Panel.kind:type_name -> streamjury.v1.PanelKind
+	16, // 9: streamjury.v1.Panel.votes:type_name -> streamjury.v1.Vote
+	4,  // 10: streamjury.v1.Panel.admission_class:type_name -> streamjury.v1.AdmissionClass
+	2,  // 11: streamjury.v1.Panel.task:type_name -> streamjury.v1.PanelTask
+	18, // 12: streamjury.v1.Panel.record:type_name -> streamjury.v1.SentinelEvidence
+	13, // 13: streamjury.v1.Panel.downtime:type_name -> streamjury.v1.DowntimePeriod
+	14, // 14: streamjury.v1.Vote.ballot:type_name -> streamjury.v1.CastVote
+	9,  // 15: streamjury.v1.Flag.accusation:type_name -> streamjury.v1.FlagRelay
+	10, // 16: streamjury.v1.SentinelEvidence.record:type_name -> streamjury.v1.SentinelRecord
+	0,  // 17: streamjury.v1.Case.charge:type_name -> streamjury.v1.Charge
+	5,  // 18: streamjury.v1.Case.status:type_name -> streamjury.v1.CaseStatus
+	17, // 19: streamjury.v1.Case.flags:type_name -> streamjury.v1.Flag
+	18, // 20: streamjury.v1.Case.sentinel_evidence:type_name -> streamjury.v1.SentinelEvidence
+	15, // 21: streamjury.v1.Case.panels:type_name -> streamjury.v1.Panel
+	6,  // 22: streamjury.v1.Case.verdict:type_name -> streamjury.v1.Verdict
+	20, // 23: streamjury.v1.Case.absence_evidence:type_name -> streamjury.v1.AbsenceEvidence
+	3,  // 24: streamjury.v1.Case.next_panel_kind:type_name -> streamjury.v1.PanelKind
+	13, // 25: streamjury.v1.Case.prior_downtime:type_name -> streamjury.v1.DowntimePeriod
+	6,  // 26: streamjury.v1.Case.previous_verdict:type_name -> streamjury.v1.Verdict
+	12, // 27: streamjury.v1.Case.sampling_hint:type_name -> streamjury.v1.SamplingHint
+	19, // 28: streamjury.v1.CourtSnapshot.open_cases:type_name -> streamjury.v1.Case
+	25, // 29: streamjury.v1.CourtSnapshot.memberships:type_name -> streamjury.v1.Membership
+	22, // 30: streamjury.v1.CourtSnapshot.records:type_name -> streamjury.v1.CourtRecord
+	24, // 31: streamjury.v1.CourtSnapshot.spending:type_name -> streamjury.v1.AuditSpending
+	23, // 32: streamjury.v1.CourtSnapshot.panel_budget:type_name -> streamjury.v1.PanelBudget
+	13, // 33: streamjury.v1.CourtRecord.downtime:type_name -> streamjury.v1.DowntimePeriod
+	7,  // 34: streamjury.v1.WithholdPay.cause:type_name -> streamjury.v1.WithholdingCause
+	27, // 35: streamjury.v1.WithholdPay.claims:type_name -> streamjury.v1.WithholdingClaim
+	7,  // 36: streamjury.v1.PayDeduction.cause:type_name -> streamjury.v1.WithholdingCause
+	27, // 37: streamjury.v1.PayDeduction.claim:type_name -> streamjury.v1.WithholdingClaim
+	30, // 38: streamjury.v1.ReportDeliveryQuality.relays:type_name -> streamjury.v1.DeliveryQuality
+	28, // 39: streamjury.v1.CourtEvent.deductions:type_name -> streamjury.v1.PayDeduction
+	29, // 40: streamjury.v1.CourtEvent.delivery_quality:type_name -> streamjury.v1.ReportDeliveryQuality
+	28, // 41: streamjury.v1.RelayPenalties.deductions:type_name -> streamjury.v1.PayDeduction
+	34, // 42: streamjury.v1.RelayCourtState.epochs:type_name -> streamjury.v1.EpochPay
+	13, // 43: streamjury.v1.RelayCourtState.unpaid_periods:type_name -> streamjury.v1.DowntimePeriod
+	35, // 44: streamjury.v1.EpochPay.sponsors:type_name -> streamjury.v1.SponsorPay
+	27, // 45: streamjury.v1.SponsorPay.receipts:type_name -> streamjury.v1.WithholdingClaim
+	27, // 46: streamjury.v1.SponsorPay.path_faults:type_name -> streamjury.v1.WithholdingClaim
+	36, // 47: streamjury.v1.SponsorPay.subtotals:type_name -> streamjury.v1.PaySubtotal
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_court_proto_init() }
@@ -3471,7 +3604,7 @@ func file_streamjury_v1_court_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_court_proto_rawDesc), len(file_streamjury_v1_court_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

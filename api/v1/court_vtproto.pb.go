@@ -102,6 +102,8 @@ func (m *SampleSummary) CloneVT() *SampleSummary {
 	r.ConcealedCount = m.ConcealedCount
 	r.LogEvidenceMillis = m.LogEvidenceMillis
 	r.Downtime = m.Downtime.CloneVT()
+	r.Hint = m.Hint.CloneVT()
+	r.IntermittentUntilMs = m.IntermittentUntilMs
 	if rhs := m.Commitment; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -115,6 +117,27 @@ func (m *SampleSummary) CloneVT() *SampleSummary {
 }
 
 func (m *SampleSummary) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *SamplingHint) CloneVT() *SamplingHint {
+	if m == nil {
+		return (*SamplingHint)(nil)
+	}
+	r := new(SamplingHint)
+	r.IsTotal = m.IsTotal
+	r.IsAged = m.IsAged
+	r.SparesBackups = m.SparesBackups
+	r.IsMostlyDown = m.IsMostlyDown
+	r.IsLate = m.IsLate
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SamplingHint) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -301,6 +324,8 @@ func (m *Case) CloneVT() *Case {
 	r.IsConfirmed = m.IsConfirmed
 	r.IsInterrupted = m.IsInterrupted
 	r.NeedsConnectionTest = m.NeedsConnectionTest
+	r.SamplingHint = m.SamplingHint.CloneVT()
+	r.SuspectedSinceMs = m.SuspectedSinceMs
 	if rhs := m.Flags; rhs != nil {
 		tmpContainer := make([]*Flag, len(rhs))
 		for k, v := range rhs {
@@ -943,11 +968,48 @@ func (this *SampleSummary) EqualVT(that *SampleSummary) bool {
 	if !this.Downtime.EqualVT(that.Downtime) {
 		return false
 	}
+	if !this.Hint.EqualVT(that.Hint) {
+		return false
+	}
+	if this.IntermittentUntilMs != that.IntermittentUntilMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *SampleSummary) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*SampleSummary)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SamplingHint) EqualVT(that *SamplingHint) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.IsTotal != that.IsTotal {
+		return false
+	}
+	if this.IsAged != that.IsAged {
+		return false
+	}
+	if this.SparesBackups != that.SparesBackups {
+		return false
+	}
+	if this.IsMostlyDown != that.IsMostlyDown {
+		return false
+	}
+	if this.IsLate != that.IsLate {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SamplingHint) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SamplingHint)
 	if !ok {
 		return false
 	}
@@ -1333,6 +1395,12 @@ func (this *Case) EqualVT(that *Case) bool {
 		return false
 	}
 	if this.NeedsConnectionTest != that.NeedsConnectionTest {
+		return false
+	}
+	if !this.SamplingHint.EqualVT(that.SamplingHint) {
+		return false
+	}
+	if this.SuspectedSinceMs != that.SuspectedSinceMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2328,6 +2396,25 @@ func (m *SampleSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IntermittentUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntermittentUntilMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.Hint != nil {
+		size, err := m.Hint.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xba
+	}
 	if m.Downtime != nil {
 		size, err := m.Downtime.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2388,6 +2475,89 @@ func (m *SampleSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.StartedAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartedAtMs))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SamplingHint) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SamplingHint) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SamplingHint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLate {
+		i--
+		if m.IsLate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.IsMostlyDown {
+		i--
+		if m.IsMostlyDown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.SparesBackups {
+		i--
+		if m.SparesBackups {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.IsAged {
+		i--
+		if m.IsAged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.IsTotal {
+		i--
+		if m.IsTotal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x8
 	}
@@ -2899,6 +3069,25 @@ func (m *Case) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SuspectedSinceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuspectedSinceMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.SamplingHint != nil {
+		size, err := m.SamplingHint.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xea
 	}
 	if m.NeedsConnectionTest {
 		i--
@@ -4431,6 +4620,38 @@ func (m *SampleSummary) SizeVT() (n int) {
 		l = m.Downtime.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Hint != nil {
+		l = m.Hint.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IntermittentUntilMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IntermittentUntilMs))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SamplingHint) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.IsTotal {
+		n += 2
+	}
+	if m.IsAged {
+		n += 2
+	}
+	if m.SparesBackups {
+		n += 2
+	}
+	if m.IsMostlyDown {
+		n += 2
+	}
+	if m.IsLate {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4732,6 +4953,13 @@ func (m *Case) SizeVT() (n int) {
 	}
 	if m.NeedsConnectionTest {
 		n += 3
+	}
+	if m.SamplingHint != nil {
+		l = m.SamplingHint.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SuspectedSinceMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SuspectedSinceMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6037,6 +6265,212 @@ func (m *SampleSummary) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 23:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hint", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Hint == nil {
+				m.Hint = &SamplingHint{}
+			}
+			if err := m.Hint.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntermittentUntilMs", wireType)
+			}
+			m.IntermittentUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntermittentUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SamplingHint) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SamplingHint: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SamplingHint: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTotal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTotal = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAged = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SparesBackups", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SparesBackups = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMostlyDown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMostlyDown = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7975,6 +8409,61 @@ func (m *Case) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsConnectionTest = bool(v != 0)
+		case 29:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SamplingHint", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SamplingHint == nil {
+				m.SamplingHint = &SamplingHint{}
+			}
+			if err := m.SamplingHint.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspectedSinceMs", wireType)
+			}
+			m.SuspectedSinceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SuspectedSinceMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

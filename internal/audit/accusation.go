@@ -6,6 +6,10 @@ import (
 	"github.com/streamjury/streamjury/internal/rules"
 )
 
+// pathLogThreshold is low, because an accusation of path faults is no evidence, and a wrong one costs only a jury's
+// samples. The weights of the tests alone put its error near a hundredth.
+const pathLogThreshold = -1
+
 // slowUntil slows the samples of a relay whose faults of class are proved, unless faults that weigh more remain to prove.
 func (s *suspect) slowUntil(end time.Time, class faultClass) {
 	if class != classPath || s.showsOnlyPathFaults() {
@@ -20,8 +24,7 @@ func (w *watcher) takeAccusation(now time.Time, audited *suspect) (proof, bool) 
 	interval := scaleDuration(epochLength, accusationEpochs)
 	found, isProved := audited.findProof(now, classRelay, w.policy.logThreshold, epochLength)
 	if !isProved && audited.showsOnlyPathFaults() {
-		// Path faults only open a case and withhold what was measured, so a juror's certainty is enough.
-		found, isProved = audited.findProof(now, classPath, jurorPolicy.logThreshold, epochLength)
+		found, isProved = audited.findProof(now, classPath, pathLogThreshold, epochLength)
 	}
 	if found.class == classPath {
 		interval = epochLength
@@ -43,9 +46,24 @@ func (w *watcher) takeAccusation(now time.Time, audited *suspect) (proof, bool) 
 			}
 		}
 	}
-	if audited.accusedAt[found.class] = now; found.class == classPath {
-		audited.slowUntil(now.Add(interval), classPath)
+	audited.accusedAt[found.class] = now
+	w.budget.spendMessages(now, exchangeMessages)
+	return found, true
+}
+
+// takeIntermittentRecord returns a proof of declared faults that no outage explains, once they have outlasted one.
+func (w *watcher) takeIntermittentRecord(now time.Time, current *sampler) (proof, bool) {
+	epochLength := w.config.EpochLength
+	start := current.history.getEpisodeStart(epochLength)
+	found := proof{class: classDeclared, sampler: current, isIntermittent: true, downtime: current.history.estimateDowntime(classDeclared, start, now, epochLength)}
+	excusedUntil := found.downtime.firstAt.Add(rules.GetExcusedOutage(epochLength))
+	if now.Before(current.suspect.pausedUntil) || current.history.getRecurrenceMs(found.downtime.lastAt, epochLength) <= excusedUntil.UnixMilli() {
+		return proof{}, false
 	}
+	if found.logValue = current.replayEvidence(classDeclared, start, excusedRunCount); found.logValue < w.policy.logThreshold {
+		return proof{}, false
+	}
+	current.suspect.pausedUntil = now.Add(scaleDuration(epochLength, accusationEpochs))
 	w.budget.spendMessages(now, exchangeMessages)
 	return found, true
 }

@@ -24,6 +24,21 @@ type availability struct {
 	lostShare float64
 	// isRefusal marks a failure that would have shown on a silent stream too.
 	isRefusal bool
+	// deliveredAt is when the relay was serving a sample that got a batch in time, or zero.
+	deliveredAt time.Time
+	// failure is nil for a sample without downtime.
+	failure *failure
+}
+
+// failure is what the e-process reads of a sample.
+type failure struct {
+	openedAt time.Time
+	exposure float64
+	loss     [measureCount][classCount]float64
+}
+
+func (a availability) isFailure(maxClass faultClass) bool {
+	return a.failure != nil && a.class <= maxClass
 }
 
 // downtime is the estimate for one interval.
@@ -33,21 +48,24 @@ type downtime struct {
 	total           time.Duration
 	// longestOutages are the two longest runs of failed samples, longest first.
 	longestOutages [2]time.Duration
-	failedCount    int
+	// servedCount samples succeeded between the first and the last of the failedCount.
+	failedCount, servedCount int
 }
 
 func (h *availabilityHistory) addSample(sample *Sample, epochLength time.Duration) {
 	observed := availability{at: sample.servedAt}
 	if lostCount := sample.getDowntimeLoss(); lostCount > 0 {
-		observed = availability{at: sample.endedAt, class: classDeclared, lostShare: lostCount / (lostCount + sample.delivered.messages)}
+		observed = availability{at: sample.getFailureTime(), class: classDeclared, lostShare: lostCount / (lostCount + sample.delivered.messages)}
+		observed.failure = &failure{sample.openedAt, sample.exposure, sample.loss}
 		if sample.getLoss(classPath) > 0 {
 			observed.class = classPath
 		}
-		if !sample.outage.referenceAt.IsZero() {
-			observed.at, observed.isRefusal = sample.outage.referenceAt, sample.outage.fault != subscribercore.FaultSilence
-		}
+		observed.isRefusal = !sample.outage.referenceAt.IsZero() && sample.outage.fault != subscribercore.FaultSilence
 	} else if sample.delivered.frames == 0 && !slices.ContainsFunc(*h, func(a availability) bool { return a.isRefusal }) {
 		return // A sample without a message could not have failed as the others did.
+	}
+	if sample.delivered.frames > 0 {
+		observed.deliveredAt = sample.servedAt
 	}
 	index, _ := slices.BinarySearchFunc(*h, observed.at, func(a availability, at time.Time) int { return a.at.Compare(at) })
 	history := slices.Insert(*h, index, observed)
@@ -57,23 +75,25 @@ func (h *availabilityHistory) addSample(sample *Sample, epochLength time.Duratio
 	*h = history
 }
 
-// isDown reports whether the last sample failed entirely.
-func (h availabilityHistory) isDown() bool { return len(h) > 0 && h[len(h)-1].lostShare == 1 }
-
-// estimateDowntime counts the faults up to maxClass from start to end. No sample stands for more than maxGap.
-func (h availabilityHistory) estimateDowntime(maxClass faultClass, start, end time.Time, maxGap time.Duration) (estimate downtime) {
+// estimateDowntime counts the faults up to maxClass from start to end. No sample stands for more than a tenth of an epoch.
+func (h availabilityHistory) estimateDowntime(maxClass faultClass, start, end time.Time, epochLength time.Duration) (estimate downtime) {
+	maxGap := 2 * getRefreshInterval(epochLength)
 	var run time.Duration
 	endRun := func() {
 		longest, second := estimate.longestOutages[0], estimate.longestOutages[1]
 		estimate.longestOutages, run = [2]time.Duration{max(longest, run), max(second, min(longest, run))}, 0
 	}
+	var lastIndex int
 	for index, observed := range h {
-		if observed.lostShare == 0 || observed.class > maxClass || observed.at.Before(start) || observed.at.After(end) {
+		if !observed.isFailure(maxClass) || observed.at.Before(start) || observed.at.After(end) {
 			endRun()
 			continue
 		}
 		estimate.firstAt, estimate.lastAt = subscribercore.GetEarliest(estimate.firstAt, observed.at), observed.at
-		estimate.failedCount++
+		if estimate.failedCount > 0 {
+			estimate.servedCount += index - lastIndex - 1
+		}
+		estimate.failedCount, lastIndex = estimate.failedCount+1, index
 		if index+1 < len(h) {
 			duration := scaleDuration(min(maxGap, subscribercore.GetEarliest(h[index+1].at, end).Sub(observed.at)), observed.lostShare)
 			estimate.total, run = estimate.total+duration, run+duration

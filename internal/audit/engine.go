@@ -160,7 +160,7 @@ func (e *engine) openSamples(now time.Time, due *sampler) {
 	}
 	count := min(maxQueuedSamples, 1+seatTicketCount*due.omittedCount)
 	due.omittedCount = 0
-	if due == &audited.samplers[freshSampler] {
+	if due == &audited.samplers[freshSampler] || due == audited.focus.sampler {
 		count = max(count, audited.policy.ticketCount)
 	}
 	request := FetchTickets{Relay: audited.relay, Case: audited.caseID, Orders: make([]TicketOrder, count), sampler: due}
@@ -196,6 +196,8 @@ func (e *engine) openSample(now time.Time, due *sampler, planned plannedSample, 
 		return
 	}
 	audited.budget.spendShare(now, reservation)
+	audited.runningCount++
+	planned.order.window.isPaired = planned.order.window.extension == 0 && (due.hint.GetIsLate() || audited.showsLateness())
 	e.actions = append(e.actions, RunSample{Sample: &Sample{
 		Target: audited.endpoint, Stream: stream, Ticket: planned.ticket,
 		UseWebSocket: audited.endpoint.GetWebsocketUrl() != "" && e.config.Random.Uint32N(100) < stream.GetWebsocketPercent(),
@@ -210,10 +212,11 @@ func (e *engine) openSample(now time.Time, due *sampler, planned plannedSample, 
 func (e *engine) applySample(now time.Time, sample *Sample) {
 	audited := sample.sampler.suspect
 	audited.budget.spendShare(now, audited.budget.getShare(sample.cost)-sample.reservation)
-	if !e.isAudited(audited) {
+	if audited.runningCount--; !e.isAudited(audited) {
 		return
 	}
 	audited.addSampleScore(sample)
+	audited.focus.addSample(sample)
 	if sample.isConclusive() {
 		audited.recordTraffic(now, sample, e.config.EpochLength)
 		e.verifySample(now, audited, sample)

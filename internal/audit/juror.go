@@ -1,22 +1,19 @@
 package audit
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/rules"
 	"github.com/streamjury/streamjury/internal/subscribercore"
 )
 
 const (
 	// maxThresholdSeats caps the power to which several seats raise a juror's threshold. 250^-4 is far below P2's bound.
 	maxThresholdSeats = 4
-	// handshakesPerEpoch spaces the attempts to reach an absent relay so that a restart fails about two.
-	handshakesPerEpoch = 40
-	// maxControls is the number of other relays of which one must answer before a failure counts.
-	maxControls = 3
 	// minConclusiveCount is the fewest samples that support an acquittal, or handshakes that support a vote of downtime.
 	minConclusiveCount = 3
 	// minVoteTime is the time that a vote gets to reach the ledger, and the least time for samples.
@@ -32,25 +29,28 @@ type Juror struct {
 // seat is the juror's duty on one panel, for all of its seats there.
 type seat struct {
 	*suspect
+	record       *apiv1.Case
 	panel        *apiv1.Panel
 	panelIndex   int
 	logThreshold float64
-	// voteAt is when the juror votes without a proof. It follows a total outage until watchUntil before it votes.
-	voteAt, watchUntil time.Time
+	// The juror votes without a proof at voteAt, which failures postpone, or at lastVoteAt, which the ledger sets.
+	voteAt, lastVoteAt time.Time
 
-	// handshakeAt is the next attempt to reach an absent accused. It is zero while one is in progress.
-	handshakeAt time.Time
-	// unreachable covers the handshakes that failed since the last one that completed.
-	unreachable downtime
-	// ballot is a vote of downtime that waits for a handshake to set is_unreachable.
-	ballot   *apiv1.CastVote
-	hasVoted bool
+	watch        downtimeWatch
+	reachability reachability
+	// hasReachedAccused ends a panel whose task is to connect.
+	hasReachedAccused bool
+	hasVoted          bool
 }
+
+func (s *seat) isScreening() bool { return s.panel.GetKind() == apiv1.PanelKind_PANEL_KIND_SCREENING }
+
+func (s *seat) getVoteTime() time.Time { return subscribercore.GetEarliest(s.voteAt, s.lastVoteAt) }
 
 // NewJuror returns the Core of relay config.Self.
 func NewJuror(config Config) *Juror {
 	juror := &Juror{engine: engine{config: config}}
-	juror.judgeSample = func(now time.Time, audited *suspect, _ *Sample) { juror.decideVote(now, juror.findSeat(audited.relay)) }
+	juror.judgeSample = juror.recordSample
 	return juror
 }
 
@@ -58,8 +58,8 @@ func NewJuror(config Config) *Juror {
 func (j *Juror) GetWakeTime() time.Time {
 	wakeAt := j.getWakeTime()
 	for _, held := range j.seats {
-		if held.ballot == nil {
-			wakeAt = subscribercore.GetEarliest(wakeAt, subscribercore.GetEarliest(held.voteAt, held.handshakeAt))
+		if !held.hasVoted {
+			wakeAt = subscribercore.GetEarliest(wakeAt, subscribercore.GetEarliest(held.getVoteTime(), held.reachability.handshakeAt))
 		}
 	}
 	return wakeAt
@@ -72,23 +72,25 @@ func (j *Juror) Step(now time.Time, event Event) []Action {
 	case CaseUpdated:
 		j.applyCase(now, event)
 	case HandshakeEnded:
-		j.applyHandshake(now, event)
+		if held := j.findSeat(event.Relay); held.awaitsHandshakes() {
+			j.applyHandshake(now, held, event)
+			j.decideVote(now, held)
+		}
 	case SurveyEnded:
-		if held := j.findSeat(event.Accused); held != nil && held.ballot.GetIsUnreachable() && !held.hasVoted {
-			held.ballot.ControlCount, held.ballot.UnreachableControlCount = uint32(event.AttemptCount), uint32(event.FailedCount)
-			j.submitBallot(held)
+		if held := j.findSeat(event.Accused); held.awaitsHandshakes() {
+			j.applySurvey(now, held, event)
+			j.decideVote(now, held)
 		}
 	}
-	j.seats = slices.DeleteFunc(j.seats, func(held *seat) bool { return held.hasVoted && now.Sub(held.voteAt) > j.config.EpochLength })
+	j.seats = slices.DeleteFunc(j.seats, func(held *seat) bool { return held.hasVoted && now.Sub(held.lastVoteAt) > j.config.EpochLength })
 	for _, held := range j.seats {
-		if held.ballot == nil && isDue(now, held.handshakeAt) {
-			held.handshakeAt = now.Add(j.config.EpochLength / handshakesPerEpoch)
-			if held.needsHandshakes() {
-				j.attemptHandshake(now, held)
-			}
+		if held.isExhausted() {
+			held.voteAt = now
 		}
-		if isDue(now, held.voteAt) {
+		if isDue(now, held.getVoteTime()) {
 			j.decideVote(now, held)
+		} else if !held.hasVoted {
+			j.attemptDueHandshake(now, held)
 		}
 	}
 	return j.actions
@@ -121,7 +123,7 @@ func (j *Juror) applyCase(now time.Time, update CaseUpdated) {
 		held = j.addSeat(now, update, panelIndex)
 	}
 	remaining := update.Deadline.Sub(now)
-	held.voteAt = subscribercore.GetEarliest(held.voteAt, update.Deadline.Add(-min(remaining/2, minVoteTime+remaining/20)))
+	held.lastVoteAt = subscribercore.GetEarliest(held.lastVoteAt, update.Deadline.Add(-min(remaining/2, minVoteTime+remaining/20)))
 }
 
 func (j *Juror) addSeat(now time.Time, update CaseUpdated, panelIndex int) *seat {
@@ -132,14 +134,15 @@ func (j *Juror) addSeat(now time.Time, update CaseUpdated, panelIndex int) *seat
 			seatCount++
 		}
 	}
-	added := &seat{panel: panel, panelIndex: panelIndex, logThreshold: parameters.logThreshold * min(seatCount, maxThresholdSeats), handshakeAt: now}
+	added := &seat{
+		record: record, panel: panel, panelIndex: panelIndex, logThreshold: parameters.logThreshold * min(seatCount, maxThresholdSeats),
+		reachability: reachability{handshakeAt: now},
+	}
 	switch {
 	case panel.GetTask() == apiv1.PanelTask_PANEL_TASK_CONFIRM_RECORD:
 		parameters = &confirmationPolicy
-	case panel.GetKind() == apiv1.PanelKind_PANEL_KIND_SCREENING:
+	case added.isScreening():
 		parameters, added.logThreshold = &screeningPolicy, screeningPolicy.logThreshold
-	case len(record.GetPriorDowntime()) > 0 || panel.GetTask() == apiv1.PanelTask_PANEL_TASK_CONNECT:
-		added.watchUntil = now.Add(rules.GetDowntimeWatch(j.config.EpochLength))
 	}
 	messageCount := seatCount * float64(panel.GetSeatMessageBudget())
 	added.suspect = j.addSuspect(now, protocol.RelayID(record.GetAccusedId()), parameters, &budget{capacity: newCost(messageCount), fill: 1})
@@ -147,109 +150,66 @@ func (j *Juror) addSeat(now time.Time, update CaseUpdated, panelIndex int) *seat
 	added.caseID, added.rateScale = protocol.CaseID(record.GetId()), messageCount*j.config.EpochLength.Seconds()/duration.Seconds()
 	added.voteAt = now.Add(duration)
 	if panel.GetTask() == apiv1.PanelTask_PANEL_TASK_CONNECT {
-		added.rateScale = 0
+		added.rateScale, added.voteAt = 0, time.Time{}
+	} else if hint := record.GetSamplingHint(); hint != nil && parameters == &jurorPolicy {
+		added.followHint(hint, j.config.EpochLength)
+		added.paceSamples(now, true, j.config.EpochLength)
 	}
 	j.seats = append(j.seats, added)
 	return added
 }
 
-// needsHandshakes reports whether the accused cannot be expected to serve a sample.
-func (s *seat) needsHandshakes() bool {
-	isOffStreams := s.isAbsent || !s.targetAt.IsZero() && len(s.streams) == 0
-	return s.panel.GetTask() == apiv1.PanelTask_PANEL_TASK_CONNECT || s.panel.GetTask() == apiv1.PanelTask_PANEL_TASK_SAMPLE && isOffStreams
-}
-
-func (j *Juror) attemptHandshake(now time.Time, held *seat) {
-	attempt, holders := AttemptHandshake{Relay: held.relay}, held.panel.GetSeats()
-	for _, index := range j.config.Random.Perm(len(holders)) {
-		control := protocol.RelayID(holders[index])
-		if control != j.config.Self && control != held.relay && len(attempt.Controls) < maxControls && !slices.Contains(attempt.Controls, control) {
-			attempt.Controls = append(attempt.Controls, control)
+func (j *Juror) recordSample(now time.Time, audited *suspect, sample *Sample) {
+	held, hasFailed, epochLength := j.findSeat(audited.relay), sample.getDowntimeLoss() > 0, j.config.EpochLength
+	watch := &held.watch
+	if watch.addSample(sample); hasFailed && held.panel.GetTask() == apiv1.PanelTask_PANEL_TASK_SAMPLE {
+		if found, isProved := held.findProof(now, classPath, held.logThreshold, epochLength); isProved && watch.provingSampler == nil {
+			watch.provingSampler, watch.logValue = found.sampler, found.logValue
+			held.focus.sampler = found.sampler
+			found.sampler.setHint(cmp.Or(found.sampler.hint, found.sampler.describeFailures(found.downtime)), epochLength)
+		}
+		watch.isIntermittent = watch.isIntermittent ||
+			watch.provingSampler != nil && watch.provingSampler.replayEvidence(classPath, time.Time{}, excusedRunCount) >= held.logThreshold
+		if sample.outage.fault == subscribercore.FaultDisconnected && !held.isScreening() {
+			held.noteDisconnection(now)
+			j.attemptDueHandshake(now, held)
 		}
 	}
-	held.handshakeAt, j.actions = time.Time{}, append(j.actions, attempt)
-	held.budget.spendMessages(now, exchangeMessages)
+	if held.focus.sampler != nil {
+		held.paceSamples(now, sample.hasLoss(), epochLength)
+	}
+	j.decideVote(now, held)
 }
 
-func (j *Juror) applyHandshake(now time.Time, result HandshakeEnded) {
-	held := j.findSeat(result.Relay)
-	if held == nil || held.hasVoted || !held.handshakeAt.IsZero() {
-		return
-	}
-	held.handshakeAt = now.Add(j.config.EpochLength / handshakesPerEpoch)
-	hasFailed := !result.IsReachable && result.IsControlReachable
-	if held.ballot != nil {
-		j.completeDowntimeBallot(now, held, hasFailed)
-		return
-	}
-	outage := &held.unreachable
-	if hasFailed {
-		outage.firstAt, outage.lastAt = subscribercore.GetEarliest(outage.firstAt, now), now
-		outage.total, outage.failedCount = outage.getSpan(), outage.failedCount+1
-		held.sampleCount, held.failedCounts[classPath] = held.sampleCount+1, held.failedCounts[classPath]+1
-	}
-	switch {
-	case outage.failedCount >= minConclusiveCount && (result.IsReachable || !now.Before(held.watchUntil)):
-		j.voteUnreachable(now, held, hasFailed)
-	case result.IsReachable && held.panel.GetTask() == apiv1.PanelTask_PANEL_TASK_CONNECT:
-		held.sampleCount++
-		j.prepareBallot(now, held, apiv1.Finding_FINDING_INNOCENT, proof{})
-		j.submitBallot(held)
-	case result.IsReachable:
-		*outage = downtime{}
-	}
-}
-
-func (j *Juror) voteUnreachable(now time.Time, held *seat, isUnreachable bool) {
-	j.prepareBallot(now, held, apiv1.Finding_FINDING_UNAVAILABLE, proof{class: classPath, downtime: held.unreachable})
-	j.completeDowntimeBallot(now, held, isUnreachable)
-}
-
-// completeDowntimeBallot submits the ballot. For an unreachable accused it first finds out whether the outage is shared.
-func (j *Juror) completeDowntimeBallot(now time.Time, held *seat, isUnreachable bool) {
-	if held.ballot.IsUnreachable = isUnreachable; !isUnreachable || held.panel.GetKind() == apiv1.PanelKind_PANEL_KIND_SCREENING {
-		j.submitBallot(held)
-		return
-	}
-	held.budget.spendMessages(now, exchangeMessages*rules.ControlRelayCount)
-	j.actions = append(j.actions, SurveyRelays{Accused: held.relay, Count: rules.ControlRelayCount})
-}
-
-// decideVote votes if the samples, or the time, allow it.
+// decideVote votes if the samples, or the time, allow it. A jury follows downtime until that ejects, or has ended.
 func (j *Juror) decideVote(now time.Time, held *seat) {
-	isLastChance := isDue(now, held.voteAt)
-	if held.ballot != nil {
+	isLastChance, epochLength := isDue(now, held.getVoteTime()), j.config.EpochLength
+	if held.hasVoted {
 		return
 	} else if held.panel.GetTask() == apiv1.PanelTask_PANEL_TASK_CONFIRM_RECORD {
 		j.confirmRecord(now, held, isLastChance)
 		return
 	}
-	found, isProved := held.findProof(now, classRelay, held.logThreshold, j.config.EpochLength)
-	switch {
-	case isProved && found.class == classRelay:
-		j.prepareBallot(now, held, apiv1.Finding_FINDING_GUILTY, found)
-	case isProved && (isLastChance || !found.isDown || !now.Before(held.watchUntil)):
-		if j.prepareBallot(now, held, apiv1.Finding_FINDING_UNAVAILABLE, found); !held.handshakeAt.IsZero() {
-			j.attemptHandshake(now, held)
+	if found, isProved := held.findProof(now, classRelay, held.logThreshold, epochLength); isProved && found.class == classRelay {
+		j.submitBallot(held, apiv1.Finding_FINDING_GUILTY, held.summarizeSamples(now, found))
+		return
+	}
+	switch summary := held.summarizeDowntime(now, epochLength); {
+	case summary != nil:
+		isDecided := held.isScreening() || held.hasLongOutage(summary, epochLength) ||
+			court.ExceedsExcuse(held.record, held.record.GetPriorDowntime(), summary, epochLength)
+		if isLastChance || isDecided && !held.awaitsHandshakes() {
+			j.submitBallot(held, apiv1.Finding_FINDING_UNAVAILABLE, summary)
 		}
-		return
-	case !isLastChance:
-		if isProved {
-			held.provedUntil = held.watchUntil
-		}
-		return
-	case held.unreachable.failedCount >= minConclusiveCount:
-		j.voteUnreachable(now, held, true)
-		return
-	default:
+	case isLastChance:
 		// Evidence that would pass a screening is no ground for an acquittal, which costs the flaggers their deposits.
 		finding := apiv1.Finding_FINDING_INNOCENT
-		if _, isSuspicious := held.findProof(now, classRelay, screeningPolicy.logThreshold, j.config.EpochLength); isSuspicious || held.sampleCount < minConclusiveCount {
+		_, isSuspicious := held.findProof(now, classRelay, screeningPolicy.logThreshold, epochLength)
+		if isSuspicious || held.sampleCount < minConclusiveCount && !held.hasReachedAccused {
 			finding = apiv1.Finding_FINDING_ABSTAIN
 		}
-		j.prepareBallot(now, held, finding, proof{})
+		j.submitBallot(held, finding, held.summarizeSamples(now, proof{}))
 	}
-	j.submitBallot(held)
 }
 
 // confirmRecord votes a sentinel's charge. The juror's own samples decide only whether the accused is slashed.
@@ -257,25 +217,24 @@ func (j *Juror) confirmRecord(now time.Time, held *seat, isLastChance bool) {
 	if held.failedCounts[classRelay] == 0 && !isLastChance {
 		return
 	}
-	if record := held.panel.GetRecord().GetRecord(); record.GetCharge() == apiv1.Charge_CHARGE_DROPPING {
-		j.prepareBallot(now, held, apiv1.Finding_FINDING_GUILTY, proof{})
-	} else {
-		j.prepareBallot(now, held, apiv1.Finding_FINDING_UNAVAILABLE, proof{})
-		held.ballot.Samples.Downtime = record.GetSamples().GetDowntime()
+	finding, summary := apiv1.Finding_FINDING_GUILTY, held.summarizeSamples(now, proof{})
+	if record := held.panel.GetRecord().GetRecord(); record.GetCharge() != apiv1.Charge_CHARGE_DROPPING {
+		finding, summary.Downtime = apiv1.Finding_FINDING_UNAVAILABLE, record.GetSamples().GetDowntime()
 	}
-	j.submitBallot(held)
+	j.submitBallot(held, finding, summary)
 }
 
-// prepareBallot ends the seat's audit.
-func (j *Juror) prepareBallot(now time.Time, held *seat, finding apiv1.Finding, found proof) {
+// submitBallot ends the seat's audit.
+func (j *Juror) submitBallot(held *seat, finding apiv1.Finding, summary *apiv1.SampleSummary) {
 	j.removeSuspect(held.suspect)
-	held.ballot = &apiv1.CastVote{
-		CaseId: uint64(held.caseID), PanelIndex: uint32(held.panelIndex), Finding: finding, Samples: held.summarizeSamples(now, found),
+	held.hasVoted, summary.MessageCount = true, uint32((1-held.budget.fill)*held.budget.capacity.messages)
+	ballot := &apiv1.CastVote{
+		CaseId: uint64(held.caseID), PanelIndex: uint32(held.panelIndex), Finding: finding, Samples: summary,
 		ObservedLoss: finding == apiv1.Finding_FINDING_GUILTY && held.failedCounts[classRelay] > 0,
 	}
-}
-
-func (j *Juror) submitBallot(held *seat) {
-	held.hasVoted, held.ballot.Samples.MessageCount = true, uint32((1-held.budget.fill)*held.budget.capacity.messages)
-	j.submitBody(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_CastVote{CastVote: held.ballot}})
+	if r := held.reachability; finding == apiv1.Finding_FINDING_UNAVAILABLE {
+		ballot.IsUnreachable = r.outage.failedCount > 0
+		ballot.ControlCount, ballot.UnreachableControlCount = uint32(r.worstSurvey.AttemptCount), uint32(r.worstSurvey.FailedCount)
+	}
+	j.submitBody(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_CastVote{CastVote: ballot}})
 }

@@ -11,9 +11,12 @@ import (
 type proof struct {
 	class    faultClass
 	logValue float64
-	// downtime and isDown are unset for classRelay.
+	// sampler is nil for a proof by handshakes.
+	sampler *sampler
+	// downtime is unset for classRelay.
 	downtime downtime
-	isDown   bool
+	// isIntermittent is true when the proof holds without any excusedRunCount runs of failures.
+	isIntermittent bool
 }
 
 // findProof returns the first class, from firstClass, whose evidence has reached logThreshold.
@@ -24,14 +27,15 @@ func (s *suspect) findProof(now time.Time, firstClass faultClass, logThreshold f
 			if current.evidence == nil || class != classRelay && len(current.history) == 0 {
 				continue
 			}
-			found := proof{class: class, logValue: current.evidence.getLogValue(class, &s.allowances)}
+			found := proof{class: class, sampler: current, logValue: current.evidence.getLogValue(class, &s.allowances)}
 			if found.logValue < logThreshold || s.countFailed() < s.policy.minFailures {
 				continue
 			} else if class == classRelay {
 				return found, true
 			}
-			found.downtime = current.history.estimateDowntime(class, current.evidence.restartedAt[class], now, 2*getRefreshInterval(epochLength))
-			if found.isDown = current.history.isDown(); found.downtime.failedCount > 0 {
+			start := slices.MaxFunc([]time.Time{current.evidence.restartedAt[class], current.history.getEpisodeStart(epochLength)}, time.Time.Compare)
+			found.downtime = current.history.estimateDowntime(class, start, now, epochLength)
+			if found.downtime.failedCount > 0 {
 				return found, true
 			}
 		}
@@ -48,6 +52,12 @@ func (s *suspect) summarizeSamples(now time.Time, found proof) *apiv1.SampleSumm
 	}
 	if found.class != classRelay {
 		summary.Downtime = found.downtime.encodePeriod()
+		if found.sampler != nil {
+			summary.Hint = found.sampler.describeFailures(found.downtime)
+		}
+		if found.isIntermittent {
+			summary.IntermittentUntilMs = found.sampler.history.getRecurrenceMs(found.downtime.lastAt, periodsPerEpoch*s.allowances.periodLength)
+		}
 	}
 	return summary
 }

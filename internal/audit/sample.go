@@ -76,6 +76,8 @@ type Sample struct {
 	// statedCount is the part of the current run of lost messages that Pongs have shown.
 	statedCount uint64
 	outage      outage
+	pairing     pairing
+	gap         declaredGap
 
 	// servedAt is the time of the last frame that was not late.
 	servedAt time.Time
@@ -124,6 +126,10 @@ func (s *Sample) Step(now time.Time, id LinkID, event subscribercore.LinkEvent) 
 		s.observeTarget(now, event)
 	case s.outage.control.id:
 		s.observeControl(now, event)
+	case s.pairing.control.id:
+		s.observePairedControl(now, event)
+	case s.gap.control.id:
+		s.observeGapControl(now, event)
 	}
 	return s.advanceState(now)
 }
@@ -180,10 +186,10 @@ func (s *Sample) observeFrame(now time.Time, header wire.Header, observation sub
 	}
 	s.latest, s.statedCount, s.hasInvalidFrame = header, 0, false
 	if observation.Fault == subscribercore.FaultLate || observation.Late.Batches > 0 {
-		s.extendOutage(now, subscribercore.FaultLate)
+		s.observeLateFrame(now, header)
 		return
 	}
-	if s.runStart = now; now.Before(s.windowStart) {
+	if s.runStart = now; now.Before(s.windowStart) || s.window.isBrief && header.MessageCount == 0 {
 		s.servedHead = header.GetHead().Sequence
 		s.endOutage(now)
 		return
@@ -194,7 +200,7 @@ func (s *Sample) observeFrame(now time.Time, header wire.Header, observation sub
 	s.servedAt, s.servedHead = now, header.GetHead().Sequence
 	s.delivered.add(cost{messages: float64(observation.Delivered.Messages), frames: float64(observation.Delivered.Batches)}, 1)
 	// The publisher's clock bounds the window too, or frames that queued at a busy auditor would lengthen it.
-	s.isWindowOver = s.isWindowOver || now.Sub(s.windowStart) > s.window.duration || s.delivered.frames > s.window.maxBatches ||
+	s.isWindowOver = s.isWindowOver || s.window.isBrief || now.Sub(s.windowStart) > s.window.duration || s.delivered.frames > s.window.maxBatches ||
 		header.GetPublishTime().Sub(s.firstPublishedAt) > s.window.duration
 	s.isAnchored = !s.isWindowOver
 	s.endOutage(now)
@@ -203,6 +209,9 @@ func (s *Sample) observeFrame(now time.Time, header wire.Header, observation sub
 // recordLoss counts a run of runLength lost messages, without the part that a Pong has already shown.
 func (s *Sample) recordLoss(now time.Time, fault subscribercore.Fault, runLength uint64) {
 	count, class := float64(runLength-min(runLength, s.statedCount)), getFaultClass(fault)
+	if class == classDeclared && !now.Before(s.windowStart) {
+		s.gap.addRun(now, s.latest.GetHead().Sequence, runLength)
+	}
 	if s.isAnchored {
 		s.loss[measureAnchored][class] += count
 	}
@@ -236,7 +245,7 @@ func (s *Sample) getControlTimeout() time.Duration { return 2 * (s.handshakeDura
 // getOpeningSpan returns the time over which measureOpening counts. Its last fifth, at most, is the control's timeout.
 func (s *Sample) getOpeningSpan() time.Duration {
 	least := 4 * s.getControlTimeout()
-	if s.window.age > 0 {
+	if !s.window.hasNewFeed() {
 		least = s.getSilenceTimeout()
 	}
 	return max(s.window.duration, least) + s.getControlTimeout()
@@ -246,7 +255,7 @@ func (s *Sample) getOpeningSpan() time.Duration {
 // messages until it ends, so a new subscription that has received nothing asks a control what was published.
 func (s *Sample) advanceOpening(now time.Time) bool {
 	end := s.windowStart.Add(s.getOpeningSpan())
-	if !s.servedAt.IsZero() || s.window.age > 0 {
+	if !s.servedAt.IsZero() || !s.window.hasNewFeed() {
 		return s.delivered.frames > 0 || !s.servedAt.IsZero() && !s.hasLoss() || s.awaitTime(now, end)
 	}
 	if s.window.isRapid {
@@ -264,6 +273,8 @@ func (s *Sample) advanceOpening(now time.Time) bool {
 func (s *Sample) advanceState(now time.Time) []LinkAction {
 	if s.IsDone() {
 		return s.actions
+	} else if s.gap.controlCount > 0 {
+		return s.completeSample(now)
 	}
 	if isDue(now, s.switchAt) && s.link.Link != nil {
 		s.switchAt = time.Time{}
@@ -277,17 +288,15 @@ func (s *Sample) advanceState(now time.Time) []LinkAction {
 	if !s.windowStart.IsZero() && !s.isWindowOver {
 		s.isWindowOver = s.awaitTime(now, s.windowStart.Add(s.window.duration))
 	}
-	var isComplete bool
+	isComplete, awaitsFrame := false, s.advancePairing(now)
 	if s.outage.fault != subscribercore.FaultNone {
 		isComplete = s.advanceOutage(now)
-	} else if s.isWindowOver && !s.isAnchored {
+	} else if s.isWindowOver && !s.isAnchored && !awaitsFrame {
 		isComplete = s.advanceOpening(now)
 	}
 	isOverrun := now.Before(s.windowStart) && s.link.received.frames > s.window.maxBatches+2*s.window.countMessages(s.window.age)
 	if isComplete || isOverrun || isDue(now, timeoutAt) {
-		s.closeLink(now, &s.link)
-		s.closeLink(now, &s.outage.control)
-		s.endedAt = now
+		return s.completeSample(now)
 	} else if s.hasProgress() {
 		s.actions = append(s.actions, LinkAction{Kind: ReportProgress})
 	}

@@ -21,6 +21,8 @@ const (
 	SetLinkMode
 	// PingLink sends a Ping.
 	PingLink
+	// RepairLink sends a Repair for the one message after Mode.After.
+	RepairLink
 	// CloseLink closes the connection. The Sample ignores its later events.
 	CloseLink
 	// ReportProgress passes Sample.TakeProgress to the Core. It concerns no link.
@@ -99,7 +101,7 @@ func (s *Sample) classifyEvent(now time.Time, l *link, event subscribercore.Link
 		batch := cost{messages: float64(observation.Delivered.Messages + observation.Late.Messages), frames: float64(observation.Delivered.Batches + observation.Late.Batches)}
 		l.received.add(batch, 1)
 		s.cost.add(batch, 1)
-	case observation.ShouldPing && observation.Fault == subscribercore.FaultNone && s.window.age == 0:
+	case observation.ShouldPing && observation.Fault == subscribercore.FaultNone && s.window.hasNewFeed():
 		// These pings only speed up a subscriber's repairs. A relay that spares the links without them spares new links,
 		// which aged samples expose.
 		l.Step(now, subscribercore.LinkEvent{Kind: subscribercore.LinkPong})

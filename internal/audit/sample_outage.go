@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -116,7 +117,7 @@ func (s *Sample) observeControl(now time.Time, event subscribercore.LinkEvent) {
 		o.reference, o.referenceAt, o.confirmAt = event.Header, now, now.Add(s.timing.Deadline)
 		if s.link.Link == nil {
 			o.redialAt, o.confirmAt = now.Add(s.timing.Deadline/2), o.confirmAt.Add(o.control.handshakeDuration)
-		} else if o.fault == subscribercore.FaultSilence {
+		} else if o.fault == subscribercore.FaultSilence && !s.window.isBrief {
 			// Silence costs nothing to wait out. If it ends in a skip, it was a relay fault.
 			o.confirmAt = o.confirmAt.Add(2 * s.getSilenceTimeout())
 		}
@@ -142,8 +143,13 @@ func (s *Sample) recordOutage() {
 	case !s.servedAt.IsZero():
 	case s.windowStart.IsZero() || s.outage.fault != subscribercore.FaultSilence:
 		// The relay was down at a random instant, which stands for the whole window.
-		s.loss[measureOpening][class] += s.window.meanMessages
+		s.loss[measureOpening][class] = max(s.loss[measureOpening][class], s.window.meanMessages)
 	default:
 		s.recordOpeningLoss(s.outage.referenceAt, class, missingCount)
 	}
+}
+
+// getFailureTime returns a time at which a sample with downtime was not served.
+func (s *Sample) getFailureTime() time.Time {
+	return cmp.Or(s.outage.referenceAt, s.pairing.failedAt, s.gap.declaredAt, s.endedAt)
 }

@@ -27,6 +27,10 @@ type window struct {
 	isBackup      bool
 	// isRapid marks a sample that reports each loss at once, and leaves a silence to the other classes.
 	isRapid bool
+	// isBrief ends the window at its first batch that is in time. isPaired dates late frames with a concurrent control.
+	isBrief, isPaired bool
+	// extension is the part by which a brief window was lengthened. Its stream is drawn as often, and so is exposed more.
+	extension float64
 	// meanMessages is the window's content at the reported rate, and maxBatches ends it early.
 	meanMessages, maxBatches float64
 	// weightSum is the sampler's sum of subscribers / duration, in 1/s, when the stream was drawn.
@@ -40,8 +44,11 @@ func (w window) countMessages(duration time.Duration) float64 {
 // getRelativeExposure is lower where a window is mostly overhead. As in stratified sampling, the best effort falls with
 // the square root of the cost. The floor keeps a stream sampled that is reported as silent.
 func (w window) getRelativeExposure() float64 {
-	return math.Sqrt(max(rules.AllowedLoss, w.meanMessages/(w.meanMessages+exchangeMessages)))
+	return (1 + w.extension) * math.Sqrt(max(rules.AllowedLoss, w.meanMessages/(w.meanMessages+exchangeMessages)))
 }
+
+// hasNewFeed reports whether measureOpening may treat the window as the start of a subscription.
+func (w window) hasNewFeed() bool { return w.age == 0 || w.isBrief && w.isBackup }
 
 // getBackupProbability bounds the mean cost of ageing at any rate. Some samples always age on the live feed, because
 // a relay may serve its backup links better.
@@ -55,6 +62,10 @@ func (w window) estimateCost() cost {
 	if w.isBackup {
 		live, estimate = live-w.age, newCost(2*exchangeMessages+1)
 	}
+	if w.isBrief {
+		live -= w.duration
+		estimate.add(newCost(exchangeMessages), 1/(1+w.meanMessages)) // An empty window asks a control.
+	}
 	estimate.add(cost{messages: w.countMessages(live), frames: min(w.countMessages(live), maxBatchesPerS*live.Seconds())}, 1)
 	return estimate
 }
@@ -65,6 +76,8 @@ type sampler struct {
 	suspect *suspect
 	// index selects the sampler's windowClass.
 	index int
+	// hint, when set, adapts the windows to the downtime that it describes.
+	hint *apiv1.SamplingHint
 	// samplesPerS is the rate at which the suspect's next opening was drawn.
 	samplesPerS float64
 
@@ -94,10 +107,10 @@ type plannedSample struct {
 func (s *sampler) getWindow(stream *apiv1.AuditStream, epochLength time.Duration) window {
 	class, messagesPerEpoch := windowClasses[s.index], float64(stream.GetMessagesPerEpoch())
 	duration := max(minWindow, scaleDuration(epochLength, min(class.maxEpochs, class.meanMessages/messagesPerEpoch)))
-	return window{
+	return s.adaptWindow(window{
 		age: scaleDuration(epochLength, class.ageEpochs), duration: duration, meanMessages: messagesPerEpoch * duration.Seconds() / epochLength.Seconds(),
 		maxBatches: maxBurstFactor * class.meanMessages, isRapid: s.index == rapidSampler,
-	}
+	}, epochLength)
 }
 
 // planStreams recomputes the weights after a change of the suspect's streams.
@@ -109,9 +122,9 @@ func (s *sampler) planStreams(epochLength time.Duration) {
 		planned := s.getWindow(stream, epochLength)
 		weight := float64(stream.GetSubscriberCount()) * planned.getRelativeExposure() / planned.duration.Seconds()
 		weightSum, messageSum = weightSum+weight, messageSum+weight*planned.meanMessages
-		costSum.add(planned.estimateCost(), weight*(1-planned.getBackupProbability()))
+		costSum.add(planned.estimateCost(), weight*(1-s.getBackupProbability(planned)))
 		planned.isBackup = true
-		costSum.add(planned.estimateCost(), weight*planned.getBackupProbability())
+		costSum.add(planned.estimateCost(), weight*s.getBackupProbability(planned))
 		s.cumulativeWeights = append(s.cumulativeWeights, weightSum)
 	}
 	if weightSum > 0 {
@@ -127,7 +140,7 @@ func (s *sampler) drawOrder(epochLength time.Duration, random *rand.Rand) Ticket
 	index, _ := slices.BinarySearch(s.cumulativeWeights, random.Float64()*weightSum)
 	order := TicketOrder{Stream: s.suspect.streams[index], window: s.getWindow(s.suspect.streams[index], epochLength)}
 	order.window.weightSum = weightSum
-	order.IsBackup = random.Float64() < order.window.getBackupProbability()
+	order.IsBackup = random.Float64() < s.getBackupProbability(order.window)
 	order.window.isBackup = order.IsBackup
 	return order
 }

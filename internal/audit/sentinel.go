@@ -81,9 +81,25 @@ func (s *Sentinel) recordSample(now time.Time, audited *suspect, sample *Sample)
 	if sample.getLoss(classPath) > 0 {
 		record.pay[audited.relay] = audited.payPerEpoch
 	}
-	if found, isDue := s.takeAccusation(now, audited); isDue {
+	if aged := sample.sampler; aged.index == agedSampler { // Full aged windows cost too much to find a loss of whole subscriptions.
+		var hint *apiv1.SamplingHint
+		if audited.showsOnlyPathFaults() {
+			hint = aged.describeFailures(downtime{})
+		}
+		aged.setHint(hint, s.config.EpochLength)
+	}
+	isRepeat := !audited.accusedAt[classPath].IsZero()
+	found, isDue := s.takeAccusation(now, audited)
+	if !isDue && sample.getLoss(classDeclared) > 0 {
+		found, isDue = s.takeIntermittentRecord(now, sample.sampler)
+	}
+	if isDue {
+		summary := audited.summarizeSamples(now, found)
+		if summary.GetHint() != nil && !isRepeat {
+			summary.Hint.SparesBackups = false // Few samples aged that way, and it costs the first jury far less.
+		}
 		s.submitBody(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_SubmitSentinelRecord{SubmitSentinelRecord: &apiv1.SentinelRecord{
-			AccusedId: uint32(audited.relay), Charge: found.getCharge(), Samples: audited.summarizeSamples(now, found), HasPathFaults: found.class == classPath,
+			AccusedId: uint32(audited.relay), Charge: found.getCharge(), Samples: summary, HasPathFaults: found.class == classPath,
 		}}})
 	}
 }
@@ -132,10 +148,15 @@ func (s *Sentinel) submitClaims(now time.Time, epoch protocol.Epoch) {
 		}
 		var worst downtime
 		for index := range audited.samplers {
-			estimate := audited.samplers[index].history.estimateDowntime(classPath, start, end, 2*getRefreshInterval(epochLength))
-			if estimate.failedCount > worst.failedCount {
+			// A claim withholds only what was measured, so a juror's certainty is enough.
+			current := &audited.samplers[index]
+			estimate := current.history.estimateDowntime(classPath, start, end, epochLength)
+			if estimate.failedCount > worst.failedCount && current.replayEvidence(classPath, time.Time{}, 0) >= jurorPolicy.logThreshold {
 				worst = estimate
 			}
+		}
+		if worst.failedCount == 0 {
+			continue
 		}
 		outage := worst.longestOutages[0] + worst.longestOutages[1]
 		claim := &apiv1.WithholdingClaim{

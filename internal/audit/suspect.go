@@ -33,6 +33,7 @@ type suspect struct {
 	rateScale float64
 
 	suspicion
+	focus focus
 	// suspectedAt is the time of the last complaint or failed sample.
 	suspectedAt time.Time
 	// pausedUntil stops new samples, provedUntil slows them, and accusedAt spaces the accusations of each class.
@@ -55,7 +56,8 @@ type suspect struct {
 	// targetAt is when the copy of the target was requested, and requestedAt when the next one was, or zero.
 	targetAt, requestedAt time.Time
 	// unverified holds failed samples until a newer target shows what the relay owed.
-	unverified []*Sample
+	unverified   []*Sample
+	runningCount int
 
 	allowances allowances
 	// rateSum over rateWeight is the relay's deliveries per second in recent samples, as of rateAt.
@@ -134,7 +136,7 @@ func (s *suspect) updateRates(now time.Time, epochLength time.Duration) (sum flo
 		if current.samplesPerS = 0; len(s.streams) == 0 || s.budget.getFill(now) < s.budget.getShare(current.meanCost) || now.Before(s.pausedUntil) {
 			continue
 		}
-		current.samplesPerS = s.getRate(now, index) * s.rateScale / max(1, s.budget.capacity.frames) / s.budget.getShare(current.meanCost) / epochLength.Seconds()
+		current.samplesPerS = s.focus.getRate(current, s.getRate(now, index)*s.rateScale) / max(1, s.budget.capacity.frames) / s.budget.getShare(current.meanCost) / epochLength.Seconds()
 		sum += current.samplesPerS
 	}
 	return sum

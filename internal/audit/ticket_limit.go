@@ -16,10 +16,7 @@ func (o TicketOrder) GetBatchCount() uint32 {
 // relay may now stop sending.
 func (s *Sample) EndEarly(now time.Time) []LinkAction {
 	s.actions = s.actions[:0]
-	s.closeLink(now, &s.link)
-	s.closeLink(now, &s.outage.control)
-	s.endedAt = now
-	return s.actions
+	return s.completeSample(now)
 }
 
 // GetPeerBudget returns the capacity and the refill, in messages, of the bucket to which a sponsor holds a peer with

@@ -101,6 +101,8 @@ func (r *sampleRun) executeActions(ctx context.Context, actions []audit.LinkActi
 			r.links[action.Link].SetMode(action.Mode)
 		case audit.PingLink:
 			r.links[action.Link].SendPing()
+		case audit.RepairLink:
+			r.links[action.Link].RequestRepair(action.Mode.After, action.Mode.After+1)
 		case audit.CloseLink:
 			r.links[action.Link].Close()
 			delete(r.links, action.Link)

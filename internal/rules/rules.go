@@ -50,6 +50,9 @@ const (
 	// UnreachableControlPercent of a juror's control relays show a shared outage. It is midway between the 5% of the
 	// pool that may drop at once (P3) and ColludingStakePercent.
 	UnreachableControlPercent = 10
+	// DowntimeSeatMessages is the allowance of a seat that follows a hint. It pays for about 20 failed samples of a relay
+	// that fails a tenth of its subscriptions, of which a proof needs 13.
+	DowntimeSeatMessages = 1200
 	// UpgradeEpochs is the time, from the activation of rules 2 on a running network, in which relays change their
 	// release. The two releases cannot connect to each other, so the ledger hears no charge of downtime in it.
 	UpgradeEpochs = 12
@@ -70,6 +73,6 @@ func GetExcusedRestart(epochLength time.Duration) time.Duration {
 	return epochLength/20 + reconnectionTime
 }
 
-// GetDowntimeWatch returns how long a juror of a relay that is known to be down follows the outage before it votes.
-// Three such juries outlast an excused outage and a restart.
+// GetDowntimeWatch returns how long a juror follows a relay that is unreachable, or that has stopped failing, before it
+// votes. Three such juries outlast an excused outage and a restart.
 func GetDowntimeWatch(epochLength time.Duration) time.Duration { return epochLength / 2 }

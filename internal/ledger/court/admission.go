@@ -19,8 +19,6 @@ const (
 
 	// leastSeatMessages is the allowance with which a seat can still prove a total loss.
 	leastSeatMessages = 24
-	// mostlyDownDivisor shrinks a panel whose accused loses five times the ejected loss or more.
-	mostlyDownDivisor = 5
 	// leastRecordSeatMessages pays for a vote and its reply.
 	leastRecordSeatMessages = 2
 	// Unbacked flags get one part in unbackedRefillDivisor of the refill: enough that a lone honest flag is heard when
@@ -67,7 +65,7 @@ func (c *rules2) requestPanel(waiting *apiv1.Case) (panelRequest, bool) {
 			request.seatMessages = leastRecordSeatMessages // More samples could only decide a slash.
 		}
 	case service == ServiceActive:
-		return c.requestSampling(waiting), true
+		return c.requestSampling(waiting), !c.delaysSampling(waiting)
 	case service == ServiceDown && waiting.NeedsConnectionTest:
 		request.task, request.seatMessages = taskConnect, rules.ConnectionSeatMessages
 	default:
@@ -83,8 +81,8 @@ func (c *rules2) requestSampling(waiting *apiv1.Case) panelRequest {
 	if request.kind == apiv1.PanelKind_PANEL_KIND_SCREENING {
 		request.seatMessages, isRepeat = rules.ScreeningSeatMessages, waiting.PriorCaseCount > 0
 	}
-	if isMostlyDown(waiting) && waiting.RedrawCount == 0 {
-		request.seatMessages /= mostlyDownDivisor
+	if request.kind != apiv1.PanelKind_PANEL_KIND_SCREENING && waiting.SamplingHint != nil {
+		request.seatMessages = getHintedSeatMessages(waiting.SamplingHint)
 	}
 	if isRepeat {
 		request.seatMessages *= 2
@@ -102,22 +100,6 @@ func (c *rules2) requestSampling(waiting *apiv1.Case) panelRequest {
 		request.class = classUnbacked
 	}
 	return request
-}
-
-// isMostlyDown reports whether the latest measurement of a sentinel or a jury found the accused down for at least half
-// of the time. A few samples prove that, and a small reservation lets several such juries run at once.
-func isMostlyDown(waiting *apiv1.Case) bool {
-	periods := slices.Clone(waiting.PriorDowntime)
-	for _, evidence := range waiting.SentinelEvidence {
-		periods = append(periods, evidence.Record.GetSamples().GetDowntime())
-	}
-	if len(periods) == 0 {
-		return false
-	}
-	latest := slices.MaxFunc(periods, func(first, second *apiv1.DowntimePeriod) int {
-		return cmp.Compare(first.GetEndedAtMs(), second.GetEndedAtMs())
-	})
-	return latest.GetDownMs() > (latest.GetEndedAtMs()-latest.GetStartedAtMs())/2
 }
 
 // getBackingPrice returns the flag weight that the backed class asks for a first panel. A flagger's stake has its full
@@ -160,6 +142,8 @@ func (c *rules2) admitCases() {
 		var reserve uint64
 		if isRunning[request.class] || isBackedWaiting && getReserve(request.class) > getReserve(classBacked) {
 			reserve = getReserve(request.class)
+		} else if request.class == classSuspected {
+			reserve = getReserve(classBacked) // Its jury could empty a small network's bucket.
 		}
 		if isBlocked[request.class] = isBlocked[request.class] || !c.admitPanel(request, reserve); isBlocked[classConfirmed] {
 			return // Smaller panels would take each refill before it adds up to a jury.
@@ -199,7 +183,11 @@ func (c *rules2) admitPanel(request panelRequest, reserve uint64) bool {
 	if request.class == classEvidence {
 		seatMessages = max(seatMessages, leastRecordSeatMessages)
 	} else {
-		seatMessages = max(seatMessages, leastSeatMessages, min(request.seatMessages/2, c.convertToMessages((wholeBucket-reserve)*3/4)/seatCount))
+		neededMessages := request.seatMessages / 2
+		if hint := request.waiting.SamplingHint; hint != nil {
+			neededMessages = min(request.seatMessages, getHintedSeatMessages(hint)) // Half would prove only excused downtime.
+		}
+		seatMessages = max(seatMessages, leastSeatMessages, min(neededMessages, c.convertToMessages((wholeBucket-reserve)*3/4)/seatCount))
 	}
 	cost := c.convertToBillionths(seatMessages * seatCount)
 	if seatMessages <= leastSeatMessages {

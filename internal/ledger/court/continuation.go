@@ -48,8 +48,9 @@ func (c *rules2) endOverdueCases() {
 		if isReleased {
 			active.IsInterrupted, panel.IsInterrupted = true, true
 		}
-		// Unless it has guilty votes, a panel whose accused stays absent gives way to a jury that tries to reach it.
-		isStalled := service == ServiceDown && active.NeedsConnectionTest && panel.IsInterrupted && CountVotes(panel).Guilty == 0
+		// Unless it has guilty votes, a screening whose accused stays absent gives way to a jury that tries to reach it. A
+		// jury tries that itself, or an accused could discard its jurors' evidence by withholding keepalives.
+		isStalled := service == ServiceDown && active.NeedsConnectionTest && panel.IsInterrupted && !isJury(panel) && CountVotes(panel).Guilty == 0
 		if isReleased || isStalled || active.Status == apiv1.CaseStatus_CASE_STATUS_VOTING && panel.DeadlineRound <= uint64(c.sealedRound) {
 			c.evaluatePanel(active, true)
 		}
@@ -67,9 +68,9 @@ func (c *rules2) expireIfObsolete(waiting *apiv1.Case, service Service, isOverdu
 	awaitsJury := waiting.IsConfirmed || service == ServiceDown && waiting.NeedsConnectionTest
 	switch {
 	case selectRecord(waiting) != nil:
-	case isOverdue && service == ServiceActive, service == ServiceEnded, service != ServiceDown && !hasAccusation(waiting):
+	case isOverdue && service == ServiceActive && !waiting.IsInterrupted, service == ServiceEnded, service != ServiceDown && !hasAccusation(waiting):
 		c.closeCase(waiting, apiv1.Verdict_VERDICT_EXPIRED)
-	case hasSafeFlags && !awaitsJury, isOverdue && len(waiting.Flags) > 0:
+	case hasSafeFlags && !awaitsJury, isOverdue && (len(waiting.Flags) > 0 || service == ServiceActive):
 		c.closeCase(waiting, apiv1.Verdict_VERDICT_EXPIRED)
 		c.continueCase(waiting, waiting.IsConfirmed)
 	case service != ServiceActive && len(waiting.Flags) == 0 && uint64(c.sealedRound) > waiting.QueuedRound+c.countRounds(c.epochLength):
@@ -132,9 +133,10 @@ func (c *rules2) repeatSecondJury(openCase *apiv1.Case) bool {
 // continueCase opens the successor of a closed case. It inherits the sentinels' accusations that no panel answered.
 func (c *rules2) continueCase(closed *apiv1.Case, isConfirmed bool) {
 	panel := GetCurrentPanel(closed)
-	isAnswered := isDowntime(closed.Verdict) || hasSampled(panel)
 	var unheard []*apiv1.SentinelEvidence
 	for _, evidence := range closed.SentinelEvidence {
+		// Jurors acquit after rules.GetDowntimeWatch without a failure, so they may have voted before a late accusation.
+		isAnswered := isDowntime(closed.Verdict) || hasSampled(panel) && evidence.FiledAtMs <= (panel.DrawnAtMs+closed.ClosedAtMs)/2
 		if isConclusive(evidence) && !evidence.EqualVT(panel.GetRecord()) || evidence.Record.HasPathFaults && !isAnswered {
 			unheard = append(unheard, evidence.CloneVT())
 		}
@@ -148,7 +150,7 @@ func (c *rules2) continueCase(closed *apiv1.Case, isConfirmed bool) {
 	}
 	c.amendCase(protocol.RelayID(closed.AccusedId), charge, func(next *apiv1.Case) {
 		next.PreviousCaseId, next.PreviousVerdict, next.SentinelEvidence = closed.Id, closed.Verdict, unheard
-		next.NeedsConnectionTest = closed.NeedsConnectionTest
+		next.NeedsConnectionTest, next.SamplingHint = closed.NeedsConnectionTest, c.selectMajorityHint(panel)
 		if next.IsConfirmed = isConfirmed; isConfirmed {
 			next.NextPanelKind = apiv1.PanelKind_PANEL_KIND_FIRST_JURY
 		}

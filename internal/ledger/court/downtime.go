@@ -68,13 +68,19 @@ func (c *rules2) assessVote(openCase *apiv1.Case, vote *apiv1.Vote) error {
 		return transaction.Reject(transaction.Malformed, "is_unreachable is set with finding %v, expected FINDING_UNAVAILABLE", ballot.Finding)
 	case ballot.UnreachableControlCount > ballot.ControlCount:
 		return transaction.Reject(transaction.Malformed, "unreachable_control_count %d exceeds control_count %d", ballot.UnreachableControlCount, ballot.ControlCount)
+	case ballot.Samples.GetIntermittentUntilMs() > max(0, ballot.Samples.GetDowntime().GetEndedAtMs()):
+		return transaction.Reject(transaction.Malformed, "intermittent_until_ms %d exceeds the downtime's ended_at_ms %d",
+			ballot.Samples.GetIntermittentUntilMs(), ballot.Samples.GetDowntime().GetEndedAtMs())
 	}
 	if err := c.checkDowntime(findsDowntime, findsDowntime && isJury(panel), ballot.Samples.GetDowntime()); err != nil {
 		return err
 	}
-	if findsDowntime && isJury(panel) {
-		periods := append(c.listDowntime(protocol.RelayID(openCase.AccusedId)), getVotedDowntime(panel, vote))
-		vote.ExceedsExcusedDowntime = !IsExcused(periods, c.epochLength)
+	if findsDowntime && isJury(panel) && !witnessesSharedOutage(ballot) {
+		proved := &apiv1.SampleSummary{Downtime: getVotedDowntime(panel, vote), IntermittentUntilMs: ballot.Samples.IntermittentUntilMs}
+		if panel.Record != nil {
+			proved.IntermittentUntilMs = panel.Record.Record.Samples.IntermittentUntilMs
+		}
+		vote.ExceedsExcusedDowntime = ExceedsExcuse(openCase, c.listDowntime(protocol.RelayID(openCase.AccusedId)), proved, c.epochLength)
 	}
 	return nil
 }
@@ -129,17 +135,17 @@ func getProvedDowntime(panel *apiv1.Panel, seatCount int) *apiv1.DowntimePeriod 
 }
 
 // evaluateDowntime waits briefly for the remaining seats, whose votes outweigh colluders that understate the downtime.
-// Guilty seats shorten nothing: colluders could otherwise add votes of downtime to end a jury that is about to eject.
+// Ejecting seats shorten nothing: colluders could otherwise add votes of downtime to end a jury that is about to eject.
 func (c *rules2) evaluateDowntime(openCase *apiv1.Case, tally Tally) {
 	panel := GetCurrentPanel(openCase)
-	switch downtimeSeats := tally.countDowntime(); {
+	switch {
 	case tally.Pending == 0 && tally.countAdverse() >= c.getMajority():
 		c.concludeCase(openCase, c.recordDowntime(openCase, panel))
 	case tally.Pending == 0:
 		c.redrawPanel(openCase)
-	case downtimeSeats >= int(c.parameters.SupermajoritySeats):
+	case tally.Unavailable >= int(c.parameters.SupermajoritySeats):
 		panel.DeadlineRound = min(panel.DeadlineRound, uint64(c.sealedRound)+c.countRounds(2*minVotingPeriod))
-	case downtimeSeats >= c.getMajority():
+	case tally.Unavailable >= c.getMajority():
 		c.shortenDeadline(openCase, panel)
 	}
 }
@@ -194,9 +200,69 @@ func (c *Court) isUnreachable(panel *apiv1.Panel) bool {
 // showsSharedOutage reports whether a majority found the accused down, and over half of those seats could not reach many
 // of their control relays either. Under rules 1 no ballot has these fields.
 func (c *Court) showsSharedOutage(panel *apiv1.Panel, tally Tally) bool {
-	witnessCount := countSeats(panel, func(ballot *apiv1.CastVote) bool {
-		return ballot.Finding == apiv1.Finding_FINDING_UNAVAILABLE && ballot.UnreachableControlCount > 0 &&
-			100*uint64(ballot.UnreachableControlCount) >= rules.UnreachableControlPercent*uint64(ballot.ControlCount)
-	})
-	return tally.countDowntime() >= c.getMajority() && 2*witnessCount > tally.countDowntime()
+	return tally.countDowntime() >= c.getMajority() && 2*countSeats(panel, witnessesSharedOutage) > tally.countDowntime()
+}
+
+func witnessesSharedOutage(ballot *apiv1.CastVote) bool {
+	return ballot.Finding == apiv1.Finding_FINDING_UNAVAILABLE && ballot.UnreachableControlCount > 0 &&
+		100*uint64(ballot.UnreachableControlCount) >= rules.UnreachableControlPercent*uint64(ballot.ControlCount)
+}
+
+// selectMajorityHint returns the hint that a majority of a jury's seats gave, or nil.
+func (c *Court) selectMajorityHint(panel *apiv1.Panel) *apiv1.SamplingHint {
+	for _, vote := range panel.GetVotes() {
+		hint := vote.Ballot.Samples.GetHint()
+		if countSeats(panel, func(ballot *apiv1.CastVote) bool { return ballot.Samples.GetHint().EqualVT(hint) }) >= c.getMajority() {
+			return hint.CloneVT()
+		}
+	}
+	return nil
+}
+
+// backdateSuspicion takes a period that a jury proved or a sentinel alleges, or nil. A restart does not count.
+func (c *rules2) backdateSuspicion(openCase *apiv1.Case, period *apiv1.DowntimePeriod) {
+	if period.GetEndedAtMs()-period.GetStartedAtMs() > rules.GetExcusedRestart(c.epochLength).Milliseconds() {
+		openCase.SuspectedSinceMs = min(openCase.SuspectedSinceMs, period.StartedAtMs)
+	}
+}
+
+// applyPathFaults sends a sentinel's accusation of path faults to a jury, unless flags have obtained one. The sentinel
+// is as certain as a juror, and a screening would miss a relay that fails a tenth of its subscriptions.
+func (c *rules2) applyPathFaults(openCase *apiv1.Case) {
+	if slices.ContainsFunc(openCase.Panels, isJury) || openCase.IsConfirmed && openCase.Charge == apiv1.Charge_CHARGE_DROPPING {
+		return
+	}
+	for _, evidence := range openCase.SentinelEvidence {
+		if !evidence.Record.HasPathFaults {
+			continue
+		}
+		openCase.SamplingHint = evidence.Record.Samples.Hint.CloneVT()
+		if hasLivePanel(openCase) || openCase.NextPanelKind == apiv1.PanelKind_PANEL_KIND_SCREENING {
+			openCase.RedrawCount = 0
+			c.enqueueCase(openCase, apiv1.PanelKind_PANEL_KIND_FIRST_JURY)
+		}
+	}
+}
+
+// delaysSampling reports whether a case's first panel would sample too early. Intermittent downtime must outlast an excused
+// outage, which takes longer than its proof. After a verdict on a record, the sentinel's next one would replace the panel.
+func (c *rules2) delaysSampling(waiting *apiv1.Case) bool {
+	switch hint := waiting.SamplingHint; {
+	case len(waiting.Panels) > 0 || waiting.IsConfirmed:
+		return false
+	case hint != nil:
+		return !hint.IsMostlyDown && !hint.IsAged && c.now.Sub(protocol.Timestamp(waiting.SuspectedSinceMs)) < rules.GetDowntimeWatch(c.epochLength)
+	}
+	return waiting.PreviousVerdict == apiv1.Verdict_VERDICT_UNPAID && !IsSupported(waiting) && uint64(c.sealedRound) < waiting.QueuedRound+c.countRounds(c.epochLength)
+}
+
+func getHintedSeatMessages(hint *apiv1.SamplingHint) uint64 {
+	count := uint64(rules.DowntimeSeatMessages)
+	if hint.IsMostlyDown {
+		count /= 2
+	}
+	if hint.IsLate || hint.IsAged || !hint.IsTotal {
+		count += count / 2
+	}
+	return count
 }

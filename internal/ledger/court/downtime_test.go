@@ -154,3 +154,40 @@ func TestMalformedDowntimeIsRejected(t *testing.T) {
 	}
 	require.True(t, before.EqualVT(f.Snapshot()))
 }
+
+func TestIntermittentDowntimeEjectsOnceItOutlastsAnOutage(t *testing.T) {
+	for _, excessMs := range []int64{0, 1} {
+		f := newRules2Fixture(t)
+		caseID := f.startJury(flaggerID, accusedID)
+		f.advanceRounds(100)
+		untilMs := f.GetCase(caseID).OpenedAtMs + rules.GetExcusedOutage(epochLength).Milliseconds() + excessMs
+		f.castDowntime(caseID, 21, f.getRecentOutage(30*time.Second), func(ballot *apiv1.CastVote) { ballot.Samples.IntermittentUntilMs = untilMs })
+		require.Equal(t, []apiv1.Verdict{apiv1.Verdict_VERDICT_UNPAID, apiv1.Verdict_VERDICT_EJECTED}[excessMs], f.findCase(caseID).Verdict)
+	}
+}
+
+func TestWitnessOfASharedOutageDoesNotEject(t *testing.T) {
+	f := newRules2Fixture(t)
+	caseID := f.startJury(flaggerID, accusedID)
+	f.advanceRounds(100)
+	f.castDowntime(caseID, 7, f.getRecentOutage(100*time.Second), nil)
+	f.castDowntime(caseID, 14, f.getRecentOutage(100*time.Second), func(ballot *apiv1.CastVote) {
+		ballot.ControlCount, ballot.UnreachableControlCount = rules.ControlRelayCount, rules.ControlRelayCount/5
+	})
+	require.Equal(t, apiv1.Verdict_VERDICT_UNPAID, f.findCase(caseID).Verdict)
+}
+
+func TestPathFaultsReplaceAScreeningWithAHintedJury(t *testing.T) {
+	f := newRules2Fixture(t)
+	caseID := f.flagRelay(flaggerID, accusedID)
+	f.countRoundsToPanel(caseID)
+	hint := &apiv1.SamplingHint{IsTotal: true}
+	_, err := f.SubmitSentinelRecord(1, &apiv1.SentinelRecord{
+		AccusedId: uint32(accusedID), Charge: apiv1.Charge_CHARGE_UNAVAILABLE, HasPathFaults: true,
+		Samples: &apiv1.SampleSummary{SampleCount: 9, UnavailableCount: 9, Hint: hint},
+	})
+	require.NoError(t, err)
+	f.countRoundsToPanel(caseID)
+	require.Equal(t, apiv1.PanelKind_PANEL_KIND_FIRST_JURY, court.GetCurrentPanel(f.GetCase(caseID)).Kind)
+	require.True(t, hint.EqualVT(f.GetCase(caseID).SamplingHint))
+}

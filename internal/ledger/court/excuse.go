@@ -8,9 +8,18 @@ import (
 	"github.com/streamjury/streamjury/internal/rules"
 )
 
+// ExceedsExcuse reports whether a juror's samples, with the downtime that earlier juries proved, eject the accused of
+// openCase. It is the only definition of how much downtime does. Jurors call it to learn when they can stop.
+//
+// A proof of intermittent downtime is enough for the bound of P2. It must also outlast an excused outage, so that an
+// overload or a lossy link costs no more than an outage of the same length.
+func ExceedsExcuse(openCase *apiv1.Case, priorDowntime []*apiv1.DowntimePeriod, samples *apiv1.SampleSummary, epochLength time.Duration) bool {
+	return samples.GetIntermittentUntilMs() > openCase.GetSuspectedSinceMs()+rules.GetExcusedOutage(epochLength).Milliseconds() ||
+		!IsExcused(append(slices.Clip(priorDowntime), samples.GetDowntime()), epochLength)
+}
+
 // IsExcused reports whether one outage and one restart, each of which may recur every three epochs, can account for all
-// of the periods. It is the only definition of how much downtime ejects a relay. Periods that began more than three
-// epochs before the end of the last one do not count.
+// of the periods. Periods that began more than three epochs before the end of the last one do not count.
 func IsExcused(periods []*apiv1.DowntimePeriod, epochLength time.Duration) bool {
 	cycleMs := rules.WindowEpochs * epochLength.Milliseconds()
 	outage := excuse{lengthMs: rules.GetExcusedOutage(epochLength).Milliseconds(), cycleMs: cycleMs}

@@ -30,11 +30,16 @@ func GetVotingPeriod(record *apiv1.Case, kind apiv1.PanelKind, epochLength time.
 	period := 2 * epochLength
 	switch task := GetCurrentPanel(record).GetTask(); {
 	case task == taskConnect:
-		period = rules.GetDowntimeWatch(epochLength) + rules.GetExcusedRestart(epochLength)
+		// After a verdict on downtime one jury can outlast the excuses, because the time between juries counts for nothing.
+		if period = rules.GetDowntimeWatch(epochLength) + rules.GetExcusedRestart(epochLength); len(record.GetPriorDowntime()) > 0 {
+			period += rules.GetExcusedOutage(epochLength)
+		}
 	case task == taskConfirmRecord, task != taskSample && hasEvidence(record):
 		period = epochLength / 4
 	case kind == apiv1.PanelKind_PANEL_KIND_SCREENING && record.GetPriorCaseCount() == 0:
 		period = epochLength / 2
+	case record.GetSamplingHint() != nil: // Parts of the excuses do not shrink with the epoch.
+		period += rules.GetExcusedRestart(epochLength)
 	}
 	return max(period, minVotingPeriod)
 }

@@ -1,6 +1,7 @@
 package court
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -110,7 +111,7 @@ func selectRecord(openCase *apiv1.Case) (selected *apiv1.SentinelEvidence) {
 	return selected
 }
 
-// reviseCase lets only a conclusive record end a running panel, and never the absence that the accused can time.
+// reviseCase lets only a conclusive record end a running jury, and never the absence that the accused can time.
 func (c *rules2) reviseCase(openCase *apiv1.Case, _ bool) {
 	service := c.getService(openCase.AccusedId)
 	if service != ServiceActive && len(openCase.Flags) > 0 {
@@ -119,6 +120,10 @@ func (c *rules2) reviseCase(openCase *apiv1.Case, _ bool) {
 	if service == ServiceDown && openCase.AbsenceEvidence != nil {
 		openCase.NeedsConnectionTest = true
 	}
+	for _, evidence := range openCase.SentinelEvidence {
+		c.backdateSuspicion(openCase, evidence.Record.Samples.GetDowntime())
+	}
+	c.applyPathFaults(openCase)
 	panel := GetCurrentPanel(openCase)
 	if record := selectRecord(openCase); record != nil && hasLivePanel(openCase) && c.supersedesPanel(record.Record, panel) {
 		c.enqueueCase(openCase, panel.Kind)
@@ -139,6 +144,10 @@ func (c *rules2) noteQueued(waiting *apiv1.Case) {
 	panel := GetCurrentPanel(waiting)
 	if panel == nil {
 		waiting.PriorDowntime = c.listDowntime(protocol.RelayID(waiting.AccusedId))
+		waiting.SuspectedSinceMs = cmp.Or(waiting.SuspectedSinceMs, waiting.OpenedAtMs)
+		for _, period := range waiting.PriorDowntime {
+			c.backdateSuspicion(waiting, period)
+		}
 		return
 	}
 	tally := CountVotes(panel)

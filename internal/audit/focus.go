@@ -1,0 +1,86 @@
+package audit
+
+import (
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+)
+
+// briefWindowEpochs is the least duration of a window that ends at its first batch. It costs nothing on a relay that
+// delivers, is rarely empty, and averages out the bursts in the loss that it counts.
+const briefWindowEpochs = 0.05
+
+// focus adapts an audit to the kind of downtime that its samples, or another auditor's, have shown. Like a change of
+// rate it only alters exposure, so the evidence stays valid whatever the hint.
+type focus struct {
+	// sampler, when set, is the only one in use. It spends up to messagesPerEpoch, on up to samplesPerEpoch.
+	sampler                           *sampler
+	messagesPerEpoch, samplesPerEpoch float64
+
+	// Of the failedCount samples with downtime, totalCount got no batch in time, and backupCount aged as a backup link.
+	failedCount, totalCount, backupCount int
+	// lateCount is the number of samples with a late frame, whether or not a control confirmed it.
+	lateCount int
+}
+
+func (f *focus) addSample(sample *Sample) {
+	if sample.pairing.hasLateFrame {
+		f.lateCount++
+	}
+	if sample.getDowntimeLoss() == 0 {
+		return
+	}
+	if f.failedCount++; sample.delivered.frames == 0 {
+		f.totalCount++
+	}
+	if sample.window.isBackup {
+		f.backupCount++
+	}
+}
+
+// describeFailures returns the hint for the sampler's estimate of downtime. A few failures in a row may be chance.
+func (s *sampler) describeFailures(estimate downtime) *apiv1.SamplingHint {
+	f, isAged := &s.suspect.focus, s.index == agedSampler
+	return &apiv1.SamplingHint{
+		IsTotal: 2*f.totalCount >= f.failedCount, IsLate: s.suspect.showsLateness(), IsAged: isAged, SparesBackups: isAged && f.backupCount == 0,
+		IsMostlyDown: estimate.failedCount > minConclusiveCount*(1+estimate.servedCount),
+	}
+}
+
+// getRate returns a sampler's messages per epoch.
+func (f *focus) getRate(current *sampler, defaultRate float64) float64 {
+	switch f.sampler {
+	case nil:
+		return defaultRate
+	case current:
+		return min(f.messagesPerEpoch, f.samplesPerEpoch*current.meanCost.messages)
+	}
+	return 0
+}
+
+func (s *sampler) setHint(hint *apiv1.SamplingHint, epochLength time.Duration) {
+	if !hint.EqualVT(s.hint) {
+		s.hint = hint
+		s.planStreams(epochLength)
+	}
+}
+
+// adaptWindow keeps a short window for lateness, which may end long before a silence does.
+func (s *sampler) adaptWindow(planned window, epochLength time.Duration) window {
+	if planned.isBrief = s.hint.GetIsTotal(); planned.isBrief && !s.hint.GetIsLate() {
+		duration := max(planned.duration, scaleDuration(epochLength, briefWindowEpochs))
+		planned.extension = duration.Seconds()/planned.duration.Seconds() - 1
+		planned.duration, planned.meanMessages = duration, planned.countMessages(duration)
+	}
+	return planned
+}
+
+func (s *sampler) getBackupProbability(planned window) float64 {
+	if s.hint.GetIsAged() && !s.hint.GetSparesBackups() {
+		return 1
+	}
+	return planned.getBackupProbability()
+}
+
+// showsLateness reports whether late frames are frequent enough, among the relay's faults, to pay for paired controls.
+func (s *suspect) showsLateness() bool { return 2*s.focus.lateCount > int(s.countFailed()) }

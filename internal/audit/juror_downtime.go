@@ -1,0 +1,97 @@
+package audit
+
+import (
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/rules"
+)
+
+const (
+	// focusedBudgetShare of a seat's budget is spent in an epoch. A longer test would be charged a second allowance, and the
+	// rest of the budget shows that the downtime outlasts an excused outage.
+	focusedBudgetShare = 0.8
+	// failuresPerEpoch is as many failed samples as a proof needs, and leaves few gaps in the estimate of a long outage.
+	failuresPerEpoch = 26.0
+)
+
+// downtimeWatch is what a seat has seen of the accused's downtime in samples.
+type downtimeWatch struct {
+	// provingSampler is the first whose evidence showed more downtime than the allowance.
+	provingSampler *sampler
+	logValue       float64
+	// isIntermittent is true once the evidence has shown that without any two runs of failures.
+	isIntermittent bool
+	// Of the sampleCount samples, failedCount had downtime, and servedCount others got a batch.
+	sampleCount, failedCount, servedCount float64
+}
+
+func (w *downtimeWatch) addSample(sample *Sample) {
+	if w.sampleCount++; sample.getDowntimeLoss() > 0 {
+		w.failedCount++
+	} else if sample.delivered.frames > 0 {
+		w.servedCount++
+	}
+}
+
+// followHint gives all of the e-value's weight to the hinted samples. It must precede the seat's first sample.
+func (s *seat) followHint(hint *apiv1.SamplingHint, epochLength time.Duration) {
+	if s.focus.sampler = &s.samplers[freshSampler]; hint.GetIsAged() {
+		s.focus.sampler = &s.samplers[agedSampler]
+	}
+	if s.focus.sampler.setHint(hint, epochLength); hint.GetIsMostlyDown() {
+		s.watch.sampleCount, s.watch.failedCount = 1, 1
+	}
+	weights := [measureCount]float64{measureAnchored: 0.5, measureOpening: 0.5}
+	if hint.GetIsTotal() {
+		weights = [measureCount]float64{measureOpening: 1}
+	}
+	s.focus.sampler.evidence = &evidence{weights: weights, isBrief: true}
+}
+
+// summarizeDowntime returns the summary of a ballot of downtime, or nil if neither samples nor handshakes prove any.
+func (s *seat) summarizeDowntime(now time.Time, epochLength time.Duration) *apiv1.SampleSummary {
+	w, found := &s.watch, proof{class: classPath, downtime: s.reachability.longestOutage}
+	if w.provingSampler != nil {
+		sampled := w.provingSampler.history.estimateDowntime(classPath, time.Time{}, now, epochLength)
+		if w.isIntermittent || sampled.total >= found.downtime.total {
+			found = proof{class: classPath, logValue: w.logValue, downtime: sampled, sampler: w.provingSampler}
+		}
+	}
+	if found.downtime.failedCount == 0 {
+		return nil
+	}
+	found.isIntermittent = w.isIntermittent
+	return s.summarizeSamples(now, found)
+}
+
+// paceSamples spends little on a relay that is mostly down, and nothing while only time can complete a proof. It lets the seat
+// continue for as long as the accused keeps failing.
+func (s *seat) paceSamples(now time.Time, hasFailed bool, epochLength time.Duration) {
+	w, share, failureCount := s.watch, focusedBudgetShare, failuresPerEpoch
+	age := scaleDuration(epochLength, windowClasses[s.focus.sampler.index].ageEpochs)
+	if w.isIntermittent {
+		s.pausedUntil = time.UnixMilli(s.record.GetSuspectedSinceMs()).Add(rules.GetExcusedOutage(epochLength) - age)
+		share = min(share, s.budget.fill*epochLength.Seconds()/rules.GetDowntimeWatch(epochLength).Seconds())
+	} else if w.failedCount <= w.servedCount {
+		failureCount += failureCount / 2 // The excused runs hold some of them.
+	}
+	s.focus.messagesPerEpoch, s.focus.samplesPerEpoch = share*s.budget.capacity.messages, failureCount*max(1, w.sampleCount)/w.failedCount
+	if hasFailed {
+		s.voteAt = now.Add(max(0, s.pausedUntil.Sub(now)) + age + rules.GetDowntimeWatch(epochLength))
+	}
+}
+
+// isExhausted reports whether a seat that follows downtime can learn nothing more.
+func (s *seat) isExhausted() bool {
+	return s.focus.sampler != nil && s.runningCount+len(s.unverified) == 0 && s.reachability.outage.failedCount == 0 &&
+		s.budget.fill < s.budget.getShare(s.focus.sampler.meanCost)
+}
+
+// hasLongOutage reports whether a verdict is due on an outage that is still excused. It suspends an unreachable relay, and
+// records the outage's start, after which a few samples of any later jury can eject.
+func (s *seat) hasLongOutage(summary *apiv1.SampleSummary, epochLength time.Duration) bool {
+	watch := rules.GetDowntimeWatch(epochLength)
+	return s.panel.GetTask() == apiv1.PanelTask_PANEL_TASK_SAMPLE && s.reachability.outage.total >= watch ||
+		len(s.record.GetPriorDowntime()) == 0 && !s.watch.isIntermittent && summary.GetDowntime().GetDownMs() >= watch.Milliseconds()
+}

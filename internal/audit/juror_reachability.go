@@ -1,0 +1,112 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/subscribercore"
+)
+
+const (
+	// handshakesPerEpoch spaces the attempts to reach the accused so that a restart fails about two.
+	handshakesPerEpoch = 40
+	// maxControls is the number of other relays of which one must answer before a failure counts.
+	maxControls = 3
+)
+
+// reachability is what a seat learns from handshakes: the outages of an accused that owes no samples, and whether other
+// relays share an outage.
+type reachability struct {
+	// handshakeAt is the time of the next attempt. It is zero while an attempt or a survey is in progress.
+	handshakeAt time.Time
+	// hasDisconnection is true once a sample has failed for lack of a connection.
+	hasDisconnection bool
+	// outage covers the handshakes that failed since the last one that completed. longestOutage has minConclusiveCount
+	// of them, or none.
+	outage, longestOutage downtime
+	// worstSurvey has the most failures of the surveyCount surveys.
+	worstSurvey SurveyEnded
+	surveyCount int
+}
+
+// awaitsHandshakes is false for a nil seat.
+func (s *seat) awaitsHandshakes() bool {
+	return s != nil && !s.hasVoted && s.reachability.handshakeAt.IsZero()
+}
+
+// needsHandshakes reports whether the accused cannot be expected to serve a sample, or may be cut off from this juror.
+func (s *seat) needsHandshakes() bool {
+	isOffStreams := s.isAbsent || !s.targetAt.IsZero() && len(s.streams) == 0
+	return s.panel.GetTask() == apiv1.PanelTask_PANEL_TASK_CONNECT ||
+		s.panel.GetTask() == apiv1.PanelTask_PANEL_TASK_SAMPLE && (isOffStreams || s.reachability.hasDisconnection)
+}
+
+// noteDisconnection makes the first handshake precede any vote on a failed connection.
+func (s *seat) noteDisconnection(now time.Time) {
+	r := &s.reachability
+	if !r.hasDisconnection && !r.handshakeAt.IsZero() {
+		r.handshakeAt = now
+	}
+	r.hasDisconnection = true
+}
+
+func (j *Juror) attemptDueHandshake(now time.Time, held *seat) {
+	if !isDue(now, held.reachability.handshakeAt) {
+		return
+	} else if !held.needsHandshakes() {
+		j.scheduleHandshake(now, held)
+		return
+	}
+	attempt, holders := AttemptHandshake{Relay: held.relay}, held.panel.GetSeats()
+	for _, index := range j.config.Random.Perm(len(holders)) {
+		control := protocol.RelayID(holders[index])
+		if control != j.config.Self && control != held.relay && len(attempt.Controls) < maxControls && !slices.Contains(attempt.Controls, control) {
+			attempt.Controls = append(attempt.Controls, control)
+		}
+	}
+	held.reachability.handshakeAt, j.actions = time.Time{}, append(j.actions, attempt)
+	held.budget.spendMessages(now, exchangeMessages)
+}
+
+// scheduleHandshake varies the interval while it looks for an outage, or it could miss every period of a flapping one.
+func (j *Juror) scheduleHandshake(now time.Time, held *seat) {
+	r, interval := &held.reachability, j.config.EpochLength/handshakesPerEpoch
+	if r.hasDisconnection && r.outage.failedCount == 0 {
+		interval = scaleDuration(interval, 1+j.config.Random.Float64())
+	}
+	r.handshakeAt = now.Add(interval)
+}
+
+func (j *Juror) applyHandshake(now time.Time, held *seat, result HandshakeEnded) {
+	r := &held.reachability
+	j.scheduleHandshake(now, held)
+	if result.IsReachable {
+		if r.outage = (downtime{}); held.panel.GetTask() == apiv1.PanelTask_PANEL_TASK_CONNECT {
+			held.sampleCount, held.voteAt, held.hasReachedAccused = held.sampleCount+1, now, true
+		}
+		return
+	} else if !result.IsControlReachable {
+		return
+	}
+	r.outage.firstAt, r.outage.lastAt = subscribercore.GetEarliest(r.outage.firstAt, now), now
+	r.outage.total, r.outage.failedCount = r.outage.getSpan(), r.outage.failedCount+1
+	held.sampleCount, held.failedCounts[classPath] = held.sampleCount+1, held.failedCounts[classPath]+1
+	if r.outage.failedCount >= minConclusiveCount && r.outage.total > r.longestOutage.total {
+		r.longestOutage = r.outage
+	}
+	// A short outage can end before its survey does, so the first few get one each.
+	if r.outage.failedCount == 1 && r.surveyCount < minConclusiveCount && !held.isScreening() {
+		r.surveyCount, r.handshakeAt = r.surveyCount+1, time.Time{}
+		held.budget.spendMessages(now, exchangeMessages*rules.ControlRelayCount)
+		j.actions = append(j.actions, SurveyRelays{Accused: held.relay, Count: rules.ControlRelayCount})
+	}
+}
+
+func (j *Juror) applySurvey(now time.Time, held *seat, survey SurveyEnded) {
+	if j.scheduleHandshake(now, held); survey.FailedCount >= held.reachability.worstSurvey.FailedCount {
+		held.reachability.worstSurvey = survey
+	}
+}

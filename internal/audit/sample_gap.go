@@ -1,0 +1,67 @@
+package audit
+
+import (
+	"time"
+
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/subscribercore"
+)
+
+// declaredGap is the longest run of messages that the sampled relay declared lost. A publisher may have discarded them,
+// so a sample's declared loss counts only if a control can repair one of them, chosen at random.
+type declaredGap struct {
+	after      protocol.Sequence
+	count      uint64
+	declaredAt time.Time
+
+	control      link
+	controlCount int
+}
+
+func (g *declaredGap) addRun(now time.Time, after protocol.Sequence, count uint64) {
+	if count > g.count {
+		g.after, g.count, g.declaredAt = after, count, now
+	}
+}
+
+// completeSample ends the sample, once the controls have answered for its declared gap.
+func (s *Sample) completeSample(now time.Time) []LinkAction {
+	g := &s.gap
+	s.closeLink(now, &s.link)
+	s.closeLink(now, &s.outage.control)
+	s.closeLink(now, &s.pairing.control)
+	if g.control.Link != nil && isDue(now, s.wakeAt) {
+		s.closeLink(now, &g.control)
+	}
+	switch {
+	case g.control.Link != nil:
+	case g.count == 0 || s.getLoss(classDeclared) == 0:
+		s.endedAt = now
+	case g.controlCount == len(s.Ticket.Controls):
+		s.loss[measureAnchored][classDeclared], s.loss[measureOpening][classDeclared], s.endedAt = 0, 0, now
+	default:
+		g.control = s.openLink(now, s.Ticket.Controls[g.controlCount], subscribercore.Mode{Start: subscribercore.StartRepairOnly})
+		g.controlCount, s.wakeAt = g.controlCount+1, now.Add(subscribercore.DefaultConnectTimeout)
+	}
+	return s.actions
+}
+
+func (s *Sample) observeGapControl(now time.Time, event subscribercore.LinkEvent) {
+	g := &s.gap
+	after := g.after + protocol.Sequence(uint64(s.openedAt.UnixMicro())%g.count)
+	switch event.Kind {
+	case subscribercore.LinkAck:
+		if g.control.fedAt.IsZero() {
+			g.control.fedAt = now
+			s.sendRequest(&g.control, RepairLink, subscribercore.Mode{After: after})
+		}
+	case subscribercore.LinkRepairData:
+		s.cost.add(cost{messages: float64(event.Header.MessageCount), frames: 1}, 1)
+		if s.closeLink(now, &g.control); event.Header.FirstSequence <= after+1 && after < event.Header.GetHead().Sequence {
+			g.count = 0
+		}
+	case subscribercore.LinkRepairEnd, subscribercore.LinkClosed:
+		s.closeLink(now, &g.control)
+	default:
+	}
+}
