@@ -132,6 +132,10 @@ func (s *Stream) advanceElection(now time.Time) {
 			}
 			s.retractCertainty(now)
 		}
+		// A relay that has given the generation to another run stops a running publisher, but only repeats a claim.
+		if s.countFeeds((*feed).isAwaitingAttach) > 0 && now.Sub(e.answeredAt) < minorityTimeout {
+			return
+		}
 		if s.countFeeds(func(feed *feed) bool { return feed.followsRun }) >= requiredCount {
 			s.phase, s.actions.HasProgress = phaseRunning, true
 			// From here on the verifier refuses higher generations under the replaced key.

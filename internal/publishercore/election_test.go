@@ -196,6 +196,17 @@ func TestSimultaneousStartsNeverShareAGeneration(t *testing.T) {
 	require.ErrorIs(t, left.flushMessages(), ErrSuperseded)
 }
 
+func TestTieAtOneRelayDoesNotStopTheRunThatHasTheMajority(t *testing.T) {
+	w := newWorld(t)
+	ended := w.addPublisher(nil, 0, 1, 2)
+	w.waitUntil(func() bool { return ended.phase == phaseClaiming })
+	ended.disconnectRelays(0, 1, 2)
+	ended.End(w.now, errClosed)
+	ended.connectRelays(4)
+	w.startPublisher().publishConfirmed("a")
+	require.Equal(t, []string{"a"}, w.readStream(4, wire.Position{}))
+}
+
 func TestRelayCannotSupersedeWithAnInvalidProof(t *testing.T) {
 	w, replacedKey := newWorld(t), identity.NewKeyFromSeed([32]byte{9})
 	p := w.startConfiguredPublisher(func(config *Config, _ *Route) { config.PreviousKey = replacedKey.Public() })
