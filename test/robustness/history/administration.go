@@ -49,20 +49,21 @@ func checkLedgerTime(h *History, report reportFunc) {
 	const clockTolerance = 50 * time.Millisecond
 	maxLeaderLead := 2*min(max(h.Epoch/80, 250*time.Millisecond), 2*time.Second) + 2*time.Second
 	for _, read := range slices.Concat(h.NetworkReads, h.LocalReads) {
-		maxLead, leaderLead := clockTolerance, time.Duration(0)
+		maxLead, minorityLead, leaderLead := clockTolerance, time.Duration(0), time.Duration(0)
 		for _, step := range h.ClockSteps {
 			if step.Offset <= 0 || step.Start >= read.End {
 				continue
 			}
-			slew, timeSinceEnd := (min(step.End, read.End)-step.Start)/10, max(0, read.End-step.End)
-			switch {
+			switch slew := (min(step.End, read.End) - step.Start) / 10; {
 			case step.IsMajority:
 				maxLead += slew
 			case step.HasRestart:
-				leaderLead = max(leaderLead, maxLeaderLead-timeSinceEnd)
+				minorityLead = maxLeaderLead
 			default:
-				leaderLead = max(leaderLead, min(slew, maxLeaderLead)-timeSinceEnd)
+				minorityLead = min(slew, maxLeaderLead)
 			}
+			// A node that is stepped forward again returns at once to the lead that it had accepted.
+			leaderLead = max(leaderLead, minorityLead-max(0, read.End-step.End))
 		}
 		if lead := h.convertLedgerTime(read.TimeMs) - read.End; lead > maxLead+leaderLead {
 			report("time_ms of read %+v leads the true time by %v, expected at most %v", read, lead, maxLead+leaderLead)
