@@ -26,12 +26,18 @@ func NewEndorsementURI(endorsement []byte) *url.URL {
 	return &url.URL{Scheme: "streamjury", Opaque: base64.RawURLEncoding.EncodeToString(endorsement)}
 }
 
+// NewPendingEndorsementURI replaces NewEndorsementURI while an issuer does not know whether its key has an endorsement.
+func NewPendingEndorsementURI() *url.URL { return &url.URL{Scheme: "streamjury", Opaque: "pending"} }
+
 func (t Trust) verifyConnection(state tls.ConnectionState) error {
 	issuerKey, err := transport.GetPeerKey(state)
 	if err != nil || issuerKey == t.ServiceKey {
 		return err
 	}
 	if uris := state.PeerCertificates[0].URIs; len(uris) == 1 {
+		if uris[0].String() == NewPendingEndorsementURI().String() {
+			return fmt.Errorf("the issuer has yet to learn the endorsement of its key %s", issuerKey)
+		}
 		endorsement, _ := base64.RawURLEncoding.DecodeString(uris[0].Opaque) // A damaged endorsement does not verify.
 		if serial, err := ticket.VerifyEndorsement(endorsement, t.SponsorKey, issuerKey); err == nil && serial >= t.MinSerial {
 			return nil

@@ -19,12 +19,12 @@ import (
 // endorsementRequestInterval also gives the ledger time to answer first.
 const endorsementRequestInterval = time.Second
 
-// recoverEndorsement lets a daemon that starts with a new service key serve while the ledger is down. Subscribers trust
-// the key only with its endorsement, and every relay that accepts the key's tickets has that.
+// recoverEndorsement lets a daemon whose cache is older than its endorsement serve while the ledger is down. Subscribers
+// need the endorsement to trust a new service key, and every relay that accepts the key's tickets has it.
 func (d *daemon) recoverEndorsement(ctx context.Context) {
 	for retry.Sleep(ctx, endorsementRequestInterval) == nil {
 		snapshot := d.view.GetSnapshot()
-		if snapshot.GetOwnSponsor() == nil || snapshot.HasSponsorKey(d.config.ServiceKey.Public().Bytes()) {
+		if !snapshot.LacksEndorsement(d.config.ServiceKey.Public().Bytes()) {
 			return
 		}
 		var requests errgroup.Group
@@ -35,7 +35,7 @@ func (d *daemon) recoverEndorsement(ctx context.Context) {
 			break
 		}
 		if err := requests.Wait(); d.view.GetSnapshot() == snapshot {
-			d.config.Logger.Warn("neither the ledger nor a relay has confirmed this service key, so the daemon issues no tickets", "error", err)
+			d.config.Logger.Warn("neither the ledger nor a relay has supplied the endorsement of this service key", "error", err)
 		}
 	}
 }
@@ -52,7 +52,7 @@ func (d *daemon) adoptEndorsement(ctx context.Context, route *apiv1.StreamRoute,
 		return err
 	}
 	connection.Close()
-	sponsorKey, _ := identity.NewPublicKey(route.GetSponsorKey()) // An absent key verifies nothing.
+	sponsorKey, _ := identity.NewPublicKey(d.view.GetSnapshot().GetOwnSponsor().GetKey()) // An absent key verifies nothing.
 	cachedKey, _ := identity.NewPublicKey(route.GetServiceKey())
 	cachedSerial, _ := ticket.VerifyEndorsement(route.GetServiceKeyEndorsement(), sponsorKey, cachedKey) // It is 0 without one.
 	serial, err := ticket.VerifyEndorsement(ack.GetServiceKeyEndorsement(), sponsorKey, key.Public())

@@ -192,22 +192,26 @@ func (d *daemon) runServices(ctx context.Context) error {
 // followSponsor keeps the certificate's endorsement current, and closes ready once the sponsor is known.
 func (d *daemon) followSponsor(ctx context.Context, ready chan<- struct{}) error {
 	signalReady := sync.OnceFunc(func() { close(ready) })
-	var known *apiv1.Sponsor
+	var knownURI string
 	hasWarned := false
 	for snapshot := range d.view.Follow(ctx) {
 		sponsor := snapshot.GetOwnSponsor()
 		if sponsor == nil && !hasWarned {
 			d.config.Logger.Warn("no sponsor has registered this service key, so the daemon issues no tickets", "service_key", d.config.ServiceKey.Public())
 		}
-		if hasWarned = sponsor == nil; sponsor == known || !snapshot.HasSponsorKey(d.config.ServiceKey.Public().Bytes()) {
+		key, uri := d.config.ServiceKey.Public().Bytes(), issuerclient.NewEndorsementURI(sponsor.GetServices().GetEndorsement())
+		if snapshot.LacksEndorsement(key) {
+			uri = issuerclient.NewPendingEndorsementURI()
+		}
+		if hasWarned = sponsor == nil; uri.String() == knownURI || !snapshot.HasSponsorKey(key) {
 			continue
 		}
-		certificate, err := transport.NewCertificate(d.config.ServiceKey, issuerclient.NewEndorsementURI(sponsor.GetServices().GetEndorsement()))
+		certificate, err := transport.NewCertificate(d.config.ServiceKey, uri)
 		if err != nil {
 			return err
 		}
 		d.certificate.Store(&certificate)
-		known = sponsor
+		knownURI = uri.String()
 		signalReady()
 	}
 	return nil

@@ -8,6 +8,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -88,21 +90,26 @@ func (n *sponsorNetwork) stopIssuers() {
 
 func (n *sponsorNetwork) restartIssuers() {
 	n.stopIssuers()
-	for index, address := range n.addresses {
-		listener, err := net.Listen("tcp", address)
-		require.NoError(n.t, err)
-		ctx, cancel := context.WithCancel(n.t.Context())
-		var running sync.WaitGroup
-		var isReady atomic.Bool
-		config := sponsornode.Config{
-			Genesis: n.Genesis, ServiceKey: n.sponsor.ServiceKey, DataDirectory: n.t.TempDir(), IssuerListener: listener, IssuerIndex: index,
-			Access: issuer.Access{TokenSecrets: [][]byte{tokenSecret}}, Logger: slog.New(slog.DiscardHandler), OnReady: func() { isReady.Store(true) },
-		}
-		running.Go(func() { assert.NoError(n.t, sponsornode.Run(ctx, config)) })
-		n.stopIssuer = append(n.stopIssuer, func() { cancel(); running.Wait() })
-		n.t.Cleanup(n.stopIssuer[index])
-		n.WaitUntil("the issuer is ready", isReady.Load)
+	for index := range n.addresses {
+		n.stopIssuer = append(n.stopIssuer, n.startIssuer(index, n.t.TempDir()))
 	}
+}
+
+func (n *sponsorNetwork) startIssuer(index int, dataDirectory string) (stop func()) {
+	listener, err := net.Listen("tcp", n.addresses[index])
+	require.NoError(n.t, err)
+	ctx, cancel := context.WithCancel(n.t.Context())
+	var running sync.WaitGroup
+	var isReady atomic.Bool
+	config := sponsornode.Config{
+		Genesis: n.Genesis, ServiceKey: n.sponsor.ServiceKey, DataDirectory: dataDirectory, IssuerListener: listener, IssuerIndex: index,
+		Access: issuer.Access{TokenSecrets: [][]byte{tokenSecret}}, Logger: slog.New(slog.DiscardHandler), OnReady: func() { isReady.Store(true) },
+	}
+	running.Go(func() { assert.NoError(n.t, sponsornode.Run(ctx, config)) })
+	stop = func() { cancel(); running.Wait() }
+	n.t.Cleanup(stop)
+	n.WaitUntil("the issuer is ready", isReady.Load)
+	return stop
 }
 
 func (n *sponsorNetwork) newToken(lifetime time.Duration, withholdingLimit float64) string {
@@ -232,4 +239,28 @@ func TestPeerHasOneBudgetOfLimitedTicketsAtAllIssuers(t *testing.T) {
 	}
 	require.Empty(t, requestTickets(n.addresses[0]))
 	require.Empty(t, requestTickets(n.addresses[1]))
+}
+
+func TestCacheWithoutTheEndorsementCausesNoFinalRefusal(t *testing.T) {
+	n := startSponsorNetwork(t)
+	n.stopIssuer[0]()
+	endorsed, err := n.Client.GetSponsor(n.NewContext(), n.sponsor.ID)
+	require.NoError(t, err)
+	unendorsed, dataDirectory := endorsed.Services.CloneVT(), t.TempDir()
+	unendorsed.Endorsement = nil
+	n.Submit(n.sponsor.Key, transaction.NewBody(unendorsed))
+	stop := n.startIssuer(0, dataDirectory)
+	n.WaitUntil("the view is saved", func() bool { _, err := os.Stat(filepath.Join(dataDirectory, "view")); return err == nil })
+	stop()
+	n.Submit(n.sponsor.Key, transaction.NewBody(endorsed.Services))
+	n.StopNode(1)
+	n.startIssuer(0, dataDirectory)
+	isGranted := func() bool {
+		_, err := n.newSession(n.sponsor.Key).RequestGrant(n.NewContext(), n.newToken(time.Hour, 0))
+		require.NotErrorIs(t, err, issuerclient.ErrUntrusted)
+		return err == nil
+	}
+	require.False(t, isGranted())
+	n.StartNode(1)
+	n.WaitUntil("the issuer has the endorsement", isGranted)
 }

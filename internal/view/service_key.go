@@ -12,21 +12,30 @@ func (s *Snapshot) HasSponsorKey(key []byte) bool {
 	return bytes.Equal(sponsor.GetKey(), key) || bytes.Equal(sponsor.GetServices().GetServiceKey(), key)
 }
 
-// AdoptServiceKey makes the key of a sponsor's filter the service key of a view that was cached under an earlier one,
-// as the ledger has done. The caller has verified endorsement. It has no effect once the view has heard from the ledger.
+// LacksEndorsement reports whether s is a sponsor's cache without an endorsement of serviceKey, which the ledger may have.
+func (s *Snapshot) LacksEndorsement(serviceKey []byte) bool {
+	services := s.GetOwnSponsor().GetServices()
+	return s.isCached && services != nil && (len(services.Endorsement) == 0 || !s.HasSponsorKey(serviceKey))
+}
+
+// AdoptServiceKey makes the filter's key the service key of a view that LacksEndorsement, as the ledger has done. The
+// caller has verified endorsement.
 func (v *View) AdoptServiceKey(endorsement []byte) {
 	v.updateMutex.Lock()
 	defer v.updateMutex.Unlock()
 	cached, key := v.GetSnapshot(), v.config.Filter.GetSponsorKey()
-	sponsor := cached.GetOwnSponsor().CloneVT()
-	if sponsor.GetServices() == nil || cached.HasSponsorKey(key) {
+	if !cached.LacksEndorsement(key) {
 		return
 	}
-	sponsor.PreviousServiceKey, sponsor.Services.ServiceKey, sponsor.Services.Endorsement = sponsor.Services.ServiceKey, key, endorsement
+	sponsor := cached.GetOwnSponsor().CloneVT()
+	if !bytes.Equal(sponsor.Services.ServiceKey, key) {
+		sponsor.PreviousServiceKey = sponsor.Services.ServiceKey
+	}
+	sponsor.Services.ServiceKey, sponsor.Services.Endorsement = key, endorsement
 	update := &apiv1.WatchUpdate{Version: cached.Version, Sponsors: []*apiv1.Sponsor{sponsor}}
 	for _, route := range cached.Routes {
 		route = route.CloneVT()
-		route.PreviousServiceKey, route.ServiceKey, route.ServiceKeyEndorsement = route.ServiceKey, key, endorsement
+		route.SponsorKey, route.PreviousServiceKey, route.ServiceKey, route.ServiceKeyEndorsement = sponsor.Key, sponsor.PreviousServiceKey, key, endorsement
 		update.Routes = append(update.Routes, route)
 	}
 	v.publishUpdateLocked(update)

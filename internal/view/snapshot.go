@@ -28,6 +28,8 @@ type Snapshot struct {
 	// routesVersion changes whenever Routes does.
 	routesVersion uint64
 	superseded    chan struct{}
+	// isCached is true for the content of the cache file.
+	isCached bool
 }
 
 // maxClosedCases lets a consumer that skips snapshots still see its recent verdicts.
@@ -62,7 +64,7 @@ func (s *Snapshot) DiffRoutes(previous *Snapshot) (changed []*apiv1.StreamRoute,
 func (s *Snapshot) applyUpdate(update *apiv1.WatchUpdate) (next *Snapshot, recordsChanged bool) {
 	successor := *s
 	next = &successor
-	next.Version, next.superseded = update.Version, make(chan struct{})
+	next.Version, next.isCached, next.superseded = update.Version, false, make(chan struct{})
 	if update.Status != nil {
 		next.Status = update.Status
 	}
