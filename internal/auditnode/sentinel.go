@@ -7,7 +7,6 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
-	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -74,15 +73,13 @@ func (s *Sentinel) readDeliveries(ctx context.Context, snapshot *view.Snapshot) 
 	if snapshot.GetOwnSponsor() == nil { // The service key has been replaced.
 		return 0, 0, nil
 	}
-	request := &apiv1.ListStreamsRequest{SponsorId: snapshot.GetOwnSponsor().GetId(), Status: apiv1.StreamStatus_STREAM_STATUS_OPEN, Page: &apiv1.Page{Size: rpc.MaxPageSize}}
-	for page, err := range client.IteratePages(ctx, s.auditor.Client.ListStreams, request) {
-		if err != nil {
-			return 0, 0, err
-		}
-		for _, stream := range page.GetStreams() {
-			for _, subscriberCount := range stream.GetSubscriberCounts() {
-				watched += stream.GetMessagesPerEpoch() * uint64(subscriberCount)
-			}
+	list, err := s.auditor.View.ListOwnStreams(ctx, 0)
+	if err != nil {
+		return 0, 0, err
+	}
+	for _, stream := range list.Streams {
+		for _, subscriberCount := range stream.GetSubscriberCounts() {
+			watched += stream.GetMessagesPerEpoch() * uint64(subscriberCount)
 		}
 	}
 	return watched / uint64(countOwnShards(snapshot)), 0, nil

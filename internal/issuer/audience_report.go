@@ -6,10 +6,9 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/client"
-	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/traffic"
+	"github.com/streamjury/streamjury/internal/view"
 )
 
 // reportAudiences keeps the ledger's subscriber counts, from which it derives relay loads and audit weights, close
@@ -20,39 +19,35 @@ func (i *Issuer) reportAudiences(ctx context.Context) {
 	if _, err := i.config.View.WaitUntil(ctx, hasSponsor); err != nil {
 		return
 	}
-	isRead, confirmedTick := i.readTraffic(ctx, inheritUntil), -traffic.ConfirmationTicks
+	applied, confirmedTick := i.readTraffic(ctx, nil, inheritUntil), -traffic.ConfirmationTicks
 	for tick := range traffic.IterateTicks(ctx, i.epochLength) {
-		if !isRead || tick%traffic.ReadTicks == 0 {
-			isRead = i.readTraffic(ctx, inheritUntil) || isRead
-		}
+		applied = i.readTraffic(ctx, applied, inheritUntil)
 		if time.Now().After(inheritUntil) {
 			i.audiences.clearInherited()
 		}
 		isConfirmationDue := tick-confirmedTick >= traffic.ConfirmationTicks
-		if isRead && i.submitAudiences(ctx, tick, isConfirmationDue) && isConfirmationDue {
+		if applied != nil && i.submitAudiences(ctx, tick, isConfirmationDue) && isConfirmationDue {
 			confirmedTick = tick
 		}
 	}
 }
 
-// readTraffic reports whether the ledger answered.
-func (i *Issuer) readTraffic(ctx context.Context, inheritUntil time.Time) bool {
+// readTraffic applies the ledger's figures if they are newer than applied, and returns the list that now applies.
+func (i *Issuer) readTraffic(ctx context.Context, applied *view.StreamList, inheritUntil time.Time) *view.StreamList {
 	ctx, cancel := context.WithTimeout(ctx, i.getTickTimeout())
 	defer cancel()
-	routes, reported := i.getRoutes(), map[protocol.StreamID]reportedTraffic{}
-	if routes.GetOwnSponsor() == nil {
-		return false
+	// A sentinel reads at least every ReadTicks+1 ticks.
+	list, err := i.config.View.ListOwnStreams(ctx, (traffic.ReadTicks+1)*traffic.GetTickInterval(i.epochLength))
+	if err != nil {
+		i.config.Logger.Debug("cannot read the reported traffic; a later tick retries", "error", err)
 	}
-	request := &apiv1.ListStreamsRequest{SponsorId: routes.GetOwnSponsor().GetId(), Status: apiv1.StreamStatus_STREAM_STATUS_OPEN, Page: &apiv1.Page{Size: rpc.MaxPageSize}}
-	for page, err := range client.IteratePages(ctx, i.config.Ledger.ListStreams, request) {
-		if err != nil {
-			i.config.Logger.Debug("cannot read the reported traffic; a later tick retries", "error", err)
-			return false
-		}
-		for _, stream := range page.GetStreams() {
-			reported[protocol.StreamID(stream.GetId())] = reportedTraffic{
-				stream.GetMessagesPerEpoch(), stream.GetSubscriberCounts(), stream.GetUnweightedSubscriberCount(), stream.GetWebsocketPercent(), stream.GetCoveredPercent(),
-			}
+	if err != nil || list == applied {
+		return applied
+	}
+	routes, reported := i.getRoutes(), map[protocol.StreamID]reportedTraffic{}
+	for _, stream := range list.Streams {
+		reported[protocol.StreamID(stream.GetId())] = reportedTraffic{
+			stream.GetMessagesPerEpoch(), stream.GetSubscriberCounts(), stream.GetUnweightedSubscriberCount(), stream.GetWebsocketPercent(), stream.GetCoveredPercent(),
 		}
 	}
 	i.audiences.setReported(reported, func(stream protocol.StreamID) *apiv1.StreamRoute {
@@ -61,7 +56,7 @@ func (i *Issuer) readTraffic(ctx context.Context, inheritUntil time.Time) bool {
 		}
 		return nil
 	})
-	return true
+	return list
 }
 
 // submitAudiences reports whether the ledger accepted everything.

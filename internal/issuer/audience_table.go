@@ -102,9 +102,12 @@ func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
 	t.isBilling = t.isBilling || renewed.isBilled()
 	if held != nil && renewed.hasTransport(request.route, protocol.GetPrimaryPosition(held.slot, len(a.positions))) {
 		// The earlier ticket stays valid when a shorter token renews it.
-		renewed.slot, renewed.expiresAt, renewed.claims, renewed.billedWeight = held.slot, max(held.expiresAt, renewed.expiresAt), held.claims, held.billedWeight
+		renewed.slot, renewed.expiresAt = held.slot, max(held.expiresAt, renewed.expiresAt)
 	} else if err := t.assignSlotLocked(a, request, renewed); err != nil {
 		return leaseTerms{}, err
+	}
+	if held != nil {
+		renewed.claims, renewed.billedWeight = held.claims, held.billedWeight
 	}
 	a.addLease(request.subscriber, renewed, t.maxAccountLeases)
 	return t.getTermsLocked(a, request.route, renewed), nil

@@ -63,6 +63,7 @@ type View struct {
 	snapshot atomic.Pointer[Snapshot]
 	// updateMutex serializes the writers of snapshot.
 	updateMutex sync.Mutex
+	streamList  atomic.Pointer[StreamList]
 	// contactedAt is when the last update arrived; nil before the first.
 	contactedAt atomic.Pointer[time.Time]
 	// cacheStale holds a token while the cache file lacks a change.
