@@ -122,6 +122,7 @@ func (r *run) executePhases(ctx context.Context) error {
 	}
 	r.logProgress("%s network started at %s", r.scenario, r.startTime.Format(time.RFC3339Nano))
 	r.startLedgerClients(ctx)
+	r.background.Go(func() { r.recordRoutes(ctx) })
 	if err := r.injectFaults(ctx, episodes); err != nil {
 		return err
 	}

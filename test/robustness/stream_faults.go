@@ -78,14 +78,11 @@ func (r *run) listRouteRelayIDs(ctx context.Context, s *stream) (ids []uint32) {
 
 // replacePublisher calls endRun, and then starts the next run on s.publisher.
 func (f *streamInjector) replacePublisher(ctx context.Context, s *stream, endRun func() error) error {
-	earlierIDs := f.listRouteRelayIDs(ctx, s)
 	next := &history.PublisherRun{Stream: s.source.StreamName, Run: s.current.Run + 1, Handover: history.Interval{Start: f.getElapsed()}}
 	if err := endRun(); err != nil {
 		return err
 	}
-	err := f.startPublisher(ctx, s, next)
-	next.RelayIDs = slices.DeleteFunc(f.listRouteRelayIDs(ctx, s), func(id uint32) bool { return !slices.Contains(earlierIDs, id) })
-	return err
+	return f.startPublisher(ctx, s, next)
 }
 
 // switchToStandby swaps the two processes, and gives the next publisher a wrong clock if its binary permits.

@@ -70,9 +70,10 @@ func newValidHistory() *History {
 		SettlementReads: []SettlementRead{{newCall(1, 12, 13), 1, ComputeDigest(first.GetEpochSettled())}},
 		CaseReads:       []CaseRead{{newCall(2, 21, 22), 1, true, map[uint64][]uint32{9: newEjection(2).Panels[0].Seats}, apiv1.Verdict_VERDICT_EJECTED}},
 		EventReads:      []EventRead{{4, 1, ComputeDigest(first)}},
+		Routes:          []*Route{{newInterval(0, 100), "s", []uint32{1, 3}}},
 		PublisherRuns: []*PublisherRun{
 			{Stream: "s", WriteTimes: []time.Duration{1, 2, 3}},
-			{Stream: "s", Run: 1, WriteTimes: []time.Duration{4, 40 * time.Second}, Flushed: true, Handover: Interval{3, 3}, RelayIDs: []uint32{1, 3}},
+			{Stream: "s", Run: 1, WriteTimes: []time.Duration{4, 40 * time.Second}, Flushed: true, Handover: Interval{3, 3}},
 		},
 		Subscriptions: []*Subscription{
 			{Stream: "s", Gaps: []Gap{{4, 2, 2, 49, true}}, Deliveries: []Delivery{{1, 1, 0, 0}, {2, 2, 0, 1}, {4, 50, 1, 0}, {41 * time.Second, 51, 1, 1}}},

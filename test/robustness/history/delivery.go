@@ -125,6 +125,11 @@ func checkLedgerOutages(h *History, report reportFunc) {
 // checkGaps relies on the workload: every relay is honest and every subscriber keeps up. So the only permitted gap is
 // an uncertain one between two runs, and only where the later publisher could not learn the earlier one's end.
 func checkGaps(h *History, report reportFunc) {
+	// Every relay must answer: one that does not may be the only honest one of a majority that confirmed another run.
+	canProveEnd := map[*PublisherRun]bool{}
+	for _, run := range h.PublisherRuns {
+		_, canProveEnd[run] = h.listIntactRelays(run)
+	}
 	for index, subscription := range h.Subscriptions {
 		for _, gap := range subscription.Gaps {
 			previous, nextRun := subscription.ResumedAfter, math.MaxInt
@@ -141,7 +146,7 @@ func checkGaps(h *History, report reportFunc) {
 					continue
 				}
 				isCrossed := run.Run > 0 && run.Run <= nextRun && run.Handover.Start < gap.At && (previous == nil || previous.Run < run.Run)
-				isPermitted = isPermitted || (isCrossed && (!wasFlushed || !h.canProveEnd(run, gap.At)))
+				isPermitted = isPermitted || (isCrossed && (!wasFlushed || !canProveEnd[run]))
 				wasFlushed = run.Flushed
 			}
 			if !gap.IsUncertain || !isPermitted {
@@ -151,39 +156,42 @@ func checkGaps(h *History, report reportFunc) {
 	}
 }
 
-// listRouteRelays falls back on the relays that each epoch around the handover paid, if the ledger did not answer then.
-func (h *History) listRouteRelays(run *PublisherRun) (ids []uint32) {
-	if len(run.RelayIDs) > 0 {
-		return slices.Clone(run.RelayIDs)
+// listIntactRelays returns the relays that held run's stream without an outage from shortly before its handover until
+// it has started. isComplete is true when the stream had no others in that time.
+func (h *History) listIntactRelays(run *PublisherRun) (ids []uint32, isComplete bool) {
+	period := Interval{run.Handover.Start - redialTime, run.Handover.End}
+	if firstAt, found := h.findFirstDelivery(run); found {
+		period.End = firstAt
+	} else {
+		period.End += redialTime
 	}
-	for _, settlement := range h.ListSettlements() {
-		if epoch := h.getEpochInterval(settlement); epoch.End < run.Handover.Start-h.Epoch || epoch.Start > run.Handover.End {
+	routeCount, routeCounts := 0, map[uint32]int{}
+	for _, route := range h.Routes {
+		if route.Stream == run.Stream && route.Start <= period.End && period.Start <= route.End {
+			routeCount++
+			for _, id := range route.RelayIDs {
+				routeCounts[id]++
+			}
+		}
+	}
+	for id, count := range routeCounts {
+		if count == routeCount && !h.hasOutage(id, period) {
+			ids = append(ids, id)
+		}
+	}
+	return ids, len(ids) == len(routeCounts)
+}
+
+func (h *History) findFirstDelivery(run *PublisherRun) (at time.Duration, found bool) {
+	for _, subscription := range h.Subscriptions {
+		if subscription.Stream != run.Stream {
 			continue
 		}
-		for _, charge := range settlement.GetCharges() {
-			if h.Streams[charge.GetStreamId()].Name != run.Stream {
-				continue
-			}
-			if ids == nil {
-				ids = slices.Clone(charge.GetRelayIds())
-			}
-			ids = slices.DeleteFunc(ids, func(id uint32) bool { return !slices.Contains(charge.GetRelayIds(), id) })
+		if index := slices.IndexFunc(subscription.Deliveries, func(d Delivery) bool { return d.Run == run.Run }); index >= 0 && (!found || subscription.Deliveries[index].At < at) {
+			at, found = subscription.Deliveries[index].At, true
 		}
 	}
-	return ids
-}
-
-// listIntactRelays returns the relays of run that had no outage from shortly before its handover until end.
-func (h *History) listIntactRelays(run *PublisherRun, end time.Duration) []uint32 {
-	return slices.DeleteFunc(h.listRouteRelays(run), func(id uint32) bool {
-		return h.hasOutage(id, Interval{run.Handover.Start - redialTime, end})
-	})
-}
-
-// canProveEnd needs every relay of the stream: one that does not answer may be the only honest one of a majority that
-// confirmed another run.
-func (h *History) canProveEnd(run *PublisherRun, end time.Duration) bool {
-	return len(h.listIntactRelays(run, end)) >= max(len(h.listRouteRelays(run)), h.findStream(run.Stream).RelayCount)
+	return at, found
 }
 
 // mayBeUnreachable reports whether every copy of a killed publisher's line may have been on a relay that was down when
@@ -194,8 +202,8 @@ func (h *History) mayBeUnreachable(run *PublisherRun, line int) bool {
 		return false
 	}
 	next := h.PublisherRuns[index]
-	intactIDs, age := h.listIntactRelays(next, next.Handover.End+time.Second), next.Handover.Start-run.WriteTimes[line]
-	if len(intactIDs) > 0 && len(intactIDs) == len(h.listRouteRelays(next)) {
+	intactIDs, isComplete := h.listIntactRelays(next)
+	if isComplete {
 		return false
 	}
 	hasCopy := func(id uint32) bool {
@@ -203,6 +211,7 @@ func (h *History) mayBeUnreachable(run *PublisherRun, line int) bool {
 			return cut.RelayID == id && cut.Stream == run.Stream && h.getCutOutage(cut).Contains(Interval{run.WriteTimes[line] + sendTime, run.WriteTimes[line]})
 		})
 	}
+	age := next.Handover.Start - run.WriteTimes[line]
 	return age < sendTime || age < redialTime && !slices.ContainsFunc(intactIDs, hasCopy)
 }
 

@@ -141,6 +141,13 @@ type Cut struct {
 	Stream string
 }
 
+// Route is the longest period in which a stream may have had RelayIDs, so consecutive routes overlap.
+type Route struct {
+	Interval
+	Stream   string
+	RelayIDs []uint32
+}
+
 // PublisherRun is the life of one publisher process. Line i of its input was written at WriteTimes[i].
 type PublisherRun struct {
 	Stream     string
@@ -150,8 +157,6 @@ type PublisherRun struct {
 	Flushed bool
 	// Handover lasts from the decision to end the previous run until this process started.
 	Handover Interval
-	// RelayIDs held the stream both before and after Handover. It is empty when the ledger did not answer.
-	RelayIDs []uint32
 	// ReplacedAt is when a standby or a new publisher key began to replace the running process, or 0.
 	ReplacedAt time.Duration
 }
@@ -284,6 +289,7 @@ type History struct {
 	SettlementReads []SettlementRead
 	CaseReads       []CaseRead
 	EventReads      []EventRead
+	Routes          []*Route
 	PublisherRuns   []*PublisherRun
 	Subscriptions   []*Subscription
 

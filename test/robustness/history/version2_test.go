@@ -106,13 +106,15 @@ var version2Changes = []struct {
 	{"gaps", "gap in the last run", nil, func(h *History) { h.Subscriptions[0].Gaps[0] = Gap{time.Minute, 4, 51, 52, true} }},
 	{
 		"gaps", "gap after a clean restart with intact relays",
-		func(h *History) { h.PublisherRuns[0].Flushed, h.PublisherRuns[1].RelayIDs[1] = true, h.DeadRelayID },
-		func(h *History) { h.PublisherRuns[1].RelayIDs[1] = 3 },
+		func(h *History) { h.PublisherRuns[0].Flushed, h.Routes[0].RelayIDs[1] = true, h.DeadRelayID },
+		func(h *History) { h.Routes[0].RelayIDs[1] = 3 },
 	},
 	{
-		"gaps", "gap after a clean restart during a ledger fault",
-		func(h *History) { h.PublisherRuns[0].Flushed, h.PublisherRuns[1].RelayIDs = true, nil },
-		func(h *History) { h.ListSettlements()[0].Charges[0].RelayIds = []uint32{1, 3} },
+		"gaps", "gap after a clean restart long after a change of the route",
+		func(h *History) {
+			h.PublisherRuns[0].Flushed, h.Routes = true, append(h.Routes, &Route{newInterval(-9, -4), "s", []uint32{1, 4}})
+		},
+		func(h *History) { h.Routes[1].End = -redialTime },
 	},
 	{"delivery", "replaced publisher's line is lost silently", replacePublisher, func(h *History) { h.Subscriptions[0].Gaps = nil }},
 	{"delivery", "gap covers a line from before the replacement", replacePublisher, func(h *History) { h.PublisherRuns[0].ReplacedAt = time.Hour }},
