@@ -63,7 +63,7 @@ func (t *Table) CloseEpochs(last protocol.Epoch) map[protocol.Epoch][]*apiv1.Acc
 			count := receipt.BilledCount / receipt.probability
 			// The reported rate can be too high or too low, and must not enlarge the loss in either case.
 			epochMs := float64(t.epochLength.Milliseconds())
-			deliveryLossMs := min(loss.batchLossMs, loss.messageCount*epochMs/float64(max(1, stream.messagesPerEpoch)))
+			deliveryLossMs := min(loss.batchLossMs, loss.messageCount*epochMs/max(minMessages, float64(stream.messagesPerEpoch)))
 			sampleShare, deliveryShare := peaks[relay].getShares(stream.messagesPerEpoch)
 			claims[epoch] = append(claims[epoch], &apiv1.AccountClaim{
 				Account: receipt.Account, AccountLimit: receipt.AccountLimit, RelayId: uint32(relay),

@@ -13,6 +13,8 @@ const (
 	// fullSampleMessages is the number of messages with which a subscription resolves the allowed loss. More add no
 	// weight, because accounts' limits would cut off a claim that rests on the few subscribers of a fast stream.
 	fullSampleMessages = 100 / rules.AllowedLossPercent
+	// minMessages leaves a silent stream almost no weight, and gives equal weights where no publisher reports a rate.
+	minMessages = 1.0 / fullSampleMessages
 	// receiptsPerRelay is the expected number of receipts for a relay all of whose billed subscribers lost a little.
 	// Together they cost a sixth of the audit budget at the lowest supported load.
 	receiptsPerRelay = 25
@@ -20,14 +22,14 @@ const (
 
 // Load sums a relay's subscriptions with two weights.
 type Load struct {
-	// sampleWeight is their evidence of the relay's service, of which a silent stream gives almost none.
+	// sampleWeight is their evidence of the relay's service.
 	sampleWeight       float64
 	deliveriesPerEpoch float64
 }
 
 // AddSubscriptions adds count subscriptions of a stream with the given rate.
 func (l *Load) AddSubscriptions(count float64, messagesPerEpoch uint64) {
-	rate := float64(max(1, messagesPerEpoch))
+	rate := max(minMessages, float64(messagesPerEpoch))
 	l.sampleWeight += count * min(rate, fullSampleMessages)
 	l.deliveriesPerEpoch += count * rate
 }
@@ -77,8 +79,8 @@ func (e *epochRecord) measurePeaks() map[protocol.RelayID]*Load {
 	for relay, ticks := range loads {
 		peak := new(Load)
 		for _, tick := range ticks {
-			peak.sampleWeight = max(peak.sampleWeight, tick.total.sampleWeight*tick.billed.sampleWeight/max(1, tick.home.sampleWeight))
-			peak.deliveriesPerEpoch = max(peak.deliveriesPerEpoch, tick.total.deliveriesPerEpoch*tick.billed.deliveriesPerEpoch/max(1, tick.home.deliveriesPerEpoch))
+			peak.sampleWeight = max(peak.sampleWeight, tick.total.sampleWeight*tick.billed.sampleWeight/max(minMessages, tick.home.sampleWeight))
+			peak.deliveriesPerEpoch = max(peak.deliveriesPerEpoch, tick.total.deliveriesPerEpoch*tick.billed.deliveriesPerEpoch/max(minMessages, tick.home.deliveriesPerEpoch))
 		}
 		peaks[relay] = peak
 	}

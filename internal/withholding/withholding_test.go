@@ -83,7 +83,7 @@ func newOutage(lostCount, totalCount uint64, length time.Duration) ticket.EpochL
 func TestSilentStreamsAndFreeAccountsHideNoLoss(t *testing.T) {
 	crowded := newLoad(1, 600, 10)
 	crowded.Positions[0].SubscriberCount = 1000
-	issuer := newTestIssuer().runSteadyTicks(crowded, newLoad(2, 0, 10), newLoad(3, 600, 0))
+	issuer := newTestIssuer().runSteadyTicks(crowded, newLoad(2, 0, 1000), newLoad(3, 600, 0))
 	issuer.addReceipts(10, 1, epochLength, newSkips(60, 600))
 	claim := issuer.closeEpoch()
 	require.InEpsilon(t, epochMs/2, claim.LossMs, 0.02)
