@@ -161,7 +161,7 @@ func checkGaps(h *History, report reportFunc) {
 func (h *History) listIntactRelays(run *PublisherRun) (ids []uint32, isComplete bool) {
 	period := Interval{run.Handover.Start - redialTime, run.Handover.End}
 	if firstAt, found := h.findFirstDelivery(run); found {
-		period.End = firstAt
+		period.End = max(period.End, firstAt)
 	} else {
 		period.End += redialTime
 	}
