@@ -3,7 +3,6 @@ package relaynode_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -232,18 +231,35 @@ func (n *network) startSubscribers() {
 			}
 		})
 	}
+	const holderCount = 10
+	var granted sync.WaitGroup
+	for range holderCount {
+		granted.Add(1)
+		n.tasks.Go(func() { n.holdIdleTickets(idleTicketCount/holderCount, sync.OnceFunc(granted.Done)) })
+	}
+	granted.Wait()
+}
+
+// holdIdleTickets renews them as subscribers do, so that the reported traffic outlasts a slow test.
+func (n *network) holdIdleTickets(ticketCount int, onGranted func()) {
+	defer onGranted()
 	issuers := issuerclient.NewPool(nil)
 	defer issuers.Close()
-	for range idleTicketCount {
-		session := issuers.NewSession(n.source.IssuerAddress, n.source.ServiceKey, streamName, identity.GenerateKey())
-		n.WaitUntil("the issuer grants a ticket", func() bool {
+	sessions := make([]*issuerclient.Session, ticketCount)
+	for index := range sessions {
+		sessions[index] = issuers.NewSession(n.source.IssuerAddress, n.source.ServiceKey, streamName, identity.GenerateKey())
+	}
+	for next := time.Now(); retry.Sleep(n.ctx, time.Until(next)) == nil; next = next.Add(2 * epochLength) {
+		for _, session := range sessions {
 			_, err := session.RequestGrant(n.ctx, "")
-			if errors.Is(err, context.DeadlineExceeded) || connect.CodeOf(err) == connect.CodeDeadlineExceeded {
-				return false
+			for deadline := time.Now().Add(ledgertest.Timeout); connect.CodeOf(err) == connect.CodeDeadlineExceeded && time.Now().Before(deadline); {
+				_, err = session.RequestGrant(n.ctx, "")
 			}
-			require.NoError(n.t, err)
-			return true
-		})
+			if n.ctx.Err() != nil || !assert.NoError(n.t, err) {
+				return
+			}
+		}
+		onGranted()
 	}
 }
 
