@@ -42,7 +42,7 @@ var tokenSecret = bytes.Repeat([]byte{7}, issuer.MinTokenSecretSize)
 // networkOptions has the product's default for each zero field, except epochLength and deadline.
 type networkOptions struct {
 	epochLength, deadline, ticketLifetime time.Duration
-	maxTicketsPerAccount                  int
+	relayCount, maxTicketsPerAccount      int
 	relayLimits                           relay.Limits
 }
 
@@ -75,6 +75,7 @@ func startNetwork(t *testing.T, options networkOptions) *testNetwork {
 
 func newNetwork(t testing.TB, options networkOptions) *testNetwork {
 	options.epochLength, options.deadline = cmp.Or(options.epochLength, 20*time.Second), cmp.Or(options.deadline, 5*time.Second)
+	options.relayCount = cmp.Or(options.relayCount, relayCount)
 	ledger := ledgertest.Start(t, ledgertest.Config{
 		EpochLength: options.epochLength, AdjustGenesis: func(g *apiv1.Genesis) { g.FormatVersion = genesis.MaxFormatVersion },
 	})
@@ -84,14 +85,14 @@ func newNetwork(t testing.TB, options networkOptions) *testNetwork {
 		networkOptions: options, t: t, ctx: ctx, logger: slog.New(slog.DiscardHandler), ledger: ledger,
 		relays: map[protocol.RelayID]*testRelay{}, lossReports: make(chan relay.LossReport, 1000),
 	}
-	for range relayCount {
+	for range options.relayCount {
 		n.addRelay()
 	}
 	n.sponsor = ledger.AddSponsor("sponsor", "127.0.0.1:1")
 	n.startIssuers(1)
 	n.publisherConfig = publisher.Config{Ledger: ledger.Client, Key: identity.GenerateKey(), StateDirectory: t.TempDir(), StreamNames: []string{streamName}, Logger: n.logger}
 	n.stream = ledger.AddStream(n.sponsor, &apiv1.StreamSettings{
-		Name: streamName, PublisherKey: n.publisherConfig.Key.Public().Bytes(), RelayCount: relayCount, PayPerEpoch: 100, DeadlineMs: options.deadline.Milliseconds(),
+		Name: streamName, PublisherKey: n.publisherConfig.Key.Public().Bytes(), RelayCount: uint32(options.relayCount), PayPerEpoch: 100, DeadlineMs: options.deadline.Milliseconds(),
 	})
 	ledger.WaitUntil("every position is filled", func() bool {
 		return !slices.ContainsFunc(n.getRoute().GetRelays(), func(endpoint *apiv1.RelayEndpoint) bool { return endpoint.GetRelayId() == 0 })
