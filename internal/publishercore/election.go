@@ -6,6 +6,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/wire"
 )
@@ -72,7 +73,7 @@ func (s *Stream) handleProof(now time.Time, feed *feed, state *apiv1.StreamAck) 
 	feed.followsRun = false
 	if !bytes.Equal(proof, e.lastProof) {
 		if _, err := e.verifier.VerifyProof(proof); err != nil {
-			return err
+			return s.overtakeReplacedKey(now, feed, proof, err)
 		}
 		if limit := wire.GetMaxGeneration(s.config.GetNetworkTime()); generation > limit {
 			return fmt.Errorf("%w: generation is %d, limit is %d", wire.ErrMalformedFrame, generation, limit)
@@ -98,6 +99,25 @@ func (s *Stream) handleProof(now time.Time, feed *feed, state *apiv1.StreamAck) 
 		s.retractCertainty(now)
 	}
 	return nil
+}
+
+// overtakeReplacedKey handles a proof that failed with cause. A relay that learned late of the key's replacement may follow
+// a later run of the replaced key, and would discard this one. It returns nil once this run is the higher. It never
+// jumps ahead of network time, which would let a leaked key disturb the order of later runs.
+func (s *Stream) overtakeReplacedKey(now time.Time, feed *feed, proof wire.HeadProof, cause error) error {
+	if s.config.PreviousKey == (identity.PublicKey{}) || s.phase != phaseRunning {
+		return cause
+	}
+	header, err := wire.NewVerifier(s.config.Network, s.config.Scope, s.config.Stream, s.config.PreviousKey, identity.PublicKey{}).VerifyProof(proof)
+	switch generation := header.GetRun().Generation; {
+	case err != nil:
+	case generation < s.getGeneration():
+		feed.discardedUntil = s.confirmation.published
+		return nil
+	case generation < wire.GetMinGeneration(s.config.GetNetworkTime().Add(-time.Second)):
+		s.startNextRun(now, generation+1, false)
+	}
+	return cause
 }
 
 func (s *Stream) getGeneration() wire.Generation { return s.signer.GetNextHeader().GetRun().Generation }
@@ -170,15 +190,15 @@ func (s *Stream) retractCertainty(now time.Time) {
 	if s.election.isCertain = false; s.phase == phaseClaiming {
 		s.startRun(now, s.election.claimed, s.election.head, true) // The run has used no nonce yet.
 	} else {
-		s.startNextRun(now, true)
+		s.startNextRun(now, s.getGeneration()+1, true)
 	}
 }
 
-// startNextRun continues the stream in the next generation, without a claim.
-func (s *Stream) startNextRun(now time.Time, isPreviousUncertain bool) {
+// startNextRun continues the stream in a higher generation, without a claim.
+func (s *Stream) startNextRun(now time.Time, generation wire.Generation, isPreviousUncertain bool) {
 	s.sealBatch(now)
 	next := s.signer.GetNextHeader()
-	s.startRun(now, s.getGeneration()+1, next.Previous, next.IsPreviousUncertain || isPreviousUncertain)
+	s.startRun(now, generation, next.Previous, next.IsPreviousUncertain || isPreviousUncertain)
 }
 
 func (s *Stream) startRun(now time.Time, generation wire.Generation, previous wire.Position, isPreviousUncertain bool) {

@@ -223,6 +223,26 @@ func TestRelayCannotSupersedeWithAnInvalidProof(t *testing.T) {
 	p.publishConfirmed("a")
 }
 
+func TestPublisherOvertakesARunOfTheReplacedKeyAtALateRelay(t *testing.T) {
+	w, replacedKey := newWorld(t), identity.NewKeyFromSeed([32]byte{9})
+	p := w.addPublisher(func(config *Config, _ *Route) { config.PreviousKey = replacedKey.Public() }, 1, 2, 3, 4)
+	p.publishConfirmed("a")
+	replaced := w.addPublisher(func(config *Config, _ *Route) { config.Key, config.MinGeneration = replacedKey, p.getGeneration()+5 }, 0)
+	replaced.publishAll("of the replaced key")
+	replaced.closeCleanly()
+	head := w.relays[0].latest.GetHead()
+	w.relays[0].frames = nil
+
+	p.disconnectRelays(3, 4)
+	p.publishAll("b")
+	p.connectRelays(0)
+	require.ErrorIs(t, p.flushMessages(), ErrUnconfirmed, "the late relay's head is above a message that it lacks")
+	p.connectRelays(3, 4)
+	p.publishConfirmed("c")
+	require.Equal(t, []string{"<uncertain>", "c"}, w.readStream(0, head))
+	require.Equal(t, []string{"a", "b", "c"}, w.readStream(1, wire.Position{}))
+}
+
 func TestNewPublisherKeyContinuesTheRunOfTheReplacedKey(t *testing.T) {
 	w, replacedKey := newWorld(t), identity.NewKeyFromSeed([32]byte{9})
 	first := w.startConfiguredPublisher(func(config *Config, _ *Route) { config.Key = replacedKey })

@@ -39,6 +39,8 @@ type feed struct {
 	sent, acknowledged, gapEnd protocol.Sequence
 	// resumedAfter is where sending started after the last Attach.
 	resumedAfter protocol.Sequence
+	// discardedUntil bounds the messages that the relay lacks without knowing it, because it followed a higher run.
+	discardedUntil protocol.Sequence
 	// resent is the last message that has been sent a second time, to fill a gap.
 	resent protocol.Sequence
 	// pinged is the last message for which the relay has been asked for an immediate Ack.
@@ -151,7 +153,7 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 	if feed.followsRun && head > feed.acknowledged {
 		feed.acknowledged, feed.sent, feed.retryAt = head, max(feed.sent, head), now.Add(ProgressTimeout)
 	}
-	feed.gapEnd, feed.hasBackpressure = protocol.Sequence(state.GetGapEnd()), state.GetBackpressure()
+	feed.gapEnd, feed.hasBackpressure = max(protocol.Sequence(state.GetGapEnd()), feed.discardedUntil), state.GetBackpressure()
 	s.scheduleFeed(feed)
 	return nil
 }

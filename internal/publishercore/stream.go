@@ -158,7 +158,7 @@ func (s *Stream) Publish(now time.Time, subject string, payload []byte) (protoco
 		return 0, ErrWouldBlock
 	}
 	if sequence := s.getNextSequence(); sequence-wire.GetGeneration(sequence).GetFirstSequence() == protocol.Sequence(s.maxRunLength) {
-		s.startNextRun(now, false)
+		s.startNextRun(now, s.getGeneration()+1, false)
 	} else if !s.builder.HasCapacity(size) {
 		s.sealBatch(now)
 	}
