@@ -137,7 +137,7 @@ func newSessionState(address string, grant *apiv1.Grant) (*sessionState, error) 
 	if len(route.GetRelays()) == 0 || grant.GetEpochMs() <= 0 {
 		return nil, fmt.Errorf("malformed grant: %d relay positions, epoch_ms %d", len(route.GetRelays()), grant.GetEpochMs())
 	}
-	// A route from a version 1 cache has no sponsor key, and a sponsor of rules 1 has no endorsement.
+	// A route from a ledger of the first release has no sponsor key, and a sponsor of rules 1 has no endorsement.
 	sponsorKey, _ := identity.NewPublicKey(route.GetSponsorKey())
 	serial, _ := ticket.VerifyEndorsement(route.GetServiceKeyEndorsement(), sponsorKey, serviceKey)
 	trust := Trust{ServiceKey: serviceKey, SponsorKey: sponsorKey, MinSerial: serial}

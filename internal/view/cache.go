@@ -94,6 +94,12 @@ func (v *View) loadCache() error {
 	if err != nil {
 		return err
 	}
+	for _, route := range update.Routes {
+		// The first release cached no sponsor key, without which a subscriber cannot follow a replaced service key.
+		if len(route.GetSponsorKey()) == 0 && len(update.Sponsors) == 1 {
+			route.SponsorKey = update.Sponsors[0].GetKey()
+		}
+	}
 	v.publishUpdate(update)
 	v.GetSnapshot().isCached = true // New has not returned yet.
 	// The genesis members are the client's default. A list that differs from them was learned later.

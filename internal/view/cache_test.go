@@ -88,7 +88,7 @@ func TestReplacedServiceKeyLeavesItsCacheToTheNext(t *testing.T) {
 	config := Config{Client: ledger, Filter: NewSponsorFilter(oldKey), CachePath: filepath.Join(t.TempDir(), "view")}
 	replaced := New(config)
 	for _, update := range []*apiv1.WatchUpdate{{
-		Version: 1, Sponsors: []*apiv1.Sponsor{{Id: 1, Services: &apiv1.SponsorServices{ServiceKey: oldKey.Bytes()}}},
+		Version: 1, Sponsors: []*apiv1.Sponsor{{Id: 1, Key: []byte{9}, Services: &apiv1.SponsorServices{ServiceKey: oldKey.Bytes()}}},
 		Routes: []*apiv1.StreamRoute{{StreamId: 7, ServiceKey: oldKey.Bytes()}},
 	}, {Version: 2, ReplacesAll: true}} {
 		replaced.publishUpdate(update)
@@ -97,6 +97,7 @@ func TestReplacedServiceKeyLeavesItsCacheToTheNext(t *testing.T) {
 	config.Filter = NewSponsorFilter(newKey)
 	next := New(config)
 	require.False(t, next.GetSnapshot().HasSponsorKey(newKey.Bytes()))
+	require.Equal(t, []byte{9}, next.GetSnapshot().Routes[7].SponsorKey, "a route of the first release gets the sponsor key")
 	next.AdoptServiceKey([]byte{1})
 	require.True(t, next.GetSnapshot().HasSponsorKey(newKey.Bytes()))
 	require.Equal(t, oldKey.Bytes(), next.GetSnapshot().Routes[7].PreviousServiceKey)
