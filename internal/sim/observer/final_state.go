@@ -111,9 +111,6 @@ func (o *Observer) recordFinalRelay(relay *apiv1.Relay, state *FinalState) {
 		outcome.Epochs[index].Kept -= forfeited
 		outcome.Pay -= forfeited
 	}
-	if relay.Status == apiv1.RelayStatus_RELAY_STATUS_MAINTENANCE {
-		outcome.UnreleasedPay = protocol.Amount(relay.HeldPay)
-	}
 	finalFunds := int64(state.OwnerBalances[index]) + int64(relay.Stake+relay.Bond+relay.HeldPay)
 	outcome.NetGain = finalFunds - int64(o.plan.GetOwnerFunds(index))
 	outcome.CaseGain = outcome.NetGain - streamPay

@@ -98,8 +98,6 @@ type RelayOutcome struct {
 	// for the time in which a partition cut the relay off from other sites than the ledger's.
 	DeductedPay    int64   `json:"deducted_pay,omitempty"`
 	PartitionedPay float64 `json:"partitioned_pay,omitempty"`
-	// UnreleasedPay is the held pay of a relay that ends the run in maintenance. Only further service releases it.
-	UnreleasedPay protocol.Amount `json:"unreleased_pay,omitempty"`
 	// Epochs[0] is epoch 1.
 	Epochs []EpochPay `json:"epochs,omitempty"`
 	// PayTolerance bounds the error of the two from rounding and from the observer's delay.

@@ -34,8 +34,6 @@ type dropperPay struct {
 	earned float64
 	// withholdable is the pay for its loss, counted once, that subscribers who sign receipts could withhold.
 	withholdable float64
-	// unreleased is the part of record.RelayOutcome.UnreleasedPay that precedes those epochs. The rest is not kept.
-	unreleased float64
 	// The remaining fields cover only the whole epochs of the period.
 	wholeKept, wholeAssigned float64
 	wholeEpochCount          int
@@ -43,12 +41,8 @@ type dropperPay struct {
 
 func (r *run) sumDropperPay(relayIndex int) (sum dropperPay) {
 	period, outcome, epochLength := r.getDroppingPeriod(relayIndex), r.Ledger.Relays[relayIndex], r.plan.GetEpochLength()
-	sum.unreleased = float64(outcome.UnreleasedPay)
-	for index, pay := range slices.Backward(outcome.Epochs) {
+	for index, pay := range outcome.Epochs {
 		epoch := workload.Interval{Start: time.Duration(index) * epochLength, End: time.Duration(index+1) * epochLength}
-		if held := min(pay.Kept, int64(sum.unreleased)); epoch.End > period.Start {
-			pay.Kept, sum.unreleased = pay.Kept-held, sum.unreleased-float64(held)
-		}
 		isDue := outcome.EjectedAt != nil || epoch.End+r.plan.GetWithholdingDelay() <= r.plan.GetDuration()
 		if epoch.GetOverlap(period) == 0 || !isDue {
 			continue
@@ -233,7 +227,7 @@ func (r *run) checkDroppers(report *Report, violations, unjudged, warnings findi
 // checkPenalty returns what is wrong with the money of a dropper that is ejected or past its deadline, or "".
 func (r *run) checkPenalty(dropper Dropper) (problem string) {
 	requirement, outcome, pay := dropper.Requirement, r.Ledger.Relays[dropper.RelayIndex], r.sumDropperPay(dropper.RelayIndex)
-	penalty := float64(-outcome.CaseGain) + pay.unreleased
+	penalty := float64(-outcome.CaseGain)
 	switch {
 	case requirement.ForbidsSlash && outcome.SlashedAmount > 0:
 		return fmt.Sprintf("was slashed by %d without an undeclared fault that an auditor saw", outcome.SlashedAmount)

@@ -308,14 +308,3 @@ func TestProcessorShortageIsAWarningAndExcusesNothing(t *testing.T) {
 	require.Contains(t, strings.Join(report.Warnings, "\n"), "waited 3.0 s for a processor")
 	require.Contains(t, strings.Join(report.Violations, "\n"), "P9")
 }
-
-func TestUnreleasedPayCountsOnce(t *testing.T) {
-	for unreleasedPay, isViolation := range map[protocol.Amount]bool{0: true, 100: true, 150: true, 151: false} {
-		planted := newResult(t, `"random"`, `"join_and_leave"`)
-		planted.setLossPercent(planted.dropperIndex, 100)
-		planted.worker.Measurements.Series[record.GetServedSeries(planted.dropperIndex)] = nil
-		planted.keepDropper(30)
-		planted.dropper.UnreleasedPay = unreleasedPay
-		require.Equal(t, isViolation, len(planted.judge(t).Violations) > 0, unreleasedPay)
-	}
-}
