@@ -118,10 +118,8 @@ func TestStoredDevnetOfTheFirstReleaseContinues(t *testing.T) {
 	l.environment = append(l.environment, "STREAMJURY_CONFIG=streamjury.toml")
 	l.requireRecordedOutputs()
 
-	publisher := l.newCommand(l.binary, "publish clock")
-	input, err := publisher.StdinPipe()
-	require.NoError(t, err)
-	l.startProcess(2, publisher)
+	l.startProcess(2, l.newCommand(l.binary, "publish clock"))
+	input := l.nodes[2].GetInput()
 	go func() {
 		for err := error(nil); err == nil; time.Sleep(100 * time.Millisecond) {
 			_, err = io.WriteString(input, "after the upgrade\n")
