@@ -39,3 +39,12 @@ sync needs the ledger's deterministic simulation or a real power cut to show.
 `audit_aware` must recognize jurors, and the ground truth must leave covert subscriptions out. My plan was to derive the
 real subscribers' keys, but the subscriber library generates its own. Source addresses work only on loopback. Source
 ports work everywhere: one range for relays' audits and one for the sentinel's.
+
+## One injector and one supervisor
+The history checker's proxy and the data path tests had their own blocked and half-open connections. Both now wrap their
+sockets in the same connection type, which gained links that are blocked on demand. The proxy remains, because the checker runs
+the unmodified binary, but it only identifies the client and copies bytes. The data path tests' half-open connections had
+passed a close through, and no longer do.
+
+The simulator, the benchmarks, the upgrade tests and the checker start their processes through `internal/sim/supervisor`.
+The devnet needs none: it runs its daemons in one process.

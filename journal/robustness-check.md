@@ -194,3 +194,36 @@ The planted stale vote was no longer caught: the claims of clones and the count 
 removes the first guard, and the episode alternates between an old and an empty disk. Two first attempts at new bugs, a clone
 admitted without witnesses and messages accepted across lineages, caused no violation, presumably for the same reason, and were
 replaced. At 562501d all 12 planted bugs were caught.
+
+## Fourth pass: a review of the checks
+The reviewer, a model, wrote neither the product nor the earlier checks. Each change that had followed a failure was compared with its promise.
+
+| change | as strict as the promise? | now |
+|---|---|---|
+| A half-open connection may cost its time | No. Any overlap with an outage or a cut excused the whole epoch's pay. It also reported a verdict for a half-open link, which P8 permits | Verdicts and receipts together take at most the positions' pay for the downtime that was not unpaid already |
+| A relay on an old disk needs the ledger | Yes, given that bound. It cannot know its routes otherwise | Unchanged |
+| The leader's clock may lead | No. The lead was already documented in the first release, but the check granted it at once to a running node, and the planted bug was made ten times larger to be caught | Only a node that started with a wrong clock gets it at once. The original planted bug is caught again: 171 ms against a limit of 80 |
+| A message may follow an uncertain gap | Yes. Order and uniqueness are still checked | Unchanged |
+| Only an outage beyond the grace is unobserved | Yes. A shorter silence is paid without an outage too | Unchanged |
+| Epochs just after unobserved time do not age held pay | It had no effect, because it read a field that settlements left empty. That caused the `held_pay` reports | The periods come from the export's seals |
+| `held_pay` also uses the recorded outages | No. It tolerated finding 11 | Removed, now that `unpaid_ms` is complete |
+| A publisher's old disk holds its routes | Yes. Without routes and the ledger it can reach no relay | Unchanged |
+| The simulator compares withholding with the receipts' worth | No. At 10% loss it accepted 96.5% of the pay against a target of 70%, and anything when its own estimate was 0 | The medians of 20% and 70% are judged too |
+| The relay's handshake flood test has a plain dialer | Yes, and stricter. With sparing disabled, it fails in 5 of 5 runs, and the earlier test passed in 5 of 5 | Unchanged |
+
+Three checks were missing or had too little input:
+
+- Nothing required a stopped relay to be unpaid. `served_time` does.
+- Nothing required a fault to occur. A full run now fails without each required kind.
+- `gaps` permitted any gap when the ledger did not name a stream's relays, which was so at 54 of 173 publisher starts. Routes are now polled throughout.
+
+Two checks asked for more than P9 can give, and were narrowed:
+
+- A killed publisher's last line may be missing behind a reported gap, but only if a relay of the stream was down or left, and every other one may have lacked
+  the line. The five reports that prompted this did not recur, and their record was not kept, so that cause is inferred.
+- A clean restart may give an uncertain gap when any relay is down, not only over a quarter. [No protocol can do better](sequence-numbers.md#what-a-run-can-know).
+
+My first stricter `ledger_time` was wrong: a clock that is stepped forward twice returns at once to the lead that it had already accepted.
+
+The proxy held both sockets of every abandoned dial until a partition healed, and now releases them. That this exhausted the descriptors is still inferred.
+The old proxy peaked at 4,334 in a run without a shared partition; the new one reached 5,680 in two sampled minutes of another run.
