@@ -94,7 +94,8 @@ func (h availabilityHistory) estimateDowntime(maxClass faultClass, start, end ti
 			estimate.servedCount += index - lastIndex - 1
 		}
 		estimate.failedCount, lastIndex = estimate.failedCount+1, index
-		if index+1 < len(h) {
+		// An outage is known only to have lasted until its last failure.
+		if index+1 < len(h) && (run == 0 || observed.lostShare < 1 || h[index+1].isFailure(maxClass)) {
 			duration := scaleDuration(min(maxGap, subscribercore.GetEarliest(h[index+1].at, end).Sub(observed.at)), observed.lostShare)
 			estimate.total, run = estimate.total+duration, run+duration
 		}

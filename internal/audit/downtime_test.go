@@ -206,3 +206,25 @@ func TestSingleLateBatchCountsOnlyIfAControlHadItInTime(t *testing.T) {
 	require.Zero(t, getLoss(true, delay), "the publisher was late")
 	require.Zero(t, getLoss(false, 0))
 }
+
+func TestClaimTakesAnOutageOnceAndOtherLossFiveTimes(t *testing.T) {
+	prepareClaim := func(hasFailed func(second int) bool) *apiv1.WithholdingClaim {
+		audited := (&engine{config: newTestConfig()}).addSuspect(scriptStart, scriptedTarget, &sentinelPolicy, new(budget))
+		audited.accusedAt[classPath] = scriptStart
+		for second := range 600 {
+			now := scriptStart.Add(time.Duration(second) * time.Second)
+			sample := &Sample{sampler: &audited.samplers[freshSampler], exposure: 0.02, openedAt: now, endedAt: now, servedAt: now, delivered: newCost(1)}
+			if hasFailed(second) {
+				sample.loss[measureOpening][classPath], sample.delivered = 1, cost{}
+			}
+			audited.allowances.recordDeliveries(now, 30_000)
+			audited.addEvidence(sample, testEpochLength)
+		}
+		return audited.prepareClaim(scriptStart.Add(testEpochLength), testEpochLength)
+	}
+	const deductibleMs = 30_000
+	outage := prepareClaim(func(second int) bool { return second >= 100 && second <= 300 })
+	require.EqualValues(t, 200_000, outage.GetOutageMs()+outage.GetLossMs()-deductibleMs)
+	require.EqualValues(t, 5*58_000, prepareClaim(func(second int) bool { return second%10 == 0 }).GetLossMs())
+	require.Nil(t, prepareClaim(func(second int) bool { return second%100 == 0 }))
+}

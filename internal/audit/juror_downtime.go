@@ -11,8 +11,8 @@ const (
 	// focusedBudgetShare of a seat's budget is spent in an epoch. A longer test would be charged a second allowance, and the
 	// rest of the budget shows that the downtime outlasts an excused outage.
 	focusedBudgetShare = 0.8
-	// failuresPerEpoch is as many failed samples as a proof needs, and leaves few gaps in the estimate of a long outage.
-	failuresPerEpoch = 26.0
+	// failuresPerEpoch is twice what a proof needs, and leaves few gaps in the estimate of a long outage.
+	failuresPerEpoch = 40.0
 )
 
 // downtimeWatch is what a seat has seen of the accused's downtime in samples.
@@ -39,8 +39,15 @@ func (s *seat) followHint(hint *apiv1.SamplingHint, epochLength time.Duration) {
 	if s.focus.sampler = &s.samplers[freshSampler]; hint.GetIsAged() {
 		s.focus.sampler = &s.samplers[agedSampler]
 	}
-	if s.focus.sampler.setHint(hint, epochLength); hint.GetIsMostlyDown() {
-		s.watch.sampleCount, s.watch.failedCount = 1, 1
+	s.focus.sampler.setHint(hint, epochLength)
+	// The pace starts from what the hint implies.
+	s.watch.failedCount, s.watch.sampleCount = minConclusiveCount, minConclusiveCount
+	if !hint.GetIsMostlyDown() {
+		s.watch.sampleCount /= rules.EjectedLoss
+		s.watch.servedCount = s.watch.sampleCount - s.watch.failedCount
+	}
+	if hint.GetIsAged() && !hint.GetSparesBackups() { // No feed starts earlier, so no test needs to.
+		s.allowances.startedAt = s.allowances.startedAt.Add(scaleDuration(epochLength, windowClasses[agedSampler].ageEpochs))
 	}
 	weights := [measureCount]float64{measureAnchored: 0.5, measureOpening: 0.5}
 	if hint.GetIsTotal() {
@@ -74,7 +81,7 @@ func (s *seat) paceSamples(now time.Time, hasFailed bool, epochLength time.Durat
 		s.pausedUntil = time.UnixMilli(s.record.GetSuspectedSinceMs()).Add(rules.GetExcusedOutage(epochLength) - age)
 		share = min(share, s.budget.fill*epochLength.Seconds()/rules.GetDowntimeWatch(epochLength).Seconds())
 	} else if w.failedCount <= w.servedCount {
-		failureCount += failureCount / 2 // The excused runs hold some of them.
+		failureCount *= max(1, s.budget.capacity.messages/rules.DowntimeSeatMessages) // A larger budget buys speed.
 	}
 	s.focus.messagesPerEpoch, s.focus.samplesPerEpoch = share*s.budget.capacity.messages, failureCount*max(1, w.sampleCount)/w.failedCount
 	if hasFailed {

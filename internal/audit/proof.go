@@ -46,7 +46,7 @@ func (s *suspect) findProof(now time.Time, firstClass faultClass, logThreshold f
 // summarizeSamples describes the audit for the ledger. found may be the zero proof.
 func (s *suspect) summarizeSamples(now time.Time, found proof) *apiv1.SampleSummary {
 	summary := &apiv1.SampleSummary{
-		StartedAtMs: s.allowances.startedAt.UnixMilli(), EndedAtMs: now.UnixMilli(), Commitment: slices.Clone(s.commitment[:]),
+		StartedAtMs: min(s.allowances.startedAt.UnixMilli(), now.UnixMilli()), EndedAtMs: now.UnixMilli(), Commitment: slices.Clone(s.commitment[:]),
 		SampleCount: s.sampleCount, MissCount: s.failedCounts[classRelay], UnavailableCount: s.failedCounts[classDeclared] + s.failedCounts[classPath],
 		LogEvidenceMillis: uint32(1000 * max(0, found.logValue)),
 	}

@@ -23,8 +23,8 @@ type Sentinel struct {
 // epochRecord is what the sentinel has to submit about one epoch.
 type epochRecord struct {
 	quality map[protocol.RelayID]*apiv1.DeliveryQuality
-	// pay holds the sponsor's pay per epoch of each relay with a path fault, until the claim is submitted.
-	pay map[protocol.RelayID]uint64
+	// unclaimed holds each relay with a path fault, until its claim is submitted.
+	unclaimed map[protocol.RelayID]struct{}
 }
 
 // NewSentinel returns the Core of sponsor's sentinel. It has no budget until the first NetworkUpdated.
@@ -59,7 +59,7 @@ func (s *Sentinel) getEpochRecord(at time.Time) *epochRecord {
 		epoch = protocol.Epoch(at.Sub(s.launchedAt)/s.config.EpochLength) + 1
 	}
 	if s.epochs[epoch] == nil {
-		s.epochs[epoch] = &epochRecord{quality: map[protocol.RelayID]*apiv1.DeliveryQuality{}, pay: map[protocol.RelayID]uint64{}}
+		s.epochs[epoch] = &epochRecord{quality: map[protocol.RelayID]*apiv1.DeliveryQuality{}, unclaimed: map[protocol.RelayID]struct{}{}}
 	}
 	return s.epochs[epoch]
 }
@@ -79,15 +79,9 @@ func (s *Sentinel) recordSample(now time.Time, audited *suspect, sample *Sample)
 	}
 	quality.FailedSampleCount++
 	if sample.getLoss(classPath) > 0 {
-		record.pay[audited.relay] = audited.payPerEpoch
+		record.unclaimed[audited.relay] = struct{}{}
 	}
-	if aged := sample.sampler; aged.index == agedSampler { // Full aged windows cost too much to find a loss of whole subscriptions.
-		var hint *apiv1.SamplingHint
-		if audited.showsOnlyPathFaults() {
-			hint = aged.describeFailures(downtime{})
-		}
-		aged.setHint(hint, s.config.EpochLength)
-	}
+	audited.adaptSamplers(s.config.EpochLength)
 	isRepeat := !audited.accusedAt[classPath].IsZero()
 	found, isDue := s.takeAccusation(now, audited)
 	if !isDue && sample.getLoss(classDeclared) > 0 {
@@ -131,40 +125,20 @@ func (s *Sentinel) submitQuality(now time.Time, epoch protocol.Epoch) {
 	}
 }
 
-// submitClaims withholds pay for proved path faults at the rate of a subscriber's receipts: the two longest outages
-// count once, and other loss rules.WithholdingMultiplier times.
+// submitClaims withholds pay for proved path faults.
 func (s *Sentinel) submitClaims(now time.Time, epoch protocol.Epoch) {
-	epochLength, pay := s.config.EpochLength, s.epochs[epoch].pay
+	epochLength, unclaimed := s.config.EpochLength, s.epochs[epoch].unclaimed
 	end := s.launchedAt.Add(time.Duration(epoch) * epochLength)
-	start := end.Add(-epochLength)
 	if now.Sub(end) < scaleDuration(epochLength, accusationEpochs) {
 		return // Samples of the epoch's end are still open.
 	}
 	var claims []*apiv1.WithholdingClaim
-	for _, relay := range slices.Sorted(maps.Keys(pay)) {
-		audited := s.suspects[relay]
-		if audited == nil || audited.accusedAt[classPath].Before(start.Add(-epochLength)) {
-			continue
-		}
-		var worst downtime
-		for index := range audited.samplers {
-			// A claim withholds only what was measured, so a juror's certainty is enough.
-			current := &audited.samplers[index]
-			estimate := current.history.estimateDowntime(classPath, start, end, epochLength)
-			if estimate.failedCount > worst.failedCount && current.replayEvidence(classPath, time.Time{}, 0) >= jurorPolicy.logThreshold {
-				worst = estimate
+	for _, relay := range slices.Sorted(maps.Keys(unclaimed)) {
+		if audited := s.suspects[relay]; audited != nil {
+			if claim := audited.prepareClaim(end, epochLength); claim != nil {
+				claims = append(claims, claim)
+				delete(unclaimed, relay)
 			}
-		}
-		if worst.failedCount == 0 {
-			continue
-		}
-		outage := worst.longestOutages[0] + worst.longestOutages[1]
-		claim := &apiv1.WithholdingClaim{
-			RelayId: uint32(relay), ReceiptCount: uint32(worst.failedCount), OutageMs: uint64(outage.Milliseconds()), DeliveryLossMs: uint64(worst.total.Milliseconds()),
-			LossMs: uint64(min(epochLength, rules.WithholdingMultiplier*(worst.total-outage)).Milliseconds()),
-		}
-		if delete(pay, relay); claim.GetDeliveryLossMs() > 0 {
-			claims = append(claims, claim)
 		}
 	}
 	for batch := range slices.Chunk(claims, rules.MaxReportedRelays) {

@@ -50,9 +50,10 @@ const (
 	// UnreachableControlPercent of a juror's control relays show a shared outage. It is midway between the 5% of the
 	// pool that may drop at once (P3) and ColludingStakePercent.
 	UnreachableControlPercent = 10
-	// DowntimeSeatMessages is the allowance of a seat that follows a hint. It pays for about 20 failed samples of a relay
-	// that fails a tenth of its subscriptions, of which a proof needs 13.
-	DowntimeSeatMessages = 1200
+	// DowntimeSeatMessages is the allowance of a seat that follows a hint: twice the median cost of a proof against a relay
+	// that fails a tenth of its subscriptions. OutageSeatMessages follows a total outage for as long as one is excused.
+	DowntimeSeatMessages = 1700
+	OutageSeatMessages   = 500
 	// UpgradeEpochs is the time, from the activation of rules 2 on a running network, in which relays change their
 	// release. The two releases cannot connect to each other, so the ledger hears no charge of downtime in it.
 	UpgradeEpochs = 12

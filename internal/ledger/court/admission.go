@@ -82,7 +82,7 @@ func (c *rules2) requestSampling(waiting *apiv1.Case) panelRequest {
 		request.seatMessages, isRepeat = rules.ScreeningSeatMessages, waiting.PriorCaseCount > 0
 	}
 	if request.kind != apiv1.PanelKind_PANEL_KIND_SCREENING && waiting.SamplingHint != nil {
-		request.seatMessages = getHintedSeatMessages(waiting.SamplingHint)
+		request.seatMessages = getHintedSeatMessages(waiting)
 	}
 	if isRepeat {
 		request.seatMessages *= 2
@@ -184,8 +184,8 @@ func (c *rules2) admitPanel(request panelRequest, reserve uint64) bool {
 		seatMessages = max(seatMessages, leastRecordSeatMessages)
 	} else {
 		neededMessages := request.seatMessages / 2
-		if hint := request.waiting.SamplingHint; hint != nil {
-			neededMessages = min(request.seatMessages, getHintedSeatMessages(hint)) // Half would prove only excused downtime.
+		if hint := request.waiting.SamplingHint; hint != nil && !hint.IsMostlyDown {
+			neededMessages = min(request.seatMessages, getHintedSeatMessages(request.waiting)) // Half would prove only excused downtime.
 		}
 		seatMessages = max(seatMessages, leastSeatMessages, min(neededMessages, c.convertToMessages((wholeBucket-reserve)*3/4)/seatCount))
 	}

@@ -1,6 +1,7 @@
 package court
 
 import (
+	"cmp"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -144,13 +145,13 @@ func (c *rules2) continueCase(closed *apiv1.Case, isConfirmed bool) {
 	if c.getService(closed.AccusedId) == ServiceEnded && !slices.ContainsFunc(unheard, isConclusive) {
 		return
 	}
-	charge := closed.Charge
+	charge, hint := closed.Charge, (*apiv1.SamplingHint)(nil)
 	if isDowntime(closed.Verdict) && hasSampled(panel) && len(unheard) == 0 {
-		charge = apiv1.Charge_CHARGE_UNAVAILABLE
+		charge, hint = apiv1.Charge_CHARGE_UNAVAILABLE, cmp.Or(c.selectMajorityHint(panel), closed.SamplingHint.CloneVT())
 	}
 	c.amendCase(protocol.RelayID(closed.AccusedId), charge, func(next *apiv1.Case) {
 		next.PreviousCaseId, next.PreviousVerdict, next.SentinelEvidence = closed.Id, closed.Verdict, unheard
-		next.NeedsConnectionTest, next.SamplingHint = closed.NeedsConnectionTest, c.selectMajorityHint(panel)
+		next.NeedsConnectionTest, next.SamplingHint = closed.NeedsConnectionTest, hint
 		if next.IsConfirmed = isConfirmed; isConfirmed {
 			next.NextPanelKind = apiv1.PanelKind_PANEL_KIND_FIRST_JURY
 		}

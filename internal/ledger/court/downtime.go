@@ -256,13 +256,14 @@ func (c *rules2) delaysSampling(waiting *apiv1.Case) bool {
 	return waiting.PreviousVerdict == apiv1.Verdict_VERDICT_UNPAID && !IsSupported(waiting) && uint64(c.sealedRound) < waiting.QueuedRound+c.countRounds(c.epochLength)
 }
 
-func getHintedSeatMessages(hint *apiv1.SamplingHint) uint64 {
-	count := uint64(rules.DowntimeSeatMessages)
-	if hint.IsMostlyDown {
-		count /= 2
+// getHintedSeatMessages returns a seat's allowance. A jury that has to be repeated puts in doubt that the accused is mostly down.
+func getHintedSeatMessages(waiting *apiv1.Case) uint64 {
+	hint, count := waiting.SamplingHint, uint64(rules.DowntimeSeatMessages)
+	if hint.IsMostlyDown && !slices.ContainsFunc(waiting.Panels, isJury) {
+		count = rules.OutageSeatMessages
 	}
 	if hint.IsLate || hint.IsAged || !hint.IsTotal {
-		count += count / 2
+		count *= 2
 	}
 	return count
 }

@@ -280,3 +280,13 @@ func TestMaintenanceBeforeAnyAccusationReleasesNoMoney(t *testing.T) {
 	n.requireStatus(relayEjected)
 	require.Zero(t, n.getAccused().HeldPay+n.getAccused().Bond)
 }
+
+func TestAbsenceDoesNotEndAJuryThatIsStillSampling(t *testing.T) {
+	n := launchCourtNetwork(t)
+	n.startJury()
+	caseID := n.getOpenCase().Id
+	n.Silent[n.accusedID] = true
+	n.runAudits(epochLength / 5)
+	require.Equal(t, caseID, n.getOpenCase().Id)
+	require.Equal(t, apiv1.PanelTask_PANEL_TASK_SAMPLE, court.GetCurrentPanel(n.getOpenCase()).GetTask())
+}
