@@ -52,6 +52,6 @@ collapsed (below), a dropper wrote more than they received, which showed 0%; a s
 | `reference` | Audit messages reached 3.4%. Samples opened on a relay with an empty log received the publisher's whole resend, up to 79,000 messages in 4.5 s. | The relay now omits it from such a feed; the largest bucket of a small reproduction fell from 2,979 to 257. The reference still had a spike of 49,000 on an overloaded machine, which I did not explain. |
 | `ledger-outage` | Honest relays kept as little as 84%: a publisher that was killed during the outage lost its evidence of their service. | The publisher now saves it. |
 | `droppers` | A tenth of one relay's subscriber keys carried 1.1% of its messages. | Such a dropper now adds keys until it reaches its loss. |
-| `cartel-flood` | The targets failed 0.6% and 1.1% in two runs and stayed, but audit messages reached 11% and 26% of deliveries (0.75% without the flood's). 25 colluding peers took audit tickets and stayed subscribed. | Open, and still a violation. The issuer can cap tickets, but not the deliveries on one; a relay could, only if it recognized audit tickets, which would defeat the audit. A free account gets the same traffic uncounted. |
+| `cartel-flood` | The targets failed 0.6% and 1.1% in two runs and stayed, but audit messages reached 11% and 26% of deliveries (0.75% without the flood's). 25 colluding peers took audit tickets and stayed subscribed. | [Tickets now have a batch limit](limited-tickets.md). |
 | `cartel-chasing` | Two honest relays with under 1% loss kept 92.7% of their pay, through 2 to 5 real receipts an epoch. | The allowance counts deliveries and receipts count pay; quiet streams have little of the first and much of the second. |
 | `unavailable-relays` | One of ten droppers met its outcome. Records of path faults waited up to 1.2 epochs for a jury, and lateness gave no record. | See the [current results](../docs/simulator.md#results). |

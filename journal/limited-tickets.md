@@ -42,6 +42,20 @@ Wrong guesses:
 The cost is four signatures and about 500 bytes in a first grant, four `Renew` frames, and on a fast stream a pause of up to one round trip
 at each.
 
+## Measurement
+
+`streamjury-sim run scenarios/adversaries/cartel-flood.toml`, one run each, on a shared machine with 32 cores:
+
+| code | audit messages, worst three epochs | worst target's loss | delivery p99 | exit status |
+|---|---|---|---|---|
+| Before, short of CPU | 10.24% | 11.7% | 33 s | 1 |
+| After, short of CPU, at the same time | 0.69% | 15.2% | 36 s | 1 |
+| After, short of CPU | 0.73% | 19.4% | 37 s | 1 |
+| After, a later commit, with priority for the CPU | 0.67% | 0.6% | 114 ms | 0 |
+
+The load average was about 400 around the first three, which also missed messages. In the last the flood's own deliveries were 0.06%.
+The scenario's colluders ask only as peers of a sponsor with a sentinel. Colluding seats were not measured.
+
 ## What cannot be bounded
 
 - **A sample's worst case exceeds its mean.** A ticket must cover the first, and a budget pays the second. Nothing tells an honest

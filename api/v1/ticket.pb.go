@@ -133,13 +133,10 @@ func (x *Ticket) GetRelayId() uint32 {
 type ReportRight struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	ExpiresAtMs int64                  `protobuf:"varint,1,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	// By the sponsor's service key, over the stream's scope, the slot, the subscriber key and the other fields.
-	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	// The probability with which the subscription got the right, in millionths. Auditors divide its current share of the
-	// relay's service by this.
-	ProbabilityMillionths uint32 `protobuf:"varint,3,opt,name=probability_millionths,json=probabilityMillionths,proto3" json:"probability_millionths,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// By the sponsor's service key, over the stream's scope, the slot, the subscriber key and the expiry.
+	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportRight) Reset() {
@@ -184,13 +181,6 @@ func (x *ReportRight) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
-}
-
-func (x *ReportRight) GetProbabilityMillionths() uint32 {
-	if x != nil {
-		return x.ProbabilityMillionths
-	}
-	return 0
 }
 
 // Receipt is a subscriber's statement about one relay. It answers a Probe or, without a nonce, reports loss.
@@ -536,11 +526,10 @@ const file_streamjury_v1_ticket_proto_rawDesc = "" +
 	"\areserve\x18\x06 \x01(\bR\areserve\x12\x1f\n" +
 	"\vbatch_limit\x18\a \x01(\rR\n" +
 	"batchLimit\x12\x19\n" +
-	"\brelay_id\x18\b \x01(\rR\arelayId\"\x86\x01\n" +
+	"\brelay_id\x18\b \x01(\rR\arelayId\"O\n" +
 	"\vReportRight\x12\"\n" +
 	"\rexpires_at_ms\x18\x01 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\x125\n" +
-	"\x16probability_millionths\x18\x03 \x01(\rR\x15probabilityMillionths\"\xb6\x03\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb6\x03\n" +
 	"\aReceipt\x12-\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x15.streamjury.v1.TicketR\x06ticket\x12\x19\n" +
 	"\brelay_id\x18\x02 \x01(\rR\arelayId\x12\x14\n" +

@@ -58,7 +58,6 @@ func (m *ReportRight) CloneVT() *ReportRight {
 	}
 	r := new(ReportRight)
 	r.ExpiresAtMs = m.ExpiresAtMs
-	r.ProbabilityMillionths = m.ProbabilityMillionths
 	if rhs := m.Signature; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -218,9 +217,6 @@ func (this *ReportRight) EqualVT(that *ReportRight) bool {
 		return false
 	}
 	if string(this.Signature) != string(that.Signature) {
-		return false
-	}
-	if this.ProbabilityMillionths != that.ProbabilityMillionths {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -468,11 +464,6 @@ func (m *ReportRight) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ProbabilityMillionths != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProbabilityMillionths))
-		i--
-		dAtA[i] = 0x18
 	}
 	if len(m.Signature) > 0 {
 		i -= len(m.Signature)
@@ -796,9 +787,6 @@ func (m *ReportRight) SizeVT() (n int) {
 	l = len(m.Signature)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.ProbabilityMillionths != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProbabilityMillionths))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1224,25 +1212,6 @@ func (m *ReportRight) UnmarshalVT(dAtA []byte) error {
 				m.Signature = []byte{}
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProbabilityMillionths", wireType)
-			}
-			m.ProbabilityMillionths = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ProbabilityMillionths |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -34,8 +34,8 @@ func (l *relayLoad) addSubscribers(ticketCount int, weight float64, messagesPerE
 // leaseTerms is what a grant says about a lease.
 type leaseTerms struct {
 	slot protocol.Slot
-	// reportProbability is the chance of a report right: fullReportProbability times the weight of the lease.
-	fullReportProbability, reportProbability float64
+	// reportProbability is the chance of a report right.
+	reportProbability float64
 	// minReceiptProbability is 0 for a free account.
 	minReceiptProbability float64
 }
@@ -56,8 +56,7 @@ func (t *audienceTable) getTermsLocked(a *audience, route *apiv1.StreamRoute, he
 	load, terms := t.openPrimaryLoadLocked(route, held.slot), leaseTerms{slot: held.slot}
 	messagesPerEpoch := float64(max(1, t.reported[protocol.StreamID(route.GetStreamId())].messagesPerEpoch))
 	serviceShare := ticket.GetServiceShare(messagesPerEpoch/max(messagesPerEpoch, load.deliveryWeight), 1/max(1, load.subscriberWeight))
-	terms.fullReportProbability = ticket.GetReportProbability(serviceShare, load.streamCount, float64(a.getPosition(held.slot).getWeightedCount()))
-	terms.reportProbability = terms.fullReportProbability
+	terms.reportProbability = ticket.GetReportProbability(serviceShare, load.streamCount, float64(a.getPosition(held.slot).getWeightedCount()))
 	if !held.isBilled() {
 		terms.reportProbability *= a.getPosition(held.slot).freeReportWeight
 		return terms

@@ -113,7 +113,7 @@ func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, ro
 		stream.SignGrantKeys(i.config.ServiceKey, grant)
 	}
 	if reportDraw < terms.reportProbability {
-		grant.ReportRight = &apiv1.ReportRight{ExpiresAtMs: int64(renewal.expiresAt), ProbabilityMillionths: uint32(math.Ceil(terms.fullReportProbability * ticket.Million))}
+		grant.ReportRight = &apiv1.ReportRight{ExpiresAtMs: int64(renewal.expiresAt)}
 		stream.SignReportRight(i.config.ServiceKey, grant.Ticket, grant.ReportRight)
 	}
 	return grant, nil

@@ -41,9 +41,9 @@ func (s Stream) encodeReceipt(receipt *apiv1.Receipt) []byte {
 	return append(append(payload, flags), receipt.GetNonce()...)
 }
 
-// The signed payload is the ticket's payload with the right's expiry (80) | probability (4, big-endian).
+// The signed payload is the ticket's payload with the right's expiry (80).
 func (s Stream) encodeReportRight(ticket *apiv1.Ticket, right *apiv1.ReportRight) []byte {
-	return binary.BigEndian.AppendUint32(s.encodeHolder(ticket, right.GetExpiresAtMs()), right.GetProbabilityMillionths())
+	return s.encodeHolder(ticket, right.GetExpiresAtMs())
 }
 
 // SignReportRight sets right.Signature, which is valid with any ticket of the same slot and subscriber key.

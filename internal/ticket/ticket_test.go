@@ -64,7 +64,6 @@ func TestReceiptSignaturesCoverEveryField(t *testing.T) {
 		"websocket":      func(r *apiv1.Receipt) { r.Websocket = true },
 		"right":          func(r *apiv1.Receipt) { r.ReportRight = nil },
 		"right's expiry": func(r *apiv1.Receipt) { r.ReportRight.ExpiresAtMs++ },
-		"probability":    func(r *apiv1.Receipt) { r.ReportRight.ProbabilityMillionths++ },
 		"padding":        func(r *apiv1.Receipt) { r.ProtoReflect().SetUnknown(make([]byte, 400)) },
 		"signer":         func(r *apiv1.Receipt) { stream.SignReceipt(otherKey, r) },
 	} {

@@ -23,7 +23,7 @@ func TestTicketsMatchVersion2Vectors(t *testing.T) {
 	held := stream.Issue(serviceKey, 8, subscriberKey.Public(), 9)
 	report := &apiv1.Receipt{
 		Ticket: held, RelayId: 10, ReceivedCount: 11, MissedCount: 12, Head: 13, SignedAtMs: 14, SubscriptionAgeMs: 15, Unavailable: true, Websocket: true,
-		ReportRight: &apiv1.ReportRight{ExpiresAtMs: 16, ProbabilityMillionths: 17},
+		ReportRight: &apiv1.ReportRight{ExpiresAtMs: 16},
 	}
 	stream.SignReportRight(serviceKey, held, report.ReportRight)
 	stream.SignReceipt(subscriberKey, report)
