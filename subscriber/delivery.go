@@ -156,7 +156,7 @@ func (s *Subscription) takeBatch() (batch delivery, exists bool, err error) {
 		if s.awaitKeyLocked(batch.header.KeyID) {
 			return batch, false, nil
 		}
-		if errors.Is(s.endErr, ErrDenied) {
+		if errors.Is(s.endErr, ErrDenied) || errors.Is(s.endErr, ErrUntrusted) {
 			return batch, false, s.endErr
 		}
 		err = newUnreadableGap(batch, fmt.Errorf("the issuer does not grant payload key %s", batch.header.KeyID))

@@ -16,7 +16,8 @@ import (
 const (
 	// minGrantInterval is the first delay between two ticket requests. It doubles while they change nothing.
 	minGrantInterval = 250 * time.Millisecond
-	// maxUrgentGrantInterval bounds that delay while delivery depends on a new grant. Otherwise the bound is T/4.
+	// maxUrgentGrantInterval, or T/20 as for dials of the primary, bounds that delay while delivery depends on a new grant.
+	// Otherwise the bound is T/4.
 	maxUrgentGrantInterval = 5 * time.Second
 )
 
@@ -82,7 +83,7 @@ func (s *Subscription) keepGrant() {
 func (s *Subscription) getRenewalTimeLocked() time.Time {
 	renewal, limit := &s.renewal, max(s.grant.epochLength/4, time.Second)
 	if renewal.isUrgent {
-		limit = min(limit, maxUrgentGrantInterval)
+		limit = min(max(s.grant.epochLength/20, time.Second), maxUrgentGrantInterval)
 	}
 	earliest := renewal.requestedAt.Add(retry.GetDelay(renewal.attemptCount, minGrantInterval, limit))
 	if dueAt := s.grant.convertTime(s.grant.GetRenewAtMs()); !renewal.isRefreshDue && dueAt.After(earliest) {
@@ -107,6 +108,9 @@ func (s *Subscription) applyGrant(message *apiv1.Grant, err error) {
 		return
 	}
 	now := s.getTime()
+	if err == nil && s.renewal.err != nil {
+		s.renewal.attemptCount = 0 // Routes change again when a partition ends.
+	}
 	s.renewal.requestedAt, s.renewal.err = now, err
 	s.renewal.attemptCount++
 	s.queue.wake.notify()
@@ -116,7 +120,7 @@ func (s *Subscription) applyGrant(message *apiv1.Grant, err error) {
 	case errors.Is(err, ErrUnknownStream):
 		s.endErr = cmp.Or(s.endErr, err)
 		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventStreamClosed})
-	case errors.Is(err, ErrDenied) && now.After(s.grant.getExpiry()):
+	case (errors.Is(err, ErrDenied) || errors.Is(err, ErrUntrusted)) && now.After(s.grant.getExpiry()):
 		s.endErr = cmp.Or(s.endErr, err)
 		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventClose})
 	default:

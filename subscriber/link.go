@@ -140,5 +140,7 @@ func (s *Subscription) handleFaultLocked(source *link, fault subscribercore.Faul
 	}
 	// When no relay serves the subscription, the likely cause is a new route, ticket key or publisher key.
 	isBackupInvalid := fault != subscribercore.FaultDisconnected && (source.relay != s.stats.PrimaryRelay || len(s.grant.GetRoute().GetRelays()) == 1)
-	s.refreshGrantLocked(isBackupInvalid || s.core.GetStatus() == subscribercore.StatusUnreachable)
+	status := s.core.GetStatus()
+	isRouteStale := isRefusal && refusal.Code == apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED && status != subscribercore.StatusLive
+	s.refreshGrantLocked(isBackupInvalid || isRouteStale || status == subscribercore.StatusUnreachable)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/streamjury/streamjury/internal/payloadkey"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/relay"
+	"github.com/streamjury/streamjury/internal/relayclient"
 	"github.com/streamjury/streamjury/internal/subscribercore"
 	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/wire"
@@ -118,4 +119,35 @@ func TestBatchWaitsForItsKeyUntilTheIssuerHasRefusedItForLong(t *testing.T) {
 	require.ErrorAs(t, err, &gap)
 	require.Equal(t, [2]Sequence{headers[1].FirstSequence - 1, headers[1].FirstSequence}, [2]Sequence{gap.After, gap.Through})
 	require.ErrorContains(t, gap, "payload key")
+}
+
+func TestRouteIsRefreshedSoonAfterAPartition(t *testing.T) {
+	f := newFixture(t)
+	f.message.Ticket, f.message.RenewAtMs = f.message.GetReserveTicket(), f.message.GetReserveTicket().GetExpiresAtMs()
+	f.applyGrant(f.message, nil)
+	require.Eventually(t, func() bool { return f.GetStatus().State == StateNoPublisher }, time.Minute, 10*time.Millisecond)
+	// refreshUnchanged returns the delay of the next request, when a relay still refuses the stream.
+	refreshUnchanged := func() time.Duration {
+		f.applyGrant(f.message.CloneVT(), nil)
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.handleFaultLocked(&link{err: &relayclient.CloseError{Code: apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED}}, subscribercore.FaultDisconnected)
+		return f.getRenewalTimeLocked().Sub(f.renewal.requestedAt)
+	}
+	for range 10 {
+		require.LessOrEqual(t, refreshUnchanged(), time.Minute/20*5/4, "T/20 and its jitter")
+	}
+	f.applyGrant(nil, errors.New("issuer is unreachable"))
+	require.LessOrEqual(t, refreshUnchanged(), 2*minGrantInterval*5/4)
+}
+
+func TestUntrustedIssuerEndsAnExpiredSubscription(t *testing.T) {
+	f := newFixture(t)
+	f.message.ReserveTicket, f.message.Ticket.ExpiresAtMs = nil, f.message.GetTimeMs()-1
+	f.applyGrant(f.message, nil)
+	f.applyGrant(nil, ErrUntrusted)
+	nonBlocking, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := f.Next(nonBlocking)
+	require.ErrorIs(t, err, ErrUntrusted)
 }

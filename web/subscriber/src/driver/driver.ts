@@ -84,7 +84,7 @@ export class Driver {
   async *readDeliveries(): AsyncGenerator<Message | Gap, void> {
     try {
       while (!this.closed) {
-        const batches = this.queue.takeDeliveries(this.keeper.credentials.grant, !this.core.hasEnded || this.refusal?.reason === "denied");
+        const batches = this.queue.takeDeliveries(this.keeper.credentials.grant, !this.core.hasEnded || this.refusal?.reason === "denied" || this.refusal?.reason === "untrusted");
         if (this.core.isPaused && !this.queue.isFull) this.handleEvent({ kind: EventKind.Resume });
         if (this.queue.isAwaitingKey) this.keeper.refreshGrant("urgent");
         this.observeState();
@@ -236,7 +236,8 @@ export class Driver {
     if (cause instanceof CloseError && cause.close.code === CloseCode.TICKET_EXPIRED) this.keeper.showReserveTicket();
     // When no relay serves the subscription, the likely cause is a new route, service key or publisher key.
     const isBackupInvalid = fault !== Fault.Disconnected && (relayId !== this.primaryRelayId || this.core.relays.length === 1);
-    this.keeper.refreshGrant(isBackupInvalid || !this.core.hasOpenLink ? "urgent" : "due");
+    const isRouteStale = cause instanceof CloseError && cause.close.code === CloseCode.NOT_ASSIGNED && getCoreStatus(this.core) !== "live";
+    this.keeper.refreshGrant(isBackupInvalid || isRouteStale || !this.core.hasOpenLink ? "urgent" : "due");
   }
 
   private createStatement(relayId: RelayId, service: Service): Statement {

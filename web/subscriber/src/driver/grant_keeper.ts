@@ -10,7 +10,7 @@ import { TicketSeries } from "./ticket_series.js";
 
 /** The first delay between two ticket requests. It doubles while they change nothing. */
 const minGrantInterval = 250 * millisecond;
-/** Bounds that delay while delivery depends on a new grant. Otherwise the bound is a quarter of an epoch. */
+/** This, or a twentieth of an epoch, bounds that delay while delivery depends on a new grant. Otherwise the bound is a quarter of an epoch. */
 const maxUrgentGrantInterval = 5 * second;
 
 export interface GrantListener {
@@ -104,6 +104,7 @@ export class GrantKeeper {
     this.isRequesting = false;
     if (this.lifetime.signal.aborted) return;
     this.answeredAt = getTime();
+    if (this.error && !(result instanceof Error)) this.attemptCount = 0; // Routes change again when a partition ends.
     this.attemptCount++;
     if (result instanceof Error) this.handleFailure(result);
     else this.replaceGrant(result);
@@ -114,7 +115,8 @@ export class GrantKeeper {
   private handleFailure(error: Error): void {
     this.error = error;
     if (!(error instanceof AccessError)) return;
-    if (!this.current || error.reason === "unknown-stream" || (error.reason === "denied" && this.answeredAt > this.current.grant.expiresAt)) {
+    const endsAtExpiry = error.reason === "denied" || error.reason === "untrusted";
+    if (!this.current || error.reason === "unknown-stream" || (endsAtExpiry && this.answeredAt > this.current.grant.expiresAt)) {
       this.listener.handleRefusal(error);
     }
   }
@@ -133,7 +135,7 @@ export class GrantKeeper {
     if (this.isRequesting || this.lifetime.signal.aborted) return;
     const grant = this.current?.grant;
     let limit = grant ? Math.max(grant.epochLength / 4, second) : maxUrgentGrantInterval;
-    if (this.refresh === "urgent") limit = Math.min(limit, maxUrgentGrantInterval);
+    if (grant && this.refresh === "urgent") limit = Math.min(Math.max(grant.epochLength / 20, second), maxUrgentGrantInterval);
     const earliest = this.answeredAt + getBackoff(minGrantInterval, this.attemptCount, limit) * (1 - Math.random() / 2);
     this.renewalTimer.schedule(grant && !this.refresh ? Math.max(earliest, grant.renewAt) : earliest);
   }
