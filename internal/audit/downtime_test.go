@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -20,7 +21,9 @@ type downtimeScript struct {
 	// getLoss returns the share of the subscriptions that get nothing. At 1 handshakes fail too.
 	getLoss func(epochs float64) float64
 	// isShared makes a fifth of the other relays unreachable whenever the accused is.
-	isShared      bool
+	isShared bool
+	// isOverdue gives the seat a second jury's allowance, in a case that has outlasted the excuses.
+	isOverdue     bool
 	task          apiv1.PanelTask
 	priorDowntime []*apiv1.DowntimePeriod
 }
@@ -41,7 +44,8 @@ func (d downtimeScript) answerAction(now time.Time, action Action, random *rand.
 		}
 		return survey
 	case RunSample:
-		sample := action.Sample
+		// A real sample confirms a failure only after a short outage has ended.
+		sample, loss := action.Sample, d.getLoss(now.Sub(scriptStart).Seconds()/testEpochLength.Seconds()-0.02)
 		if sample.openedAt, sample.endedAt, sample.cost = now, now, newCost(4); random.Float64() < loss {
 			sample.loss[measureOpening][classPath], sample.outage = sample.window.meanMessages, outage{fault: subscribercore.FaultDisconnected, referenceAt: now}
 		} else {
@@ -60,6 +64,9 @@ func (d downtimeScript) runSeat(seed uint64) (ballot *apiv1.CastVote, exceedsExc
 		Panels: []*apiv1.Panel{{
 			Kind: apiv1.PanelKind_PANEL_KIND_FIRST_JURY, Task: max(d.task, apiv1.PanelTask_PANEL_TASK_SAMPLE), Seats: []uint32{2, 3}, SeatMessageBudget: rules.DowntimeSeatMessages,
 		}},
+	}
+	if d.isOverdue {
+		record.SuspectedSinceMs, record.Panels[0].SeatMessageBudget = 1, 2*rules.DowntimeSeatMessages
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	juror := NewJuror(Config{EpochLength: testEpochLength, Self: 2, Random: random})
@@ -122,10 +129,16 @@ func TestOneJuryTellsUnexcusedFromExcusedDowntime(t *testing.T) {
 }
 
 func TestJurorReportsAFlappingOutageAsShared(t *testing.T) {
-	for seed := range uint64(20) {
-		ballot, _ := downtimeScript{getLoss: getFlappingLoss, isShared: true}.runSeat(seed)
-		require.EqualValues(t, rules.ControlRelayCount/5, ballot.GetUnreachableControlCount())
+	const seatCount = 100
+	getLoss := func(epochs float64) float64 { return getLossBetween(math.Mod(epochs, 0.1), 0, 0.01, 1) }
+	witnessCount := 0
+	for seed := range uint64(seatCount) {
+		if ballot, _ := (downtimeScript{getLoss: getLoss, isShared: true, isOverdue: true}).runSeat(seed); ballot.GetUnreachableControlCount() == rules.ControlRelayCount/5 {
+			witnessCount++
+		}
 	}
+	t.Logf("%d of %d seats saw the shared outage", witnessCount, seatCount)
+	require.GreaterOrEqual(t, witnessCount, seatCount*98/100)
 }
 
 func TestSecondVerdictOnAnOutageOutlastsTheExcuse(t *testing.T) {

@@ -7,13 +7,8 @@ import (
 	"github.com/streamjury/streamjury/internal/rules"
 )
 
-const (
-	// focusedBudgetShare of a seat's budget is spent in an epoch. A longer test would be charged a second allowance, and the
-	// rest of the budget shows that the downtime outlasts an excused outage.
-	focusedBudgetShare = 0.8
-	// failuresPerEpoch is twice what a proof needs, and leaves few gaps in the estimate of a long outage.
-	failuresPerEpoch = 40.0
-)
+// failuresPerEpoch is twice what a proof needs, and leaves few gaps in the estimate of a long outage.
+const failuresPerEpoch = 40.0
 
 // downtimeWatch is what a seat has seen of the accused's downtime in samples.
 type downtimeWatch struct {
@@ -72,10 +67,10 @@ func (s *seat) summarizeDowntime(now time.Time, epochLength time.Duration) *apiv
 	return s.summarizeSamples(now, found)
 }
 
-// paceSamples spends little on a relay that is mostly down, and nothing while only time can complete a proof. It lets the seat
-// continue for as long as the accused keeps failing.
+// paceSamples spends the budget in one epoch, because a longer test is charged a second allowance. It spends less on a
+// relay that is mostly down, and nothing while only time can complete a proof. Each failure postpones the vote.
 func (s *seat) paceSamples(now time.Time, hasFailed bool, epochLength time.Duration) {
-	w, share, failureCount := s.watch, focusedBudgetShare, failuresPerEpoch
+	w, share, failureCount := s.watch, 1.0, failuresPerEpoch
 	age := scaleDuration(epochLength, windowClasses[s.focus.sampler.index].ageEpochs)
 	if w.isIntermittent {
 		s.pausedUntil = time.UnixMilli(s.record.GetSuspectedSinceMs()).Add(rules.GetExcusedOutage(epochLength) - age)

@@ -72,10 +72,14 @@ func (j *Juror) attemptDueHandshake(now time.Time, held *seat) {
 }
 
 // scheduleHandshake varies the interval while it looks for an outage, or it could miss every period of a flapping one.
+// It keeps pace with the samples, so that several handshakes fail before those prove anything.
 func (j *Juror) scheduleHandshake(now time.Time, held *seat) {
 	r, interval := &held.reachability, j.config.EpochLength/handshakesPerEpoch
 	if r.hasDisconnection && r.outage.failedCount == 0 {
-		interval = scaleDuration(interval, 1+j.config.Random.Float64())
+		if current := held.focus.sampler; current != nil && r.surveyCount < minConclusiveCount {
+			interval = scaleDuration(time.Second, min(interval.Seconds(), minConclusiveCount/current.samplesPerS))
+		}
+		interval = scaleDuration(interval, 0.5+j.config.Random.Float64())
 	}
 	r.handshakeAt = now.Add(interval)
 }

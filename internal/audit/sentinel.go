@@ -79,6 +79,9 @@ func (s *Sentinel) recordSample(now time.Time, audited *suspect, sample *Sample)
 	}
 	quality.FailedSampleCount++
 	if sample.getLoss(classPath) > 0 {
+		if failedAt := sample.getFailureTime(); now.Sub(failedAt) < scaleDuration(s.config.EpochLength, accusationEpochs) {
+			record = s.getEpochRecord(failedAt) // Its claims are not yet due.
+		}
 		record.unclaimed[audited.relay] = struct{}{}
 	}
 	audited.adaptSamplers(s.config.EpochLength)

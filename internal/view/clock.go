@@ -71,6 +71,13 @@ func (c *networkClock) observeQuery(startedAt time.Time, ledgerTime protocol.Tim
 	c.queriedAt, c.queriedTime = startedAt, ledgerTime
 }
 
+// getProvenLag returns how far the latest update is behind a round that a query has returned.
+func (c *networkClock) getProvenLag() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return max(0, c.queriedTime.Sub(c.latestLedgerTime))
+}
+
 // GetNetworkTime returns the ledger's time, to within a round. isSynchronized is false while that rests on the wall
 // clock at the view's creation. The result can jump, so measure durations with time.Now.
 func (v *View) GetNetworkTime() (now time.Time, isSynchronized bool) { return v.clock.getTime() }

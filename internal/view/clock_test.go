@@ -64,3 +64,14 @@ func TestNetworkClockIgnoresALedgerThatStandsStill(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAQueryProvesThatTheViewLags(t *testing.T) {
+	start := time.Unix(1_000_000, 0)
+	clock, current := newNetworkClock(start, time.Second), protocol.Timestamp(start.UnixMilli())
+	clock.observeRound(current.Add(-time.Minute))
+	require.Zero(t, clock.getProvenLag(), "the ledger itself may have stalled")
+	clock.observeQuery(time.Now(), current)
+	require.Equal(t, time.Minute, clock.getProvenLag())
+	clock.observeRound(current)
+	require.Zero(t, clock.getProvenLag())
+}

@@ -39,6 +39,10 @@ func (w *world) startErrorJury(accused *relay, link *adversary.Link) {
 		Case:     &apiv1.Case{AccusedId: uint32(accused.id), Status: apiv1.CaseStatus_CASE_STATUS_VOTING, Panels: []*apiv1.Panel{panel}},
 		Deadline: w.getTime().Add(2 * w.epochLength),
 	}
+	if isSet := func() bool { return w.random.IntN(2) == 0 }; isSet() { // The bound holds for any hint.
+		update.Case.SamplingHint = &apiv1.SamplingHint{IsTotal: isSet(), IsLate: isSet(), IsAged: isSet(), SparesBackups: isSet(), IsMostlyDown: isSet()}
+		panel.SeatMessageBudget = rules.DowntimeSeatMessages
+	}
 	pendingCount, wrongCount := court.JurySize, 0
 	for _, holder := range panel.Seats {
 		juror := w.newAuditor(audit.NewJuror(w.newAuditConfig(protocol.RelayID(holder))), nil, spenderMeasurement)
