@@ -28,8 +28,10 @@ type lossState struct {
 	relay  protocol.RelayID
 	policy *LossPolicy
 	// since is the start of the time that the next Claim covers.
-	since   time.Time
-	pending []pendingBatch
+	since time.Time
+	// claimedEpoch is the epoch of the last Claim. A new grant's clock offset can move since back into it.
+	claimedEpoch protocol.Epoch
+	pending      []pendingBatch
 	// lastFault is the primary's latest fault. Its feed last omitted batches, up to omittedUntil, with omissionFault.
 	lastFault, omissionFault Fault
 	omittedUntil             protocol.Sequence
@@ -123,7 +125,7 @@ func (s *Subscription) getClaimEpoch() (protocol.Epoch, time.Time) {
 		return 0, time.Time{}
 	}
 	schedule := protocol.EpochSchedule{LaunchTime: s.route.LaunchTime, Length: s.route.EpochLength}
-	epoch := max(schedule.GetEpoch(protocol.NewTimestamp(s.loss.since.Add(s.route.ClockOffset))), 1)
+	epoch := max(schedule.GetEpoch(protocol.NewTimestamp(s.loss.since.Add(s.route.ClockOffset))), s.loss.claimedEpoch+1)
 	return epoch, schedule.GetEnd(epoch).Time().Add(-s.route.ClockOffset)
 }
 
@@ -133,8 +135,11 @@ func (s *Subscription) emitClaim() {
 		return
 	}
 	end = GetEarliest(end, s.now)
+	if backup := s.findLiveBackup(); s.feeds.primaryFault != FaultNone && backup != nil && backup.link.IsCurrent() {
+		s.loss.policy.ExtendOutage(end)
+	}
 	if loss := s.loss.policy.EndEpoch(); loss.LossCount+loss.OutageCount > 0 {
 		s.emitAction(Action{Kind: ActionClaim, Relay: s.loss.relay, Claim: Claim{Epoch: epoch, Duration: end.Sub(s.loss.since), Loss: loss}})
 	}
-	s.loss.since = end
+	s.loss.since, s.loss.claimedEpoch = end, epoch
 }

@@ -39,13 +39,13 @@ type LossPolicy struct {
 	totalCount, lostCount, lostMessageCount uint64
 	currentOutage                           outage
 	longestOutages                          [2]outage
-	// lastOutageLossAt is the time of currentOutage's last loss, also if that was in an earlier epoch, or zero.
-	lastOutageLossAt time.Time
+	// outageSeenAt is the end of currentOutage so far, also if that is in an earlier epoch, or zero.
+	outageSeenAt time.Time
 	// hasOutageEnded means that the next loss does not belong to currentOutage.
 	hasOutageEnded bool
 }
 
-// outage lasts from its first lost batch to its last, so its duration does not exceed the primary's downtime.
+// outage lasts from its first lost batch to the last sign of failure, so its duration does not exceed the primary's downtime.
 type outage struct {
 	batchCount uint64
 	duration   time.Duration
@@ -69,6 +69,14 @@ func (p *LossPolicy) RecordDelivery(now time.Time, batchCount uint64) {
 // ContinueOutage states that the next loss directly follows the last in the stream, whatever was recorded between them.
 func (p *LossPolicy) ContinueOutage() { p.hasOutageEnded = false }
 
+// ExtendOutage states that the primary still fails at now. An outage then lasts until now, also on a stream without batches.
+func (p *LossPolicy) ExtendOutage(now time.Time) {
+	if !p.hasOutageEnded && !p.outageSeenAt.IsZero() && now.After(p.outageSeenAt) {
+		p.currentOutage.duration += now.Sub(p.outageSeenAt)
+		p.outageSeenAt = now
+	}
+}
+
 // RecordLoss counts batches, of messageCount messages in all, that the primary lacked because of fault and a backup
 // delivered. It returns true when a report is due; a caller that holds a report right then calls TakeReport.
 func (p *LossPolicy) RecordLoss(now time.Time, batchCount, messageCount uint64, fault Fault) (isReportDue bool) {
@@ -78,15 +86,15 @@ func (p *LossPolicy) RecordLoss(now time.Time, batchCount, messageCount uint64, 
 	p.countBatches(now, batchCount)
 	if p.hasOutageEnded {
 		p.rankOutage()
-		p.lastOutageLossAt, p.hasOutageEnded = time.Time{}, false
+		p.outageSeenAt, p.hasOutageEnded = time.Time{}, false
 	}
 	p.lostCount += batchCount
 	p.lostMessageCount += messageCount
 	p.service.MissedCount += batchCount
 	if p.service.IsUnavailable = fault.GetClass() != ClassRelay; p.service.IsUnavailable {
 		p.currentOutage.batchCount += batchCount
-		p.currentOutage.duration += now.Sub(GetEarliest(p.lastOutageLossAt, now))
-		p.lastOutageLossAt = now
+		p.currentOutage.duration += now.Sub(GetEarliest(p.outageSeenAt, now))
+		p.outageSeenAt = now
 	}
 	if now.Before(p.nextReportAt) {
 		return false

@@ -154,6 +154,22 @@ var scenarios = map[string]func(*testing.T, *model){
 		claim := m.listActions(ActionClaim)[0].Claim
 		require.Equal(t, []any{protocol.Epoch(1), epochLength, uint64(20), uint64(0)}, []any{claim.Epoch, claim.Duration, claim.Loss.OutageCount, claim.Loss.LossCount})
 	},
+	"outage_continues_without_batches": func(t *testing.T, m *model) {
+		m.failPrimary(Config{}, behavior{isDown: true})
+		m.advance(epochLength)
+		require.Greater(t, m.listActions(ActionClaim)[0].Claim.Loss.OutageTime, epochLength*3/4)
+	},
+	"new_clock_offset_reopens_no_epoch": func(t *testing.T, m *model) {
+		m.subscribe(Config{})
+		m.advance(epochLength)
+		m.relays[0].setBehavior(behavior{dropRate: 1})
+		m.publishBatches(3, time.Second)
+		m.advance(epochLength / 10)
+		m.route.ClockOffset -= time.Millisecond
+		m.sendRoute()
+		require.EqualValues(t, 3, m.getLostCount())
+		require.EqualValues(t, 2, m.listActions(ActionClaim)[0].Claim.Epoch)
+	},
 	"close_that_resumes_is_no_loss": func(t *testing.T, m *model) {
 		m.relays[0].setBehavior(behavior{closeAfter: 2 * time.Second})
 		m.subscribe(Config{})

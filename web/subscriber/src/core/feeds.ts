@@ -152,6 +152,6 @@ function getLateDelay({ timing, feeds }: Core): Duration {
   return getBackoff(lateDelayFactor * timing.deadline, feeds.rotationCount, getRetentionTime(timing.epochLength) / lateDelayFactor);
 }
 
-function findLiveBackup(core: Core): LinkedRelay | undefined {
+export function findLiveBackup(core: Core): LinkedRelay | undefined {
   return core.backups.filter((relay) => relay.hasLink()).find(({ link }) => link.hasFeed);
 }

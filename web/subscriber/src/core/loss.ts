@@ -4,7 +4,7 @@ import { getHead, type Header } from "../wire/header.js";
 import type { Sequence } from "../wire/sequence.js";
 import { ActionKind, type RelayId } from "./event.js";
 import { Fault } from "./fault.js";
-import { keepBackupLive } from "./feeds.js";
+import { findLiveBackup, keepBackupLive } from "./feeds.js";
 import type { Link } from "./link.js";
 import { type LinkEvent, LinkEventKind } from "./link_event.js";
 import { createService, LossPolicy, type Service } from "./loss_policy.js";
@@ -27,6 +27,8 @@ interface PendingBatch {
 /** Finds the batches that the primary lacked and a backup delivered. */
 export class LossState {
   readonly policy: LossPolicy;
+  /** The epoch of the last Claim. A new grant's clock offset can move since back into it. */
+  claimedEpoch = 0;
   /** The start of the time that the next Claim covers. */
   since: Time;
   pending: PendingBatch[] = [];
@@ -117,7 +119,7 @@ export function settleLoss(core: Core): void {
 function getClaimEpoch({ route, timing, loss }: Core): { epoch: number; end: Time } | undefined {
   if (route.launchTimeMs === 0) return undefined;
   const launchedAt = route.launchTimeMs * millisecond - timing.clockOffset;
-  const epoch = Math.max(Math.floor((loss.since - launchedAt) / timing.epochLength) + 1, 1);
+  const epoch = Math.max(Math.floor((loss.since - launchedAt) / timing.epochLength), loss.claimedEpoch) + 1;
   return { epoch, end: launchedAt + epoch * timing.epochLength };
 }
 
@@ -125,9 +127,11 @@ export function emitClaim(core: Core): void {
   const claimed = getClaimEpoch(core);
   if (!claimed) return;
   const end = Math.min(claimed.end, core.now);
+  if (core.feeds.primaryFault !== Fault.None && findLiveBackup(core)?.link.isCurrent) core.loss.policy.extendOutage(end);
   const loss = core.loss.policy.endEpoch();
   if (loss.lossCount + loss.outageCount > 0) {
     core.emitAction({ kind: ActionKind.Claim, relay: core.loss.relay, claim: { epoch: claimed.epoch, duration: end - core.loss.since, loss } });
   }
   core.loss.since = end;
+  core.loss.claimedEpoch = claimed.epoch;
 }

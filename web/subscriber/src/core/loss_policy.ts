@@ -49,7 +49,7 @@ export function drawStatedLoss(loss: EpochLoss, minReceiptMillionths: number, un
   return { lossMillionths, outageMillionths, outageMs, lostMessageCount: Math.min(loss.lostMessageCount, maxUint32), minReceiptMillionths };
 }
 
-/** An outage lasts from its first lost batch to its last. */
+/** An outage lasts from its first lost batch to the last sign of failure. */
 function createOutage() {
   return { batchCount: 0, duration: 0 };
 }
@@ -67,8 +67,8 @@ export class LossPolicy {
   private lostCount = 0;
   private lostMessageCount = 0;
   private currentOutage = createOutage();
-  /** The time of currentOutage's last loss, also if that was in an earlier epoch. */
-  private lastOutageLossAt: Time | undefined;
+  /** The end of currentOutage so far, also if that is in an earlier epoch. */
+  private outageSeenAt: Time | undefined;
   private hasOutageEnded = false;
   private longestOutage = createOutage();
   private secondLongestOutage = createOutage();
@@ -90,12 +90,19 @@ export class LossPolicy {
     this.hasOutageEnded = false;
   }
 
+  /** States that the primary still fails at now. An outage then lasts until now, also on a stream without batches. */
+  extendOutage(now: Time): void {
+    if (this.hasOutageEnded || this.outageSeenAt === undefined || now <= this.outageSeenAt) return;
+    this.currentOutage.duration += now - this.outageSeenAt;
+    this.outageSeenAt = now;
+  }
+
   /** Counts a batch that the primary lacked and a backup delivered. Returns true when a report is due. */
   recordLoss(now: Time, messageCount: number, fault: Fault): boolean {
     this.countBatch(now);
     if (this.hasOutageEnded) {
       this.rankOutage();
-      this.lastOutageLossAt = undefined;
+      this.outageSeenAt = undefined;
       this.hasOutageEnded = false;
     }
     this.lostCount++;
@@ -104,8 +111,8 @@ export class LossPolicy {
     this.service.isUnavailable = !isRelayFault(fault);
     if (this.service.isUnavailable) {
       this.currentOutage.batchCount++;
-      this.currentOutage.duration += now - (this.lastOutageLossAt ?? now);
-      this.lastOutageLossAt = now;
+      this.currentOutage.duration += now - (this.outageSeenAt ?? now);
+      this.outageSeenAt = now;
     }
     if (now < this.nextReportAt) return false;
     const ageEpochs = Math.max((now - this.startedAt) / this.epochLength, minRateWindowEpochs);
