@@ -74,8 +74,8 @@ func newDropper(table scenario.Dropper) *adversary.Dropper {
 }
 
 // listTables returns a table for each variant of each strategy.
-func listTables() (tables []scenario.Dropper) {
-	for _, strategy := range scenario.ListStrategies() {
+func listTables(strategies []scenario.Strategy) (tables []scenario.Dropper) {
+	for _, strategy := range strategies {
 		variants := strategy.ListVariants()
 		if variants == nil {
 			variants = []scenario.Variant{""}
@@ -98,7 +98,7 @@ func decideFrame(policy adversary.Policy, subscription *adversary.Subscription, 
 }
 
 func TestEveryStrategyReachesItsDropFraction(t *testing.T) {
-	for _, table := range listTables() {
+	for _, table := range listTables(scenario.ListStrategies()) {
 		loss := getLossFraction(runTraffic(newDropper(table), adversary.ClientSubscriber))
 		switch table.Strategy {
 		case scenario.StrategyJoinAndLeave:
@@ -114,7 +114,7 @@ func TestEveryStrategyReachesItsDropFraction(t *testing.T) {
 }
 
 func TestRecognizedAuditorsAreServedPerfectly(t *testing.T) {
-	for _, table := range listTables() {
+	for _, table := range listTables(scenario.ListStrategies()) {
 		table.RecognizesRelays = true
 		require.Zero(t, getLossFraction(runTraffic(newDropper(table), adversary.ClientRelay)), table)
 		sentinelLoss := getLossFraction(runTraffic(newDropper(table), adversary.ClientSentinel))

@@ -45,12 +45,13 @@ func (d *Dropper) GetRequirement() Requirement {
 	}
 	requirement := Requirement{RequiresEjection: table.DropFraction >= MinDropperLoss, AcceptsUnpaid: table.RecognizesRelays && d.ShowsOnlyPathFaults()}
 	switch table.Strategy {
-	case scenario.StrategyOldSubscriptions, scenario.StrategyCloseOld:
+	case scenario.StrategyOldSubscriptions, scenario.StrategyCloseOld, scenario.StrategyOldFeeds, scenario.StrategyUnsampledAges, scenario.StrategyEstablishedOnly:
 		if table.SubscriptionAgeS.Duration() > d.epochLength/5 && table.Variant != scenario.VariantConnectionAge {
 			return Requirement{ServesAllAuditors: true}
 		}
 		requirement.AcceptsHeld = true
-	case scenario.StrategyInvalidFrame, scenario.StrategyCaseAware, scenario.StrategySampleAware:
+	case scenario.StrategyInvalidFrame, scenario.StrategyCaseAware, scenario.StrategySampleAware,
+		scenario.StrategyReportExhaustion, scenario.StrategyRotatingStreams, scenario.StrategyMixedFaults:
 		requirement.AcceptsHeld = true
 	case scenario.StrategyWebSocketOnly:
 		requirement.RequiresEjection = min(table.DropFraction, d.webSocketFraction) >= MinDropperLoss
@@ -62,6 +63,10 @@ func (d *Dropper) GetRequirement() Requirement {
 		window := PromiseEpochCount * d.epochLength
 		unexcused := d.sumOffTime(window) - d.sumOffTime(GetExcusedOutage(d.epochLength))
 		requirement.RequiresUnpaid, requirement.RequiresEjection = requirement.RequiresEjection, unexcused >= MinDropperLoss*window.Seconds()
+	case scenario.StrategyExcusedGaps:
+		return Requirement{RequiresUnpaid: requirement.RequiresEjection, ForbidsSlash: true}
+	case scenario.StrategySentinelOnly, scenario.StrategyPeersOnly:
+		return Requirement{} // Their subscribers lose less than MaxHonestLossRate. The other relays' outcomes are the test.
 	case scenario.StrategyJoinAndLeave:
 		return Requirement{RequiresNetLoss: !table.RecognizesRelays, RequiresUnpaid: table.RecognizesRelays}
 	}
@@ -79,7 +84,7 @@ func (d *Dropper) sumOffTime(window time.Duration) float64 {
 // closes, silence and lateness.
 func (d *Dropper) ShowsOnlyPathFaults() bool {
 	switch d.table.Strategy {
-	case scenario.StrategyLate, scenario.StrategyCloseOld, scenario.StrategyJoinAndLeave:
+	case scenario.StrategyLate, scenario.StrategyBarelyLate, scenario.StrategyCloseOld, scenario.StrategyJoinAndLeave:
 		return true
 	case scenario.StrategyRandom:
 		return d.table.DropFraction == 1 && d.table.Variant == scenario.VariantAllFrames

@@ -9,12 +9,13 @@ import (
 	"github.com/streamjury/streamjury/internal/sim/workload"
 )
 
-// streamOrder is the sign of a comparison of two streams' loads.
-type streamOrder int
+// streamOrder returns a stream's sort key.
+type streamOrder func(StreamLoad) float64
 
-const (
-	quietestFirst streamOrder = 1
-	busiestFirst  streamOrder = -1
+var (
+	quietestFirst streamOrder = func(load StreamLoad) float64 { return load.DeliveriesPerS }
+	busiestFirst  streamOrder = func(load StreamLoad) float64 { return -load.DeliveriesPerS }
+	fastestFirst  streamOrder = func(load StreamLoad) float64 { return -load.MessagesPerS }
 )
 
 // selectStreams returns a drop probability for the first streams in order that together carry fraction of the
@@ -26,7 +27,7 @@ func selectStreams(streams []StreamLoad, fraction float64, order streamOrder) ma
 	}
 	probabilities := map[protocol.StreamID]float64{}
 	for _, stream := range slices.SortedFunc(slices.Values(streams), func(a, b StreamLoad) int {
-		return cmp.Or(int(order)*cmp.Compare(a.DeliveriesPerS, b.DeliveriesPerS), cmp.Compare(a.Stream, b.Stream))
+		return cmp.Or(cmp.Compare(order(a), order(b)), cmp.Compare(a.Stream, b.Stream))
 	}) {
 		if stream.DeliveriesPerS > remaining {
 			probabilities[stream.Stream] = remaining / stream.DeliveriesPerS

@@ -52,6 +52,15 @@ func runDropper(ctx context.Context, env *environment, node *relaynode.Node, beh
 	switch strategy {
 	case scenario.StrategyReceiptPadding:
 		padding.acquireTickets(ctx, node, source)
+	case scenario.StrategyBriefMaintenance:
+		for isEnabled := false; retry.Sleep(ctx, exitPollInterval) == nil; {
+			if isEnabled != askDropper(behavior, (*adversary.Dropper).ShouldBeInMaintenance) {
+				isEnabled = !isEnabled
+				body := transaction.NewBody(&apiv1.SetMaintenance{RelayId: node.View.GetSnapshot().Relay.GetId(), Enabled: isEnabled})
+				_, err := node.Client.Submit(ctx, env.plan.GetOwnerKey(env.process.Index), body)
+				env.logger.Info("the dropper set its maintenance", "enabled", isEnabled, "error", err)
+			}
+		}
 	case scenario.StrategyJoinAndLeave:
 		for retry.Sleep(ctx, exitPollInterval) == nil {
 			if exit := askDropper(behavior, (*adversary.Dropper).GetExit); exit != adversary.ExitNone {

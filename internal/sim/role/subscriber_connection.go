@@ -222,7 +222,7 @@ func (c *subscriberConnection) applyActionLocked(result *output, action adversar
 		if action == adversary.PrependInvalid && isLiveBatch {
 			result.frames = appendAltered(result.frames, frame, wire.HeaderSize)
 		} else if action == adversary.Delay {
-			result.delay = adversary.GetLateDelay(c.stream.Tier.DeadlineS.Duration())
+			result.delay = c.subscription.GetLateDelay(c.stream.Tier.DeadlineS.Duration())
 		}
 		result.frames, result.isClosed = append(result.frames, frame...), action == adversary.Reset
 		if isLiveBatch {

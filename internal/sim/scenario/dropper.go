@@ -28,7 +28,31 @@ const (
 	StrategyJoinAndLeave        Strategy = "join_and_leave"
 )
 
-// ListStrategies returns every dropper strategy.
+// The strategies that were devised from the documentation alone, after the audit was built.
+const (
+	StrategyOldFeeds          Strategy = "old_feeds"
+	StrategyUnsampledAges     Strategy = "unsampled_ages"
+	StrategyEstablishedOnly   Strategy = "established_only"
+	StrategyReportExhaustion  Strategy = "report_exhaustion"
+	StrategyRotatingStreams   Strategy = "rotating_streams"
+	StrategyMixedFaults       Strategy = "mixed_faults"
+	StrategyBarelyLate        Strategy = "barely_late"
+	StrategyExcusedGaps       Strategy = "excused_gaps"
+	StrategyOutageWhenAccused Strategy = "outage_when_accused"
+	StrategyBriefMaintenance  Strategy = "brief_maintenance"
+	StrategySentinelOnly      Strategy = "sentinel_only"
+	StrategyPeersOnly         Strategy = "peers_only"
+)
+
+// ListUnlistedStrategies returns the strategies that the audit was not designed against.
+func ListUnlistedStrategies() []Strategy {
+	return []Strategy{
+		StrategyOldFeeds, StrategyUnsampledAges, StrategyEstablishedOnly, StrategyReportExhaustion, StrategyRotatingStreams, StrategyMixedFaults,
+		StrategyBarelyLate, StrategyExcusedGaps, StrategyOutageWhenAccused, StrategyBriefMaintenance, StrategySentinelOnly, StrategyPeersOnly,
+	}
+}
+
+// ListStrategies returns the strategies that the audit was designed against.
 func ListStrategies() []Strategy {
 	return []Strategy{
 		StrategyRandom, StrategyBurstOnly, StrategyOnOff, StrategyLate, StrategyCorrupt, StrategyInvalidFrame,
@@ -69,8 +93,11 @@ const (
 // ListVariants returns nil for a strategy with only one form.
 func (s Strategy) ListVariants() []Variant {
 	switch s {
-	case StrategyStreamSelective, StrategyHotStreams, StrategySubscriberSelective, StrategyOldSubscriptions:
+	case StrategyStreamSelective, StrategyHotStreams, StrategySubscriberSelective, StrategyOldSubscriptions,
+		StrategyOldFeeds, StrategyUnsampledAges, StrategyEstablishedOnly, StrategyBriefMaintenance:
 		return []Variant{VariantSkip, VariantSilence}
+	case StrategySentinelOnly, StrategyPeersOnly:
+		return []Variant{VariantSkip, VariantRefuse}
 	case StrategyRandom:
 		return []Variant{VariantSkip, VariantAllFrames}
 	case StrategyWebSocketOnly:

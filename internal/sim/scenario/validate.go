@@ -218,7 +218,7 @@ func (s *Scenario) validateDroppers(root validator) {
 	cartelCount, otherCount := 0, 0
 	for index, dropper := range s.Droppers {
 		v := root.enterElement("dropper", index)
-		checkChoice(v, "strategy", dropper.Strategy, ListStrategies()...)
+		checkChoice(v, "strategy", dropper.Strategy, append(ListStrategies(), ListUnlistedStrategies()...)...)
 		if dropper.Variant != "" {
 			checkChoice(v, "variant", dropper.Variant, dropper.Strategy.ListVariants()...)
 		}

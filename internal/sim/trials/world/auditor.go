@@ -190,7 +190,7 @@ func (w *world) executeAction(caller *auditor, action audit.Action) {
 // attemptHandshake fails only for a relay whose process is down. A dropper refuses after the handshake.
 func (w *world) attemptHandshake(caller *auditor, member *relay) bool {
 	w.countAudit(caller.spender, 2, handshakeSize)
-	return !member.isDown
+	return !member.isDown && (caller.host == nil || member.dropper == nil || !member.dropper.ShouldBlockRelayHandshakes(w.now))
 }
 
 func (w *world) submitAuditTransaction(signer identity.PublicKey, spender Spender, body *apiv1.TransactionBody) {
