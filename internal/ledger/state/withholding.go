@@ -167,7 +167,10 @@ func computeDeduction(earned *apiv1.EpochPay, pay *apiv1.SponsorPay, claim *apiv
 	downMs := min(uint64(earned.DownMs), paidMs)
 	// The deductible applies to the unpaid time too, and absorbs the difference between two measurements of an outage.
 	outageMs := subtractSaturating(claim.GetOutageMs(), unpaidMs+downMs+unpaidMs*rules.WithholdingDeductiblePercent/100)
-	withheldMs := subtractSaturating(addSaturating(claim.GetLossMs(), outageMs), paidMs*rules.WithholdingDeductiblePercent/100)
+	// The allowed loss covers the multiplied loss first. What remains of it covers an outage, which counts once.
+	deductibleMs := paidMs * rules.WithholdingDeductiblePercent / 100
+	outageMs = subtractSaturating(outageMs, subtractSaturating(deductibleMs, claim.GetLossMs())/rules.WithholdingMultiplier)
+	withheldMs := addSaturating(subtractSaturating(claim.GetLossMs(), deductibleMs), outageMs)
 	// A relay may spend its allowed loss on any of its subscriptions (P2).
 	excessLossMs := subtractSaturating(claim.GetDeliveryLossMs(), paidMs*rules.AllowedLossPercent/100)
 	withheldMs = min(withheldMs, scaleSaturating(excessLossMs, 100, rules.WithholdingRangePercent), paidMs-downMs)

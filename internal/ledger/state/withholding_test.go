@@ -33,6 +33,15 @@ func TestLossInDeliveriesBoundsTheBurn(t *testing.T) {
 	}
 }
 
+func TestOutageHasOnlyTheAllowedLossAsItsDeductible(t *testing.T) {
+	for lossAmount, expected := range map[uint64]uint64{0: positionPay * 4 / 100, deductible: positionPay * 5 / 100} {
+		n := launchCourtNetwork(t)
+		n.AdvanceEpochs(1)
+		n.MustSubmit(service, n.newWithholding(1, lossAmount, positionPay*5/100))
+		require.Equal(t, expected, n.getAccused().Penalties.GetDeductedPay())
+	}
+}
+
 func TestRouteDatesTheLastKeyChange(t *testing.T) {
 	n := launchCourtNetwork(t)
 	require.Nil(t, n.GetStreamRoute(1).KeyChange)
