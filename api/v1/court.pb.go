@@ -2129,8 +2129,10 @@ type PanelBudget struct {
 	SpentBillionths uint64 `protobuf:"varint,1,opt,name=spent_billionths,json=spentBillionths,proto3" json:"spent_billionths,omitempty"`
 	// The first round in which ADMISSION_CLASS_UNBACKED may get another panel.
 	NextUnbackedRound uint64 `protobuf:"varint,2,opt,name=next_unbacked_round,json=nextUnbackedRound,proto3" json:"next_unbacked_round,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// See NetworkStatus.unused_panel_messages.
+	UnusedMessages uint64 `protobuf:"varint,3,opt,name=unused_messages,json=unusedMessages,proto3" json:"unused_messages,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PanelBudget) Reset() {
@@ -2173,6 +2175,13 @@ func (x *PanelBudget) GetSpentBillionths() uint64 {
 func (x *PanelBudget) GetNextUnbackedRound() uint64 {
 	if x != nil {
 		return x.NextUnbackedRound
+	}
+	return 0
+}
+
+func (x *PanelBudget) GetUnusedMessages() uint64 {
+	if x != nil {
+		return x.UnusedMessages
 	}
 	return 0
 }
@@ -3345,10 +3354,11 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x12last_penalty_at_ms\x18\x03 \x01(\x03R\x0flastPenaltyAtMs\x12\"\n" +
 	"\rcase_times_ms\x18\x04 \x03(\x03R\vcaseTimesMs\x12.\n" +
 	"\x13suspension_times_ms\x18\x05 \x03(\x03R\x11suspensionTimesMs\x129\n" +
-	"\bdowntime\x18\x06 \x03(\v2\x1d.streamjury.v1.DowntimePeriodR\bdowntime\"h\n" +
+	"\bdowntime\x18\x06 \x03(\v2\x1d.streamjury.v1.DowntimePeriodR\bdowntime\"\x91\x01\n" +
 	"\vPanelBudget\x12)\n" +
 	"\x10spent_billionths\x18\x01 \x01(\x04R\x0fspentBillionths\x12.\n" +
-	"\x13next_unbacked_round\x18\x02 \x01(\x04R\x11nextUnbackedRound\"^\n" +
+	"\x13next_unbacked_round\x18\x02 \x01(\x04R\x11nextUnbackedRound\x12'\n" +
+	"\x0funused_messages\x18\x03 \x01(\x04R\x0eunusedMessages\"^\n" +
 	"\rAuditSpending\x12&\n" +
 	"\x0finterval_end_ms\x18\x01 \x01(\x03R\rintervalEndMs\x12%\n" +
 	"\x0emessage_counts\x18\x02 \x03(\x04R\rmessageCounts\"\x8a\x01\n" +

@@ -477,6 +477,7 @@ func (m *PanelBudget) CloneVT() *PanelBudget {
 	r := new(PanelBudget)
 	r.SpentBillionths = m.SpentBillionths
 	r.NextUnbackedRound = m.NextUnbackedRound
+	r.UnusedMessages = m.UnusedMessages
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1610,6 +1611,9 @@ func (this *PanelBudget) EqualVT(that *PanelBudget) bool {
 		return false
 	}
 	if this.NextUnbackedRound != that.NextUnbackedRound {
+		return false
+	}
+	if this.UnusedMessages != that.UnusedMessages {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3607,6 +3611,11 @@ func (m *PanelBudget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnusedMessages != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnusedMessages))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.NextUnbackedRound != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextUnbackedRound))
 		i--
@@ -5087,6 +5096,9 @@ func (m *PanelBudget) SizeVT() (n int) {
 	}
 	if m.NextUnbackedRound != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextUnbackedRound))
+	}
+	if m.UnusedMessages != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnusedMessages))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9269,6 +9281,25 @@ func (m *PanelBudget) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextUnbackedRound |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnusedMessages", wireType)
+			}
+			m.UnusedMessages = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnusedMessages |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

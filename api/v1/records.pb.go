@@ -1602,8 +1602,10 @@ type NetworkStatus struct {
 	// Recent outages of the ledger for which it still accepts a ReportService, oldest first.
 	UnobservedPeriods []*Period `protobuf:"bytes,20,rep,name=unobserved_periods,json=unobservedPeriods,proto3" json:"unobserved_periods,omitempty"`
 	AdminKey          []byte    `protobuf:"bytes,21,opt,name=admin_key,json=adminKey,proto3" json:"admin_key,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The total of the refills that the panels' full budget could not hold. Sentinels may spend its increase.
+	UnusedPanelMessages uint64 `protobuf:"varint,22,opt,name=unused_panel_messages,json=unusedPanelMessages,proto3" json:"unused_panel_messages,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NetworkStatus) Reset() {
@@ -1781,6 +1783,13 @@ func (x *NetworkStatus) GetAdminKey() []byte {
 		return x.AdminKey
 	}
 	return nil
+}
+
+func (x *NetworkStatus) GetUnusedPanelMessages() uint64 {
+	if x != nil {
+		return x.UnusedPanelMessages
+	}
+	return 0
 }
 
 // Period is the ledger time from start_ms up to end_ms.
@@ -2285,7 +2294,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\rpay_per_epoch\x18\t \x01(\x04R\vpayPerEpoch\x125\n" +
 	"\x17declared_messages_per_s\x18\n" +
 	" \x01(\rR\x14declaredMessagesPerS\x12+\n" +
-	"\x11websocket_percent\x18\v \x01(\rR\x10websocketPercent\"\xc9\x06\n" +
+	"\x11websocket_percent\x18\v \x01(\rR\x10websocketPercent\"\xfd\x06\n" +
 	"\rNetworkStatus\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12$\n" +
@@ -2309,7 +2318,8 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\rrules_version\x18\x12 \x01(\rR\frulesVersion\x12,\n" +
 	"\x12next_rules_version\x18\x13 \x01(\rR\x10nextRulesVersion\x12D\n" +
 	"\x12unobserved_periods\x18\x14 \x03(\v2\x15.streamjury.v1.PeriodR\x11unobservedPeriods\x12\x1b\n" +
-	"\tadmin_key\x18\x15 \x01(\fR\badminKey\":\n" +
+	"\tadmin_key\x18\x15 \x01(\fR\badminKey\x122\n" +
+	"\x15unused_panel_messages\x18\x16 \x01(\x04R\x13unusedPanelMessages\":\n" +
 	"\x06Period\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x15\n" +
 	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\"\x9b\x03\n" +

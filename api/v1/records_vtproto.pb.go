@@ -443,6 +443,7 @@ func (m *NetworkStatus) CloneVT() *NetworkStatus {
 	r.AuditBudgetLimit = m.AuditBudgetLimit
 	r.RulesVersion = m.RulesVersion
 	r.NextRulesVersion = m.NextRulesVersion
+	r.UnusedPanelMessages = m.UnusedPanelMessages
 	if rhs := m.UnobservedPeriods; rhs != nil {
 		tmpContainer := make([]*Period, len(rhs))
 		for k, v := range rhs {
@@ -1243,6 +1244,9 @@ func (this *NetworkStatus) EqualVT(that *NetworkStatus) bool {
 		}
 	}
 	if string(this.AdminKey) != string(that.AdminKey) {
+		return false
+	}
+	if this.UnusedPanelMessages != that.UnusedPanelMessages {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2627,6 +2631,13 @@ func (m *NetworkStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnusedPanelMessages != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnusedPanelMessages))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.AdminKey) > 0 {
 		i -= len(m.AdminKey)
 		copy(dAtA[i:], m.AdminKey)
@@ -3657,6 +3668,9 @@ func (m *NetworkStatus) SizeVT() (n int) {
 	l = len(m.AdminKey)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnusedPanelMessages != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnusedPanelMessages))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7762,6 +7776,25 @@ func (m *NetworkStatus) UnmarshalVT(dAtA []byte) error {
 				m.AdminKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnusedPanelMessages", wireType)
+			}
+			m.UnusedPanelMessages = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnusedPanelMessages |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

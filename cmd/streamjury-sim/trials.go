@@ -19,14 +19,13 @@ type trialsCommand struct {
 	Runs         uint16         `help:"Runs of each experiment, in place of its own number."`
 	CompleteRuns uint16         `help:"Runs of each experiment that continue after the last ejection, to measure audit traffic and pay." default:"3"`
 	Workers      uint16         `help:"Simultaneous runs, each of which needs up to 2 GiB at full scale. The default is one for each core."`
-	Shards       uint16         `help:"Sentinel processes, which divide the sentinel's budget equally." default:"1"`
 	Divisor      uint16         `help:"Divide the relays, streams, subscribers and droppers of the full-scale experiments by this number." default:"1"`
 	Details      bool           `help:"Print each run's audit traffic and the history of its slowest droppers."`
 }
 
 func (c *trialsCommand) Run(ctx context.Context) (err error) {
 	config := trials.Config{
-		Seed: c.Seed, Pattern: c.Pattern, RunCount: int(c.Runs), WorkerCount: cmp.Or(int(c.Workers), runtime.GOMAXPROCS(0)), SentinelShardCount: int(c.Shards),
+		Seed: c.Seed, Pattern: c.Pattern, RunCount: int(c.Runs), WorkerCount: cmp.Or(int(c.Workers), runtime.GOMAXPROCS(0)),
 		ScaleDivisor: int(c.Divisor), CompleteRunCount: int(c.CompleteRuns), Progress: os.Stderr,
 	}
 	trials.TuneHeap(config.WorkerCount)

@@ -4,24 +4,32 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
 )
 
-// probeMessages counts the two hops of a probe and the two of its receipt.
-const probeMessages = 2 * exchangeMessages
+const (
+	// probeMessages counts the two hops of a probe and the two of its receipt.
+	probeMessages = exchangeMessages + exchangeMessages
+	// forwardedReportMessages counts a loss report, and the call that takes it to a sentinel.
+	forwardedReportMessages = 1 + exchangeMessages
+)
 
 // Peer audits the other relays of a relay's streams. It sends probes through them, takes their subscribers' loss
 // reports, and flags a relay whose samples fail.
+//
+// A peer can afford about one check in an epoch, and hears of a dropper only once or twice, but so do dozens of other
+// peers. It therefore keeps no score. A complaint starts a short check, which only failed samples prolong.
 type Peer struct {
 	watcher
-	// forwarding pays for the reports that go to a sentinel, so that no check can starve them.
+	// forwarding bounds the reports that go to a sentinel, which pays for them. No check can starve it.
 	forwarding budget
 }
 
 // NewPeer returns the Core of relay config.Self. It has no budget until the first NetworkUpdated.
 func NewPeer(config Config) *Peer {
 	peer := &Peer{watcher: newWatcher(config, &peerPolicy, probeMessages)}
-	peer.forwarding = peer.budget
-	peer.judgeSample = peer.flagIfProved
+	peer.judgeSample = peer.continueCheck
 	return peer
 }
 
@@ -35,42 +43,57 @@ func (p *Peer) Step(now time.Time, event Event) []Action {
 	switch event := event.(type) {
 	case NetworkUpdated:
 		p.applyNetwork(now, event)
-		p.forwarding.capacity = p.getCapacity(event.Status, forwardingShare*float64(event.WatchedDeliveries))
+		p.resizeBudget(now, &p.forwarding, event.Status, forwardingShare*float64(event.WatchedDeliveries))
 	case LossReported:
 		p.applyLossReport(now, event)
 	case ProbeEnded:
 		// A missing receipt shows nothing, because many subscribers never sign and many positions have none.
-		if float64(event.Receipt.GetMissedCount()) > neutralLoss*float64(event.Receipt.GetReceivedCount()) {
-			p.addComplaint(now, event.Relay, event.Receipt.GetUnavailable())
+		if float64(event.Receipt.GetMissedCount()) > rules.AllowedLoss*float64(event.Receipt.GetReceivedCount()) {
+			p.startCheck(now, event.Relay)
 		}
 	}
 	return p.actions
 }
 
-// applyLossReport checks the reported relay, or forwards the report where a sentinel can check it better. Free accounts
-// can obtain any number of report rights over time, so a peer whose budget is half spent forwards a random part.
+// applyLossReport checks the reported relay, or forwards the report where a sentinel can check it better.
 func (p *Peer) applyLossReport(now time.Time, report LossReported) {
-	if !p.admitReporter(now, report.Receipt) {
-		return
-	}
-	if !report.HasSentinel || p.config.Random.Float64() < watchedCheckShare {
-		p.addReport(now, report.Receipt)
-	}
-	if !report.HasSentinel {
-		p.budget.spendMessages(now, 1)
-	} else if p.config.Random.Float64() < 2*(p.forwarding.getFill(now)-p.forwarding.getShare(newCost(1+exchangeMessages))) {
-		p.forwarding.spendMessages(now, 1+exchangeMessages)
+	switch {
+	case !p.admitReporter(now, report.Receipt):
+	case !report.HasSentinel:
+		p.budget.spendAvailable(now, 1)
+		p.startCheck(now, protocol.RelayID(report.Receipt.GetRelayId()))
+	case p.forwarding.getFill(now) >= p.forwarding.getShare(newCost(forwardedReportMessages)):
+		p.forwarding.spendMessages(now, forwardedReportMessages)
 		p.actions = append(p.actions, ForwardReport{Receipt: report.Receipt})
 	}
 }
 
-func (p *Peer) flagIfProved(now time.Time, audited *suspect, sample *Sample) {
+// startCheck pays what the budget has toward a first stage, and runs the stage with the probability that this part pays
+// for. Peers whose budgets are too small for a check thus take turns, and no number of complaints causes a debt.
+func (p *Peer) startCheck(now time.Time, relay protocol.RelayID) {
+	if relay == p.config.Self || p.config.Random.Float64() >= p.budget.spendAvailable(now, firstStageMessages) {
+		return
+	}
+	audited := p.suspects[relay]
+	if audited == nil {
+		audited = p.addSuspect(now, relay, p.policy, &budget{capacity: newCost(laterStageMessages)})
+	}
+	audited.suspectedAt = now
+	audited.budget.spendMessages(now, -firstStageMessages)
+	p.scheduleSuspect(now, audited)
+}
+
+// continueCheck refills a check after a failed sample, or flags the relay and takes back what the check has left.
+func (p *Peer) continueCheck(now time.Time, audited *suspect, sample *Sample) {
 	if !sample.hasLoss() {
 		return
 	}
+	share := 1 - audited.budget.getFill(now)
 	if found, isDue := p.takeAccusation(now, audited); isDue {
+		share--
 		p.submitBody(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_FlagRelay{FlagRelay: &apiv1.FlagRelay{
 			AccusedId: uint32(audited.relay), Charge: found.getCharge(), Samples: audited.summarizeSamples(now, found),
 		}}})
 	}
+	audited.budget.spendMessages(now, -p.budget.spendMessages(now, share*laterStageMessages))
 }

@@ -2,16 +2,18 @@ package audit
 
 import "github.com/streamjury/streamjury/internal/rules"
 
-// A peer hears of a dropper once or twice, so one report starts a check, and only while the bucket is nearly full. A
-// flag and a screening vote are no evidence: they need only more loss than the allowance explains, in several samples.
+// A flag is no evidence: it needs only what passes a screening, from twice as many failed samples. A check is slow enough
+// that one burst of the allowed loss rarely fails that many. journal/peer-checks.md has the ablations.
 var peerPolicy = policy{
-	logThreshold: -3, minFailures: 4, ticketCount: 8,
-	watchedShare: 0.0002, unwatchedShare: 0.002, backgroundShare: 0.15, bucketEpochs: rules.WindowEpochs,
+	logThreshold: screeningPolicy.logThreshold, minFailures: flagFailureCount, baseRate: 1600, ticketCount: flagFailureCount,
+	watchedShare: 0.0002, unwatchedShare: 0.0025, backgroundShare: 0.1,
 }
 
 const (
-	// peerCheckMessages is the least capacity of a peer without a sentinel: one check up to a flag.
-	peerCheckMessages = 250
-	// watchedCheckShare of the reports that a peer forwards to a sentinel also direct its own samples.
-	watchedCheckShare = 0.1
+	flagFailureCount = 4
+	// firstStageMessages shows one lost message at the ejected loss, because half of a sample's cost is overhead.
+	firstStageMessages = 2 / rules.EjectedLoss
+	// laterStageMessages follows each failed sample, and shows as many lost messages as a flag needs.
+	laterStageMessages = flagFailureCount * firstStageMessages
+	maxCheckMessages   = (flagFailureCount - 1) * laterStageMessages
 )

@@ -69,32 +69,3 @@ func TestJurorVotesOnceOnWhatItSaw(t *testing.T) {
 	}
 	require.Empty(t, runSeat(&apiv1.Panel{Task: connect, Votes: []*apiv1.Vote{{JurorId: 2}}}, HandshakeEnded{IsReachable: true}))
 }
-
-func TestPeerForwardsEachReporterOnceAndWithinItsBudget(t *testing.T) {
-	const deliveries = 30_000
-	peer, now := NewPeer(newTestConfig()), scriptStart
-	peer.Step(now, NetworkUpdated{Status: &apiv1.NetworkStatus{DeliveriesPerEpoch: deliveries}, WatchedDeliveries: deliveries})
-	countForwarded := func(key int) (count int) {
-		receipt := &apiv1.Receipt{RelayId: uint32(scriptedTarget), Ticket: &apiv1.Ticket{SubscriberKey: []byte{byte(key), byte(key >> 8)}}}
-		for _, action := range peer.Step(now, LossReported{Receipt: receipt, HasSentinel: true}) {
-			if _, isForwarded := action.(ForwardReport); isForwarded {
-				count++
-			}
-		}
-		return count
-	}
-	require.Equal(t, 1, countForwarded(0))
-	require.Zero(t, countForwarded(0))
-	forwardedCount := 1
-	for key := 1; now.Sub(scriptStart) < rules.WindowEpochs*testEpochLength; key++ {
-		now = now.Add(time.Second)
-		forwardedCount += countForwarded(key)
-	}
-	require.LessOrEqual(t, float64(forwardedCount*(1+exchangeMessages)), forwardingShare*deliveries*rules.WindowEpochs)
-}
-
-func TestBudgetKeepsNoDebt(t *testing.T) {
-	bucket := budget{capacity: newCost(1000), refillTime: testEpochLength}
-	bucket.spendMessages(scriptStart, 1e9)
-	require.InDelta(t, 0.1, bucket.getFill(scriptStart.Add(testEpochLength/10)), 1e-9)
-}

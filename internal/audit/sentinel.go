@@ -43,8 +43,10 @@ func (s *Sentinel) Step(now time.Time, event Event) []Action {
 	switch event := event.(type) {
 	case NetworkUpdated:
 		s.applyNetwork(now, event)
+		s.takeUnusedMessages(now, event)
 		s.applySettlement(now, event.Status)
 	case LossReported:
+		s.budget.spendMessages(now, forwardedReportMessages)
 		if s.admitReporter(now, event.Receipt) {
 			s.addReport(now, event.Receipt)
 			s.getEpochRecord(now).getQuality(protocol.RelayID(event.Receipt.GetRelayId())).ComplaintCount++

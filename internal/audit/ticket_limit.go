@@ -22,9 +22,9 @@ func (s *Sample) EndEarly(now time.Time) []LinkAction {
 // GetPeerBudget returns the capacity and the refill, in messages, of the bucket to which a sponsor holds a peer with
 // deliveriesPerEpoch on its streams. Where no sentinel watches, every peer must be able to complete a check.
 func GetPeerBudget(deliveriesPerEpoch float64, hasSentinel bool) (capacity, refillPerEpoch float64) {
-	share, minCapacity := peerPolicy.unwatchedShare, float64(peerCheckMessages)
+	share, debt := peerPolicy.unwatchedShare, maxCheckMessages
 	if hasSentinel {
-		share, minCapacity = peerPolicy.watchedShare, 0
+		share, debt = peerPolicy.watchedShare, 0
 	}
-	return max(minCapacity, rules.WindowEpochs*share*deliveriesPerEpoch), share * deliveriesPerEpoch
+	return rules.WindowEpochs*share*deliveriesPerEpoch + debt, share * deliveriesPerEpoch
 }

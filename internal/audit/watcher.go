@@ -22,6 +22,8 @@ type watcher struct {
 	engine
 	policy *policy
 	budget budget
+	// unusedMessages is the last NetworkStatus.unused_panel_messages.
+	unusedMessages uint64
 
 	positions    []Position
 	backgroundAt time.Time
@@ -35,10 +37,7 @@ type watcher struct {
 }
 
 func newWatcher(config Config, parameters *policy, backgroundMessages float64) watcher {
-	return watcher{
-		engine: engine{config: config}, policy: parameters, backgroundMessages: backgroundMessages, reporterSeed: maphash.MakeSeed(),
-		budget: budget{refillTime: scaleDuration(config.EpochLength, parameters.bucketEpochs)},
-	}
+	return watcher{engine: engine{config: config}, policy: parameters, backgroundMessages: backgroundMessages, reporterSeed: maphash.MakeSeed()}
 }
 
 // GetWakeTime implements Core.
@@ -46,34 +45,41 @@ func (w *watcher) GetWakeTime() time.Time {
 	return subscribercore.GetEarliest(w.getWakeTime(), w.backgroundAt)
 }
 
-// getCapacity sizes a bucket so that its capacity and its refill together average perEpoch over rules.WindowEpochs.
-func (w *watcher) getCapacity(status *apiv1.NetworkStatus, perEpoch float64) cost {
-	capacity := perEpoch * rules.WindowEpochs * w.policy.bucketEpochs / (rules.WindowEpochs + w.policy.bucketEpochs)
-	total := max(1, status.GetDeliveriesPerEpoch())
+// resizeBudget lets funds give out perEpoch on average over any window. A process that starts after the first epoch may
+// replace one that has spent its budget, so it starts with half.
+func (w *watcher) resizeBudget(now time.Time, funds *budget, status *apiv1.NetworkStatus, perEpoch float64) {
+	if funds.window == 0 {
+		if *funds = newRefilledBudget(now, w.config.EpochLength); status.GetEpoch() > 1 {
+			funds.fill /= 2
+		}
+	}
+	capacity, total := perEpoch*rules.WindowEpochs/capacitiesPerWindow, max(1, status.GetDeliveriesPerEpoch())
 	capped := rules.CapBudgetedDeliveries(total, int(status.GetActiveRelayCount()))
-	return cost{messages: capacity, frames: capacity * float64(capped) / float64(total)}
+	funds.setCapacity(now, cost{messages: capacity, frames: capacity * float64(capped) / float64(total)})
 }
 
-// applyNetwork enlarges a bucket that cannot pay for one check, and keeps its refill. Reports alone cannot spend more
-// than the refill of such a bucket, because it starts at the fill at which they barely start a check.
 func (w *watcher) applyNetwork(now time.Time, network NetworkUpdated) {
-	const initialFill = 0.8
-	watched, unwatched := float64(network.WatchedDeliveries), float64(network.UnwatchedDeliveries)
-	capacity := w.getCapacity(network.Status, w.policy.watchedShare*watched+w.policy.unwatchedShare*unwatched)
-	factor := max(1, peerCheckMessages*unwatched/max(1, watched+unwatched)/max(1, capacity.frames))
-	if w.budget.updatedAt.IsZero() {
-		w.budget.fill, w.budget.updatedAt = initialFill, now
-	}
-	capacity.add(capacity, factor-1)
-	w.budget.capacity, w.budget.refillTime, w.positions = capacity, scaleDuration(w.config.EpochLength, w.policy.bucketEpochs*factor), network.Positions
+	perEpoch := w.policy.watchedShare*float64(network.WatchedDeliveries) + w.policy.unwatchedShare*float64(network.UnwatchedDeliveries)
+	w.resizeBudget(now, &w.budget, network.Status, perEpoch)
+	w.positions = network.Positions
 	w.scheduleBackground(now)
 }
 
+// takeUnusedMessages gives a sentinel its sponsor's part of what the panels have left unused since the last update.
+func (w *watcher) takeUnusedMessages(now time.Time, network NetworkUpdated) {
+	total := network.Status.GetUnusedPanelMessages()
+	if w.unusedMessages > 0 && total > w.unusedMessages {
+		part := float64(network.WatchedDeliveries) / float64(max(1, network.WatchedDeliveries, network.Status.GetDeliveriesPerEpoch()))
+		w.budget.spendMessages(now, -part*float64(total-w.unusedMessages))
+	}
+	w.unusedMessages = max(w.unusedMessages, total)
+}
+
 func (w *watcher) scheduleBackground(now time.Time) {
-	perRefill := w.policy.backgroundShare * w.budget.capacity.frames * w.budget.getFill(now) / w.backgroundMessages
+	perWindow := w.policy.backgroundShare * capacitiesPerWindow * w.budget.capacity.frames / w.backgroundMessages
 	w.backgroundAt = time.Time{}
-	if refills := w.config.Random.ExpFloat64() / perRefill; refills < 1 && len(w.positions) > 0 {
-		w.backgroundAt = now.Add(scaleDuration(w.budget.refillTime, refills))
+	if windows := w.config.Random.ExpFloat64() / perWindow; windows < 1 && len(w.positions) > 0 && w.budget.getFill(now) > 0 {
+		w.backgroundAt = now.Add(scaleDuration(w.budget.window, windows))
 	}
 }
 

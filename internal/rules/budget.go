@@ -8,7 +8,7 @@ const (
 	// PanelBasisPoints is the default and the largest share of flags and panels, for deliveries that no sentinel watches.
 	PanelBasisPoints = 65
 	// SentinelPercent of the panels' share goes to the sentinel, for the deliveries that one watches.
-	SentinelPercent = 70
+	SentinelPercent = 50
 	// MaxBudgetedDeliveriesPerRelay caps the deliveries per epoch that count toward any budget. Evidence needs a number
 	// of samples and not a share of the traffic, and whatever is spent beyond that would break P4 when the load falls.
 	MaxBudgetedDeliveriesPerRelay = 37_500

@@ -55,9 +55,19 @@ func (c *rules2) getRefillPerRound() uint64 {
 	return wholeBucket / c.countRounds(refillHalfEpochs*c.epochLength/2)
 }
 
-// refillBucket takes the refill of a round, or the unspent part of a reservation.
+// refillBucket takes the refill of a round, or the unspent part of a reservation. What overflows goes to the sentinels.
 func (c *rules2) refillBucket(billionths uint64) {
-	c.budget.SpentBillionths -= min(c.budget.SpentBillionths, billionths)
+	stored := min(c.budget.SpentBillionths, billionths)
+	c.budget.SpentBillionths -= stored
+	c.budget.UnusedMessages += c.convertToMessages(billionths - stored)
+}
+
+// GetUnusedMessages returns the total of the panels' budget that has overflowed. It is 0 under rules 1.
+func (c *Court) GetUnusedMessages() uint64 {
+	if current, isRules2 := c.policy.(*rules2); isRules2 {
+		return current.budget.UnusedMessages
+	}
+	return 0
 }
 
 // chargeFlag stops at the reserve of the lowest class, so that no number of flags can stop a panel.

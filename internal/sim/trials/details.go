@@ -25,7 +25,7 @@ func writeDetails(output io.Writer, name string, result *world.Result) {
 	for spender, count := range result.AuditMessages {
 		fmt.Fprintf(output, " %s %.3f%%,", world.Spender(spender), 100*float64(count)/deliveryCount)
 	}
-	fmt.Fprintf(output, "\nverdicts on honest relays: %v\n", result.Verdicts)
+	fmt.Fprintf(output, "\nhonest relays: panels %v, verdicts %v\n", result.HonestPanelCounts, result.Verdicts)
 
 	rows := map[string][]*world.DropperResult{}
 	for _, dropper := range result.Droppers {

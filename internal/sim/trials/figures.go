@@ -103,6 +103,7 @@ func (e *experiment) listDropperFigures(results []*world.Result, window time.Dur
 	if e.maxP99 > 0 {
 		floors := mapDroppers(all, func(dropper *world.DropperResult) float64 { return dropper.AllowanceDelay.Seconds() })
 		figures = append(figures, Figure{Measure: "p99 of the time to exceed the honest allowance", Unit: UnitSeconds, Estimate: estimateQuantile(floors, 0.99)})
+		figures = append(figures, listStageFigures(all)...)
 	}
 	var ejected []*world.DropperResult
 	for _, result := range listCompleteRuns(results) {
@@ -114,6 +115,31 @@ func (e *experiment) listDropperFigures(results []*world.Result, window time.Dur
 			Unit:    UnitPercent, Target: newMinTarget(1),
 			Estimate: estimateRate(ejected, func(dropper *world.DropperResult) bool { return dropper.NetGain < 0 }),
 		})
+	}
+	return figures
+}
+
+// listStageFigures divides the delay of the ejected droppers. A stage that a case skipped takes no time.
+func listStageFigures(droppers []*world.DropperResult) (figures []Figure) {
+	names := [...]string{"first accusation", "wait for a screening", "screening", "juries"}
+	var durations [len(names)][]float64
+	for _, dropper := range droppers {
+		if !dropper.IsEjected() {
+			continue
+		}
+		var start time.Duration
+		for stage, end := range [...]time.Duration{dropper.AccusationDelay, dropper.ScreeningDelay, dropper.JuryDelay, dropper.EjectionDelay} {
+			durations[stage], start = append(durations[stage], max(0, end-start).Seconds()), max(start, end)
+		}
+	}
+	for stage, values := range durations {
+		for _, percentile := range []float64{50, 99} {
+			if len(values) > 0 {
+				figures = append(figures, Figure{
+					Measure: fmt.Sprintf("stage %d, %s: p%.0f", stage+1, names[stage], percentile), Unit: UnitSeconds, Estimate: estimateQuantile(values, percentile/100),
+				})
+			}
+		}
 	}
 	return figures
 }

@@ -41,8 +41,8 @@ func (w *world) newAuditConfig(self protocol.RelayID) audit.Config {
 }
 
 func (w *world) startAuditors() {
-	for index := 0; w.scenario.Sponsors.Sentinel && index < max(1, w.config.SentinelShardCount); index++ {
-		w.sentinels = append(w.sentinels, w.newAuditor(audit.NewSentinel(w.newAuditConfig(0), sponsorID), nil, SpenderSentinel))
+	if w.scenario.Sponsors.Sentinel {
+		w.sentinel = w.newAuditor(audit.NewSentinel(w.newAuditConfig(0), sponsorID), nil, SpenderSentinel)
 	}
 	for _, member := range w.relaysByID[1:] {
 		w.startRelayAuditors(member)
@@ -70,16 +70,15 @@ func (w *world) restartRelayAuditors(member *relay) {
 	}
 }
 
-// updateAuditors gives the sentinels their budget on each report tick. Each peer gets its own four times an epoch,
+// updateAuditors gives the sentinel its budget on each report tick. Each peer gets its own four times an epoch,
 // which saves time.
 func (w *world) updateAuditors(tick int) {
-	status, updates := w.ledger.GetStatus(), make([]audit.NetworkUpdated, len(w.sentinels))
+	watched := audit.NetworkUpdated{Status: w.ledger.GetStatus()}
 	for _, member := range w.relaysByID[1:] {
 		deliveries := uint64(member.getLoad().deliveriesPerEpoch)
-		own := audit.NetworkUpdated{Status: status, UnwatchedDeliveries: deliveries}
-		if len(updates) > 0 && len(member.positions) > 0 {
-			shard := &updates[int(member.id)%len(updates)]
-			shard.WatchedDeliveries, shard.Positions = shard.WatchedDeliveries+deliveries, append(shard.Positions, audit.Position{Relay: member.id})
+		own := audit.NetworkUpdated{Status: watched.Status, UnwatchedDeliveries: deliveries}
+		if w.sentinel != nil && len(member.positions) > 0 {
+			watched.WatchedDeliveries, watched.Positions = watched.WatchedDeliveries+deliveries, append(watched.Positions, audit.Position{Relay: member.id})
 			own.WatchedDeliveries, own.UnwatchedDeliveries = deliveries, 0
 		}
 		if member.peer != nil && (tick == 1 || (tick+int(member.id))%(traffic.TicksPerEpoch/4) == 0) {
@@ -92,9 +91,8 @@ func (w *world) updateAuditors(tick int) {
 			w.stepAuditor(member.peer, own)
 		}
 	}
-	for index, update := range updates {
-		update.Status = status
-		w.stepAuditor(w.sentinels[index], update)
+	if w.sentinel != nil {
+		w.stepAuditor(w.sentinel, watched)
 	}
 }
 
@@ -173,8 +171,7 @@ func (w *world) executeAction(caller *auditor, action audit.Action) {
 		answer(handshakeRoundTrips, result)
 	case audit.ForwardReport:
 		w.countAudit(SpenderForwarding, 2, receiptSize)
-		sentinel := w.sentinels[int(action.Receipt.RelayId)%len(w.sentinels)]
-		w.scheduleAfter(w.roundTrip/2, func() { w.stepAuditor(sentinel, audit.LossReported{Receipt: action.Receipt}) })
+		w.scheduleAfter(w.roundTrip/2, func() { w.stepAuditor(w.sentinel, audit.LossReported{Receipt: action.Receipt}) })
 	case audit.Submit:
 		switch w.recordAccusation(action.Body); {
 		case caller.handleBody != nil:

@@ -38,14 +38,14 @@ func (w *world) startFalseReports() {
 		id := w.random.Uint64()
 		var report func()
 		report = func() {
-			if framed.relay != nil && (!isLiar || framed.relay.isHonest()) && w.getReportShare(framed, id) > 0 {
+			if framed.relay != nil && (!isLiar || framed.relay.isHonest()) && w.hasReportRight(framed, id) {
 				w.sendReport(framed, id, subscribercore.Service{}, isLiar)
 				w.scheduleAfter(interval, report)
 			} else {
 				w.scheduleAfter(max(interval, w.epochLength), report)
 			}
 		}
-		w.scheduleAfter(w.drawDelay(subscribercore.ReportIntervalEpochs*w.epochLength), report)
+		w.scheduleAfter(w.drawDelay(interval), report)
 	}
 	for index := w.scenario.Subscribers.Count; index < w.audience.CountSubscribers(); index++ {
 		liar := w.audience.GetSubscriber(index)

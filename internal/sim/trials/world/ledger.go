@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -73,7 +72,7 @@ func (w *world) admitSponsor() {
 	w.applyRequired(w.adminKey, transaction.NewBody(&apiv1.AdmitSponsor{SponsorKey: w.sponsorKey.Bytes(), Name: "sponsor"}))
 	services := &apiv1.SponsorServices{ServiceKey: w.sponsorKey.Bytes(), IssuerAddresses: []string{placeholderAddress}}
 	if w.scenario.Sponsors.Sentinel {
-		services.SentinelAddresses = slices.Repeat([]string{placeholderAddress}, max(1, w.config.SentinelShardCount))
+		services.SentinelAddresses = []string{placeholderAddress}
 	}
 	w.applyRequired(w.sponsorKey, transaction.NewBody(services))
 }

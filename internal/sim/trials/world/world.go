@@ -26,8 +26,6 @@ type Config struct {
 	Traffic *Traffic
 	// Seed fixes what a scenario's seed does not: the beacon and the auditors' samples.
 	Seed uint64
-	// SentinelShardCount defaults to 1.
-	SentinelShardCount int
 	// MeasuresJurorError keeps a jury of honest jurors, outside the court, on every relay with a poor link.
 	MeasuresJurorError bool
 	// EndsAtLastEjection ends the run once every dropper is ejected. Up to then it is the same run.
@@ -63,8 +61,8 @@ type world struct {
 	relays     []*relay
 	relaysByID []*relay
 	streams    []stream
-	// sentinels is empty when the sponsor runs none.
-	sentinels []*auditor
+	// sentinel is nil when the sponsor runs none.
+	sentinel *auditor
 	// batchesUntilLoss counts down to the next batch that a relay without a policy loses for one subscriber.
 	batchesUntilLoss float64
 }
