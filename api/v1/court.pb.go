@@ -2131,8 +2131,12 @@ type PanelBudget struct {
 	NextUnbackedRound uint64 `protobuf:"varint,2,opt,name=next_unbacked_round,json=nextUnbackedRound,proto3" json:"next_unbacked_round,omitempty"`
 	// See NetworkStatus.unused_panel_messages.
 	UnusedMessages uint64 `protobuf:"varint,3,opt,name=unused_messages,json=unusedMessages,proto3" json:"unused_messages,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The least value of spent_billionths in each tick of the last three epochs, oldest first.
+	MinSpentBillionths []uint64 `protobuf:"varint,4,rep,packed,name=min_spent_billionths,json=minSpentBillionths,proto3" json:"min_spent_billionths,omitempty"`
+	// NetworkStatus.deliveries_per_epoch at each of those ticks since traffic started.
+	RecentDeliveries []uint64 `protobuf:"varint,5,rep,packed,name=recent_deliveries,json=recentDeliveries,proto3" json:"recent_deliveries,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PanelBudget) Reset() {
@@ -2184,6 +2188,20 @@ func (x *PanelBudget) GetUnusedMessages() uint64 {
 		return x.UnusedMessages
 	}
 	return 0
+}
+
+func (x *PanelBudget) GetMinSpentBillionths() []uint64 {
+	if x != nil {
+		return x.MinSpentBillionths
+	}
+	return nil
+}
+
+func (x *PanelBudget) GetRecentDeliveries() []uint64 {
+	if x != nil {
+		return x.RecentDeliveries
+	}
+	return nil
 }
 
 // AuditSpending is the audit messages of the panels that ended in one interval, by admission class.
@@ -3354,11 +3372,13 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x12last_penalty_at_ms\x18\x03 \x01(\x03R\x0flastPenaltyAtMs\x12\"\n" +
 	"\rcase_times_ms\x18\x04 \x03(\x03R\vcaseTimesMs\x12.\n" +
 	"\x13suspension_times_ms\x18\x05 \x03(\x03R\x11suspensionTimesMs\x129\n" +
-	"\bdowntime\x18\x06 \x03(\v2\x1d.streamjury.v1.DowntimePeriodR\bdowntime\"\x91\x01\n" +
+	"\bdowntime\x18\x06 \x03(\v2\x1d.streamjury.v1.DowntimePeriodR\bdowntime\"\xf0\x01\n" +
 	"\vPanelBudget\x12)\n" +
 	"\x10spent_billionths\x18\x01 \x01(\x04R\x0fspentBillionths\x12.\n" +
 	"\x13next_unbacked_round\x18\x02 \x01(\x04R\x11nextUnbackedRound\x12'\n" +
-	"\x0funused_messages\x18\x03 \x01(\x04R\x0eunusedMessages\"^\n" +
+	"\x0funused_messages\x18\x03 \x01(\x04R\x0eunusedMessages\x120\n" +
+	"\x14min_spent_billionths\x18\x04 \x03(\x04R\x12minSpentBillionths\x12+\n" +
+	"\x11recent_deliveries\x18\x05 \x03(\x04R\x10recentDeliveries\"^\n" +
 	"\rAuditSpending\x12&\n" +
 	"\x0finterval_end_ms\x18\x01 \x01(\x03R\rintervalEndMs\x12%\n" +
 	"\x0emessage_counts\x18\x02 \x03(\x04R\rmessageCounts\"\x8a\x01\n" +

@@ -1592,7 +1592,7 @@ type NetworkStatus struct {
 	Burned uint64 `protobuf:"varint,14,opt,name=burned,proto3" json:"burned,omitempty"`
 	// Slashed stake, forfeited bonds and forfeited flag deposits that the court has not paid out as rewards or seat fees.
 	Treasury uint64 `protobuf:"varint,15,opt,name=treasury,proto3" json:"treasury,omitempty"`
-	// Audit messages that flags and panels have reserved or spent in the last three epochs, and their limit.
+	// Audit messages that flags and panels have taken from their budget, and its capacity.
 	AuditBudgetCommitted uint64 `protobuf:"varint,16,opt,name=audit_budget_committed,json=auditBudgetCommitted,proto3" json:"audit_budget_committed,omitempty"`
 	AuditBudgetLimit     uint64 `protobuf:"varint,17,opt,name=audit_budget_limit,json=auditBudgetLimit,proto3" json:"audit_budget_limit,omitempty"`
 	// The rules in force. It is 0 in a Settlement of rules 1, and from a node that knows only those.
@@ -1604,8 +1604,10 @@ type NetworkStatus struct {
 	AdminKey          []byte    `protobuf:"bytes,21,opt,name=admin_key,json=adminKey,proto3" json:"admin_key,omitempty"`
 	// The total of the refills that the panels' full budget could not hold. Sentinels may spend its increase.
 	UnusedPanelMessages uint64 `protobuf:"varint,22,opt,name=unused_panel_messages,json=unusedPanelMessages,proto3" json:"unused_panel_messages,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The part of deliveries_per_epoch that pays for no audit: it exceeds the cap, or has probably ended.
+	UnbudgetedDeliveriesPerEpoch uint64 `protobuf:"varint,23,opt,name=unbudgeted_deliveries_per_epoch,json=unbudgetedDeliveriesPerEpoch,proto3" json:"unbudgeted_deliveries_per_epoch,omitempty"`
+	unknownFields                protoimpl.UnknownFields
+	sizeCache                    protoimpl.SizeCache
 }
 
 func (x *NetworkStatus) Reset() {
@@ -1788,6 +1790,13 @@ func (x *NetworkStatus) GetAdminKey() []byte {
 func (x *NetworkStatus) GetUnusedPanelMessages() uint64 {
 	if x != nil {
 		return x.UnusedPanelMessages
+	}
+	return 0
+}
+
+func (x *NetworkStatus) GetUnbudgetedDeliveriesPerEpoch() uint64 {
+	if x != nil {
+		return x.UnbudgetedDeliveriesPerEpoch
 	}
 	return 0
 }
@@ -2294,7 +2303,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\rpay_per_epoch\x18\t \x01(\x04R\vpayPerEpoch\x125\n" +
 	"\x17declared_messages_per_s\x18\n" +
 	" \x01(\rR\x14declaredMessagesPerS\x12+\n" +
-	"\x11websocket_percent\x18\v \x01(\rR\x10websocketPercent\"\xfd\x06\n" +
+	"\x11websocket_percent\x18\v \x01(\rR\x10websocketPercent\"\xc4\a\n" +
 	"\rNetworkStatus\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12$\n" +
@@ -2319,7 +2328,8 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x12next_rules_version\x18\x13 \x01(\rR\x10nextRulesVersion\x12D\n" +
 	"\x12unobserved_periods\x18\x14 \x03(\v2\x15.streamjury.v1.PeriodR\x11unobservedPeriods\x12\x1b\n" +
 	"\tadmin_key\x18\x15 \x01(\fR\badminKey\x122\n" +
-	"\x15unused_panel_messages\x18\x16 \x01(\x04R\x13unusedPanelMessages\":\n" +
+	"\x15unused_panel_messages\x18\x16 \x01(\x04R\x13unusedPanelMessages\x12E\n" +
+	"\x1funbudgeted_deliveries_per_epoch\x18\x17 \x01(\x04R\x1cunbudgetedDeliveriesPerEpoch\":\n" +
 	"\x06Period\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x15\n" +
 	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\"\x9b\x03\n" +

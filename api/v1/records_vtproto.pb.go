@@ -444,6 +444,7 @@ func (m *NetworkStatus) CloneVT() *NetworkStatus {
 	r.RulesVersion = m.RulesVersion
 	r.NextRulesVersion = m.NextRulesVersion
 	r.UnusedPanelMessages = m.UnusedPanelMessages
+	r.UnbudgetedDeliveriesPerEpoch = m.UnbudgetedDeliveriesPerEpoch
 	if rhs := m.UnobservedPeriods; rhs != nil {
 		tmpContainer := make([]*Period, len(rhs))
 		for k, v := range rhs {
@@ -1247,6 +1248,9 @@ func (this *NetworkStatus) EqualVT(that *NetworkStatus) bool {
 		return false
 	}
 	if this.UnusedPanelMessages != that.UnusedPanelMessages {
+		return false
+	}
+	if this.UnbudgetedDeliveriesPerEpoch != that.UnbudgetedDeliveriesPerEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2631,6 +2635,13 @@ func (m *NetworkStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnbudgetedDeliveriesPerEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnbudgetedDeliveriesPerEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.UnusedPanelMessages != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnusedPanelMessages))
 		i--
@@ -3671,6 +3682,9 @@ func (m *NetworkStatus) SizeVT() (n int) {
 	}
 	if m.UnusedPanelMessages != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnusedPanelMessages))
+	}
+	if m.UnbudgetedDeliveriesPerEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnbudgetedDeliveriesPerEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7791,6 +7805,25 @@ func (m *NetworkStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnusedPanelMessages |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnbudgetedDeliveriesPerEpoch", wireType)
+			}
+			m.UnbudgetedDeliveriesPerEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnbudgetedDeliveriesPerEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

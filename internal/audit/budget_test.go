@@ -45,13 +45,13 @@ func TestBudgetBoundsEveryWindow(t *testing.T) {
 			}
 			return 1
 		}) {
-			require.LessOrEqual(t, spent, capacitiesPerWindow*testCapacity)
+			require.LessOrEqual(t, spent, rules.CapacitiesPerWindow*testCapacity)
 		}
 	}
 }
 
 func TestBudgetSustainsNearlyItsWholeBound(t *testing.T) {
-	const expected = 0.95 * capacitiesPerWindow * testCapacity
+	const expected = 0.95 * rules.CapacitiesPerWindow * testCapacity
 	for _, spent := range listWindowSpending(func() float64 { return expected / testWindow.Seconds() }) {
 		require.InDelta(t, expected, spent, 1)
 	}

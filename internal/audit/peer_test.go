@@ -51,7 +51,7 @@ func TestPeersThatCannotAffordACheckTakeTurns(t *testing.T) {
 			checkCount += countActions[FetchTarget](peer.Step(scriptStart, LossReported{Receipt: newTestReport(uint32(2+key), key)}))
 		}
 	}
-	affordableCount := peerCount * peerPolicy.unwatchedShare * deliveries * rules.WindowEpochs / capacitiesPerWindow / firstStageMessages
+	affordableCount := peerCount * peerPolicy.unwatchedShare * deliveries * rules.WindowEpochs / rules.CapacitiesPerWindow / firstStageMessages
 	require.Less(t, float64(checkCount), affordableCount)
 	require.Greater(t, float64(checkCount), affordableCount/2)
 }

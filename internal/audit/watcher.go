@@ -53,9 +53,9 @@ func (w *watcher) resizeBudget(now time.Time, funds *budget, status *apiv1.Netwo
 			funds.fill /= 2
 		}
 	}
-	capacity, total := perEpoch*rules.WindowEpochs/capacitiesPerWindow, max(1, status.GetDeliveriesPerEpoch())
-	capped := rules.CapBudgetedDeliveries(total, int(status.GetActiveRelayCount()))
-	funds.setCapacity(now, cost{messages: capacity, frames: capacity * float64(capped) / float64(total)})
+	capacity := perEpoch * rules.WindowEpochs / rules.CapacitiesPerWindow
+	budgetedShare := 1 - float64(status.GetUnbudgetedDeliveriesPerEpoch())/float64(max(1, status.GetDeliveriesPerEpoch()))
+	funds.setCapacity(now, cost{messages: capacity, frames: capacity * budgetedShare})
 }
 
 func (w *watcher) applyNetwork(now time.Time, network NetworkUpdated) {
@@ -76,7 +76,7 @@ func (w *watcher) takeUnusedMessages(now time.Time, network NetworkUpdated) {
 }
 
 func (w *watcher) scheduleBackground(now time.Time) {
-	perWindow := w.policy.backgroundShare * capacitiesPerWindow * w.budget.capacity.frames / w.backgroundMessages
+	perWindow := w.policy.backgroundShare * rules.CapacitiesPerWindow * w.budget.capacity.frames / w.backgroundMessages
 	w.backgroundAt = time.Time{}
 	if windows := w.config.Random.ExpFloat64() / perWindow; windows < 1 && len(w.positions) > 0 && w.budget.getFill(now) > 0 {
 		w.backgroundAt = now.Add(scaleDuration(w.budget.window, windows))

@@ -1,5 +1,7 @@
 package rules
 
+import "slices"
+
 // The audit budget (P4). Every spender has a token bucket that reported deliveries refill. A share is what its bucket
 // lets it spend in any WindowEpochs, capacity included, in basis points of the deliveries of that time.
 const (
@@ -9,17 +11,30 @@ const (
 	PanelBasisPoints = 65
 	// SentinelPercent of the panels' share goes to the sentinel, for the deliveries that one watches.
 	SentinelPercent = 50
-	// MaxBudgetedDeliveriesPerRelay caps the deliveries per epoch that count toward any budget. Evidence needs a number
-	// of samples and not a share of the traffic, and whatever is spent beyond that would break P4 when the load falls.
-	MaxBudgetedDeliveriesPerRelay = 37_500
-	// MinBudgetedRelayCount is the least pool size that the cap assumes: a jury costs as much in a small network as in
-	// a large one, and the cap of this many relays pays for three.
-	MinBudgetedRelayCount = 200
 )
 
-// CapBudgetedDeliveries returns the part of a network's deliveries per epoch that refills audit budgets.
-func CapBudgetedDeliveries(deliveriesPerEpoch uint64, relayCount int) uint64 {
-	return min(deliveriesPerEpoch, MaxBudgetedDeliveriesPerRelay*uint64(max(relayCount, MinBudgetedRelayCount)))
+const (
+	// CapacitiesPerWindow is what a bucket gives out in WindowEpochs: its capacity, and as much again as the refill.
+	CapacitiesPerWindow = 2
+	// BucketTicksPerWindow is the resolution of a bucket's memory. It remembers spending for up to a tick too long.
+	BucketTicksPerWindow = 30
+)
+
+// EndBucketTick makes a token bucket forget the spending from before the last WindowEpochs, which is what it has lacked
+// throughout them. spent is what it lacks now, and minimums holds the least value of spent in each tick, oldest first.
+//
+// In any interval of up to WindowEpochs the bucket gives out at most its capacity and that interval's refill. An ordinary
+// bucket has the same bound, but gives out its capacity only once. This one does so in every window, and unlike a
+// sliding window it keeps its refill after any spending.
+func EndBucketTick[Amount uint64 | float64](spent Amount, minimums []Amount) (Amount, []Amount) {
+	if len(minimums) >= BucketTicksPerWindow {
+		expired := slices.Min(minimums)
+		spent, minimums = spent-expired, slices.Delete(minimums, 0, 1)
+		for index := range minimums {
+			minimums[index] -= expired
+		}
+	}
+	return spent, append(minimums, spent)
 }
 
 // The audit messages that one seat may spend when the budget is ample. A panel waits until it can have half.

@@ -19,8 +19,8 @@ const (
 
 	// leastSeatMessages is the allowance with which a seat can still prove a total loss.
 	leastSeatMessages = 24
-	// leastRecordSeatMessages pays for a vote and its reply.
-	leastRecordSeatMessages = 2
+	// voteMessages counts a vote and its reply.
+	voteMessages = 2
 	// Unbacked flags get one part in unbackedRefillDivisor of the refill: enough that a lone honest flag is heard when
 	// there is no storm, and that every flag of a storm risks its whole deposit.
 	unbackedRefillDivisor = 20
@@ -45,7 +45,7 @@ type panelRequest struct {
 }
 
 func (c *rules2) advanceCases() {
-	c.refillBucket(c.getRefillPerRound())
+	c.advanceBucket()
 	c.endOverdueCases()
 	if len(c.pools) > 0 {
 		c.admitCases()
@@ -62,7 +62,7 @@ func (c *rules2) requestPanel(waiting *apiv1.Case) (panelRequest, bool) {
 	case record != nil:
 		request.task, request.class = taskConfirmRecord, classEvidence
 		if record.Record.Charge != apiv1.Charge_CHARGE_DROPPING {
-			request.seatMessages = leastRecordSeatMessages // More samples could only decide a slash.
+			request.seatMessages = voteMessages // More samples could only decide a slash.
 		}
 	case service == ServiceActive:
 		return c.requestSampling(waiting), !c.delaysSampling(waiting)
@@ -75,7 +75,7 @@ func (c *rules2) requestPanel(waiting *apiv1.Case) (panelRequest, bool) {
 }
 
 func (c *rules2) requestSampling(waiting *apiv1.Case) panelRequest {
-	request := panelRequest{waiting: waiting, kind: waiting.NextPanelKind, task: taskSample, seatMessages: rules.JurySeatMessages}
+	request := panelRequest{waiting: waiting, kind: c.selectPanelKind(waiting), task: taskSample, seatMessages: rules.JurySeatMessages}
 	// A repeat screening lasts longer. Further juries are rare, and set the tail of the ejection delay.
 	isRepeat := request.kind == apiv1.PanelKind_PANEL_KIND_SECOND_JURY || waiting.RedrawCount > 0
 	if request.kind == apiv1.PanelKind_PANEL_KIND_SCREENING {
@@ -104,16 +104,27 @@ func (c *rules2) requestSampling(waiting *apiv1.Case) panelRequest {
 
 // getBackingPrice returns the flag weight that the backed class asks for a first panel. A flagger's stake has its full
 // weight once in three epochs, and a dismissed flag spends about 60% of its reservation. Colluders who spent all of their
-// stake at this price would therefore take half of one bucket in that time, however they split their stake. That
+// stake at this price would therefore take a third of one bucket in that time, however they split their stake. That
 // leaves the bucket nearly full for the juries of many droppers at once.
 func (c *rules2) getBackingPrice() uint64 {
 	reservation := uint64(c.parameters.ScreeningSize) * rules.ScreeningSeatMessages
 	if reservation == 0 {
 		reservation = uint64(c.parameters.JurySize) * rules.JurySeatMessages
 	}
-	stormLimit := max(2*reservation, c.getCapacity()/2)
+	stormLimit := max(2*reservation, c.getCapacity()/3)
 	colludingStake := c.pools[len(c.pools)-1].GetTotalStake().Scale(rules.ColludingStakePercent, 100)
 	return uint64(colludingStake.Scale(reservation*3/5, stormLimit))
+}
+
+// selectPanelKind repeats a passed screening that neither a sentinel nor the backing price obtained. Colluders alone pass
+// one in fourteen, and their jury would cost as much as twenty.
+func (c *rules2) selectPanelKind(waiting *apiv1.Case) apiv1.PanelKind {
+	last := GetCurrentPanel(waiting)
+	if last.GetKind() == apiv1.PanelKind_PANEL_KIND_SCREENING && (last.AdmissionClass == classReview || last.AdmissionClass == classUnbacked) &&
+		len(waiting.SentinelEvidence) == 0 && getBacking(waiting) < c.getBackingPrice() {
+		return last.Kind
+	}
+	return waiting.NextPanelKind
 }
 
 // admitCases orders panels by class. Within a class it takes the cases with the fewest redraws, which cost the least for
@@ -179,17 +190,20 @@ func (c *rules2) admitFlaggedCases() {
 // no samples to convict, and the sentinel's own budget bounds the rate of records.
 func (c *rules2) admitPanel(request panelRequest, reserve uint64) bool {
 	seatCount, available := uint64(c.getSeatCount(request.kind)), c.getAvailable(reserve)
-	seatMessages := min(request.seatMessages, c.convertToMessages(available)/seatCount)
+	getAllowance := func(billionths uint64) uint64 {
+		return max(voteMessages, c.convertToMessages(billionths)/seatCount) - voteMessages
+	}
+	seatMessages := min(request.seatMessages, getAllowance(available))
 	if request.class == classEvidence {
-		seatMessages = max(seatMessages, leastRecordSeatMessages)
+		seatMessages = max(seatMessages, voteMessages)
 	} else {
 		neededMessages := request.seatMessages / 2
 		if hint := request.waiting.SamplingHint; hint != nil && !hint.IsMostlyDown {
 			neededMessages = min(request.seatMessages, getHintedSeatMessages(request.waiting)) // Half would prove only excused downtime.
 		}
-		seatMessages = max(seatMessages, leastSeatMessages, min(neededMessages, c.convertToMessages((wholeBucket-reserve)*3/4)/seatCount))
+		seatMessages = max(seatMessages, leastSeatMessages, min(neededMessages, getAllowance((wholeBucket-reserve)*3/4)))
 	}
-	cost := c.convertToBillionths(seatMessages * seatCount)
+	cost := c.convertToBillionths((seatMessages + voteMessages) * seatCount)
 	if seatMessages <= leastSeatMessages {
 		cost = min(cost, wholeBucket/2)
 	}

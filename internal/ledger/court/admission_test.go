@@ -131,3 +131,60 @@ func TestLockedDepositsDoNotReduceASlash(t *testing.T) {
 	require.Zero(t, f.relays[accusedID].LockedDeposits)
 	require.EqualValues(t, relayCount*initialStake, f.sumMoney())
 }
+
+func (f *fixture) getBudgetedDeliveries() uint64 {
+	unbudgeted, _ := f.GetAuditorBudget()
+	return f.deliveries - unbudgeted
+}
+
+// changeLoad reports the mean of the last epoch for roundCount rounds after a step from the current load to next.
+func (f *fixture) changeLoad(next uint64, roundCount int) {
+	previous := f.deliveries
+	for round := range uint64(roundCount) {
+		f.deliveries = (previous*(uint64(roundsPerEpoch)-round-1) + next*(round+1)) / uint64(roundsPerEpoch)
+		f.advanceRounds(1)
+	}
+}
+
+func TestBudgetFollowsASurgeAtOnceAndItsEndWithinHalfAnEpoch(t *testing.T) {
+	const usual = 2_000_000
+	f := newRules2Fixture(t)
+	f.deliveries = usual
+	f.advanceRounds(roundsPerEpoch)
+	f.changeLoad(30*usual, roundsPerEpoch)
+	require.Greater(t, f.getBudgetedDeliveries(), uint64(25*usual))
+	f.changeLoad(usual, roundsPerEpoch/2)
+	require.Less(t, f.getBudgetedDeliveries(), f.deliveries/2)
+	require.Greater(t, f.getBudgetedDeliveries(), uint64(usual/2))
+}
+
+func TestPanelsAndWhatTheyLeaveUnusedStayWithinTheirShare(t *testing.T) {
+	f := newRules2Fixture(t)
+	f.deliveries = 60_000_000
+	_, initialCount := f.GetAuditorBudget()
+	var messageCount uint64
+	for round := range rules.WindowEpochs * roundsPerEpoch {
+		if round == 2*roundsPerEpoch {
+			f.reportPathFaults(100, 1000)
+		}
+		f.advanceRounds(1)
+		messageCount += f.spendAllowances(guilty)
+	}
+	_, unusedCount := f.GetAuditorBudget()
+	limit := rules.WindowEpochs * f.deliveries * rules.PanelBasisPoints / 10_000
+	require.LessOrEqual(t, messageCount+unusedCount-initialCount, limit)
+	require.Greater(t, unusedCount-initialCount, limit/4)
+}
+
+func TestUnbackedFlagNeedsTwoScreenings(t *testing.T) {
+	f := newRules2Fixture(t)
+	f.deliveries = 6_000_000
+	caseID := f.flagRelay(10, accusedID)
+	var kinds []apiv1.PanelKind
+	for range 3 {
+		f.countRoundsToPanel(caseID)
+		kinds = append(kinds, court.GetCurrentPanel(f.GetCase(caseID)).Kind)
+		f.castVotes(caseID, 3, guilty, true)
+	}
+	require.Equal(t, []apiv1.PanelKind{apiv1.PanelKind_PANEL_KIND_SCREENING, apiv1.PanelKind_PANEL_KIND_SCREENING, apiv1.PanelKind_PANEL_KIND_FIRST_JURY}, kinds)
+}

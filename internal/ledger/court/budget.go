@@ -6,26 +6,24 @@ import (
 	"github.com/streamjury/streamjury/internal/rules"
 )
 
-// The panels' budget is a token bucket whose capacity follows the reported deliveries. Its level is stored as a
-// fraction of that capacity, so a change of load leaves no debt and no surplus, and an empty bucket is full again after
-// refillHalfEpochs whatever was spent before. In three epochs it gives out three capacities: its own and two refills.
+// The panels' budget is a token bucket with the memory of rules.EndBucketTick. Its level is stored as a fraction of a
+// capacity that follows the reported deliveries, so a change of load leaves no debt and no surplus.
 const (
 	// wholeBucket is the capacity in the unit of PanelBudget.spent_billionths.
-	wholeBucket      = 1_000_000_000
-	refillHalfEpochs = 3
+	wholeBucket = 1_000_000_000
 	// flagMessages is a flag and its reply.
 	flagMessages = 2
 )
 
-// getCapacity returns the bucket's capacity in audit messages: the panels' share of one epoch's deliveries.
+// getCapacity returns the bucket's capacity in audit messages.
 func (c *rules2) getCapacity() uint64 {
-	deliveries := c.ledger.GetDeliveriesPerEpoch()
-	if deliveries == 0 || len(c.pools) == 0 {
+	budgeted, deliveries := protocol.Amount(c.getBudgetedDeliveries()), c.ledger.GetDeliveriesPerEpoch()
+	if budgeted == 0 {
 		return 0
 	}
-	budgeted := protocol.Amount(rules.CapBudgetedDeliveries(deliveries, len(c.pools[len(c.pools)-1].GetMembership().RelayIds)))
 	watched := budgeted.Scale(min(deliveries, c.ledger.GetSentinelDeliveriesPerEpoch()), deliveries)
-	return uint64((budgeted - watched.Scale(rules.SentinelPercent, 100)).Scale(uint64(c.parameters.BudgetBasisPoints), basisPointsPerUnit))
+	budgeted -= watched.Scale(rules.SentinelPercent, 100)
+	return uint64(budgeted.Scale(rules.WindowEpochs*uint64(c.parameters.BudgetBasisPoints), rules.CapacitiesPerWindow*basisPointsPerUnit))
 }
 
 func (c *rules2) getBudget() (committed, limit uint64) {
@@ -52,7 +50,17 @@ func (c *rules2) getAvailable(reserve uint64) uint64 {
 }
 
 func (c *rules2) getRefillPerRound() uint64 {
-	return wholeBucket / c.countRounds(refillHalfEpochs*c.epochLength/2)
+	return wholeBucket / c.countRounds(rules.WindowEpochs*c.epochLength)
+}
+
+// advanceBucket runs in each round.
+func (c *rules2) advanceBucket() {
+	c.refillBucket(c.getRefillPerRound())
+	tickRounds := (c.countRounds(rules.WindowEpochs*c.epochLength)-1)/rules.BucketTicksPerWindow + 1
+	if uint64(c.sealedRound)%tickRounds == 0 {
+		c.recordDeliveries()
+		c.budget.SpentBillionths, c.budget.MinSpentBillionths = rules.EndBucketTick(c.budget.SpentBillionths, c.budget.MinSpentBillionths)
+	}
 }
 
 // refillBucket takes the refill of a round, or the unspent part of a reservation. What overflows goes to the sentinels.
@@ -60,14 +68,9 @@ func (c *rules2) refillBucket(billionths uint64) {
 	stored := min(c.budget.SpentBillionths, billionths)
 	c.budget.SpentBillionths -= stored
 	c.budget.UnusedMessages += c.convertToMessages(billionths - stored)
-}
-
-// GetUnusedMessages returns the total of the panels' budget that has overflowed. It is 0 under rules 1.
-func (c *Court) GetUnusedMessages() uint64 {
-	if current, isRules2 := c.policy.(*rules2); isRules2 {
-		return current.budget.UnusedMessages
+	if minimums := c.budget.MinSpentBillionths; len(minimums) > 0 {
+		minimums[len(minimums)-1] = min(minimums[len(minimums)-1], c.budget.SpentBillionths)
 	}
-	return 0
 }
 
 // chargeFlag stops at the reserve of the lowest class, so that no number of flags can stop a panel.

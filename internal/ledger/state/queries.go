@@ -47,7 +47,7 @@ func (s *State) GetMembership() *apiv1.Membership { return s.header.Membership.C
 func (s *State) GetStatus() *apiv1.NetworkStatus {
 	status := s.getSettledStatus()
 	status.RulesVersion, status.NextRulesVersion, status.AdminKey = s.rules.version, s.header.NextRulesVersion, s.GetAdminKey().Bytes()
-	status.UnusedPanelMessages = s.court.GetUnusedMessages()
+	status.UnbudgetedDeliveriesPerEpoch, status.UnusedPanelMessages = s.court.GetAuditorBudget()
 	for _, unobserved := range s.header.UnobservedPeriods {
 		status.UnobservedPeriods = append(status.UnobservedPeriods, unobserved.Period.CloneVT())
 	}
