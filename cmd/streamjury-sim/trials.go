@@ -20,6 +20,7 @@ type trialsCommand struct {
 	CompleteRuns uint16         `help:"Runs of each experiment that continue after the last ejection, to measure audit traffic and pay." default:"3"`
 	Workers      uint16         `help:"Simultaneous runs, each of which needs up to 2 GiB at full scale. The default is one for each core."`
 	Divisor      uint16         `help:"Divide the relays, streams, subscribers and droppers of the full-scale experiments by this number." default:"1"`
+	Markdown     bool           `help:"After the figures, print the main ones as Markdown tables."`
 	Details      bool           `help:"Print each run's audit traffic and the history of its slowest droppers."`
 }
 
@@ -43,6 +44,11 @@ func (c *trialsCommand) Run(ctx context.Context) (err error) {
 	}
 	if err := report.WriteTable(os.Stdout); err != nil {
 		return err
+	}
+	if c.Markdown {
+		if err := report.WriteMarkdown(os.Stdout); err != nil {
+			return err
+		}
 	}
 	if misses := report.ListMisses(); len(misses) > 0 {
 		return fmt.Errorf("%d figures miss their target; the first is %q of experiment %s", len(misses), misses[0].Measure, misses[0].Experiment)

@@ -46,8 +46,9 @@ func isEjectedWithin(dropper *world.DropperResult, window time.Duration) bool {
 func hasRequiredOutcome(dropper *world.DropperResult, window time.Duration) bool {
 	required := dropper.Requirement
 	isHeld := dropper.MaxLoss < adversary.MinDropperLoss
-	isUnpaid := dropper.IsEjected() || dropper.KeptPay < dropper.AssignedPay-dropper.PayTolerance &&
-		dropper.KeptPay <= dropper.EarnedPay+withholdingDeductible*dropper.AssignedPay+dropper.PayTolerance
+	receivedPay := dropper.KeptPay - dropper.UnreleasedPay
+	isUnpaid := dropper.IsEjected() || receivedPay < dropper.AssignedPay-dropper.PayTolerance &&
+		receivedPay <= dropper.EarnedPay+withholdingDeductible*dropper.AssignedPay+dropper.PayTolerance
 	switch {
 	case required.ForbidsSlash && dropper.IsSlashed, required.RequiresNetLoss && dropper.KeptPay-dropper.EarnedPay >= dropper.Penalty, required.RequiresUnpaid && !isUnpaid:
 		return false
@@ -97,6 +98,7 @@ func (e *experiment) listDropperFigures(results []*world.Result, window time.Dur
 	if len(rows) > 1 {
 		figures = append(figures, Figure{
 			Measure: fmt.Sprintf("all droppers: required outcome, %d trials", len(all)), Unit: UnitPercent,
+			Dropper: "all droppers", Column: outcomeColumn, TrialCount: len(all),
 			Estimate: estimateRate(all, func(dropper *world.DropperResult) bool { return hasRequiredOutcome(dropper, window) }),
 		})
 	}
@@ -163,10 +165,11 @@ func (e *experiment) listRowFigures(label string, droppers []*world.DropperResul
 		figures = []Figure{
 			{
 				Measure: fmt.Sprintf("%s: required outcome, %d trials", label, len(droppers)), Unit: UnitPercent, Target: e.getSuccessTarget(droppers[0]),
+				Dropper: label, Column: outcomeColumn, TrialCount: len(droppers),
 				Estimate: estimateRate(droppers, func(dropper *world.DropperResult) bool { return hasRequiredOutcome(dropper, window) }),
 			},
-			{Measure: label + ": ejection p50", Unit: UnitSeconds, Estimate: estimateQuantile(delays, 0.5)},
-			{Measure: label + ": ejection p99", Unit: UnitSeconds, Estimate: estimateQuantile(delays, 0.99), Target: p99Target},
+			{Measure: label + ": ejection p50", Dropper: label, Column: "p50", Unit: UnitSeconds, Estimate: estimateQuantile(delays, 0.5)},
+			{Measure: label + ": ejection p99", Dropper: label, Column: "p99", Unit: UnitSeconds, Estimate: estimateQuantile(delays, 0.99), Target: p99Target},
 		}
 	}
 	if len(remaining) == 0 {
@@ -176,37 +179,37 @@ func (e *experiment) listRowFigures(label string, droppers []*world.DropperResul
 	if limit, isSet := e.maxPayRatios[table.DropFraction]; isSet {
 		payTarget = newMaxTarget(limit)
 	}
-	label = fmt.Sprintf("%s: %d not ejected in time, median", label, len(remaining))
+	prefix := fmt.Sprintf("%s: %d not ejected in time, median", label, len(remaining))
 	return append(figures,
-		Figure{Measure: label + " loss", Unit: UnitPercent, Estimate: estimateQuantile(mapDroppers(remaining, func(dropper *world.DropperResult) float64 { return dropper.MaxLoss }), 0.5)},
+		Figure{Measure: prefix + " loss", Unit: UnitPercent, Estimate: estimateQuantile(mapDroppers(remaining, func(dropper *world.DropperResult) float64 { return dropper.MaxLoss }), 0.5)},
 		Figure{
-			Measure: label + " pay kept", Unit: UnitPercent, Target: payTarget,
+			Measure: prefix + " pay kept", Dropper: label, Column: "median pay kept if not ejected", Unit: UnitPercent, Target: payTarget,
 			Estimate: estimateQuantile(mapDroppers(remaining, func(dropper *world.DropperResult) float64 { return dropper.PayRatio }), 0.5),
 		})
 }
 
 // listNetworkFigures returns the worst value of all runs for each promise, and the means of the other counts.
 func (e *experiment) listNetworkFigures(results []*world.Result, window time.Duration) (figures []Figure) {
-	addFigure := func(measure string, unit Unit, target Target, combine func([]float64) float64, getValue func(*world.Result) float64) {
+	addFigure := func(measure, column string, unit Unit, target Target, combine func([]float64) float64, getValue func(*world.Result) float64) {
 		var values []float64
 		for _, result := range results {
 			values = append(values, getValue(result))
 		}
-		figures = append(figures, Figure{Measure: measure, Unit: unit, Target: target, Estimate: newExactEstimate(combine(values))})
+		figures = append(figures, Figure{Measure: measure, Column: column, Unit: unit, Target: target, Estimate: newExactEstimate(combine(values))})
 	}
-	addFigure(fmt.Sprintf("honest ejections in %d runs", len(results)), UnitCount, newMaxTarget(0), sumValues, func(result *world.Result) float64 {
+	addFigure(fmt.Sprintf("honest ejections in %d runs", len(results)), "honest ejections", UnitCount, newMaxTarget(0), sumValues, func(result *world.Result) float64 {
 		return float64(result.Verdicts[apiv1.Verdict_VERDICT_EJECTED] + result.Verdicts[apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED])
 	})
-	addFigure("sentinel records of relay faults against honest relays", UnitCount, newMaxTarget(0), sumValues,
+	addFigure("sentinel records of relay faults against honest relays", "", UnitCount, newMaxTarget(0), sumValues,
 		func(result *world.Result) float64 { return float64(result.WrongRecordCount) })
 	if results = listCompleteRuns(results); len(results) == 0 {
 		return figures
 	}
-	addFigure(fmt.Sprintf("audit messages, worst three epochs of %d runs", len(results)), UnitPercent, newMaxTarget(maxAuditShare), slices.Max, func(result *world.Result) float64 {
+	addFigure(fmt.Sprintf("audit messages, worst three epochs of %d runs", len(results)), "audit messages", UnitPercent, newMaxTarget(maxAuditShare), slices.Max, func(result *world.Result) float64 {
 		messageShare, _ := result.GetAuditShares(window)
 		return messageShare
 	})
-	addFigure("audit bytes, worst three epochs", UnitPercent, Target{}, slices.Max, func(result *world.Result) float64 {
+	addFigure("audit bytes, worst three epochs", "audit bytes", UnitPercent, Target{}, slices.Max, func(result *world.Result) float64 {
 		_, byteShare := result.GetAuditShares(window)
 		return byteShare
 	})
@@ -216,7 +219,7 @@ func (e *experiment) listNetworkFigures(results []*world.Result, window time.Dur
 	}
 	if len(honestRatios) > 0 {
 		figures = append(figures,
-			Figure{Measure: "pay kept by an honest relay, first percentile", Unit: UnitPercent, Estimate: estimateQuantile(honestRatios, 0.01), Target: newMinTarget(minHonestPayRatio)},
+			Figure{Measure: "pay kept by an honest relay, first percentile", Column: "honest pay, first percentile", Unit: UnitPercent, Estimate: estimateQuantile(honestRatios, 0.01), Target: newMinTarget(minHonestPayRatio)},
 			Figure{Measure: "pay kept by an honest relay, worst", Unit: UnitPercent, Estimate: newExactEstimate(slices.Min(honestRatios))})
 	}
 	if len(lossyRatios) > 0 {
@@ -227,9 +230,9 @@ func (e *experiment) listNetworkFigures(results []*world.Result, window time.Dur
 	if results[0].FalseFlagCount > 0 {
 		gainTarget = newMaxTarget(0)
 	}
-	addFigure("cartel's gain from flags and votes, best run", UnitCount, gainTarget, slices.Max,
+	addFigure("cartel's gain from flags and votes, best run", "cartel's gain", UnitCount, gainTarget, slices.Max,
 		func(result *world.Result) float64 { return float64(result.CartelNetGain) })
-	addFigure("honest relays' gain from flags and votes, worst run", UnitCount, Target{}, slices.Min,
+	addFigure("honest relays' gain from flags and votes, worst run", "", UnitCount, Target{}, slices.Min,
 		func(result *world.Result) float64 { return float64(result.HonestNetGain) })
 	return figures
 }
@@ -264,6 +267,6 @@ func listJurorErrorFigures(results []*world.Result) []Figure {
 		{Measure: fmt.Sprintf("juror error, %d votes", voteCount), Unit: UnitProbability, Estimate: estimateProportion(wrongVoteCount, voteCount)},
 		{Measure: "most wrong votes in one jury", Estimate: newExactEstimate(float64(worstCount))},
 		{Measure: "wrong majority, per jury", Unit: UnitProbability, Estimate: estimateMean(juryErrors, juryCounts), Target: newMaxTarget(court.MaxJuryError)},
-		{Measure: "wrongful ejection, per case", Unit: UnitProbability, Estimate: estimateMean(caseErrors, juryCounts), Target: newMaxTarget(court.MaxCaseError)},
+		{Measure: "wrongful ejection, per case", Column: "error per case", Unit: UnitProbability, Estimate: estimateMean(caseErrors, juryCounts), Target: newMaxTarget(court.MaxCaseError)},
 	}
 }

@@ -33,6 +33,10 @@ func newMinTarget(limit float64) Target { return Target{IsSet: true, Min: limit,
 type Figure struct {
 	Experiment string
 	Measure    string
+	// Dropper and Column locate the figure in the Markdown tables. Without a Column it appears there only if it is missed.
+	Dropper, Column string
+	// TrialCount is set for a rate.
+	TrialCount int
 	Unit       Unit
 	Estimate
 	Target Target
@@ -65,21 +69,33 @@ func (r *Report) WriteTable(output io.Writer) error {
 			experiment = figure.Experiment
 			fmt.Fprintf(table, "\n%s\tmeasured\t95%% interval\ttarget\t\n", experiment)
 		}
-		var interval, target, outcome string
-		if figure.Low != figure.High {
-			interval = figure.Unit.formatValue(figure.Low) + " to " + figure.Unit.formatValue(figure.High)
+		var outcome string
+		if figure.IsMissed() {
+			outcome = "MISSED"
+		} else if figure.Target.IsSet {
+			outcome = "met"
 		}
-		if figure.Target.IsSet {
-			if target, outcome = "<= "+figure.Unit.formatValue(figure.Target.Max), "met"; math.IsInf(figure.Target.Max, 1) {
-				target = ">= " + figure.Unit.formatValue(figure.Target.Min)
-			}
-			if figure.IsMissed() {
-				outcome = "MISSED"
-			}
-		}
-		fmt.Fprintf(table, "  %s\t%s\t%s\t%s\t%s\n", figure.Measure, figure.Unit.formatValue(figure.Value), interval, target, outcome)
+		fmt.Fprintf(table, "  %s\t%s\t%s\t%s\t%s\n", figure.Measure, figure.Unit.formatValue(figure.Value), figure.formatInterval(), figure.formatTarget(), outcome)
 	}
 	return table.Flush()
+}
+
+func (f Figure) formatInterval() string {
+	if f.Low == f.High {
+		return ""
+	}
+	return f.Unit.formatValue(f.Low) + " to " + f.Unit.formatValue(f.High)
+}
+
+func (f Figure) formatTarget() string {
+	switch {
+	case !f.Target.IsSet:
+		return ""
+	case math.IsInf(f.Target.Max, 1):
+		return ">= " + f.Unit.formatValue(f.Target.Min)
+	default:
+		return "<= " + f.Unit.formatValue(f.Target.Max)
+	}
 }
 
 func (u Unit) formatValue(value float64) string {

@@ -44,7 +44,7 @@ func TestQuickTrialsRefuteNoPromise(t *testing.T) {
 
 func TestRunIsReproducibleFromItsSeed(t *testing.T) {
 	config := loadQuickScenario(t)
-	config.Run.DurationS = 300
+	config.Subscribers.BilledFraction = 1
 	traffic := world.NewTraffic(config)
 	runWorld := func(seed uint64) *world.Result {
 		result, err := world.Run(t.Context(), world.Config{Scenario: config, Traffic: traffic, Seed: seed})
@@ -54,6 +54,19 @@ func TestRunIsReproducibleFromItsSeed(t *testing.T) {
 	first := runWorld(1)
 	require.Equal(t, first, runWorld(1))
 	require.NotEqual(t, first.AuditMessages, runWorld(2).AuditMessages)
+}
+
+func TestTruncatedRunHasTheSameEjections(t *testing.T) {
+	config := loadQuickScenario(t)
+	config.Droppers, config.Run.DurationS = config.Droppers[:1], 900
+	var delays [][]float64
+	for _, isTruncated := range []bool{false, true} {
+		result, err := world.Run(t.Context(), world.Config{Scenario: config, Traffic: world.NewTraffic(config), EndsAtLastEjection: isTruncated})
+		require.NoError(t, err)
+		require.Equal(t, isTruncated, result.IsTruncated)
+		delays = append(delays, listDelays(result.Droppers))
+	}
+	require.Equal(t, delays[0], delays[1])
 }
 
 func TestRunRejectsWhatItCannotDo(t *testing.T) {
@@ -105,6 +118,21 @@ func TestFiguresDetectEachViolation(t *testing.T) {
 	require.Len(t, listMissedMeasures((&experiment{maxP99: time.Minute}).listDropperFigures(results, window)), 3)
 	require.Len(t, listMissedMeasures(new(experiment).listNetworkFigures(results, window)), 5)
 	require.Len(t, listMissedMeasures(listJurorErrorFigures(results)), 2)
+}
+
+func TestMarkdownListsEachRowAndEachMiss(t *testing.T) {
+	report := Report{Figures: []Figure{
+		{Experiment: "plain", Measure: "delay", Dropper: "late", Column: "p99", Unit: UnitSeconds, Estimate: newExactEstimate(9), Target: newMaxTarget(5)},
+		{Experiment: "mixed-1", Dropper: "late", Column: outcomeColumn, TrialCount: 3, Estimate: estimateProportion(2, 3)},
+		{Experiment: "plain", Column: "audit messages", Unit: UnitPercent, Estimate: newExactEstimate(0.005)},
+	}}
+	var text strings.Builder
+	require.NoError(t, report.WriteMarkdown(&text))
+	for _, expected := range []string{
+		"| plain: delay | 9 s |  | <= 5 s |", "| plain: late | **9 s** |", "| strategy | mixed-1 |\n|---|---|\n| late | 2 of 3 |", "| plain | 0.50% |",
+	} {
+		require.Contains(t, text.String(), expected)
+	}
 }
 
 func TestSeatFitAcceptsTheDrawAndRejectsABiasedOne(t *testing.T) {
