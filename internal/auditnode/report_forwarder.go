@@ -52,7 +52,7 @@ func (f *reportForwarder) forwardReport(ctx context.Context, snapshot *view.Snap
 	if err != nil {
 		return
 	}
-	shardCount := countShards(int(snapshot.Status.GetActiveRelayCount()), len(services.GetSentinelAddresses()))
+	shardCount := CountShards(int(snapshot.Status.GetActiveRelayCount()), len(services.GetSentinelAddresses()))
 	ranked := rankSentinels(services.GetSentinelAddresses(), shardCount, int(report.GetRelayId())%shardCount)
 	addresses := f.removeFailed(serviceKey, ranked)
 	if len(addresses) == 0 {

@@ -19,8 +19,8 @@ const (
 	relaysPerShard = 1024
 )
 
-// countShards returns how many of a sponsor's sentinels audit at once. The others are standbys.
-func countShards(relayCount, sentinelCount int) int {
+// CountShards returns how many of a sponsor's sentinels audit at once. The others are standbys.
+func CountShards(relayCount, sentinelCount int) int {
 	return max(1, min(sentinelCount, (relayCount+relaysPerShard-1)/relaysPerShard))
 }
 
@@ -35,7 +35,7 @@ func rankSentinels(addresses []string, shardCount, shardIndex int) []string {
 // countOwnShards takes a sentinel's snapshot. A sponsor with few streams has few of the network's relays. Those do not
 // know that, so its standbys hand their reports over.
 func countOwnShards(snapshot *view.Snapshot) int {
-	return countShards(min(int(snapshot.Status.GetActiveRelayCount()), len(snapshot.Routes)), len(snapshot.GetOwnSponsor().GetServices().GetSentinelAddresses()))
+	return CountShards(min(int(snapshot.Status.GetActiveRelayCount()), len(snapshot.Routes)), len(snapshot.GetOwnSponsor().GetServices().GetSentinelAddresses()))
 }
 
 // standby decides whether a sentinel leaves a shard to another of its sponsor's: the first by rank that reaches the

@@ -6,6 +6,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/audit"
+	"github.com/streamjury/streamjury/internal/auditnode"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/traffic"
@@ -41,8 +42,9 @@ func (w *world) newAuditConfig(self protocol.RelayID) audit.Config {
 }
 
 func (w *world) startAuditors() {
-	if w.scenario.Sponsors.Sentinel {
-		w.sentinel = w.newAuditor(audit.NewSentinel(w.newAuditConfig(0), sponsorID), nil, SpenderSentinel)
+	// The sponsor lists enough sentinels for every shard.
+	for w.scenario.Sponsors.Sentinel && len(w.sentinels) < auditnode.CountShards(w.scenario.Relays.Count, w.scenario.Relays.Count) {
+		w.sentinels = append(w.sentinels, w.newAuditor(audit.NewSentinel(w.newAuditConfig(0), sponsorID), nil, SpenderSentinel))
 	}
 	for _, member := range w.relaysByID[1:] {
 		w.startRelayAuditors(member)
@@ -70,14 +72,14 @@ func (w *world) restartRelayAuditors(member *relay) {
 	}
 }
 
-// updateAuditors gives the sentinel its budget on each report tick. Each peer gets its own four times an epoch,
+// updateAuditors gives the sentinels their budget on each report tick. Each peer gets its own four times an epoch,
 // which saves time.
 func (w *world) updateAuditors(tick int) {
 	watched := audit.NetworkUpdated{Status: w.ledger.GetStatus()}
 	for _, member := range w.relaysByID[1:] {
 		deliveries := uint64(member.getLoad().deliveriesPerEpoch)
 		own := audit.NetworkUpdated{Status: watched.Status, UnwatchedDeliveries: deliveries}
-		if w.sentinel != nil && len(member.positions) > 0 {
+		if len(w.sentinels) > 0 && len(member.positions) > 0 {
 			watched.WatchedDeliveries, watched.Positions = watched.WatchedDeliveries+deliveries, append(watched.Positions, audit.Position{Relay: member.id})
 			own.WatchedDeliveries, own.UnwatchedDeliveries = deliveries, 0
 		}
@@ -91,9 +93,16 @@ func (w *world) updateAuditors(tick int) {
 			w.stepAuditor(member.peer, own)
 		}
 	}
-	if w.sentinel != nil {
-		w.stepAuditor(w.sentinel, watched)
+	for _, sentinel := range w.sentinels {
+		w.stepAuditor(sentinel, audit.NetworkUpdated{
+			Status: watched.Status, WatchedDeliveries: watched.WatchedDeliveries / uint64(len(w.sentinels)),
+			Positions: slices.DeleteFunc(slices.Clone(watched.Positions), func(listed audit.Position) bool { return w.getSentinel(listed.Relay) != sentinel }),
+		})
 	}
+}
+
+func (w *world) getSentinel(id protocol.RelayID) *auditor {
+	return w.sentinels[int(id)%len(w.sentinels)]
 }
 
 func (w *world) describeCase(record *apiv1.Case) audit.CaseUpdated {
@@ -171,7 +180,8 @@ func (w *world) executeAction(caller *auditor, action audit.Action) {
 		answer(handshakeRoundTrips, result)
 	case audit.ForwardReport:
 		w.countAudit(SpenderForwarding, 2, receiptSize)
-		w.scheduleAfter(w.roundTrip/2, func() { w.stepAuditor(w.sentinel, audit.LossReported{Receipt: action.Receipt}) })
+		sentinel := w.getSentinel(protocol.RelayID(action.Receipt.RelayId))
+		w.scheduleAfter(w.roundTrip/2, func() { w.stepAuditor(sentinel, audit.LossReported{Receipt: action.Receipt}) })
 	case audit.Submit:
 		switch w.recordAccusation(action.Body); {
 		case caller.handleBody != nil:

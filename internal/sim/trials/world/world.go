@@ -61,8 +61,8 @@ type world struct {
 	relays     []*relay
 	relaysByID []*relay
 	streams    []stream
-	// sentinel is nil when the sponsor runs none.
-	sentinel *auditor
+	// sentinels holds the shards, and is empty when the sponsor runs no sentinel.
+	sentinels []*auditor
 	// batchesUntilLoss counts down to the next batch that a relay without a policy loses for one subscriber.
 	batchesUntilLoss float64
 }
