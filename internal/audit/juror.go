@@ -8,6 +8,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
 	"github.com/streamjury/streamjury/internal/subscribercore"
 )
 
@@ -198,6 +199,9 @@ func (j *Juror) decideVote(now time.Time, held *seat) {
 	case summary != nil:
 		isDecided := held.isScreening() || held.hasLongOutage(summary, epochLength) ||
 			court.ExceedsExcuse(held.record, held.record.GetPriorDowntime(), summary, epochLength)
+		if now.Sub(time.UnixMilli(summary.GetDowntime().GetEndedAtMs())) >= rules.GetDowntimeWatch(epochLength) {
+			summary.Hint = nil
+		}
 		if isLastChance || isDecided && !held.awaitsHandshakes() {
 			j.submitBallot(held, apiv1.Finding_FINDING_UNAVAILABLE, summary)
 		}

@@ -44,6 +44,14 @@ type panelRequest struct {
 	seatMessages uint64
 }
 
+// countRepeatedSuspicions lets other cases precede a relay that fails only the sentinel, and that every jury acquits.
+func (r panelRequest) countRepeatedSuspicions() uint32 {
+	if r.class != classSuspected || len(r.waiting.PriorDowntime) > 0 {
+		return 0
+	}
+	return r.waiting.PriorCaseCount
+}
+
 func (c *rules2) advanceCases() {
 	c.advanceBucket()
 	c.endOverdueCases()
@@ -143,6 +151,7 @@ func (c *rules2) admitCases() {
 	}
 	slices.SortFunc(requests, func(first, second panelRequest) int {
 		return cmp.Or(cmp.Compare(getReserve(first.class), getReserve(second.class)),
+			cmp.Compare(first.countRepeatedSuspicions(), second.countRepeatedSuspicions()),
 			cmp.Compare(first.waiting.RedrawCount, second.waiting.RedrawCount), cmp.Compare(second.kind, first.kind),
 			cmp.Compare(first.seatMessages, second.seatMessages),
 			cmp.Compare(first.waiting.QueuedRound, second.waiting.QueuedRound), compareCaseIDs(first.waiting, second.waiting))

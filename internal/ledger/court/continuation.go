@@ -1,7 +1,6 @@
 package court
 
 import (
-	"cmp"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -145,11 +144,14 @@ func (c *rules2) continueCase(closed *apiv1.Case, isConfirmed bool) {
 	if c.getService(closed.AccusedId) == ServiceEnded && !slices.ContainsFunc(unheard, isConclusive) {
 		return
 	}
-	charge, hint := closed.Charge, (*apiv1.SamplingHint)(nil)
+	var hint *apiv1.SamplingHint
 	if isDowntime(closed.Verdict) && hasSampled(panel) && len(unheard) == 0 {
-		charge, hint = apiv1.Charge_CHARGE_UNAVAILABLE, cmp.Or(c.selectMajorityHint(panel), closed.SamplingHint.CloneVT())
+		// Jurors give no hint once the downtime has ended. A charge of dropping then gets the samples that it missed.
+		if hint = c.selectMajorityHint(panel); hint == nil && closed.Charge != apiv1.Charge_CHARGE_DROPPING {
+			hint = closed.SamplingHint.CloneVT()
+		}
 	}
-	c.amendCase(protocol.RelayID(closed.AccusedId), charge, func(next *apiv1.Case) {
+	c.amendCase(protocol.RelayID(closed.AccusedId), closed.Charge, func(next *apiv1.Case) {
 		next.PreviousCaseId, next.PreviousVerdict, next.SentinelEvidence = closed.Id, closed.Verdict, unheard
 		next.NeedsConnectionTest, next.SamplingHint = closed.NeedsConnectionTest, hint
 		if next.IsConfirmed = isConfirmed; isConfirmed {

@@ -191,3 +191,15 @@ func TestPathFaultsReplaceAScreeningWithAHintedJury(t *testing.T) {
 	require.Equal(t, apiv1.PanelKind_PANEL_KIND_FIRST_JURY, court.GetCurrentPanel(f.GetCase(caseID)).Kind)
 	require.True(t, hint.EqualVT(f.GetCase(caseID).SamplingHint))
 }
+
+func TestOutageDoesNotAnswerAChargeOfDropping(t *testing.T) {
+	f := newRules2Fixture(t)
+	caseID := f.startJury(flaggerID, accusedID)
+	for _, hint := range []*apiv1.SamplingHint{{IsTotal: true, IsMostlyDown: true}, nil} {
+		f.advanceRounds(20)
+		f.castDowntime(caseID, 21, f.getRecentOutage(15*time.Second), func(ballot *apiv1.CastVote) { ballot.Samples.Hint = hint })
+		caseID = f.openCaseIDs[accusedID]
+		require.Equal(t, apiv1.Charge_CHARGE_DROPPING, f.GetCase(caseID).Charge)
+		require.True(t, hint.EqualVT(f.GetCase(caseID).SamplingHint))
+	}
+}
