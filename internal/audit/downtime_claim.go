@@ -28,8 +28,6 @@ func (s *suspect) prepareClaim(end time.Time, epochLength time.Duration) *apiv1.
 	}
 	outage := worst.longestOutages[0] + worst.longestOutages[1]
 	loss := min(epochLength, rules.WithholdingMultiplier*(worst.total-outage))
-	// The ledger's deductible is for the allowed loss. Samples understate an outage already, so it must not pay for that too.
-	outage += min(worst.longestOutages[0], max(0, epochLength*rules.WithholdingDeductiblePercent/100-loss))
 	return &apiv1.WithholdingClaim{
 		RelayId: uint32(s.relay), ReceiptCount: uint32(worst.failedCount),
 		OutageMs: uint64(outage.Milliseconds()), LossMs: uint64(loss.Milliseconds()), DeliveryLossMs: uint64(worst.total.Milliseconds()),

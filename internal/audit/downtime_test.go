@@ -235,9 +235,8 @@ func TestClaimTakesAnOutageOnceAndOtherLossFiveTimes(t *testing.T) {
 		}
 		return audited.prepareClaim(scriptStart.Add(testEpochLength), testEpochLength)
 	}
-	const deductibleMs = 30_000
 	outage := prepareClaim(func(second int) bool { return second >= 100 && second <= 300 })
-	require.EqualValues(t, 200_000, outage.GetOutageMs()+outage.GetLossMs()-deductibleMs)
+	require.EqualValues(t, 200_000, outage.GetOutageMs()+outage.GetLossMs())
 	require.EqualValues(t, 5*58_000, prepareClaim(func(second int) bool { return second%10 == 0 }).GetLossMs())
 	require.Nil(t, prepareClaim(func(second int) bool { return second%100 == 0 }))
 }

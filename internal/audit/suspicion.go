@@ -122,7 +122,7 @@ func (s *suspect) getScoreRate(now time.Time, index int) float64 {
 		score := max(scores.steady, scores.confined)
 		if current.evidence != nil {
 			// Clean samples do not lower the e-value, so it holds the rate between the periods of an intermittent loss.
-			score = max(score, maxPrice+eOffset+current.evidence.getLogValue(classRelay, &s.allowances))
+			score = max(score, maxPrice+eOffset+current.evidence.getLogValue(classPath, &s.allowances))
 		}
 		// A dearer sample needs a score that is higher in proportion.
 		return min(convictionRate, getRate(score)*fresh.meanCost.messages/current.meanCost.messages)
