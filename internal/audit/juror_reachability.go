@@ -80,6 +80,8 @@ func (j *Juror) scheduleHandshake(now time.Time, held *seat) {
 			interval = scaleDuration(time.Second, min(interval.Seconds(), minConclusiveCount/current.samplesPerS))
 		}
 		interval = scaleDuration(interval, 0.5+j.config.Random.Float64())
+	} else if held.budget.fill == 0 && r.outage.failedCount >= minConclusiveCount && held.record.GetPreviousVerdict() != apiv1.Verdict_VERDICT_SUSPENDED {
+		interval = 2 * getRefreshInterval(j.config.EpochLength) // That would delay the return of a suspended relay.
 	}
 	r.handshakeAt = now.Add(interval)
 }
@@ -92,7 +94,8 @@ func (j *Juror) applyHandshake(now time.Time, held *seat, result HandshakeEnded)
 			held.sampleCount, held.voteAt, held.hasReachedAccused = held.sampleCount+1, now, true
 		}
 		return
-	} else if !result.IsControlReachable {
+	}
+	if held.budget.spendMessages(now, exchangeMessages); !result.IsControlReachable {
 		return
 	}
 	r.outage.firstAt, r.outage.lastAt = subscribercore.GetEarliest(r.outage.firstAt, now), now
