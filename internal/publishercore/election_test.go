@@ -72,6 +72,13 @@ func (w *world) orderByTime(config *Config, _ *Route) {
 	config.MinGeneration = wire.GetMinGeneration(w.now)
 }
 
+func TestOneLiarCannotHideAConfirmedRun(t *testing.T) {
+	w := newWorld(t)
+	hideConfirmedRun(w, 2)
+	w.addPublisher(w.orderByTime, 2, 3, 4).publishConfirmed("b")
+	require.Equal(t, []string{"a", "<uncertain>", "b"}, w.readStream(4, wire.Position{}))
+}
+
 func TestLyingMinorityCannotHideAConfirmedRun(t *testing.T) {
 	for name, failHonestRelay := range map[string]func(*world, *testPublisher){
 		"refuses connections": func(_ *world, p *testPublisher) { p.disconnectRelays(0) },

@@ -33,7 +33,8 @@ const (
 	relayCount  = 5
 	issuerCount = 2
 	streamName  = "quotes"
-	// testTimeout only ends a test that hangs. It covers all of a test's waits together.
+	// testTimeout covers all of a test's waits together. Each has ledgertest.Timeout, so that no test passes by waiting
+	// for a periodic renewal.
 	testTimeout = 10 * time.Minute
 )
 
@@ -205,7 +206,7 @@ func (n *testNetwork) trySubscribe(ctx context.Context, config subscriber.Config
 }
 
 func (n *testNetwork) subscribeWith(request subscriber.Request) *subscriber.Subscription {
-	subscription, err := n.trySubscribe(n.ctx, subscriber.Config{}, request)
+	subscription, err := n.trySubscribe(n.ledger.NewContext(), subscriber.Config{}, request)
 	require.NoError(n.t, err)
 	return subscription
 }
@@ -220,15 +221,15 @@ func (n *testNetwork) subscribe() (*subscriber.Subscription, *testRelay) {
 
 // publishMessages returns the payloads, once they are confirmed.
 func (n *testNetwork) publishMessages(count, size int) [][]byte {
-	payloads := make([][]byte, count)
+	payloads, ctx := make([][]byte, count), n.ledger.NewContext()
 	for index := range payloads {
 		n.publishedCount++
 		payloads[index] = fmt.Appendf(nil, "%0*d", size, n.publishedCount)
 		var err error
-		n.lastSequence, err = n.publisher.Publish(n.ctx, n.stream, payloads[index])
+		n.lastSequence, err = n.publisher.Publish(ctx, n.stream, payloads[index])
 		require.NoError(n.t, err)
 	}
-	require.NoError(n.t, n.publisher.Flush(n.ctx))
+	require.NoError(n.t, n.publisher.Flush(ctx))
 	return payloads
 }
 
@@ -252,9 +253,10 @@ func (n *testNetwork) publishToAllRelays(count, size int) [][]byte {
 // requireMessages fails unless exactly the expected payloads come next. It returns the last message.
 func (n *testNetwork) requireMessages(subscription *subscriber.Subscription, expected [][]byte) (message subscriber.Message) {
 	n.t.Helper()
+	ctx := n.ledger.NewContext()
 	for _, payload := range expected {
 		var err error
-		if message, err = subscription.Next(n.ctx); err != nil {
+		if message, err = subscription.Next(ctx); err != nil {
 			n.t.Fatalf("expected message %s: %v; status: %s; %+v", bytes.TrimLeft(payload, "0"), err, subscription.GetStatus(), subscription.GetStats())
 		}
 		require.Equal(n.t, string(payload), string(message.Payload))
@@ -264,7 +266,7 @@ func (n *testNetwork) requireMessages(subscription *subscriber.Subscription, exp
 
 func (n *testNetwork) requireGap(subscription *subscriber.Subscription) (gap *subscriber.GapError) {
 	n.t.Helper()
-	message, err := subscription.Next(n.ctx)
+	message, err := subscription.Next(n.ledger.NewContext())
 	require.ErrorAs(n.t, err, &gap, "received sequence %d; status: %s; %+v", message.Sequence, subscription.GetStatus(), subscription.GetStats())
 	return gap
 }
