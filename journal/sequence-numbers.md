@@ -91,3 +91,23 @@ the proofs and the claim; as in Paxos, only the answer to the claim itself can b
 
 Subscribers show each relay a proof of the highest run that they have seen, so restarted relays do not confirm a superseded
 publisher. Such a proof makes no relay a witness.
+
+## Runs of a replaced key
+
+The thief of a replaced key can give a run to any receiver that has not yet learned of the replacement. If that run is above
+the publisher's, the receiver ignored the publisher from then on. A test with a run a year ahead showed it for a relay and
+its subscriber, and for a new subscriber whose primary showed it only that run.
+
+| option | why not |
+|---|---|
+| The publisher overtakes such a run when a relay shows it (built first) | A colluding relay shows it only to subscribers. |
+| Accept no generation ahead of network time | The first guess, and wrong: a publisher that has run for a minute is below every generation of the present. |
+| A range of generations for each key, from a counter on the ledger | It needs a change of the rules, and leaves a new subscriber on the old key for as long as its primary likes. |
+| End the subscription with an error | The same primary would end each new one. |
+| A frame of the current key revokes the run, and the receiver goes back | Chosen. Sequence numbers fall once, after a `GapError` that says so. |
+
+A subscription keeps a live backup while its latest frame has the replaced key, so it stays on that key only if both relays collude.
+
+Relays still do not fill a gap with batches of the replaced key. A relay that knows only the second run of the new key
+cannot tell that the first revokes a peer's batch, and its subscribers would blame it for a forgery. They repair such a
+range from another relay themselves.

@@ -28,6 +28,9 @@ type GapError struct {
 	After, Through Sequence
 	// IsUncertain is true when the range may have had no message, as after a publisher's crash.
 	IsUncertain bool
+	// IsRewind is true when the messages received above Through were signed by a publisher key that has been replaced,
+	// and may be forged. The next sequence number is below theirs.
+	IsRewind bool
 	// cause is set when the messages arrived but could not be decrypted.
 	cause error
 }
@@ -36,6 +39,8 @@ func (e *GapError) Error() string {
 	switch {
 	case e.cause != nil:
 		return fmt.Sprintf("cannot decrypt the messages after sequence %d through %d: %v", e.After, e.Through, e.cause)
+	case e.IsRewind:
+		return fmt.Sprintf("the messages received above sequence %d were signed by a replaced publisher key, and earlier ones may be lost", e.Through)
 	case e.IsUncertain:
 		return fmt.Sprintf("messages after sequence %d through %d may be lost: the end of a publisher's run is unknown", e.After, e.Through)
 	}

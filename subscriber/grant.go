@@ -93,9 +93,10 @@ func (g *grant) newCoreRoute(previous *grant, request Request) *subscribercore.R
 			EpochLength: g.epochLength, Deadline: time.Duration(g.GetRoute().GetDeadlineMs()) * time.Millisecond,
 			DeclaredRate: g.GetRoute().GetDeclaredMessagesPerS(), ClockOffset: g.clockOffset,
 		},
-		LaunchTime: protocol.Timestamp(g.GetLaunchTimeMs()),
-		MayReport:  g.GetReportRight() != nil && !request.DisableReceipts,
-		HasNewKeys: previous != nil && !g.hasSameKeys(previous),
+		LaunchTime:         protocol.Timestamp(g.GetLaunchTimeMs()),
+		MayReport:          g.GetReportRight() != nil && !request.DisableReceipts,
+		HasNewKeys:         previous != nil && !g.hasSameKeys(previous),
+		HasNewPublisherKey: previous != nil && g.keys.publisher != previous.keys.publisher,
 	}
 	for _, position := range protocol.GetPositionOrder(protocol.Slot(g.GetTicket().GetSlot()), len(endpoints)) {
 		if id := endpoints[position].GetRelayId(); id != 0 {

@@ -144,6 +144,9 @@ func (s *Subscription) replaceGrantLocked(next *grant) {
 	}
 	renewal.reserveTimer.Reset(next.getReserveTime().Sub(next.receivedAt))
 	route := next.newCoreRoute(previous, s.request)
+	if route.HasNewPublisherKey {
+		s.highestRun = provenRun{}
+	}
 	if s.stats.PrimaryRelay = 0; len(route.Relays) > 0 {
 		s.stats.PrimaryRelay = route.Relays[0]
 	} else {

@@ -114,11 +114,13 @@ func (s *Subscription) handleLinkEvent(source *link, event subscribercore.LinkEv
 	case event.Kind == subscribercore.LinkDequeued:
 		s.stats.Dials++
 	}
-	if generation := event.Header.GetRun().Generation; event.Kind == subscribercore.LinkFrame && generation > s.highestRun.generation {
+	if generation := event.Header.GetRun().Generation; event.Kind == subscribercore.LinkFrame && !event.Header.HasReplacedKey && generation > s.highestRun.generation {
 		s.highestRun = provenRun{generation, wire.NewHeadProof(event.Frame)}
 	}
 	source.err = event.Err
-	s.advanceTicketLocked(event.Header)
+	if !event.Header.HasReplacedKey {
+		s.advanceTicketLocked(event.Header)
+	}
 	s.stepLocked(subscribercore.Event{Kind: subscribercore.EventLink, Relay: source.relay, Link: event})
 }
 

@@ -34,6 +34,7 @@ type checkKey struct {
 type signatureCheck struct {
 	// pending releases all waiters at once. A sync.Once would pass its mutex from one to the next.
 	pending sync.WaitGroup
+	header  wire.Header
 	err     error
 }
 
@@ -71,12 +72,10 @@ func (v cachingVerifier) VerifyFrame(frame wire.Frame) (header wire.Header, err 
 		created.pending.Add(1)
 		if check, exists, _ = v.checks.PeekOrAdd(key, created); !exists {
 			defer created.pending.Done()
-			header, created.err = v.Verifier.VerifyFrame(frame)
-			return header, created.err
+			created.header, created.err = v.Verifier.VerifyFrame(frame)
+			return created.header, created.err
 		}
 	}
-	if check.pending.Wait(); check.err != nil {
-		return wire.Header{}, check.err
-	}
-	return frame.DecodeHeader()
+	check.pending.Wait()
+	return check.header, check.err
 }

@@ -140,7 +140,7 @@ func (s *Subscription) executeLocked(action *subscribercore.Action) {
 		key, hasKey := s.grant.findPayloadKey(action.Header.KeyID)
 		s.queue.push(delivery{header: action.Header, frame: action.Frame, after: action.After, relay: action.Relay, key: key, hasKey: hasKey})
 	case subscribercore.ActionGap:
-		s.queue.push(delivery{gap: &GapError{After: action.After, Through: action.Until, IsUncertain: action.IsUncertain}})
+		s.queue.push(delivery{gap: &GapError{After: action.After, Through: action.Until, IsUncertain: action.IsUncertain, IsRewind: action.IsRewind}})
 	case subscribercore.ActionStart:
 		close(s.started)
 	case subscribercore.ActionClaim:

@@ -73,7 +73,7 @@ func (s *Stream) handleProof(now time.Time, feed *feed, state *apiv1.StreamAck) 
 	feed.followsRun = false
 	if !bytes.Equal(proof, e.lastProof) {
 		if _, err := e.verifier.VerifyProof(proof); err != nil {
-			return s.overtakeReplacedKey(now, feed, proof, err)
+			return s.handleRevokedProof(feed, proof, err)
 		}
 		if limit := wire.GetMaxGeneration(s.config.GetNetworkTime()); generation > limit {
 			return fmt.Errorf("%w: generation is %d, limit is %d", wire.ErrMalformedFrame, generation, limit)
@@ -101,23 +101,14 @@ func (s *Stream) handleProof(now time.Time, feed *feed, state *apiv1.StreamAck) 
 	return nil
 }
 
-// overtakeReplacedKey handles a proof that failed with cause. A relay that learned late of the key's replacement may follow
-// a later run of the replaced key, and would discard this one. It returns nil once this run is the higher. It never
-// jumps ahead of network time, which would let a leaked key disturb the order of later runs.
-func (s *Stream) overtakeReplacedKey(now time.Time, feed *feed, proof wire.HeadProof, cause error) error {
-	if s.config.PreviousKey == (identity.PublicKey{}) || s.phase != phaseRunning {
+// handleRevokedProof returns cause, with which the proof failed, unless the replaced key signed it. A relay that learned
+// late of the replacement follows such a run until it gets a frame of this one, and its head says nothing of this run.
+func (s *Stream) handleRevokedProof(feed *feed, proof wire.HeadProof, cause error) error {
+	if _, err := wire.NewVerifier(s.config.Network, s.config.Scope, s.config.Stream, s.config.PreviousKey, identity.PublicKey{}).VerifyProof(proof); err != nil {
 		return cause
 	}
-	header, err := wire.NewVerifier(s.config.Network, s.config.Scope, s.config.Stream, s.config.PreviousKey, identity.PublicKey{}).VerifyProof(proof)
-	switch generation := header.GetRun().Generation; {
-	case err != nil:
-	case generation < s.getGeneration():
-		feed.discardedUntil = s.confirmation.published
-		return nil
-	case generation < wire.GetMinGeneration(s.config.GetNetworkTime().Add(-time.Second)):
-		s.startNextRun(now, generation+1, false)
-	}
-	return cause
+	feed.discardedUntil, feed.isWitness = s.confirmation.published, false
+	return nil
 }
 
 func (s *Stream) getGeneration() wire.Generation { return s.signer.GetNextHeader().GetRun().Generation }

@@ -219,34 +219,37 @@ func TestRelayCannotSupersedeWithAnInvalidProof(t *testing.T) {
 	p := w.startConfiguredPublisher(func(config *Config, _ *Route) { config.PreviousKey = replacedKey.Public() })
 	for name, stream := range map[string]wiretest.Stream{
 		"foreign key":  {Key: serviceKey},
-		"replaced key": {Key: replacedKey},
 		"other stream": {Key: publisherKey, ID: 2},
 		"reused ID":    {Key: publisherKey, Scope: [32]byte{1}},
 	} {
 		frame := stream.StartRun(wire.Run{Generation: p.getGeneration() + 1, ID: 99}, wire.Position{}, true).SignHeartbeat(w.now)
 		require.ErrorIs(t, p.HandleAck(w.now, 1, &apiv1.StreamAck{HeadProof: wire.NewHeadProof(frame)}), wire.ErrInvalidSignature, name)
 	}
+	revoked := wiretest.Stream{Key: replacedKey}.StartRun(wire.Run{Generation: p.getGeneration() + 1, ID: 99}, wire.Position{}, true).SignHeartbeat(w.now)
+	require.NoError(t, p.HandleAck(w.now, 1, &apiv1.StreamAck{HeadProof: wire.NewHeadProof(revoked)}))
+	require.Equal(t, wire.MinGeneration, p.getGeneration())
 	require.ErrorIs(t, p.HandleAck(w.now, 1, &apiv1.StreamAck{HeadProof: []byte{1}}), wire.ErrMalformedFrame)
 	p.publishConfirmed("a")
 }
 
-func TestPublisherOvertakesARunOfTheReplacedKeyAtALateRelay(t *testing.T) {
+func TestRelayConfirmsNothingWhileItFollowsARunOfTheReplacedKey(t *testing.T) {
 	w, replacedKey := newWorld(t), identity.NewKeyFromSeed([32]byte{9})
 	p := w.addPublisher(func(config *Config, _ *Route) { config.PreviousKey = replacedKey.Public() }, 1, 2, 3, 4)
 	p.publishConfirmed("a")
 	replaced := w.addPublisher(func(config *Config, _ *Route) { config.Key, config.MinGeneration = replacedKey, p.getGeneration()+5 }, 0)
 	replaced.publishAll("of the replaced key")
 	replaced.closeCleanly()
-	head := w.relays[0].latest.GetHead()
-	w.relays[0].frames = nil
 
 	p.disconnectRelays(3, 4)
 	p.publishAll("b")
 	p.connectRelays(0)
 	require.ErrorIs(t, p.flushMessages(), ErrUnconfirmed, "the late relay's head is above a message that it lacks")
+	w.relays[0] = modelRelay{} // It discards the revoked run.
+	p.publishAll("c")
+	w.advanceTime(time.Second)
+	require.Equal(t, p.confirmation.published, w.relays[0].head)
 	p.connectRelays(3, 4)
-	p.publishConfirmed("c")
-	require.Equal(t, []string{"<uncertain>", "c"}, w.readStream(0, head))
+	require.NoError(t, p.flushMessages())
 	require.Equal(t, []string{"a", "b", "c"}, w.readStream(1, wire.Position{}))
 }
 

@@ -179,7 +179,7 @@ func (st *stream) fillBatch(repairData wire.Frame, remainder *streamlog.Gap) err
 		return err
 	}
 	verified := st.route.Load()
-	header, hasCurrentKey, err := verified.verifyPeerFrame(frame)
+	header, err := verified.backlogVerifier.VerifyFrame(frame)
 	if err != nil {
 		return err
 	}
@@ -190,7 +190,8 @@ func (st *stream) fillBatch(repairData wire.Frame, remainder *streamlog.Gap) err
 	now := st.server.config.Now()
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
-	if hasCurrentKey && !st.isClosed && st.route.Load().publisherKey == verified.publisherKey {
+	// A subscriber may know of an earlier run of the current key, and would blame this relay for a batch that it revokes.
+	if !header.HasReplacedKey && !st.isClosed && st.route.Load().publisherKey == verified.publisherKey {
 		st.appendFrameLocked(header, frame, nil, now)
 	}
 	return nil

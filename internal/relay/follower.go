@@ -139,15 +139,15 @@ func (p *followedPeer) handleFrame(frame wire.Frame) error {
 		st.updateStatusLocked(st.server.config.Now())
 		return nil
 	}
-	header, hasCurrentKey, err := p.route.verifyPeerFrame(frame)
+	header, err := p.route.backlogVerifier.VerifyFrame(frame)
 	if err != nil {
 		return err
 	}
 	if !header.IsAfter(p.latest) {
 		return fmt.Errorf("peer sent first sequence %d out of order", header.FirstSequence)
 	}
-	if p.latest = header; !hasCurrentKey {
-		return nil
+	if p.latest = header; header.HasReplacedKey {
+		return nil // An honest peer may retain it.
 	}
 	p.silenceTimer.Reset(st.server.config.getSilenceTimeout())
 	return p.appendFrame(header, frame)

@@ -3,7 +3,12 @@ package relay
 import (
 	"bytes"
 	"errors"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/relay/streamlog"
 )
+
+var errRevokedRun = newRefusal(apiv1.CloseCode_CLOSE_CODE_REPLACED, "relay has discarded a run of the replaced publisher key")
 
 // A route has only the publisher key and the one that it replaced. A frame of any earlier key looks like a forgery: the
 // publisher would never attach to a relay that shows one, and subscribers and auditors would blame that relay.
@@ -36,4 +41,17 @@ func (st *stream) replacePublisherKeyLocked() {
 	st.log.EvictThrough(st.keyStart)
 	st.server.historyBytes.Add(int64(st.log.GetByteCount() - previousBytes))
 	st.keyStart = st.log.GetHead()
+	st.log.RecordKeyReplacement()
+}
+
+// discardRevokedLogLocked also closes the feeds, whose cursors may be above every message of the current key.
+func (st *stream) discardRevokedLogLocked() {
+	st.server.historyBytes.Add(-int64(st.log.GetByteCount()))
+	st.log, st.keyStart, st.filler.floor = streamlog.Log{}, 0, 0
+	for _, closed := range st.subscribers {
+		closed.postClose(errRevokedRun)
+	}
+	for _, closed := range st.fetches {
+		closed.postClose(errRevokedRun)
+	}
 }

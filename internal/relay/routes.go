@@ -53,15 +53,6 @@ func (r *route) getDeadline() time.Duration {
 	return time.Duration(r.GetDeadlineMs()) * time.Millisecond
 }
 
-// verifyPeerFrame accepts a frame of the replaced publisher key, which an honest peer may retain. The caller skips it.
-func (r *route) verifyPeerFrame(frame wire.Frame) (header wire.Header, hasCurrentKey bool, err error) {
-	if header, err = r.verifier.VerifyFrame(frame); err == nil {
-		return header, true, nil
-	}
-	header, err = r.backlogVerifier.VerifyFrame(frame)
-	return header, false, err
-}
-
 // authorizePeer admits the stream's relays and its sponsor's service key.
 func (r *route) authorizePeer(key identity.PublicKey) error {
 	if r.findRelay(key) == nil && key != r.serviceKey {

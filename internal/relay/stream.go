@@ -81,6 +81,9 @@ func newStream(server *Server, assigned *route) *stream {
 
 // appendFrameLocked adds a verified frame, which came from source or, if that is nil, from a peer.
 func (st *stream) appendFrameLocked(header wire.Header, frame wire.Frame, source *publisherLink, now time.Time) streamlog.Outcome {
+	if st.log.IsRevokedBy(header) {
+		st.discardRevokedLogLocked()
+	}
 	previousRun, previousBytes := st.log.GetRun(), st.log.GetByteCount()
 	_, previousFrameCount := st.log.GetEmptyFrame()
 	outcome := st.log.Append(header, frame, protocol.NewTimestamp(now))

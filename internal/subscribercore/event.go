@@ -18,6 +18,8 @@ type Route struct {
 	MayReport  bool
 	// HasNewKeys is true when frames or tickets verify differently than under the previous Route.
 	HasNewKeys bool
+	// HasNewPublisherKey is true when the key of every earlier frame has been replaced.
+	HasNewPublisherKey bool
 }
 
 // EventKind selects the fields of an Event that are set.
@@ -68,7 +70,8 @@ const (
 	ActionStart
 	// ActionDeliver passes a batch's messages above After to the application: Relay, Header, Frame, After.
 	ActionDeliver
-	// ActionGap tells the application of lost messages: After, Until, IsUncertain (there may have been none).
+	// ActionGap tells the application of lost messages: After, Until, IsUncertain (there may have been none),
+	// IsRewind (the messages delivered above Until are revoked).
 	ActionGap
 	// ActionFault names a link's fault, which a new grant may resolve: Relay, Fault.
 	ActionFault
@@ -88,16 +91,16 @@ type Claim struct {
 
 // Action is an output of a Subscription.
 type Action struct {
-	Kind         ActionKind
-	Fault        Fault
-	IsUncertain  bool
-	Relay        protocol.RelayID
-	Mode         Mode
-	After, Until protocol.Sequence
-	Header       wire.Header
-	Frame        wire.Frame
-	Service      Service
-	Claim        Claim
+	Kind                  ActionKind
+	Fault                 Fault
+	IsUncertain, IsRewind bool
+	Relay                 protocol.RelayID
+	Mode                  Mode
+	After, Until          protocol.Sequence
+	Header                wire.Header
+	Frame                 wire.Frame
+	Service               Service
+	Claim                 Claim
 }
 
 // Counters sums the valid batches that a Subscription's links received.

@@ -76,6 +76,8 @@ func (s *Subscription) needsLiveBackup(isPrimaryResponsive bool) bool {
 	switch feeds, primary := &s.feeds, s.relays[0].link; {
 	case s.config.HasLiveBackup, !isPrimaryResponsive, s.needsSecondAck():
 		return true
+	case s.order.latest.HasReplacedKey: // The primary may hide the run of the current key.
+		return true
 	case primary.fault == FaultLate:
 		if backup := s.findLiveBackup(); backup != nil {
 			return primary.isFailing() || backup.link.isCurrent || primary.sampledDelay > backup.link.sampledDelay+lateDelayFactor*s.route.Deadline

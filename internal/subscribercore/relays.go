@@ -63,6 +63,9 @@ func (s *Subscription) addJitter(delay time.Duration) time.Duration {
 
 // setRoute keeps the links and the order of the relays that remain.
 func (s *Subscription) setRoute(route Route) {
+	if route.HasNewPublisherKey && s.order.latest.RunID != 0 {
+		s.order.latest.HasReplacedKey = true
+	}
 	var relays []*relayState
 	for _, relay := range s.relays {
 		if route.HasNewKeys || !slices.Contains(route.Relays, relay.id) {

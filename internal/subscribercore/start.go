@@ -70,3 +70,17 @@ func (s *Subscription) fixStart(head wire.Position, runStart protocol.Sequence) 
 	s.order.uncertainAfter, s.order.uncertainBefore = head.Sequence, runStart
 	s.emitAction(Action{Kind: ActionStart, After: head.Sequence})
 }
+
+// rewindToRun forgets a revoked run, and dials every relay again from below the run that has revoked it.
+func (s *Subscription) rewindToRun(run wire.Run) {
+	head, first := s.order.head, run.Generation.GetFirstSequence()
+	s.order, s.start.best, s.loss.pending, s.loss.omittedUntil = orderState{}, LinkEvent{}, nil, 0
+	if head.Sequence >= first {
+		head = wire.Position{Sequence: first - 1}
+		s.order.uncertainAfter, s.order.uncertainBefore = head.Sequence, first
+		s.emitAction(Action{Kind: ActionGap, Until: head.Sequence, IsUncertain: true, IsRewind: true})
+	}
+	s.order.head, s.order.knownHead = head, head.Sequence
+	s.route.HasNewKeys = true
+	s.setRoute(s.route)
+}

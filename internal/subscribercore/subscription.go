@@ -78,7 +78,9 @@ func (s *Subscription) Step(now time.Time, event Event) []Action {
 	case EventRoute:
 		s.setRoute(*event.Route)
 	case EventLink:
-		if relay := findRelay(s.relays, event.Relay); relay != nil && relay.link != nil {
+		if relay := findRelay(s.relays, event.Relay); event.Link.Header.Revokes(s.order.latest) {
+			s.rewindToRun(event.Link.Header.GetRun())
+		} else if relay != nil && relay.link != nil {
 			s.handleLinkEvent(relay, event.Link)
 		}
 	case EventPause:

@@ -35,8 +35,10 @@ type Header struct {
 	// IsPreviousUncertain means that an earlier run did not end cleanly, so messages above Previous may exist.
 	// Only frames with BatchNumber 1 can have it.
 	IsPreviousUncertain bool
-	Stream              protocol.StreamID
-	RunID               RunID
+	// HasReplacedKey is not encoded. A Verifier sets it when the stream's previous publisher key signed the frame.
+	HasReplacedKey bool
+	Stream         protocol.StreamID
+	RunID          RunID
 	// BatchNumber is consecutive within a run, from 1.
 	BatchNumber   uint32
 	FirstSequence protocol.Sequence
@@ -75,6 +77,12 @@ func (h Header) IsAfter(other Header) bool {
 		cmp.Compare(h.Type, other.Type),
 		cmp.Compare(h.PublishedAtMicros, other.PublishedAtMicros),
 	) > 0
+}
+
+// Revokes reports whether h shows that other belongs to no run of the stream: a replaced key signed it in a generation
+// that is not below one of the current key.
+func (h Header) Revokes(other Header) bool {
+	return other.HasReplacedKey && !h.HasReplacedKey && h.RunID != 0 && h.GetRun() != other.GetRun() && h.GetRun().Generation <= other.GetRun().Generation
 }
 
 // Continuity is the relation of a signed frame to a receiver's head.

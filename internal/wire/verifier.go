@@ -111,6 +111,7 @@ func (v *Verifier) verifySignature(header Header, frame Frame, digest [sha256.Si
 		}
 		return header, nil
 	case v.previousKey != identity.PublicKey{} && generation < v.firstGeneration.Load() && v.previousKey.Verify(frameDomain, v.network, signed[:], signature):
+		header.HasReplacedKey = true
 		return header, nil
 	default:
 		return Header{}, fmt.Errorf("%w: stream %d, first sequence %d", ErrInvalidSignature, v.stream, header.FirstSequence)

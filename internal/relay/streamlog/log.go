@@ -20,6 +20,8 @@ type Log struct {
 	run         wire.Run
 	// runProof is set while run is known only from a proof.
 	runProof wire.HeadProof
+	// replacedRun is what run was when the publisher key was last replaced.
+	replacedRun wire.Run
 }
 
 // Outcome is what Append does with a frame.
@@ -91,6 +93,14 @@ func (l *Log) RaiseRun(run wire.Run, proof wire.HeadProof, now protocol.Timestam
 	}
 	l.run, l.runProof = run, proof
 	return true
+}
+
+// RecordKeyReplacement notes that the key of the highest run has been replaced.
+func (l *Log) RecordKeyReplacement() { l.replacedRun = l.run }
+
+// IsRevokedBy reports whether header revokes the highest run.
+func (l *Log) IsRevokedBy(header wire.Header) bool {
+	return header.Revokes(wire.Header{HasReplacedKey: l.run == l.replacedRun, RunID: l.run.ID, FirstSequence: l.run.Generation.GetFirstSequence()})
 }
 
 // GetHead returns the last message that an accepted frame has shown, or 0.

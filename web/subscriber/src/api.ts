@@ -49,6 +49,8 @@ export interface Gap {
   through: bigint;
   /** The range may have had no message, as after a publisher's crash. */
   isUncertain: boolean;
+  /** A replaced publisher key signed the messages received above through, which may be forged. The next sequence number is below theirs. */
+  isRewind?: true;
   /** Set when the messages arrived but could not be decrypted. */
   cause?: Error;
 }

@@ -19,6 +19,8 @@ export interface Route {
   mayReport: boolean;
   /** Frames or tickets verify differently than under the previous Route. */
   hasNewKeys: boolean;
+  /** The key of every earlier frame has been replaced. */
+  hasNewPublisherKey?: boolean;
 }
 
 export enum EventKind {
@@ -86,7 +88,7 @@ export type Action =
   | { kind: ActionKind.Report; relay: RelayId; service: Service }
   | { kind: ActionKind.Start; after: Sequence }
   | DeliverAction
-  | { kind: ActionKind.Gap; after: Sequence; until: Sequence; isUncertain: boolean }
+  | { kind: ActionKind.Gap; after: Sequence; until: Sequence; isUncertain: boolean; isRewind?: true }
   | { kind: ActionKind.Fault; relay: RelayId; fault: Fault }
   | { kind: ActionKind.Claim; relay: RelayId; claim: Claim }
   | { kind: ActionKind.End };

@@ -62,6 +62,7 @@ export function maintainFeeds(core: Core): void {
 
 function needsLiveBackup(core: Core, isPrimaryResponsive: boolean): boolean {
   if (core.config.hasLiveBackup || !isPrimaryResponsive || core.start.needsSecondAck) return true;
+  if (core.order.latest.hasReplacedKey) return true; // The primary may hide the run of the current key.
   const primary = core.primary.link;
   if (primary?.fault !== Fault.Late) return core.feeds.primaryFault !== Fault.None || !core.hasReached(core.feeds.liveUntil);
   const backup = findLiveBackup(core)?.link;

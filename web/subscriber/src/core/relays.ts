@@ -45,6 +45,7 @@ export type LinkedRelay = RelayState & { link: Link };
 
 /** Keeps the links and the order of the relays that remain. */
 export function setRoute(core: Core, route: Route): void {
+  if (route.hasNewPublisherKey && core.order.latest.runId !== 0n) core.order.latest = { ...core.order.latest, hasReplacedKey: true };
   const relays: RelayState[] = [];
   for (const relay of core.relays) {
     if (route.hasNewKeys || !route.relays.includes(relay.id)) closeLink(core, relay);

@@ -1,11 +1,13 @@
 import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { distantFuture, getHeartbeatInterval } from "../time.js";
-import { emptyHeader, getHead, isAfter } from "../wire/header.js";
-import { createPosition, getHigher, type Position, type Sequence } from "../wire/sequence.js";
+import { emptyHeader, getHead, type Header, isAfter } from "../wire/header.js";
+import { createPosition, getHigher, getIndexInRun, type Position, type Sequence } from "../wire/sequence.js";
 import { ActionKind } from "./event.js";
 import { Fault } from "./fault.js";
 import { type Link, minResponseTimeout } from "./link.js";
 import { type LinkEvent, LinkEventKind } from "./link_event.js";
+import { OrderState } from "./order.js";
+import { setRoute } from "./relays.js";
 import type { Core } from "./state.js";
 
 /** Bounds the wait for a second relay when the first could not show that it is current. */
@@ -59,4 +61,23 @@ function fixStart(core: Core, head: Position, runStart: Sequence): void {
   order.uncertainAfter = head.sequence;
   order.uncertainBefore = runStart;
   core.emitAction({ kind: ActionKind.Start, after: head.sequence });
+}
+
+/** Forgets a revoked run, and dials every relay again from below the run of header, which has revoked it. */
+export function rewindToRun(core: Core, header: Header): void {
+  let { head } = core.order;
+  const first = header.firstSequence - getIndexInRun(header.firstSequence) + 1n;
+  core.order = new OrderState();
+  core.start.best = new StartState().best;
+  core.loss.pending = [];
+  core.loss.omittedUntil = 0n;
+  if (head.sequence >= first) {
+    head = createPosition(first - 1n);
+    core.order.uncertainAfter = head.sequence;
+    core.order.uncertainBefore = first;
+    core.emitAction({ kind: ActionKind.Gap, after: 0n, until: head.sequence, isUncertain: true, isRewind: true });
+  }
+  core.order.head = head;
+  core.order.knownHead = head.sequence;
+  setRoute(core, { ...core.route, hasNewKeys: true });
 }

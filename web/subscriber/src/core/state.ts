@@ -23,7 +23,7 @@ export class Core {
   /** The primary is first. A backup that fails moves to the end. */
   relays: RelayState[] = [];
   readonly start = new StartState();
-  readonly order = new OrderState();
+  order = new OrderState();
   readonly feeds = new FeedState();
   loss: LossState;
 

@@ -2,7 +2,7 @@
 // It reads no clock and opens no socket.
 
 import { distantFuture, type Time } from "../time.js";
-import { getHead } from "../wire/header.js";
+import { getHead, isRevokedBy } from "../wire/header.js";
 import { getHigher, maxSequence } from "../wire/sequence.js";
 import { type Action, ActionKind, type Event, EventKind } from "./event.js";
 import { Fault } from "./fault.js";
@@ -13,7 +13,7 @@ import { emitClaim, recordPrimaryFault, settleLoss } from "./loss.js";
 import { acceptEvent, skipMissing } from "./order.js";
 import { closeIdleBackups, closeLink, failLink, type RelayState, setRoute } from "./relays.js";
 import { expireRepairs, maintainRepairs, recordRepairProgress } from "./repair.js";
-import { considerStart, maintainStart } from "./start.js";
+import { considerStart, maintainStart, rewindToRun } from "./start.js";
 import type { Core } from "./state.js";
 
 /** The time without a new batch after which a closed stream ends. It covers two attempts at a relay. */
@@ -36,6 +36,7 @@ function handleEvent(core: Core, event: Event): void {
     case EventKind.Route:
       return setRoute(core, event.route);
     case EventKind.Link:
+      if ("header" in event.link && isRevokedBy(core.order.latest, event.link.header)) return rewindToRun(core, event.link.header);
       return handleLinkEvent(core, core.relays.find(({ id }) => id === event.relay), event.link);
     case EventKind.Pause:
       core.isPaused = true;

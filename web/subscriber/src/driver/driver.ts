@@ -146,6 +146,7 @@ export class Driver {
     this.counters.grantCount++;
     this.refusal = undefined;
     const route = grant.createCoreRoute(this.settings.disableReceipts ?? false);
+    if (route.hasNewPublisherKey) this.highestRun = undefined;
     if (route.relays.length === 0) {
       this.linkError = new Error("no relay is assigned to the stream");
       this.keeper.refreshGrant("urgent");
@@ -190,7 +191,7 @@ export class Driver {
         this.counters.byteCount += action.frame.length;
         return this.queue.addEntry({ ...action, decrypter: this.keeper.credentials.grant.decrypters.get(action.header.keyId) });
       case ActionKind.Gap:
-        return this.queue.addEntry({ kind: "gap", after: action.after, through: action.until, isUncertain: action.isUncertain });
+        return this.queue.addEntry({ kind: "gap", after: action.after, through: action.until, isUncertain: action.isUncertain, ...(action.isRewind && { isRewind: true }) });
       case ActionKind.Fault:
         return this.handleFault(action.relay, action.fault, cause);
       case ActionKind.Claim:
@@ -221,11 +222,11 @@ export class Driver {
 
   /** Waits while the queue is full, which passes the backpressure on to the socket. */
   private async handleLinkEvent(relay: RelayId, source: RelayLink, event: LinkEvent): Promise<void> {
-    if (event.kind === LinkEventKind.Frame) {
+    if (event.kind === LinkEventKind.Frame && !event.header.hasReplacedKey) {
       const generation = getGeneration(event.header.firstSequence);
       if (generation > (this.highestRun?.generation ?? 0n)) this.highestRun = { generation, frame: event.frame.slice() };
     }
-    if ("header" in event) this.keeper.advanceTicket(event.header);
+    if ("header" in event && !event.header.hasReplacedKey) this.keeper.advanceTicket(event.header);
     while (this.core.isPaused && this.links.get(relay) === source) await this.changed.wait();
     if (this.links.get(relay) === source) this.handleEvent({ kind: EventKind.Link, relay, link: event });
   }

@@ -24,6 +24,7 @@ export class Grant {
   /** By payload key ID. */
   readonly decrypters = new Map<bigint, Decrypter>();
   private readonly hasNewKeys: boolean;
+  private readonly hasNewPublisherKey: boolean;
 
   private constructor(
     readonly message: GrantMessage,
@@ -40,9 +41,11 @@ export class Grant {
     this.reserveAt = convertTime((message.renewAtMs + ticket.expiresAtMs) / 2n);
     this.expiresAt = convertTime((message.reserveTicket ?? ticket).expiresAtMs);
 
-    const keyNames = ["publisherKey", "previousPublisherKey", "serviceKey"] as const;
-    this.hasNewKeys = previous !== undefined && keyNames.some((name) => !areBytesEqual(route[name], previous.route[name]));
-    this.verifier = previous && !this.hasNewKeys ? previous.verifier : new Verifier(stream, route.publisherKey, route.previousPublisherKey);
+    const isNew = (name: "publisherKey" | "previousPublisherKey" | "serviceKey") => previous !== undefined && !areBytesEqual(route[name], previous.route[name]);
+    this.hasNewPublisherKey = isNew("publisherKey");
+    const needsNewVerifier = this.hasNewPublisherKey || isNew("previousPublisherKey");
+    this.hasNewKeys = needsNewVerifier || isNew("serviceKey");
+    this.verifier = previous && !needsNewVerifier ? previous.verifier : new Verifier(stream, route.publisherKey, route.previousPublisherKey);
 
     // The issuer may no longer have the keys of a replaced secret, so they stay for the hours that this grant covers.
     const hours = new Set(message.payloadKeys.map(({ id }) => getKeyHour(id)));
@@ -74,6 +77,7 @@ export class Grant {
       launchTimeMs: Number(message.launchTimeMs),
       mayReport: message.reportRight !== undefined && !disableReceipts,
       hasNewKeys: this.hasNewKeys,
+      hasNewPublisherKey: this.hasNewPublisherKey,
     };
   }
 }

@@ -24,6 +24,8 @@ export interface Header {
   readonly type: FrameType;
   /** An earlier run did not end cleanly, so messages above previous may exist. */
   readonly isPreviousUncertain: boolean;
+  /** Not encoded. A Verifier sets it when the stream's previous publisher key signed the frame. */
+  readonly hasReplacedKey?: boolean;
   readonly stream: number;
   readonly runId: bigint;
   readonly batchNumber: number;
@@ -66,6 +68,12 @@ export function isSameRun(first: Header, second: Header): boolean {
 /** Reports whether header comes later in the stream than other. */
 export function isAfter(header: Header, other: Header): boolean {
   return (getNextSequence(header) - getNextSequence(other) || header.type - other.type || header.publishedAtMicros - other.publishedAtMicros) > 0;
+}
+
+/** Reports whether a replaced key signed other in a generation that is not below the one in which the current key signed header. */
+export function isRevokedBy(other: Header, header: Header): boolean {
+  if (!other.hasReplacedKey || header.hasReplacedKey || header.runId === 0n) return false;
+  return !isSameRun(header, other) && getGeneration(header.firstSequence) <= getGeneration(other.firstSequence);
 }
 
 /** With "missing" the receiver lacks messages in (head, previous]; with "uncertain" it may lack some that it cannot name. */

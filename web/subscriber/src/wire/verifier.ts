@@ -50,7 +50,7 @@ export class Verifier {
       this.firstGeneration = getLower(this.firstGeneration, generation);
       return header;
     }
-    if ((await this.previousKey.verifySignature(signedBytes, signature)) && generation < this.firstGeneration) return header;
+    if ((await this.previousKey.verifySignature(signedBytes, signature)) && generation < this.firstGeneration) return { ...header, hasReplacedKey: true };
     throw new InvalidFrameError(`invalid publisher signature: stream ${id}, first sequence ${header.firstSequence}`);
   }
 }

@@ -1,0 +1,39 @@
+package subscribercore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+func TestRunOfReplacedKeyIsRevoked(t *testing.T) {
+	m := newModel(t, 1, 4)
+	current := m.run
+	m.run = startRun(1000, wire.Position{}, false)
+	m.subscribe(Config{})
+	m.publishBatches(2, time.Second)
+	m.run, m.batches = current, nil
+	m.publishBatches(2, time.Second)
+	m.route.HasNewKeys, m.route.HasNewPublisherKey = true, true
+	m.sendRoute()
+	m.publishBatches(2, time.Second)
+	require.Equal(t, []Action{{Kind: ActionGap, Until: m.batches[0].FirstSequence - 1, IsUncertain: true, IsRewind: true}}, m.listActions(ActionGap))
+	require.Len(t, m.listActions(ActionDeliver), 2+4)
+	require.Zero(t, m.getLostCount())
+	requireVector(t, "run_of_replaced_key_is_revoked", m)
+}
+
+func TestReplacedKeyNeedsABackup(t *testing.T) {
+	m := newModel(t, 1, 4)
+	m.run.next.HasReplacedKey = true
+	m.publishBatches(1, time.Second)
+	m.subscribe(Config{})
+	require.True(t, m.relays[1].connection.isLive)
+	m.startPublisher(false)
+	m.advance(time.Second)
+	require.False(t, m.relays[1].connection.isLive)
+	requireVector(t, "replaced_key_needs_a_backup", m)
+}

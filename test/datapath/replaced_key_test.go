@@ -1,0 +1,117 @@
+package datapath_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/issuerclient"
+	"github.com/streamjury/streamjury/internal/payloadkey"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/relayclient"
+	"github.com/streamjury/streamjury/internal/transport"
+	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/wire/wiretest"
+)
+
+// publishFutureRun sends target one message of a run that is a year ahead, and returns its payload.
+func (n *testNetwork) publishFutureRun(key identity.PrivateKey, target *testRelay) [][]byte {
+	route, network := n.getRoute(), n.ledger.Client.NetworkID()
+	secret, err := payloadkey.NewPublisherSecret(key, n.sponsor.ServiceKey.Public())
+	require.NoError(n.t, err)
+	stream := wiretest.Stream{Key: key, Network: network, Scope: protocol.GetStreamScope(network, route), ID: n.stream}
+	stream.KeyID, stream.PayloadKey = secret.DeriveKey(stream.Scope, payloadkey.GetHour(time.Now()))
+	run := stream.StartRun(wire.Run{Generation: wire.GetMinGeneration(time.Now().AddDate(1, 0, 0)), ID: 1}, wire.Position{}, true)
+
+	certificate, err := transport.NewCertificate(key)
+	require.NoError(n.t, err)
+	endpoint := &apiv1.RelayEndpoint{Address: target.listenerConfig.Address, NodeKey: target.listenerConfig.Key.Public().Bytes()}
+	connection, err := relayclient.Dial(n.ctx, nil, endpoint, certificate)
+	require.NoError(n.t, err)
+	n.t.Cleanup(connection.Close)
+	receivedCount := target.server.GetStatistics().ReceivedCount
+	attach := wire.EncodeControl(wire.TypeAttach, &apiv1.Attach{StreamIds: []uint32{uint32(n.stream)}})
+	require.NoError(n.t, connection.WriteFrames(slices.Concat(attach, run.SignPayloads(time.Now(), "forged"))))
+	n.ledger.WaitUntil("the relay has the run", func() bool { return target.server.GetStatistics().ReceivedCount > receivedCount })
+	return [][]byte{[]byte("forged")}
+}
+
+// openPublisherUnknownTo gives the ledger's route to every relay but late.
+func (n *testNetwork) openPublisherUnknownTo(late *testRelay) {
+	for _, other := range n.relays {
+		if other != late {
+			other.server.SetRoutes([]*apiv1.StreamRoute{n.getRoute()})
+		}
+	}
+	n.openPublisher()
+}
+
+func TestSubscriberAndRelayLeaveAFutureRunOfTheReplacedKey(t *testing.T) {
+	n := startNetwork(t, networkOptions{epochLength: 10 * time.Minute})
+	subscription, primary := n.subscribe()
+	replacedKey := n.publisherConfig.Key
+	n.setNewPublisherKey()
+	forged := n.publishFutureRun(replacedKey, primary)
+	n.requireGap(subscription)
+	n.requireMessages(subscription, forged)
+	n.openPublisherUnknownTo(primary)
+	payloads := n.publishBatches(2)
+
+	n.setRoutes(n.getRoute())
+	require.True(t, n.requireGap(subscription).IsRewind)
+	n.requireMessages(subscription, payloads)
+	n.ledger.WaitUntil("the primary delivers", func() bool { return n.exchangeMessages(subscription, 1).Relay == primary.id })
+}
+
+func TestPrimaryCannotKeepANewSubscriberOnTheReplacedKey(t *testing.T) {
+	n := startNetwork(t, networkOptions{epochLength: time.Hour})
+	earlier, primary := n.subscribe()
+	earlier.Close()
+	replacedKey := n.publisherConfig.Key
+	n.setNewPublisherKey()
+	n.publishFutureRun(replacedKey, primary)
+	n.openPublisherUnknownTo(primary)
+	payloads := n.publishBatches(2)
+	n.waitForIssuersKey()
+
+	subscription := n.subscribeWith(n.newRequest())
+	n.ledger.WaitUntil("the subscription has a message of the current key", func() bool {
+		payloads = append(payloads, n.publishBatches(1)...)
+		message, err := subscription.Next(n.ledger.NewContext())
+		return err == nil && slices.ContainsFunc(payloads, func(payload []byte) bool { return bytes.Equal(payload, message.Payload) })
+	})
+}
+
+func (n *testNetwork) waitForIssuersKey() {
+	pool, request := issuerclient.NewPool(nil), n.newRequest()
+	defer pool.Close()
+	session := pool.NewSession(request.Source.IssuerAddress, request.Source.ServiceKey, streamName, identity.GenerateKey())
+	n.ledger.WaitUntil("the issuer knows the publisher key", func() bool {
+		grant, _ := session.RequestGrant(n.ctx, request.Token)
+		return bytes.Equal(grant.GetRoute().GetPublisherKey(), n.publisherConfig.Key.Public().Bytes())
+	})
+}
+
+func TestSubscriberRepairsBatchesOfTheReplacedKeyThatItsPrimaryLacks(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	earlier, primary := n.subscribe()
+	earlier.Close()
+	request := n.newRequest()
+	request.AfterSequence = n.lastSequence
+	ofReplacedKey := n.publishToAllRelays(3, 8)
+	n.setNewPublisherKey()
+	n.restartRelays(primary)
+	n.openPublisher()
+	ofCurrentKey := n.publishBatches(2)
+	n.waitForIssuersKey()
+
+	subscription := n.subscribeWith(request)
+	n.requireMessages(subscription, ofReplacedKey)
+	require.True(t, n.requireGap(subscription).IsUncertain, "a relay has restarted between the runs")
+	n.requireMessages(subscription, ofCurrentKey)
+}
