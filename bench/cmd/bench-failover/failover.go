@@ -18,7 +18,7 @@ import (
 // faultedRelay is the ID of Network.Relays[0].
 const faultedRelay = 1
 
-var faultSignals = map[string]syscall.Signal{"kill": syscall.SIGKILL, "freeze": syscall.SIGSTOP}
+var faultSignals = map[string]syscall.Signal{"kill": syscall.SIGKILL, "freeze": syscall.SIGSTOP, "drop": network.DropSignal}
 
 // result describes one run. A subscriber's stall is the longest time from publication to delivery among the
 // messages that it received after the fault.
@@ -33,11 +33,14 @@ type result struct {
 	// The libraries' costs include the publisher's.
 	CPUMicrosPerDelivery float64 `json:"library_cpu_us_per_delivery"`
 	KiBPerSubscription   float64 `json:"library_kib_per_subscription"`
+	// StackKiBPerSubscription is part of KiBPerSubscription, and includes the goroutine that calls Next.
+	StackKiBPerSubscription float64 `json:"stack_kib_per_subscription"`
+	IdleCPUMicros           float64 `json:"idle_cpu_us_per_subscription_s,omitempty"`
 }
 
 func (r result) String() string {
-	return fmt.Sprintf("%d deliveries, none lost; %d subscribers stalled p50 %.0f ms, p99 %.0f ms, max %.0f ms; others p99 %.0f ms; libraries %.1f µs per delivery, %.1f KiB per subscription",
-		r.DeliveryCount, r.AffectedCount, r.StallP50Ms, r.StallP99Ms, r.StallMaxMs, r.OtherStallP99Ms, r.CPUMicrosPerDelivery, r.KiBPerSubscription)
+	return fmt.Sprintf("%d deliveries, none lost; %d subscribers stalled p50 %.1f ms, p99 %.1f ms, max %.1f ms; others p99 %.1f ms; libraries %.1f µs per delivery, %.1f KiB per subscription (stacks %.1f)",
+		r.DeliveryCount, r.AffectedCount, r.StallP50Ms, r.StallP99Ms, r.StallMaxMs, r.OtherStallP99Ms, r.CPUMicrosPerDelivery, r.KiBPerSubscription, r.StackKiBPerSubscription)
 }
 
 func measureFailover(ctx context.Context, o *options, fault string) (result, error) {
@@ -50,7 +53,7 @@ func measureFailover(ctx context.Context, o *options, fault string) (result, err
 	if err != nil {
 		return result{}, err
 	}
-	config := network.Config{Directory: directory, StreamCount: o.Streams, SupportCores: cores[:min(o.LibraryCores, len(cores))]}
+	config := network.Config{Directory: directory, StreamCount: o.Streams, SupportCores: cores[:min(o.LibraryCores, len(cores))], HasDropper: fault == "drop"}
 	for index := range o.Relays {
 		config.RelayCores = append(config.RelayCores, []int{cores[(o.LibraryCores+index)%len(cores)]})
 	}
@@ -69,14 +72,20 @@ func measureFailover(ctx context.Context, o *options, fault string) (result, err
 	}
 	defer source.Close()
 
-	heapBefore := measureHeap()
+	heapBefore, stackBefore := measureMemory()
 	load, err := startTraffic(ctx, o, running, source)
 	if err != nil {
 		return result{}, err
 	}
 	defer load.stop()
-	measured := result{KiBPerSubscription: float64(measureHeap()-heapBefore) / 1024 / float64(o.Subscribers)}
+	measured := result{IdleCPUMicros: measureIdleCost(o)}
 	if measured.CPUMicrosPerDelivery, err = measureLibraryCost(o, load); err != nil {
+		return result{}, err
+	}
+	heapKiB, stackKiB := measureMemory()
+	measured.StackKiBPerSubscription = (stackKiB - stackBefore) / float64(o.Subscribers)
+	measured.KiBPerSubscription = measured.StackKiBPerSubscription + (heapKiB-heapBefore)/float64(o.Subscribers)
+	if err := o.writeHeapProfile(); err != nil {
 		return result{}, err
 	}
 	load.isAfterFault.Store(true)
@@ -91,6 +100,16 @@ func measureFailover(ctx context.Context, o *options, fault string) (result, err
 	}
 	measured.addStalls(load.receivers)
 	return measured, nil
+}
+
+// measureIdleCost returns this process's CPU microseconds for each subscription and second.
+func measureIdleCost(o *options) float64 {
+	if o.IdleTime == 0 {
+		return 0
+	}
+	before := getCPUTime()
+	time.Sleep(o.IdleTime)
+	return float64((getCPUTime() - before).Microseconds()) / float64(o.Subscribers) / o.IdleTime.Seconds()
 }
 
 // measureLibraryCost runs the phase before the fault, and returns this process's CPU microseconds per delivery.
@@ -126,15 +145,14 @@ func (r *result) addStalls(receivers []*receiver) {
 }
 
 func getCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	cpuTime, _ := supervisor.GetOwnUsage()
+	return cpuTime
 }
 
-// measureHeap returns the bytes of live objects and goroutine stacks.
-func measureHeap() int64 {
+// measureMemory returns the size of the live objects and of the goroutine stacks.
+func measureMemory() (heapKiB, stackKiB float64) {
 	runtime.GC()
 	var statistics runtime.MemStats
 	runtime.ReadMemStats(&statistics)
-	return int64(statistics.HeapAlloc + statistics.StackInuse)
+	return float64(statistics.HeapAlloc) / 1024, float64(statistics.StackInuse) / 1024
 }

@@ -1,10 +1,12 @@
-// Command bench-failover kills or freezes one relay under load, and measures how long its subscribers stall. It uses
-// the production daemons and libraries, and fails if any subscriber loses, repeats or reorders a message.
+// Command bench-failover kills or freezes one relay under load, or makes it drop, and measures how long its subscribers
+// stall. It uses the production daemons and libraries, and fails if any subscriber loses, repeats or reorders a message.
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -18,7 +20,9 @@ import (
 )
 
 type options struct {
-	Faults       []string      `default:"kill,freeze" enum:"kill,freeze" help:"Faults to measure."`
+	Faults       []string      `default:"kill,freeze,drop" enum:"kill,freeze,drop" help:"Faults to measure. drop omits 10% of the batches."`
+	LiveBackup   bool          `help:"Subscribe with a live backup."`
+	IdleTime     time.Duration `help:"Time without messages before the traffic, for which the libraries' CPU use is reported."`
 	Runs         int           `default:"3" help:"Runs of each fault."`
 	Relays       int           `default:"5" help:"Relay processes, each on one core."`
 	Streams      int           `default:"100" help:"Streams, with Zipf-distributed Poisson rates."`
@@ -28,6 +32,7 @@ type options struct {
 	PhaseTime    time.Duration `default:"5s" help:"Traffic before the fault, and again after it."`
 	LibraryCores int           `default:"8" help:"Cores for the publisher, the subscribers, the ledger and the sponsor."`
 	CPUProfile   string        `name:"cpu-profile" type:"path" help:"Write the libraries' CPU profile before the fault to this file."`
+	HeapProfile  string        `type:"path" help:"Write the libraries' heap profile before the fault to this file."`
 }
 
 func (o *options) Run(ctx context.Context) error {
@@ -55,6 +60,14 @@ func (o *options) startProfile() (stop func(), err error) {
 		return nil, err
 	}
 	return func() { pprof.StopCPUProfile(); _ = file.Close() }, pprof.StartCPUProfile(file)
+}
+
+func (o *options) writeHeapProfile() error {
+	if o.HeapProfile == "" {
+		return nil
+	}
+	var profile bytes.Buffer
+	return errors.Join(pprof.WriteHeapProfile(&profile), os.WriteFile(o.HeapProfile, profile.Bytes(), 0o644))
 }
 
 func main() {

@@ -56,7 +56,7 @@ func startTraffic(ctx context.Context, o *options, running *network.Network, sou
 		r := &receiver{streamIndex: index % o.Streams}
 		t.receivers = append(t.receivers, r)
 		subscribing.Go(func() error {
-			subscription, err := t.client.Subscribe(t.ctx, subscriber.Request{Source: running.GetSource(r.streamIndex)})
+			subscription, err := t.client.Subscribe(t.ctx, subscriber.Request{Source: running.GetSource(r.streamIndex), LiveBackup: o.LiveBackup})
 			if err == nil {
 				t.readers.Go(func() {
 					t.fail(t.receiveMessages(r, subscription))

@@ -4,12 +4,10 @@
 package ledgerbench
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/streamjury/streamjury/bench/internal/ledgercluster"
@@ -32,18 +30,6 @@ type Options struct {
 
 // Results holds each system's runs.
 type Results map[string][]Measurement
-
-// GetRatio returns streamjury's median of a figure divided by etcd's, or 0 unless both systems ran.
-func (r Results) GetRatio(getFigure func(Measurement) float64) float64 {
-	if len(r["streamjury"]) == 0 || len(r["etcd"]) == 0 {
-		return 0
-	}
-	getMedian := func(runs []Measurement) float64 {
-		sorted := slices.SortedFunc(slices.Values(runs), func(a, b Measurement) int { return cmp.Compare(getFigure(a), getFigure(b)) })
-		return getFigure(sorted[len(sorted)/2])
-	}
-	return getMedian(r["streamjury"]) / getMedian(r["etcd"])
-}
 
 // ServeRoles runs a server and exits if Compare started this process. Call it first in main.
 func ServeRoles() {

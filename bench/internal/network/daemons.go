@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os/signal"
 
 	"github.com/streamjury/streamjury/bench/internal/ledgercluster"
 	"github.com/streamjury/streamjury/client"
@@ -24,6 +25,7 @@ type daemonConfig struct {
 	GenesisPath, Directory string
 	// Addresses holds a relay's address, or a sponsor's issuer and sentinel addresses.
 	Addresses []string
+	IsDropper bool
 }
 
 // ServeRoles runs a daemon and exits if Start started this process. Call it first in main.
@@ -39,9 +41,15 @@ func serveRelay(config daemonConfig) error {
 		return err
 	}
 	key := identity.NewKeyFromSeed(config.Seed)
-	listener, err := relay.Listen(relay.ListenerConfig{Key: key, Address: config.Addresses[0]})
+	var listener relay.Listener
+	listener, err = relay.Listen(relay.ListenerConfig{Key: key, Address: config.Addresses[0]})
 	if err != nil {
 		return err
+	}
+	if config.IsDropper {
+		honesty, stop := signal.NotifyContext(context.Background(), DropSignal)
+		defer stop()
+		listener = droppingListener{Listener: listener, honesty: honesty}
 	}
 	return relaynode.Run(context.Background(), relaynode.Config{Genesis: initial, Key: key, DataDirectory: config.Directory, Listener: listener})
 }

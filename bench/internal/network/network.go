@@ -38,6 +38,8 @@ type Config struct {
 	RelayCores [][]int
 	// SupportCores run the ledger and the sponsor.
 	SupportCores []int
+	// HasDropper makes the first relay handle DropSignal.
+	HasDropper bool
 }
 
 // Network is running until Stop. Stream i has ID i+1, and Relays[i] has ID i+1.
@@ -122,6 +124,7 @@ func (n *Network) submit(ctx context.Context, signer identity.PrivateKey, action
 func (n *Network) startDaemon(role, name string, key identity.PrivateKey, addresses []string, cores []int) (*supervisor.Process, error) {
 	directory := filepath.Join(n.config.Directory, name)
 	config := daemonConfig{Seed: key.Seed(), GenesisPath: filepath.Join(n.config.Directory, "genesis.json"), Directory: directory, Addresses: addresses}
+	config.IsDropper = n.config.HasDropper && role == relayRole && len(n.Relays) == 0
 	return ledgercluster.StartRole(role, config, cores, directory+".log")
 }
 

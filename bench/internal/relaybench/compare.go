@@ -6,7 +6,6 @@ import (
 	"io"
 	"math"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/sim/supervisor"
@@ -49,24 +48,6 @@ type Measurement struct {
 
 // Results holds the measurements of each run by case and system.
 type Results map[string]map[string][]Measurement
-
-// GetRatio returns the median of figure for streamjury divided by its median for nats-server, or 0 without either.
-func (r Results) GetRatio(caseName string, figure func(Measurement) float64) float64 {
-	getMedian := func(system string) float64 {
-		var values []float64
-		for _, measurement := range r[caseName][system] {
-			values = append(values, figure(measurement))
-		}
-		if slices.Sort(values); len(values) == 0 {
-			return 0
-		}
-		return (values[(len(values)-1)/2] + values[len(values)/2]) / 2
-	}
-	if peer := getMedian("nats"); peer != 0 {
-		return getMedian("streamjury") / peer
-	}
-	return 0
-}
 
 // Compare measures the systems alternately, runCount times each, with a new server process every time.
 // The server gets the last available cores, and the load generator the ones before them.

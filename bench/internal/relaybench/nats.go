@@ -4,76 +4,28 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"strconv"
 	"time"
 
-	"github.com/streamjury/streamjury/bench/internal/ledgercluster"
-	"github.com/streamjury/streamjury/bench/internal/network"
-	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/bench/internal/natsserver"
 	"github.com/streamjury/streamjury/internal/sim/supervisor"
 	"github.com/streamjury/streamjury/internal/transport"
 )
 
-// natsConfiguration is core NATS with its defaults, which already coalesce writes. It has no JetStream, accounts or
-// logging, and the same TLS version, key type and cipher as the relay.
-const natsConfiguration = `listen: %q
-tls { cert_file: %q, key_file: %q, handshake_first: true, timeout: 10 }
-`
-
-type natsBroker struct {
-	server  *supervisor.Process
-	address string
-	key     identity.PrivateKey
-}
+type natsBroker struct{ server *natsserver.Server }
 
 func startNATS(ctx context.Context, executable string, env environment) (broker, error) {
-	addresses, err := ledgercluster.FindFreeAddresses(1)
-	if err != nil {
-		return nil, err
-	}
-	b := &natsBroker{key: identity.GenerateKey(), address: addresses[0]}
-	configurationPath, err := b.writeConfiguration(env.directory)
-	if err != nil {
-		return nil, err
-	}
-	if b.server, err = supervisor.StartOnCores(exec.Command(executable, "--config", configurationPath), env.cores); err != nil {
-		return nil, err
-	}
-	if err := network.WaitForListener(ctx, b.address); err != nil {
-		b.stop()
-		return nil, err
-	}
-	return b, nil
+	server, err := natsserver.Start(ctx, executable, env.directory, env.cores)
+	return &natsBroker{server}, err
 }
 
-func (b *natsBroker) writeConfiguration(directory string) (string, error) {
-	certificate, err := transport.NewCertificate(b.key)
-	if err != nil {
-		return "", err
-	}
-	encodedKey, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
-	if err != nil {
-		return "", err
-	}
-	certificatePath, keyPath, path := filepath.Join(directory, "nats.crt"), filepath.Join(directory, "nats.key"), filepath.Join(directory, "nats.conf")
-	return path, errors.Join(
-		os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]}), 0o600),
-		os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), 0o600),
-		os.WriteFile(path, fmt.Appendf(nil, natsConfiguration, b.address, certificatePath, keyPath), 0o600))
-}
-
-func (b *natsBroker) getProcess() *supervisor.Process { return b.server }
+func (b *natsBroker) getProcess() *supervisor.Process { return b.server.Process }
 
 func (b *natsBroker) runAudit(context.Context) error { return nil }
 
-func (b *natsBroker) stop() { b.server.Terminate() }
+func (b *natsBroker) stop() { b.server.Process.Terminate() }
 
 func (b *natsBroker) connectPublisher(ctx context.Context) (*tls.Conn, error) {
 	return b.connect(ctx, "")
@@ -84,7 +36,7 @@ func (b *natsBroker) connectSubscriber(ctx context.Context, streamIndex int) (*t
 }
 
 func (b *natsBroker) connect(ctx context.Context, commands string) (*tls.Conn, error) {
-	connection, err := transport.DialTLS(ctx, dialPolled, b.address, transport.NewClientConfig(b.key.Public()))
+	connection, err := transport.DialTLS(ctx, dialPolled, b.server.Address, transport.NewClientConfig(b.server.Key))
 	if err != nil {
 		return nil, err
 	}
