@@ -65,3 +65,5 @@ They do for loss, but P8 bounds each outage.
 
 The cap then broke the demo: the relay that serves only auditors lost 607 where its subscribers' receipts were worth 1,063, because
 it kept the pay of every position without a billed subscriber. The cap therefore does not apply to an outage of the whole epoch.
+
+All three changes were later replaced: see [withholding](withholding.md).

@@ -2399,8 +2399,8 @@ func (x *WithholdPay) GetClaims() []*WithholdingClaim {
 	return nil
 }
 
-// WithholdingClaim burns the pay for loss_ms, plus what outage_ms exceeds the time that is unpaid already by, less 5% of
-// the relay's pay from the sponsor in the epoch.
+// WithholdingClaim burns the pay for loss_ms, plus what outage_ms exceeds the time that is unpaid already by, less what
+// a loss of 1% explains.
 type WithholdingClaim struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	RelayId uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
