@@ -49,6 +49,32 @@ func (r *run) injectRelayFaults(ctx, scheduleCtx context.Context) error {
 	return nil
 }
 
+// probeWithholding partitions one relay while nothing else fails. Elsewhere in a run, restarts of the issuer and new keys
+// excuse most receipts.
+func (r *run) probeWithholding(ctx context.Context) error {
+	// With this many subscribers, a given relay is nobody's primary in under one of 10,000 runs.
+	const subscriberCount = 42
+	s := r.streams[1]
+	for range subscriberCount {
+		r.startSubscriber(ctx, s, subscriberOptions{})
+	}
+	sleepFor(ctx, 3*r.epoch)
+	var ids []uint32
+	if err := r.waitUntil(ctx, "the ledger returns a route", recoveryTimeout, func() bool {
+		r.restartExitedNodes()
+		ids = slices.DeleteFunc(r.listRouteRelayIDs(ctx, s), func(id uint32) bool { return id == deadRelayID })
+		return len(ids) > 0
+	}); err != nil {
+		return err
+	}
+	outage, err := r.interruptRelay(ctx, r.relays[ids[0]-1], "partition", r.epoch*9/10, false)
+	outage.IsOnlyFault = true
+	appendRecord(r, &r.history.RelayOutages, outage)
+	// Claims are due before the end of the next epoch.
+	sleepFor(ctx, 2*r.epoch)
+	return err
+}
+
 func (r *run) interruptRelay(ctx context.Context, relay *relayNode, kind string, duration time.Duration, isShared bool) (history.RelayOutage, error) {
 	name := "relay " + kind
 	if isShared {

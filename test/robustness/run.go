@@ -39,6 +39,8 @@ type options struct {
 	fillerMiB              int
 	rateFactor             float64
 	progress               io.Writer
+	// probesWithholding adds six epochs, and a check that needs claims to arrive in time.
+	probesWithholding bool
 }
 
 // run is one network, its clients and their history.
@@ -127,6 +129,11 @@ func (r *run) executePhases(ctx context.Context) error {
 		return err
 	}
 	r.logProgress("faults ended")
+	if r.probesWithholding {
+		if err := r.probeWithholding(ctx); err != nil {
+			return err
+		}
+	}
 	if err := r.stopClients(); err != nil {
 		return err
 	}

@@ -38,6 +38,7 @@ var checks = []struct {
 	{"closed_streams", true, checkClosedStreams},
 	{"activation", true, checkActivation},
 	{"deductions", true, checkDeductions},
+	{"withholding", true, checkWithholding},
 	{"conservation", true, checkConservation},
 	{"burned", true, checkBurned},
 	{"held_pay", true, checkHeldPay},

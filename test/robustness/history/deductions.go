@@ -97,3 +97,31 @@ func checkDeductions(h *History, report reportFunc) {
 		}
 	}
 }
+
+// checkWithholding requires an unreachable relay to lose the pay for the deliveries that missed the deadline, less the
+// deductible of 5% in each of two epochs. Receipts are a random sample, so half of that suffices.
+func checkWithholding(h *History, report reportFunc) {
+	for _, outage := range h.RelayOutages {
+		if !outage.IsOnlyFault {
+			continue
+		}
+		var unpaid time.Duration
+		for _, settlement := range h.ListSettlements() {
+			index := slices.IndexFunc(settlement.GetPayments(), func(payment *apiv1.Payment) bool { return payment.GetRelayId() == outage.RelayID })
+			if epoch := h.getEpochInterval(settlement); index < 0 || epoch.End <= outage.Start || outage.End <= epoch.Start {
+				continue
+			}
+			payment := settlement.GetPayments()[index]
+			absence := time.Duration(payment.GetUnpaidMs()) * time.Millisecond
+			unpaid += absence
+			for _, deduction := range h.listDeductions() {
+				if deduction.GetRelayId() == outage.RelayID && deduction.GetEpoch() == settlement.GetEpoch() {
+					unpaid += (h.Epoch - absence) * time.Duration(deduction.GetAmount()) / time.Duration(max(1, payment.GetAmount()))
+				}
+			}
+		}
+		if expected := (outage.End - outage.Start - StreamDeadline - h.Epoch/10) / 2; unpaid < expected {
+			report("the outage %+v cost the pay of %v, expected at least %v", outage, unpaid, expected)
+		}
+	}
+}

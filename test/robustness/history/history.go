@@ -131,6 +131,8 @@ type RelayOutage struct {
 	HasOldDisk bool
 	// IsRunning is true for a partition, in which the relay still reaches the ledger.
 	IsRunning bool
+	// IsOnlyFault is true when the relay had billed subscribers, and nothing else failed until their receipts were due.
+	IsOnlyFault bool
 }
 
 // Cut is the period in which the connections of a publisher, or of all subscribers, to one relay were made half-open.

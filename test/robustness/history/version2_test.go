@@ -157,6 +157,14 @@ var version2Changes = []struct {
 		func(h *History) { h.RelayOutages[0].End, h.RelayOutages[0].IsRunning = 20*time.Second, true },
 		func(h *History) { h.RelayOutages[0].IsRunning = false },
 	},
+	{
+		"withholding", "unreachable relay keeps its pay",
+		func(h *History) {
+			h.RelayOutages[0], h.ListSettlements()[0].Payments[0].UnpaidMs = RelayOutage{Interval: newInterval(0, 9), RelayID: 1, IsOnlyFault: true}, 0
+			addDeduction(h, &apiv1.PayDeduction{RelayId: 1, Epoch: 1, Amount: 2})
+		},
+		func(h *History) { h.listDeductions()[0].Amount-- },
+	},
 	{"deductions", "no event", nil, func(h *History) { h.Final.Relays[0].Penalties = &apiv1.RelayPenalties{DeductedPay: 1} }},
 	{"burned", "deducted pay is not burned", nil, func(h *History) { h.Final.Relays[0].Penalties = &apiv1.RelayPenalties{DeductedPay: 1} }},
 	{"unpaid_time", "verdict takes unpaid time again", nil, func(h *History) { addDeduction(h, &apiv1.PayDeduction{RelayId: 1, Epoch: 1, DownMs: 1}) }},
