@@ -227,3 +227,29 @@ My first stricter `ledger_time` was wrong: a clock that is stepped forward twice
 
 The proxy held both sockets of every abandoned dial until a partition healed, and now releases them. That this exhausted the descriptors is still inferred.
 The old proxy peaked at 4,334 in a run without a shared partition; the new one reached 5,680 in two sampled minutes of another run.
+
+### Runs
+Each full run had 3 networks and the default flags. None was repeated.
+
+| commit | seeds | ledger faults | all faults | transactions | deliveries | result |
+|---|---|---|---|---|---|---|
+| before the review | 373688758 to 373688760 | not recorded | 745 | not recorded | 1,991,789 | `delivery`, `deductions`, `held_pay` |
+| 1670613 | 373688758 to 373688760 | 244 | 776 | 132,258 | 2,467,470 | Finding 12; `deductions` and `held_pay`, both wrong checks |
+| ac20eef | 510001 to 510003 | 241 | 835 | 75,947 | 2,184,210 | Findings 13 and 14; `ledger_time` and `gaps`, both corrected |
+| b0d2c02 | 520003 to 520005 | 247 | 775 | 147,516 | 1,962,524 | No violation |
+| the first with `withholding` | 530006 to 530008 | 241 | 765 | 144,454 | 2,454,249 | Findings 15 and 16 |
+
+The first run's deductions came from receipts, and the second's from a verdict, so the first's are unexplained. They did not recur.
+One clean restart on seed 510003 gave a gap with no relay down, 6 s after a restore. The inferred cause is a route that the restore had lost, which the checker
+did not yet record.
+
+12. **A relay that stayed down was never ejected. Fixed in 5d9f152.** Nine juries in a row suspended it: each stated 5 s of downtime, and
+    they were up to 10.5 s apart. The short run failed for this too.
+13. **After the upgrade, subscribers that pin the sponsor key were refused for good. Fixed.** The issuer answered from the first release's cache, which has no endorsement.
+14. **A subscriber with a grant from that cache could not follow a new service key. Fixed.** It received nothing, and no error, for 400 s.
+15. **A relay that was unreachable for 9 s of a 10 s epoch kept all or nearly all of its pay,** on 2 of 3 networks. Subscribers noticed after 7 s, and gave
+    it a further deadline from the backup's copy. The clean run had hidden this: on seed 520003 one of 41 epochs had a claim, and the issuer, which restarted about
+    every 10 s, refused 185 of 347 receipts. A run now ends with a partition that no other fault accompanies.
+16. **A stopped relay was paid for 9 to 12 s,** three times, against a documented 1 s. A settlement or a change of position books the silence so far as paid.
+
+Nothing yet checks that claims survive a restart of the issuer, and they do not.
