@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -94,6 +95,17 @@ func (v *View) synchronizeClock(ledgerTime protocol.Timestamp) (needsQuery bool)
 		v.config.Logger.Warn("this machine's clock differs from the ledger's, which now applies", "correction", correction.Round(time.Millisecond))
 	}
 	return needsQuery
+}
+
+// proveLag reports whether the ledger has sealed a round more than maxLag after the view's. A watch that delivers nothing
+// causes no query by itself, and looks like a stalled ledger until one answers.
+func (v *View) proveLag(ctx context.Context, maxLag time.Duration) bool {
+	if v.Now().Sub(time.UnixMilli(v.GetSnapshot().Status.GetTimeMs())) > maxLag {
+		ctx, cancel := context.WithTimeout(ctx, genesis.GetPresenceInterval(v.GetSnapshot().Parameters))
+		defer cancel()
+		v.queryLedgerTime(ctx)
+	}
+	return v.clock.getProvenLag() > maxLag
 }
 
 func (v *View) queryLedgerTime(ctx context.Context) {

@@ -198,7 +198,7 @@ func (v *View) sendKeepAlives(ctx context.Context) {
 		// The jitter keeps the relays that reconnect together from calling together forever.
 		next := time.After(interval*4/5 + rand.N(interval/5))
 		// A relay that lags refuses its new streams, which auditors excuse only while it is absent.
-		if v.clock.getProvenLag() <= genesis.GetPresenceGrace(joined.Parameters) && (v.config.IsAvailable == nil || v.config.IsAvailable()) {
+		if !v.proveLag(ctx, genesis.GetPresenceGrace(joined.Parameters)) && (v.config.IsAvailable == nil || v.config.IsAvailable()) {
 			if err := v.config.Client.KeepAlive(ctx); errors.Is(err, client.ErrInvalidRequest) {
 				v.config.Logger.Error("the ledger refused a keepalive; the relay is unpaid while absent", "error", err)
 			}

@@ -1,0 +1,41 @@
+package view
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+)
+
+func TestRelayWhoseWatchDeliversNothingIsAbsentUntilItResumes(t *testing.T) {
+	cluster := ledgertest.Start(t, ledgertest.Config{})
+	var tasks sync.WaitGroup
+	t.Cleanup(tasks.Wait)
+	startView := func(ctx context.Context, relay ledgertest.Relay) *View {
+		started := New(Config{Client: cluster.NewClient(relay.NodeKey), Filter: NewRelayFilter(relay.NodeKey.Public()), Logger: slog.New(slog.DiscardHandler)})
+		tasks.Go(func() { _ = started.Run(ctx) })
+		return started
+	}
+	lagging := cluster.AddRelay("127.0.0.1:1", 1_000_000)
+	watchContext, stopWatch := context.WithCancel(t.Context())
+	defer stopWatch()
+	laggingView := startView(watchContext, lagging)
+	startView(t.Context(), cluster.AddRelay("127.0.0.1:2", 10_000_000))
+	cluster.Launch()
+	isAbsent := func() bool {
+		record, err := cluster.Client.GetRelay(cluster.NewContext(), lagging.ID)
+		require.NoError(t, err)
+		return record.GetAbsent()
+	}
+	cluster.WaitUntil("the relay is present", func() bool { return laggingView.GetSnapshot().Relay != nil && !isAbsent() })
+
+	tasks.Go(func() { laggingView.sendKeepAlives(t.Context()) })
+	stopWatch()
+	cluster.WaitUntil("the relay is absent", isAbsent)
+	tasks.Go(func() { _ = laggingView.Run(t.Context()) })
+	cluster.WaitUntil("the relay is present again", func() bool { return !isAbsent() })
+}
