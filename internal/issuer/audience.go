@@ -11,6 +11,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/weighting"
 )
 
 // accountID is a keyed hash of a token's subject, or of the subscriber key for public access.
@@ -19,7 +20,8 @@ type accountID uint64
 // lease counts one subscriber in an audience until it releases its ticket or stops renewing. Relays accept a released
 // ticket until it expires, so a released lease counts toward their capacity until then.
 type lease struct {
-	slot                      protocol.Slot
+	// drawnSlot is the random one from which the search for a position with capacity started.
+	slot, drawnSlot           protocol.Slot
 	account                   accountID
 	withholdingLimit          float64
 	expiresAt                 protocol.Timestamp
@@ -54,28 +56,15 @@ type account struct {
 	// leases holds the unreleased leases, least recently renewed first.
 	leases    []*lease
 	newLeases *rate.Limiter
-}
-
-// positionCounts counts the leases whose primary is one relay position.
-type positionCounts struct {
-	billed, free, released uint32
-	// inherited counts the subscribers from before the issuer's start that have neither renewed nor left.
-	inherited uint32
-	// freeWeight is the share of the free leases that counts toward the audit's weights. freeReportWeight also
-	// falls with the released leases, whose report rights stay valid.
-	freeWeight, freeReportWeight float64
-}
-
-// getWeightedCount always counts one free lease, so that no position with a subscriber escapes the audit.
-func (p positionCounts) getWeightedCount() uint32 {
-	return p.billed + p.inherited + min(p.free, max(1, uint32(p.freeWeight*float64(p.free))))
+	// startedCount counts the new leases since leases was last empty.
+	startedCount uint32
 }
 
 // audience holds one stream's leases.
 type audience struct {
-	leases    map[identity.PublicKey]*lease
-	accounts  map[accountID]*account
-	positions []positionCounts
+	leases   map[identity.PublicKey]*lease
+	accounts map[accountID]*account
+	weighting.Stream
 	// webSocketPercent is the weighted share of the leases that use WebSocket, as of the last removeExpired.
 	webSocketPercent uint32
 	// coveredPercent is the last result of measureCoveredPercent.
@@ -88,41 +77,38 @@ func newAudience() *audience {
 	return &audience{leases: map[identity.PublicKey]*lease{}, accounts: map[accountID]*account{}}
 }
 
-func (a *audience) getPosition(slot protocol.Slot) *positionCounts {
-	return &a.positions[protocol.GetPrimaryPosition(slot, len(a.positions))]
+func (a *audience) getPosition(slot protocol.Slot) *weighting.Position {
+	return &a.Positions[protocol.GetPrimaryPosition(slot, len(a.Positions))]
 }
 
-func (a *audience) getCounter(counted *lease) *uint32 {
-	switch position := a.getPosition(counted.slot); {
-	case counted.isReleased:
-		return &position.released
-	case counted.isBilled():
-		return &position.billed
-	default:
-		return &position.free
+// countLease adds change, which is 1 or -1, to the count that includes counted.
+func (a *audience) countLease(counted *lease, change int) {
+	if counted.isReleased {
+		a.getPosition(counted.slot).ReleasedCount += change
+		return
 	}
+	a.AddSubscriptions(weighting.Placement{
+		DrawnPosition: protocol.GetPrimaryPosition(counted.drawnSlot, len(a.Positions)), PrimaryPosition: protocol.GetPrimaryPosition(counted.slot, len(a.Positions)),
+		IsBilled: counted.isBilled(),
+	}, change)
 }
 
 // getWeight returns how much a lease counts toward the audit's weights.
 func (a *audience) getWeight(held *lease) float64 {
-	switch {
-	case held.isReleased:
+	if held.isReleased {
 		return 0
-	case held.isBilled():
-		return 1
-	default:
-		return a.getPosition(held.slot).freeWeight
 	}
+	return a.getPosition(held.slot).GetWeight(held.isBilled())
 }
 
 // setPositionCount recounts the leases when the stream's number of relays has changed.
 func (a *audience) setPositionCount(positionCount int) {
-	if len(a.positions) == positionCount {
+	if len(a.Positions) == positionCount {
 		return
 	}
-	a.positions = slices.Repeat([]positionCounts{{freeWeight: 1, freeReportWeight: 1}}, positionCount)
+	a.Stream = weighting.NewStream(positionCount)
 	for _, held := range a.leases {
-		*a.getCounter(held)++
+		a.countLease(held, 1)
 	}
 }
 
@@ -135,7 +121,7 @@ func (a *audience) addLease(subscriber identity.PublicKey, added *lease, maxAcco
 		a.releaseLease(holder.leases[0])
 	}
 	holder.leases, a.leases[subscriber] = append(holder.leases, added), added
-	*a.getCounter(added)++
+	a.countLease(added, 1)
 	a.maxAccessDuration = max(a.maxAccessDuration, added.accessDuration)
 }
 
@@ -145,23 +131,23 @@ func (a *audience) releaseLease(released *lease) {
 	}
 	holder := a.accounts[released.account]
 	holder.leases = slices.DeleteFunc(holder.leases, func(held *lease) bool { return held == released })
-	*a.getCounter(released)--
+	a.countLease(released, -1)
 	released.isReleased = true
-	*a.getCounter(released)++
+	a.countLease(released, 1)
 }
 
 func (a *audience) removeLease(subscriber identity.PublicKey) {
 	if removed := a.leases[subscriber]; removed != nil {
 		a.releaseLease(removed)
-		*a.getCounter(removed)--
+		a.countLease(removed, -1)
 		delete(a.leases, subscriber)
 	}
 }
 
 // removeInherited accounts for a subscriber that shows a ticket from before the issuer's start.
 func (a *audience) removeInherited(slot protocol.Slot) {
-	if position := a.getPosition(slot); position.inherited > 0 {
-		position.inherited--
+	if position := a.getPosition(slot); position.InheritedCount > 0 {
+		position.InheritedCount--
 	}
 }
 
@@ -187,33 +173,26 @@ func (a *audience) removeExpired(now protocol.Timestamp) {
 // measureCoveredPercent returns the share of the stream's pay that its billed subscriptions' limits add up to.
 // reportedPercent stands while the limits of inherited subscribers are unknown.
 func (a *audience) measureCoveredPercent(payPerEpoch uint64, reportedPercent uint32) uint32 {
-	sum, share := a.sumPositions(), 0.0
+	sum, share := a.SumPositions(), 0.0
 	for _, held := range a.leases {
 		if !held.isReleased {
 			share = min(1, share+held.withholdingLimit/float64(max(1, payPerEpoch)))
 		}
 	}
 	percent := uint32(math.Round(100 * share))
-	if sum.inherited > 0 {
+	if sum.InheritedCount > 0 {
 		return max(percent, reportedPercent)
 	}
 	return percent
 }
 
-func (a *audience) sumPositions() (sum positionCounts) {
-	for _, position := range a.positions {
-		sum.billed, sum.free, sum.inherited = sum.billed+position.billed, sum.free+position.free, sum.inherited+position.inherited
-	}
-	return sum
-}
-
 // getWeightedCounts returns the subscribers at each position that count toward the audit's weights, and the number of
 // those that do not.
 func (a *audience) getWeightedCounts() (counts []uint32, unweightedCount uint32) {
-	counts = make([]uint32, len(a.positions))
-	for index, position := range a.positions {
-		counts[index] = position.getWeightedCount()
-		unweightedCount += position.billed + position.inherited + position.free - counts[index]
+	counts = make([]uint32, len(a.Positions))
+	for index, position := range a.Positions {
+		counts[index] = uint32(position.GetWeightedCount())
+		unweightedCount += uint32(position.BilledCount+position.InheritedCount+position.FreeCount) - counts[index]
 	}
 	return counts, unweightedCount
 }

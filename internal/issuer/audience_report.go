@@ -98,9 +98,9 @@ func (t *audienceTable) setReported(reported map[protocol.StreamID]reportedTraff
 	for stream, figures := range reported {
 		if route := getInheritingRoute(stream); route != nil {
 			a := t.openAudienceLocked(route)
-			for index := range a.positions {
-				position, count := &a.positions[index], getCount(figures.subscriberCounts, index)
-				position.inherited = count - min(count, position.billed+position.free)
+			for index := range a.Positions {
+				position, count := &a.Positions[index], int(getCount(figures.subscriberCounts, index))
+				position.InheritedCount = count - min(count, position.BilledCount+position.FreeCount)
 			}
 		}
 	}
@@ -110,8 +110,8 @@ func (t *audienceTable) clearInherited() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, a := range t.audiences {
-		for index := range a.positions {
-			a.positions[index].inherited = 0
+		for index := range a.Positions {
+			a.Positions[index].InheritedCount = 0
 		}
 	}
 }
@@ -120,6 +120,7 @@ func (t *audienceTable) collectDueAudiences(tick int, isHome func(protocol.Strea
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for stream, a := range t.audiences {
+		a.UpdateWeights(t.freeLimit)
 		counts, unweightedCount := a.getWeightedCounts()
 		isDue := traffic.IsReportDue(tick, uint64(t.reported[stream].unweightedCount), uint64(unweightedCount)) ||
 			traffic.IsReportDue(tick, uint64(t.reported[stream].webSocketPercent), uint64(a.webSocketPercent)) ||

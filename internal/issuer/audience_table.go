@@ -14,6 +14,7 @@ import (
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/ticket"
+	"github.com/streamjury/streamjury/internal/weighting"
 )
 
 const (
@@ -36,6 +37,7 @@ type audienceTable struct {
 	leaseCount int
 	loads      map[protocol.RelayID]*relayLoad
 	isBilling  bool
+	freeLimit  weighting.FreeLimit
 	// maxAccessDuration is the longest on any stream, and stands for the streams of other issuers.
 	maxAccessDuration time.Duration
 	// reported holds the ledger's figures for each of the sponsor's streams; nil until they are first read.
@@ -50,7 +52,7 @@ type leaseRequest struct {
 	withholdingLimit float64
 	usesWebSocket    bool
 	accessDuration   time.Duration
-	// keyedSlot orders the positions for a new subscriber.
+	// keyedSlot orders the positions for an account's first subscription.
 	keyedSlot protocol.Slot
 	// previous is a genuine ticket of the subscriber, or nil.
 	previous       *apiv1.Ticket
@@ -100,9 +102,9 @@ func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
 		expiresAt: request.expiresAt, accessDuration: request.accessDuration,
 	}
 	t.isBilling = t.isBilling || renewed.isBilled()
-	if held != nil && renewed.hasTransport(request.route, protocol.GetPrimaryPosition(held.slot, len(a.positions))) {
+	if held != nil && renewed.hasTransport(request.route, protocol.GetPrimaryPosition(held.slot, len(a.Positions))) {
 		// The earlier ticket stays valid when a shorter token renews it.
-		renewed.slot, renewed.expiresAt = held.slot, max(held.expiresAt, renewed.expiresAt)
+		renewed.slot, renewed.drawnSlot, renewed.expiresAt = held.slot, held.drawnSlot, max(held.expiresAt, renewed.expiresAt)
 	} else if err := t.assignSlotLocked(a, request, renewed); err != nil {
 		return leaseTerms{}, err
 	}
@@ -114,22 +116,31 @@ func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
 }
 
 func (t *audienceTable) assignSlotLocked(a *audience, request leaseRequest, assigned *lease) error {
-	if newLeases := a.accounts[request.account].newLeases; !newLeases.AllowN(request.now.Time(), 1) {
-		return fmt.Errorf("the account has started %d subscriptions of stream %q within %s", newLeases.Burst(), request.route.GetName(), t.leaseDuration)
+	holder := a.accounts[request.account]
+	if !holder.newLeases.AllowN(request.now.Time(), 1) {
+		return fmt.Errorf("the account has started %d subscriptions of stream %q within %s", holder.newLeases.Burst(), request.route.GetName(), t.leaseDuration)
 	}
+	// An account's concurrent subscriptions take the positions in turn, so that a real audience is equal over them.
+	if len(holder.leases) == 0 {
+		holder.startedCount = 0
+	}
+	assigned.drawnSlot = request.keyedSlot + protocol.Slot(holder.startedCount)
+	holder.startedCount++
 	// Earlier tickets can be collected without limit, so they keep their slot only within the relay's capacity.
 	previousSlot := protocol.Slot(request.previous.GetSlot())
-	previousPosition := protocol.GetPrimaryPosition(previousSlot, len(a.positions))
+	previousPosition := protocol.GetPrimaryPosition(previousSlot, len(a.Positions))
 	if request.previous != nil && assigned.hasTransport(request.route, previousPosition) &&
-		(a.positions[previousPosition].inherited > 0 || t.hasCapacityLocked(request.route, previousPosition, assigned)) {
-		assigned.slot = previousSlot
+		(a.Positions[previousPosition].InheritedCount > 0 || t.hasCapacityLocked(request.route, previousPosition, assigned)) {
+		if assigned.slot = previousSlot; a.Positions[previousPosition].InheritedCount == 0 {
+			assigned.drawnSlot = previousSlot // The holder chose which ticket to show.
+		}
 		a.removeInherited(assigned.slot)
 	} else {
-		position, err := t.choosePositionLocked(request.route, request.keyedSlot, assigned)
+		position, err := t.choosePositionLocked(request.route, assigned.drawnSlot, assigned)
 		if err != nil {
 			return err
 		}
-		assigned.slot = drawSlot(position, len(a.positions))
+		assigned.slot = drawSlot(position, len(a.Positions))
 	}
 	t.leaseCount++
 	t.openPrimaryLoadLocked(request.route, assigned.slot).addSubscribers(1, a.getWeight(assigned), t.reported[protocol.StreamID(request.route.GetStreamId())].messagesPerEpoch)
@@ -167,11 +178,11 @@ func (t *audienceTable) releaseLease(route *apiv1.StreamRoute, subscriber identi
 	a, slot := t.openAudienceLocked(route), protocol.Slot(released.GetSlot())
 	if held := a.leases[subscriber]; held != nil {
 		a.releaseLease(held)
-	} else if a.getPosition(slot).inherited > 0 {
+	} else if a.getPosition(slot).InheritedCount > 0 {
 		// The released lease makes a repeated release harmless.
 		a.removeInherited(slot)
 		a.leases[subscriber] = &lease{slot: slot, expiresAt: protocol.Timestamp(released.GetExpiresAtMs()), isReleased: true}
-		a.getPosition(slot).released++
+		a.getPosition(slot).ReleasedCount++
 	}
 }
 

@@ -134,9 +134,9 @@ func TestFreeAccountsDoNotSetWeightsWhereTheSponsorBills(t *testing.T) {
 	for stream := range table.routes {
 		table.addSubscribers(50, stream, 10)
 	}
-	require.EqualValues(t, 150, table.countSubscribers(1, 0))
+	require.EqualValues(t, 50, table.countSubscribers(1, 0))
 	require.InDelta(t, 1, table.requireLease(table.newRequest(2, 10)).reportProbability, 1e-9)
-	require.InDelta(t, 0.01, table.requireLease(table.newRequest(1, 0)).reportProbability, 1e-9)
+	require.Zero(t, table.requireLease(table.newRequest(1, 0)).reportProbability)
 }
 
 func TestRestartDoesNotInflateAnAudience(t *testing.T) {
@@ -189,8 +189,8 @@ func TestFreeAccountsAtOneRelayLeaveTheOthersWeights(t *testing.T) {
 	table := newTestAudiences(t, 3, 0)
 	for stream := range table.routes {
 		table.addSubscribers(50, stream, 10)
+		table.addSubscribers(50, stream, 0)
 	}
-	table.addSubscribers(50, 1, 0)
 	for range 5000 {
 		request := table.newRequest(1, 0)
 		request.keyedSlot = 0
@@ -198,7 +198,43 @@ func TestFreeAccountsAtOneRelayLeaveTheOthersWeights(t *testing.T) {
 	}
 	table.countSubscribers(1, 0)
 	counts, _ := table.audiences[1].getWeightedCounts()
-	require.Equal(t, []uint32{30, 20, 20, 20, 20}, counts)
+	require.Equal(t, []uint32{33, 20, 20, 20, 20}, counts)
+}
+
+func TestChosenPrimariesCountOnlyWithinChance(t *testing.T) {
+	for _, withholdingLimit := range []float64{0, 10} {
+		table := newTestAudiences(t, 1, 0)
+		table.addSubscribers(50, 1, withholdingLimit)
+		for range 1000 {
+			drawn, carried := table.newRequest(1, withholdingLimit), table.newRequest(1, withholdingLimit)
+			drawn.keyedSlot, carried.previous = 0, &apiv1.Ticket{Slot: 0}
+			table.requireLease(drawn)
+			table.requireLease(carried)
+		}
+		due := table.collectDueAudiences(1, func(protocol.StreamID) bool { return true })
+		require.Equal(t, []uint32{23, 10, 10, 10, 10}, due[0].SubscriberCounts)
+	}
+}
+
+func TestAudienceOfTheOnlyWebSocketRelayCountsInFull(t *testing.T) {
+	table := newTestAudiences(t, 1, 0)
+	table.routes[1].Relays[2].WebsocketUrl = "wss://relay.example"
+	for range 1000 {
+		request := table.newRequest(1, 0)
+		request.usesWebSocket = true
+		table.requireLease(request)
+	}
+	require.EqualValues(t, 1000, table.countSubscribers(1, 0))
+	require.Equal(t, 1000, table.audiences[1].Positions[2].GetWeightedCount())
+}
+
+func TestSubscriptionsOfOneAccountSpreadOverTheRelays(t *testing.T) {
+	table := newTestAudiences(t, 1, 0)
+	for index := range table.maxAccountLeases {
+		request := table.newRequest(1, 0)
+		request.account, request.keyedSlot = 1, 1
+		require.Equal(t, 1+index, protocol.GetPrimaryPosition(table.requireLease(request).slot, 5))
+	}
 }
 
 func TestEarlierTicketsDoNotExceedCapacity(t *testing.T) {
@@ -208,7 +244,7 @@ func TestEarlierTicketsDoNotExceedCapacity(t *testing.T) {
 		request.previous = &apiv1.Ticket{Slot: 0}
 		table.requireLease(request)
 	}
-	require.EqualValues(t, 75, table.audiences[1].positions[0].free)
+	require.EqualValues(t, 75, table.audiences[1].Positions[0].FreeCount)
 }
 
 func TestAnotherStreamsIssuerCountsItsOwnTicketsTowardCapacity(t *testing.T) {

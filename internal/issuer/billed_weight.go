@@ -6,6 +6,7 @@ import (
 
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/weighting"
 )
 
 // weighBilledLeases lets a billed subscription count less when its account's limit for each subscription is under half
@@ -28,7 +29,7 @@ func (t *audienceTable) weighBilledLeases(now protocol.Timestamp) {
 		limitsPerLease = append(limitsPerLease, known.limit/known.leaseCount)
 	}
 	if len(limitsPerLease) > 0 {
-		fullLimit = findMedian(limitsPerLease) / 2
+		fullLimit = weighting.FindMedian(limitsPerLease) / 2
 	}
 	t.visitAudiences(func(a *audience) {
 		for _, held := range a.leases {

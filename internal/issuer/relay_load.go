@@ -2,11 +2,11 @@ package issuer
 
 import (
 	"maps"
-	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/ticket"
+	"github.com/streamjury/streamjury/internal/weighting"
 	"github.com/streamjury/streamjury/internal/withholding"
 )
 
@@ -56,13 +56,13 @@ func (t *audienceTable) getTermsLocked(a *audience, route *apiv1.StreamRoute, he
 	load, terms := t.openPrimaryLoadLocked(route, held.slot), leaseTerms{slot: held.slot}
 	messagesPerEpoch := float64(max(1, t.reported[protocol.StreamID(route.GetStreamId())].messagesPerEpoch))
 	serviceShare := ticket.GetServiceShare(messagesPerEpoch/max(messagesPerEpoch, load.deliveryWeight), 1/max(1, load.subscriberWeight))
-	terms.reportProbability = ticket.GetReportProbability(serviceShare, load.streamCount, float64(a.getPosition(held.slot).getWeightedCount()))
+	terms.reportProbability = ticket.GetReportProbability(serviceShare, load.streamCount, float64(a.getPosition(held.slot).GetWeightedCount()))
+	terms.reportProbability *= a.getPosition(held.slot).GetReportWeight(held.isBilled())
 	if !held.isBilled() {
-		terms.reportProbability *= a.getPosition(held.slot).freeReportWeight
 		return terms
 	}
-	sum := a.sumPositions()
-	billedFraction := float64(sum.billed) / (float64(sum.billed) + a.getPosition(held.slot).freeWeight*float64(sum.free))
+	sum := a.SumPositions()
+	billedFraction := float64(sum.BilledCount) / (float64(sum.BilledCount) + a.getPosition(held.slot).GetWeight(false)*float64(sum.FreeCount))
 	terms.minReceiptProbability = load.receiptLoad.GetMinReceiptProbability(uint64(messagesPerEpoch), billedFraction)
 	return terms
 }
@@ -92,7 +92,7 @@ func (t *audienceTable) refreshLoads(routes map[protocol.StreamID]*apiv1.StreamR
 	for _, a := range t.audiences {
 		t.leaseCount, t.maxAccessDuration = t.leaseCount+len(a.leases), max(t.maxAccessDuration, a.maxAccessDuration)
 	}
-	t.weighFreeAccountsLocked()
+	t.updateWeightsLocked()
 	clear(t.loads)
 	for stream, route := range routes {
 		traffic := t.reported[stream]
@@ -101,51 +101,28 @@ func (t *audienceTable) refreshLoads(routes map[protocol.StreamID]*apiv1.StreamR
 		}
 		for position, relay := range route.GetRelays() {
 			weightedCount := getCount(traffic.subscriberCounts, position)
-			var ticketCount uint32
-			if a := t.audiences[stream]; a != nil && position < len(a.positions) {
-				counts := a.positions[position]
-				ticketCount = counts.billed + counts.free + counts.released + counts.inherited
+			var ticketCount int
+			if a := t.audiences[stream]; a != nil && position < len(a.Positions) {
+				counts := a.Positions[position]
+				ticketCount = counts.BilledCount + counts.FreeCount + counts.ReleasedCount + counts.InheritedCount
 			}
 			load := t.openLoadLocked(relay)
 			load.streamCount++
-			load.addSubscribers(int(ticketCount), float64(weightedCount), traffic.messagesPerEpoch)
+			load.addSubscribers(ticketCount, float64(weightedCount), traffic.messagesPerEpoch)
 		}
 	}
 }
 
-// weighFreeAccountsLocked caps, where the sponsor bills, the free subscribers that count on each stream, so that nobody
-// can dilute a relay's loss or crowd out its reporters with accounts that cost nothing. The cap is twice what the median
-// stream's ratio of free to billed subscribers predicts, with the median billed audience added for chance. Moving a
-// median takes free accounts on half of all billed streams, which changes their weights alike. Each position has an
-// equal share of the cap, because the holder of many accounts can keep only those with one primary.
-func (t *audienceTable) weighFreeAccountsLocked() {
-	var billedCounts, freeRatios []float64
+func (t *audienceTable) updateWeightsLocked() {
+	streams := make([]*weighting.Stream, 0, len(t.audiences))
 	for _, a := range t.audiences {
-		if sum := a.sumPositions(); sum.billed > 0 {
-			billedCounts, freeRatios = append(billedCounts, float64(sum.billed)), append(freeRatios, float64(sum.free)/float64(sum.billed))
-		}
-		for index := range a.positions {
-			a.positions[index].freeWeight, a.positions[index].freeReportWeight = 1, 1
-		}
+		streams = append(streams, &a.Stream)
 	}
-	if t.isBilling = len(billedCounts) > 0; !t.isBilling {
-		return
+	t.freeLimit = weighting.NewFreeLimit(streams)
+	t.isBilling = t.freeLimit.IsBilling()
+	for _, stream := range streams {
+		stream.UpdateWeights(t.freeLimit)
 	}
-	medianBilledCount, maxRatio := findMedian(billedCounts), max(1, 2*findMedian(freeRatios))
-	for _, a := range t.audiences {
-		maxCount := max(1, maxRatio*(float64(a.sumPositions().billed)+medianBilledCount)/float64(len(a.positions)))
-		for index, position := range a.positions {
-			a.positions[index].freeWeight = min(1, maxCount/float64(max(1, position.free)))
-			// The square bounds the sum of the rights over any number of released leases.
-			releaseFactor := min(1, maxCount/float64(max(1, position.released)))
-			a.positions[index].freeReportWeight = a.positions[index].freeWeight * releaseFactor * releaseFactor
-		}
-	}
-}
-
-func findMedian(values []float64) float64 {
-	slices.Sort(values)
-	return values[(len(values)-1)/2]
 }
 
 func getCount(counts []uint32, position int) uint32 {

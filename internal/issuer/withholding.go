@@ -104,8 +104,8 @@ func (t *audienceTable) measureStreamLoad(route *apiv1.StreamRoute, isHome bool)
 	}
 	if isHome {
 		a := t.openAudienceLocked(route)
-		for index, position := range a.positions {
-			load.Positions[index].BilledCount = float64(position.inherited)
+		for index, position := range a.Positions {
+			load.Positions[index].BilledCount = float64(position.InheritedCount)
 		}
 		for _, held := range a.leases {
 			if held.isBilled() && !held.isReleased {

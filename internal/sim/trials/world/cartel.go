@@ -34,12 +34,12 @@ func (w *world) startFalseReports() {
 			targetPositions = append(targetPositions, member.positions...)
 		}
 	}
-	startReports := func(framed *position, interval time.Duration, isLiar bool) {
-		id := w.random.Uint64()
+	startReports := func(framed *position, interval time.Duration, isLiar, isBilled bool) {
+		sender := reporter{w.random.Uint64(), isBilled}
 		var report func()
 		report = func() {
-			if framed.relay != nil && (!isLiar || framed.relay.isHonest()) && w.hasReportRight(framed, id) {
-				w.sendReport(framed, id, subscribercore.Service{}, isLiar)
+			if framed.relay != nil && (!isLiar || framed.relay.isHonest()) && w.hasReportRight(framed, sender) {
+				w.sendReport(framed, sender, subscribercore.Service{}, isLiar)
 				w.scheduleAfter(interval, report)
 			} else {
 				w.scheduleAfter(max(interval, w.epochLength), report)
@@ -59,11 +59,12 @@ func (w *world) startFalseReports() {
 		} else {
 			framed.freeExtraCount++
 		}
-		startReports(framed, adversary.GetFalseReportInterval(w.epochLength), true)
+		startReports(framed, adversary.GetFalseReportInterval(w.epochLength), true, liar.IsBilled)
 	}
 	for index := range w.streams {
 		for range int(float64(w.streams[index].SubscriberCount)*w.scenario.Subscribers.BadLinkFraction + w.random.Float64()) {
-			startReports(w.drawPosition(&w.streams[index]), subscribercore.ReportIntervalEpochs*w.epochLength, false)
+			isBilled := w.random.Float64() < w.scenario.Subscribers.BilledFraction
+			startReports(w.drawPosition(&w.streams[index]), subscribercore.ReportIntervalEpochs*w.epochLength, false, isBilled)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/workload"
 	"github.com/streamjury/streamjury/internal/traffic"
+	"github.com/streamjury/streamjury/internal/weighting"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
@@ -48,6 +49,7 @@ type position struct {
 	subscribers []subscriber
 	// billedLiarCount and freeExtraCount are the tickets of liars and phantoms. reportedCount is what the issuer reports.
 	billedLiarCount, freeExtraCount, reportedCount int
+	weights                                        weighting.Position
 }
 
 // createStreams gives each subscription a random primary, as the issuer's keyed hash does.
@@ -86,29 +88,31 @@ func (w *world) createStreams() {
 	}
 }
 
-// reportAudiences counts the tickets of liars and phantoms too. Where the sponsor bills, it applies the issuer's cap on
-// free accounts: twice their usual ratio to the billed audience, with that of the median stream added.
+// reportAudiences weighs the tickets as the issuer does, with those of liars and phantoms.
 func (w *world) reportAudiences() {
-	var billedCounts []float64
+	streams, random := make([]*weighting.Stream, len(w.streams)), w.seed.DeriveNamed("billing").NewRandom()
 	for index := range w.streams {
-		billedCounts = append(billedCounts, w.streams[index].billedCount)
+		counted := weighting.NewStream(len(w.streams[index].positions))
+		for slot, held := range w.streams[index].positions {
+			placement := weighting.Placement{DrawnPosition: slot, PrimaryPosition: slot}
+			counted.AddSubscriptions(placement, held.freeExtraCount)
+			placement.IsBilled = true
+			counted.AddSubscriptions(placement, held.billedLiarCount)
+			for range held.subscriberCount {
+				placement.IsBilled = random.Float64() < w.scenario.Subscribers.BilledFraction
+				counted.AddSubscriptions(placement, 1)
+			}
+		}
+		streams[index] = &counted
 	}
-	slices.Sort(billedCounts)
+	limit := weighting.NewFreeLimit(streams)
 	var audiences []*apiv1.Audience
-	for index := range w.streams {
-		reported, billedFraction, extraCount, freeWeight := &w.streams[index], w.scenario.Subscribers.BilledFraction, 0, 1.0
-		for slot := range reported.positions {
-			extraCount += reported.positions[slot].freeExtraCount
-		}
-		if billedFraction > 0 {
-			limit := max(1, 2*(1-billedFraction)/billedFraction) * (reported.billedCount + billedCounts[len(billedCounts)/2])
-			freeWeight = min(1, limit/max(1, float64(extraCount)+reported.subscriberCount*(1-billedFraction)))
-		}
-		audience := &apiv1.Audience{StreamId: uint32(reported.id), WebsocketPercent: uint32(100 * w.scenario.Subscribers.WebSocketFraction)}
-		for slot := range reported.positions {
-			held := &reported.positions[slot]
-			freeCount := float64(held.subscriberCount)*(1-billedFraction) + float64(held.freeExtraCount)
-			held.reportedCount = held.billedLiarCount + int(math.Round(float64(held.subscriberCount)*billedFraction+freeWeight*freeCount))
+	for index, counted := range streams {
+		counted.UpdateWeights(limit)
+		audience := &apiv1.Audience{StreamId: uint32(w.streams[index].id), WebsocketPercent: uint32(100 * w.scenario.Subscribers.WebSocketFraction)}
+		for slot, weights := range counted.Positions {
+			held := &w.streams[index].positions[slot]
+			held.weights, held.reportedCount = weights, weights.GetWeightedCount()
 			audience.SubscriberCounts = append(audience.SubscriberCounts, uint32(held.reportedCount))
 		}
 		audiences = append(audiences, audience)
