@@ -81,6 +81,18 @@ func (g *grant) inheritPayloadKeys(previous *grant) {
 	}
 }
 
+// inheritTicket reports whether it replaced the ticket of g with that of previous, which it does until that one is due for
+// renewal or outdated. Any fault causes an early grant, and an auditor would show the relay no new ticket after it.
+func (g *grant) inheritTicket(previous *grant) bool {
+	if g.GetTimeMs() >= previous.GetRenewAtMs() || g.GetTicket().GetSlot() != previous.GetTicket().GetSlot() || !slices.Equal(g.stream.ServiceKeys, previous.stream.ServiceKeys) {
+		return false
+	}
+	g.Grant = g.CloneVT() // The issuer session shares the message.
+	g.ReserveTicket, g.RenewAtMs = cmp.Or(g.GetReserveTicket(), g.GetTicket()), min(g.GetRenewAtMs(), previous.GetRenewAtMs())
+	g.Ticket, g.ReportRight = previous.GetTicket(), previous.GetReportRight()
+	return true
+}
+
 func (g *grant) hasSameKeys(other *grant) bool {
 	return g.keys == other.keys && slices.Equal(g.stream.ServiceKeys, other.stream.ServiceKeys)
 }

@@ -138,7 +138,10 @@ func (s *Subscription) replaceGrantLocked(next *grant) {
 	}
 	s.grant, s.endErr, renewal.isRefreshDue, renewal.isUrgent = next, nil, false, false
 	s.stats.Grants++
-	if s.showTicketLocked(next.GetTicket()); previous == nil && s.request.AfterSequence == 0 {
+	if previous == nil || !next.inheritTicket(previous) {
+		s.showTicketLocked(next.GetTicket())
+	}
+	if previous == nil && s.request.AfterSequence == 0 {
 		s.series.Tickets = append(next.GetLimitedTickets(), next.GetTicket())
 		s.ticket = s.series.GetTicket()
 	}

@@ -57,3 +57,12 @@ test("a replaced publisher key is valid only before the first run of its replace
   await signAndVerify("second_batch", oldKey);
   await assert.rejects(signAndVerify("after_restart", oldKey), InvalidFrameError);
 });
+
+test("an early grant keeps the ticket until it is due or its service key is replaced", async () => {
+  const first = await issueGrant(oldKey, sponsorKey, 1n);
+  const early = await issueGrant(oldKey, sponsorKey, 1n);
+  assert.equal(early.inheritTicket(first), undefined);
+  first.message.renewAtMs = 1n;
+  assert.equal(early.inheritTicket(first)?.ticket, first.ticket);
+  assert.equal((await issueGrant(newKey, sponsorKey, 2n)).inheritTicket(first), undefined);
+});

@@ -234,7 +234,8 @@ export class Driver {
   private handleFault(relayId: RelayId, fault: Fault, cause: Error | undefined): void {
     if (!cause && fault !== Fault.Disconnected) return;
     this.linkError = wrapError(`relay ${relayId}`, cause ?? "no answer before the timeout");
-    if (cause instanceof CloseError && cause.close.code === CloseCode.TICKET_EXPIRED) this.keeper.showReserveTicket();
+    // While the issuer answers, it decides whether the ticket has expired. An auditor has no reserve ticket to show.
+    if (cause instanceof CloseError && cause.close.code === CloseCode.TICKET_EXPIRED && this.keeper.error) this.keeper.showReserveTicket();
     // When no relay serves the subscription, the likely cause is a new route, service key or publisher key.
     const isBackupInvalid = fault !== Fault.Disconnected && (relayId !== this.primaryRelayId || this.core.relays.length === 1);
     const isRouteStale = cause instanceof CloseError && cause.close.code === CloseCode.NOT_ASSIGNED && getCoreStatus(this.core) !== "live";

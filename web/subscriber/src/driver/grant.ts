@@ -67,6 +67,20 @@ export class Grant {
     return new Grant(message, route, ticket, stream, receivedAt, previous);
   }
 
+  /**
+   * Returns this grant with the ticket of previous, unless that one is due for renewal or outdated. Any fault causes an early
+   * grant, and an auditor would show the relay no new ticket after it.
+   */
+  inheritTicket(previous: Grant): Grant | undefined {
+    const { renewAtMs, reportRight } = previous.message;
+    if (this.message.timeMs >= renewAtMs || this.ticket.slot !== previous.ticket.slot || !areBytesEqual(this.route.serviceKey, previous.route.serviceKey)) {
+      return undefined;
+    }
+    const message = { ...this.message, ticket: previous.ticket, reportRight, reserveTicket: this.message.reserveTicket ?? this.ticket };
+    if (renewAtMs < message.renewAtMs) message.renewAtMs = renewAtMs;
+    return new Grant(message, this.route, previous.ticket, this.stream, this.receivedAt, previous);
+  }
+
   createCoreRoute(disableReceipts: boolean): Route {
     const { route, message, epochLength, clockOffset } = this;
     return {

@@ -121,13 +121,19 @@ export class GrantKeeper {
     }
   }
 
-  private replaceGrant(grant: Grant): void {
+  private replaceGrant(received: Grant): void {
+    const continued = this.current && received.inheritTicket(this.current.grant);
+    const grant = continued ?? received;
     if (!this.refresh || grant.route.routeVersion !== this.current?.grant.route.routeVersion) this.attemptCount = 0;
-    this.series = new TicketSeries(this.current || this.isResumed ? [] : grant.message.limitedTickets);
-    this.current = { grant, ticket: this.series.ticket ?? grant.ticket };
+    if (this.current && continued) {
+      this.current = { grant, ticket: this.current.ticket };
+    } else {
+      this.series = new TicketSeries(this.current || this.isResumed ? [] : grant.message.limitedTickets);
+      this.current = { grant, ticket: this.series.ticket ?? grant.ticket };
+    }
     this.error = this.refresh = undefined;
     this.reserveTimer.schedule(grant.reserveAt);
-    this.listener.handleTicket(grant.ticket);
+    if (!continued) this.listener.handleTicket(grant.ticket);
     this.listener.handleGrant(grant);
   }
 
