@@ -250,6 +250,9 @@ did not yet record.
 15. **A relay that was unreachable for 9 s of a 10 s epoch kept all or nearly all of its pay,** on 2 of 3 networks. Subscribers noticed after 7 s, and gave
     it a further deadline from the backup's copy. The clean run had hidden this: on seed 520003 one of 41 epochs had a claim, and the issuer, which restarted about
     every 10 s, refused 185 of 347 receipts. A run now ends with a partition that no other fault accompanies.
-16. **A stopped relay was paid for 9 to 12 s,** three times, against a documented 1 s. A settlement or a change of position books the silence so far as paid.
+16. **A stopped relay was paid for 9 to 12 s,** three times, against a documented 1 s. A settlement or a change of position books the silence so far as paid,
+    by a reading of the source.
+17. **A verdict deducted 1,094 ms of an epoch in which only 472 ms of the downtime had been paid,** in a short run. The inferred cause is that the
+    unpaid wait for a keepalive is not among the periods that a verdict subtracts.
 
 Nothing yet checks that claims survive a restart of the issuer, and they do not.
