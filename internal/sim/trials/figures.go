@@ -46,9 +46,8 @@ func isEjectedWithin(dropper *world.DropperResult, window time.Duration) bool {
 func hasRequiredOutcome(dropper *world.DropperResult, window time.Duration) bool {
 	required := dropper.Requirement
 	isHeld := dropper.MaxLoss < adversary.MinDropperLoss
-	receivedPay := dropper.KeptPay - dropper.UnreleasedPay
-	isUnpaid := dropper.IsEjected() || receivedPay < dropper.AssignedPay-dropper.PayTolerance &&
-		receivedPay <= dropper.EarnedPay+withholdingDeductible*dropper.AssignedPay+dropper.PayTolerance
+	isUnpaid := dropper.IsEjected() || dropper.KeptPay < dropper.AssignedPay-dropper.PayTolerance &&
+		dropper.KeptPay <= dropper.EarnedPay+withholdingDeductible*dropper.AssignedPay+dropper.PayTolerance
 	switch {
 	case required.ForbidsSlash && dropper.IsSlashed, required.RequiresNetLoss && dropper.KeptPay-dropper.EarnedPay >= dropper.Penalty, required.RequiresUnpaid && !isUnpaid:
 		return false
@@ -180,6 +179,9 @@ func (e *experiment) listRowFigures(label string, droppers []*world.DropperResul
 		payTarget = newMaxTarget(limit)
 	}
 	prefix := fmt.Sprintf("%s: %d not ejected in time, median", label, len(remaining))
+	if locked := mapDroppers(remaining, func(dropper *world.DropperResult) float64 { return dropper.LockedPay }); slices.Max(locked) > 0 {
+		figures = append(figures, Figure{Measure: prefix + " pay locked", Estimate: estimateQuantile(locked, 0.5)})
+	}
 	return append(figures,
 		Figure{Measure: prefix + " loss", Unit: UnitPercent, Estimate: estimateQuantile(mapDroppers(remaining, func(dropper *world.DropperResult) float64 { return dropper.MaxLoss }), 0.5)},
 		Figure{
