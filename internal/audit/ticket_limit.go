@@ -22,7 +22,7 @@ func (s *Sample) EndEarly(now time.Time) []LinkAction {
 // GetPeerBudget returns the capacity and the refill, in messages, of the bucket to which a sponsor holds a peer with
 // deliveriesPerEpoch on its streams. Where no sentinel watches, every peer must be able to complete a check.
 func GetPeerBudget(deliveriesPerEpoch float64, hasSentinel bool) (capacity, refillPerEpoch float64) {
-	share, debt := peerPolicy.unwatchedShare, maxCheckMessages
+	share, debt := peerPolicy.unwatchedShare, firstStageMessages+maxCheckMessages
 	if hasSentinel {
 		share, debt = peerPolicy.watchedShare, 0
 	}
