@@ -115,12 +115,21 @@ func (s courtRules2) recordService(r *relay, timeMs int64) {
 		s.court.InterruptCase(r.getID())
 	}
 	if isPaid && sinceMs != 0 {
-		periods := append(r.Court.UnpaidPeriods, &apiv1.DowntimePeriod{StartedAtMs: sinceMs, EndedAtMs: timeMs})
-		if len(periods) > maxUnpaidPeriods {
-			periods[1].StartedAtMs, periods = periods[0].StartedAtMs, periods[1:]
-		}
-		r.Court.UnpaidPeriods, r.Court.UnpaidSinceMs = periods, 0
+		r.addUnpaidPeriod(sinceMs, timeMs)
+		r.Court.UnpaidSinceMs = 0
 	}
+}
+
+func (r *relay) addUnpaidPeriod(startMs, endMs int64) {
+	periods := r.ensureCourtState().UnpaidPeriods
+	if count := len(periods); count > 0 && startMs <= periods[count-1].EndedAtMs {
+		periods[count-1].EndedAtMs = max(periods[count-1].EndedAtMs, endMs)
+		return
+	}
+	if periods = append(periods, &apiv1.DowntimePeriod{StartedAtMs: startMs, EndedAtMs: endMs}); len(periods) > maxUnpaidPeriods {
+		periods[1].StartedAtMs, periods = periods[0].StartedAtMs, periods[1:]
+	}
+	r.Court.UnpaidPeriods = periods
 }
 
 // deductDowntime takes the pay for proved downtime, less what is unpaid or unobserved. The share of the current epoch
@@ -132,6 +141,8 @@ func (s *State) deductDowntime(r *relay, caseID protocol.CaseID, period *apiv1.D
 	}
 	if stored.UnpaidSinceMs != 0 {
 		downMs -= court.GetOverlapMs(period, stored.UnpaidSinceMs, period.EndedAtMs)
+	} else if r.AwaitsContact {
+		downMs -= court.GetOverlapMs(period, r.ClockAtMs, period.EndedAtMs)
 	}
 	// Two sentinels, or a sentinel and a jury, can prove the same downtime.
 	startMs := max(period.StartedAtMs, stored.DeductedUntilMs)

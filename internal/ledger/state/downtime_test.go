@@ -219,3 +219,23 @@ func TestSettlementPrecedesItsDeductions(t *testing.T) {
 	}
 	require.NotZero(t, deductedPay)
 }
+
+func TestVerdictDoesNotDeductTheUnpaidWaitForAKeepalive(t *testing.T) {
+	for _, length := range []time.Duration{epochLength / 4, epochLength * 3 / 4} {
+		n := launchCourtNetwork(t)
+		n.AdvanceTime(epochLength / 2)
+		startMs := int64(n.GetTime())
+		n.Silent[n.accusedID] = true
+		advanceInterrupted := func(duration time.Duration) {
+			for range duration / (10 * time.Second) {
+				n.runAudits(10 * time.Second)
+				n.RecordInterruption()
+			}
+		}
+		advanceInterrupted(length)
+		require.Zero(t, n.submitRecord(n.accusedID, &apiv1.DowntimePeriod{StartedAtMs: startMs, EndedAtMs: int64(n.GetTime()), DownMs: length.Milliseconds()}).RejectionCode)
+		advanceInterrupted(epochLength*5/6 - length)
+		require.Contains(t, n.listVerdicts(), apiv1.Verdict_VERDICT_UNPAID)
+		require.GreaterOrEqual(t, n.getKeptPay(), uint64(positionPay/2), "down for %s", length)
+	}
+}

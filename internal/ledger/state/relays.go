@@ -149,5 +149,8 @@ func (r *relay) advanceClock(timeMs int64) {
 		r.PaidMs += elapsedMs
 	case r.isTracked():
 		r.UnpaidMs += elapsedMs
+		if r.AwaitsContact && r.Court.GetUnpaidSinceMs() == 0 {
+			r.addUnpaidPeriod(timeMs-elapsedMs, timeMs)
+		}
 	}
 }
