@@ -65,7 +65,9 @@ func (s *Subscription) maintainFeeds() {
 	live := s.findLiveBackup()
 	for _, relay := range s.relays[1:] {
 		if needsBackup && (live == nil || relay == live) {
-			needsBackup = !s.ensureFeed(relay)
+			if needsBackup = !s.ensureFeed(relay); needsBackup {
+				s.loss.currentAt = time.Time{}
+			}
 		} else if relay.link != nil && relay.link.isLive() {
 			s.stopFeed(relay)
 		}

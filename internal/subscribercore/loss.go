@@ -7,6 +7,7 @@ import (
 
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/rules"
+	"github.com/streamjury/streamjury/internal/wire"
 )
 
 const (
@@ -15,12 +16,16 @@ const (
 	// liveBatchCount is how many batches of a slow stream a backup carries after a loss: twice the mean distance between
 	// the losses of a relay that is to be ejected.
 	liveBatchCount = 2 * 100 / rules.EjectedLossPercent
+	// resumeTimeoutFactor is the number of response timeouts in which a primary whose connection has died can resume: one
+	// of silence, one for a ping and one for a dial.
+	resumeTimeoutFactor = 3
 )
 
 // pendingBatch was delivered by a backup, and is the primary's loss unless the primary delivers it before dueAt.
 type pendingBatch struct {
 	after, first, last protocol.Sequence
-	arrivedAt, dueAt   time.Time
+	// lateAt is one deadline after the backup had the batch, and precedes dueAt for a batch of its backlog.
+	arrivedAt, lateAt, dueAt time.Time
 }
 
 // lossState finds the batches that the primary lacked and a backup delivered.
@@ -37,6 +42,9 @@ type lossState struct {
 	omittedUntil             protocol.Sequence
 	// lostUntil is the last message of the batch that was last counted as lost.
 	lostUntil protocol.Sequence
+	// currentAt is when the primary's feed was last current. It is zero once the subscriber's own path or the publisher
+	// may explain the silence since then: after a pause, a late frame or a failure of a backup.
+	currentAt time.Time
 }
 
 // GetService returns what a receipt says about relay. Only the primary owes deliveries.
@@ -55,6 +63,11 @@ func (s *Subscription) startLossRecord(primary protocol.RelayID) {
 // recordPrimaryFault leaves out a declared gap in the feed's backlog, which may precede the relay's assignment.
 func (s *Subscription) recordPrimaryFault(event LinkEvent, fault Fault) {
 	s.loss.lastFault = cmp.Or(fault, s.loss.lastFault)
+	if event.Kind == LinkFrame && s.relays[0].link.IsCurrent() {
+		s.loss.currentAt = s.now
+	} else if fault == FaultLate {
+		s.loss.currentAt = time.Time{}
+	}
 	isOldGap := fault == FaultDeclaredGap && event.Header.Previous.Sequence <= s.relays[0].link.backlogUntil
 	if event.Kind == LinkFrame && fault != FaultNone && fault != FaultLate && !isOldGap {
 		s.loss.omittedUntil, s.loss.omissionFault = event.Header.Previous.Sequence, fault
@@ -62,7 +75,8 @@ func (s *Subscription) recordPrimaryFault(event LinkEvent, fault Fault) {
 }
 
 // attributeBatch leaves out what the subscriber's own path or buffer may have lost: a backup's copy counts against the
-// primary only if the primary omitted it, the copy came in time, or the primary answers pings and sends no batch.
+// primary only if the primary omitted it, the copy came in time or as soon as it was requested, or the primary answers
+// pings and sends no batch.
 func (s *Subscription) attributeBatch(relay *relayState, event LinkEvent, isFirstCopy bool) {
 	loss, header, primary := &s.loss, event.Header, s.relays[0]
 	index, isPending := slices.BinarySearchFunc(loss.pending, header.FirstSequence, func(batch pendingBatch, first protocol.Sequence) int {
@@ -76,11 +90,27 @@ func (s *Subscription) attributeBatch(relay *relayState, event LinkEvent, isFirs
 	case relay == primary:
 		loss.policy.RecordDelivery(s.now, 1)
 	case header.FirstSequence <= loss.omittedUntil:
-		s.recordLoss(header.Previous.Sequence, header.FirstSequence, header.GetHead().Sequence, loss.omissionFault)
-	case len(loss.pending) < maxPendingBatches && (relay.link.getDelay(s.now, header) <= s.route.Deadline || isWithholding(primary.link)):
-		dueAt := s.now.Add(s.route.Deadline + relay.link.queueDelay)
-		loss.pending = slices.Insert(loss.pending, index, pendingBatch{after: header.Previous.Sequence, first: header.FirstSequence, last: header.GetHead().Sequence, arrivedAt: s.now, dueAt: dueAt})
+		s.recordLoss(s.now, header.Previous.Sequence, header.FirstSequence, header.GetHead().Sequence, loss.omissionFault)
+	case len(loss.pending) < maxPendingBatches:
+		if batch, isOwed := s.newPendingBatch(relay.link, header); isOwed {
+			loss.pending = slices.Insert(loss.pending, index, batch)
+		}
 	}
+}
+
+// newPendingBatch gives the primary one deadline from the time at which the backup had the batch. For the backlog of a
+// backup that answered at once that is the publication, unless the primary declares a stall, which may be the publisher's.
+func (s *Subscription) newPendingBatch(backup *Link, header wire.Header) (batch pendingBatch, isOwed bool) {
+	primary, delay := s.relays[0].link, backup.getDelay(s.now, header)
+	batch = pendingBatch{after: header.Previous.Sequence, first: header.FirstSequence, last: header.GetHead().Sequence, arrivedAt: s.now}
+	timeLimit, age := s.route.Deadline+backup.queueDelay, time.Duration(0)
+	isPromptBacklog := header.FirstSequence <= backup.backlogUntil && !s.loss.currentAt.IsZero() && (primary == nil || primary.fault != FaultStall)
+	if isPromptBacklog {
+		age = min(max(delay, 0), s.now.Sub(s.loss.currentAt))
+	}
+	batch.lateAt = s.now.Add(timeLimit - age)
+	batch.dueAt = s.now.Add(max(timeLimit-age, min(timeLimit, resumeTimeoutFactor*backup.responseTimeout)))
+	return batch, isPromptBacklog || delay <= s.route.Deadline || isWithholding(primary)
 }
 
 func isWithholding(link *Link) bool {
@@ -89,12 +119,12 @@ func isWithholding(link *Link) bool {
 
 // recordLoss counts the batch [first, last]. That happens up to a deadline late, between the deliveries of a primary
 // that has recovered, so the order of the stream decides which losses form one outage.
-func (s *Subscription) recordLoss(after, first, last protocol.Sequence, fault Fault) {
+func (s *Subscription) recordLoss(lostAt time.Time, after, first, last protocol.Sequence, fault Fault) {
 	if after == s.loss.lostUntil {
 		s.loss.policy.ContinueOutage()
 	}
 	s.loss.lostUntil = last
-	isReportDue := s.loss.policy.RecordLoss(s.now, 1, uint64(last-first+1), fault)
+	isReportDue := s.loss.policy.RecordLoss(lostAt, 1, uint64(last-first+1), fault)
 	if backup := findOpenRelay(s.relays[1:]); isReportDue && s.route.MayReport && backup != nil {
 		s.emitAction(Action{Kind: ActionReport, Relay: backup.id, Service: s.loss.policy.TakeReport(s.now)})
 	}
@@ -111,7 +141,7 @@ func (s *Subscription) settleLoss() {
 		loss.pending = loss.pending[1:]
 		// A dial that waits for the subscriber's own host is no failure of the primary.
 		if primary := s.relays[0]; primary.link == nil || !primary.link.isQueued {
-			s.recordLoss(overdue.after, overdue.first, overdue.last, loss.lastFault)
+			s.recordLoss(overdue.lateAt, overdue.after, overdue.first, overdue.last, loss.lastFault)
 		}
 	}
 	for epoch, end := s.getClaimEpoch(); epoch > 0 && s.hasReached(end); epoch, end = s.getClaimEpoch() {

@@ -79,6 +79,7 @@ func (p *LossPolicy) ExtendOutage(now time.Time) {
 
 // RecordLoss counts batches, of messageCount messages in all, that the primary lacked because of fault and a backup
 // delivered. It returns true when a report is due; a caller that holds a report right then calls TakeReport.
+// now may precede the time of an earlier call.
 func (p *LossPolicy) RecordLoss(now time.Time, batchCount, messageCount uint64, fault Fault) (isReportDue bool) {
 	if batchCount == 0 {
 		return false
@@ -93,8 +94,10 @@ func (p *LossPolicy) RecordLoss(now time.Time, batchCount, messageCount uint64, 
 	p.service.MissedCount += batchCount
 	if p.service.IsUnavailable = fault.GetClass() != ClassRelay; p.service.IsUnavailable {
 		p.currentOutage.batchCount += batchCount
-		p.currentOutage.duration += now.Sub(GetEarliest(p.outageSeenAt, now))
-		p.outageSeenAt = now
+		if p.outageSeenAt.IsZero() {
+			p.outageSeenAt = now
+		}
+		p.ExtendOutage(now)
 	}
 	if now.Before(p.nextReportAt) {
 		return false
@@ -128,8 +131,9 @@ func (p *LossPolicy) EndEpoch() ticket.EpochLoss {
 }
 
 func (p *LossPolicy) countBatches(now time.Time, batchCount uint64) {
-	p.recentCount = p.recentCount*math.Exp(-now.Sub(p.updatedAt).Seconds()/p.epochLength.Seconds()) + float64(batchCount)
-	p.updatedAt = now
+	elapsed := max(now.Sub(p.updatedAt), 0)
+	p.recentCount = p.recentCount*math.Exp(-elapsed.Seconds()/p.epochLength.Seconds()) + float64(batchCount)
+	p.updatedAt = p.updatedAt.Add(elapsed)
 	p.totalCount += batchCount
 }
 

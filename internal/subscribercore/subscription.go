@@ -84,7 +84,7 @@ func (s *Subscription) Step(now time.Time, event Event) []Action {
 			s.handleLinkEvent(relay, event.Link)
 		}
 	case EventPause:
-		s.isPaused, s.loss.pending = true, nil
+		s.isPaused, s.loss.pending, s.loss.currentAt = true, nil, time.Time{}
 	case EventResume:
 		s.resumeReading()
 	case EventStreamClosed:
@@ -153,6 +153,8 @@ func (s *Subscription) handleLinkEvent(relay *relayState, event LinkEvent) {
 	isPrimary := relay == s.relays[0]
 	if isPrimary {
 		s.recordPrimaryFault(event, observation.Fault)
+	} else if observation.Fault != FaultNone {
+		s.loss.currentAt = time.Time{}
 	}
 	isFirstCopy := s.acceptEvent(relay, event)
 	s.recordRepairProgress(relay, event, isFirstCopy)

@@ -123,6 +123,19 @@ var scenarios = map[string]func(*testing.T, *model){
 		require.Equal(t, 2, m.countDials())
 		require.EqualValues(t, 20, m.getLostCount())
 	},
+	"silence_is_dated_by_publication": func(t *testing.T, m *model) {
+		m.subscribe(Config{})
+		m.advance(wire.GetHeartbeatInterval(epochLength) + time.Second)
+		m.relays[0].setBehavior(behavior{isFrozen: true})
+		m.publishBatches(37, time.Second)
+		m.relays[0].setBehavior(behavior{})
+		m.publishBatches(10, time.Second)
+		m.requireNoGap()
+		loss := m.core.loss.policy.EndEpoch()
+		require.InDelta(t, 34.5, loss.OutageCount, 2.5)
+		require.InDelta(t, 34, loss.OutageTime.Seconds(), 3)
+		require.Zero(t, loss.LossCount)
+	},
 	"live_backup_has_no_stall": func(t *testing.T, m *model) {
 		m.failPrimary(Config{HasLiveBackup: true}, behavior{isFrozen: true})
 		require.Equal(t, oneWayDelay, m.getMaxDelay())
@@ -348,4 +361,22 @@ func TestSlowStreamGetsLiveBackupAfterLoss(t *testing.T) {
 	m.relays[0].setBehavior(behavior{dropRate: 0.1})
 	m.publishBatches(1000, 10*time.Second)
 	require.Less(t, m.core.GetCounters().RepairedMessages/3, m.getLostCount()/3, "most lost batches arrive live")
+}
+
+func TestOwnOutageOfAnyLengthIsNoLoss(t *testing.T) {
+	for _, isIdle := range []bool{false, true} {
+		for batchCount := 1; batchCount < 200; batchCount++ {
+			m := newModel(t, uint64(batchCount), 5)
+			m.subscribe(Config{Random: m.random.Float64})
+			if m.advance(wire.GetHeartbeatInterval(epochLength) + time.Second); !isIdle {
+				m.publishBatches(30, wire.BurstInterval)
+			}
+			m.setBehaviors(m.relays, behavior{isFrozen: true})
+			m.publishBatches(batchCount, wire.BurstInterval)
+			m.setBehaviors(m.relays, behavior{})
+			m.publishBatches(200, wire.BurstInterval)
+			m.requireNoGap()
+			require.Zero(t, m.getLostCount(), "outage of %d batches, isIdle %t", batchCount, isIdle)
+		}
+	}
 }

@@ -55,8 +55,12 @@ export function maintainFeeds(core: Core): void {
   let needsBackup = needsLiveBackup(core, ensureFeed(core, core.primary));
   const live = findLiveBackup(core);
   for (const relay of core.backups) {
-    if (needsBackup && (!live || relay === live)) needsBackup = !ensureFeed(core, relay);
-    else if (relay.hasLink() && relay.link.isLive) stopFeed(core, relay);
+    if (needsBackup && (!live || relay === live)) {
+      needsBackup = !ensureFeed(core, relay);
+      if (needsBackup) core.loss.currentAt = undefined;
+    } else if (relay.hasLink() && relay.link.isLive) {
+      stopFeed(core, relay);
+    }
   }
 }
 

@@ -16,11 +16,15 @@ import type { Core } from "./state.js";
 const maxPendingBatches = 1 << 14;
 /** How many batches of a slow stream a backup carries after a loss: twice the mean distance between losses at the ejected rate. */
 const liveBatchCount = (2 * 100) / ejectedLossPercent;
+/** The response timeouts in which a primary whose connection has died can resume: one of silence, one for a ping and one for a dial. */
+const resumeTimeoutFactor = 3;
 
 /** A batch that a backup delivered. It is the primary's loss unless the primary delivers it before dueAt. */
 interface PendingBatch {
   header: Header;
   arrivedAt: Time;
+  /** One deadline after the backup had the batch. It precedes dueAt for a batch of its backlog. */
+  lateAt: Time;
   dueAt: Time;
 }
 
@@ -38,6 +42,8 @@ export class LossState {
   omittedUntil: Sequence = 0n;
   /** The last message of the batch that was last counted as lost. */
   lostUntil: Sequence = 0n;
+  /** When the primary's feed was last current. Undefined after a pause, a late frame or a failure of a backup. */
+  currentAt: Time | undefined;
 
   constructor(
     core: Core,
@@ -60,7 +66,9 @@ export function startLossRecord(core: Core, primary: RelayId): void {
 }
 
 /** Leaves out a declared gap in the feed's backlog, which may precede the relay's assignment. */
-export function recordPrimaryFault({ loss, primary }: Core, event: LinkEvent, fault: Fault): void {
+export function recordPrimaryFault({ loss, now, primary }: Core, event: LinkEvent, fault: Fault): void {
+  if (event.kind === LinkEventKind.Frame && primary.link!.isCurrent) loss.currentAt = now;
+  else if (fault === Fault.Late) loss.currentAt = undefined;
   if (fault === Fault.None) return;
   loss.lastFault = fault;
   if (event.kind === LinkEventKind.Frame && fault !== Fault.Late) {
@@ -72,20 +80,34 @@ export function recordPrimaryFault({ loss, primary }: Core, event: LinkEvent, fa
 
 /**
  * Leaves out what the subscriber's own path or buffer may have lost: a backup's copy counts against the primary only if
- * the primary omitted it, the copy came in time, or the primary answers pings and sends no batch.
+ * the primary omitted it, the copy came in time or as soon as it was requested, or the primary answers pings and sends no batch.
  */
 export function attributeBatch(core: Core, relay: LinkedRelay, header: Header, isFirstCopy: boolean): void {
-  const { loss, now, primary, timing } = core;
+  const { loss, now, primary } = core;
   const { index, exists: isPending } = searchBatches(loss.pending, header.firstSequence);
   const isNew = isFirstCopy && header.firstSequence > core.order.evictedUntil;
   if (relay === primary) {
     if (isPending) loss.pending.splice(index, 1);
     if (isPending || isNew) loss.policy.recordDelivery(now);
   } else if (isNew && header.firstSequence <= loss.omittedUntil) {
-    recordLoss(core, header, loss.omissionFault);
-  } else if (isNew && loss.pending.length < maxPendingBatches && (relay.link.getDelay(now, header) <= timing.deadline || isWithholding(primary.link))) {
-    loss.pending.splice(index, 0, { header, arrivedAt: now, dueAt: now + timing.deadline + relay.link.queueDelay });
+    recordLoss(core, now, header, loss.omissionFault);
+  } else if (isNew && loss.pending.length < maxPendingBatches) {
+    const batch = createPendingBatch(core, relay.link, header);
+    if (batch) loss.pending.splice(index, 0, batch);
   }
+}
+
+/**
+ * Gives the primary one deadline from the time at which the backup had the batch. For the backlog of a backup that
+ * answered at once that is the publication, unless the primary declares a stall, which may be the publisher's.
+ */
+function createPendingBatch({ loss, now, primary, timing }: Core, backup: Link, header: Header): PendingBatch | undefined {
+  const delay = backup.getDelay(now, header);
+  const isPromptBacklog = header.firstSequence <= backup.backlogUntil && loss.currentAt !== undefined && primary.link?.fault !== Fault.Stall;
+  if (!isPromptBacklog && delay > timing.deadline && !isWithholding(primary.link)) return undefined;
+  const timeLimit = timing.deadline + backup.queueDelay;
+  const lateAt = now + timeLimit - (isPromptBacklog ? Math.min(Math.max(delay, 0), now - loss.currentAt!) : 0);
+  return { header, arrivedAt: now, lateAt, dueAt: Math.max(lateAt, now + Math.min(timeLimit, resumeTimeoutFactor * backup.responseTimeout)) };
 }
 
 function isWithholding(link: Link | undefined): boolean {
@@ -93,12 +115,12 @@ function isWithholding(link: Link | undefined): boolean {
 }
 
 /** A loss is counted up to a deadline late, so the order of the stream decides which losses form one outage. */
-function recordLoss(core: Core, header: Header, fault: Fault): void {
+function recordLoss(core: Core, lostAt: Time, header: Header, fault: Fault): void {
   const { policy } = core.loss;
   if (header.previous.sequence === core.loss.lostUntil) policy.continueOutage();
   core.loss.lostUntil = getHead(header).sequence;
   const backup = core.backups.find((relay) => relay.isOpen);
-  if (policy.recordLoss(core.now, header.messageCount, fault) && core.route.mayReport && backup) {
+  if (policy.recordLoss(lostAt, header.messageCount, fault) && core.route.mayReport && backup) {
     core.emitAction({ kind: ActionKind.Report, relay: backup.id, service: policy.takeReport(core.now) });
   }
   // On a slow stream the next frame reveals an omission too late for a repair.
@@ -110,7 +132,8 @@ function recordLoss(core: Core, header: Header, fault: Fault): void {
 export function settleLoss(core: Core): void {
   const { loss } = core;
   while (loss.pending[0] && core.hasReached(loss.pending[0].dueAt)) {
-    recordLoss(core, loss.pending.shift()!.header, loss.lastFault);
+    const { lateAt, header } = loss.pending.shift()!;
+    recordLoss(core, lateAt, header, loss.lastFault);
   }
   for (let claimed = getClaimEpoch(core); claimed && core.hasReached(claimed.end); claimed = getClaimEpoch(core)) emitClaim(core);
 }

@@ -111,8 +111,8 @@ export class LossPolicy {
     this.service.isUnavailable = !isRelayFault(fault);
     if (this.service.isUnavailable) {
       this.currentOutage.batchCount++;
-      this.currentOutage.duration += now - (this.outageSeenAt ?? now);
-      this.outageSeenAt = now;
+      this.outageSeenAt ??= now;
+      this.extendOutage(now);
     }
     if (now < this.nextReportAt) return false;
     const ageEpochs = Math.max((now - this.startedAt) / this.epochLength, minRateWindowEpochs);
@@ -140,8 +140,8 @@ export class LossPolicy {
   }
 
   private countBatch(now: Time): void {
-    this.recentCount = this.recentCount * Math.exp((this.updatedAt - now) / this.epochLength) + 1;
-    this.updatedAt = now;
+    this.recentCount = this.recentCount * Math.exp(Math.min(this.updatedAt - now, 0) / this.epochLength) + 1;
+    this.updatedAt = Math.max(this.updatedAt, now);
     this.totalCount++;
   }
 

@@ -41,6 +41,7 @@ function handleEvent(core: Core, event: Event): void {
     case EventKind.Pause:
       core.isPaused = true;
       core.loss.pending = [];
+      core.loss.currentAt = undefined;
       return;
     case EventKind.Resume:
       return resumeReading(core);
@@ -79,6 +80,7 @@ function handleLinkEvent(core: Core, relay: RelayState | undefined, event: LinkE
   if (!core.start.isFixed) considerStart(core, relay.link, event);
   const isPrimary = relay === core.primary;
   if (isPrimary) recordPrimaryFault(core, event, fault);
+  else if (fault !== Fault.None) core.loss.currentAt = undefined;
   const isFirstCopy = acceptEvent(core, relay, event);
   recordRepairProgress(core, relay, event, isFirstCopy);
   if (isPrimary) updatePrimaryHealth(core, relay.link, isFirstCopy && event.kind === LinkEventKind.Frame);
