@@ -40,8 +40,8 @@ func (t *stream) hasRelay(r *relay) bool { return slices.Contains(t.Record.Relay
 // assignPosition gives a position of an open stream to r, which holds none of that stream, and displaces its holder.
 func (s *State) assignPosition(assigned *stream, position int, r *relay) {
 	s.endServicePeriod(assigned, position)
-	r.advanceClock(s.header.TimeMs)
-	assigned.Record.RelayIds[position], assigned.PeriodStarts[position] = r.Record.Id, r.PaidMs
+	s.advanceConfirmedClock(r, s.header.TimeMs)
+	assigned.Record.RelayIds[position], assigned.PeriodStarts[position] = r.Record.Id, r.getPaidMsAt(s.header.TimeMs)
 	r.addAssignment(assigned, position)
 	s.markRelayChanged(r)
 	s.markRouteChanged(assigned)
@@ -119,7 +119,7 @@ func (s *State) endServicePeriod(vacated *stream, position int) {
 	if holder == nil {
 		return
 	}
-	holder.advanceClock(s.header.TimeMs)
+	s.advanceConfirmedClock(holder, s.header.TimeMs)
 	if paidMs := holder.PaidMs - vacated.PeriodStarts[position]; paidMs > 0 && s.header.Epoch > 0 {
 		vacated.addEndedPeriod(holder.Record.Id, paidMs)
 	}

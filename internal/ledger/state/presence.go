@@ -78,10 +78,8 @@ func (s *State) RecordInterruption() {
 	})
 	median, graceRounds := present[len(present)/2], s.countRounds(s.getGraceMs())
 	for _, r := range present {
-		if s.rules.excludesUnobservedTime && s.header.TimeMs-r.HeardAtMs > s.getGraceMs() {
-			// Repeated interruptions keep a dead relay from becoming absent, but must not keep it paid.
-			r.advanceClock(min(s.getMissedKeepaliveMs(r), s.header.TimeMs))
-			r.AwaitsContact = true
+		if s.header.TimeMs-r.HeardAtMs > s.getGraceMs() {
+			s.awaitContact(r)
 		}
 		if median.HeardAtMs-r.HeardAtMs <= s.parameters.EpochMs || median.ContactRound <= r.ContactRound+graceRounds {
 			r.HeardRound = s.header.SealedRound
@@ -109,7 +107,7 @@ func (s *State) markAbsentRelays() {
 		// The unpaid time starts when the next keepalive was certainly missed, so it never exceeds the downtime.
 		// The second bound keeps a ledger outage within the silence from counting.
 		missedAtMs := max(s.getMissedKeepaliveMs(r), s.header.TimeMs-graceMs)
-		s.mutateRelayAt(min(missedAtMs, s.header.TimeMs), r, func() { r.Record.Absent = true })
+		s.mutateRelayAt(s.endPaidTime(r, min(missedAtMs, s.header.TimeMs)), r, func() { r.Record.Absent = true })
 		s.startOutage(r)
 	}
 }

@@ -73,11 +73,11 @@ func (s *State) mutateRelay(r *relay, mutate func()) { s.mutateRelayAt(s.header.
 // mutateRelayAt is mutateRelay for a change that affects pay from timeMs on, which may be in the past.
 func (s *State) mutateRelayAt(timeMs int64, r *relay, mutate func()) {
 	previousStatus, previousStake, wasAssignable := r.Record.Status, r.Record.Stake, s.isAssignable(r)
-	r.advanceClock(timeMs)
+	s.advanceConfirmedClock(r, timeMs)
 	s.unindexRelay(r)
 	mutate()
 	s.indexRelay(r)
-	s.noteServiceChange(r, timeMs)
+	s.noteServiceChange(r, min(timeMs, r.ClockAtMs))
 	if s.isAssignable(r) && (!wasAssignable || r.Record.Stake > previousStake) {
 		s.header.PoolGrew = true
 	}
@@ -145,7 +145,7 @@ func (r *relay) advanceClock(timeMs int64) {
 	}
 	r.ClockAtMs = timeMs
 	switch {
-	case r.isServing() && !r.Record.Absent && !r.AwaitsContact:
+	case r.isPaid():
 		r.PaidMs += elapsedMs
 	case r.isTracked():
 		r.UnpaidMs += elapsedMs

@@ -53,7 +53,7 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 		relayAmounts:    make([]uint64, 0, s.totals.positionCount*9/8),
 	}
 	for _, r := range s.relays {
-		r.advanceClock(s.header.TimeMs)
+		s.closeClock(r)
 		builder.paidMs[r.Record.Id], builder.isSlashed[r.Record.Id] = r.PaidMs, r.Slashed
 		builder.roundingLosses[r.Record.Id] = r.RoundingLoss
 	}

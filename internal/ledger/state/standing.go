@@ -70,11 +70,3 @@ func (s *State) sumCurrentDeliveries() (deliveries uint64) {
 	}
 	return deliveries
 }
-
-// getPaidMsAt returns what advanceClock would make the paid time of a relay that holds a position.
-func (r *relay) getPaidMsAt(timeMs int64) int64 {
-	if r.Record.Absent || r.AwaitsContact {
-		return r.PaidMs
-	}
-	return r.PaidMs + max(0, timeMs-r.ClockAtMs)
-}

@@ -41,8 +41,10 @@ func (s *State) recordUnobservedTime(nowMs int64) {
 func (s *State) advanceTime(timeMs int64) {
 	if endMs := min(timeMs, s.getUnobservedEndMs()); endMs > s.header.TimeMs {
 		for _, r := range s.relays {
+			s.endPaidTime(r, s.header.TimeMs)
+			r.AwaitsContact = r.isTracked()
 			r.advanceClock(s.header.TimeMs)
-			r.ClockAtMs, r.AwaitsContact = endMs, r.isTracked()
+			r.ClockAtMs = endMs
 		}
 	}
 	s.header.TimeMs = max(s.header.TimeMs, timeMs)

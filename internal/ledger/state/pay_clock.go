@@ -1,0 +1,53 @@
+package state
+
+// A relay's pay clock divides the epoch's time into paid and unpaid. It cannot move back, so it stays behind the ledger
+// time while a keepalive is overdue: the next keepalive or the absence decides that time.
+
+func (r *relay) isPaid() bool { return r.isServing() && !r.Record.Absent && !r.AwaitsContact }
+
+// getPaidMsAt returns what advanceClock would make the paid time.
+func (r *relay) getPaidMsAt(timeMs int64) int64 {
+	if !r.isPaid() {
+		return r.PaidMs
+	}
+	return r.PaidMs + max(0, timeMs-r.ClockAtMs)
+}
+
+// advanceConfirmedClock is advanceClock, except that it pays no time after a missed keepalive.
+func (s *State) advanceConfirmedClock(r *relay, timeMs int64) {
+	if s.rules.excludesUnobservedTime && r.isPaid() {
+		timeMs = min(timeMs, s.getMissedKeepaliveMs(r))
+	}
+	r.advanceClock(timeMs)
+}
+
+// endPaidTime pays a silent relay up to timeMs at most, and returns that end. However the ledger was interrupted, it pays
+// no more than the grace after the earliest time at which the last keepalive can have arrived.
+func (s *State) endPaidTime(r *relay, timeMs int64) (endMs int64) {
+	if s.rules.excludesUnobservedTime {
+		timeMs = min(timeMs, r.HeardAtMs-s.getPresenceIntervalMs()+s.getGraceMs())
+	}
+	r.advanceClock(timeMs)
+	// The service period of a position that it got during the silence starts with its next paid time.
+	for _, assigned := range r.assignments {
+		start := &lookUp(s.streams, assigned.streamID).PeriodStarts[assigned.position]
+		*start = min(*start, r.PaidMs)
+	}
+	return timeMs
+}
+
+// awaitContact stops the pay of a relay that interruptions of the ledger keep from becoming absent.
+func (s *State) awaitContact(r *relay) {
+	if s.rules.excludesUnobservedTime {
+		s.endPaidTime(r, min(s.getMissedKeepaliveMs(r), s.header.TimeMs))
+		r.AwaitsContact = true
+	}
+}
+
+// closeClock accounts the rest of the epoch that ends.
+func (s *State) closeClock(r *relay) {
+	if r.isPaid() && s.header.SealedRound-r.ContactRound > s.countRounds(s.getGraceMs()) {
+		s.awaitContact(r)
+	}
+	r.advanceClock(s.header.TimeMs)
+}

@@ -1,0 +1,42 @@
+package state_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
+)
+
+func TestAssignmentPaysNoSilenceThatEndsInAnAbsence(t *testing.T) {
+	requireFixedByRules2(t, func(_ *testing.T, network *statetest.Network) bool {
+		runOutage(launchMeteredStream(network, 5), 25*time.Second, 1)
+		network.Silent[1] = true
+		network.CreateStreams(newOrder("scores", 5, 5*600, 1<<30))
+		runOutage(network, epochLength, 1)
+		return network.GetRelay(1).TotalPaid < 15
+	})
+}
+
+func TestPositionAssignedDuringASilenceIsPaidFromItsAssignmentOrTheReturn(t *testing.T) {
+	for remainingSilence, expectedPay := range map[time.Duration]float64{8 * time.Second: 600 + 580, 80 * time.Second: 520 + 510} {
+		network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, 2), 5)
+		runOutage(network, 20*time.Second, 1)
+		network.Silent[1] = true
+		network.CreateStreams(newOrder("scores", 5, 5*600, 1<<30))
+		runOutage(network, remainingSilence, 1)
+		network.AdvanceEpochs(1)
+		require.InDelta(t, expectedPay, network.GetRelay(1).TotalPaid, 4)
+	}
+}
+
+func TestSettlementPaysNoSilenceThatAnInterruptionProlonged(t *testing.T) {
+	requireFixedByRules2(t, func(_ *testing.T, network *statetest.Network) bool {
+		launchMeteredStream(network, 5).AdvanceTime(epochLength - 50*time.Second)
+		runOutage(network, 25*time.Second, 1)
+		network.RecordInterruption()
+		runOutage(network, epochLength, 1)
+		return network.GetRelay(1).TotalPaid < 565
+	})
+}
