@@ -143,6 +143,8 @@ func (s *State) deductDowntime(r *relay, caseID protocol.CaseID, period *apiv1.D
 		downMs -= court.GetOverlapMs(period, stored.UnpaidSinceMs, period.EndedAtMs)
 	} else if r.AwaitsContact {
 		downMs -= court.GetOverlapMs(period, r.ClockAtMs, period.EndedAtMs)
+	} else { // The suspension that follows leaves this time unpaid.
+		downMs -= court.GetOverlapMs(period, max(r.ClockAtMs, s.getMissedKeepaliveMs(r)), period.EndedAtMs)
 	}
 	// Two sentinels, or a sentinel and a jury, can prove the same downtime.
 	startMs := max(period.StartedAtMs, stored.DeductedUntilMs)
