@@ -40,6 +40,7 @@ a fault once it has cost 3% of an epoch's deliveries, and none colludes. These f
 
 A steady 10% of declared gaps ejects after 2.25 epochs and 9 cases, and 10% on the jurors' paths after 2.73 epochs and 8
 cases. That is the cost of the design: the excused outage must be outlasted, and each interval adds its own length.
+Real jurors were too slow for such a chain, so [one jury now proves intermittent downtime](intermittent-downtime.md).
 
 ## Wrong guesses
 - I read control relays only from ballots that found the accused unreachable. In a flapping partition the outage had
