@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -72,12 +71,6 @@ func (c *child) getLogPath() string {
 	return filepath.Join(c.runner.paths.logs, c.process.GetName()+".log")
 }
 
-// getThreadLimit keeps hundreds of processes on a large machine from each starting a thread for every core.
-func (c *child) getThreadLimit() int {
-	limits := map[plan.Role]int{plan.RoleLedger: 8, plan.RoleSponsor: 8, plan.RoleSubscriber: 4, plan.RolePublisher: 2, plan.RoleRelay: 1}
-	return min(limits[c.process.Role], runtime.GOMAXPROCS(0))
-}
-
 func (c *child) start() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -100,13 +93,16 @@ func (c *child) spawnIfDueLocked() {
 	process, err := supervisor.Start(supervisor.Command{
 		Path:        r.RoleCommand[0],
 		Arguments:   append(slices.Clone(r.RoleCommand[1:]), c.process.GetName()),
-		Environment: []string{"GOMAXPROCS=" + strconv.Itoa(c.getThreadLimit())},
+		Environment: []string{"GOMAXPROCS=" + strconv.Itoa(getThreadLimit(c.process.Role))},
 		LogPath:     c.getLogPath(),
 		HandleLine:  func(line []byte) { c.handleStatus(line, &peakResidentBytes) },
 	})
 	if err != nil {
 		r.abort(fmt.Errorf("start %s: %w", c.process.GetName(), err))
 		return
+	}
+	if c.process.Role == plan.RoleRelay {
+		r.lowerRelayPriority(process.GetID())
 	}
 	c.current = process
 	c.startCount++
