@@ -15,7 +15,7 @@ import (
 func TestEvidenceWeightsSumToOne(t *testing.T) {
 	sum := 0.0
 	for _, class := range windowClasses {
-		sum += class.weights[measureAnchored] + class.weights[measureOpening]
+		sum += class.weights[measureAnchored] + class.weights[measureOpening] + class.weights[measureMatched]
 	}
 	require.InDelta(t, 1, sum, 1e-9)
 }

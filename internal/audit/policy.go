@@ -21,16 +21,19 @@ type windowClass struct {
 const (
 	freshSampler = iota
 	agedSampler
+	longSampler
 	rapidSampler
 )
 
 // A fresh window holds about as many messages as its overhead costs, and rarely two losses, of which the second proves
 // less. An aged one starts above the age of T/5 that P3 covers, and holds about as many messages as its ageing costs.
+// On all but slow streams it mostly ages as a backup link. A long one pays to age on the live feed.
 // Rapid samples convict steady loss soon after it exceeds the allowance. Their windows are shorter, so their exposure
 // builds up sooner, and they are so many that their weight hardly matters.
 var windowClasses = [...]windowClass{
-	freshSampler: {meanMessages: 4, maxEpochs: 0.12, weights: [measureCount]float64{0.55, 0.2}},
-	agedSampler:  {ageEpochs: 0.25, meanMessages: 24, maxEpochs: 0.12, weights: [measureCount]float64{0.1, 0.1}},
+	freshSampler: {meanMessages: 4, maxEpochs: 0.12, weights: [measureCount]float64{0.45, 0.2, 0.1}},
+	agedSampler:  {ageEpochs: 0.25, meanMessages: 8, maxEpochs: 0.12, weights: [measureCount]float64{0.07, 0.1}},
+	longSampler:  {ageEpochs: 0.25, meanMessages: 512, maxEpochs: 0.12, weights: [measureCount]float64{0.02, 0.01}},
 	rapidSampler: {meanMessages: 6, maxEpochs: 0.04, weights: [measureCount]float64{0.04, 0.01}},
 }
 
@@ -48,24 +51,25 @@ type policy struct {
 	minFailures  uint32
 
 	// baseRate is a fixed sampling rate, and 0 for one that follows suspicion. It is in audit messages per epoch, or for a
-	// seat in budgets per duration. Aged samples add agedShare of it.
-	baseRate, agedShare float64
+	// seat in budgets per duration.
+	baseRate float64
 	// ticketCount is the size of a request for tickets. It is 1 for an auditor that issues them itself, at no cost.
 	ticketCount int
 
 	// A peer or sentinel may spend these shares of the deliveries with and without a sentinel, and backgroundShare of
-	// that on relays about which nobody complains. An empty bucket refills in bucketEpochs.
-	watchedShare, unwatchedShare, backgroundShare, bucketEpochs float64
+	// that on relays about which nobody complains.
+	watchedShare, unwatchedShare, backgroundShare float64
 
 	// durationEpochs is the time after which a seat votes without a proof. It is 0 for a peer or sentinel.
 	durationEpochs float64
 }
 
-// The 1% of P4, where a sentinel watches: 0.56% for it, 0.195% for flags and panels, 0.1% for reports and 0.02% for the
-// peers. Elsewhere: 0.65% for flags and panels, and 0.2% for the peers. The rest is for withholding receipts.
+// The 1% of P4, where a sentinel watches: 0.56% for it and the reports that it gets, 0.325% for flags and panels, and
+// 0.02% for the peers. Elsewhere: 0.65% for flags and panels, and 0.25% for the peers. The rest is for withholding
+// receipts. forwardingShare bounds the sentinel's reports.
 const forwardingShare = 0.001
 
 var sentinelPolicy = policy{
 	logThreshold: math.Log(rules.RecordThreshold), ticketCount: 1,
-	watchedShare: 0.0056, backgroundShare: 0.02, bucketEpochs: 1,
+	watchedShare: 0.0056, backgroundShare: 0.02,
 }

@@ -20,6 +20,9 @@ const (
 	// measureOpening counts the loss before the first delivery, scaled to the window. It sees a connection that gets
 	// nothing, and so has no frame to anchor a run.
 	measureOpening
+	// measureMatched is measureOpening on a fast stream, where a run of loss spans many windows but has only one anchor,
+	// and measureAnchored on a slow one.
+	measureMatched
 	measureCount
 )
 
@@ -293,6 +296,9 @@ func (s *Sample) advanceState(now time.Time) []LinkAction {
 		isComplete = s.advanceOutage(now)
 	} else if s.isWindowOver && !s.isAnchored && !awaitsFrame {
 		isComplete = s.advanceOpening(now)
+	}
+	if s.loss[measureMatched] = s.loss[measureAnchored]; s.window.duration < s.getSilenceTimeout()/2 {
+		s.loss[measureMatched] = s.loss[measureOpening]
 	}
 	isOverrun := now.Before(s.windowStart) && s.link.received.frames > s.window.maxBatches+2*s.window.countMessages(s.window.age)
 	if isComplete || isOverrun || isDue(now, timeoutAt) {

@@ -37,7 +37,8 @@ func TestRefusalCountsOnlyWhileAControlServes(t *testing.T) {
 		return acceptDial(relay, dialCount, head)
 	}
 	sample := relayScript{refuseTarget, isControlDelivery}.runSample(t)
-	require.Equal(t, [measureCount][classCount]float64{measureOpening: {classPath: sample.window.meanMessages}}, sample.loss)
+	expected := [classCount]float64{classPath: sample.window.meanMessages}
+	require.Equal(t, [measureCount][classCount]float64{measureOpening: expected, measureMatched: expected}, sample.loss)
 }
 
 func TestSilenceIsARelayFaultOnlyIfItEndsInASkip(t *testing.T) {

@@ -53,7 +53,7 @@ func (w window) hasNewFeed() bool { return w.age == 0 || w.isBrief && w.isBackup
 // getBackupProbability bounds the mean cost of ageing at any rate. Some samples always age on the live feed, because
 // a relay may serve its backup links better.
 func (w window) getBackupProbability() float64 {
-	return max(0, 1-windowClasses[agedSampler].meanMessages/w.countMessages(w.age))
+	return max(0, 1-w.maxBatches/maxBurstFactor/w.countMessages(w.age))
 }
 
 // estimateCost counts the subscription, the live time, the batch that ends the window, and those in flight at the close.

@@ -32,7 +32,9 @@ type suspect struct {
 	// rateScale multiplies the policy's rates.
 	rateScale float64
 
+	// suspicion and crowd are set only for a sentinel.
 	suspicion
+	crowd *crowd
 	focus focus
 	// suspectedAt is the time of the last complaint or failed sample.
 	suspectedAt time.Time
@@ -136,7 +138,7 @@ func (s *suspect) updateRates(now time.Time, epochLength time.Duration) (sum flo
 		if current.samplesPerS = 0; len(s.streams) == 0 || s.budget.getFill(now) < s.budget.getShare(current.meanCost) || now.Before(s.pausedUntil) {
 			continue
 		}
-		current.samplesPerS = s.focus.getRate(current, s.getRate(now, index)*s.rateScale) / max(1, s.budget.capacity.frames) / s.budget.getShare(current.meanCost) / epochLength.Seconds()
+		current.samplesPerS = s.focus.getRate(current, s.getRate(now, index, epochLength)*s.rateScale) / max(1, s.budget.capacity.frames) / s.budget.getShare(current.meanCost) / epochLength.Seconds()
 		sum += current.samplesPerS
 	}
 	return sum

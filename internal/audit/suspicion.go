@@ -19,112 +19,179 @@ var (
 
 // journal/sentinel-scores.md has the ablations of these numbers.
 const (
-	// dropperReportRate is the reports per epoch that a dropper with quiet streams causes.
-	dropperReportRate = 60.0
-	priorRate = 2.0
-	confinedCap = 0.0
-	rapidFloor = 0.3
-	eOffset = 0.0
-	// convictionRate, in messages per epoch, proves a loss of whole samples within an epoch.
-	convictionRate = 3500.0
-	// The score that earns convictionRate is a price, which rises from minPrice to maxPrice as the budget empties.
-	// Reports alone never earn maxPrice, so a crowd of honest suspects yields to those whose samples fail.
-	minPrice = 8.0
-	maxPrice = 12.0
-	// maxRapidMessages is the most messages per epoch that rapid samples observe. The allowed loss is then 400 of them,
-	// and a third more is proof.
-	maxRapidMessages = 40_000.0
-	// rapidEpochs is the duration of such a proof. No faster one is started than the budget can finish.
-	rapidEpochs = 0.3
+	// A steady and a confined loss cause about these reports per epoch, until the subscribers have all reported.
+	steadyReportRate   = 150.0
+	confinedReportRate = 15.0
+	// recentEpochs is the memory of the current rate of reports. It is shorter than a burst of them.
+	recentEpochs = 0.02
+
+	// convictionRate, in messages per epoch, proves a loss of whole samples within an epoch. convictionScore earns it.
+	convictionRate  = 7000.0
+	convictionScore = 8.0
+	// Reports alone raise a confined score to maxSearchScore, and a steady one to rapidScore.
+	maxSearchScore = 7.0
+	rapidScore     = 12.0
+	// convictionLoss is the estimated loss, in allowances, that earns convictionRate too.
+	convictionLoss = 2.2
+
+	// maxRapidMessages is the most messages per epoch that rapid samples observe. The allowed loss is then 350 of them,
+	// and a third more is proof, which takes about rapidEpochs.
+	maxRapidMessages = 35_000.0
+	rapidEpochs      = 0.3
+
 	// provedRateFactor slows the samples of downtime that is already proved.
 	provedRateFactor = 0.15
+	// lowFill is the part of the budget that speed may not spend, and below which the search slows down.
+	lowFill = 0.25
+	// agedClearingRate is the most clean aged samples per epoch that lower a confined score.
+	agedClearingRate = 30.0
 )
 
 // suspicion directs the samples of one relay, and is never evidence. Its scores are cumulative sums of log likelihood
 // ratios, and sampling rates are exponential in them. The cost of clearing a relay is then only linear in its score,
 // and a cleared relay's rate falls with the inverse of the time, which holds one that behaves while it is watched.
 type suspicion struct {
-	// reportScore shows that reports arrive faster than the relay's usual reportRate, which is per epoch. peakScore is
-	// the part of it that the other scores already have.
-	reportScore, peakScore, reportRate float64
-	reportedAt                         time.Time
-	// scores is indexed by sampler. Rapid samples share the scores of fresh ones.
+	// reportScores show that reports arrive faster than usual. peakScore is the recent maximum of the confined one.
+	reportScores lossScores
+	peakScore    float64
+	reports      decayingRate
+	// scores and losses are indexed by sampler. Rapid samples share those of fresh ones.
 	scores [rapidSampler]lossScores
+	// losses estimate the allowances lost per epoch. Only time lowers them, so they hold the sampling rate between the
+	// periods of an intermittent loss.
+	losses [rapidSampler]decayingRate
 }
 
 // lossScores holds one score for each way to spread a loss. Steady loss strikes batches independently, so a few samples
 // confirm or refute it. Confined loss strikes whole subscriptions, streams or periods, so a sample is one observation.
 type lossScores struct{ steady, confined float64 }
 
-func (s *suspicion) getScores(index int) *lossScores { return &s.scores[index%rapidSampler] }
+// crowd describes all of a sentinel's relays.
+type crowd struct {
+	// reports counts those about the average relay, and suspects the relays whose reports have begun to stand out.
+	reports, suspects decayingRate
+	relayCount        int
+}
 
-// addComplaint takes a report. Liars and poor links raise a relay's usual rate, which discounts each of their reports.
+// decayingRate estimates the rate of recent events.
+type decayingRate struct {
+	perEpoch  float64
+	updatedAt time.Time
+}
+
+func (r *decayingRate) getRate(now time.Time, memoryEpochs float64, epochLength time.Duration) float64 {
+	return r.perEpoch * math.Exp(-now.Sub(r.updatedAt).Seconds()/epochLength.Seconds()/memoryEpochs)
+}
+
+// addEvents returns the time since its last call, in epochs.
+func (r *decayingRate) addEvents(now time.Time, count, memoryEpochs float64, epochLength time.Duration) float64 {
+	epochs := now.Sub(r.updatedAt).Seconds() / epochLength.Seconds()
+	r.perEpoch, r.updatedAt = r.getRate(now, memoryEpochs, epochLength)+count/memoryEpochs, now
+	return epochs
+}
+
+// addComplaint takes a report. It counts against the relay's usual rate, which a poor link or its own liars raise, and
+// against that of the crowd, which liars raise when they all report at once.
 func (s *suspect) addComplaint(now time.Time, isOutage bool, epochLength time.Duration) {
-	const memoryEpochs = subscribercore.ReportIntervalEpochs
-	epochs := now.Sub(s.reportedAt).Seconds() / epochLength.Seconds()
-	s.reportRate, s.reportedAt, s.suspectedAt = s.reportRate*math.Exp(-epochs/memoryEpochs)+1.0/memoryEpochs, now, now
-	change := math.Log1p(dropperReportRate/(priorRate+s.reportRate)) - min(s.reportScore, dropperReportRate*epochs)
-	s.reportScore, s.peakScore = min(maxPrice, s.reportScore+change), max(0, s.peakScore-epochs*(maxPrice-minPrice)/rules.WindowEpochs)
-	rise := max(0, s.reportScore-s.peakScore)
-	s.peakScore += rise
-	raiseScore := func(score *float64, limit float64) { *score = max(*score, min(*score+rise, s.reportScore, limit)) }
-	fresh, aged := &s.scores[freshSampler], &s.scores[agedSampler]
-	raiseScore(&fresh.confined, minPrice+confinedCap)
-	raiseScore(&aged.confined, minPrice+confinedCap)
-	if !isOutage {
-		raiseScore(&aged.steady, maxPrice)
-		// This score is cheap to refute, so it follows every change and not only a new peak.
-		fresh.steady = max(0, min(fresh.steady+change, max(fresh.steady, maxPrice)))
+	epochs := s.reports.addEvents(now, 1, subscribercore.ReportIntervalEpochs, epochLength)
+	if s.reportScores.confined < maxSearchScore && s.reportScores.steady < rapidScore { // Droppers must not hide each other.
+		s.crowd.reports.addEvents(now, 1/float64(max(1, s.crowd.relayCount)), recentEpochs, epochLength)
 	}
+	usualRate := 1 + max(s.reports.perEpoch, s.crowd.reports.perEpoch)
+	addReport := func(score *float64, dropperRate, limit float64) (change float64) {
+		change = math.Log1p(dropperRate/usualRate) - min(*score, dropperRate*epochs)
+		*score = min(limit, *score+change)
+		return change
+	}
+	change := addReport(&s.reportScores.steady, steadyReportRate, rapidScore)
+	addReport(&s.reportScores.confined, confinedReportRate, maxSearchScore)
+
+	// Only a steady loss of fresh samples is cheap to refute. The other scores follow nothing but a new peak.
+	level, peak := s.reportScores.confined, max(0, s.peakScore-epochs)
+	fresh, aged, rise := &s.scores[freshSampler], &s.scores[agedSampler], max(0, level-peak)
+	raiseScore := func(score *float64, change, limit float64) { *score = max(0, min(*score+change, max(*score, limit))) }
+	raiseScore(&fresh.confined, rise, level)
+	raiseScore(&s.scores[longSampler].steady, rise, level-1)
+	if raiseScore(&aged.steady, rise, level-1); isOutage {
+		raiseScore(&aged.confined, rise, level)
+	} else {
+		raiseScore(&fresh.steady, change, rapidScore)
+	}
+	s.peakScore, s.suspectedAt = peak+rise, now
+	if isOutage && level == maxSearchScore {
+		s.crowd.suspects.addEvents(now, s.addLoss(now, freshSampler, 1, epochLength), rapidEpochs, epochLength)
+	}
+}
+
+// addLoss adds at most an allowance, and at most the ejected loss since its last call. It returns what it added.
+func (s *suspicion) addLoss(now time.Time, index int, allowanceCount float64, epochLength time.Duration) float64 {
+	epochs := max(0, now.Sub(s.losses[index].updatedAt).Seconds()/epochLength.Seconds())
+	allowanceCount = min(allowanceCount, 1, rules.EjectedLoss/rules.AllowedLoss*epochs)
+	s.losses[index].addEvents(now, allowanceCount, 1, epochLength)
+	return allowanceCount
 }
 
 // addSampleScore applies the part of a sample's result that it has not applied before.
 func (s *suspect) addSampleScore(sample *Sample) {
-	scores, frameCount := s.getScores(sample.sampler.index), sample.delivered.frames-sample.counted.frameCount
+	index, epochLength := sample.sampler.index%rapidSampler, sample.timing.EpochLength
+	scores, frameCount := &s.scores[index], sample.delivered.frames-sample.counted.frameCount
 	if !sample.window.isRapid && !sample.isProgress {
 		// An empty sample counts as a part of a batch, so that the audit of a relay without traffic ends.
 		frameCount = max(frameCount, 1/windowClasses[freshSampler].meanMessages)
 		lostCount := sample.getLoss(classRelay) + sample.getDowntimeLoss()
-		lostShare := lostCount / max(1, lostCount+sample.delivered.messages)
-		scores.confined = min(maxPrice+failureScore, max(0, scores.confined+lostShare-neutralLoss*min(1, max(frameCount, sample.delivered.frames))))
+		lostShare, clearedShare := lostCount/max(1, lostCount+sample.delivered.messages), neutralLoss*min(1, max(frameCount, sample.delivered.frames))
+		if aged := &s.scores[agedSampler]; index == freshSampler { // The loss explains the reports.
+			aged.confined = max(0, aged.confined-lostShare)
+		} else { // An aged sample must be open before an intermittent loss returns.
+			clearedShare *= min(1, agedClearingRate/sample.sampler.samplesPerS/epochLength.Seconds())
+		}
+		scores.confined = min(convictionScore+failureScore, max(0, scores.confined+lostShare-clearedShare))
+		if lostCount > 0 {
+			s.addLoss(sample.endedAt, index, lostCount/sample.exposure/max(1, rules.AllowedLoss*s.deliveries), epochLength)
+		}
 	}
 	// Rapid samples are so many that a run of clean ones is common. It must not slow a conviction.
-	scores.steady = min(2*maxPrice, max(0, scores.steady+failureScore*(sample.skipCount-sample.counted.skipCount)-deliveryScore*frameCount))
+	scores.steady = min(2*rapidScore, max(0, scores.steady+failureScore*(sample.skipCount-sample.counted.skipCount)-deliveryScore*frameCount))
 }
 
 // getRate returns a sampler's rate in the policy's unit.
-func (s *suspect) getRate(now time.Time, index int) (rate float64) {
+func (s *suspect) getRate(now time.Time, index int, epochLength time.Duration) (rate float64) {
 	switch {
 	case s.policy.baseRate == 0:
-		rate = s.getScoreRate(now, index)
+		rate = s.getScoreRate(now, index, epochLength)
 	case index == freshSampler:
-		rate = s.policy.baseRate
-	case index == agedSampler:
-		rate = s.policy.baseRate * s.policy.agedShare
+		rate = s.policy.baseRate * math.Sqrt(s.budget.getFill(now))
 	}
 	if now.Before(s.provedUntil) {
 		rate *= provedRateFactor
 	}
-	return rate * math.Sqrt(s.budget.getFill(now))
+	return rate
 }
 
-func (s *suspect) getScoreRate(now time.Time, index int) float64 {
-	fill, scores, current, fresh := s.budget.getFill(now), s.getScores(index), &s.samplers[index], &s.samplers[freshSampler]
-	price := maxPrice - (maxPrice-minPrice)*fill
-	getRate := func(score float64) float64 { return convictionRate * math.Expm1(score) / math.Exp(price) }
-	switch {
+func (s *suspect) getScoreRate(now time.Time, index int, epochLength time.Duration) float64 {
+	fill, freshScore := s.budget.getFill(now), s.getScore(now, freshSampler, epochLength)
+	switch rapidRate := s.getRapidRate(now, epochLength); {
 	case index == rapidSampler:
-		maxRate := min(maxRapidMessages*current.meanCost.messages/current.meanMessages, s.budget.capacity.frames/rapidEpochs)
-		return max(0, min(getRate(scores.steady), maxRate*(fill-rapidFloor)/(1-rapidFloor)/math.Sqrt(fill))-convictionRate)
-	case index == agedSampler && (s.scores[freshSampler].steady > maxPrice || s.scores[freshSampler].confined > minPrice+confinedCap):
-		return 0 // The loss that fresh samples have confirmed explains the reports.
-	default:
-		score := max(scores.steady, scores.confined)
-		if current.evidence != nil {
-			// Clean samples do not lower the e-value, so it holds the rate between the periods of an intermittent loss.
-			score = max(score, maxPrice+eOffset+current.evidence.getLogValue(classPath, &s.allowances))
-		}
-		// A dearer sample needs a score that is higher in proportion.
-		return min(convictionRate, getRate(score)*fresh.meanCost.messages/current.meanCost.messages)
+		return rapidRate
+	case rapidRate > 2*convictionRate, index != freshSampler && freshScore > convictionScore && s.samplers[freshSampler].evidence != nil:
+		return 0 // Cheaper samples show a loss that explains the reports.
 	}
+	// A dearer sample needs a score that is higher in proportion. So does a low budget, which makes a crowd of honest
+	// suspects yield to those whose samples fail.
+	price := math.Exp(convictionScore) * s.samplers[index].meanCost.messages / s.samplers[freshSampler].meanCost.messages * max(1, lowFill/fill)
+	return convictionRate * math.Sqrt(min(1, fill/lowFill/2)) * min(1, math.Expm1(s.getScore(now, index, epochLength))/price)
+}
+
+func (s *suspect) getScore(now time.Time, index int, epochLength time.Duration) float64 {
+	lossScore := convictionScore * math.Sqrt(s.losses[index].getRate(now, 1, epochLength)/convictionLoss)
+	return max(s.scores[index].steady, s.scores[index].confined, lossScore)
+}
+
+// getRapidRate spends on speed only what a slow conviction of every recent suspect would leave.
+func (s *suspect) getRapidRate(now time.Time, epochLength time.Duration) float64 {
+	rapid, capacity, fill := &s.samplers[rapidSampler], s.budget.capacity.frames, s.budget.getFill(now)
+	level := math.Exp(min(0, s.scores[freshSampler].steady-rapidScore*(1+lowFill*(1-fill))))
+	reserve := max(lowFill, s.crowd.suspects.getRate(now, rapidEpochs, epochLength)*rapidEpochs*convictionRate/2/capacity)
+	rate := min(maxRapidMessages*rapid.meanCost.messages/rapid.meanMessages, capacity/rapidEpochs)
+	return max(0, rate*level*min(1, (fill-reserve)/lowFill)-convictionRate)
 }

@@ -25,6 +25,7 @@ type watcher struct {
 	// unusedMessages is the last NetworkStatus.unused_panel_messages.
 	unusedMessages uint64
 
+	crowd        crowd
 	positions    []Position
 	backgroundAt time.Time
 	// backgroundMessages is the expected cost of one background audit.
@@ -92,7 +93,7 @@ func (w *watcher) drawBackground(now time.Time) (Position, bool) {
 	return w.positions[w.config.Random.IntN(len(w.positions))], true
 }
 
-// admitReporter reports whether receipt is the first of its subscriber key in two to three epochs.
+// admitReporter reports whether receipt is the first of its kind and subscriber key in two to three epochs.
 func (w *watcher) admitReporter(now time.Time, receipt *apiv1.Receipt) bool {
 	if w.budget.capacity.messages == 0 {
 		return false
@@ -101,6 +102,9 @@ func (w *watcher) admitReporter(now time.Time, receipt *apiv1.Receipt) bool {
 		w.reporters, w.reportersAt = [...]map[uint64]struct{}{{}, w.reporters[0], w.reporters[1]}, now
 	}
 	reporter := maphash.Bytes(w.reporterSeed, receipt.GetTicket().GetSubscriberKey())
+	if receipt.GetUnavailable() {
+		reporter++
+	}
 	for _, reporters := range w.reporters {
 		if _, isDuplicate := reporters[reporter]; isDuplicate {
 			return false
@@ -118,6 +122,7 @@ func (w *watcher) addComplaint(now time.Time, relay protocol.RelayID, isOutage b
 	if audited == nil {
 		audited = w.addSuspect(now, relay, w.policy, &w.budget)
 	}
+	audited.crowd, w.crowd.relayCount = &w.crowd, len(w.positions)
 	audited.addComplaint(now, isOutage, w.config.EpochLength)
 	w.scheduleSuspect(now, audited)
 }

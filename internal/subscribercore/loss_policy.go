@@ -10,9 +10,10 @@ import (
 
 const (
 	// reportLoss is the share of an epoch's batches that a subscription loses, on average, before it reports. At the
-	// allowed loss a report then takes two epochs, and at the ejected loss a fifth of one.
-	reportLoss = 2 * rules.AllowedLoss
-	// ReportIntervalEpochs is the least time between two loss reports of one subscription.
+	// allowed loss a report then takes an epoch, and at the ejected loss a tenth of one.
+	reportLoss = rules.AllowedLoss
+	// ReportIntervalEpochs is the least time between two loss reports of one subscription. A relay fault may follow an
+	// outage sooner, or one restart would silence all of a relay's subscribers.
 	ReportIntervalEpochs = 2
 	// minRateWindowEpochs keeps a new subscription from taking one burst for the stream's rate.
 	minRateWindowEpochs = 0.1
@@ -32,6 +33,8 @@ type LossPolicy struct {
 	random      func() float64
 
 	startedAt, updatedAt, nextReportAt time.Time
+	// hasReportedOutage is the last report's IsUnavailable.
+	hasReportedOutage bool
 	// recentCount is the count of all batches, decayed with a time constant of one epoch.
 	recentCount float64
 	service     Service
@@ -99,7 +102,7 @@ func (p *LossPolicy) RecordLoss(now time.Time, batchCount, messageCount uint64, 
 		}
 		p.ExtendOutage(now)
 	}
-	if now.Before(p.nextReportAt) {
+	if now.Before(p.nextReportAt) && (p.service.IsUnavailable || !p.hasReportedOutage) {
 		return false
 	}
 	ageEpochs := max(now.Sub(p.startedAt).Seconds()/p.epochLength.Seconds(), minRateWindowEpochs)
@@ -113,7 +116,7 @@ func (p *LossPolicy) GetService() Service { return p.service }
 // TakeReport returns the content of a loss report, and suppresses further reports for ReportIntervalEpochs.
 func (p *LossPolicy) TakeReport(now time.Time) Service {
 	report := p.service
-	p.service, p.nextReportAt = Service{}, now.Add(ReportIntervalEpochs*p.epochLength)
+	p.service, p.nextReportAt, p.hasReportedOutage = Service{}, now.Add(ReportIntervalEpochs*p.epochLength), report.IsUnavailable
 	return report
 }
 

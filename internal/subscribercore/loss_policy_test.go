@@ -53,7 +53,7 @@ func TestReportFollowsTheSameShareOfLossAtAnyRate(t *testing.T) {
 				totalDelay += time.Second
 			}
 		}
-		require.InEpsilon(t, epochLength/5, totalDelay/trialCount, 0.1, "%d batches a second", batchesPerSecond)
+		require.InEpsilon(t, epochLength/10, totalDelay/trialCount, 0.1, "%d batches a second", batchesPerSecond)
 	}
 }
 
@@ -62,6 +62,10 @@ func TestReportsAreTwoEpochsApart(t *testing.T) {
 	policy.RecordDelivery(origin, 5)
 	require.True(t, policy.RecordLoss(origin, 2, 2, FaultSilence))
 	require.Equal(t, Service{ReceivedCount: 5, MissedCount: 2, IsUnavailable: true}, policy.TakeReport(origin))
+	require.False(t, policy.RecordLoss(origin, 1, 1, FaultSilence))
+	require.True(t, policy.RecordLoss(origin, 1, 1, FaultSkip), "a relay fault may follow an outage")
+	policy.TakeReport(origin)
+	require.False(t, policy.RecordLoss(origin.Add(2*epochLength-1), 1, 1, FaultSilence))
 	require.False(t, policy.RecordLoss(origin.Add(2*epochLength-1), 1, 1, FaultSkip))
 	require.True(t, policy.RecordLoss(origin.Add(2*epochLength), 1, 1, FaultSkip))
 }

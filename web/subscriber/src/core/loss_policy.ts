@@ -3,7 +3,7 @@ import { distantPast, type Duration, millisecond, type Time } from "../time.js";
 import { type Fault, isRelayFault } from "./fault.js";
 
 /** The share of an epoch's batches that a subscription loses, on average, before it reports. */
-const reportLoss = (2 * allowedLossPercent) / 100;
+const reportLoss = allowedLossPercent / 100;
 const reportIntervalEpochs = 2;
 /** Keeps a new subscription from taking one burst for the stream's rate. */
 const minRateWindowEpochs = 0.1;
@@ -61,6 +61,7 @@ export class LossPolicy {
 
   private updatedAt = distantPast;
   private nextReportAt = distantPast;
+  private hasReportedOutage = false;
   /** The count of all batches, decayed with a time constant of one epoch. */
   private recentCount = 0;
   private totalCount = 0;
@@ -114,7 +115,7 @@ export class LossPolicy {
       this.outageSeenAt ??= now;
       this.extendOutage(now);
     }
-    if (now < this.nextReportAt) return false;
+    if (now < this.nextReportAt && (this.service.isUnavailable || !this.hasReportedOutage)) return false;
     const ageEpochs = Math.max((now - this.startedAt) / this.epochLength, minRateWindowEpochs);
     const batchesPerEpoch = this.recentCount / -Math.expm1(-ageEpochs);
     return this.random() < -Math.expm1(-1 / (reportLoss * batchesPerEpoch));
@@ -124,6 +125,7 @@ export class LossPolicy {
     const report = this.service;
     this.service = createService();
     this.nextReportAt = now + reportIntervalEpochs * this.epochLength;
+    this.hasReportedOutage = report.isUnavailable;
     return report;
   }
 
