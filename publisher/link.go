@@ -5,11 +5,11 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/relayclient"
 	"github.com/streamjury/streamjury/internal/retry"
 )
 
@@ -33,6 +33,8 @@ type link struct {
 	cancel    context.CancelFunc
 	// wake holds a token while the writer has work.
 	wake chan struct{}
+	// nonblocking is the present session if its socket can be written without blocking, and otherwise nil.
+	nonblocking atomic.Pointer[session]
 
 	mutex       sync.Mutex
 	streams     map[StreamID]*stream
@@ -77,7 +79,13 @@ func (l *link) scheduleStream(writable *stream) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.scheduled = append(l.scheduled, writable)
-	l.wakeWriter()
+}
+
+// writeWithoutBlocking wakes the writer for what the socket does not take at once.
+func (l *link) writeWithoutBlocking() {
+	if current := l.nonblocking.Load(); current == nil || !current.tryWriteScheduled() {
+		l.wakeWriter()
+	}
 }
 
 // takeScheduled returns the queue, and reuses spare for the next one.
@@ -117,12 +125,12 @@ func (l *link) maintainConnection(ctx context.Context) {
 	config := &l.publisher.config
 	for attempt := 0; ; attempt++ {
 		dialContext, cancel := context.WithTimeout(ctx, retry.GetDelay(attempt, minConnectTimeout, maxConnectTimeout))
-		connection, err := relayclient.Dial(dialContext, config.Dial, l.endpoint, l.publisher.certificate)
+		current, err := dialSession(dialContext, l)
 		cancel()
 		if err == nil {
 			connectedAt := time.Now()
 			l.setConnected(true)
-			if err = runSession(ctx, l, connection); time.Since(connectedAt) > maxRetryDelay {
+			if err = current.run(ctx); time.Since(connectedAt) > maxRetryDelay {
 				attempt = 0
 			}
 		}

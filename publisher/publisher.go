@@ -33,10 +33,9 @@ import (
 const MaxPayloadSize = wire.MaxPayloadSize
 
 const (
-	defaultBatchInterval = time.Millisecond
-	maxBatchInterval     = 100 * time.Millisecond
-	defaultBufferSize    = 128 << 20
-	minBufferSize        = 1 << 20
+	maxBatchInterval  = 100 * time.Millisecond
+	defaultBufferSize = 128 << 20
+	minBufferSize     = 1 << 20
 	// runEndTimeout is how long Close waits for the slowest relay once everything is confirmed. It covers the redial of
 	// one that has restarted.
 	runEndTimeout = maxRetryDelay + time.Second
@@ -73,8 +72,8 @@ type Config struct {
 	StateDirectory string
 	// StreamNames selects the streams to publish. Empty selects, and takes over, every stream of Key.
 	StreamNames []string
-	// BatchInterval is how long a message may wait for others to share its signature, up to 100 ms. A message on an
-	// idle stream is sent at once. The default is 1 ms.
+	// BatchInterval is how long a message may wait for others to share its signature and its writes, up to 100 ms. An
+	// idle publisher sends at once. The default is 1.5 ms.
 	BatchInterval time.Duration
 	// BufferSize bounds the bytes kept for resending, over all streams. The default is 128 MiB, the minimum 1 MiB.
 	BufferSize int64
@@ -91,7 +90,7 @@ func (c *Config) applyDefaults() error {
 		c.Now = time.Now
 	}
 	c.Logger = cmp.Or(c.Logger, slog.Default())
-	c.BatchInterval, c.BufferSize = cmp.Or(c.BatchInterval, defaultBatchInterval), cmp.Or(c.BufferSize, defaultBufferSize)
+	c.BatchInterval, c.BufferSize = cmp.Or(c.BatchInterval, publishercore.DefaultBatchInterval), cmp.Or(c.BufferSize, defaultBufferSize)
 	switch {
 	case c.Ledger == nil || c.Key.IsZero():
 		return errors.New("publisher: Config.Ledger and Config.Key are required")
@@ -112,6 +111,7 @@ type Publisher struct {
 	view        *view.View
 	budget      *publishercore.Budget
 	relayClocks relayClocks
+	batcher     batcher
 
 	// mutex guards the next five fields. It is acquired before any stream's mutex, which is before any link's.
 	mutex   sync.RWMutex
@@ -143,8 +143,14 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 	if config.Ledger, err = config.Ledger.CloneWithKey(config.Key); err != nil {
 		return nil, err
 	}
+	timer, err := newPreciseTimer()
+	if err != nil {
+		config.Ledger.Close()
+		return nil, err
+	}
 	state, err := openStateDirectory(config.StateDirectory, config.Logger)
 	if err != nil {
+		timer.close()
 		config.Ledger.Close()
 		return nil, err
 	}
@@ -153,6 +159,7 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 		epochLength: protocol.GetEpochLength(config.Ledger.Genesis().GetParameters()),
 		streams:     map[StreamID]*stream{}, links: map[linkKey]*link{}, scopes: map[StreamID]protocol.StreamScope{},
 		relayClocks: relayClocks{origin: time.Now(), offsets: map[protocol.RelayID]protocol.Timestamp{}},
+		batcher:     batcher{timer: timer, cadence: publishercore.Cadence{Interval: config.BatchInterval}, links: map[*link]struct{}{}},
 		view: view.New(view.Config{
 			Client: config.Ledger, Filter: view.NewPublisherFilter(config.Key.Public()), CachePath: state.routeCachePath,
 			Now: config.Now, Logger: config.Logger,
@@ -166,6 +173,7 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 		}
 	})
 	p.tasks.Go(func() { state.saveReservations(p.lifetime) })
+	p.tasks.Go(p.batcher.runRounds)
 	snapshot, err := p.waitForRoutes(ctx)
 	if err != nil {
 		return nil, errors.Join(err, p.Close())
@@ -256,6 +264,7 @@ func (p *Publisher) endStreams() error {
 		stream.stopPublishing(ErrClosed)
 	}
 	p.cancel()
+	p.batcher.timer.close()
 	p.tasks.Wait()
 	p.config.Ledger.Close()
 	p.state.close()

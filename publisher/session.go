@@ -3,6 +3,7 @@ package publisher
 import (
 	"context"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/publishercore"
 	"github.com/streamjury/streamjury/internal/relayclient"
+	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
@@ -23,19 +25,47 @@ const maxWriteSize = 64 << 10
 type session struct {
 	link       *link
 	connection *relayclient.Connection
-	needsPing  atomic.Bool
+	// socket is nil when writes to connection block.
+	socket    *transport.BacklogConn
+	needsPing atomic.Bool
 	// hasRelayTime belongs to the reader.
 	hasRelayTime bool
+
+	// writeMutex is held during each write, and guards the next three fields.
+	writeMutex sync.Mutex
+	buffer     []byte
+	// The streams of turns, from turnIndex on, are written before those that the link has scheduled since.
+	turns     []*stream
+	turnIndex int
 
 	mutex    sync.Mutex
 	liveness publishercore.Liveness
 }
 
-func runSession(ctx context.Context, link *link, connection *relayclient.Connection) error {
-	s := &session{link: link, connection: connection}
+func dialSession(ctx context.Context, link *link) (_ *session, err error) {
+	s := &session{link: link}
+	s.connection, err = relayclient.Dial(ctx, func(ctx context.Context, network, address string) (net.Conn, error) {
+		socket, err := transport.ResolveDial(link.publisher.config.Dial)(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		if s.socket = transport.NewBacklogConn(socket); s.socket != nil {
+			return s.socket, nil
+		}
+		return socket, nil
+	}, link.endpoint, link.publisher.certificate)
+	return s, err
+}
+
+func (s *session) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	defer connection.Close()
-	defer context.AfterFunc(ctx, connection.Close)()
+	defer s.connection.Close()
+	defer context.AfterFunc(ctx, s.connection.Close)()
+	if s.socket != nil {
+		s.link.nonblocking.Store(s)
+		defer s.link.nonblocking.Store(nil)
+		defer s.writeMutex.Lock() // It stays locked, so that the batcher takes no frames of the next session for this one.
+	}
 	group.Go(s.readFrames)
 	group.Go(func() error { return s.writeFrames(ctx) })
 	group.Go(func() error { return s.watchLiveness(ctx) })
@@ -62,57 +92,86 @@ func (s *session) watchLiveness(ctx context.Context) error {
 	}
 }
 
-// writeFrames gives each scheduled stream one turn in each round.
 func (s *session) writeFrames(ctx context.Context) error {
-	var (
-		buffer  []byte
-		streams []*stream
-		attach  apiv1.Attach
-	)
 	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-s.link.wake:
 		}
-		streams = s.link.takeScheduled(streams)
-		for _, stream := range streams {
-			var requests publishercore.Requests
-			s.link.applyEvent(stream, func(now time.Time) { buffer, requests = stream.core.AppendFrames(now, s.link.relayID, buffer) })
-			if requests.Attach {
-				attach.StreamIds = append(attach.StreamIds, uint32(stream.id))
-			}
-			if requests.Ping {
-				s.needsPing.Store(true)
-			}
-			if len(buffer) >= maxWriteSize || len(attach.StreamIds) == wire.MaxStreamsPerAttach {
-				if err := s.flushBuffer(&buffer, &attach); err != nil {
-					return err
-				}
-			}
-		}
-		if err := s.flushBuffer(&buffer, &attach); err != nil {
+		if err := s.completeWrite(s.writeScheduledLocked); err != nil {
 			return err
 		}
 	}
 }
 
-// flushBuffer writes and empties buffer and attach.
-func (s *session) flushBuffer(buffer *[]byte, attach *apiv1.Attach) error {
-	frames := *buffer
-	if len(attach.StreamIds) > 0 {
-		frames = append(frames, wire.EncodeControl(wire.TypeAttach, attach)...)
+// completeWrite calls writeLocked, and blocks until the kernel has taken everything.
+func (s *session) completeWrite(writeLocked func() error) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if err := writeLocked(); err != nil || s.socket == nil {
+		return err
+	}
+	return s.socket.Drain()
+}
+
+func (s *session) tryWriteScheduled() (isComplete bool) {
+	if !s.writeMutex.TryLock() {
+		return false
+	}
+	defer s.writeMutex.Unlock()
+	if s.socket.HasBacklog() {
+		return false
+	}
+	if err := s.writeScheduledLocked(); err != nil {
+		s.connection.Close() // The reader then ends the session.
+	}
+	return !s.socket.HasBacklog()
+}
+
+// writeScheduledLocked makes one write, in which the scheduled streams take turns. It wakes the writer for the rest.
+func (s *session) writeScheduledLocked() error {
+	var attachedIDs []uint32
+	frames := s.buffer[:0]
+	for stream := s.takeTurnLocked(); stream != nil; stream = s.takeTurnLocked() {
+		var requests publishercore.Requests
+		s.link.applyEvent(stream, func(now time.Time) { frames, requests = stream.core.AppendFrames(now, s.link.relayID, frames) })
+		if requests.Attach {
+			attachedIDs = append(attachedIDs, uint32(stream.id))
+		}
+		if requests.Ping {
+			s.needsPing.Store(true)
+		}
+		if len(frames) >= maxWriteSize || len(attachedIDs) == wire.MaxStreamsPerAttach {
+			s.link.wakeWriter()
+			break
+		}
+	}
+	if len(attachedIDs) > 0 {
+		frames = append(frames, wire.EncodeControl(wire.TypeAttach, &apiv1.Attach{StreamIds: attachedIDs})...)
 	}
 	if s.needsPing.Swap(false) {
 		frames = append(frames, wire.EncodeControl(wire.TypePing, new(apiv1.Ping))...)
 	}
-	if *buffer, attach.StreamIds = frames[:0], nil; len(frames) == 0 {
+	if s.buffer = frames; len(frames) == 0 {
 		return nil
 	}
 	s.mutex.Lock()
 	s.liveness.RecordWrite(time.Now())
 	s.mutex.Unlock()
 	return s.connection.WriteFrames(frames)
+}
+
+// takeTurnLocked returns nil when no stream is scheduled.
+func (s *session) takeTurnLocked() (next *stream) {
+	if s.turnIndex == len(s.turns) {
+		s.turns, s.turnIndex = s.link.takeScheduled(s.turns), 0
+	}
+	if s.turnIndex < len(s.turns) {
+		next, s.turns[s.turnIndex] = s.turns[s.turnIndex], nil
+		s.turnIndex++
+	}
+	return next
 }
 
 func (s *session) readFrames() error {
@@ -128,7 +187,7 @@ func (s *session) readFrames() error {
 		case wire.TypeAck:
 			err = s.handleAck(frame)
 		case wire.TypePing:
-			err = s.connection.AnswerPing(frame)
+			err = s.completeWrite(func() error { return s.connection.AnswerPing(frame) })
 		case wire.TypePong:
 		default:
 			err = fmt.Errorf("%w: unexpected type %d on a publisher link", wire.ErrMalformedFrame, frame.Type())

@@ -24,6 +24,8 @@ type stream struct {
 	timer *time.Timer
 	// timerDeadline is zero while the timer is not set.
 	timerDeadline time.Time
+	// awaitsRound is true while the batcher lists the stream.
+	awaitsRound bool
 	// progress, when not nil, is closed at the core's next progress.
 	progress chan struct{}
 }
@@ -34,13 +36,27 @@ func (s *stream) applyEvent(event func(now time.Time)) {
 	defer s.mutex.Unlock()
 	now := time.Now()
 	event(now)
-	s.executeActionsLocked(now)
+	s.executeActionsLocked(now, (*link).wakeWriter)
 }
 
-func (s *stream) executeActionsLocked(now time.Time) {
+func (s *stream) sealBatch(startWrite func(*link)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	s.awaitsRound = false
+	s.core.SealBatch(now)
+	s.executeActionsLocked(now, startWrite)
+}
+
+func (s *stream) executeActionsLocked(now time.Time, startWrite func(*link)) {
 	actions := s.core.TakeActions()
 	for _, relay := range actions.Writable {
 		s.links[relay].scheduleStream(s)
+		startWrite(s.links[relay])
+	}
+	if actions.HasOpenedBatch && !s.awaitsRound {
+		s.awaitsRound = true
+		s.publisher.batcher.addStream(now, s)
 	}
 	if actions.HasProgress && s.progress != nil {
 		close(s.progress)
@@ -89,7 +105,7 @@ func (s *stream) applyAttempt(attempt func(now time.Time) bool) (progress <-chan
 	defer s.mutex.Unlock()
 	now := time.Now()
 	isDone := attempt(now)
-	if s.executeActionsLocked(now); isDone {
+	if s.executeActionsLocked(now, (*link).wakeWriter); isDone {
 		return nil
 	}
 	if s.progress == nil {

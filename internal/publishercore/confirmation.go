@@ -62,7 +62,7 @@ func (s *Stream) updateConfirmation(now time.Time) {
 // RequestConfirmation sends the open batch, asks the relays to acknowledge at once, and returns the last message
 // published, or 0.
 func (s *Stream) RequestConfirmation(now time.Time) protocol.Sequence {
-	s.sealBatch(now)
+	s.SealBatch(now)
 	s.confirmation.requested = s.confirmation.published
 	for _, feed := range s.feeds {
 		s.scheduleFeed(feed)

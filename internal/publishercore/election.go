@@ -187,7 +187,7 @@ func (s *Stream) retractCertainty(now time.Time) {
 
 // startNextRun continues the stream in a higher generation, without a claim.
 func (s *Stream) startNextRun(now time.Time, generation wire.Generation, isPreviousUncertain bool) {
-	s.sealBatch(now)
+	s.SealBatch(now)
 	next := s.signer.GetNextHeader()
 	s.startRun(now, generation, next.Previous, next.IsPreviousUncertain || isPreviousUncertain)
 }

@@ -46,8 +46,6 @@ type Config struct {
 	// LastGeneration is the stream's last run that the publisher's disk records, or 0. No number of relays can hide it.
 	LastGeneration wire.Generation
 	EpochLength    time.Duration
-	// BatchInterval is the least time between two batches that are not full.
-	BatchInterval time.Duration
 	// Budget is shared by all streams of a publisher.
 	Budget *Budget
 	// GetNetworkTime dates frames and selects payload keys. No timeout depends on it.
@@ -72,6 +70,8 @@ type Route struct {
 type Actions struct {
 	// Writable lists the relays for which the driver must call AppendFrames once their connection can take a write.
 	Writable []protocol.RelayID
+	// HasOpenedBatch means that the driver must call SealBatch in the next round of its Cadence.
+	HasOpenedBatch bool
 	// HasProgress means that a call which returned ErrWouldBlock may now succeed.
 	HasProgress bool
 	// StartedGeneration, when not 0, is to be saved as a lower bound for later runs.
@@ -96,8 +96,9 @@ type Stream struct {
 	// maxRunLength is wire.MaxRunLength; tests lower it.
 	maxRunLength int
 
-	builder     wire.BatchBuilder
-	nextBatchAt time.Time
+	builder wire.BatchBuilder
+	// sealedAt is the network time of the last batch.
+	sealedAt time.Time
 	// burstLength counts the latest batches that followed each other within wire.BurstInterval.
 	burstLength int
 	keyID       payloadkey.ID
@@ -160,15 +161,13 @@ func (s *Stream) Publish(now time.Time, subject string, payload []byte) (protoco
 	if sequence := s.getNextSequence(); sequence-wire.GetGeneration(sequence).GetFirstSequence() == protocol.Sequence(s.maxRunLength) {
 		s.startNextRun(now, s.getGeneration()+1, false)
 	} else if !s.builder.HasCapacity(size) {
-		s.sealBatch(now)
+		s.SealBatch(now)
 	}
 	sequence := s.getNextSequence()
 	s.builder.AddMessage(subject, payload)
 	s.confirmation.recordMessage(now, sequence)
 	s.pacer.recordMessage(now, size, s.route.DeclaredRate)
-	if !now.Before(s.nextBatchAt) {
-		s.sealBatch(now)
-	}
+	s.actions.HasOpenedBatch = s.actions.HasOpenedBatch || s.builder.GetMessageCount() == 1
 	return sequence, nil
 }
 
@@ -176,7 +175,8 @@ func (s *Stream) getNextSequence() protocol.Sequence {
 	return s.signer.GetNextHeader().FirstSequence + protocol.Sequence(s.builder.GetMessageCount())
 }
 
-func (s *Stream) sealBatch(now time.Time) {
+// SealBatch signs and sends the open batch, if there is one.
+func (s *Stream) SealBatch(now time.Time) {
 	if s.builder.GetMessageCount() == 0 {
 		return
 	}
@@ -187,10 +187,10 @@ func (s *Stream) sealBatch(now time.Time) {
 	frame := s.signer.SignBatch(&s.builder, networkTime, s.keyID, s.key)
 	s.history.appendBatch(now, frame, s.confirmation.published)
 	s.averagePacer.recordBatch(now, len(frame))
-	if s.burstLength++; now.Sub(s.nextBatchAt) > wire.BurstInterval {
+	if s.burstLength++; networkTime.Round(0).Sub(s.sealedAt) > wire.BurstInterval {
 		s.burstLength = 1
 	}
-	s.statement, s.heartbeatAt, s.nextBatchAt = nil, now.Add(wire.GetHeartbeatInterval(s.config.EpochLength)), now.Add(s.config.BatchInterval)
+	s.statement, s.heartbeatAt, s.sealedAt = nil, now.Add(wire.GetHeartbeatInterval(s.config.EpochLength)), networkTime
 	if s.burstLength >= wire.BurstBatchCount {
 		s.heartbeatAt = now.Add(wire.BurstInterval)
 	}
@@ -222,8 +222,6 @@ func (s *Stream) GetDeadline() time.Time {
 		return time.Time{}
 	case s.phase == phaseClaiming && !s.election.runAt.IsZero():
 		return s.election.runAt
-	case s.builder.GetMessageCount() > 0:
-		return s.nextBatchAt
 	case s.phase != phaseRunning || s.hasBackpressure || s.history.isFull() || s.history.getSize() > wire.MaxBatchSize || s.countFeeds((*feed).isAwaitingAttach) > 0:
 		return s.maintainedAt.Add(maintenanceInterval)
 	}
@@ -239,11 +237,11 @@ func (s *Stream) Tick(now time.Time) {
 	if s.phase == phaseStopped {
 		return
 	}
-	if !now.Before(s.nextBatchAt) {
-		s.sealBatch(now)
+	if !now.Before(s.heartbeatAt) {
+		s.SealBatch(now)
 	}
 	s.advanceElection(now)
-	if s.phase == phaseRunning && s.builder.GetMessageCount() == 0 && !now.Before(s.heartbeatAt) {
+	if s.phase == phaseRunning && !now.Before(s.heartbeatAt) {
 		s.builder = wire.BatchBuilder{} // An idle stream keeps no buffer.
 		s.broadcastStatement(now, nil)
 	}
@@ -275,7 +273,7 @@ func (s *Stream) End(now time.Time, cause error) {
 		if s.phase == phaseClaiming && s.election.isCertain && s.countFeeds(func(feed *feed) bool { return feed.isWitness }) < len(s.feeds) {
 			s.retractCertainty(now)
 		}
-		s.sealBatch(now)
+		s.SealBatch(now)
 		s.phase, s.stopCause = phaseEnding, cause
 		s.broadcastStatement(now, s.signer.SignRunEnd(s.config.GetNetworkTime()))
 		s.actions.HasProgress = true

@@ -29,7 +29,9 @@ func newPayloads(count, size int) []string {
 func TestIdleStreamSendsAtOnceAndBusyStreamAtTheInterval(t *testing.T) {
 	w := newWorld(t)
 	p := w.startPublisher()
-	p.publishAll("a", "b", "c")
+	p.publishAll("a")
+	p.runDueRound()
+	p.publishAll("b", "c")
 	w.advanceTime(stepDuration)
 	require.Equal(t, []string{"a"}, w.readStream(0, wire.Position{}))
 	w.advanceTime(batchInterval - stepDuration)
@@ -310,7 +312,9 @@ func BenchmarkPublish(b *testing.B) {
 			w := newWorld(b)
 			p, payload, buffer := w.startPublisher(), make([]byte, 200), []byte(nil)
 			for b.Loop() {
-				w.now = w.now.Add(batchInterval/time.Duration(batchSize) + 1)
+				if p.builder.GetMessageCount() == batchSize {
+					p.SealBatch(w.now)
+				}
 				if _, err := p.Publish(w.now, "eq.AAPL", payload); err != nil {
 					b.Fatal(err)
 				}

@@ -90,6 +90,9 @@ type testPublisher struct {
 	world    *world
 	links    [relayCount]modelLink
 	warnings []error
+	cadence  Cadence
+	// roundAt is zero while no round is scheduled.
+	roundAt time.Time
 }
 
 func newWorld(t require.TestingT) *world { return &world{t: t, now: time.Unix(1_800_000_000, 0)} }
@@ -102,14 +105,14 @@ func (w *world) addPublisher(configure func(*Config, *Route), relays ...int) *te
 	require.NoError(w.t, err)
 	route := Route{Relays: []protocol.RelayID{1, 2, 3, 4, 5}, Secret: secret}
 	config := Config{
-		Key: publisherKey, RunID: wire.RunID(len(w.publishers) + 1), EpochLength: epochLength, BatchInterval: batchInterval,
+		Key: publisherKey, RunID: wire.RunID(len(w.publishers) + 1), EpochLength: epochLength,
 		Budget: NewBudget(128 << 20), GetNetworkTime: func() time.Time { return w.now },
 		IsTimeCorroborated: func() bool { return true }, GetSharedTime: func() (time.Time, bool) { return w.now, w.isTimeShared },
 	}
 	if configure != nil {
 		configure(&config, &route)
 	}
-	p := &testPublisher{Stream: NewStream(w.now, config, route), world: w}
+	p := &testPublisher{Stream: NewStream(w.now, config, route), world: w, cadence: Cadence{Interval: batchInterval}}
 	w.publishers = append(w.publishers, p)
 	p.disconnectRelays(0, 1, 2, 3, 4)
 	p.connectRelays(relays...)
@@ -138,8 +141,12 @@ func (w *world) restartRelays(relays ...int) {
 
 func (w *world) advanceTime(duration time.Duration) {
 	for end := w.now.Add(duration); w.now.Before(end); {
+		for _, p := range w.publishers {
+			p.runDueRound()
+		}
 		w.now = w.now.Add(stepDuration)
 		for _, p := range w.publishers {
+			p.runDueRound()
 			if deadline := p.GetDeadline(); !deadline.IsZero() && !w.now.Before(deadline) {
 				p.Tick(w.now)
 			}
@@ -190,8 +197,18 @@ func (w *world) listFrames(relay int, frameType wire.FrameType) []wire.Frame {
 	return slices.DeleteFunc(slices.Clone(w.relays[relay].frames), func(frame wire.Frame) bool { return frame.Type() != frameType })
 }
 
+func (p *testPublisher) runDueRound() {
+	if p.takeActions(); !p.roundAt.IsZero() && !p.world.now.Before(p.roundAt) {
+		p.roundAt = time.Time{}
+		p.SealBatch(p.world.now)
+	}
+}
+
 func (p *testPublisher) takeActions() {
 	actions := p.TakeActions()
+	if actions.HasOpenedBatch && p.roundAt.IsZero() {
+		p.roundAt = p.world.now.Add(p.cadence.ScheduleRound(p.world.now))
+	}
 	p.warnings = append(p.warnings, actions.Warnings...)
 	for _, relay := range actions.Writable {
 		p.links[relay-1].isWritable = true
