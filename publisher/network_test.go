@@ -22,6 +22,7 @@ import (
 	"github.com/streamjury/streamjury/internal/relayclient"
 	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/wire/wiretest"
 	"github.com/streamjury/streamjury/publisher"
 )
 
@@ -150,7 +151,7 @@ func (f *testFeed) expectMessages(expected ...string) {
 			actual = append(actual, "<"+continuity.String()+">")
 		}
 		_, key := f.deriveKey(header)
-		messages, err := new(wire.Decrypter).DecryptBatch(nil, frame, key)
+		messages, err := wiretest.DecryptBatch(frame, key)
 		require.NoError(f.t, err)
 		for _, message := range messages {
 			actual = append(actual, message.Subject+string(message.Payload))

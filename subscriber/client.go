@@ -5,6 +5,7 @@
 package subscriber
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,10 +13,15 @@ import (
 	"net"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/streamjury/streamjury/internal/issuerclient"
 	"github.com/streamjury/streamjury/internal/subscribercore"
 	"github.com/streamjury/streamjury/internal/wire"
 )
+
+// verifierCacheSize bounds the streams for which later subscriptions share the signature checks of earlier ones.
+const verifierCacheSize = 1 << 16
 
 // Config holds a Client's options. The zero value is valid.
 type Config struct {
@@ -29,10 +35,10 @@ type Config struct {
 
 // Client shares issuer connections and signature checks among subscriptions. It is safe for concurrent use.
 type Client struct {
-	config     Config
-	issuers    *issuerclient.Pool
-	signatures *signatureCache
-	dials      *dialGate
+	config    Config
+	issuers   *issuerclient.Pool
+	verifiers *lru.Cache[streamKeys, *wire.SharedVerifier]
+	dials     *dialGate
 }
 
 // NewClient returns a Client. It opens no connection.
@@ -40,7 +46,15 @@ func NewClient(config Config) *Client {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	return &Client{config: config, issuers: issuerclient.NewPool(config.Dial), signatures: newSignatureCache(), dials: newDialGate()}
+	verifiers, _ := lru.New[streamKeys, *wire.SharedVerifier](verifierCacheSize) // It fails only for a size below 1.
+	return &Client{config: config, issuers: issuerclient.NewPool(config.Dial), verifiers: verifiers, dials: newDialGate()}
+}
+
+func (c *Client) getVerifier(granted *grant) *wire.SharedVerifier {
+	stream, keys := granted.stream, granted.keys
+	created := wire.NewSharedVerifier(wire.NewVerifier(stream.Network, stream.Scope, stream.ID, keys.publisher, keys.previousPublisher))
+	existing, _, _ := c.verifiers.PeekOrAdd(keys, created)
+	return cmp.Or(existing, created)
 }
 
 // Request describes one subscription.

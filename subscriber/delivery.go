@@ -91,21 +91,27 @@ func (q *deliveryQueue) removeFirst() {
 type batchReader struct {
 	patterns    []wire.Pattern
 	decrypter   wire.Decrypter
-	messages    []wire.Message
-	index       int
+	messages    wire.Messages
+	after       Sequence
 	publishedAt time.Time
 	relay       RelayID
 }
 
 func (r *batchReader) openBatch(batch delivery) (err error) {
-	r.index, r.publishedAt, r.relay = 0, batch.header.GetPublishTime(), batch.relay
-	if r.messages, err = r.decrypter.DecryptBatch(r.messages[:0], batch.frame, batch.key); err != nil {
+	r.after, r.publishedAt, r.relay = batch.after, batch.header.GetPublishTime(), batch.relay
+	if r.messages, err = r.decrypter.DecryptBatch(batch.frame, batch.key); err != nil {
 		return newUnreadableGap(batch, err)
 	}
-	r.messages = slices.DeleteFunc(r.messages, func(message wire.Message) bool {
-		return message.Sequence <= batch.after || !slices.ContainsFunc(r.patterns, func(pattern wire.Pattern) bool { return pattern.Matches(message.Subject) })
-	})
 	return nil
+}
+
+func (r *batchReader) takeMessage() (_ Message, exists bool) {
+	for next, exists := r.messages.TakeMessage(); exists; next, exists = r.messages.TakeMessage() {
+		if next.Sequence > r.after && slices.ContainsFunc(r.patterns, func(pattern wire.Pattern) bool { return pattern.Matches(next.Subject) }) {
+			return Message{Sequence: next.Sequence, PublishedAt: r.publishedAt, Subject: next.Subject, Payload: next.Payload, Relay: r.relay}, true
+		}
+	}
+	return Message{}, false
 }
 
 func newUnreadableGap(batch delivery, cause error) *GapError {
@@ -116,10 +122,8 @@ func newUnreadableGap(batch delivery, cause error) *GapError {
 // nothing else. Any other error is final. While Next waits, GetStatus says why.
 func (s *Subscription) Next(ctx context.Context) (Message, error) {
 	for reader := &s.reader; !s.isClosed.Load(); {
-		if reader.index < len(reader.messages) {
-			next := reader.messages[reader.index]
-			reader.index++
-			return Message{Sequence: next.Sequence, PublishedAt: reader.publishedAt, Subject: next.Subject, Payload: next.Payload, Relay: reader.relay}, nil
+		if message, exists := reader.takeMessage(); exists {
+			return message, nil
 		}
 		batch, exists, err := s.takeBatch()
 		if exists {
@@ -143,7 +147,7 @@ func (s *Subscription) takeBatch() (batch delivery, exists bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.queue.deliveries) == 0 {
-		if s.lifetime.Err() != nil {
+		if s.hasEnded {
 			err = s.endErr
 		}
 		return batch, false, err
@@ -177,7 +181,7 @@ func (s *Subscription) awaitKeyLocked(id payloadkey.ID) bool {
 	if queue.missingKey != id {
 		queue.missingKey, queue.missingKeySince = id, s.getTime()
 	}
-	queue.isAwaitingKey = s.lifetime.Err() == nil && s.grant.receivedAt.Sub(queue.missingKeySince) < payloadKeyTimeout
+	queue.isAwaitingKey = !s.hasEnded && s.grant.receivedAt.Sub(queue.missingKeySince) < payloadKeyTimeout
 	s.refreshGrantLocked(true)
 	s.watchStateLocked()
 	return queue.isAwaitingKey

@@ -13,12 +13,26 @@ import (
 	"github.com/streamjury/streamjury/internal/ticket"
 )
 
+// streamKeys is everything that decides whether a frame verifies.
+type streamKeys struct {
+	scope                        protocol.StreamScope
+	publisher, previousPublisher identity.PublicKey
+}
+
+type payloadKey struct {
+	id  payloadkey.ID
+	key payloadkey.Key
+}
+
 // grant is an issuer's Grant, which package issuerclient has validated.
 type grant struct {
+	// Grant lacks the payload keys and the relays. The next two fields hold them in a third of the memory.
 	*apiv1.Grant
-	stream      ticket.Stream
-	keys        streamKeys
-	epochLength time.Duration
+	payloadKeys   []payloadKey
+	encodedRelays []byte
+	stream        ticket.Stream
+	keys          streamKeys
+	epochLength   time.Duration
 	// receivedAt is on the subscription's clock, and clockOffset is network time minus that clock.
 	receivedAt  time.Time
 	clockOffset time.Duration
@@ -27,12 +41,20 @@ type grant struct {
 func newGrant(message *apiv1.Grant, now time.Time) *grant {
 	network, _ := protocol.NewHash(message.GetNetworkId())
 	g := &grant{
-		Grant: message, stream: ticket.NewStream(network, message.GetRoute()), epochLength: protocol.GetEpochLength(message),
+		Grant: message.CloneVT(), stream: ticket.NewStream(network, message.GetRoute()), epochLength: protocol.GetEpochLength(message),
 		receivedAt: now, clockOffset: time.UnixMilli(message.GetTimeMs()).Sub(now),
 	}
 	g.keys.scope = g.stream.Scope
 	g.keys.publisher, _ = identity.NewPublicKey(message.GetRoute().GetPublisherKey())
 	g.keys.previousPublisher, _ = identity.NewPublicKey(message.GetRoute().GetPreviousPublisherKey()) // It may be absent.
+	g.payloadKeys = make([]payloadKey, 0, len(g.PayloadKeys))
+	for _, granted := range g.PayloadKeys {
+		if len(granted.GetKey()) == payloadkey.KeySize {
+			g.payloadKeys = append(g.payloadKeys, payloadKey{payloadkey.ID(granted.GetId()), payloadkey.Key(granted.GetKey())})
+		}
+	}
+	g.encodedRelays, _ = (&apiv1.StreamRoute{Relays: g.Route.Relays}).MarshalVT() // Decoded fields always marshal.
+	g.PayloadKeys, g.Route.Relays = nil, nil
 	return g
 }
 
@@ -51,8 +73,15 @@ func (g *grant) getReserveTime() time.Time {
 	return g.convertTime((g.GetRenewAtMs() + g.GetTicket().GetExpiresAtMs()) / 2)
 }
 
+// listRelays returns an endpoint for each position.
+func (g *grant) listRelays() []*apiv1.RelayEndpoint {
+	var route apiv1.StreamRoute
+	_ = route.UnmarshalVT(g.encodedRelays) // newGrant has encoded it.
+	return route.Relays
+}
+
 func (g *grant) findRelay(id RelayID) *apiv1.RelayEndpoint {
-	for _, relay := range g.GetRoute().GetRelays() {
+	for _, relay := range g.listRelays() {
 		if RelayID(relay.GetRelayId()) == id {
 			return relay
 		}
@@ -61,9 +90,9 @@ func (g *grant) findRelay(id RelayID) *apiv1.RelayEndpoint {
 }
 
 func (g *grant) findPayloadKey(id payloadkey.ID) (payloadkey.Key, bool) {
-	for _, key := range g.GetPayloadKeys() {
-		if payloadkey.ID(key.GetId()) == id && len(key.GetKey()) == payloadkey.KeySize {
-			return payloadkey.Key(key.GetKey()), true
+	for _, granted := range g.payloadKeys {
+		if granted.id == id {
+			return granted.key, true
 		}
 	}
 	return payloadkey.Key{}, false
@@ -71,12 +100,11 @@ func (g *grant) findPayloadKey(id payloadkey.ID) (payloadkey.Key, bool) {
 
 // inheritPayloadKeys adds the keys of a replaced secret, which the issuer may no longer have, for the hours that g covers.
 func (g *grant) inheritPayloadKeys(previous *grant) {
-	granted := g.GetPayloadKeys()
-	for _, old := range previous.GetPayloadKeys() {
-		id := payloadkey.ID(old.GetId())
-		coversHour := slices.ContainsFunc(granted, func(key *apiv1.PayloadKey) bool { return payloadkey.ID(key.GetId()).GetHour() == id.GetHour() })
-		if _, exists := g.findPayloadKey(id); coversHour && !exists {
-			g.PayloadKeys = append(g.PayloadKeys, old)
+	granted := g.payloadKeys
+	for _, old := range previous.payloadKeys {
+		coversHour := slices.ContainsFunc(granted, func(key payloadKey) bool { return key.id.GetHour() == old.id.GetHour() })
+		if _, exists := g.findPayloadKey(old.id); coversHour && !exists {
+			g.payloadKeys = append(g.payloadKeys, old)
 		}
 	}
 }
@@ -87,7 +115,6 @@ func (g *grant) inheritTicket(previous *grant) bool {
 	if g.GetTimeMs() >= previous.GetRenewAtMs() || g.GetTicket().GetSlot() != previous.GetTicket().GetSlot() || !slices.Equal(g.stream.ServiceKeys, previous.stream.ServiceKeys) {
 		return false
 	}
-	g.Grant = g.CloneVT() // The issuer session shares the message.
 	g.ReserveTicket, g.RenewAtMs = cmp.Or(g.GetReserveTicket(), g.GetTicket()), min(g.GetRenewAtMs(), previous.GetRenewAtMs())
 	g.Ticket, g.ReportRight = previous.GetTicket(), previous.GetReportRight()
 	return true
@@ -99,7 +126,7 @@ func (g *grant) hasSameKeys(other *grant) bool {
 
 // newCoreRoute takes the grant that g replaces, or nil.
 func (g *grant) newCoreRoute(previous *grant, request Request) *subscribercore.Route {
-	endpoints := g.GetRoute().GetRelays()
+	endpoints := g.listRelays()
 	route := &subscribercore.Route{
 		Timing: subscribercore.Timing{
 			EpochLength: g.epochLength, Deadline: time.Duration(g.GetRoute().GetDeadlineMs()) * time.Millisecond,

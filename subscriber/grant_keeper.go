@@ -30,8 +30,9 @@ type renewalState struct {
 	attemptCount int
 	// isRefreshDue is true after a fault that a changed route or key would explain.
 	isRefreshDue, isUrgent bool
-	wake                   signal
-	reserveTimer           *time.Timer
+	// timer is nil before the first grant, and has fired during a request.
+	timer        *time.Timer
+	reserveTimer *time.Timer
 }
 
 func (s *Subscription) requestGrant(ctx context.Context) (*apiv1.Grant, error) {
@@ -62,23 +63,19 @@ func (s *Subscription) requestFirstGrant(ctx context.Context) (*apiv1.Grant, err
 	}
 }
 
-// keepGrant renews the grant until the subscription ends.
-func (s *Subscription) keepGrant() {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for {
-		s.mutex.Lock()
-		timer.Reset(s.getRenewalTimeLocked().Sub(s.getTime()))
-		s.mutex.Unlock()
-		select {
-		case <-s.lifetime.Done():
-			return
-		case <-s.renewal.wake:
-		case <-timer.C:
+// scheduleRenewals renews the grant until the subscription ends. No goroutine waits meanwhile.
+func (s *Subscription) scheduleRenewals() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.hasEnded {
+		s.renewal.timer = time.AfterFunc(s.getRenewalTimeLocked().Sub(s.getTime()), func() {
 			s.applyGrant(s.requestGrant(s.lifetime))
-		}
+			s.scheduleRenewals()
+		})
 	}
 }
+
+func (r *renewalState) stopTimer() (wasScheduled bool) { return r.timer != nil && r.timer.Stop() }
 
 func (s *Subscription) getRenewalTimeLocked() time.Time {
 	renewal, limit := &s.renewal, max(s.grant.epochLength/4, time.Second)
@@ -96,7 +93,9 @@ func (s *Subscription) getRenewalTimeLocked() time.Time {
 func (s *Subscription) refreshGrantLocked(isUrgent bool) {
 	if renewal := &s.renewal; !renewal.isRefreshDue || isUrgent && !renewal.isUrgent {
 		renewal.isRefreshDue, renewal.isUrgent = true, isUrgent
-		renewal.wake.notify()
+		if renewal.stopTimer() {
+			renewal.timer.Reset(s.getRenewalTimeLocked().Sub(s.getTime()))
+		}
 	}
 }
 
@@ -104,7 +103,7 @@ func (s *Subscription) refreshGrantLocked(isUrgent bool) {
 func (s *Subscription) applyGrant(message *apiv1.Grant, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.lifetime.Err() != nil {
+	if s.hasEnded {
 		return
 	}
 	now := s.getTime()
@@ -142,7 +141,7 @@ func (s *Subscription) replaceGrantLocked(next *grant) {
 		s.showTicketLocked(next.GetTicket())
 	}
 	if previous == nil && s.request.AfterSequence == 0 {
-		s.series.Tickets = append(next.GetLimitedTickets(), next.GetTicket())
+		s.series.Tickets, next.LimitedTickets = append(next.GetLimitedTickets(), next.GetTicket()), nil
 		s.ticket = s.series.GetTicket()
 	}
 	renewal.reserveTimer.Reset(next.getReserveTime().Sub(next.receivedAt))

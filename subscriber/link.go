@@ -59,7 +59,8 @@ func (s *Subscription) executeOnLinkLocked(action *subscribercore.Action) {
 
 func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode) *link {
 	opened := &link{relay: relay, dialedAt: s.getTime()}
-	handshake, endHandshake := context.WithCancel(s.lifetime)
+	// The core closes every link before it ends, and the last event of each ends its handshake.
+	handshake, endHandshake := context.WithCancel(context.Background())
 	var handshakeStartedAt time.Time // Only the link's goroutine uses it.
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		if err := s.waitForDialSlot(ctx, handshake, opened, address); err != nil {
@@ -68,9 +69,9 @@ func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode) *
 		handshakeStartedAt = time.Now()
 		return transport.ResolveDial(s.client.config.Dial)(ctx, network, address)
 	}
-	opened.Link = relaylink.Open(s.lifetime, relaylink.Config{
+	opened.Link = relaylink.Open(context.Background(), relaylink.Config{
 		Dial: dial, Relay: s.grant.findRelay(relay), UseWebSocket: s.request.UseWebSocket, RunProof: s.highestRun.proof,
-		Network: s.grant.stream.Network, Key: s.key, Ticket: s.getTicketLocked(relay), Mode: mode, Verifier: s.client.signatures.getVerifier(s.grant.stream, s.grant.keys),
+		Network: s.grant.stream.Network, Key: s.key, Ticket: s.getTicketLocked(relay), Mode: mode, Verifier: s.client.getVerifier(s.grant),
 		AnswerProbe: func(nonce []byte) *apiv1.Receipt { return s.answerProbe(relay, nonce) },
 		HandleEvent: func(event subscribercore.LinkEvent) {
 			if event.Kind == subscribercore.LinkAck && handshake.Err() == nil {
@@ -142,7 +143,7 @@ func (s *Subscription) handleFaultLocked(source *link, fault subscribercore.Faul
 		s.showTicketLocked(s.grant.GetReserveTicket())
 	}
 	// When no relay serves the subscription, the likely cause is a new route, ticket key or publisher key.
-	isBackupInvalid := fault != subscribercore.FaultDisconnected && (source.relay != s.stats.PrimaryRelay || len(s.grant.GetRoute().GetRelays()) == 1)
+	isBackupInvalid := fault != subscribercore.FaultDisconnected && (source.relay != s.stats.PrimaryRelay || len(s.grant.listRelays()) == 1)
 	status := s.core.GetStatus()
 	isRouteStale := isRefusal && refusal.Code == apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED && status != subscribercore.StatusLive
 	s.refreshGrantLocked(isBackupInvalid || isRouteStale || status == subscribercore.StatusUnreachable)

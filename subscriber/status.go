@@ -55,7 +55,7 @@ func (s *Subscription) GetStatus() Status {
 
 func (s *Subscription) getStatusLocked() Status {
 	switch state := statesByCoreStatus[s.core.GetStatus()]; {
-	case s.lifetime.Err() != nil:
+	case s.hasEnded:
 		return Status{State: StateEnded, Cause: s.endErr}
 	case s.queue.isAwaitingKey:
 		return Status{State: StateAwaitingKey, Cause: s.renewal.err}

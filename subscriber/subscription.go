@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/issuerclient"
@@ -41,12 +43,13 @@ type Subscription struct {
 	reader batchReader
 
 	// mutex guards the following fields. Whichever goroutine has an event steps the core and executes its actions.
-	mutex   sync.Mutex
-	core    *subscribercore.Subscription
-	timer   *time.Timer
-	timerAt time.Time
-	grant   *grant
-	ticket  *apiv1.Ticket
+	mutex    sync.Mutex
+	hasEnded bool
+	core     *subscribercore.Subscription
+	timer    *time.Timer
+	timerAt  time.Time
+	grant    *grant
+	ticket   *apiv1.Ticket
 	// series holds the tickets that the primary is shown before that of the first grant.
 	series     ticket.Series
 	renewal    renewalState
@@ -81,7 +84,7 @@ func newSubscription(client *Client, request Request, mode subscribercore.Mode, 
 	s.issuer = client.issuers.NewSession(request.Source.IssuerAddress, request.Source.ServiceKey, request.Source.StreamName, s.key)
 	s.issuer.UsesWebSocket = request.UseWebSocket
 	s.receipts = newReceiptSender(s.submitReceipt)
-	s.queue.wake, s.queue.resumed.L, s.renewal.wake = make(signal, 1), &s.mutex, make(signal, 1)
+	s.queue.wake, s.queue.resumed.L = make(signal, 1), &s.mutex
 	s.timer, s.renewal.reserveTimer, s.statusLog.timer = newIdleTimer(s.handleTimer), newIdleTimer(s.showDueReserveTicket), newIdleTimer(s.logStatus)
 	return s
 }
@@ -90,12 +93,19 @@ func newSubscription(client *Client, request Request, mode subscribercore.Mode, 
 func (s *Subscription) getTime() time.Time { return time.Unix(0, 0).Add(time.Since(s.createdAt)) }
 
 func (s *Subscription) start(ctx context.Context) error {
-	message, err := s.requestFirstGrant(ctx)
-	if err != nil {
+	// The request would grow the stack of the caller, which goes on to wait in Next.
+	var request errgroup.Group
+	request.Go(func() error {
+		message, err := s.requestFirstGrant(ctx)
+		if err == nil {
+			s.applyGrant(message, nil)
+			s.scheduleRenewals()
+		}
+		return err
+	})
+	if err := request.Wait(); err != nil {
 		return err
 	}
-	s.applyGrant(message, nil)
-	go s.keepGrant()
 	select {
 	case <-s.started:
 		return nil
@@ -146,8 +156,9 @@ func (s *Subscription) executeLocked(action *subscribercore.Action) {
 	case subscribercore.ActionClaim:
 		s.drawReceiptLocked(action.Relay, action.Claim)
 	case subscribercore.ActionEnd:
-		s.endErr = cmp.Or(s.endErr, ErrClosed)
+		s.endErr, s.hasEnded = cmp.Or(s.endErr, ErrClosed), true
 		s.cancel()
+		s.renewal.stopTimer()
 		for _, timer := range []*time.Timer{s.timer, s.renewal.reserveTimer, s.statusLog.timer} {
 			timer.Stop()
 		}

@@ -74,7 +74,7 @@ func TestExpiryDuringIssuerOutageIsExplainedAndCostsFewDials(t *testing.T) {
 	f := newFixture(t)
 	f.message.ReserveTicket = nil
 	f.applyGrant(f.message, nil)
-	go f.keepGrant()
+	f.scheduleRenewals()
 	require.Eventually(t, func() bool { return f.GetStats().Dials > 6 }, time.Minute, 10*time.Millisecond)
 	require.Greater(t, time.Since(f.createdAt), ticketLifetime+time.Second)
 	status := f.GetStatus()

@@ -39,8 +39,16 @@ type Session struct {
 // sessionState is what the latest grant established.
 type sessionState struct {
 	issuer Issuer
-	grant  *apiv1.Grant
 	stream ticket.Stream
+	// ticket is nil before the first grant.
+	ticket      *apiv1.Ticket
+	homeAddress string
+	addresses   []string
+}
+
+type validGrant struct {
+	sessionState
+	grant *apiv1.Grant
 }
 
 // NewSession opens no connection. pinnedKey is the sponsor key or the service key.
@@ -55,11 +63,10 @@ func (p *Pool) NewSession(address string, pinnedKey identity.PublicKey, streamNa
 // grant. After any other the caller may retry.
 func (s *Session) RequestGrant(ctx context.Context, token string) (*apiv1.Grant, error) {
 	state := s.state.Load()
-	route := state.grant.GetRoute()
-	addresses := slices.Concat([]string{route.GetIssuerAddress(), s.firstAddress}, route.GetIssuerAddresses())
+	addresses := slices.Concat([]string{state.homeAddress, s.firstAddress}, state.addresses)
 	exchange := grantExchange{pool: s.pool, trust: state.issuer.Trust, isTried: map[string]bool{"": true}, request: &apiv1.IssueTicketRequest{
 		StreamName: s.streamName, SubscriberKey: s.subscriberKey.Public().Bytes(), Token: token,
-		WireVersion: ticket.WireVersion, PreviousTicket: state.grant.GetTicket(), Websocket: s.UsesWebSocket,
+		WireVersion: ticket.WireVersion, PreviousTicket: state.ticket, Websocket: s.UsesWebSocket,
 	}}
 	var failures []error
 	for _, address := range addresses {
@@ -68,10 +75,10 @@ func (s *Session) RequestGrant(ctx context.Context, token string) (*apiv1.Grant,
 		}
 		next, err := exchange.requestFrom(ctx, address, false)
 		if err == nil {
-			if state.grant != nil && next.stream.Scope != state.stream.Scope {
+			if state.ticket != nil && next.stream.Scope != state.stream.Scope {
 				return nil, fmt.Errorf("%w: stream %d was closed, and name %q now belongs to stream %d", ErrUnknownStream, state.stream.ID, s.streamName, next.stream.ID)
 			}
-			s.state.Store(next)
+			s.state.Store(new(next.sessionState))
 			return next.grant, nil
 		}
 		if isRefusal(err) {
@@ -93,7 +100,7 @@ type grantExchange struct {
 }
 
 // requestFrom follows one redirect, and returns to address when the home issuer fails.
-func (e grantExchange) requestFrom(ctx context.Context, address string, refusesRedirect bool) (*sessionState, error) {
+func (e grantExchange) requestFrom(ctx context.Context, address string, refusesRedirect bool) (*validGrant, error) {
 	e.isTried[address], e.request.RefusesRedirect = true, refusesRedirect
 	response, err := Call(ctx, e.pool, Issuer{Address: address, Trust: e.trust}, apiv1connect.IssuerServiceClient.IssueTicket, e.request)
 	if err != nil {
@@ -101,7 +108,7 @@ func (e grantExchange) requestFrom(ctx context.Context, address string, refusesR
 	}
 	homeAddress := response.GetRedirectAddress()
 	if homeAddress == "" || refusesRedirect {
-		return newSessionState(address, response.GetGrant())
+		return validateGrant(address, response.GetGrant())
 	}
 	if !e.isTried[homeAddress] {
 		if state, err := e.requestFrom(ctx, homeAddress, true); err == nil || isRefusal(err) {
@@ -124,7 +131,7 @@ func classifyError(err error) error {
 	return err
 }
 
-func newSessionState(address string, grant *apiv1.Grant) (*sessionState, error) {
+func validateGrant(address string, grant *apiv1.Grant) (*validGrant, error) {
 	route := grant.GetRoute()
 	network, networkErr := protocol.NewHash(grant.GetNetworkId())
 	serviceKey, serviceErr := identity.NewPublicKey(route.GetServiceKey())
@@ -141,13 +148,16 @@ func newSessionState(address string, grant *apiv1.Grant) (*sessionState, error) 
 	sponsorKey, _ := identity.NewPublicKey(route.GetSponsorKey())
 	serial, _ := ticket.VerifyEndorsement(route.GetServiceKeyEndorsement(), sponsorKey, serviceKey)
 	trust := Trust{ServiceKey: serviceKey, SponsorKey: sponsorKey, MinSerial: serial}
-	return &sessionState{issuer: Issuer{Address: address, Trust: trust}, grant: grant, stream: stream}, nil
+	return &validGrant{grant: grant, sessionState: sessionState{
+		issuer: Issuer{Address: address, Trust: trust}, stream: stream, ticket: grant.GetTicket(),
+		homeAddress: route.GetIssuerAddress(), addresses: route.GetIssuerAddresses(),
+	}}, nil
 }
 
 // SubmitReceipt adds the ticket and the signature to receipt, and sends it to the issuer of the latest grant.
 func (s *Session) SubmitReceipt(ctx context.Context, receipt *apiv1.WithholdingReceipt) error {
 	state := s.state.Load()
-	receipt.Ticket = state.grant.GetTicket()
+	receipt.Ticket = state.ticket
 	state.stream.SignWithholdingReceipt(s.subscriberKey, receipt)
 	_, err := Call(ctx, s.pool, state.issuer, apiv1connect.IssuerServiceClient.SubmitReceipt, &apiv1.SubmitReceiptRequest{Receipt: receipt})
 	return err
@@ -156,10 +166,10 @@ func (s *Session) SubmitReceipt(ctx context.Context, receipt *apiv1.WithholdingR
 // ReleaseTicket removes the subscription from its stream's audience. Submit its last receipt first.
 func (s *Session) ReleaseTicket(ctx context.Context) error {
 	state := s.state.Load()
-	if state.grant == nil {
+	if state.ticket == nil {
 		return nil
 	}
-	held := state.grant.GetTicket()
+	held := state.ticket
 	_, err := Call(ctx, s.pool, state.issuer, apiv1connect.IssuerServiceClient.ReleaseTicket,
 		&apiv1.ReleaseTicketRequest{Ticket: held, Signature: ticket.SignRelease(s.subscriberKey, state.stream.Network, held)})
 	return err

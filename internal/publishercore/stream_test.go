@@ -14,6 +14,7 @@ import (
 	"github.com/streamjury/streamjury/internal/payloadkey"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/wire/wiretest"
 )
 
 var largePayload = strings.Repeat("x", 10_000)
@@ -300,7 +301,7 @@ func TestPayloadKeyFollowsTheHourAndTheServiceKey(t *testing.T) {
 		header, err := batches[len(batches)-1].DecodeHeader()
 		require.NoError(t, err)
 		require.Equal(t, expectedID, header.KeyID)
-		_, err = new(wire.Decrypter).DecryptBatch(nil, batches[len(batches)-1], payloadKey)
+		_, err = wiretest.DecryptBatch(batches[len(batches)-1], payloadKey)
 		require.NoError(t, err)
 	}
 }

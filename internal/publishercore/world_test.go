@@ -12,6 +12,7 @@ import (
 	"github.com/streamjury/streamjury/internal/payloadkey"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/wire/wiretest"
 )
 
 const (
@@ -183,7 +184,7 @@ func (w *world) readStream(relay int, head wire.Position) (payloads []string) {
 			payloads = append(payloads, "<"+continuity.String()+">")
 		}
 		_, key := secret.DeriveKey(protocol.StreamScope{}, header.KeyID.GetHour())
-		messages, err := new(wire.Decrypter).DecryptBatch(nil, frame, key)
+		messages, err := wiretest.DecryptBatch(frame, key)
 		require.NoError(w.t, err)
 		for _, message := range messages {
 			payloads = append(payloads, string(message.Payload))

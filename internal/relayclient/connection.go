@@ -93,6 +93,9 @@ func (c *Connection) readControl(expectedType wire.FrameType, body wire.Control)
 // HasFrame reports whether ReadFrame will return without blocking.
 func (c *Connection) HasFrame() bool { return c.reader.HasFrame() }
 
+// ReleaseBuffer frees the read buffer of an idle connection.
+func (c *Connection) ReleaseBuffer() { c.reader.ReleaseBuffer() }
+
 // SetReadDeadline bounds current and later reads. The deadline is on the system clock. A TLS connection remains usable
 // after os.ErrDeadlineExceeded; a WebSocket connection does not.
 func (c *Connection) SetReadDeadline(deadline time.Time) {

@@ -16,7 +16,11 @@ import (
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
-const maxResponseHeaderBytes = 16 << 10
+const (
+	maxResponseHeaderBytes = 16 << 10
+	// upgradeBufferSize is small, because the connection keeps the buffers of its HTTP exchange.
+	upgradeBufferSize = 512
+)
 
 // ErrNoWebSocketURL reports a relay that has registered no valid WebSocket endpoint.
 var ErrNoWebSocketURL = errors.New("relay has no ws:// or wss:// websocket_url")
@@ -52,7 +56,7 @@ func upgradeSocket(ctx context.Context, socket net.Conn, endpoint *url.URL) (*we
 	client := &http.Client{
 		Transport: &http.Transport{
 			DialContext:            func(context.Context, string, string) (net.Conn, error) { return socket, nil },
-			MaxResponseHeaderBytes: maxResponseHeaderBytes,
+			MaxResponseHeaderBytes: maxResponseHeaderBytes, ReadBufferSize: upgradeBufferSize, WriteBufferSize: upgradeBufferSize,
 		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}

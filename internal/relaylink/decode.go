@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -12,8 +13,10 @@ import (
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
-// readEvents subscribes and passes on every frame. It returns the error that ended the connection.
-func (l *Link) readEvents(ctx context.Context) error {
+// idleInterval is the wait for a frame after which a link counts as idle.
+const idleInterval = time.Second
+
+func (l *Link) subscribe(ctx context.Context) {
 	config, subscribe := l.config, relayclient.Subscribe
 	if config.UseWebSocket {
 		subscribe = relayclient.SubscribeWebSocket
@@ -21,24 +24,46 @@ func (l *Link) readEvents(ctx context.Context) error {
 	connection, ack, err := subscribe(ctx, config.Dial, config.Relay, config.Network, config.Key,
 		&apiv1.Subscribe{Ticket: config.Ticket, Mode: encodeMode(config.Mode), HeadProof: config.RunProof})
 	if err != nil {
-		return err
+		l.emitClosed(ctx, err)
+		return
 	}
-	defer connection.Close()
-	defer context.AfterFunc(ctx, connection.Close)()
+	context.AfterFunc(ctx, connection.Close)
 	l.setConnection(connection)
 	l.emitAck(ack)
-	for {
-		frame, readErr := connection.ReadFrame()
-		if err = readErr; err == nil {
+	go l.readEvents(ctx)
+}
+
+// readEvents passes on every frame. An idle link continues on a new goroutine, because a handshake or a signature check
+// leaves a stack four times as large as the wait needs.
+func (l *Link) readEvents(ctx context.Context) {
+	for isIdle := false; !isIdle || l.connection.HasFrame(); {
+		waitingSince := time.Now()
+		frame, readErr := l.connection.ReadFrame()
+		isIdle = isIdle || time.Since(waitingSince) >= idleInterval
+		err := readErr
+		if err == nil {
 			err = l.handleFrame(frame)
 		}
 		if errors.Is(err, wire.ErrMalformedFrame) || errors.Is(err, wire.ErrInvalidSignature) {
-			config.HandleEvent(subscribercore.LinkEvent{Kind: subscribercore.LinkInvalid, Err: err})
+			l.config.HandleEvent(subscribercore.LinkEvent{Kind: subscribercore.LinkInvalid, Err: err})
 		}
 		if readErr != nil {
-			return readErr
+			l.emitClosed(ctx, readErr)
+			return
 		}
 	}
+	l.connection.ReleaseBuffer()
+	go l.readEvents(ctx)
+}
+
+func (l *Link) emitClosed(ctx context.Context, cause error) {
+	l.cancel(cause)
+	event := subscribercore.LinkEvent{Kind: subscribercore.LinkClosed, Err: context.Cause(ctx)}
+	if closeError, isCloseFrame := errors.AsType[*relayclient.CloseError](event.Err); isCloseFrame {
+		event.Header, _ = l.config.Verifier.VerifyProof(closeError.HeadProof) // An invalid proof shows nothing.
+		event.IsDrained = l.connection != nil && closeError.Code == apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED
+	}
+	l.config.HandleEvent(event)
 }
 
 // emitAck passes on an invalid head proof as an absent one, followed by LinkInvalid.

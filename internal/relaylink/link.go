@@ -4,7 +4,6 @@ package relaylink
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 
@@ -39,10 +38,10 @@ type Config struct {
 	Verifier Verifier
 	// RunProof, when set, shows the relay the highest run that the caller has seen.
 	RunProof wire.HeadProof
-	// HandleEvent receives the events in order, on the link's goroutine, which reads nothing while it blocks. The last
+	// HandleEvent receives the events in order and one at a time. The link reads nothing while it blocks. The last
 	// event is always LinkClosed. An event's Frame is valid only during the call.
 	HandleEvent func(subscribercore.LinkEvent)
-	// AnswerProbe returns the signed receipt for a probe, or nil to leave it unanswered. It runs on the same goroutine.
+	// AnswerProbe returns the signed receipt for a probe, or nil to leave it unanswered. It is called in turn with HandleEvent.
 	AnswerProbe func(nonce []byte) *apiv1.Receipt
 }
 
@@ -63,15 +62,7 @@ type Link struct {
 func Open(ctx context.Context, config Config) *Link {
 	ctx, cancel := context.WithCancelCause(ctx)
 	link := &Link{config: config, cancel: cancel}
-	go func() {
-		cancel(link.readEvents(ctx))
-		event := subscribercore.LinkEvent{Kind: subscribercore.LinkClosed, Err: context.Cause(ctx)}
-		if closeError, isCloseFrame := errors.AsType[*relayclient.CloseError](event.Err); isCloseFrame {
-			event.Header, _ = config.Verifier.VerifyProof(closeError.HeadProof) // An invalid proof shows nothing.
-			event.IsDrained = link.connection != nil && closeError.Code == apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED
-		}
-		config.HandleEvent(event)
-	}()
+	go link.subscribe(ctx)
 	return link
 }
 

@@ -62,6 +62,9 @@ func (s *Subscription) maintainFeeds() {
 	s.rotateFailingBackup()
 	s.redialUnresponsivePrimary()
 	needsBackup := s.needsLiveBackup(s.ensureFeed(s.relays[0]))
+	if !needsBackup && len(s.listActiveRelays()) == 1 {
+		return
+	}
 	live := s.findLiveBackup()
 	for _, relay := range s.relays[1:] {
 		if needsBackup && (live == nil || relay == live) {
@@ -192,7 +195,7 @@ func (s *Subscription) getLateDelay() time.Duration {
 }
 
 func (s *Subscription) findLiveBackup() *relayState {
-	for _, relay := range s.relays[1:] {
+	for _, relay := range s.listActiveRelays()[1:] {
 		if relay.link != nil && relay.link.hasFeed() {
 			return relay
 		}

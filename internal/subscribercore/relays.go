@@ -45,6 +45,14 @@ func findRelay(relays []*relayState, id protocol.RelayID) *relayState {
 	return nil
 }
 
+// listActiveRelays omits the backups while none has a link. Each would cost every batch a cache miss.
+func (s *Subscription) listActiveRelays() []*relayState {
+	if s.linkCount == 1 && s.relays[0].link != nil {
+		return s.relays[:1]
+	}
+	return s.relays
+}
+
 func findOpenRelay(relays []*relayState) *relayState {
 	if index := slices.IndexFunc(relays, (*relayState).isOpen); index >= 0 {
 		return relays[index]
@@ -108,6 +116,7 @@ func (s *Subscription) ensureLink(relay *relayState, mode Mode) bool {
 		}
 		timeout := DefaultConnectTimeout * time.Duration(min(1+relay.failureCount/2, maxTimeoutFactor))
 		relay.link, relay.dialedAt = NewLink(s.now, LinkConfig{Timing: s.route.Timing, Mode: mode, ConnectTimeout: timeout}), s.now
+		s.linkCount++
 		s.emitAction(Action{Kind: ActionDial, Relay: relay.id, Mode: mode})
 	}
 	relay.neededAt = s.now
@@ -144,6 +153,7 @@ func (s *Subscription) isOverdue(link *Link, waitingSince time.Time) bool {
 func (s *Subscription) closeLink(relay *relayState) {
 	if relay.link != nil {
 		relay.link, relay.repair.requests, relay.repair.requestedUntil = nil, nil, relay.repair.exhaustedUntil
+		s.linkCount--
 		s.emitAction(Action{Kind: ActionClose, Relay: relay.id})
 	}
 }
@@ -171,7 +181,7 @@ func (s *Subscription) failLink(relay *relayState) {
 
 // closeIdleBackups closes a backup after a clean period, which doubles each time that the backup is needed again.
 func (s *Subscription) closeIdleBackups() {
-	for _, relay := range s.relays[1:] {
+	for _, relay := range s.listActiveRelays()[1:] {
 		if relay.link == nil {
 			continue
 		}

@@ -33,11 +33,12 @@ type Subscription struct {
 	config Config
 	route  Route
 	// relays has the primary first. A backup that fails moves to the end.
-	relays []*relayState
-	start  startState
-	order  orderState
-	feeds  feedState
-	loss   lossState
+	relays    []*relayState
+	linkCount int
+	start     startState
+	order     orderState
+	feeds     feedState
+	loss      lossState
 
 	now, wakeAt time.Time
 	// heardAt is the arrival of the last frame on any link.
@@ -109,7 +110,7 @@ func (s *Subscription) reconcile() {
 		s.closeIdleBackups()
 		s.settleLoss()
 	}
-	for _, relay := range s.relays {
+	for _, relay := range s.listActiveRelays() {
 		if relay.link != nil {
 			s.wakeAt = GetEarliest(s.wakeAt, relay.link.GetWakeTime())
 		}

@@ -80,35 +80,60 @@ func (c *runCipher) prepareBatch(key payloadkey.Key, header Header) (aead cipher
 // Decrypter decrypts batches. The zero value is ready for use; it is not safe for concurrent use.
 type Decrypter struct{ cipher runCipher }
 
-// DecryptBatch appends the messages of a Batch frame to messages. Their payloads share one new buffer and do not
-// alias the frame. Every subscriber has key, so only a Verifier shows that the publisher sent the frame.
-func (d *Decrypter) DecryptBatch(messages []Message, frame Frame, key payloadkey.Key) ([]Message, error) {
+// DecryptBatch overwrites the ciphertext of a Batch frame with its messages. Every subscriber has key, so only a
+// Verifier shows that the publisher sent the frame.
+func (d *Decrypter) DecryptBatch(frame Frame, key payloadkey.Key) (Messages, error) {
 	header, err := frame.DecodeHeader()
 	if err != nil {
-		return messages, err
+		return Messages{}, err
 	}
 	aead, nonce := d.cipher.prepareBatch(key, header)
-	plaintext, err := aead.Open(nil, nonce, frame.Body()[ciphertextOffset:], nil)
+	ciphertext := frame.Body()[ciphertextOffset:]
+	plaintext, err := aead.Open(ciphertext[:0], nonce, ciphertext, nil)
 	if err != nil {
-		return messages, fmt.Errorf("%w: first sequence %d, key ID %s", ErrDecryptionFailed, header.FirstSequence, header.KeyID)
+		return Messages{}, fmt.Errorf("%w: first sequence %d, key ID %s", ErrDecryptionFailed, header.FirstSequence, header.KeyID)
 	}
-	return appendMessages(messages, header, plaintext)
+	return decodeMessages(header, plaintext)
 }
 
-func appendMessages(messages []Message, header Header, plaintext []byte) ([]Message, error) {
-	initialCount, sequence := len(messages), header.FirstSequence
-	for ; len(plaintext) >= messageOverhead; sequence++ {
-		payloadOffset := messageOverhead + int(plaintext[0])
-		end := payloadOffset + int(binary.BigEndian.Uint16(plaintext[1:]))
-		if end > len(plaintext) || end-payloadOffset > MaxPayloadSize {
-			break
-		}
-		messages = append(messages, Message{Sequence: sequence, Subject: string(plaintext[messageOverhead:payloadOffset]), Payload: plaintext[payloadOffset:end:end]})
-		plaintext = plaintext[end:]
+func decodeMessages(header Header, plaintext []byte) (Messages, error) {
+	messageCount, remainder := 0, plaintext
+	for _, end := splitMessage(remainder); end > 0; _, end = splitMessage(remainder) {
+		messageCount, remainder = messageCount+1, remainder[end:]
 	}
-	if len(plaintext) > 0 || sequence != header.GetNextSequence() {
-		return messages[:initialCount], fmt.Errorf("%w: plaintext has %d messages and %d more bytes, expected %d messages",
-			ErrMalformedFrame, len(messages)-initialCount, len(plaintext), header.MessageCount)
+	if len(remainder) > 0 || messageCount != header.MessageCount {
+		return Messages{}, fmt.Errorf("%w: plaintext has %d messages and %d more bytes, expected %d messages",
+			ErrMalformedFrame, messageCount, len(remainder), header.MessageCount)
 	}
-	return messages, nil
+	return Messages{sequence: header.FirstSequence, plaintext: plaintext}, nil
+}
+
+// splitMessage returns an end of 0 unless plaintext starts with a whole message.
+func splitMessage(plaintext []byte) (payloadOffset, end int) {
+	if len(plaintext) < messageOverhead {
+		return 0, 0
+	}
+	payloadOffset, payloadSize := messageOverhead+int(plaintext[0]), int(binary.BigEndian.Uint16(plaintext[1:]))
+	if payloadOffset+payloadSize > len(plaintext) || payloadSize > MaxPayloadSize {
+		return 0, 0
+	}
+	return payloadOffset, payloadOffset + payloadSize
+}
+
+// Messages are the unread messages of a decrypted batch. The zero value has none.
+type Messages struct {
+	sequence  protocol.Sequence
+	plaintext []byte
+}
+
+// TakeMessage returns the next message, whose payload is part of the frame. After the last it releases the frame.
+func (m *Messages) TakeMessage() (message Message, exists bool) {
+	payloadOffset, end := splitMessage(m.plaintext)
+	if end == 0 {
+		m.plaintext = nil
+		return Message{}, false
+	}
+	message = Message{Sequence: m.sequence, Subject: string(m.plaintext[messageOverhead:payloadOffset]), Payload: m.plaintext[payloadOffset:end:end]}
+	m.sequence, m.plaintext = m.sequence+1, m.plaintext[end:]
+	return message, true
 }

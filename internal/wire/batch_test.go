@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,16 +13,27 @@ func FuzzDecodePlaintext(f *testing.F) {
 	f.Add([]byte("\x02\x00\x03eqabc\x00\x00\x00"), uint8(2))
 	f.Add([]byte("\x02\x00\x09eqabc"), uint8(1))
 	f.Fuzz(func(t *testing.T, plaintext []byte, messageCount uint8) {
-		messages, err := appendMessages(nil, Header{FirstSequence: 1, MessageCount: int(messageCount)}, plaintext)
+		messages, err := decodeMessages(Header{FirstSequence: 1, MessageCount: int(messageCount)}, plaintext)
 		if err != nil {
 			require.Empty(t, messages)
 			return
 		}
-		require.Len(t, messages, int(messageCount))
 		var builder BatchBuilder
-		for _, message := range messages {
+		for message, exists := messages.TakeMessage(); exists; message, exists = messages.TakeMessage() {
 			builder.AddMessage(message.Subject, message.Payload)
 		}
+		require.EqualValues(t, messageCount, builder.GetMessageCount())
 		require.True(t, bytes.Equal(plaintext, builder.plaintext))
 	})
+}
+
+func TestPlainSubjectsAreValidByTheFullRules(t *testing.T) {
+	for pair := range 1 << 16 {
+		for _, prefix := range []string{"", "a", strings.Repeat("a", MaxSubjectSize-1)} {
+			if subject := prefix + string([]byte{byte(pair >> 8), byte(pair)}); isPlainASCII(subject) {
+				require.NoError(t, validateTokens(subject, false))
+			}
+		}
+	}
+	require.False(t, isPlainASCII("a..b"))
 }

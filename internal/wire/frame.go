@@ -110,8 +110,12 @@ func getBodySize(header []byte) int { return int(binary.BigEndian.Uint32(header)
 
 func newFrame(frameType FrameType, bodySize int) Frame {
 	frame := make(Frame, HeaderSize+bodySize)
-	binary.BigEndian.PutUint32(frame, uint32(frameType)<<24|uint32(bodySize))
+	encodeFrameHeader(frame, frameType)
 	return frame
+}
+
+func encodeFrameHeader(frame Frame, frameType FrameType) {
+	binary.BigEndian.PutUint32(frame, uint32(frameType)<<24|uint32(len(frame)-HeaderSize))
 }
 
 // Control is a protobuf frame body.

@@ -41,6 +41,13 @@ func (r *Reader) ReadFrame() (Frame, error) {
 	}
 }
 
+// ReleaseBuffer frees a buffer that has grown, unless it holds unread bytes.
+func (r *Reader) ReleaseBuffer() {
+	if r.offset == len(r.buffer) && cap(r.buffer) > initialBufferSize {
+		r.buffer, r.offset = nil, 0
+	}
+}
+
 func (r *Reader) fillBuffer() error {
 	wasFull := len(r.buffer) == cap(r.buffer)
 	r.buffer = r.buffer[:copy(r.buffer, r.buffer[r.offset:])]

@@ -16,7 +16,24 @@ var ErrInvalidSubject = errors.New("invalid subject")
 
 // ValidateSubject accepts the empty subject, and tokens separated by dots, such as "eq.AAPL". A token is UTF-8, is
 // not empty, and has no white space, control character, '*' or '>'.
-func ValidateSubject(subject string) error { return validateTokens(subject, false) }
+func ValidateSubject(subject string) error {
+	if isPlainASCII(subject) {
+		return nil
+	}
+	return validateTokens(subject, false)
+}
+
+// isPlainASCII accepts the usual valid subject in one pass.
+func isPlainASCII(subject string) bool {
+	previous := byte('.')
+	for _, character := range []byte(subject) {
+		if character <= ' ' || character > '~' || character == '*' || character == '>' || character == '.' && previous == '.' {
+			return false
+		}
+		previous = character
+	}
+	return previous != '.' && len(subject) <= MaxSubjectSize
+}
 
 func validateTokens(text string, allowsWildcards bool) error {
 	if len(text) > MaxSubjectSize {

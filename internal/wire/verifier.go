@@ -15,6 +15,9 @@ const frameDomain identity.Domain = "stream-frame"
 // ProofSize is the length of every HeadProof that is not empty.
 const ProofSize = HeaderSize + ciphertextOffset + sha256.Size
 
+// publisherKeys is shared by all Verifiers, because one key signs many streams.
+var publisherKeys = identity.NewKeyCache(1024)
+
 // ErrInvalidSignature reports a frame or proof that the stream's publisher did not sign.
 var ErrInvalidSignature = errors.New("invalid publisher signature")
 
@@ -24,10 +27,16 @@ type HeadProof []byte
 
 // NewHeadProof requires a frame that DecodeHeader accepts.
 func NewHeadProof(frame Frame) HeadProof {
-	proof, digest := newFrame(frame.Type(), ProofSize-HeaderSize), hashCiphertext(frame)
-	copy(proof.Body(), frame.Body()[:ciphertextOffset])
-	copy(proof.Body()[ciphertextOffset:], digest[:])
-	return HeadProof(proof)
+	proof := encodeProof(frame)
+	return proof[:]
+}
+
+func encodeProof(frame Frame) (proof [ProofSize]byte) {
+	digest := hashCiphertext(frame)
+	encodeFrameHeader(proof[:], frame.Type())
+	copy(proof[HeaderSize:], frame.Body()[:ciphertextOffset])
+	copy(proof[ProofSize-sha256.Size:], digest[:])
+	return proof
 }
 
 // DecodeHeader decodes the proof without verifying its signature. An empty proof has the zero Header.
@@ -105,7 +114,7 @@ func (v *Verifier) verifySignature(header Header, frame Frame, digest [sha256.Si
 	switch {
 	case header.Stream != v.stream:
 		return Header{}, fmt.Errorf("%w: frame belongs to stream %d, expected %d", ErrInvalidSignature, header.Stream, v.stream)
-	case v.key.Verify(frameDomain, v.network, signed[:], signature):
+	case publisherKeys.Verify(v.key, frameDomain, v.network, signed[:], signature):
 		for first := v.firstGeneration.Load(); generation < first && !v.firstGeneration.CompareAndSwap(first, generation); {
 			first = v.firstGeneration.Load()
 		}

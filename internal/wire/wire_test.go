@@ -48,11 +48,13 @@ func TestLargestBatchRoundTrips(t *testing.T) {
 	require.NotContains(t, string(frame), "secret")
 	require.NotContains(t, string(frame), "ssssssss")
 
-	var decrypter wire.Decrypter
-	messages, err := decrypter.DecryptBatch(nil, frame, stream.PayloadKey)
+	messages, err := wiretest.DecryptBatch(frame, stream.PayloadKey)
 	require.NoError(t, err)
 	require.Equal(t, expected, messages)
-	_, err = decrypter.DecryptBatch(nil, frame, payloadkey.Key{})
+	var decrypter wire.Decrypter
+	_, err = decrypter.DecryptBatch(slices.Clone(frame), stream.PayloadKey)
+	require.NoError(t, err)
+	_, err = decrypter.DecryptBatch(frame, payloadkey.Key{})
 	require.ErrorIs(t, err, wire.ErrDecryptionFailed)
 }
 
@@ -117,6 +119,53 @@ func TestReplacedKeyIsValidOnlyBeforeTheNewKeysFirstRun(t *testing.T) {
 	require.ErrorIs(t, verifyRun(stream, 1), wire.ErrInvalidSignature)
 }
 
+func TestSharedVerifierRemembersOnlyExactFramesOfTheCurrentKey(t *testing.T) {
+	replaced := stream
+	replaced.Key = identity.NewKeyFromSeed([32]byte{7})
+	verifier := wire.NewSharedVerifier(wire.NewVerifier(stream.Network, stream.Scope, stream.ID, stream.Key.Public(), replaced.Key.Public()))
+	revoked := replaced.StartFirstRun().SignHeartbeat(publishTime)
+	for range 2 {
+		header, err := verifier.VerifyFrame(revoked)
+		require.NoError(t, err)
+		require.True(t, header.HasReplacedKey)
+	}
+	for _, frame := range signFrames() {
+		expected, _ := frame.DecodeHeader()
+		for range 2 {
+			header, err := verifier.VerifyFrame(frame)
+			require.NoError(t, err)
+			require.Equal(t, expected, header)
+		}
+		for _, index := range []int{wire.HeaderSize, len(frame) - 1, len(frame) - 1} {
+			altered := slices.Clone(frame)
+			altered[index] ^= 1
+			_, err := verifier.VerifyFrame(altered)
+			require.ErrorIs(t, err, wire.ErrInvalidSignature)
+		}
+	}
+	_, err := verifier.VerifyFrame(revoked)
+	require.ErrorIs(t, err, wire.ErrInvalidSignature)
+}
+
+// BenchmarkBatch measures each role's cryptography for a batch of 30 messages of 200 bytes.
+func BenchmarkBatch(b *testing.B) {
+	run, payloads := stream.StartFirstRun(), slices.Repeat([]string{strings.Repeat("x", 200)}, 30)
+	frame, verifier, shared := run.SignPayloads(publishTime, payloads...), stream.NewVerifier(), wire.NewSharedVerifier(stream.NewVerifier())
+	var decrypter wire.Decrypter
+	for name, operation := range map[string]func(){
+		"sign":         func() { run.SignPayloads(publishTime, payloads...) },
+		"verify":       func() { _, _ = verifier.VerifyFrame(frame) },
+		"verify_again": func() { _, _ = shared.VerifyFrame(frame) },
+		"decrypt":      func() { _, _ = decrypter.DecryptBatch(slices.Clone(frame), stream.PayloadKey) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				operation()
+			}
+		})
+	}
+}
+
 func TestIsAfterFollowsStreamOrder(t *testing.T) {
 	var previous wire.Header
 	for _, frame := range signFrames() {
@@ -159,7 +208,7 @@ func FuzzReadFrames(f *testing.F) {
 		reader := wire.NewReader(bytes.NewReader(content))
 		for frame, err := reader.ReadFrame(); err == nil; frame, err = reader.ReadFrame() {
 			_ = frame.DecodeControl(new(apiv1.Ack))
-			_, _ = new(wire.Decrypter).DecryptBatch(nil, frame, stream.PayloadKey)
+			_, _ = wiretest.DecryptBatch(frame, stream.PayloadKey)
 			if header, err := frame.DecodeHeader(); err == nil {
 				require.Less(t, header.Previous.Sequence, header.FirstSequence)
 				require.Equal(t, header.GetRun().Generation, wire.GetGeneration(header.GetNextSequence()))

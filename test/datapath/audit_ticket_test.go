@@ -17,6 +17,7 @@ import (
 	"github.com/streamjury/streamjury/internal/relayclient"
 	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/wire/wiretest"
 )
 
 // containsPayloadKey tries every 32 consecutive bytes of answer as the key of batch.
@@ -24,7 +25,7 @@ func containsPayloadKey(t *testing.T, answer proto.Message, batch wire.Frame) bo
 	encoded, err := proto.Marshal(answer)
 	require.NoError(t, err)
 	for ; len(encoded) >= payloadkey.KeySize; encoded = encoded[1:] {
-		if _, err := new(wire.Decrypter).DecryptBatch(nil, batch, payloadkey.Key(encoded)); err == nil {
+		if _, err := wiretest.DecryptBatch(batch, payloadkey.Key(encoded)); err == nil {
 			return true
 		}
 	}

@@ -64,7 +64,7 @@ func describeFrames(t *testing.T, stream wiretest.Stream, frames map[string]wire
 		require.NoError(t, err)
 		messages := []object{}
 		if header.Type == wire.TypeBatch {
-			decrypted, err := new(wire.Decrypter).DecryptBatch(nil, frame, stream.PayloadKey)
+			decrypted, err := wiretest.DecryptBatch(frame, stream.PayloadKey)
 			require.NoError(t, err)
 			for _, message := range decrypted {
 				messages = append(messages, object{"sequence": fmt.Sprint(message.Sequence), "subject": message.Subject, "payload": hex.EncodeToString(message.Payload)})

@@ -2,6 +2,7 @@
 package wiretest
 
 import (
+	"slices"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/identity"
@@ -65,4 +66,13 @@ func (r *Run) SignMessages(publishTime time.Time, messages ...wire.Message) wire
 		builder.AddMessage(message.Subject, message.Payload)
 	}
 	return r.SignBatch(&builder, publishTime, r.stream.KeyID, r.stream.PayloadKey)
+}
+
+// DecryptBatch returns the messages of frame, which it leaves unchanged.
+func DecryptBatch(frame wire.Frame, key payloadkey.Key) (messages []wire.Message, err error) {
+	unread, err := new(wire.Decrypter).DecryptBatch(slices.Clone(frame), key)
+	for message, exists := unread.TakeMessage(); exists; message, exists = unread.TakeMessage() {
+		messages = append(messages, message)
+	}
+	return messages, err
 }
