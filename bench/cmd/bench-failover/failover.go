@@ -30,6 +30,8 @@ type result struct {
 	StallMaxMs    float64 `json:"stall_max_ms"`
 	// OtherStallP99Ms is for the subscribers of the other relays.
 	OtherStallP99Ms float64 `json:"other_stall_p99_ms"`
+	// BeforeFaultP99Ms is the same measure for all subscribers without a fault.
+	BeforeFaultP99Ms float64 `json:"before_fault_p99_ms"`
 	// The libraries' costs include the publisher's.
 	CPUMicrosPerDelivery float64 `json:"library_cpu_us_per_delivery"`
 	KiBPerSubscription   float64 `json:"library_kib_per_subscription"`
@@ -39,8 +41,9 @@ type result struct {
 }
 
 func (r result) String() string {
-	return fmt.Sprintf("%d deliveries, none lost; %d subscribers stalled p50 %.1f ms, p99 %.1f ms, max %.1f ms; others p99 %.1f ms; libraries %.1f µs per delivery, %.1f KiB per subscription (stacks %.1f)",
-		r.DeliveryCount, r.AffectedCount, r.StallP50Ms, r.StallP99Ms, r.StallMaxMs, r.OtherStallP99Ms, r.CPUMicrosPerDelivery, r.KiBPerSubscription, r.StackKiBPerSubscription)
+	return fmt.Sprintf("%d deliveries, none lost; %d subscribers stalled p50 %.1f ms, p99 %.1f ms, max %.1f ms; others p99 %.1f ms; before the fault p99 %.1f ms; "+
+		"libraries %.1f µs per delivery, %.1f KiB per subscription (stacks %.1f)",
+		r.DeliveryCount, r.AffectedCount, r.StallP50Ms, r.StallP99Ms, r.StallMaxMs, r.OtherStallP99Ms, r.BeforeFaultP99Ms, r.CPUMicrosPerDelivery, r.KiBPerSubscription, r.StackKiBPerSubscription)
 }
 
 func measureFailover(ctx context.Context, o *options, fault string) (result, error) {
@@ -125,10 +128,11 @@ func measureLibraryCost(o *options, load *traffic) (float64, error) {
 }
 
 func (r *result) addStalls(receivers []*receiver) {
-	var affected, others []time.Duration
+	var affected, others, beforeFault []time.Duration
 	for _, finished := range receivers {
 		r.DeliveryCount += int(finished.receivedCount.Load())
-		if finished.relayBeforeFault == faultedRelay {
+		beforeFault = append(beforeFault, finished.stallBeforeFault)
+		if finished.primary == faultedRelay {
 			affected = append(affected, finished.stall)
 		} else {
 			others = append(others, finished.stall)
@@ -141,6 +145,7 @@ func (r *result) addStalls(receivers []*receiver) {
 		return stalls[int(quantile*float64(len(stalls)-1))].Seconds() * 1000
 	}
 	r.AffectedCount, r.OtherStallP99Ms = len(affected), getQuantile(others, 0.99)
+	r.BeforeFaultP99Ms = getQuantile(beforeFault, 0.99)
 	r.StallP50Ms, r.StallP99Ms, r.StallMaxMs = getQuantile(affected, 0.5), getQuantile(affected, 0.99), getQuantile(affected, 1)
 }
 

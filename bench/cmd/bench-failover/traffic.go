@@ -41,10 +41,10 @@ type traffic struct {
 
 // receiver's plain fields may be read once traffic.readers have ended.
 type receiver struct {
-	streamIndex      int
-	receivedCount    atomic.Uint64
-	relayBeforeFault subscriber.RelayID
-	stall            time.Duration
+	streamIndex             int
+	receivedCount           atomic.Uint64
+	primary                 subscriber.RelayID
+	stall, stallBeforeFault time.Duration
 }
 
 func startTraffic(ctx context.Context, o *options, running *network.Network, source *publisher.Publisher) (*traffic, error) {
@@ -89,6 +89,7 @@ func fillPayload(payload []byte, streamIndex int, index uint64) {
 }
 
 func (t *traffic) receiveMessages(r *receiver, subscription *subscriber.Subscription) error {
+	r.primary = subscription.GetStats().PrimaryRelay
 	expected := make([]byte, t.options.PayloadSize)
 	for {
 		message, err := subscription.Next(t.ctx)
@@ -102,7 +103,7 @@ func (t *traffic) receiveMessages(r *receiver, subscription *subscriber.Subscrip
 		if t.isAfterFault.Load() {
 			r.stall = max(r.stall, time.Since(message.PublishedAt))
 		} else {
-			r.relayBeforeFault = message.Relay
+			r.stallBeforeFault = max(r.stallBeforeFault, time.Since(message.PublishedAt))
 		}
 		r.receivedCount.Add(1)
 	}
