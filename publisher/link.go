@@ -32,9 +32,8 @@ type link struct {
 	endpoint  *apiv1.RelayEndpoint
 	cancel    context.CancelFunc
 	// wake holds a token while the writer has work.
-	wake chan struct{}
-	// nonblocking is the present session if its socket can be written without blocking, and otherwise nil.
-	nonblocking atomic.Pointer[session]
+	wake    chan struct{}
+	session atomic.Pointer[session]
 
 	mutex       sync.Mutex
 	streams     map[StreamID]*stream
@@ -83,7 +82,7 @@ func (l *link) scheduleStream(writable *stream) {
 
 // writeWithoutBlocking wakes the writer for what the socket does not take at once.
 func (l *link) writeWithoutBlocking() {
-	if current := l.nonblocking.Load(); current == nil || !current.tryWriteScheduled() {
+	if current := l.session.Load(); current == nil || !current.tryWriteScheduled() {
 		l.wakeWriter()
 	}
 }

@@ -180,6 +180,7 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 	}
 	p.applyRoutes(snapshot, nil)
 	p.tasks.Go(func() { p.followRoutes(snapshot) })
+	p.tasks.Go(p.watchLiveness)
 	p.tasks.Go(p.reportRates)
 	p.tasks.Go(p.reportService)
 	return p, nil

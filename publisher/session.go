@@ -8,12 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/publishercore"
 	"github.com/streamjury/streamjury/internal/relayclient"
+	"github.com/streamjury/streamjury/internal/retry"
 	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/wire"
 )
@@ -25,6 +24,7 @@ const maxWriteSize = 64 << 10
 type session struct {
 	link       *link
 	connection *relayclient.Connection
+	cancel     context.CancelCauseFunc
 	// socket is nil when writes to connection block.
 	socket    *transport.BacklogConn
 	needsPing atomic.Bool
@@ -58,37 +58,39 @@ func dialSession(ctx context.Context, link *link) (_ *session, err error) {
 }
 
 func (s *session) run(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	defer s.connection.Close()
-	defer context.AfterFunc(ctx, s.connection.Close)()
-	if s.socket != nil {
-		s.link.nonblocking.Store(s)
-		defer s.link.nonblocking.Store(nil)
-		defer s.writeMutex.Lock() // It stays locked, so that the batcher takes no frames of the next session for this one.
-	}
-	group.Go(s.readFrames)
-	group.Go(func() error { return s.writeFrames(ctx) })
-	group.Go(func() error { return s.watchLiveness(ctx) })
-	return group.Wait()
+	ctx, s.cancel = context.WithCancelCause(ctx)
+	context.AfterFunc(ctx, s.connection.Close)
+	s.link.session.Store(s)
+	var reader sync.WaitGroup
+	reader.Go(func() { s.cancel(s.readFrames()) })
+	s.cancel(s.writeFrames(ctx))
+	reader.Wait()
+	s.link.session.Store(nil)
+	s.writeMutex.Lock() // It stays locked, so that the batcher takes no frames of the next session for this one.
+	return context.Cause(ctx)
 }
 
-func (s *session) watchLiveness(ctx context.Context) error {
-	for ticks := time.Tick(publishercore.LivenessInterval); ; {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-ticks:
+// watchLiveness checks all sessions in one wake-up.
+func (p *Publisher) watchLiveness() {
+	for retry.Sleep(p.lifetime, publishercore.LivenessInterval) == nil {
+		p.mutex.RLock()
+		for _, link := range p.links {
+			if current := link.session.Load(); current != nil {
+				current.checkLiveness()
+			}
 		}
-		s.mutex.Lock()
-		needsPing, err := s.liveness.Check(time.Now())
-		s.mutex.Unlock()
-		if err != nil {
-			return err
-		}
-		if needsPing {
-			s.needsPing.Store(true)
-			s.link.wakeWriter()
-		}
+		p.mutex.RUnlock()
+	}
+}
+
+func (s *session) checkLiveness() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if needsPing, err := s.liveness.Check(time.Now()); err != nil {
+		s.cancel(err)
+	} else if needsPing {
+		s.needsPing.Store(true)
+		s.link.wakeWriter()
 	}
 }
 
@@ -116,7 +118,7 @@ func (s *session) completeWrite(writeLocked func() error) error {
 }
 
 func (s *session) tryWriteScheduled() (isComplete bool) {
-	if !s.writeMutex.TryLock() {
+	if s.socket == nil || !s.writeMutex.TryLock() {
 		return false
 	}
 	defer s.writeMutex.Unlock()
@@ -124,7 +126,7 @@ func (s *session) tryWriteScheduled() (isComplete bool) {
 		return false
 	}
 	if err := s.writeScheduledLocked(); err != nil {
-		s.connection.Close() // The reader then ends the session.
+		s.cancel(err)
 	}
 	return !s.socket.HasBacklog()
 }

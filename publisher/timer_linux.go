@@ -4,11 +4,13 @@ import (
 	"os"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 // preciseTimer is a timerfd. A Go timer fires up to a millisecond late on Linux, where the runtime sleeps in epoll_wait.
+// Its calls cannot block, and are raw because an ordinary system call wakes the runtime's monitor thread.
 type preciseTimer struct {
 	file       *os.File
 	descriptor syscall.RawConn
@@ -27,15 +29,18 @@ func newPreciseTimer() (*preciseTimer, error) {
 func (t *preciseTimer) start(delay time.Duration) {
 	// A value of 0 would stop the timer. Both calls fail only after close.
 	_ = t.descriptor.Control(func(descriptor uintptr) {
-		_ = unix.TimerfdSettime(int(descriptor), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(max(int64(delay), 1))}, nil)
+		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(max(int64(delay), 1))}
+		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, descriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 	})
 }
 
 // wait returns false after close.
 func (t *preciseTimer) wait() (hasFired bool) {
-	var expiryCount [8]byte
-	_, err := t.file.Read(expiryCount[:])
-	return err == nil
+	return t.descriptor.Read(func(descriptor uintptr) bool {
+		var expiryCount uint64
+		_, _, errno := unix.RawSyscall(unix.SYS_READ, descriptor, uintptr(unsafe.Pointer(&expiryCount)), unsafe.Sizeof(expiryCount))
+		return errno != unix.EAGAIN
+	}) == nil
 }
 
 func (t *preciseTimer) close() { _ = t.file.Close() }

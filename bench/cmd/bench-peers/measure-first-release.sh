@@ -12,6 +12,6 @@ rm -r "$tree/internal/sim/supervisor"
 cp -r --parents bench/go.mod bench/go.sum bench/cmd/bench-peers bench/internal/clientbench bench/internal/natsserver bench/internal/runs \
 	internal/sim/supervisor "$tree"
 # That release has no subjects.
-sed -i 's/opened.PublishWithSubject(.*)/errors.ErrUnsupported/' "$tree/bench/internal/clientbench/libraries.go"
+sed -i 's/opened.PublishWithSubject(.*)/0, errors.ErrUnsupported/; s/cmp.Or(message.Subject, /cmp.Or(/' "$tree/bench/internal/clientbench/libraries.go"
 go -C "$tree/bench" build -trimpath -mod=mod -o "$PWD/bin/bench-peers-first-release" ./cmd/bench-peers
 bin/bench-peers-first-release --only clients --client-cases streams-exact,streams-clumped "$@"
