@@ -17,7 +17,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -56,8 +55,8 @@ type Archive struct {
 	fatal       context.Context
 	reportFatal context.CancelCauseFunc
 
-	// cachedTotals holds the latest totals of recently used books, uncommitted ones included. Only Run uses it.
-	cachedTotals map[Book]*apiv1.AccountStatement
+	// cachedBooks holds the latest totals of recently used books, uncommitted ones included. Only Run uses it.
+	cachedBooks map[Book]*bookWriter
 
 	mutex   sync.Mutex
 	pending []span
@@ -68,7 +67,9 @@ type Archive struct {
 	isMatched, isMatchDue bool
 	// advanced is closed and replaced when progress changes.
 	advanced chan struct{}
-	queued   chan struct{}
+	// isWatched is true once GetEventCount has returned advanced.
+	isWatched bool
+	queued    chan struct{}
 }
 
 // span is the records from start up to but excluding end.
@@ -77,7 +78,7 @@ type span struct{ start, end uint64 }
 // Open opens the archive, or replaces it with an empty one when it is unusable.
 func Open(config Config) (*Archive, error) {
 	archive := &Archive{config: config, failures: make(chan error, 1), advanced: make(chan struct{}), queued: make(chan struct{}, 1)}
-	archive.cachedTotals = map[Book]*apiv1.AccountStatement{}
+	archive.cachedBooks = map[Book]*bookWriter{}
 	archive.fatal, archive.reportFatal = context.WithCancelCause(context.Background())
 	if err := archive.callPebble(archive.openDatabase); archive.fatal.Err() != nil {
 		return nil, err
@@ -171,11 +172,14 @@ func (a *Archive) Enqueue(startIndex, endIndex uint64) {
 	} else {
 		a.pending[len(a.pending)-1].end = endIndex
 	}
-	a.targetCount = endIndex
-	a.wakeIndexer()
+	if a.targetCount = endIndex; a.isWatched {
+		a.WakeIndexer()
+	}
 }
 
-func (a *Archive) wakeIndexer() {
+// WakeIndexer starts to index the enqueued records. Call it once in each round, so that an account's movements of that
+// round share one write. A query or a watch does not wait for it.
+func (a *Archive) WakeIndexer() {
 	select {
 	case a.queued <- struct{}{}:
 	default:
@@ -187,8 +191,8 @@ func (a *Archive) wakeIndexer() {
 func (a *Archive) WaitUntilCurrent(ctx context.Context) error {
 	a.mutex.Lock()
 	targetCount := a.targetCount
-	if a.isMatchDue = !a.isMatched; a.isMatchDue {
-		a.wakeIndexer()
+	if a.isMatchDue = !a.isMatched; a.isMatchDue || len(a.pending) > 0 {
+		a.WakeIndexer()
 	}
 	a.mutex.Unlock()
 	for {
@@ -209,20 +213,24 @@ func (a *Archive) WaitUntilCurrent(ctx context.Context) error {
 // GetEventCount returns the sequence number of the last indexed event, and a channel that is closed when it may
 // have grown.
 func (a *Archive) GetEventCount() (uint64, <-chan struct{}) {
-	current, advanced := a.getProgress()
-	return current.EventCount, advanced
-}
-
-func (a *Archive) getProgress() (progress, <-chan struct{}) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.progress, a.advanced
+	if a.isWatched = true; len(a.pending) > 0 {
+		a.WakeIndexer()
+	}
+	return a.progress.EventCount, a.advanced
+}
+
+func (a *Archive) getProgress() progress {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.progress
 }
 
 func (a *Archive) setProgress(current progress) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.progress, a.isMatched = current, true
+	a.progress, a.isMatched, a.isWatched = current, true, false
 	close(a.advanced)
 	a.advanced = make(chan struct{})
 }

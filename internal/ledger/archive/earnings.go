@@ -78,7 +78,7 @@ func (a *Archive) SumCaseDeductions(id protocol.CaseID) (amount uint64, err erro
 
 // cutEpochPage returns the settled epochs of one page. There are none when first exceeds last.
 func (a *Archive) cutEpochPage(epochs *apiv1.EpochRange, page Page) (first, last, nextCursor uint64) {
-	current, _ := a.getProgress()
+	current := a.getProgress()
 	first, last = resolveEpochs(epochs, max(page.Cursor, 1))
 	if last = min(last, current.SettledEpoch); first <= last && last-first >= uint64(page.Size) {
 		return first, first + uint64(page.Size) - 1, first + uint64(page.Size)

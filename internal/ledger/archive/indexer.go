@@ -20,8 +20,8 @@ const (
 	flushInterval = time.Minute
 	// historyRetryDelay spaces the scans while a snapshot from a peer replaces the history, or a record awaits repair.
 	historyRetryDelay = 50 * time.Millisecond
-	// maxBatchBytes ends a batch after the record that exceeds it.
-	maxBatchBytes = 1 << 20
+	// maxBatchBytes of records end a batch, and so bound its memory. They hold about 180,000 transfers.
+	maxBatchBytes = 64 << 20
 )
 
 // Run indexes the enqueued records until ctx ends, and then returns nil. It returns an error when storage fails.
@@ -77,7 +77,7 @@ func (a *Archive) indexPending(ctx context.Context) error {
 
 // matchHistory empties the archive unless it indexes a prefix of the history.
 func (a *Archive) matchHistory() (isKept bool, err error) {
-	current, _ := a.getProgress()
+	current := a.getProgress()
 	rootHash, err := a.config.History.GetRootHash(current.RecordCount)
 	if isKept = err == nil && rootHash == current.RootHash; !isKept {
 		a.config.Logger.Warn("rebuilding the archive, which does not match the history", "record_count", current.RecordCount)
@@ -93,20 +93,20 @@ func (a *Archive) matchHistory() (isKept bool, err error) {
 func (a *Archive) indexSpans(ctx context.Context, spans []span) error {
 	writer := recordWriter{archive: a, batch: a.database.NewBatch(), epochEndsMs: map[uint64]int64{}}
 	defer writer.batch.Close()
-	writer.progress, _ = a.getProgress()
+	writer.progress = a.getProgress()
 	for _, records := range spans {
 		if writer.progress.RecordCount >= records.end {
 			continue
 		}
 		err := a.config.History.ScanRecords(max(records.start, writer.progress.RecordCount), records.end, func(index uint64, record []byte) error {
 			err := writer.addRecord(index, record)
-			if err == nil && (writer.batch.Len() >= maxBatchBytes || index+1 == spans[len(spans)-1].end) {
+			if err == nil && (writer.recordBytes >= maxBatchBytes || index+1 == spans[len(spans)-1].end) {
 				err = a.commitBatch(&writer)
 			}
 			return errors.Join(err, ctx.Err())
 		})
 		if err != nil {
-			clear(a.cachedTotals) // They include the records of the discarded batch.
+			clear(a.cachedBooks) // They include the records of the discarded batch.
 			return err
 		}
 	}
@@ -130,20 +130,48 @@ type recordWriter struct {
 	// epochEndsMs holds the end of each epoch that the record settles.
 	epochEndsMs map[uint64]int64
 	progress    progress
-	err         error
+	// recordBytes is the size of the batch's records.
+	recordBytes  int
+	changedBooks []*bookWriter
+	chunkBuffer  []byte
+	decoder      smallRecordDecoder
+	// smallRecords hold the last events, which have no key yet.
+	smallRecords span
+	err          error
 }
 
 func (w *recordWriter) addRecord(index uint64, record []byte) error {
-	events, err := decodeEvents(record)
-	w.recordIndex, w.progress.RecordCount = index, index+1
+	w.recordIndex, w.progress.RecordCount, w.recordBytes = index, index+1, w.recordBytes+len(record)
 	clear(w.epochEndsMs)
+	timeMs, movements := w.decoder.decodeRecord(record)
+	if len(movements) == 0 || w.smallRecords.end != index || index-w.smallRecords.start == smallRecordsPerKey {
+		w.writeSmallRecords(index)
+	}
+	if len(movements) > 0 {
+		w.smallRecords.end++
+		w.progress.EventCount++
+		w.addMovements(timeMs, movements, true)
+		return w.err
+	}
+	events, err := decodeEvents(record)
 	for _, event := range events {
 		w.addEvent(event)
 	}
 	return errors.Join(err, w.err)
 }
 
+// writeSmallRecords ends their span, and starts an empty one at nextIndex.
+func (w *recordWriter) writeSmallRecords(nextIndex uint64) {
+	if w.smallRecords.start < w.smallRecords.end {
+		w.set(encodeKey(eventTable, w.progress.EventCount, w.smallRecords.start, w.smallRecords.end), nil)
+	}
+	w.smallRecords = span{nextIndex, nextIndex}
+}
+
 func (a *Archive) commitBatch(writer *recordWriter) (err error) {
+	writer.writeSmallRecords(writer.progress.RecordCount)
+	writer.writeChangedBooks()
+	writer.recordBytes = 0
 	if writer.progress.RootHash, err = a.config.History.GetRootHash(writer.progress.RecordCount); err != nil {
 		return err
 	}
@@ -154,8 +182,8 @@ func (a *Archive) commitBatch(writer *recordWriter) (err error) {
 		return err
 	}
 	writer.batch.Reset()
-	if len(a.cachedTotals) > maxCachedBooks {
-		clear(a.cachedTotals)
+	if len(a.cachedBooks) > maxCachedBooks {
+		clear(a.cachedBooks)
 	}
 	a.setProgress(writer.progress)
 	return nil
@@ -165,10 +193,16 @@ func (w *recordWriter) set(key, value []byte) {
 	w.err = errors.Join(w.err, w.batch.Set(key, value, nil))
 }
 
-func (w *recordWriter) setMessage(key []byte, message interface{ MarshalVT() ([]byte, error) }) {
+type marshaler interface{ MarshalVT() ([]byte, error) }
+
+func (w *recordWriter) encodeMessage(message marshaler) []byte {
 	encoded, err := message.MarshalVT()
 	w.err = errors.Join(w.err, err)
-	w.set(key, encoded)
+	return encoded
+}
+
+func (w *recordWriter) setMessage(key []byte, message marshaler) {
+	w.set(key, w.encodeMessage(message))
 }
 
 // addEvent removes the charges from a settlement event.
@@ -188,8 +222,7 @@ func (w *recordWriter) addEvent(event *apiv1.Event) {
 		w.addCharges(settlement)
 		settlement.Charges, w.progress.SettledEpoch, w.epochEndsMs[settlement.Epoch] = nil, settlement.Epoch, settlement.EpochEndMs
 	case *apiv1.Event_MoneyMoved:
-		w.addMovements(event.TimeMs, kind.MoneyMoved.Movements)
-		w.addCourtIncome(sequence, kind.MoneyMoved.Movements)
+		w.addMovements(event.TimeMs, kind.MoneyMoved.Movements, false)
 	case *apiv1.Event_Court:
 		w.addCourtEvent(sequence, kind.Court)
 	case *apiv1.Event_RulesActivated:

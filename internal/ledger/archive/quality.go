@@ -22,7 +22,7 @@ func (a *Archive) ListRelayQuality(request *apiv1.ListRelayQualityRequest, relay
 		return slices.DeleteFunc(qualities, isExcluded), nextCursor, err
 	}
 	// The cursor is epoch << 32 | relay ID, so that a settlement between two pages does not change the epoch.
-	current, _ := a.getProgress()
+	current := a.getProgress()
 	first, last := resolveEpochs(request.Epochs, 1)
 	epoch, firstID := cmp.Or(page.Cursor>>32, min(last, current.SettledEpoch)), uint32(page.Cursor)
 	for groupIndex := uint64(firstID / relaysPerValue); epoch >= first && groupIndex <= uint64(relayCount/relaysPerValue); groupIndex++ {

@@ -9,7 +9,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// maxEventBatchBytes ends a batch of events; the event that crosses it is still included.
+// maxEventBatchBytes ends a batch of events; the value that crosses it is still included.
 const maxEventBatchBytes = 256 << 10
 
 // Page selects at most Size elements, starting at Cursor; 0 is the start of a list. Each List method returns the
@@ -22,7 +22,15 @@ type Page struct {
 // ReadEvents returns a bounded batch of the events from firstSequence on.
 func (a *Archive) ReadEvents(firstSequence uint64, includeCharges bool) (events []*apiv1.Event, err error) {
 	batchBytes := 0
-	err = a.scan(encodeKey(eventTable, firstSequence), encodeKey(eventTable, math.MaxUint64), ascending, func(_, value []byte) (bool, error) {
+	err = a.scan(encodeKey(eventTable, firstSequence), encodeKey(eventTable, math.MaxUint64), ascending, func(key, value []byte) (bool, error) {
+		if endIndex := decodeNumber(key, 2); endIndex > 0 {
+			count := min(endIndex-decodeNumber(key, 1), decodeNumber(key, 0)+1-firstSequence)
+			read, err := a.readSmallRecords(endIndex-count, endIndex)
+			for _, event := range read {
+				events, batchBytes = append(events, event), batchBytes+event.SizeVT()
+			}
+			return batchBytes < maxEventBatchBytes, err
+		}
 		event := &apiv1.Event{}
 		if err := event.UnmarshalVT(value); err != nil {
 			return false, err

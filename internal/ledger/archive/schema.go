@@ -18,7 +18,7 @@ type table byte
 
 const (
 	progressTable      table = iota + 1 // () -> progress
-	eventTable                          // (sequence) -> Event, a settlement without its charges
+	eventTable                          // (sequence) -> Event, a settlement without its charges; (last sequence, span) -> nothing, for small records
 	settlementTable                     // (epoch) -> sequence, record index
 	summaryTable                        // (epoch) -> EpochSummary
 	membershipTable                     // (epoch) -> sequence
@@ -27,8 +27,7 @@ const (
 	caseByVerdictTable                  // (verdict, case ID) -> sequence, verdict
 	earningTable                        // (relay ID / relaysPerValue, epoch) -> ListEarningsResponse
 	chargeTable                         // (sponsor ID, epoch, stream ID / streamsPerValue) -> Settlement with charges only
-	movementTable                       // (book, line count after the value) -> ListMovementsResponse
-	totalsTable                         // (book, time, record count) -> AccountStatement with the sums since the book's start
+	bookTable                           // (book, time, line count after the value) -> chunk
 	courtEventTable                     // (relay ID / relaysPerValue, epoch, sequence) -> CourtEvent with those relays only
 	courtIncomeTable                    // (relay ID, epoch, sequence, index) -> movement kind, amount
 	forfeitTable                        // (relay ID, epoch of a forfeit) -> nothing
@@ -38,9 +37,10 @@ const (
 // Grouping makes a full-scale settlement about 400 writes instead of 46,000, at a few tens of microseconds to
 // decode one group.
 const (
-	relaysPerValue    = 32
-	streamsPerValue   = 256
-	movementsPerValue = 128
+	relaysPerValue     = 32
+	streamsPerValue    = 256
+	movementsPerValue  = 128
+	smallRecordsPerKey = 1024
 )
 
 func encodeKey(prefix table, numbers ...uint64) []byte {

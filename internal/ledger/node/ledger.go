@@ -64,6 +64,7 @@ func newSharedLedger(id protocol.ReplicaID, store *durable.Machine, events *arch
 func (l *sharedLedger) Apply(index uint64, commands [][]byte) ([]any, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	previousRound := l.getState().GetSealedRound()
 	results, err := l.Machine.Apply(index, commands)
 	if err != nil {
 		return nil, err
@@ -82,6 +83,9 @@ func (l *sharedLedger) Apply(index uint64, commands [][]byte) ([]any, error) {
 			l.onEvents(applied.Events)
 		}
 		changesSummary = changesSummary || applied.Result == nil || applied.Changes.LedgerMembers
+	}
+	if l.getState().GetSealedRound() != previousRound {
+		l.archive.WakeIndexer()
 	}
 	l.progress.Store(&progress{head, index})
 	if changesSummary || l.getState().GetNextEpochEnd() != l.summary.Load().view.NextEpochEnd {
@@ -125,6 +129,7 @@ func (l *sharedLedger) announceReplacement() {
 	l.confirmer.resetHead(head)
 	l.hub.Reset(l.getState(), getVersion(head.RecordCount))
 	l.archive.Enqueue(0, head.RecordCount)
+	l.archive.WakeIndexer()
 	l.progress.Store(&progress{Head: head})
 	l.publishSummary()
 }
