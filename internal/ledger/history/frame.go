@@ -47,7 +47,12 @@ func AppendFrame(buffer []byte, index uint64, record []byte) []byte {
 
 // ReadFrame returns the record at index in a new buffer.
 func ReadFrame(reader io.Reader, index uint64) ([]byte, error) {
-	header, err := ReadBytes(reader, LengthSize)
+	return ReadFrameInto(nil, reader, index)
+}
+
+// ReadFrameInto is ReadFrame, but overwrites buffer if that has the capacity.
+func ReadFrameInto(buffer []byte, reader io.Reader, index uint64) ([]byte, error) {
+	header, err := readBytesInto(buffer, reader, LengthSize)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +60,7 @@ func ReadFrame(reader io.Reader, index uint64) ([]byte, error) {
 	if length > MaxRecordSize {
 		return nil, fmt.Errorf("%w: length is %d bytes, the limit is %d", ErrDamaged, length, MaxRecordSize)
 	}
-	body, err := ReadBytes(reader, int(length)+checksumSize)
+	body, err := readBytesInto(buffer, reader, int(length)+checksumSize)
 	if err != nil {
 		return nil, err
 	}
@@ -68,8 +73,11 @@ func ReadFrame(reader io.Reader, index uint64) ([]byte, error) {
 
 // ReadBytes grows its buffer as data arrives, so that a false length cannot allocate much more than the input.
 func ReadBytes(reader io.Reader, size int) ([]byte, error) {
-	var buffer []byte
-	for len(buffer) < size {
+	return readBytesInto(nil, reader, size)
+}
+
+func readBytesInto(buffer []byte, reader io.Reader, size int) ([]byte, error) {
+	for buffer = buffer[:0]; len(buffer) < size; {
 		start := len(buffer)
 		step := min(size-start, max(IOBufferSize, 3*start))
 		buffer = slices.Grow(buffer, step)[:start+step]

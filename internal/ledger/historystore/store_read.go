@@ -58,7 +58,7 @@ func (s *Store) ReadRecord(index uint64) (record []byte, err error) {
 }
 
 // ScanRecords calls visit for each record from startIndex up to but excluding endIndex, until it returns an error.
-// visit may retain the record.
+// The next call of visit may overwrite the record.
 func (s *Store) ScanRecords(startIndex, endIndex uint64, visit func(index uint64, record []byte) error) error {
 	for waited := time.Duration(0); ; waited += repairPollInterval {
 		err := s.scanIntactRecords(startIndex, endIndex, func(index uint64, record []byte) error {
@@ -90,9 +90,9 @@ func (s *Store) scanIntactRecords(startIndex, endIndex uint64, visit func(index 
 	if err != nil {
 		return s.reportDamage(err)
 	}
-	reader := s.newRecordReader(startOffset)
+	reader, buffer := s.newRecordReader(startOffset), make([]byte, commonRecordSize)
 	for index := startIndex; index < endIndex; index++ {
-		record, err := history.ReadFrame(reader, index)
+		record, err := history.ReadFrameInto(buffer, reader, index)
 		if err != nil {
 			return s.reportDamage(fmt.Errorf("record %d: %w", index, err))
 		}
@@ -151,6 +151,9 @@ func (s *Store) ProveInclusion(index uint64, checkpoint *apiv1.LedgerCheckpoint)
 
 // recordReadAhead suits both a point read and a scan.
 const recordReadAhead = 16 << 10
+
+// commonRecordSize holds the record of a transfer, a vote or a flag.
+const commonRecordSize = 1 << 10
 
 func (s *Store) newRecordReader(offset int64) io.Reader {
 	return bufio.NewReaderSize(io.NewSectionReader(s.records.file, offset, math.MaxInt64-offset), recordReadAhead)

@@ -30,6 +30,9 @@ type Machine struct {
 	scheme beacon.Scheme
 	state  *state.State
 	tree   history.Tree
+	// decoder and encodedOutcome are buffers of Apply.
+	decoder        entryDecoder
+	encodedOutcome []byte
 	// The remaining fields are replaced, never modified, so that a View can share them.
 	beaconState         *apiv1.BeaconState
 	unsignedCheckpoints []*apiv1.LedgerCheckpoint
@@ -67,7 +70,7 @@ func New(genesis *apiv1.Genesis, curve beacon.Curve) (*Machine, error) {
 
 // Apply applies one encoded apiv1.Entry. No input makes it fail: an invalid entry is ignored.
 func (m *Machine) Apply(encoded []byte) Applied {
-	entry, err := DecodeEntry(encoded)
+	entry, err := m.decoder.decodeEntry(encoded)
 	if err != nil {
 		return Applied{Outcome: state.Outcome{Result: transaction.NewRejectedResult(err)}, Ignored: err}
 	}
@@ -82,8 +85,11 @@ func (m *Machine) ApplyDecoded(entry Entry) Applied {
 		return Applied{Outcome: outcome, Ignored: err}
 	}
 	// Direct calls keep both messages on the stack. The generated encoders have no failure path.
-	encodedOutcome, _ := (&apiv1.Outcome{Result: m.state.GetStoredResult(outcome.Result), Events: outcome.Events}).MarshalVT()
-	record, _ := (&apiv1.HistoryRecord{Entry: entry.Encoded, Outcome: encodedOutcome}).MarshalVT()
+	stored := apiv1.Outcome{Result: m.state.GetStoredResult(outcome.Result), Events: outcome.Events}
+	size := stored.SizeVT()
+	m.encodedOutcome = slices.Grow(m.encodedOutcome[:0], size)[:size]
+	_, _ = stored.MarshalToSizedBufferVT(m.encodedOutcome)
+	record, _ := (&apiv1.HistoryRecord{Entry: entry.Encoded, Outcome: m.encodedOutcome}).MarshalVT()
 	applied := Applied{Outcome: outcome, Record: record, RecordIndex: m.tree.GetRecordCount()}
 	applied.RecordHash = m.tree.Append(applied.Record)
 	if seal := entry.Message.GetSealRound(); seal != nil {
