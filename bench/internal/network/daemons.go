@@ -24,8 +24,9 @@ type daemonConfig struct {
 	Seed                   [identity.SeedSize]byte
 	GenesisPath, Directory string
 	// Addresses holds a relay's address, or a sponsor's issuer and sentinel addresses.
-	Addresses []string
-	IsDropper bool
+	Addresses   []string
+	TokenSecret []byte
+	IsDropper   bool
 }
 
 // ServeRoles runs a daemon and exits if Start started this process. Call it first in main.
@@ -61,8 +62,12 @@ func serveSponsor(config daemonConfig) error {
 	if err := errors.Join(genesisErr, issuerErr, sentinelErr); err != nil {
 		return err
 	}
+	access := issuer.Access{IsPublic: true}
+	if config.TokenSecret != nil {
+		access = issuer.Access{TokenSecrets: [][]byte{config.TokenSecret}}
+	}
 	return sponsornode.Run(context.Background(), sponsornode.Config{
 		Genesis: initial, ServiceKey: identity.NewKeyFromSeed(config.Seed), DataDirectory: config.Directory,
-		IssuerListener: issuerListener, SentinelListener: sentinelListener, Access: issuer.Access{IsPublic: true},
+		IssuerListener: issuerListener, SentinelListener: sentinelListener, Access: access,
 	})
 }

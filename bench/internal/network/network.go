@@ -38,6 +38,10 @@ type Config struct {
 	RelayCores [][]int
 	// SupportCores run the ledger and the sponsor.
 	SupportCores []int
+	// SponsorCores, when set, run the sponsor instead.
+	SponsorCores []int
+	// TokenSecret, when set, makes the issuer require tokens.
+	TokenSecret []byte
 	// HasDropper makes the first relay handle DropSignal.
 	HasDropper bool
 }
@@ -47,10 +51,10 @@ type Network struct {
 	Ledger                   *client.Client
 	PublisherKey, ServiceKey identity.PrivateKey
 	Relays                   []Relay
+	Sponsor                  *supervisor.Process
 
 	config        Config
 	cluster       *ledgercluster.Cluster
-	sponsor       *supervisor.Process
 	issuerAddress string
 }
 
@@ -95,8 +99,8 @@ func (n *Network) Stop() {
 	for _, relay := range n.Relays {
 		relay.Process.Terminate()
 	}
-	if n.sponsor != nil {
-		n.sponsor.Terminate()
+	if n.Sponsor != nil {
+		n.Sponsor.Terminate()
 	}
 	if n.Ledger != nil {
 		n.Ledger.Close()
@@ -123,7 +127,7 @@ func (n *Network) submit(ctx context.Context, signer identity.PrivateKey, action
 
 func (n *Network) startDaemon(role, name string, key identity.PrivateKey, addresses []string, cores []int) (*supervisor.Process, error) {
 	directory := filepath.Join(n.config.Directory, name)
-	config := daemonConfig{Seed: key.Seed(), GenesisPath: filepath.Join(n.config.Directory, "genesis.json"), Directory: directory, Addresses: addresses}
+	config := daemonConfig{Seed: key.Seed(), GenesisPath: filepath.Join(n.config.Directory, "genesis.json"), Directory: directory, Addresses: addresses, TokenSecret: n.config.TokenSecret}
 	config.IsDropper = n.config.HasDropper && role == relayRole && len(n.Relays) == 0
 	return ledgercluster.StartRole(role, config, cores, directory+".log")
 }
@@ -134,7 +138,11 @@ func (n *Network) startSponsor(ctx context.Context, owner identity.PrivateKey) e
 		return err
 	}
 	n.issuerAddress = addresses[0]
-	if n.sponsor, err = n.startDaemon(sponsorRole, "sponsor", n.ServiceKey, addresses, n.config.SupportCores); err != nil {
+	cores := n.config.SponsorCores
+	if cores == nil {
+		cores = n.config.SupportCores
+	}
+	if n.Sponsor, err = n.startDaemon(sponsorRole, "sponsor", n.ServiceKey, addresses, cores); err != nil {
 		return err
 	}
 	return errors.Join(
