@@ -39,8 +39,8 @@ func EndBucketTick[Amount uint64 | float64](spent Amount, minimums []Amount) (Am
 
 // The audit messages that one seat may spend when the budget is ample. A panel waits until it can have half.
 const (
-	ScreeningSeatMessages = 120
-	JurySeatMessages      = 750
+	ScreeningSeatMessages = 160
+	JurySeatMessages      = 1100
 	// RecordSeatMessages lets a juror see the loss of a record first-hand, which a slash needs.
 	RecordSeatMessages = 60
 	// ConnectionSeatMessages pays for the control relays, and for as many attempts to reach the accused.

@@ -42,6 +42,8 @@ type panelRequest struct {
 	class   apiv1.AdmissionClass
 	// seatMessages is the allowance that the panel gets when the budget is ample.
 	seatMessages uint64
+	// rivalCount is the number of other cases that will soon need a jury from the same bucket.
+	rivalCount uint64
 }
 
 // countRepeatedSuspicions lets other cases precede a relay that fails only the sentinel, and that every jury acquits.
@@ -141,10 +143,14 @@ func (c *rules2) selectPanelKind(waiting *apiv1.Case) apiv1.PanelKind {
 // reserves for one, so that every class advances, but not while that would keep backed flags from their first.
 func (c *rules2) admitCases() {
 	var requests []panelRequest
+	var screeningCount uint64
 	isRunning := map[apiv1.AdmissionClass]bool{}
 	for _, active := range c.activeCases {
 		if hasLivePanel(active) {
-			isRunning[GetCurrentPanel(active).AdmissionClass] = true
+			class := GetCurrentPanel(active).AdmissionClass
+			if isRunning[class] = true; class == classBacked {
+				screeningCount++
+			}
 		} else if request, isReady := c.requestPanel(active); isReady {
 			requests = append(requests, request)
 		}
@@ -159,6 +165,9 @@ func (c *rules2) admitCases() {
 	isBlocked := map[apiv1.AdmissionClass]bool{}
 	isBackedWaiting := !isRunning[classBacked] && len(c.flagQueue) > 0 && c.requestSampling(c.flagQueue.getFirst().waiting).class == classBacked
 	for _, request := range requests {
+		if request.class == classConfirmed {
+			request.rivalCount = screeningCount
+		}
 		var reserve uint64
 		if isRunning[request.class] || isBackedWaiting && getReserve(request.class) > getReserve(classBacked) {
 			reserve = getReserve(request.class)
@@ -202,7 +211,7 @@ func (c *rules2) admitPanel(request panelRequest, reserve uint64) bool {
 	getAllowance := func(billionths uint64) uint64 {
 		return max(voteMessages, c.convertToMessages(billionths)/seatCount) - voteMessages
 	}
-	seatMessages := min(request.seatMessages, getAllowance(available))
+	seatMessages := min(request.seatMessages, getAllowance(available/(1+request.rivalCount)))
 	if request.class == classEvidence {
 		seatMessages = max(seatMessages, voteMessages)
 	} else {
