@@ -126,15 +126,19 @@ func (c *rules2) getBackingPrice() uint64 {
 	return uint64(colludingStake.Scale(reservation*3/5, stormLimit))
 }
 
-// selectPanelKind repeats a passed screening that neither a sentinel nor the backing price obtained. Colluders alone pass
-// one in fourteen, and their jury would cost as much as twenty.
+// selectPanelKind repeats a passed screening that rests on flags which are probably false: they lack the backing price, or
+// sentinels watch most deliveries, so that honest peers forward their reports instead. Colluders alone pass one screening
+// in fourteen, and their jury would cost as much as twenty.
 func (c *rules2) selectPanelKind(waiting *apiv1.Case) apiv1.PanelKind {
 	last := GetCurrentPanel(waiting)
-	if last.GetKind() == apiv1.PanelKind_PANEL_KIND_SCREENING && (last.AdmissionClass == classReview || last.AdmissionClass == classUnbacked) &&
-		len(waiting.SentinelEvidence) == 0 && getBacking(waiting) < c.getBackingPrice() {
-		return last.Kind
+	if last.GetKind() != apiv1.PanelKind_PANEL_KIND_SCREENING || last.AdmissionClass == classConfirmed || len(waiting.SentinelEvidence) > 0 {
+		return waiting.NextPanelKind
 	}
-	return waiting.NextPanelKind
+	isBacked := last.AdmissionClass == classBacked || getBacking(waiting) >= c.getBackingPrice()
+	if isBacked && c.ledger.GetSentinelDeliveriesPerEpoch() <= c.ledger.GetDeliveriesPerEpoch()/2 {
+		return waiting.NextPanelKind
+	}
+	return last.Kind
 }
 
 // admitCases orders panels by class. Within a class it takes the cases with the fewest redraws, which cost the least for
@@ -218,6 +222,8 @@ func (c *rules2) admitPanel(request panelRequest, reserve uint64) bool {
 		neededMessages := request.seatMessages / 2
 		if hint := request.waiting.SamplingHint; hint != nil && !hint.IsMostlyDown {
 			neededMessages = min(request.seatMessages, getHintedSeatMessages(request.waiting)) // Half would prove only excused downtime.
+		} else if hint != nil && request.waiting.RedrawCount == 0 {
+			neededMessages = min(neededMessages, rules.OutageSeatMessages) // That was enough for the first jury's majority.
 		}
 		seatMessages = max(seatMessages, leastSeatMessages, min(neededMessages, getAllowance((wholeBucket-reserve)*3/4)))
 	}
