@@ -27,9 +27,12 @@ type epochRecord struct {
 	unclaimed map[protocol.RelayID]struct{}
 }
 
+// complaintMessages is about what one complaint about an honest relay costs.
+const complaintMessages = 30
+
 // NewSentinel returns the Core of sponsor's sentinel. It has no budget until the first NetworkUpdated.
 func NewSentinel(config Config, sponsor protocol.SponsorID) *Sentinel {
-	sentinel := &Sentinel{watcher: newWatcher(config, &sentinelPolicy, 30), epochs: map[protocol.Epoch]*epochRecord{}}
+	sentinel := &Sentinel{watcher: newWatcher(config, &sentinelPolicy, complaintMessages), epochs: map[protocol.Epoch]*epochRecord{}}
 	sentinel.sponsor, sentinel.judgeSample = sponsor, sentinel.recordSample
 	return sentinel
 }

@@ -34,15 +34,6 @@ const (
 	// convictionLoss is the estimated loss, in allowances, that earns convictionRate too.
 	convictionLoss = 2.2
 
-	// maxRapidMessages is the most messages per epoch that rapid samples observe. The allowed loss is then 350 of them,
-	// and a third more is proof, which takes about rapidEpochs.
-	maxRapidMessages = 35_000.0
-	rapidEpochs      = 0.3
-
-	// provedRateFactor slows the samples of downtime that is already proved.
-	provedRateFactor = 0.15
-	// lowFill is the part of the budget that speed may not spend, and below which the search slows down.
-	lowFill = 0.25
 	// agedClearingRate is the most clean aged samples per epoch that lower a confined score.
 	agedClearingRate = 30.0
 )
@@ -68,26 +59,9 @@ type lossScores struct{ steady, confined float64 }
 
 // crowd describes all of a sentinel's relays.
 type crowd struct {
-	// reports counts those about the average relay, and suspects the relays whose reports have begun to stand out.
+	// reports counts those about the average relay, and suspects the outages that reports show.
 	reports, suspects decayingRate
 	relayCount        int
-}
-
-// decayingRate estimates the rate of recent events.
-type decayingRate struct {
-	perEpoch  float64
-	updatedAt time.Time
-}
-
-func (r *decayingRate) getRate(now time.Time, memoryEpochs float64, epochLength time.Duration) float64 {
-	return r.perEpoch * math.Exp(-now.Sub(r.updatedAt).Seconds()/epochLength.Seconds()/memoryEpochs)
-}
-
-// addEvents returns the time since its last call, in epochs.
-func (r *decayingRate) addEvents(now time.Time, count, memoryEpochs float64, epochLength time.Duration) float64 {
-	epochs := now.Sub(r.updatedAt).Seconds() / epochLength.Seconds()
-	r.perEpoch, r.updatedAt = r.getRate(now, memoryEpochs, epochLength)+count/memoryEpochs, now
-	return epochs
 }
 
 // addComplaint takes a report. It counts against the relay's usual rate, which a poor link or its own liars raise, and
@@ -152,46 +126,4 @@ func (s *suspect) addSampleScore(sample *Sample) {
 	}
 	// Rapid samples are so many that a run of clean ones is common. It must not slow a conviction.
 	scores.steady = min(2*rapidScore, max(0, scores.steady+failureScore*(sample.skipCount-sample.counted.skipCount)-deliveryScore*frameCount))
-}
-
-// getRate returns a sampler's rate in the policy's unit.
-func (s *suspect) getRate(now time.Time, index int, epochLength time.Duration) (rate float64) {
-	switch {
-	case s.policy.baseRate == 0:
-		rate = s.getScoreRate(now, index, epochLength)
-	case index == freshSampler:
-		rate = s.policy.baseRate * math.Sqrt(s.budget.getFill(now))
-	}
-	if now.Before(s.provedUntil) {
-		rate *= provedRateFactor
-	}
-	return rate
-}
-
-func (s *suspect) getScoreRate(now time.Time, index int, epochLength time.Duration) float64 {
-	fill, freshScore := s.budget.getFill(now), s.getScore(now, freshSampler, epochLength)
-	switch rapidRate := s.getRapidRate(now, epochLength); {
-	case index == rapidSampler:
-		return rapidRate
-	case rapidRate > 2*convictionRate, index != freshSampler && freshScore > convictionScore && s.samplers[freshSampler].evidence != nil:
-		return 0 // Cheaper samples show a loss that explains the reports.
-	}
-	// A dearer sample needs a score that is higher in proportion. So does a low budget, which makes a crowd of honest
-	// suspects yield to those whose samples fail.
-	price := math.Exp(convictionScore) * s.samplers[index].meanCost.messages / s.samplers[freshSampler].meanCost.messages * max(1, lowFill/fill)
-	return convictionRate * math.Sqrt(min(1, fill/lowFill/2)) * min(1, math.Expm1(s.getScore(now, index, epochLength))/price)
-}
-
-func (s *suspect) getScore(now time.Time, index int, epochLength time.Duration) float64 {
-	lossScore := convictionScore * math.Sqrt(s.losses[index].getRate(now, 1, epochLength)/convictionLoss)
-	return max(s.scores[index].steady, s.scores[index].confined, lossScore)
-}
-
-// getRapidRate spends on speed only what a slow conviction of every recent suspect would leave.
-func (s *suspect) getRapidRate(now time.Time, epochLength time.Duration) float64 {
-	rapid, capacity, fill := &s.samplers[rapidSampler], s.budget.capacity.frames, s.budget.getFill(now)
-	level := math.Exp(min(0, s.scores[freshSampler].steady-rapidScore*(1+lowFill*(1-fill))))
-	reserve := max(lowFill, s.crowd.suspects.getRate(now, rapidEpochs, epochLength)*rapidEpochs*convictionRate/2/capacity)
-	rate := min(maxRapidMessages*rapid.meanCost.messages/rapid.meanMessages, capacity/rapidEpochs)
-	return max(0, rate*level*min(1, (fill-reserve)/lowFill)-convictionRate)
 }

@@ -1,0 +1,62 @@
+package audit
+
+import (
+	"math"
+	"time"
+)
+
+// journal/sentinel-scores.md has the ablations of these numbers.
+const (
+	// maxRapidMessages is the most messages per epoch that rapid samples observe. The allowed loss is then 350 of them,
+	// and a third more is proof, which takes about rapidEpochs.
+	maxRapidMessages = 35_000.0
+	rapidEpochs      = 0.3
+
+	// provedRateFactor slows the samples of downtime that is already proved.
+	provedRateFactor = 0.15
+	// lowFill is the part of the budget that speed may not spend, and below which the search slows down.
+	lowFill = 0.25
+)
+
+// getRate returns a sampler's rate in the policy's unit.
+func (s *suspect) getRate(now time.Time, index int, epochLength time.Duration) (rate float64) {
+	switch {
+	case s.policy.baseRate == 0:
+		rate = s.getScoreRate(now, index, epochLength)
+	case index == freshSampler:
+		rate = s.policy.baseRate * math.Sqrt(s.budget.getFill(now))
+	}
+	if now.Before(s.provedUntil) {
+		rate *= provedRateFactor
+	}
+	return rate
+}
+
+func (s *suspect) getScoreRate(now time.Time, index int, epochLength time.Duration) float64 {
+	fill, freshScore := s.budget.getFill(now), s.getScore(now, freshSampler, epochLength)
+	switch rapidRate := s.getRapidRate(now, epochLength); {
+	case index == rapidSampler:
+		return rapidRate
+	case rapidRate > 2*convictionRate, index != freshSampler && freshScore > convictionScore && s.samplers[freshSampler].evidence != nil:
+		return 0 // Cheaper samples show a loss that explains the reports.
+	}
+	// A dearer sample needs a score that is higher in proportion. So does a low budget, which makes a crowd of honest
+	// suspects yield to those whose samples fail.
+	price := math.Exp(convictionScore) * s.samplers[index].meanCost.messages / s.samplers[freshSampler].meanCost.messages * max(1, lowFill/fill)
+	return convictionRate * math.Sqrt(min(1, fill/lowFill/2)) * min(1, math.Expm1(s.getScore(now, index, epochLength))/price)
+}
+
+func (s *suspect) getScore(now time.Time, index int, epochLength time.Duration) float64 {
+	lossScore := convictionScore * math.Sqrt(s.losses[index].getRate(now, 1, epochLength)/convictionLoss)
+	return max(s.scores[index].steady, s.scores[index].confined, lossScore)
+}
+
+// getRapidRate spends on speed only what a slow conviction of every recent suspect would leave.
+func (s *suspect) getRapidRate(now time.Time, epochLength time.Duration) float64 {
+	rapid, capacity, fill := &s.samplers[rapidSampler], s.budget.capacity.frames, s.budget.getFill(now)
+	// Reports alone earn the full rate only from a full budget.
+	level := math.Exp(min(0, s.scores[freshSampler].steady-rapidScore*(1+lowFill*(1-fill))))
+	reserve := max(lowFill, s.crowd.suspects.getRate(now, rapidEpochs, epochLength)*rapidEpochs*convictionRate/2/capacity)
+	rate := min(maxRapidMessages*rapid.meanCost.messages/rapid.meanMessages, capacity/rapidEpochs)
+	return max(0, rate*level*min(1, (fill-reserve)/lowFill)-convictionRate)
+}

@@ -1,0 +1,129 @@
+package audit
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/subscribercore"
+)
+
+const (
+	suspicionRelayCount = 600
+	suspicionDeliveries = 30_000
+)
+
+// reportedSentinel is a sentinel that gets reports and targets, but no tickets.
+type reportedSentinel struct {
+	*Sentinel
+	now      time.Time
+	keyCount int
+}
+
+func newReportedSentinel() *reportedSentinel {
+	s := &reportedSentinel{Sentinel: NewSentinel(Config{EpochLength: testEpochLength, Random: rand.New(rand.NewPCG(1, 2))}, 1), now: scriptStart}
+	const deliveries = suspicionRelayCount * suspicionDeliveries
+	s.Step(s.now, NetworkUpdated{
+		Status:            &apiv1.NetworkStatus{DeliveriesPerEpoch: deliveries, ActiveRelayCount: suspicionRelayCount},
+		WatchedDeliveries: deliveries, Positions: make([]Position, suspicionRelayCount),
+	})
+	return s
+}
+
+func (s *reportedSentinel) sendReports(relay protocol.RelayID, count int, interval time.Duration, isOutage bool) *suspect {
+	for range count {
+		s.now, s.keyCount = s.now.Add(interval), s.keyCount+1
+		report := newTestReport(uint32(relay), s.keyCount)
+		report.Unavailable = isOutage
+		s.Step(s.now, LossReported{Receipt: report})
+		s.Step(s.now, TargetFetched{Relay: relay, Target: &apiv1.AuditTarget{
+			Streams: []*apiv1.AuditStream{{StreamId: 1, SponsorId: 1, MessagesPerEpoch: 300, SubscriberCount: suspicionDeliveries / 300}},
+		}})
+	}
+	return s.suspects[relay]
+}
+
+func (s *reportedSentinel) getRate(audited *suspect, index int) float64 {
+	return audited.getRate(s.now, index, testEpochLength)
+}
+
+func (s *reportedSentinel) addFreshSample(audited *suspect, isLost bool) {
+	sample := &Sample{sampler: &audited.samplers[freshSampler], endedAt: s.now, exposure: 0.001, timing: subscribercore.Timing{EpochLength: testEpochLength}}
+	if sample.delivered = newCost(4); isLost {
+		sample.delivered, sample.skipCount, sample.loss[measureAnchored][classRelay] = cost{}, 1, 4
+	}
+	audited.addSampleScore(sample)
+}
+
+func TestReportsStartRapidSamplesUnlessAllRelaysGetThem(t *testing.T) {
+	alone := newReportedSentinel()
+	require.Greater(t, alone.getRate(alone.sendReports(1, 6, time.Second, false), rapidSampler), convictionRate)
+
+	crowded := newReportedSentinel()
+	for index := range 6 * suspicionRelayCount {
+		audited := crowded.sendReports(protocol.RelayID(1+index%suspicionRelayCount), 1, time.Second/suspicionRelayCount, false)
+		require.Zero(t, crowded.getRate(audited, rapidSampler))
+	}
+}
+
+func TestReportsOfARestartStartNoRapidSamples(t *testing.T) {
+	s := newReportedSentinel()
+	audited := s.sendReports(1, 150, 200*time.Millisecond, true)
+	require.Zero(t, s.getRate(audited, rapidSampler))
+	require.Positive(t, s.getRate(audited, freshSampler))
+	require.Less(t, s.getRate(audited, freshSampler), convictionRate)
+}
+
+func TestFailedSamplesOutrankReportsWhenTheBudgetIsLow(t *testing.T) {
+	s := newReportedSentinel()
+	reported, failing := s.sendReports(1, 150, 200*time.Millisecond, true), s.sendReports(2, 1, time.Second, false)
+	for range 4 {
+		s.addFreshSample(failing, true)
+	}
+	s.budget.spendShare(s.now, s.budget.getFill(s.now)-0.05)
+	require.Greater(t, s.getRate(failing, freshSampler), 10*s.getRate(reported, freshSampler))
+}
+
+func TestCleanSamplesBetweenPeriodsOfLossDoNotEndAnAudit(t *testing.T) {
+	s := newReportedSentinel()
+	audited := s.sendReports(1, 1, time.Second, false)
+	for range 6 {
+		s.addFreshSample(audited, true)
+		for range 200 {
+			s.now = s.now.Add(time.Second)
+			s.addFreshSample(audited, false)
+		}
+	}
+	require.Zero(t, audited.scores[freshSampler])
+	require.Greater(t, s.getRate(audited, freshSampler), convictionRate/2)
+	s.now = s.now.Add(2 * testEpochLength)
+	require.Less(t, s.getRate(audited, freshSampler), convictionRate/100)
+}
+
+func TestLossInPartsIsTheSameEvidenceAsAtOnce(t *testing.T) {
+	allowed := allowances{startedAt: scriptStart, periodLength: testEpochLength / periodsPerEpoch}
+	allowed.recordDeliveries(scriptStart, suspicionDeliveries)
+	whole := evidence{weights: windowClasses[freshSampler].weights}
+	parts, sample := whole, &Sample{openedAt: scriptStart, exposure: 0.01}
+	for range 3 {
+		sample.loss[measureAnchored][classRelay]++
+		parts.addSample(sample.TakeProgress(scriptStart).sample, &allowed)
+	}
+	parts.addSample(sample, &allowed)
+	sample.counted = sampleCounts{}
+	whole.addSample(sample, &allowed)
+	require.InDelta(t, whole.getLogValue(classRelay, &allowed), parts.getLogValue(classRelay, &allowed), 1e-9)
+}
+
+func TestOnlyAGradualFallOfMessageRatesLowersTheAllowance(t *testing.T) {
+	newTarget := func(messagesPerEpoch uint64, subscriberCount uint32) *apiv1.AuditTarget {
+		return &apiv1.AuditTarget{Streams: []*apiv1.AuditStream{{StreamId: 1, MessagesPerEpoch: messagesPerEpoch, SubscriberCount: subscriberCount}}}
+	}
+	require.InDelta(t, -1000, sumRateChanges(newTarget(500, 10), newTarget(400, 10)), 0)
+	require.Zero(t, sumRateChanges(newTarget(500, 10), newTarget(500, 1)))
+	require.Zero(t, sumRateChanges(newTarget(500, 10), newTarget(5, 10)))
+}
