@@ -1,5 +1,7 @@
 package state
 
+import "slices"
+
 // A relay's pay clock divides the epoch's time into paid and unpaid. It cannot move back, so it stays behind the ledger
 // time while a keepalive is overdue: the next keepalive or the absence decides that time.
 
@@ -44,10 +46,26 @@ func (s *State) awaitContact(r *relay) {
 	}
 }
 
-// closeClock accounts the rest of the epoch that ends.
-func (s *State) closeClock(r *relay) {
-	if r.isPaid() && s.header.SealedRound-r.ContactRound > s.countRounds(s.getGraceMs()) {
-		s.awaitContact(r)
+// closeClocks accounts the rest of the epoch that ends.
+func (s *State) closeClocks() {
+	for _, r := range s.relays {
+		if r.isPaid() && s.header.SealedRound-r.ContactRound > s.countRounds(s.getGraceMs()) {
+			s.awaitContact(r)
+		}
 	}
-	r.advanceClock(s.header.TimeMs)
+	s.advanceAllClocks()
+}
+
+// advanceAllClocks accounts the time up to now. While the ledger has heard from no relay, the wait for a keepalive is
+// like unobserved time: it is not paid, and is nobody's absence.
+func (s *State) advanceAllClocks() {
+	hasContact := slices.ContainsFunc(s.relays, (*relay).isPaid)
+	for _, r := range s.relays {
+		if !hasContact && r.isServing() && !r.Record.Absent && r.ClockAtMs < s.header.TimeMs {
+			r.addUnpaidPeriod(r.ClockAtMs, s.header.TimeMs)
+			s.ensureEpochPay(r).UnpaidMs += s.header.TimeMs - r.ClockAtMs
+			r.ClockAtMs = s.header.TimeMs
+		}
+		r.advanceClock(s.header.TimeMs)
+	}
 }

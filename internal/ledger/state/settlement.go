@@ -52,8 +52,8 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 		relayIDs:        make([]uint32, 0, s.totals.positionCount*9/8),
 		relayAmounts:    make([]uint64, 0, s.totals.positionCount*9/8),
 	}
+	s.closeClocks()
 	for _, r := range s.relays {
-		s.closeClock(r)
 		builder.paidMs[r.Record.Id], builder.isSlashed[r.Record.Id] = r.PaidMs, r.Slashed
 		builder.roundingLosses[r.Record.Id] = r.RoundingLoss
 	}

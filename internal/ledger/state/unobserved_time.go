@@ -41,9 +41,13 @@ func (s *State) recordUnobservedTime(nowMs int64) {
 func (s *State) advanceTime(timeMs int64) {
 	if endMs := min(timeMs, s.getUnobservedEndMs()); endMs > s.header.TimeMs {
 		for _, r := range s.relays {
-			s.endPaidTime(r, s.header.TimeMs)
+			if r.isPaid() {
+				s.endPaidTime(r, s.header.TimeMs)
+			}
 			r.AwaitsContact = r.isTracked()
-			r.advanceClock(s.header.TimeMs)
+		}
+		s.advanceAllClocks()
+		for _, r := range s.relays {
 			r.ClockAtMs = endMs
 		}
 	}
