@@ -29,6 +29,10 @@ With shares that add up to 0.905% the pilot then reached 1.06%. Withholding rece
 reports grow with the relays and not with the deliveries, and took about 0.12% there. Each relay's first 500 deliveries now
 pay for them, and a panel's reservation includes its votes.
 
+Once the search used its whole share, the pilot was at 1.05% again (seed 77, 300 runs). Hearing fewer unbacked flags gave 1.03%,
+because the jury on the record took what they left. That jury's samples decide only the slash, so it now takes none where they
+would cost the whole bucket: 0.97%, and 1.11% across the fall.
+
 ## A fall in load
 
 A report counts the last epoch, so the budget followed a fall an epoch late. `--pattern ^pilot --runs 120`:

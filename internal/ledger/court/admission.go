@@ -217,6 +217,9 @@ func (c *rules2) admitPanel(request panelRequest, reserve uint64) bool {
 	}
 	seatMessages := min(request.seatMessages, getAllowance(available/(1+request.rivalCount)))
 	if request.class == classEvidence {
+		if c.convertToBillionths(request.seatMessages*seatCount) == wholeBucket {
+			seatMessages = 0 // A slash is not worth a whole bucket.
+		}
 		seatMessages = max(seatMessages, voteMessages)
 	} else {
 		neededMessages := request.seatMessages / 2
