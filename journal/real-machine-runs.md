@@ -87,7 +87,68 @@ The first run delivered all 105,710,865 owed messages, with audit messages at 0.
 `hot_streams`, `old_subscriptions` and `declared_gaps`, and for a fault in the judge's check of deductions. The second machine was
 released about a minute after the traffic ended, while the export was still being checked, so only its timeline survives.
 
-The policy was tuned in virtual time between the two runs, and real processes became slower. Two differences are known, and neither
-is confirmed as the cause. The scenario has 20 sentinel shards, whose buckets are each too small for one conviction. And all
-subscribers join before any rate is reported, so for two epochs their report rights ignore traffic, which the trials do not model.
-Both runs spent up to 5% of deliveries on the audit in their first 30 s.
+The policy was tuned in virtual time between the two runs, and real processes became slower. Both runs spent up to 5% of deliveries on
+the audit in their first 30 s.
+
+## Why real processes were slower than the trials
+
+`agreement-600.toml` (120 relays, 600 s epochs, under 3 cores) reproduced it. A temporary trace in the sentinel's core logged every report,
+sample and record, in both drivers. The first guess was that the driver lost reports or samples. It did not.
+
+| One sentinel, first policy | real, first 270 s | trials, 420 s |
+|---|---|---|
+| Reports about each dropper | 38 to 55 | 23 to 48, until its record |
+| Sum of their shares | 4.7 to 10.0 | 0.24 to 0.42 |
+| Reports in the first 60 s | 383 | 34 (second policy) |
+| Messages spent on honest relays | 14,142 | 4,039 |
+| Bucket after 30 s, from 0.80 | 0.19 | 0.77 |
+
+1. **Report rights overstated their shares.** Each of ten issuers divided by the load that it had seen so far. The shares were first
+   computed by the receiver instead, which left the bucket at 0.62 after 30 s, and then replaced by a count of reports.
+2. **The trials' liars were too kind.** They spread their first reports over two epochs, and real ones report within a tenth of one.
+   With that changed, honest relays cost 12,175 messages in the trials (717 before) and 11,926 on real processes. These two causes were the 5%.
+3. **Small sentinel shards.** In the trials, four shards of 30 relays took a median of 303 s against 258 s for one.
+4. **Reports were discarded while an auditor had no budget,** which it lacks until traffic is reported, and a subscriber does not
+   report again for two epochs. This was found by reading; they now wait in a queue. They then arrive together, which overstates their rate.
+
+| Median delay | real, one run | trials |
+|---|---|---|
+| 10%, before | over 340 s: 2 of 5 ejected | 258 s |
+| 100%, before | 254 s | 67 s |
+| 10%, after | 376 s: 310, 334, 376, 456 and over 468 | 371 s, 24 runs |
+| 100%, after | 101 s | 100 s |
+
+The policy and the budget changed between "before" and "after", and the trials became slower through cause 2. Five droppers bound the
+agreement only loosely. One difference remains unexplained: honest relays cost 23,129 messages in the last real run, and 15,395 to 17,613 in five trials.
+
+### Sentinel shards
+
+| option | result |
+|---|---|
+| Every listed sentinel is a shard | The slowdown above, and a failed shard's relays go unaudited. |
+| One sentinel audits, the rest are standbys (4d46876) | Fastest, but at full scale it held 23,043 samples open with 60 droppers. Scaled from 770 at 120 relays, 300 droppers need 38,000. |
+| Shards that exchange their spending | Not built: it needs a protocol of its own, whose messages count toward the 1%. |
+| One shard for every 1,024 relays, with failover | Chosen. At full scale, six shards took 171 / 295 s (p50 / p99) against 169 / 244 s for one, in 180 trials each; the p99 intervals overlap. |
+
+A standby needs no election. It hands each report to the sentinel that precedes it, and audits only what that one does not take.
+
+## Processor time
+
+The plan estimated 6.5 cores where 16 to 18 were used. It charged each delivery alike, but the subscribers of one process share a signature
+check, and on quiet streams they have nobody to share it with. It now counts heartbeats and unshared frames. The two costs are fitted to these
+same three runs, so this is no validation.
+
+| scenario | used | old estimate | new |
+|---|---|---|---|
+| `agreement-600` | 2.4 | 1.3 | 2.4 |
+| `honest-outages` | 6.5 | 4.6 | 7.2 |
+| `load-change-one-machine` | 16 to 18 | 6.5 | 16.3 |
+
+On an oversubscribed machine the reference scenario fell from 85,000 to 2,500 deliveries/s. Its 182 relay processes kept about 4 cores and its six
+subscriber processes got 1.1, because the scheduler is fair to threads. The late subscribers opened backup links, which gave the relays more to do.
+Relays now run at a lower priority. For 30 s of `cartel-hot-streams` confined to three cores, one run each:
+
+| | owed messages missed | p50 latency |
+|---|---|---|
+| Equal priority | 382,634 of 1,127,715 | 25.8 s |
+| Relays lowered | 151 of 1,147,751 | 1.9 s |
