@@ -27,7 +27,7 @@ Samples of several jurors cannot be pooled, because each votes on its own. The c
 | Windows of 6 messages, not 3 | No difference |
 | The sentinel proves intermittent declared gaps itself, and no jury samples between its records | Ejection after about 830 s for 5,000 messages, from 1,450 s and 100,000 |
 | The sentinel's own samples end at their first batch, and its e-value holds their rate | Accusation of silent `subscriber_selective` after 240 to 371 s, from 337 to 798 s |
-| One jury follows a total outage to the end | About 900 s, but 1 of 15 such droppers stayed: jurors leave meanwhile, and a second jury has no time. A first verdict after T/2 now records the start |
+| One jury follows a total outage to the end | About 900 s, but 1 of 15 such droppers stayed. We infer that jurors leave meanwhile, and a second jury has no time. A first verdict after T/2 now records the start |
 | Twice the allowance while the budget is ample | The first juries took the bucket, and later ones waited for up to 800 s. All now get 1,700 |
 | Handshakes keep pace with the samples | 100 of 100 scripted seats saw a flapping shared outage, from 81 |
 
