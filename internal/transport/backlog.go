@@ -20,9 +20,10 @@ type BacklogConn struct {
 	backlog []byte
 }
 
-// NewBacklogConn returns nil unless socket is a *net.TCPConn, because a wrapper's Write cannot be bypassed.
+// NewBacklogConn returns nil unless socket is a *net.TCPConn, with or without UseDirectCalls, because another wrapper's
+// Write cannot be bypassed.
 func NewBacklogConn(socket net.Conn) *BacklogConn {
-	tcp, isTCP := socket.(*net.TCPConn)
+	tcp, isTCP := unwrapDirectConn(socket).(*net.TCPConn)
 	if !isTCP {
 		return nil
 	}

@@ -21,12 +21,18 @@ func NewDialer() *net.Dialer {
 	return &net.Dialer{KeepAliveConfig: GetKeepAliveConfig(), Control: DelayHandshakeACKs}
 }
 
-// ResolveDial returns dial, or the default when dial is nil.
+// ResolveDial returns dial, or the default when dial is nil, with UseDirectCalls applied to its connections.
 func ResolveDial(dial DialFunc) DialFunc {
 	if dial == nil {
-		return OverlapDials(NewDialer().DialContext)
+		dial = OverlapDials(NewDialer().DialContext)
 	}
-	return dial
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		socket, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return UseDirectCalls(socket), nil
+	}
 }
 
 // redialInterval is the time between the overlapping attempts of one dial.

@@ -73,9 +73,9 @@ func (s HTTPServer) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if s.TLS == nil {
-		err = server.Serve(listener)
+		err = server.Serve(DirectListener{listener})
 	} else {
-		err = server.ServeTLS(listener, "", "")
+		err = server.ServeTLS(DirectListener{listener}, "", "")
 	}
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil

@@ -6,6 +6,15 @@ import (
 	"sync"
 )
 
+// DirectListener applies UseDirectCalls to the connections of Listener.
+type DirectListener struct{ net.Listener }
+
+// Accept implements net.Listener.
+func (l DirectListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	return UseDirectCalls(connection), err
+}
+
 // ListenerLimits bound the open connections of a LimitedListener.
 type ListenerLimits struct {
 	MaxConnections int
@@ -27,7 +36,7 @@ type LimitedListener struct {
 
 // NewLimitedListener wraps listener.
 func NewLimitedListener(listener net.Listener, limits ListenerLimits) *LimitedListener {
-	return &LimitedListener{Listener: listener, limits: limits, countByAddress: map[netip.Addr]int{}}
+	return &LimitedListener{Listener: DirectListener{listener}, limits: limits, countByAddress: map[netip.Addr]int{}}
 }
 
 // Accept returns the next connection that is within the limits.

@@ -16,6 +16,9 @@ const (
 	bufferSize = 64 << 10
 	// lingerTimeout bounds the time that a closing connection may take to accept its last frames.
 	lingerTimeout = 2 * time.Second
+	// yieldInterval is how long a Loop runs before it lets other goroutines run. Yielding wakes an idle thread, which
+	// would cost more than a short turn.
+	yieldInterval = 500 * time.Microsecond
 )
 
 // Socket is the sending side of a connection. Its methods must run on its Loop, and never block or call the Handler.
@@ -107,13 +110,13 @@ func (l *Loop) Post(task func()) {
 }
 
 func (l *Loop) runUntilIdle() {
-	for {
+	for yieldedAt, isBusy := time.Now(), false; ; {
 		l.taskMutex.Lock()
 		l.isAwake = true
 		l.taskMutex.Unlock()
 
 		l.mutex.Lock()
-		hadEvents := l.poller.handleEvents()
+		hadEvents := l.poller.handleEvents(isBusy)
 		task := l.takeTask()
 		if task != nil {
 			task()
@@ -122,7 +125,10 @@ func (l *Loop) runUntilIdle() {
 		if !hadEvents && task == nil {
 			return
 		}
-		runtime.Gosched() // On one core, handshakes and the auditor run here.
+		if time.Since(yieldedAt) >= yieldInterval {
+			runtime.Gosched() // On one core, handshakes and the auditor run here.
+			yieldedAt, isBusy = time.Now(), true
+		}
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"math"
 	"net"
 	"sync/atomic"
+
+	"github.com/streamjury/streamjury/internal/transport"
 )
 
 // maxInputQuota holds a handshake, an HTTP request and one full TLS record.
@@ -48,7 +50,9 @@ type MeteredConn struct {
 }
 
 // NewMeteredConn gives accepted an unused quota.
-func NewMeteredConn(accepted *net.TCPConn) MeteredConn { return MeteredConn{accepted, new(InputQuota)} }
+func NewMeteredConn(accepted *net.TCPConn) MeteredConn {
+	return MeteredConn{transport.UseDirectCalls(accepted), new(InputQuota)}
+}
 
 func (c MeteredConn) Read(buffer []byte) (int, error) {
 	return c.Quota.readLimited(buffer, c.Conn.Read)

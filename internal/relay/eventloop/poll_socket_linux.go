@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
@@ -112,8 +113,10 @@ func (k *pollSocket) Send(frames []byte) {
 // updateCoalescing turns Nagle's algorithm on while the path is congested. A connection then sends one partial packet
 // in each round trip, so the packet rate falls as the queue grows (journal/subscriber-overload.md).
 func (k *pollSocket) updateCoalescing() {
-	info, err := unix.GetsockoptTCPInfo(int(k.descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
+	var info unix.TCPInfo
+	size := uint32(unix.SizeofTCPInfo)
+	if _, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(k.descriptor), unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0); errno != 0 {
 		return
 	}
 	isCongested := time.Duration(int64(info.Rtt)-int64(info.Min_rtt))*time.Microsecond > maxQueueingDelay
@@ -201,7 +204,9 @@ func (k *pollSocket) handleEvent(events uint32) {
 }
 
 func (k *pollSocket) readInput() {
-	byteCount, err := k.quota.readLimited(k.poller.inputBuffer, func(buffer []byte) (int, error) { return unix.Read(int(k.descriptor), buffer) })
+	byteCount, err := k.quota.readLimited(k.poller.inputBuffer, func(buffer []byte) (int, error) {
+		return transport.ReadNonblocking(int(k.descriptor), buffer)
+	})
 	if byteCount > 0 {
 		k.receiveFrames(k.poller.inputBuffer[:byteCount])
 	} else if !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EINTR) {

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"os"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
@@ -24,6 +26,7 @@ type poller struct {
 	waiter syscall.RawConn
 	// wakeFile is an edge-triggered eventfd, which is never read.
 	wakeFile *os.File
+	waker    syscall.RawConn
 	sockets  map[int32]*pollSocket
 	events   [maxEventCount]unix.EpollEvent
 	// All sockets share these buffers: ciphertext read, plaintext read, and ciphertext to write.
@@ -46,6 +49,7 @@ func newPoller(loop *Loop) (*poller, error) {
 		loop: loop, descriptor: descriptor, sockets: make(map[int32]*pollSocket),
 		file: os.NewFile(uintptr(descriptor), "epoll"), wakeFile: os.NewFile(uintptr(wakeDescriptor), "eventfd"),
 	}
+	p.waker, _ = p.wakeFile.SyscallConn() // It fails only for a nil file.
 	p.waiter, err = p.file.SyscallConn()
 	if err = errors.Join(setupErr, err); err != nil {
 		p.close()
@@ -65,12 +69,28 @@ func (p *poller) callWhenReady(run func()) {
 }
 
 func (p *poller) wake() {
-	_, _ = p.wakeFile.Write(binary.NativeEndian.AppendUint64(make([]byte, 0, 8), 1)) // It fails only after close.
+	// It fails only after close, and would block only after 2^64 calls.
+	_ = p.waker.Control(func(descriptor uintptr) {
+		_, _ = transport.WriteNonblocking(int(descriptor), binary.NativeEndian.AppendUint64(make([]byte, 0, 8), 1))
+	})
+}
+
+// pollEvents wakes the runtime's monitor thread only for a busy Loop. On one core, nothing else then polls the sockets of
+// other goroutines.
+func (p *poller) pollEvents(isBusy bool) (int, error) {
+	if isBusy {
+		return unix.EpollWait(p.descriptor, p.events[:], 0)
+	}
+	eventCount, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)), maxEventCount, 0, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(eventCount), nil
 }
 
 // handleEvents serves the ready sockets, and reports whether there may be more.
-func (p *poller) handleEvents() bool {
-	eventCount, err := unix.EpollWait(p.descriptor, p.events[:], 0)
+func (p *poller) handleEvents(isBusy bool) bool {
+	eventCount, err := p.pollEvents(isBusy)
 	for _, event := range p.events[:max(eventCount, 0)] {
 		if socket := p.sockets[event.Fd]; socket != nil {
 			socket.handleEvent(event.Events)

@@ -48,6 +48,6 @@ func (p *poller) wake() {
 	}
 }
 
-func (p *poller) handleEvents() bool { return false }
+func (p *poller) handleEvents(bool) bool { return false }
 
 func (p *poller) close() { close(p.closed) }

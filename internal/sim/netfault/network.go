@@ -141,7 +141,7 @@ func (n *Network) NewEndpointDialer(local Endpoint, dial transport.DialFunc) tra
 				return nil, &net.OpError{Op: "dial", Net: network, Err: err}
 			}
 		}
-		socket, err := dial(ctx, network, address)
+		socket, err := transport.ResolveDial(dial)(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
@@ -164,7 +164,7 @@ func (n *Network) scheduleReset(socket net.Conn, local, remote Endpoint) {
 		return
 	}
 	n.Timeline.AfterFunc(slices.Min(times), func() {
-		if tcp, isTCP := socket.(*net.TCPConn); isTCP {
+		if tcp, isTCP := socket.(interface{ SetLinger(seconds int) error }); isTCP {
 			_ = tcp.SetLinger(0) // It fails only when the dialer has closed the socket already.
 		}
 		_ = socket.Close()

@@ -33,7 +33,7 @@ var errReplaced = errors.New("connection was replaced by a newer one")
 
 func (t *Transport) acceptConnections() {
 	for {
-		socket, err := t.config.Listener.Accept()
+		socket, err := transport.DirectListener{Listener: t.config.Listener}.Accept()
 		if t.ctx.Err() != nil && err != nil || errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
