@@ -3,6 +3,7 @@ package network
 import (
 	"context"
 	"errors"
+	"math"
 	"net"
 	"os/signal"
 
@@ -52,7 +53,10 @@ func serveRelay(config daemonConfig) error {
 		defer stop()
 		listener = droppingListener{Listener: listener, honesty: honesty}
 	}
-	return relaynode.Run(context.Background(), relaynode.Config{Genesis: initial, Key: key, DataDirectory: config.Directory, Listener: listener})
+	return relaynode.Run(context.Background(), relaynode.Config{
+		Genesis: initial, Key: key, DataDirectory: config.Directory, Listener: listener,
+		Limits: relay.Limits{LiveBytesPerSecond: math.MaxUint64}, // Loopback has no link speed.
+	})
 }
 
 func serveSponsor(config daemonConfig) error {

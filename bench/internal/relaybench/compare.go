@@ -22,15 +22,15 @@ const (
 	// warmUpTime and then idleTime pass before memory is read.
 	warmUpTime = 2 * time.Second
 	idleTime   = 3 * time.Second
-	// maxGeneratorCores keeps the load generator within one CPU die on large machines.
-	maxGeneratorCores = 8
+	// generatorCoresPerServerCore keeps the load generator of a one-core server within one CPU die on large machines.
+	generatorCoresPerServerCore = 8
 )
 
 // Options configure Compare. The tags define its command-line flags.
 type Options struct {
 	NATSServer    string        `name:"nats-server" default:"bin/nats-server" help:"Path of the nats-server executable."`
 	Systems       []string      `default:"nats,streamjury" enum:"nats,streamjury" help:"Servers to measure."`
-	Cases         []string      `default:"many,few" enum:"many,few" help:"many: 5,000 connections on 100 streams; few: 10 connections on 1 stream."`
+	Cases         []string      `default:"many,few" enum:"many,few,hot" help:"many: 5,000 connections on 100 streams; few: 10 on 1 stream; hot: 300 on 1 stream."`
 	Rates         []float64     `help:"Fixed deliveries per second to run, in place of the search for the highest rate."`
 	StepTime      time.Duration `default:"3s" help:"Duration of one rate."`
 	PayloadSize   int           `default:"200" help:"Payload bytes."`
@@ -60,12 +60,14 @@ func Compare(ctx context.Context, options Options, runCount int, progress io.Wri
 		return nil, fmt.Errorf("the server would get %d of %d cores, expected at least 1 for it and 1 for the load", options.ServerCores, len(cores))
 	}
 	serverIndex := len(cores) - options.ServerCores
-	if err := supervisor.PinSelf(cores[max(0, serverIndex-maxGeneratorCores):serverIndex]); err != nil {
+	if err := supervisor.PinSelf(cores[max(0, serverIndex-generatorCoresPerServerCore*options.ServerCores):serverIndex]); err != nil {
 		return nil, err
 	}
 	defer func() { _ = supervisor.PinSelf(cores) }() // These cores were available a moment ago.
 
-	workloads := map[string]Workload{"many": {100, 5000, options.PayloadSize}, "few": {1, 10, options.PayloadSize}}
+	workloads := map[string]Workload{
+		"many": {100, 5000, options.PayloadSize}, "few": {1, 10, options.PayloadSize}, "hot": {1, 300, options.PayloadSize},
+	}
 	results := Results{}
 	for _, caseName := range options.Cases {
 		results[caseName] = map[string][]Measurement{}
