@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"sync/atomic"
 )
 
@@ -20,8 +21,10 @@ type fanOut struct {
 	// oldestCursor is at most the cursor of every live feed.
 	oldestCursor atomic.Uint64
 	isScheduled  atomic.Bool
-	// task is flushFeeds, bound once.
+	// task is startPass, bound once.
 	task func()
+	// remainingCount is the number of leading feeds that the current pass has not flushed.
+	remainingCount int
 }
 
 // pickShard returns the shard for the stream's next feed.
@@ -29,10 +32,10 @@ func (st *stream) pickShard() *shard {
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
 	getLoad := func(index int) int {
-		if st.fanOuts[index] == nil {
+		if st.fanOuts[index] == nil || len(st.fanOuts[index].feeds) < feedsPerShard {
 			return 0
 		}
-		return len(st.fanOuts[index].feeds) / feedsPerShard
+		return len(st.fanOuts[index].feeds)
 	}
 	shardCount := len(st.fanOuts)
 	first := int(uint32(st.id) % uint32(shardCount))
@@ -49,7 +52,7 @@ func (st *stream) addFeedLocked(f *feed) {
 	group := st.fanOuts[f.shard.index]
 	if group == nil {
 		group = &fanOut{shard: f.shard}
-		group.task = group.flushFeeds
+		group.task = group.startPass
 		group.oldestCursor.Store(uint64(maxSequence))
 		st.fanOuts[f.shard.index], f.shard.fanOuts[group] = group, struct{}{}
 	}
@@ -80,23 +83,38 @@ func (g *fanOut) schedule() {
 	}
 }
 
-// flushFeeds loads the state of several connections before it writes to them. The kernel's work evicts that state
-// between a stream's turns; loaded together, the cache misses overlap (journal/relay-fan-out.md).
-func (g *fanOut) flushFeeds() {
+func (g *fanOut) startPass() {
 	g.isScheduled.Store(false)
-	// The loop runs backward, because a feed may remove itself.
-	for end := len(g.feeds); end > 0; end -= prefetchCount {
-		start := max(end-prefetchCount, 0)
-		for _, f := range g.feeds[start:end] {
-			if f.isLive {
-				f.socket.Prefetch()
-			}
-		}
-		for index := end - 1; index >= start; index-- {
-			g.feeds[index].flush()
+	g.remainingCount = len(g.feeds)
+	g.continuePass()
+}
+
+// continuePass lets the shard read during a long pass, so that a new batch reaches the remaining feeds and the other
+// shards without waiting for its end.
+func (g *fanOut) continuePass() {
+	for g.remainingCount = min(g.remainingCount, len(g.feeds)); g.remainingCount > 0; {
+		end := g.remainingCount
+		g.remainingCount = max(end-prefetchCount, 0)
+		if flushFeeds(g.feeds[g.remainingCount:end]); g.remainingCount >= prefetchCount {
+			g.shard.Continue(g.continuePass)
+			return
 		}
 	}
 	g.publishOldestCursor()
+}
+
+// flushFeeds loads the state of several connections before it writes to them. The kernel's work evicts that state
+// between a stream's turns; loaded together, the cache misses overlap (journal/relay-fan-out.md).
+func flushFeeds(feeds []*feed) {
+	for _, f := range feeds {
+		if f.isLive {
+			f.socket.Prefetch()
+		}
+	}
+	// A pass runs backward, because the last feed takes the index of one that is removed.
+	for _, f := range slices.Backward(feeds) {
+		f.flush()
+	}
 }
 
 func (g *fanOut) publishOldestCursor() {

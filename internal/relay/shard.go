@@ -61,7 +61,7 @@ func (sh *shard) checkConnections() {
 
 func (sh *shard) closeConnections() {
 	for group := range sh.fanOuts {
-		group.flushFeeds()
+		flushFeeds(group.feeds)
 	}
 	for c := range sh.connections {
 		c.closeWithReason(errShuttingDown)

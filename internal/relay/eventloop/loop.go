@@ -53,6 +53,8 @@ type Loop struct {
 	poller      *poller
 	openSockets sync.WaitGroup
 	done        chan struct{}
+	// continuation is the rest of the last task, or nil.
+	continuation func()
 
 	taskMutex sync.Mutex
 	tasks     []func()
@@ -109,6 +111,9 @@ func (l *Loop) Post(task func()) {
 	}
 }
 
+// Continue may be called once by a posted task. It runs rest before any other task, but after the ready sockets are read.
+func (l *Loop) Continue(rest func()) { l.continuation = rest }
+
 func (l *Loop) runUntilIdle() {
 	for yieldedAt, isBusy := time.Now(), false; ; {
 		l.taskMutex.Lock()
@@ -133,6 +138,9 @@ func (l *Loop) runUntilIdle() {
 }
 
 func (l *Loop) takeTask() (task func()) {
+	if task, l.continuation = l.continuation, nil; task != nil {
+		return task
+	}
 	l.taskMutex.Lock()
 	defer l.taskMutex.Unlock()
 	if l.isAwake = len(l.tasks) > 0; l.isAwake {
