@@ -3,6 +3,7 @@ package relay_test
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -70,6 +71,29 @@ func TestEveryShardDeliversEveryBatchBeforeItsStatedHead(t *testing.T) {
 		publisher.publishFrames(publisher.run.SignPayloads(time.Now(), "a"), publisher.run.SignHeartbeat(time.Now()))
 	}
 	require.NoError(t, readers.Wait())
+}
+
+func TestFeedsThatCloseDuringAPassDelayNoOther(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	publisher := f.startPublisher(0)
+	publisher.publishBatches(1)
+	var subscribers []*client
+	for range 128 {
+		subscribers = append(subscribers, f.subscribeAt(0, nil))
+	}
+	for len(subscribers) > 0 {
+		batch := publisher.run.SignPayloads(time.Now(), "a")
+		require.NoError(t, publisher.WriteFrames(batch))
+		for range 4 {
+			index := rand.IntN(len(subscribers))
+			subscribers[index].Close()
+			subscribers = slices.Delete(subscribers, index, index+1)
+		}
+		for _, subscriber := range subscribers {
+			subscriber.expectFrames(batch)
+		}
+	}
 }
 
 func TestBatchWithInvalidSignatureIsNotForwarded(t *testing.T) {
