@@ -198,11 +198,13 @@ func (s *Server) runMaintenance() {
 		}
 		for _, sh := range s.shards {
 			sh.Execute(sh.checkPublishers)
-			if tickCount%int(connectionCheckInterval/maintenanceInterval) == 0 {
+		}
+		if tickCount%int(connectionCheckInterval/maintenanceInterval) == 0 {
+			for _, sh := range s.shards {
 				sh.Execute(sh.checkConnections)
 			}
+			s.shedTraffic(&meter)
 		}
-		s.shedTraffic(&meter)
 		now := s.config.Now()
 		for _, st := range s.listStreams() {
 			if isExpired := st.checkTimeouts(now); isExpired {
