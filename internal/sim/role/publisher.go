@@ -54,7 +54,7 @@ func runPublisher(ctx context.Context, env *environment) error {
 	generator := loadGenerator{environment: env, streams: env.plan.ListPublishedStreams(env.process.Index), incarnation: uint8(rand.Uint32())}
 	generator.publisher, err = publisher.Open(ctx, publisher.Config{
 		Ledger: ledger, Key: env.plan.GetProcessKey(plan.RolePublisher, env.process.Index), StateDirectory: env.dataDirectory,
-		Dial: dial, Now: env.now, Logger: env.logger,
+		BatchInterval: time.Duration(env.plan.Scenario.Run.BatchIntervalMs * float64(time.Millisecond)), Dial: dial, Now: env.now, Logger: env.logger,
 	})
 	if err != nil {
 		return err

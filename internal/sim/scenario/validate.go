@@ -105,6 +105,7 @@ func (s *Scenario) validateRun(v validator) {
 	checkRange(v, "jury_size", s.Run.JurySize, 1, 255)
 	checkRange(v, "warmup_s", s.Run.WarmupS, 0, 600)
 	checkRange(v, "setup_timeout_s", s.Run.SetupTimeoutS, 1, 3600)
+	checkRange(v, "batch_interval_ms", s.Run.BatchIntervalMs, 0, 100)
 }
 
 func (s *Scenario) validateNetwork(v validator) {
