@@ -50,12 +50,9 @@ func (s *State) resumeRelay(r *relay) {
 // leaveRelay starts unbonding. A relay that is on streams serves a notice, in which its peers can
 // still flag it for what it dropped just before.
 func (s *State) leaveRelay(signer identity.PublicKey, request *apiv1.LeaveRelay) error {
-	r, err := s.authorizeOwner(signer, request.GetRelayId())
+	r, err := s.authorizeBondedOwner(signer, request.GetRelayId())
 	if err != nil {
 		return err
-	}
-	if !r.isBonded() {
-		return rejectStatus(r)
 	}
 	noticeMs, err := s.getCourtRules().startNotice(r)
 	if err != nil {

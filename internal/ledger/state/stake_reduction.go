@@ -21,12 +21,9 @@ func (r *relay) getQualifyingStake() uint64 {
 
 // reduceStake restarts the unbonding period of any earlier reduction. Before the launch, stake is at no risk and returns at once.
 func (s *State) reduceStake(signer identity.PublicKey, request *apiv1.ReduceStake) error {
-	r, err := s.authorizeOwner(signer, request.GetRelayId())
+	r, err := s.authorizeBondedOwner(signer, request.GetRelayId())
 	if err != nil {
 		return err
-	}
-	if !r.isBonded() {
-		return rejectStatus(r)
 	}
 	if request.Amount == 0 {
 		return transaction.Reject(transaction.Malformed, "amount is 0, expected at least 1")

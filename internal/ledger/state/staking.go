@@ -94,17 +94,22 @@ func (s *State) authorizeOwner(signer identity.PublicKey, relayID uint32) (*rela
 	return found, nil
 }
 
+func (s *State) authorizeBondedOwner(signer identity.PublicKey, relayID uint32) (*relay, error) {
+	r, err := s.authorizeOwner(signer, relayID)
+	if err == nil && !r.isBonded() {
+		return nil, rejectStatus(r)
+	}
+	return r, err
+}
+
 func rejectStatus(r *relay) error {
 	return transaction.Reject(transaction.WrongState, "relay %d has status %v", r.Record.Id, r.Record.Status)
 }
 
 func (s *State) addStake(signer identity.PublicKey, request *apiv1.AddStake) error {
-	r, err := s.authorizeOwner(signer, request.GetRelayId())
+	r, err := s.authorizeBondedOwner(signer, request.GetRelayId())
 	if err != nil {
 		return err
-	}
-	if !r.isBonded() {
-		return rejectStatus(r)
 	}
 	if err := s.debitAccount(signer, request.Amount); err != nil {
 		return err
