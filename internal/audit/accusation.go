@@ -10,8 +10,8 @@ import (
 // samples. The weights of the tests alone put its error near a hundredth.
 const pathLogThreshold = -1
 
-// slowUntil slows the samples of a relay whose faults of class are proved, unless faults that weigh more remain to prove.
-func (s *suspect) slowUntil(end time.Time, class faultClass) {
+// throttleUntil slows the samples of a relay whose faults of class are proved, unless faults that weigh more remain to prove.
+func (s *suspect) throttleUntil(end time.Time, class faultClass) {
 	if class != classPath || s.showsOnlyPathFaults() {
 		s.provedUntil = end
 	}
@@ -33,7 +33,7 @@ func (w *watcher) takeAccusation(now time.Time, audited *suspect) (proof, bool) 
 	case !isProved:
 		return proof{}, false
 	case now.Sub(audited.accusedAt[found.class]) < interval:
-		audited.slowUntil(audited.accusedAt[found.class].Add(interval), found.class)
+		audited.throttleUntil(audited.accusedAt[found.class].Add(interval), found.class)
 		return proof{}, false
 	case found.class == classRelay:
 		audited.pausedUntil = now.Add(interval)

@@ -38,8 +38,8 @@ func newRefilledBudget(now time.Time, epochLength time.Duration) budget {
 	return budget{window: rules.WindowEpochs * epochLength, fill: 1, minimums: []float64{0}, startedAt: now, updatedAt: now}
 }
 
-// getFill returns the share that may be spent now. It is 0 while a debt is repaid.
-func (b *budget) getFill(now time.Time) float64 {
+// refill advances the bucket to now, and returns the share that may be spent. It is 0 while a debt is repaid.
+func (b *budget) refill(now time.Time) float64 {
 	for tickLength := b.window / rules.BucketTicksPerWindow; tickLength > 0 && now.After(b.updatedAt); {
 		untilTick := tickLength - b.updatedAt.Sub(b.startedAt)%tickLength
 		elapsed := min(untilTick, now.Sub(b.updatedAt))
@@ -68,7 +68,7 @@ func (b *budget) getShare(amount cost) float64 {
 // lacks is a debt, up to the cost of a peer's check. Only a stream that is faster than reported costs more than that
 // unreserved, and its unreported deliveries pay for it.
 func (b *budget) spendShare(now time.Time, share float64) float64 {
-	b.getFill(now)
+	b.refill(now)
 	share = min(share, max(0, b.fill+b.getShare(newCost(maxCheckMessages))))
 	b.addShare(-share)
 	return share
@@ -83,12 +83,12 @@ func (b *budget) spendMessages(now time.Time, count float64) float64 {
 // spendAvailable spends up to count messages without a debt, and returns the part of count that it spent.
 func (b *budget) spendAvailable(now time.Time, count float64) float64 {
 	share := b.getShare(newCost(count))
-	return b.spendShare(now, min(share, b.getFill(now))) / share
+	return b.spendShare(now, min(share, b.refill(now))) / share
 }
 
 // setCapacity keeps a debt's size in messages when the capacity rises, and its share when the capacity falls.
 func (b *budget) setCapacity(now time.Time, capacity cost) {
-	if b.getFill(now) == 0 && capacity.frames > max(1, b.capacity.frames) {
+	if b.refill(now) == 0 && capacity.frames > max(1, b.capacity.frames) {
 		b.addShare(-b.fill * (1 - max(1, b.capacity.frames)/capacity.frames))
 	}
 	b.capacity = capacity

@@ -62,14 +62,14 @@ func TestOverspendingDelaysABudgetByAtMostOneCheck(t *testing.T) {
 	for overspent, expectedDebt := range map[float64]float64{100: 100, 1e9: maxCheckMessages} {
 		funds := newTestBudget()
 		funds.spendMessages(scriptStart, testCapacity+overspent)
-		require.InDelta(t, 0.1-expectedDebt/testCapacity, funds.getFill(later), 1e-9)
+		require.InDelta(t, 0.1-expectedDebt/testCapacity, funds.refill(later), 1e-9)
 	}
 
 	funds := newTestBudget()
 	funds.setCapacity(scriptStart, cost{})
 	funds.spendMessages(scriptStart, 1e9)
 	funds.setCapacity(scriptStart, newCost(testCapacity))
-	require.InDelta(t, 0.1-maxCheckMessages/testCapacity, funds.getFill(later), 1e-9, "after an idle period")
+	require.InDelta(t, 0.1-maxCheckMessages/testCapacity, funds.refill(later), 1e-9, "after an idle period")
 }
 
 func TestSentinelTakesItsPartOfTheUnusedPanelMessagesOnce(t *testing.T) {
@@ -77,7 +77,7 @@ func TestSentinelTakesItsPartOfTheUnusedPanelMessagesOnce(t *testing.T) {
 	getAvailable := func(unusedMessages uint64) float64 {
 		status := &apiv1.NetworkStatus{DeliveriesPerEpoch: 1e6, UnusedPanelMessages: unusedMessages}
 		sentinel.Step(scriptStart, NetworkUpdated{Status: status, WatchedDeliveries: 250_000})
-		return sentinel.budget.getFill(scriptStart) * sentinel.budget.capacity.messages
+		return sentinel.budget.refill(scriptStart) * sentinel.budget.capacity.messages
 	}
 	sentinel.budget.spendMessages(scriptStart, getAvailable(5000))
 	for _, unusedMessages := range []uint64{5400, 5000, 5400} { // The second comes from a lagging ledger node.

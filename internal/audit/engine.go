@@ -192,7 +192,7 @@ func (e *engine) applyTickets(now time.Time, fetched TicketsFetched) {
 func (e *engine) openSample(now time.Time, due *sampler, planned plannedSample, samplesPerS float64) {
 	audited, stream := due.suspect, planned.order.Stream
 	reservation := audited.budget.getShare(planned.order.window.estimateCost())
-	if planned.ticket.Credential == nil || reservation > audited.budget.getFill(now) || !audited.hasStream(stream) {
+	if planned.ticket.Credential == nil || reservation > audited.budget.refill(now) || !audited.hasStream(stream) {
 		return
 	}
 	audited.budget.spendShare(now, reservation)

@@ -62,7 +62,7 @@ func (p *Peer) applyLossReport(now time.Time, report LossReported) {
 	case !report.HasSentinel:
 		p.budget.spendAvailable(now, 1)
 		p.startCheck(now, protocol.RelayID(report.Receipt.GetRelayId()))
-	case p.forwarding.getFill(now) >= p.forwarding.getShare(newCost(forwardedReportMessages)):
+	case p.forwarding.refill(now) >= p.forwarding.getShare(newCost(forwardedReportMessages)):
 		p.forwarding.spendMessages(now, forwardedReportMessages)
 		p.actions = append(p.actions, ForwardReport{Receipt: report.Receipt})
 	}
@@ -88,7 +88,7 @@ func (p *Peer) continueCheck(now time.Time, audited *suspect, sample *Sample) {
 	if !sample.hasLoss() {
 		return
 	}
-	share := 1 - audited.budget.getFill(now)
+	share := 1 - audited.budget.refill(now)
 	if found, isDue := p.takeAccusation(now, audited); isDue {
 		share--
 		p.submitBody(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_FlagRelay{FlagRelay: &apiv1.FlagRelay{

@@ -24,7 +24,7 @@ func (s *suspect) getRate(now time.Time, index int, epochLength time.Duration) (
 	case s.policy.baseRate == 0:
 		rate = s.getScoreRate(now, index, epochLength)
 	case index == freshSampler:
-		rate = s.policy.baseRate * math.Sqrt(s.budget.getFill(now))
+		rate = s.policy.baseRate * math.Sqrt(s.budget.refill(now))
 	}
 	if now.Before(s.provedUntil) {
 		rate *= provedRateFactor
@@ -33,14 +33,14 @@ func (s *suspect) getRate(now time.Time, index int, epochLength time.Duration) (
 }
 
 func (s *suspect) getScoreRate(now time.Time, index int, epochLength time.Duration) float64 {
-	fill, freshScore := s.budget.getFill(now), s.getScore(now, freshSampler, epochLength)
+	fill, freshScore := s.budget.refill(now), s.getScore(now, freshSampler, epochLength)
 	switch rapidRate := s.getRapidRate(now, epochLength); {
 	case index == rapidSampler:
 		return rapidRate
 	case rapidRate > 2*convictionRate, index != freshSampler && freshScore > convictionScore && s.samplers[freshSampler].evidence != nil:
 		return 0 // Cheaper samples show a loss that explains the reports.
 	}
-	// A dearer sample needs a score that is higher in proportion. So does a low budget, which makes a crowd of honest
+	// A costlier sample needs a score that is higher in proportion. So does a low budget, which makes many honest
 	// suspects yield to those whose samples fail.
 	price := math.Exp(convictionScore) * s.samplers[index].meanCost.messages / s.samplers[freshSampler].meanCost.messages * max(1, lowFill/fill)
 	return convictionRate * math.Sqrt(min(1, fill/lowFill/2)) * min(1, math.Expm1(s.getScore(now, index, epochLength))/price)
@@ -53,10 +53,10 @@ func (s *suspect) getScore(now time.Time, index int, epochLength time.Duration) 
 
 // getRapidRate spends on speed only what a slow conviction of every recent suspect would leave.
 func (s *suspect) getRapidRate(now time.Time, epochLength time.Duration) float64 {
-	rapid, capacity, fill := &s.samplers[rapidSampler], s.budget.capacity.frames, s.budget.getFill(now)
+	rapid, capacity, fill := &s.samplers[rapidSampler], s.budget.capacity.frames, s.budget.refill(now)
 	// Reports alone earn the full rate only from a full budget.
 	level := math.Exp(min(0, s.scores[freshSampler].steady-rapidScore*(1+lowFill*(1-fill))))
-	reserve := max(lowFill, s.crowd.suspects.getRate(now, rapidEpochs, epochLength)*rapidEpochs*convictionRate/2/capacity)
+	reserve := max(lowFill, s.population.suspects.getRate(now, rapidEpochs, epochLength)*rapidEpochs*convictionRate/2/capacity)
 	rate := min(maxRapidMessages*rapid.meanCost.messages/rapid.meanMessages, capacity/rapidEpochs)
 	return max(0, rate*level*min(1, (fill-reserve)/lowFill)-convictionRate)
 }

@@ -52,13 +52,13 @@ func (s *Sentinel) Step(now time.Time, event Event) []Action {
 		s.budget.spendMessages(now, forwardedReportMessages)
 		if s.admitReporter(now, event.Receipt) {
 			s.addReport(now, event.Receipt)
-			s.getEpochRecord(now).getQuality(protocol.RelayID(event.Receipt.GetRelayId())).ComplaintCount++
+			s.ensureEpochRecord(now).ensureQuality(protocol.RelayID(event.Receipt.GetRelayId())).ComplaintCount++
 		}
 	}
 	return s.actions
 }
 
-func (s *Sentinel) getEpochRecord(at time.Time) *epochRecord {
+func (s *Sentinel) ensureEpochRecord(at time.Time) *epochRecord {
 	var epoch protocol.Epoch
 	if isDue(at, s.launchedAt) {
 		epoch = protocol.Epoch(at.Sub(s.launchedAt)/s.config.EpochLength) + 1
@@ -69,7 +69,7 @@ func (s *Sentinel) getEpochRecord(at time.Time) *epochRecord {
 	return s.epochs[epoch]
 }
 
-func (r *epochRecord) getQuality(relay protocol.RelayID) *apiv1.DeliveryQuality {
+func (r *epochRecord) ensureQuality(relay protocol.RelayID) *apiv1.DeliveryQuality {
 	if r.quality[relay] == nil {
 		r.quality[relay] = &apiv1.DeliveryQuality{RelayId: uint32(relay)}
 	}
@@ -77,15 +77,15 @@ func (r *epochRecord) getQuality(relay protocol.RelayID) *apiv1.DeliveryQuality 
 }
 
 func (s *Sentinel) recordSample(now time.Time, audited *suspect, sample *Sample) {
-	record := s.getEpochRecord(now)
-	quality := record.getQuality(audited.relay)
+	record := s.ensureEpochRecord(now)
+	quality := record.ensureQuality(audited.relay)
 	if quality.SampleCount++; !sample.hasLoss() {
 		return
 	}
 	quality.FailedSampleCount++
 	if sample.getLoss(classPath) > 0 {
 		if failedAt := sample.getFailureTime(); now.Sub(failedAt) < scaleDuration(s.config.EpochLength, accusationEpochs) {
-			record = s.getEpochRecord(failedAt) // Its claims are not yet due.
+			record = s.ensureEpochRecord(failedAt) // Its claims are not yet due.
 		}
 		record.unclaimed[audited.relay] = struct{}{}
 	}

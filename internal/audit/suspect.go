@@ -32,10 +32,10 @@ type suspect struct {
 	// rateScale multiplies the policy's rates.
 	rateScale float64
 
-	// suspicion and crowd are set only for a sentinel.
+	// suspicion and population are set only for a sentinel.
 	suspicion
-	crowd *crowd
-	focus focus
+	population *population
+	focus      focus
 	// suspectedAt is the time of the last complaint or failed sample.
 	suspectedAt time.Time
 	// pausedUntil stops new samples, provedUntil slows them, and accusedAt spaces the accusations of each class.
@@ -135,7 +135,7 @@ func (s *suspect) showsOnlyPathFaults() bool {
 func (s *suspect) updateRates(now time.Time, epochLength time.Duration) (sum float64) {
 	for index := range s.samplers {
 		current := &s.samplers[index]
-		if current.samplesPerS = 0; len(s.streams) == 0 || s.budget.getFill(now) < s.budget.getShare(current.meanCost) || now.Before(s.pausedUntil) {
+		if current.samplesPerS = 0; len(s.streams) == 0 || s.budget.refill(now) < s.budget.getShare(current.meanCost) || now.Before(s.pausedUntil) {
 			continue
 		}
 		current.samplesPerS = s.focus.getRate(current, s.getRate(now, index, epochLength)*s.rateScale) / max(1, s.budget.capacity.frames) / s.budget.getShare(current.meanCost) / epochLength.Seconds()

@@ -53,25 +53,25 @@ type suspicion struct {
 	losses [rapidSampler]decayingRate
 }
 
-// lossScores holds one score for each way to spread a loss. Steady loss strikes batches independently, so a few samples
-// confirm or refute it. Confined loss strikes whole subscriptions, streams or periods, so a sample is one observation.
+// lossScores holds one score for each way to spread a loss. Steady loss affects batches independently, so a few samples
+// confirm or refute it. Confined loss affects whole subscriptions, streams or periods, so a sample is one observation.
 type lossScores struct{ steady, confined float64 }
 
-// crowd describes all of a sentinel's relays.
-type crowd struct {
+// population describes all of a sentinel's relays.
+type population struct {
 	// reports counts those about the average relay, and suspects the outages that reports show.
 	reports, suspects decayingRate
 	relayCount        int
 }
 
 // addComplaint takes a report. It counts against the relay's usual rate, which a poor link or its own liars raise, and
-// against that of the crowd, which liars raise when they all report at once.
+// against that of all relays, which liars raise when they all report at once.
 func (s *suspect) addComplaint(now time.Time, isOutage bool, epochLength time.Duration) {
 	epochs := s.reports.addEvents(now, 1, subscribercore.ReportIntervalEpochs, epochLength)
 	if s.reportScores.confined < maxSearchScore && s.reportScores.steady < rapidScore { // Droppers must not hide each other.
-		s.crowd.reports.addEvents(now, 1/float64(max(1, s.crowd.relayCount)), recentEpochs, epochLength)
+		s.population.reports.addEvents(now, 1/float64(max(1, s.population.relayCount)), recentEpochs, epochLength)
 	}
-	usualRate := 1 + max(s.reports.perEpoch, s.crowd.reports.perEpoch)
+	usualRate := 1 + max(s.reports.perEpoch, s.population.reports.perEpoch)
 	addReport := func(score *float64, dropperRate, limit float64) (change float64) {
 		change = math.Log1p(dropperRate/usualRate) - min(*score, dropperRate*epochs)
 		*score = min(limit, *score+change)
@@ -93,7 +93,7 @@ func (s *suspect) addComplaint(now time.Time, isOutage bool, epochLength time.Du
 	}
 	s.peakScore, s.suspectedAt = peak+rise, now
 	if isOutage && level == maxSearchScore {
-		s.crowd.suspects.addEvents(now, s.addLoss(now, freshSampler, 1, epochLength), rapidEpochs, epochLength)
+		s.population.suspects.addEvents(now, s.addLoss(now, freshSampler, 1, epochLength), rapidEpochs, epochLength)
 	}
 }
 

@@ -63,10 +63,10 @@ func TestReportsStartRapidSamplesUnlessAllRelaysGetThem(t *testing.T) {
 	alone := newReportedSentinel()
 	require.Greater(t, alone.getRate(alone.sendReports(1, 6, time.Second, false), rapidSampler), convictionRate)
 
-	crowded := newReportedSentinel()
+	loaded := newReportedSentinel()
 	for index := range 6 * suspicionRelayCount {
-		audited := crowded.sendReports(protocol.RelayID(1+index%suspicionRelayCount), 1, time.Second/suspicionRelayCount, false)
-		require.Zero(t, crowded.getRate(audited, rapidSampler))
+		audited := loaded.sendReports(protocol.RelayID(1+index%suspicionRelayCount), 1, time.Second/suspicionRelayCount, false)
+		require.Zero(t, loaded.getRate(audited, rapidSampler))
 	}
 }
 
@@ -84,7 +84,7 @@ func TestFailedSamplesOutrankReportsWhenTheBudgetIsLow(t *testing.T) {
 	for range 4 {
 		s.addFreshSample(failing, true)
 	}
-	s.budget.spendShare(s.now, s.budget.getFill(s.now)-0.05)
+	s.budget.spendShare(s.now, s.budget.refill(s.now)-0.05)
 	require.Greater(t, s.getRate(failing, freshSampler), 10*s.getRate(reported, freshSampler))
 }
 

@@ -25,7 +25,7 @@ type watcher struct {
 	// unusedMessages is the last NetworkStatus.unused_panel_messages.
 	unusedMessages uint64
 
-	crowd        crowd
+	population   population
 	positions    []Position
 	backgroundAt time.Time
 	// backgroundMessages is the expected cost of one background audit.
@@ -79,7 +79,7 @@ func (w *watcher) takeUnusedMessages(now time.Time, network NetworkUpdated) {
 func (w *watcher) scheduleBackground(now time.Time) {
 	perWindow := w.policy.backgroundShare * rules.CapacitiesPerWindow * w.budget.capacity.frames / w.backgroundMessages
 	w.backgroundAt = time.Time{}
-	if windows := w.config.Random.ExpFloat64() / perWindow; windows < 1 && len(w.positions) > 0 && w.budget.getFill(now) > 0 {
+	if windows := w.config.Random.ExpFloat64() / perWindow; windows < 1 && len(w.positions) > 0 && w.budget.refill(now) > 0 {
 		w.backgroundAt = now.Add(scaleDuration(w.budget.window, windows))
 	}
 }
@@ -122,7 +122,7 @@ func (w *watcher) addComplaint(now time.Time, relay protocol.RelayID, isOutage b
 	if audited == nil {
 		audited = w.addSuspect(now, relay, w.policy, &w.budget)
 	}
-	audited.crowd, w.crowd.relayCount = &w.crowd, len(w.positions)
+	audited.population, w.population.relayCount = &w.population, len(w.positions)
 	audited.addComplaint(now, isOutage, w.config.EpochLength)
 	w.scheduleSuspect(now, audited)
 }

@@ -16,7 +16,7 @@ type eventSender func(context.Context, audit.Event)
 
 // coreLoop runs one audit.Core.
 type coreLoop struct {
-	getTime       func() time.Time
+	advanceTime   func() time.Time
 	executeAction func(context.Context, time.Time, audit.Action, eventSender) audit.Event
 	// events is unbuffered: each sender is a goroutine that the core's budget or a request limit bounds.
 	events chan audit.Event
@@ -26,7 +26,7 @@ type coreLoop struct {
 }
 
 func newCoreLoop(auditor *auditor) *coreLoop {
-	return &coreLoop{getTime: auditor.View.Now, executeAction: auditor.executeAction, events: make(chan audit.Event), reports: make(chan audit.LossReported, maxQueuedReports)}
+	return &coreLoop{advanceTime: auditor.View.Now, executeAction: auditor.executeAction, events: make(chan audit.Event), reports: make(chan audit.LossReported, maxQueuedReports)}
 }
 
 // sendEvent waits until the core has taken event, or ctx ends.
@@ -61,13 +61,13 @@ func (l *coreLoop) runCore(ctx context.Context, core audit.Core) {
 				}
 			}
 		case event = <-reports:
-		case <-newWakeTimer(l.getTime(), core.GetWakeTime()):
+		case <-newWakeTimer(l.advanceTime(), core.GetWakeTime()):
 		case <-ctx.Done():
 		}
 		if ctx.Err() != nil { // An action that ctx ended has no true answer.
 			return
 		}
-		if networkTime := l.getTime(); networkTime.After(now) {
+		if networkTime := l.advanceTime(); networkTime.After(now) {
 			now = networkTime
 		}
 		for _, action := range core.Step(now, event) {

@@ -25,7 +25,7 @@ func (c *reportCountingCore) Step(_ time.Time, event audit.Event) []audit.Action
 func TestReportsWaitUntilTheCoreHasABudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		core := new(reportCountingCore)
-		loop := &coreLoop{getTime: time.Now, events: make(chan audit.Event), reports: make(chan audit.LossReported, maxQueuedReports)}
+		loop := &coreLoop{advanceTime: time.Now, events: make(chan audit.Event), reports: make(chan audit.LossReported, maxQueuedReports)}
 		loop.sendReport(audit.LossReported{})
 		go loop.runCore(t.Context(), core)
 		loop.sendEvent(t.Context(), audit.NetworkUpdated{})

@@ -33,15 +33,15 @@ const (
 type reportService struct {
 	network     protocol.NetworkID
 	getSnapshot func() *view.Snapshot
-	getTime     func() time.Time
+	advanceTime func() time.Time
 	standby     *standby
 	addReport   func(*apiv1.Receipt)
 	limiters    *lru.Cache[identity.PublicKey, *rate.Limiter]
 }
 
-func newReportService(network protocol.NetworkID, getSnapshot func() *view.Snapshot, getTime func() time.Time, standby *standby, addReport func(*apiv1.Receipt)) *reportService {
+func newReportService(network protocol.NetworkID, getSnapshot func() *view.Snapshot, advanceTime func() time.Time, standby *standby, addReport func(*apiv1.Receipt)) *reportService {
 	limiters, _ := lru.New[identity.PublicKey, *rate.Limiter](MaxSentinelConnections) // It fails only for a size below 1.
-	return &reportService{network: network, getSnapshot: getSnapshot, getTime: getTime, standby: standby, addReport: addReport, limiters: limiters}
+	return &reportService{network: network, getSnapshot: getSnapshot, advanceTime: advanceTime, standby: standby, addReport: addReport, limiters: limiters}
 }
 
 func (s *reportService) ForwardReport(ctx context.Context, request *apiv1.ForwardReportRequest) (*apiv1.ForwardReportResponse, error) {
@@ -65,7 +65,7 @@ func (s *reportService) acceptReport(ctx context.Context, caller identity.Public
 		}
 	} else if err := s.verifyReport(caller, report); err != nil {
 		return connect.NewError(connect.CodePermissionDenied, err)
-	} else if s.standby.handOverReport(context.WithoutCancel(ctx), snapshot, protocol.RelayID(report.GetRelayId()), report) {
+	} else if s.standby.forwardToActiveShard(context.WithoutCancel(ctx), snapshot, protocol.RelayID(report.GetRelayId()), report) {
 		return nil
 	}
 	if report != nil {
@@ -80,7 +80,7 @@ func getMaxReportAge(snapshot *view.Snapshot) time.Duration {
 }
 
 func (s *reportService) verifyReport(caller identity.PublicKey, report *apiv1.Receipt) error {
-	snapshot, now := s.getSnapshot(), protocol.NewTimestamp(s.getTime())
+	snapshot, now := s.getSnapshot(), protocol.NewTimestamp(s.advanceTime())
 	stream := protocol.StreamID(report.GetTicket().GetStreamId())
 	route := snapshot.Routes[stream]
 	maxAge := getMaxReportAge(snapshot)
@@ -105,5 +105,5 @@ func (s *reportService) allowReport(caller identity.PublicKey) bool {
 	if existing, exists, _ := s.limiters.PeekOrAdd(caller, limiter); exists {
 		limiter = existing
 	}
-	return limiter.AllowN(s.getTime(), 1)
+	return limiter.AllowN(s.advanceTime(), 1)
 }

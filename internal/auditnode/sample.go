@@ -52,7 +52,7 @@ func (a *auditor) runSample(ctx context.Context, now time.Time, sample *audit.Sa
 	for run.executeActions(ctx, sample.Tick(now)); !sample.IsDone(); {
 		select {
 		case event := <-run.events:
-			run.executeActions(ctx, sample.Step(run.clock.getTime(sample.GetWakeTime()), event.link, event.LinkEvent))
+			run.executeActions(ctx, sample.Step(run.clock.advanceTime(sample.GetWakeTime()), event.link, event.LinkEvent))
 			if event.isTarget && !sample.IsDone() && run.tickets.observeHeader(event.Header) {
 				run.showNextTicket(ctx)
 			}
@@ -60,7 +60,7 @@ func (a *auditor) runSample(ctx context.Context, now time.Time, sample *audit.Sa
 			run.tickets.renewTicket(a.View.Now())
 			run.showNextTicket(ctx)
 		case <-newWakeTimer(run.clock.latest, sample.GetWakeTime()):
-			run.executeActions(ctx, sample.Tick(run.clock.getTime(sample.GetWakeTime())))
+			run.executeActions(ctx, sample.Tick(run.clock.advanceTime(sample.GetWakeTime())))
 		case <-ctx.Done():
 			return
 		}

@@ -47,13 +47,13 @@ func (l *frameLimiter) waitAfterFrame(ctx context.Context, event subscribercore.
 // sampleClock is monotonic from startTime, so that no correction of network time looks like lateness.
 type sampleClock struct {
 	startTime, startedAt time.Time
-	// latest is the last result of getTime, and extendedWakeTime the last timer that it extended.
+	// latest is the last result of advanceTime, and extendedWakeTime the last timer that it extended.
 	latest, extendedWakeTime time.Time
 }
 
-// getTime returns the time for a step of a sample whose timer is set for wakeTime. If the process was paused past it,
+// advanceTime returns the time for a step of a sample whose timer is set for wakeTime. If the process was paused past it,
 // the relay's answer may be unread in the socket. The clock then omits the pause, and the timer runs as long again.
-func (c *sampleClock) getTime(wakeTime time.Time) time.Time {
+func (c *sampleClock) advanceTime(wakeTime time.Time) time.Time {
 	now := c.startTime.Add(time.Since(c.startedAt))
 	if delay := now.Sub(wakeTime); delay > maxWakeDelay && wakeTime.After(c.latest) && wakeTime.After(c.extendedWakeTime) {
 		now = wakeTime.Add(-min(delay, wakeTime.Sub(c.latest)))

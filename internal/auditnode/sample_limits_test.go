@@ -46,10 +46,10 @@ func TestPauseOfTheAuditorDoesNotExpireASamplesTimer(t *testing.T) {
 		start := time.UnixMilli(1_000_000)
 		clock, wakeTime := sampleClock{startTime: start, startedAt: time.Now(), latest: start}, start.Add(2*time.Second)
 		time.Sleep(time.Second)
-		require.Equal(t, start.Add(time.Second), clock.getTime(wakeTime))
+		require.Equal(t, start.Add(time.Second), clock.advanceTime(wakeTime))
 		time.Sleep(time.Minute)
-		require.Equal(t, start.Add(time.Second), clock.getTime(wakeTime))
+		require.Equal(t, start.Add(time.Second), clock.advanceTime(wakeTime))
 		time.Sleep(2 * time.Second)
-		require.Equal(t, start.Add(3*time.Second), clock.getTime(wakeTime), "each timer is extended once, so a sample ends")
+		require.Equal(t, start.Add(3*time.Second), clock.advanceTime(wakeTime), "each timer is extended once, so a sample ends")
 	})
 }

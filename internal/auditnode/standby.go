@@ -33,7 +33,7 @@ func rankSentinels(addresses []string, shardCount, shardIndex int) []string {
 }
 
 // countOwnShards takes a sentinel's snapshot. A sponsor with few streams has few of the network's relays. Those do not
-// know that, so its standbys hand their reports over.
+// know that, so its standbys forward their reports.
 func countOwnShards(snapshot *view.Snapshot) int {
 	return CountShards(min(int(snapshot.Status.GetActiveRelayCount()), len(snapshot.Routes)), len(snapshot.GetOwnSponsor().GetServices().GetSentinelAddresses()))
 }
@@ -47,8 +47,8 @@ type standby struct {
 	forwarder         *reportForwarder
 }
 
-// handOverReport reports whether a sentinel that takes precedence for relay has taken report. A nil report only tests for one.
-func (s *standby) handOverReport(ctx context.Context, snapshot *view.Snapshot, relay protocol.RelayID, report *apiv1.Receipt) bool {
+// forwardToActiveShard reports whether a sentinel that takes precedence for relay has taken report. A nil report only tests for one.
+func (s *standby) forwardToActiveShard(ctx context.Context, snapshot *view.Snapshot, relay protocol.RelayID, report *apiv1.Receipt) bool {
 	services, shardCount := snapshot.GetOwnSponsor().GetServices(), countOwnShards(snapshot)
 	serviceKey, err := identity.NewPublicKey(services.GetServiceKey())
 	if err != nil {
@@ -68,7 +68,7 @@ func (s *standby) handOverReport(ctx context.Context, snapshot *view.Snapshot, r
 func (s *standby) listRelays(ctx context.Context, snapshot *view.Snapshot) []audit.Position {
 	isOwnShard, isListed := make([]bool, countOwnShards(snapshot)), map[protocol.RelayID]bool{}
 	for index := range isOwnShard {
-		isOwnShard[index] = !s.handOverReport(ctx, snapshot, protocol.RelayID(index), nil)
+		isOwnShard[index] = !s.forwardToActiveShard(ctx, snapshot, protocol.RelayID(index), nil)
 	}
 	return listPositions(snapshot, func(relay protocol.RelayID) bool {
 		isNew := !isListed[relay]

@@ -81,7 +81,7 @@ func (m *Member) CreateKeygenMessage(state *apiv1.BeaconState) (*apiv1.KeygenMes
 
 // SignShare returns this member's share of sharing's signature of message, or ErrNoShare.
 func (m *Member) SignShare(sharing *apiv1.KeySharing, message []byte) ([]byte, error) {
-	secret, err := m.getSecret(sharing)
+	secret, err := m.decryptSecret(sharing)
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +134,7 @@ func (m *Member) createDeal(sharing *apiv1.KeySharing) (*apiv1.Deal, error) {
 	return deal, nil
 }
 
-func (m *Member) getSecret(sharing *apiv1.KeySharing) (kyber.Scalar, error) {
+func (m *Member) decryptSecret(sharing *apiv1.KeySharing) (kyber.Scalar, error) {
 	decrypted, err := m.decryptShare(sharing)
 	if err == nil && decrypted.value == nil {
 		err = fmt.Errorf("%w: the deal of member %d in session %d is invalid", ErrNoShare, decrypted.invalidDealerID, sharing.SessionId)

@@ -41,7 +41,7 @@ func (c *ledgerInitCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	answers, err := s.askLedgerNodes()
+	answers, err := s.queryLedgerNodes()
 	if err != nil {
 		return err
 	}
@@ -118,7 +118,7 @@ func (c *ledgerRestoreCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	answers, err := s.askLedgerNodes()
+	answers, err := s.queryLedgerNodes()
 	if err != nil {
 		return err
 	}

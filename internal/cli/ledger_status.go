@@ -25,8 +25,8 @@ type nodeAnswer struct {
 	isForked bool
 }
 
-// askLedgerNodes asks each known member for its status.
-func (s *session) askLedgerNodes() ([]*nodeAnswer, error) {
+// queryLedgerNodes asks each known member for its status.
+func (s *session) queryLedgerNodes() ([]*nodeAnswer, error) {
 	ledger, err := s.connect()
 	if err != nil {
 		return nil, err
@@ -36,14 +36,14 @@ func (s *session) askLedgerNodes() ([]*nodeAnswer, error) {
 	for _, member := range ledger.Members() {
 		answer := &nodeAnswer{member: member}
 		answers = append(answers, answer)
-		queries.Go(func() { answer.status = s.askLedgerNode(member, 0) })
+		queries.Go(func() { answer.status = s.queryLedgerNode(member, 0) })
 	}
 	queries.Wait()
 	return answers, nil
 }
 
-// askLedgerNode returns nil when the node does not answer.
-func (s *session) askLedgerNode(member *apiv1.LedgerMember, maxRecordCount uint64) *apiv1.NodeStatus {
+// queryLedgerNode returns nil when the node does not answer.
+func (s *session) queryLedgerNode(member *apiv1.LedgerMember, maxRecordCount uint64) *apiv1.NodeStatus {
 	ctx, cancel := context.WithTimeout(s.ctx, min(s.Timeout, nodeStatusTimeout))
 	defer cancel()
 	status, _ := s.ledger.GetNodeStatusAt(ctx, protocol.ReplicaID(member.Id), maxRecordCount)
@@ -64,7 +64,7 @@ func (c *ledgerStatusCommand) Run(s *session) error {
 	// A successful query makes the client adopt the current members. Without a majority the configured ones serve.
 	s.Timeout = min(s.Timeout, nodeStatusTimeout)
 	_, majorityErr := s.getNetwork()
-	answers, err := s.askLedgerNodes()
+	answers, err := s.queryLedgerNodes()
 	if err != nil {
 		return err
 	}
@@ -104,7 +104,7 @@ func (s *session) areHistoriesDifferent(shorter, longer *nodeAnswer) bool {
 		shorter, longer = longer, shorter
 	}
 	expected := shorter.status.Head
-	prefix := s.askLedgerNode(longer.member, expected.RecordCount).GetHead()
+	prefix := s.queryLedgerNode(longer.member, expected.RecordCount).GetHead()
 	return prefix.GetRecordCount() == expected.RecordCount && !bytes.Equal(prefix.RootHash, expected.RootHash)
 }
 

@@ -44,7 +44,7 @@ func (c *publishCommand) Run(s *session) error {
 	if err := cmp.Or(c.publishInput(s, sender, input), sender.Close()); err != nil {
 		return err
 	}
-	if input.hasLateInput() {
+	if input.pollLateInput() {
 		return fmt.Errorf("input after line %d arrived during shutdown and was not published", input.lineCount)
 	}
 	return nil
@@ -74,7 +74,7 @@ func (c *publishCommand) publishInput(s *session, sender *publisher.Publisher, i
 			return err
 		})
 		timeout := startTimeout()
-		if err := errors.Join(publishError, sender.Flush(ctx)); !timeout.Stop() || err != nil || !input.hasLateInput() {
+		if err := errors.Join(publishError, sender.Flush(ctx)); !timeout.Stop() || err != nil || !input.pollLateInput() {
 			return err
 		}
 	}

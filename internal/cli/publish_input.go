@@ -60,8 +60,8 @@ func (r *lineReader) readLines(handle func(line []byte) error) error {
 	}
 }
 
-// hasLateInput reports whether a read that was blocked at the signal has since returned data, for readLines to handle.
-func (r *lineReader) hasLateInput() bool {
+// pollLateInput reports whether a read that was blocked at the signal has since returned data, for readLines to handle.
+func (r *lineReader) pollLateInput() bool {
 	if len(r.results) > 0 {
 		r.unread, r.isReading = <-r.results, false
 	}

@@ -56,11 +56,11 @@ func TestSignalReportsAnIncompleteLineAndLateInput(t *testing.T) {
 			lines, err := collectLines(reader, func() {})
 			require.ErrorIs(t, err, expectedError)
 			require.Equal(t, []string{"a"}, lines)
-			require.False(t, reader.hasLateInput())
+			require.False(t, reader.pollLateInput())
 
 			_, _ = io.WriteString(writer, "late\n")
 			synctest.Wait()
-			require.True(t, reader.hasLateInput())
+			require.True(t, reader.pollLateInput())
 			lines, err = collectLines(reader, func() {})
 			require.NoError(t, err)
 			require.Equal(t, []string{"late"}, lines)

@@ -15,10 +15,10 @@ import (
 
 func (s *server) loadCases(ctx context.Context, request *http.Request, _ *apiv1.Network) (page, error) {
 	p := parameters{request: request}
-	filter := &apiv1.ListCasesRequest{Page: p.getPage(), AccusedId: p.getNumber("accused")}
-	status := apiv1.CaseStatus(p.getEnum("status", "CASE_STATUS_", apiv1.CaseStatus_value))
+	filter := &apiv1.ListCasesRequest{Page: p.parsePage(), AccusedId: p.parseNumber("accused")}
+	status := apiv1.CaseStatus(p.parseEnum("status", "CASE_STATUS_", apiv1.CaseStatus_value))
 	if filter.Closed = status == apiv1.CaseStatus_CASE_STATUS_CLOSED; filter.Closed {
-		filter.Verdict = apiv1.Verdict(p.getEnum("verdict", "VERDICT_", apiv1.Verdict_value))
+		filter.Verdict = apiv1.Verdict(p.parseEnum("verdict", "VERDICT_", apiv1.Verdict_value))
 	} else {
 		filter.Status = status
 	}
@@ -39,7 +39,7 @@ type caseData struct {
 
 func (s *server) loadCase(ctx context.Context, request *http.Request, network *apiv1.Network) (page, error) {
 	p := parameters{request: request}
-	id := p.getID()
+	id := p.parseID()
 	if p.err != nil {
 		return page{}, p.err
 	}

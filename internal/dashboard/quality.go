@@ -24,9 +24,9 @@ type qualityData struct {
 func (s *server) loadQuality(ctx context.Context, request *http.Request, network *apiv1.Network) (page, error) {
 	p, settledEpoch := parameters{request: request}, network.Status.GetSettledEpoch()
 	// The default is the newest epoch whose reports have had a whole epoch to arrive.
-	epoch := min(cmp.Or(uint64(p.getNumber("epoch")), max(settledEpoch, 2)-1), settledEpoch)
-	filter := &apiv1.ListRelayQualityRequest{Page: p.getPage(), Epochs: &apiv1.EpochRange{LastEpoch: epoch}}
-	if assessment := p.getEnum("assessment", "QUALITY_ASSESSMENT_", apiv1.QualityAssessment_value); assessment != 0 {
+	epoch := min(cmp.Or(uint64(p.parseNumber("epoch")), max(settledEpoch, 2)-1), settledEpoch)
+	filter := &apiv1.ListRelayQualityRequest{Page: p.parsePage(), Epochs: &apiv1.EpochRange{LastEpoch: epoch}}
+	if assessment := p.parseEnum("assessment", "QUALITY_ASSESSMENT_", apiv1.QualityAssessment_value); assessment != 0 {
 		filter.Assessments = []apiv1.QualityAssessment{apiv1.QualityAssessment(assessment)}
 	}
 	if p.err != nil {

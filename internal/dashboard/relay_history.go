@@ -64,8 +64,8 @@ type relayEpochsData struct {
 
 func (s *server) loadRelayEpochs(ctx context.Context, request *http.Request, network *apiv1.Network) (page, error) {
 	p := parameters{request: request}
-	epochs, nextPageToken := p.getEpochPage(network.Status.GetSettledEpoch())
-	data := &relayEpochsData{RelayID: p.getID32(), NextPageToken: nextPageToken}
+	epochs, nextPageToken := p.parseEpochPage(network.Status.GetSettledEpoch())
+	data := &relayEpochsData{RelayID: p.parseID32(), NextPageToken: nextPageToken}
 	if p.err != nil {
 		return page{}, p.err
 	}

@@ -13,10 +13,10 @@ import (
 
 func (s *server) loadRelays(ctx context.Context, request *http.Request, _ *apiv1.Network) (page, error) {
 	p := parameters{request: request}
-	order := p.getSorting(relayColumns, "id")
+	order := p.parseSorting(relayColumns, "id")
 	filter := &apiv1.ListRelaysRequest{
-		Page: p.getPage(), Status: apiv1.RelayStatus(p.getEnum("status", "RELAY_STATUS_", apiv1.RelayStatus_value)),
-		Order: apiv1.RelaySort(order.getEnum("RELAY_SORT_", apiv1.RelaySort_value)), Descending: order.isDescending,
+		Page: p.parsePage(), Status: apiv1.RelayStatus(p.parseEnum("status", "RELAY_STATUS_", apiv1.RelayStatus_value)),
+		Order: apiv1.RelaySort(order.parseEnum("RELAY_SORT_", apiv1.RelaySort_value)), Descending: order.isDescending,
 	}
 	if p.err != nil {
 		return page{}, p.err
@@ -35,7 +35,7 @@ type relayData struct {
 
 func (s *server) loadRelay(ctx context.Context, request *http.Request, network *apiv1.Network) (page, error) {
 	p := parameters{request: request}
-	id := p.getID32()
+	id := p.parseID32()
 	if p.err != nil {
 		return page{}, p.err
 	}

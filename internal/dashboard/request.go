@@ -47,21 +47,21 @@ type parameters struct {
 	err     error
 }
 
-func (p *parameters) getID() uint64 { return p.parseNumber("id", p.request.PathValue("id"), 64) }
+func (p *parameters) parseID() uint64 { return p.parseUnsigned("id", p.request.PathValue("id"), 64) }
 
-func (p *parameters) getID32() uint32 {
-	return uint32(p.parseNumber("id", p.request.PathValue("id"), 32))
+func (p *parameters) parseID32() uint32 {
+	return uint32(p.parseUnsigned("id", p.request.PathValue("id"), 32))
 }
 
-// getNumber returns 0 for an absent parameter.
-func (p *parameters) getNumber(name string) uint32 {
+// parseNumber returns 0 for an absent parameter.
+func (p *parameters) parseNumber(name string) uint32 {
 	if text := p.request.FormValue(name); text != "" {
-		return uint32(p.parseNumber(name, text, 32))
+		return uint32(p.parseUnsigned(name, text, 32))
 	}
 	return 0
 }
 
-func (p *parameters) parseNumber(name, text string, bitCount int) uint64 {
+func (p *parameters) parseUnsigned(name, text string, bitCount int) uint64 {
 	number, err := strconv.ParseUint(text, 10, bitCount)
 	if err != nil {
 		p.recordError("%s is %.40q, expected a whole number below 2^%d", name, text, bitCount)
@@ -69,8 +69,8 @@ func (p *parameters) parseNumber(name, text string, bitCount int) uint64 {
 	return number
 }
 
-// getEnum maps, for example, status=active to RELAY_STATUS_ACTIVE. It returns 0 for an absent parameter.
-func (p *parameters) getEnum(name, prefix string, numberByName map[string]int32) int32 {
+// parseEnum maps, for example, status=active to RELAY_STATUS_ACTIVE. It returns 0 for an absent parameter.
+func (p *parameters) parseEnum(name, prefix string, numberByName map[string]int32) int32 {
 	text := p.request.FormValue(name)
 	number, exists := numberByName[prefix+strings.ToUpper(text)]
 	if text != "" && !exists {
@@ -79,8 +79,8 @@ func (p *parameters) getEnum(name, prefix string, numberByName map[string]int32)
 	return number
 }
 
-// getSorting reads the parameters sort and order.
-func (p *parameters) getSorting(columns []tableColumn, defaultKey string) sorting {
+// parseSorting reads the parameters sort and order.
+func (p *parameters) parseSorting(columns []tableColumn, defaultKey string) sorting {
 	key, order := cmp.Or(p.request.FormValue("sort"), defaultKey), cmp.Or(p.request.FormValue("order"), ascending)
 	if !slices.ContainsFunc(columns, func(c tableColumn) bool { return c.sortKey == key }) {
 		p.recordError("sort is %.40q, which is not a sortable column", key)
@@ -91,16 +91,16 @@ func (p *parameters) getSorting(columns []tableColumn, defaultKey string) sortin
 	return sorting{key: key, isDescending: order == descending}
 }
 
-// getEpochPage pages backward from settledEpoch. A page's token is its newest epoch.
-func (p *parameters) getEpochPage(settledEpoch uint64) (epochs *apiv1.EpochRange, nextPageToken string) {
-	epochs = getEpochsEndingAt(min(cmp.Or(uint64(p.getNumber("page")), settledEpoch), settledEpoch), listPageSize)
+// parseEpochPage pages backward from settledEpoch. A page's token is its newest epoch.
+func (p *parameters) parseEpochPage(settledEpoch uint64) (epochs *apiv1.EpochRange, nextPageToken string) {
+	epochs = getEpochsEndingAt(min(cmp.Or(uint64(p.parseNumber("page")), settledEpoch), settledEpoch), listPageSize)
 	if epochs.FirstEpoch > 1 {
 		nextPageToken = strconv.FormatUint(epochs.FirstEpoch-1, 10)
 	}
 	return epochs, nextPageToken
 }
 
-func (p *parameters) getPage() *apiv1.Page {
+func (p *parameters) parsePage() *apiv1.Page {
 	return &apiv1.Page{Size: listPageSize, Token: p.request.FormValue("page")}
 }
 

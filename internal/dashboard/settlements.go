@@ -29,7 +29,7 @@ type settlementsData struct {
 
 func (s *server) loadSettlements(ctx context.Context, request *http.Request, network *apiv1.Network) (page, error) {
 	p := parameters{request: request}
-	listed, nextPageToken := p.getEpochPage(network.Status.GetSettledEpoch())
+	listed, nextPageToken := p.parseEpochPage(network.Status.GetSettledEpoch())
 	if p.err != nil {
 		return page{}, p.err
 	}
@@ -56,7 +56,7 @@ type settlementData struct {
 // loadSettlement pages through the payments; a page's token is the index of its first one.
 func (s *server) loadSettlement(ctx context.Context, request *http.Request, _ *apiv1.Network) (page, error) {
 	p := parameters{request: request}
-	epoch, firstIndex, order := p.getID(), int(p.getNumber("page")), p.getSorting(paymentColumns, "id")
+	epoch, firstIndex, order := p.parseID(), int(p.parseNumber("page")), p.parseSorting(paymentColumns, "id")
 	if p.err != nil {
 		return page{}, p.err
 	}

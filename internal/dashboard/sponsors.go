@@ -13,7 +13,7 @@ import (
 
 func (s *server) loadSponsors(ctx context.Context, request *http.Request, _ *apiv1.Network) (page, error) {
 	p := parameters{request: request}
-	sponsors, err := s.client.ListSponsors(ctx, &apiv1.ListSponsorsRequest{Page: p.getPage()})
+	sponsors, err := s.client.ListSponsors(ctx, &apiv1.ListSponsorsRequest{Page: p.parsePage()})
 	return page{Template: "sponsors", Title: "Sponsors", Section: "/sponsors", Data: sponsors}, err
 }
 
@@ -26,7 +26,7 @@ type sponsorData struct {
 
 func (s *server) loadSponsor(ctx context.Context, request *http.Request, _ *apiv1.Network) (page, error) {
 	p := parameters{request: request}
-	id := p.getID32()
+	id := p.parseID32()
 	if p.err != nil {
 		return page{}, p.err
 	}

@@ -15,16 +15,16 @@ const byUrgency = apiv1.StreamSort_STREAM_SORT_URGENCY
 
 func (s *server) loadStreams(ctx context.Context, request *http.Request, _ *apiv1.Network) (page, error) {
 	p := parameters{request: request}
-	order := p.getSorting(streamColumns, "urgency")
+	order := p.parseSorting(streamColumns, "urgency")
 	filter := &apiv1.ListStreamsRequest{
-		Page:              p.getPage(),
-		Order:             apiv1.StreamSort(order.getEnum("STREAM_SORT_", apiv1.StreamSort_value)),
+		Page:              p.parsePage(),
+		Order:             apiv1.StreamSort(order.parseEnum("STREAM_SORT_", apiv1.StreamSort_value)),
 		Descending:        order.isDescending,
 		Unhealthy:         request.FormValue("unhealthy") != "",
-		SponsorId:         p.getNumber("sponsor"),
-		RelayId:           p.getNumber("relay"),
-		RunwayBelowEpochs: p.getNumber("runway"),
-		Status:            apiv1.StreamStatus(p.getEnum("status", "STREAM_STATUS_", apiv1.StreamStatus_value)),
+		SponsorId:         p.parseNumber("sponsor"),
+		RelayId:           p.parseNumber("relay"),
+		RunwayBelowEpochs: p.parseNumber("runway"),
+		Status:            apiv1.StreamStatus(p.parseEnum("status", "STREAM_STATUS_", apiv1.StreamStatus_value)),
 	}
 	if p.err != nil {
 		return page{}, p.err
@@ -48,7 +48,7 @@ type position struct {
 
 func (s *server) loadStream(ctx context.Context, request *http.Request, network *apiv1.Network) (page, error) {
 	p := parameters{request: request}
-	id := protocol.StreamID(p.getID32())
+	id := protocol.StreamID(p.parseID32())
 	if p.err != nil {
 		return page{}, p.err
 	}

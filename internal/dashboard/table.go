@@ -15,8 +15,8 @@ type sorting struct {
 	isDescending bool
 }
 
-// getEnum maps the key "id" to 0, which orders the ledger's lists by ID.
-func (s sorting) getEnum(prefix string, numberByName map[string]int32) int32 {
+// parseEnum maps the key "id" to 0, which orders the ledger's lists by ID.
+func (s sorting) parseEnum(prefix string, numberByName map[string]int32) int32 {
 	return numberByName[prefix+strings.ToUpper(s.key)]
 }
 

@@ -62,7 +62,7 @@ func GetEnumName(value protoreflect.Enum) string {
 
 func normalizeValue(value any) any {
 	switch value := value.(type) {
-	case uint64, uint32, string: // The commonest types skip the searches for methods.
+	case uint64, uint32, string: // The most frequent types skip the searches for methods.
 	case []byte:
 		return hex.EncodeToString(value)
 	case protoreflect.Enum:

@@ -37,7 +37,7 @@ func EndBucketTick[Amount uint64 | float64](spent Amount, minimums []Amount) (Am
 	return spent, append(minimums, spent)
 }
 
-// The audit messages that one seat may spend when the budget is ample. A panel waits until it can have half.
+// The audit messages that one seat may spend when the bucket is not short. A panel waits until it can have half.
 const (
 	ScreeningSeatMessages = 160
 	JurySeatMessages      = 1100

@@ -50,7 +50,7 @@ const (
 	// UnreachableControlPercent of a juror's control relays show a shared outage. It is midway between the 5% of the
 	// pool that may drop at once (P3) and ColludingStakePercent.
 	UnreachableControlPercent = 10
-	// DowntimeSeatMessages is the allowance of a seat that follows a hint: twice the median cost of a proof against a relay
+	// DowntimeSeatMessages is the message budget of a seat that follows a hint: twice the median cost of a proof against a relay
 	// that fails a tenth of its subscriptions. OutageSeatMessages follows a total outage for as long as one is excused.
 	DowntimeSeatMessages = 1700
 	OutageSeatMessages   = 500

@@ -49,7 +49,7 @@ func (r *run) submitUntilAnswered(ctx context.Context, signed *apiv1.Transaction
 	}
 }
 
-// checkLogsForUnpaidFees requires the allowances to suffice for the daemons and publishers, whose keys have no balance.
+// checkLogsForUnpaidFees requires the free units to suffice for the daemons and publishers, whose keys have no balance.
 func (r *run) checkLogsForUnpaidFees() error {
 	for _, process := range r.ListProcesses() {
 		content, err := os.ReadFile(process.GetLogPath())

@@ -52,7 +52,7 @@ func (r *run) fileFalseFlag(ctx context.Context, random *rand.Rand) {
 	}}
 	_, err = r.ledger.Submit(ctx, flagger.key, client.NewBody(flag))
 	if code := client.GetRejectionCode(err); code == apiv1.RejectionCode_REJECTION_CODE_FEE_UNPAID {
-		r.reportFailure("fees", "flag of %s is within its allowance: %v", flagger.Name, err)
+		r.reportFailure("fees", "flag of %s is within its free units: %v", flagger.Name, err)
 	} else if code != 0 {
 		r.logProgress("false flag refused: %v", err)
 	}

@@ -193,7 +193,7 @@ func (c *Court) amendCase(accusedID protocol.RelayID, charge apiv1.Charge, amend
 
 func (c *Court) createCase(accusedID protocol.RelayID, charge apiv1.Charge) *apiv1.Case {
 	c.lastCaseID++
-	record := c.getRecord(accusedID)
+	record := c.pruneRecord(accusedID)
 	created := &apiv1.Case{
 		Id:                   uint64(c.lastCaseID),
 		AccusedId:            uint32(accusedID),

@@ -17,11 +17,11 @@ const (
 	classReview    = apiv1.AdmissionClass_ADMISSION_CLASS_REVIEW
 	classUnbacked  = apiv1.AdmissionClass_ADMISSION_CLASS_UNBACKED
 
-	// leastSeatMessages is the allowance with which a seat can still prove a total loss.
+	// leastSeatMessages is the seat budget with which a seat can still prove a total loss.
 	leastSeatMessages = 24
 	// voteMessages counts a vote and its reply.
 	voteMessages = 2
-	// Unbacked flags get one part in unbackedRefillDivisor of the refill: enough that a lone honest flag is heard when
+	// Unbacked flags get one part in unbackedRefillDivisor of the refill: enough that a single honest flag is heard when
 	// there is no storm, and that every flag of a storm risks its whole deposit.
 	unbackedRefillDivisor = 20
 )
@@ -40,10 +40,10 @@ type panelRequest struct {
 	kind    apiv1.PanelKind
 	task    apiv1.PanelTask
 	class   apiv1.AdmissionClass
-	// seatMessages is the allowance that the panel gets when the budget is ample.
+	// seatMessages is the seat budget that the panel gets when the bucket is not short.
 	seatMessages uint64
-	// rivalCount is the number of other cases that will soon need a jury from the same bucket.
-	rivalCount uint64
+	// pendingCaseCount is the number of other cases that will soon need a jury from the same bucket.
+	pendingCaseCount uint64
 }
 
 // countRepeatedSuspicions lets other cases precede a relay that fails only the sentinel, and that every jury acquits.
@@ -170,7 +170,7 @@ func (c *rules2) admitCases() {
 	isBackedWaiting := !isRunning[classBacked] && len(c.flagQueue) > 0 && c.requestSampling(c.flagQueue.getFirst().waiting).class == classBacked
 	for _, request := range requests {
 		if request.class == classConfirmed {
-			request.rivalCount = screeningCount
+			request.pendingCaseCount = screeningCount
 		}
 		var reserve uint64
 		if isRunning[request.class] || isBackedWaiting && getReserve(request.class) > getReserve(classBacked) {
@@ -206,16 +206,16 @@ func (c *rules2) admitFlaggedCases() {
 	}
 }
 
-// admitPanel orders the panel if the bucket, less reserve, covers half of its allowance. In a network whose bucket is too
-// small for that, it waits for three quarters of what the class can have. A panel of the least allowance costs at most
+// admitPanel orders the panel if the bucket, less reserve, covers half of its seat budget. In a network whose bucket is too
+// small for that, it waits for three quarters of what the class can have. A panel of the least seat budget costs at most
 // half of the bucket, so that even a network without traffic hears its cases. A jury on a record never waits: it needs
 // no samples to convict, and the sentinel's own budget bounds the rate of records.
 func (c *rules2) admitPanel(request panelRequest, reserve uint64) bool {
 	seatCount, available := uint64(c.getSeatCount(request.kind)), c.getAvailable(reserve)
-	getAllowance := func(billionths uint64) uint64 {
+	getSeatBudget := func(billionths uint64) uint64 {
 		return max(voteMessages, c.convertToMessages(billionths)/seatCount) - voteMessages
 	}
-	seatMessages := min(request.seatMessages, getAllowance(available/(1+request.rivalCount)))
+	seatMessages := min(request.seatMessages, getSeatBudget(available/(1+request.pendingCaseCount)))
 	if request.class == classEvidence {
 		if c.convertToBillionths(request.seatMessages*seatCount) == wholeBucket {
 			seatMessages = 0 // A slash is not worth a whole bucket.
@@ -228,7 +228,7 @@ func (c *rules2) admitPanel(request panelRequest, reserve uint64) bool {
 		} else if hint != nil && request.waiting.RedrawCount == 0 {
 			neededMessages = min(neededMessages, rules.OutageSeatMessages) // That was enough for the first jury's majority.
 		}
-		seatMessages = max(seatMessages, leastSeatMessages, min(neededMessages, getAllowance((wholeBucket-reserve)*3/4)))
+		seatMessages = max(seatMessages, leastSeatMessages, min(neededMessages, getSeatBudget((wholeBucket-reserve)*3/4)))
 	}
 	cost := c.convertToBillionths((seatMessages + voteMessages) * seatCount)
 	if seatMessages <= leastSeatMessages {

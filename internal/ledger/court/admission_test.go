@@ -13,8 +13,8 @@ import (
 
 const roundsPerEpoch = int(epochLength / roundLength)
 
-// spendAllowances has every running panel vote finding at the cost of its whole allowance, and returns that cost.
-func (f *fixture) spendAllowances(finding apiv1.Finding) (messageCount uint64) {
+// spendSeatBudgets has every running panel vote finding at the cost of its whole seat budget, and returns that cost.
+func (f *fixture) spendSeatBudgets(finding apiv1.Finding) (messageCount uint64) {
 	for _, record := range f.ListCases() {
 		if record.Status != apiv1.CaseStatus_CASE_STATUS_VOTING {
 			continue
@@ -41,11 +41,11 @@ func (f *fixture) reportPathFaults(firstID, count protocol.RelayID) {
 	}
 }
 
-// countRoundsToPanel returns how long a case waits while every other panel spends its whole allowance.
+// countRoundsToPanel returns how long a case waits while every other panel spends its whole seat budget.
 func (f *fixture) countRoundsToPanel(caseID protocol.CaseID) (roundCount int) {
 	for ; f.GetCase(caseID).GetStatus() != apiv1.CaseStatus_CASE_STATUS_VOTING; roundCount++ {
 		require.NotNil(f.t, f.GetCase(caseID))
-		f.spendAllowances(innocent)
+		f.spendSeatBudgets(innocent)
 		f.advanceRounds(1)
 	}
 	return roundCount
@@ -58,7 +58,7 @@ func TestPanelsStayWithinTheirShare(t *testing.T) {
 	var messageCount uint64
 	for range rules.WindowEpochs * roundsPerEpoch {
 		f.advanceRounds(1)
-		messageCount += f.spendAllowances(guilty)
+		messageCount += f.spendSeatBudgets(guilty)
 	}
 	limit := rules.WindowEpochs * f.deliveries * rules.PanelBasisPoints / 10_000
 	require.LessOrEqual(t, messageCount, limit)
@@ -75,7 +75,7 @@ func TestNoSpendingOrFallInLoadStopsARealCase(t *testing.T) {
 		}
 		for range roundsPerEpoch / 2 {
 			f.advanceRounds(1)
-			f.spendAllowances(innocent)
+			f.spendSeatBudgets(innocent)
 		}
 		f.deliveries = laterDeliveries
 
@@ -102,7 +102,7 @@ func TestStormDelaysNoBackedFlagAndLosesMoney(t *testing.T) {
 			_, _ = f.FlagRelay(100+(28*round+index)%300, newFlag(400+(28*round+index)%1600))
 		}
 		f.advanceRounds(1)
-		f.spendAllowances(innocent)
+		f.spendSeatBudgets(innocent)
 		if round%20 == 10 {
 			var backedID protocol.CaseID
 			for peerID := range protocol.RelayID(3) {
@@ -168,7 +168,7 @@ func TestPanelsAndWhatTheyLeaveUnusedStayWithinTheirShare(t *testing.T) {
 			f.reportPathFaults(100, 1000)
 		}
 		f.advanceRounds(1)
-		messageCount += f.spendAllowances(guilty)
+		messageCount += f.spendSeatBudgets(guilty)
 	}
 	_, unusedCount := f.GetAuditorBudget()
 	limit := rules.WindowEpochs * f.deliveries * rules.PanelBasisPoints / 10_000

@@ -50,8 +50,8 @@ func (c *rules2) checkDowntime(claimsDowntime, isPeriodRequired bool, period *ap
 	return nil
 }
 
-// HearsDowntime is false for rules.UpgradeEpochs after an upgrade to rules 2.
-func (c *Court) HearsDowntime() bool {
+// AcceptsDowntimeCharges is false for rules.UpgradeEpochs after an upgrade to rules 2.
+func (c *Court) AcceptsDowntimeCharges() bool {
 	current, isRules2 := c.policy.(*rules2)
 	return !isRules2 || c.sealedRound >= current.upgradeEndRound
 }
@@ -88,7 +88,7 @@ func (c *rules2) assessVote(openCase *apiv1.Case, vote *apiv1.Vote) error {
 // listDowntime returns copies of the periods that count toward the relay's ejection. An outage is known to be shared
 // only some time after it began, so all periods from before the last one are excused.
 func (c *rules2) listDowntime(relayID protocol.RelayID) (periods []*apiv1.DowntimePeriod) {
-	for _, period := range c.getRecord(relayID).GetDowntime() {
+	for _, period := range c.pruneRecord(relayID).GetDowntime() {
 		if period.StartedAtMs > int64(c.ledger.GetLastSharedOutageTime(relayID)) {
 			periods = append(periods, period.CloneVT())
 		}
@@ -256,7 +256,7 @@ func (c *rules2) delaysSampling(waiting *apiv1.Case) bool {
 	return waiting.PreviousVerdict == apiv1.Verdict_VERDICT_UNPAID && !IsSupported(waiting) && uint64(c.sealedRound) < waiting.QueuedRound+c.countRounds(c.epochLength)
 }
 
-// getHintedSeatMessages returns a seat's allowance. A jury that has to be repeated puts in doubt that the accused is mostly down.
+// getHintedSeatMessages returns a seat's message budget. A repeated jury no longer assumes that the accused is mostly down.
 func getHintedSeatMessages(waiting *apiv1.Case) uint64 {
 	hint, count := waiting.SamplingHint, uint64(rules.DowntimeSeatMessages)
 	if hint.IsMostlyDown && !slices.ContainsFunc(waiting.Panels, isJury) {

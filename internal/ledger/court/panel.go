@@ -111,7 +111,7 @@ func (c *Court) prunePools() {
 	c.pools = slices.DeleteFunc(c.pools, func(pool *sortition.Pool) bool { return pool.GetMembership().Epoch < oldestEpoch })
 }
 
-// endPanel returns the unspent allowance of the case's running panel, if any. The caller must then change the
+// endPanel returns the unspent seat budget of the case's running panel, if any. The caller must then change the
 // case's status.
 func (c *Court) endPanel(openCase *apiv1.Case) {
 	if hasLivePanel(openCase) {

@@ -21,7 +21,7 @@ const (
 	MaxJuryError = 1e-4
 	MaxCaseError = 1e-6
 
-	// maxSeatMessages keeps a multiple of any allowance within Panel.seat_message_budget.
+	// maxSeatMessages keeps a multiple of any seat budget within Panel.seat_message_budget.
 	maxSeatMessages = 1 << 20
 )
 

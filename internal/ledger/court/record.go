@@ -41,8 +41,8 @@ func (c *Court) getFlagWeight(flaggerID protocol.RelayID) uint64 {
 	return min(uint64(flagger.Stake), math.MaxUint64/maxFlagsPerCase) >> (2*c.getPenaltyCount(flaggerID) + c.backedCaseCount[flaggerID])
 }
 
-// getRecord returns the relay's record without its expired entries, or nil.
-func (c *Court) getRecord(relayID protocol.RelayID) *apiv1.CourtRecord {
+// pruneRecord removes the expired entries of the relay's record, and returns the record or nil.
+func (c *Court) pruneRecord(relayID protocol.RelayID) *apiv1.CourtRecord {
 	record := c.records[relayID]
 	if record != nil {
 		isExpired := func(timeMs int64) bool {
@@ -56,7 +56,7 @@ func (c *Court) getRecord(relayID protocol.RelayID) *apiv1.CourtRecord {
 }
 
 func (c *Court) ensureRecord(relayID protocol.RelayID) *apiv1.CourtRecord {
-	if c.getRecord(relayID) == nil {
+	if c.pruneRecord(relayID) == nil {
 		c.records[relayID] = &apiv1.CourtRecord{RelayId: uint32(relayID)}
 	}
 	return c.records[relayID]
@@ -82,7 +82,7 @@ func (c *Court) recordOutcome(accusedID protocol.RelayID, countsSuspension bool)
 // pruneRecords deletes the records that have expired completely, so that memory does not grow with history.
 func (c *Court) pruneRecords() {
 	for relayID := range c.records {
-		record := c.getRecord(relayID)
+		record := c.pruneRecord(relayID)
 		if c.getPenaltyCount(relayID) == 0 && len(record.CaseTimesMs)+len(record.SuspensionTimesMs)+len(record.Downtime) == 0 {
 			delete(c.records, relayID)
 		}

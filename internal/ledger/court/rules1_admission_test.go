@@ -115,7 +115,7 @@ func TestFlagsLeaveEvidenceItsReserve(t *testing.T) {
 	require.LessOrEqual(t, committed, limit/2)
 }
 
-func TestConcealmentRaisesASmallJurysAllowance(t *testing.T) {
+func TestConcealmentRaisesASmallJurysBudget(t *testing.T) {
 	f := newFixture(t)
 	f.deliveries = 5_000_000
 	flag := newFlag(accusedID)

@@ -18,7 +18,7 @@ const (
 	classCount = int(apiv1.AdmissionClass_ADMISSION_CLASS_UNBACKED) + 1
 )
 
-// auditBudget counts the flags' and panels' audit messages over a sliding window. A panel reserves its whole allowance when it
+// auditBudget counts the flags' and panels' audit messages over a sliding window. A panel reserves its whole seat budget when it
 // is ordered, and its spending enters the window when it ends. Admission keeps the sum of both under the limit, so
 // the limit holds for the messages sent in any window, and all of it is available to one burst of cases.
 type auditBudget struct {

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// minSeatMessages is the least allowance with which a seat can convict a relay that drops everything.
+	// minSeatMessages is the least seat budget with which a seat can convict a relay that drops everything.
 	minSeatMessages = 24
 	// minEvidenceSeatMessages pays for the one sample that shows a juror that it is not isolated.
 	minEvidenceSeatMessages = 3
@@ -32,7 +32,7 @@ type panelOffer struct {
 	ownRemaining, remaining uint64
 }
 
-// offerPanel sizes the next panel of a case. When the budget is short it offers down to the least useful allowance,
+// offerPanel sizes the next panel of a case. When the budget is short it offers down to the least useful seat budget,
 // and less in a network whose whole budget is hardly more than that.
 func (c *rules1) offerPanel(class apiv1.AdmissionClass, waiting *apiv1.Case, limit protocol.Amount) panelOffer {
 	seatCount, percents := uint64(c.getSeatCount(waiting.NextPanelKind)), getClassLimit(class)
@@ -70,7 +70,7 @@ func (c *rules1) offerPanel(class apiv1.AdmissionClass, waiting *apiv1.Case, lim
 	return offer
 }
 
-// getJurySeatMessages returns the least and the preferred allowance of a jury on flags. More samples convict sooner,
+// getJurySeatMessages returns the least and the preferred seat budget of a jury on flags. More samples convict sooner,
 // and fewer cost less for each conviction, so the juries divide what earlier panels have left.
 func (c *rules1) getJurySeatMessages(waiting *apiv1.Case, remaining uint64) (least, preferred uint64) {
 	usual := uint64(c.parameters.JurySeatMessages)

@@ -32,7 +32,7 @@ func (r *relay) getDepositLimit() uint64 {
 	return r.getBondedStake() - min(r.getBondedStake(), r.getQualifyingStake()/2)
 }
 
-// isStreamPeer counts the accused's former positions, so that leaving them forestalls no flag.
+// isStreamPeer counts the accused's former positions, so that leaving them prevents no flag.
 func (courtRules2) isStreamPeer(flagger, accused *relay) bool {
 	return shareStream(flagger, accused) || slices.ContainsFunc(accused.FormerPositions, func(former *statepb.StreamPosition) bool {
 		_, isShared := flagger.findAssignment(protocol.StreamID(former.StreamId))

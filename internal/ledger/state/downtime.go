@@ -51,7 +51,7 @@ func (s courtRules2) reviewAbsences() {
 		return
 	}
 	s.recordSharedOutage()
-	if s.isSharedOutage() || !s.court.HearsDowntime() {
+	if s.isSharedOutage() || !s.court.AcceptsDowntimeCharges() {
 		return
 	}
 	for _, relayID := range slices.Concat(s.absentRelays.getSorted(), s.leavingRelays.getSorted()) {

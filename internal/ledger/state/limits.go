@@ -24,7 +24,7 @@ const (
 	maxVersion1EventBytes = 256 << 20
 )
 
-// idPrice makes each further ID dearer, so that using up IDs or memory has a quadratic cost while ordinary use has none.
+// idPrice makes each further ID cost more, so that using up IDs or memory has a quadratic cost while ordinary use has none.
 type idPrice struct {
 	// After freeCount IDs, the price rises by one unit fee for each stepCount.
 	freeCount, stepCount uint64

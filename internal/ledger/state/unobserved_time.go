@@ -54,7 +54,7 @@ func (s *State) advanceTime(timeMs int64) {
 	s.header.TimeMs = max(s.header.TimeMs, timeMs)
 }
 
-// getServiceReportDelayMs is ample time for a publisher to reconnect and report.
+// getServiceReportDelayMs is enough time for a publisher to reconnect and report.
 func (s *State) getServiceReportDelayMs() int64 { return s.parameters.EpochMs/4 + s.getGraceMs() }
 
 // awaitsServiceReports holds rebalancing back, because a report counts only for a position's present holder.

@@ -97,7 +97,7 @@ func (l *Link) DecideDelivery(subscription *Subscription, delivery Delivery) Act
 		return Forward
 	}
 	l.lost.advanceTo(delivery.Now)
-	isLost := l.isSelected(subscription, delivery) && l.hasAllowance(delivery, max(l.config.LossRate, MaxHonestLossRate))
+	isLost := l.selectDelivery(subscription, delivery) && l.hasAllowance(delivery, max(l.config.LossRate, MaxHonestLossRate))
 	l.lost.recordMessages(delivery, isLost)
 	return selectAction(isLost, Drop)
 }
@@ -110,7 +110,7 @@ func (l *Link) hasAllowance(delivery Delivery, lossRate float64) bool {
 	return l.lost.marked+count <= lossRate*(l.lost.total+count)
 }
 
-func (l *Link) isSelected(subscription *Subscription, delivery Delivery) bool {
+func (l *Link) selectDelivery(subscription *Subscription, delivery Delivery) bool {
 	switch l.config.Pattern {
 	case scenario.LossOneBurst:
 		if delivery.Now < l.nextBurstAt {

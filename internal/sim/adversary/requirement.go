@@ -33,7 +33,7 @@ type Requirement struct {
 	ForbidsSlash   bool `json:"forbids_slash,omitempty"`
 	// RequiresNetLoss requires that the dropper loses more than it is paid from its first drop.
 	RequiresNetLoss bool `json:"requires_net_loss,omitempty"`
-	// ServesAllAuditors marks a dropper that only receipts of billed accounts can punish.
+	// ServesAllAuditors marks a dropper that only receipts of billed accounts can penalize.
 	ServesAllAuditors bool `json:"serves_all_auditors,omitempty"`
 }
 

@@ -27,7 +27,7 @@ func (f *faultInjector) startClone(n *node, reachesClone func(sender *node) bool
 
 func (n *node) endClone() {
 	if n.clone != nil && n.process != nil {
-		n.process.rivalGeneration = max(n.process.rivalGeneration, n.clone.activeGeneration)
+		n.process.cloneGeneration = max(n.process.cloneGeneration, n.clone.activeGeneration)
 	}
 	n.clone = nil
 }

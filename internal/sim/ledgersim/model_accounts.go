@@ -47,7 +47,7 @@ func (m *model) checkTransaction(signer identity.PublicKey, body *apiv1.Transact
 		m.world.counts["repeated transaction"]++
 		return false
 	}
-	// An unpaid transaction is not remembered. Only the wallets' fees are modelled; other signers have allowances.
+	// An unpaid transaction is not remembered. Only the wallets' fees are modelled; other signers have free units.
 	isUnpaid := result.GetRejectionCode() == apiv1.RejectionCode_REJECTION_CODE_FEE_UNPAID
 	balance, isWallet := a.wallets[signer]
 	if isWallet && isUnpaid != (balance < transferFee) {

@@ -46,8 +46,8 @@ type process struct {
 
 	// isAbandoned and lacksActiveRules each mean that the process must take no part in consensus.
 	isAbandoned, lacksActiveRules bool
-	// activeGeneration is that of the last Raft message sent, and rivalGeneration the same for a clone that has ended.
-	activeGeneration, rivalGeneration uint64
+	// activeGeneration is that of the last Raft message sent, and cloneGeneration the same for a clone that has ended.
+	activeGeneration, cloneGeneration uint64
 
 	progressAtStart progress
 	synced          syncedState
@@ -129,7 +129,7 @@ func (p *process) flush() {
 		p.status, p.isDriverStepDue = status, true
 		p.world.model.checkStatus(p)
 	}
-	if p.status.IsRecovered && p.isScrubbed && p.node.clone == nil && p.activeGeneration > p.rivalGeneration {
+	if p.status.IsRecovered && p.isScrubbed && p.node.clone == nil && p.activeGeneration > p.cloneGeneration {
 		p.node.hasLostData = false
 	}
 	for _, offer := range output.SnapshotOffers {

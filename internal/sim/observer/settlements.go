@@ -86,7 +86,7 @@ func (o *Observer) addPay(relayID uint32, epoch uint64, amount int64) bool {
 	}
 	outcome := o.getOutcome(relayID)
 	outcome.Pay += amount
-	outcome.GetEpochPay(protocol.Epoch(epoch)).Kept += amount
+	outcome.EnsureEpochPay(protocol.Epoch(epoch)).Kept += amount
 	return true
 }
 
@@ -238,7 +238,7 @@ func (m *payModel) addExpectedPay(stream *workload.Stream, epoch workload.Interv
 			}
 			outcome := m.record.Relays[relayIndex]
 			outcome.AssignedPay += getPay(nil)
-			outcome.GetEpochPay(protocol.Epoch(epoch.End / m.plan.GetEpochLength())).Assigned += float32(getPay(nil))
+			outcome.EnsureEpochPay(protocol.Epoch(epoch.End / m.plan.GetEpochLength())).Assigned += float32(getPay(nil))
 			outcome.AvailablePay += getPay(m.downtimes[relayIndex])
 			outcome.PartitionedPay += getPay(m.downtimes[relayIndex]) - getPay(m.disconnections[relayIndex])
 			outcome.PayTolerance++ // Each share is rounded to a whole unit.

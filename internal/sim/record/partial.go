@@ -113,8 +113,8 @@ type EpochPay struct {
 	Assigned float32 `json:"assigned"`
 }
 
-// GetEpochPay returns the element of Epochs for epoch, which it appends if necessary.
-func (o *RelayOutcome) GetEpochPay(epoch protocol.Epoch) *EpochPay {
+// EnsureEpochPay returns the element of Epochs for epoch, which it appends if necessary.
+func (o *RelayOutcome) EnsureEpochPay(epoch protocol.Epoch) *EpochPay {
 	for len(o.Epochs) < int(epoch) {
 		o.Epochs = append(o.Epochs, EpochPay{})
 	}

@@ -95,7 +95,7 @@ func (r *run) checkPromises(report *Report) {
 	if count := int64(r.plan.Scenario.Subscribers.Count); report.SubscriberCount < count && len(r.unfinishedMachines) == 0 {
 		warnings.addFinding("the tiers have subscriptions for only %d of the %d subscribers", report.SubscriberCount, count)
 	}
-	if delayMs := r.GetHistogram(record.HistogramTimerDelay).GetPercentileMs(100); delayMs > maxTimerDelayMs {
+	if delayMs := r.EnsureHistogram(record.HistogramTimerDelay).GetPercentileMs(100); delayMs > maxTimerDelayMs {
 		warnings.addFinding("a subscriber process waited %.1f s for a processor; late or missing messages may be due to that", delayMs/1000)
 	}
 	if report.PublishedPerS < 0.99*report.ScheduledPerS {

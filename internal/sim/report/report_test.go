@@ -50,7 +50,7 @@ func newResult(t *testing.T, replacements ...string) *result {
 			}
 			partial.Measurements.AddAuditMessages(record.AuditProbe, index, 5)
 		}
-		partial.Measurements.GetHistogram(record.GetLatencyHistogram(0)).RecordDuration(time.Duration(1+machine) * time.Millisecond)
+		partial.Measurements.EnsureHistogram(record.GetLatencyHistogram(0)).RecordDuration(time.Duration(1+machine) * time.Millisecond)
 		return partial
 	}
 	droppers := runPlan.Pool.ListLoadIndependentDroppers()
@@ -302,7 +302,7 @@ func TestVersion2PartialsStillMerge(t *testing.T) {
 
 func TestProcessorShortageIsAWarningAndExcusesNothing(t *testing.T) {
 	r := newResult(t)
-	r.worker.Measurements.GetHistogram(record.HistogramTimerDelay).RecordDuration(3 * time.Second)
+	r.worker.Measurements.EnsureHistogram(record.HistogramTimerDelay).RecordDuration(3 * time.Second)
 	r.worker.Measurements.AddToSeries(record.SeriesOwed, 0, 1)
 	report := r.judge(t)
 	require.Contains(t, strings.Join(report.Warnings, "\n"), "waited 3.0 s for a processor")

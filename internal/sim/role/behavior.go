@@ -72,8 +72,8 @@ func (b *relayBehavior) startTracking(dropper *adversary.Dropper, padding *recei
 	}
 }
 
-// askDropper calls decide with exclusive access to the dropper's policy.
-func askDropper[T any](behavior *relayBehavior, decide func(*adversary.Dropper, time.Duration) T) T {
+// callDropper calls decide with exclusive access to the dropper's policy.
+func callDropper[T any](behavior *relayBehavior, decide func(*adversary.Dropper, time.Duration) T) T {
 	behavior.mutex.Lock()
 	defer behavior.mutex.Unlock()
 	return decide(behavior.dropper, behavior.env.timeline.GetElapsed())

@@ -41,7 +41,7 @@ func runDropper(ctx context.Context, env *environment, node *relaynode.Node, beh
 	defer tasks.Wait()
 	tasks.Go(func() { recordEqualShare(ctx, env, node) })
 	streamIDs := slices.Collect(maps.Keys(node.View.GetSnapshot().Routes))
-	decoyID := askDropper(behavior, func(dropper *adversary.Dropper, _ time.Duration) protocol.StreamID { return dropper.GetDecoyStream() })
+	decoyID := callDropper(behavior, func(dropper *adversary.Dropper, _ time.Duration) protocol.StreamID { return dropper.GetDecoyStream() })
 	for index := 0; index < phantomCount && len(streamIDs) > 0; index++ {
 		id := streamIDs[index/2%len(streamIDs)]
 		if index%2 == 0 && decoyID != 0 {
@@ -54,7 +54,7 @@ func runDropper(ctx context.Context, env *environment, node *relaynode.Node, beh
 		padding.acquireTickets(ctx, node, source)
 	case scenario.StrategyBriefMaintenance:
 		for isEnabled := false; retry.Sleep(ctx, exitPollInterval) == nil; {
-			if isEnabled != askDropper(behavior, (*adversary.Dropper).ShouldBeInMaintenance) {
+			if isEnabled != callDropper(behavior, (*adversary.Dropper).ShouldBeInMaintenance) {
 				isEnabled = !isEnabled
 				body := transaction.NewBody(&apiv1.SetMaintenance{RelayId: node.View.GetSnapshot().Relay.GetId(), Enabled: isEnabled})
 				_, err := node.Client.Submit(ctx, env.plan.GetOwnerKey(env.process.Index), body)
@@ -63,7 +63,7 @@ func runDropper(ctx context.Context, env *environment, node *relaynode.Node, beh
 		}
 	case scenario.StrategyJoinAndLeave:
 		for retry.Sleep(ctx, exitPollInterval) == nil {
-			if exit := askDropper(behavior, (*adversary.Dropper).GetExit); exit != adversary.ExitNone {
+			if exit := callDropper(behavior, (*adversary.Dropper).GetExit); exit != adversary.ExitNone {
 				submitExit(ctx, env, node, exit)
 				return
 			}

@@ -82,7 +82,7 @@ func (e *environment) writeStatusPeriodically(ctx context.Context) {
 		if bucketIndex, isMeasured := e.plan.Buckets.FindIndex(e.timeline.GetElapsed()); isMeasured && e.process.Role == plan.RoleSubscriber &&
 			!e.plan.Buckets.Phases[e.plan.Buckets.List[bucketIndex].PhaseIndex].BestEffort {
 			e.recorder.Update(func(measurements *record.Measurements) {
-				measurements.GetHistogram(record.HistogramTimerDelay).RecordDuration(time.Since(startedAt) - interval)
+				measurements.EnsureHistogram(record.HistogramTimerDelay).RecordDuration(time.Since(startedAt) - interval)
 			})
 		}
 		e.writeStatus()

@@ -183,7 +183,7 @@ func (s *session) recordMessage(message subscriber.Message) {
 		}
 		if isOwed {
 			measurements.AddToSeries(record.SeriesReceived, scheduledBucket, 1)
-			measurements.GetHistogram(host.latencyNames[buckets.List[scheduledBucket].PhaseIndex]).RecordDuration(arrivalAt - publishedAt)
+			measurements.EnsureHistogram(host.latencyNames[buckets.List[scheduledBucket].PhaseIndex]).RecordDuration(arrivalAt - publishedAt)
 		}
 	})
 }
@@ -244,7 +244,7 @@ func (s *session) recordStall(relay protocol.RelayID, publishedAt, arrivalAt tim
 				name = record.HistogramPauseStall
 			}
 			s.host.recorder.Update(func(measurements *record.Measurements) {
-				measurements.GetHistogram(name).RecordDuration(arrivalAt - max(publishedAt, downtime.Start))
+				measurements.EnsureHistogram(name).RecordDuration(arrivalAt - max(publishedAt, downtime.Start))
 			})
 		}
 	}

@@ -75,7 +75,7 @@ func newSubscriberHost(env *environment) *subscriberHost {
 // isExempt reports whether planned can lose messages through no fault of its relay.
 func isExempt(planned workload.Subscriber) bool { return planned.IsSlow || planned.HasBadLink }
 
-func (h *subscriberHost) getClient(planned workload.Subscriber, site int) *subscriber.Client {
+func (h *subscriberHost) openClient(planned workload.Subscriber, site int) *subscriber.Client {
 	key, isShared := clientKey{site: site, origin: netfault.OriginOther}, !planned.HasBadLink && !h.plan.Scenario.Subscribers.SeparateClients
 	if isExempt(planned) {
 		key.origin = netfault.OriginExempt
@@ -135,7 +135,7 @@ func runSubscribers(ctx context.Context, env *environment) error {
 func (h *subscriberHost) scheduleSessions(ctx context.Context, planned workload.Subscriber, site int, sessions *sync.WaitGroup) {
 	remaining := workload.Interval{Start: h.timeline.GetElapsed(), End: h.plan.GetDuration()}
 	for generation, lifetime := range h.plan.Audience.ListLifetimes(planned) {
-		client, account := h.getClient(planned, site), fmt.Sprintf("subscriber-%d-%d", planned.Index, generation)
+		client, account := h.openClient(planned, site), fmt.Sprintf("subscriber-%d-%d", planned.Index, generation)
 		for _, subscription := range planned.Subscriptions {
 			for _, period := range subscription.Periods {
 				period = workload.Interval{Start: max(period.Start, lifetime.Start, remaining.Start), End: min(period.End, lifetime.End, remaining.End)}

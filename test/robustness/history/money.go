@@ -195,7 +195,7 @@ func checkConservation(h *History, report reportFunc) {
 }
 
 // checkBurned requires the burned amount to equal the forfeited and deducted pay plus one fee for each recorded transfer and top-up.
-// Every other transaction of the workload is within an allowance.
+// Every other transaction of the workload is within its signer's free units.
 func checkBurned(h *History, report reportFunc) {
 	var fees, forfeitedPay uint64
 	for _, record := range h.Export {

@@ -53,10 +53,10 @@ func (c *Core) mergeClaims(claims ...*replicapb.Claim) bool {
 	for _, encoded := range claims {
 		switch id, reported := encoded.GetMemberId(), newClaim(encoded); {
 		case id == c.id && c.isBelow(reported):
-			c.reincarnate(reported.generation + 1)
+			c.restartAfterSupersession(reported.generation + 1)
 			return false
-		case id != c.id && isValidID(id) && c.getPeer(id).claim.isBelow(reported):
-			c.getPeer(id).claim = reported
+		case id != c.id && isValidID(id) && c.ensurePeer(id).claim.isBelow(reported):
+			c.ensurePeer(id).claim = reported
 		}
 	}
 	return true
@@ -77,9 +77,9 @@ func (c *Core) isClaimWitnessed() bool {
 	return missingCount == 0 || witnessCount > len(voterIDs)/2
 }
 
-// reincarnate is a restart on an intact disk. The other process may have voted or acknowledged for this member, so
+// restartAfterSupersession is a restart on an intact disk. The other process may have voted or acknowledged for this member, so
 // this one recovers as if it had forgotten doing so.
-func (c *Core) reincarnate(generation uint64) {
+func (c *Core) restartAfterSupersession(generation uint64) {
 	c.drainRaft()
 	// A first claim is a guess. Any later one was contested, and the delay keeps two live processes from spinning.
 	resumeTick := c.tickCount

@@ -235,7 +235,7 @@ func (c *Core) stepLocal(message *raftpb.Message) {
 	}
 }
 
-func (c *Core) getPeer(id uint64) *peerState {
+func (c *Core) ensurePeer(id uint64) *peerState {
 	if c.peers[id] == nil {
 		c.peers[id] = &peerState{}
 	}

@@ -143,7 +143,7 @@ func ValidateEntries(previous Position, entries []*raftpb.Entry) error {
 // newEnvelope addresses the peer's current incarnation.
 func (c *Core) newEnvelope(to uint64) *replicapb.Envelope {
 	return &replicapb.Envelope{
-		From: c.id, To: to, FromIncarnation: c.incarnation, ToIncarnation: c.getPeer(to).incarnation,
+		From: c.id, To: to, FromIncarnation: c.incarnation, ToIncarnation: c.ensurePeer(to).incarnation,
 		Generation: c.generation, LineageId: c.lineage.GetId(), IsEmpty: c.isEmpty(), MachineVersion: c.config.MachineVersion,
 	}
 }

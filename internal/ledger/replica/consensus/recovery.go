@@ -53,7 +53,7 @@ func (c *Core) mayCampaign() bool {
 // observeIncarnation discards what the core knew about the peer's previous incarnation.
 func (c *Core) observeIncarnation(id, incarnation uint64) {
 	c.drainRaft() // Messages that Raft built for the previous incarnation must be addressed to it.
-	peer := c.getPeer(id)
+	peer := c.ensurePeer(id)
 	hasRestarted := peer.incarnation != 0
 	peer.incarnation, peer.admission = incarnation, Position{}
 	delete(c.recovery.witnesses, id)
@@ -129,7 +129,7 @@ func (c *Core) flushRecovery() {
 
 func (c *Core) answerProbe(from uint64, probe *replicapb.Probe) {
 	c.drainRaft()
-	peer := c.getPeer(from)
+	peer := c.ensurePeer(from)
 	if probe.GetNeedsAdmission() && c.isLeading() && peer.admission.Term != c.hardState.Term && c.node.Propose(nil) == nil {
 		c.drainRaft()
 		peer.admission, peer.isAdmissionReported = c.log.getLastPosition(), false
@@ -153,7 +153,7 @@ func (c *Core) isAdmissionCommitted(peer *peerState) bool {
 
 func (c *Core) sendReport(to, round uint64) {
 	report := c.newReport(round)
-	if peer := c.getPeer(to); c.isAdmissionCommitted(peer) {
+	if peer := c.ensurePeer(to); c.isAdmissionCommitted(peer) {
 		report.Admission = peer.admission.Encode()
 	}
 	envelope := c.newEnvelope(to)

@@ -17,7 +17,7 @@ func (c *Core) acceptSender(envelope *replicapb.Envelope) (bool, error) {
 	if c.tickCount < c.recovery.resumeTick || mayBeOutdated {
 		return false, nil
 	}
-	peer := c.getPeer(envelope.From)
+	peer := c.ensurePeer(envelope.From)
 	if _, isRefusal := envelope.Body.(*replicapb.Envelope_Refusal); isRefusal {
 		if envelope.ToIncarnation == c.incarnation && c.mergeClaims(envelope.GetRefusal().GetHigherClaim()) {
 			peer.refusal = envelope.GetRefusal()
@@ -55,7 +55,7 @@ func (c *Core) findRefusal(peer *peerState, envelope *replicapb.Envelope) *repli
 
 // describeRefusal returns "" unless the last envelope of member id was a refusal.
 func (c *Core) describeRefusal(id uint64) string {
-	switch reason := c.getPeer(id).refusal.GetReason().(type) {
+	switch reason := c.ensurePeer(id).refusal.GetReason().(type) {
 	case *replicapb.Refusal_OtherLineage:
 		return fmt.Sprintf("member %d holds %s, and this node %s", id, describeLineage(reason.OtherLineage), describeLineage(c.lineage))
 	case *replicapb.Refusal_RequiredMachineVersion:

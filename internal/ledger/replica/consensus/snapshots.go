@@ -67,7 +67,7 @@ func (c *Core) getSlowestFollowerIndex() uint64 {
 }
 
 func (c *Core) offerSnapshot(message *raftpb.Message) {
-	if peer := c.getPeer(message.GetTo()); !peer.isReceivingSnapshot {
+	if peer := c.ensurePeer(message.GetTo()); !peer.isReceivingSnapshot {
 		peer.isReceivingSnapshot = true
 		offer := c.newEnvelope(message.GetTo())
 		offer.Body = &replicapb.Envelope_SnapshotTerm{SnapshotTerm: message.GetTerm()}
@@ -80,7 +80,7 @@ func (c *Core) ReportTransfer(to protocol.ReplicaID, isDelivered bool) {
 	if isDelivered {
 		c.endTransfer(uint64(to), raft.SnapshotFinish)
 	} else {
-		c.getPeer(uint64(to)).transferRetryTick = c.tickCount + transferRetryTicks
+		c.ensurePeer(uint64(to)).transferRetryTick = c.tickCount + transferRetryTicks
 	}
 }
 
@@ -93,7 +93,7 @@ func (c *Core) tickTransfers() {
 }
 
 func (c *Core) endTransfer(id uint64, status raft.SnapshotStatus) {
-	c.getPeer(id).isReceivingSnapshot = false
+	c.ensurePeer(id).isReceivingSnapshot = false
 	c.node.ReportSnapshot(id, status)
 }
 

@@ -323,7 +323,7 @@ func (w *Workload) fileRecord() {
 	}
 }
 
-// castVotes lets each panel lean towards one finding, so that every verdict occurs. Some panels never vote.
+// castVotes biases each panel toward one finding, so that every verdict occurs. Some panels never vote.
 func (w *Workload) castVotes() {
 	for _, caseID := range w.ledger.GetState().GetOpenCaseIDs() {
 		voted := w.ledger.GetState().GetCase(caseID)
