@@ -71,7 +71,7 @@ With seed 1 and no tactic, 8 of 9 refusing relays were ejected, and the droppers
 tenth, 3 with all, and 4 with billed liars; spread liars ejected none. The tickets must be idle: if their holders
 subscribed, the relay would really lose over 1%.
 
-No tactic broke P4: the worst three epochs had 0.87%.
+None of these experiments broke P4: the worst three epochs had 0.87%.
 
 ## The fundamental limit
 
@@ -85,6 +85,27 @@ These serve every auditor, so only their pay can be taken. The target at 10% los
 | `hot_streams`, whose subscriptions weigh at most 100 messages | 10%; 50% | 91%; 68% |
 | `old_subscriptions` above 400 s, which recognizes auditors by age alone; skips (seed 1) | 10% | 66% |
 | The same with total silence | 82% | 31% |
+
+## After the first fixes
+
+The same commands and seeds, so these figures are not independent of the fixes.
+
+| adversary | when found | afterwards | state |
+|---|---|---|---|
+| `inflated-audience` | 5 honest ejections | 0 | Fixed: a position counts only within chance of its stream's median one |
+| `no-sentinel` | 0 of 9 | 9 of 9, after up to 1,603 s | Fixed: a charge of dropping outlasts an outage |
+| `established_only` every 300 s | 1 of 6 | 5 of 6 | Open |
+| `established_only` every 900 s | 0 of 6 | 0 of 6 | Open |
+| `old_feeds` | 1 of 6 | 2 of 6; with silence it keeps 99.98% of its pay | Open |
+| `old_feeds` with skips at 120 s; at 30 s; at 30 s without a sentinel (seed 1) | 0 of 12; 4 of 12; 0 of 8 | 4 of 12; 5 of 12; 0 of 8 | Open |
+| `refused-jurors`; `refused-sentinel` | 4 of 9; 0 of 9 | 7 of 9; 0 of 9. The rest keep a median of no pay | Open |
+| `provoked-flags` | Honest relays lose 11,518 | 10,153 | Open |
+| `decoys` | Median 319 s | 325 s | P3 holds; the target for the delay does not |
+| Pay of `on_off`, `subscriber_selective` and `hot_streams` at 10% | 99%, 92%, 91% | 98%, 93%, 86% | Open |
+
+The liars' next step is to spread over every position of their victims' streams, which a temporary change of the trials'
+placement tried, with 55% of the relays lossy and two runs each. Free liars ejected nobody, whatever share was billed.
+Billed liars on three victims **ejected 2 honest relays**, and on twelve victims none. They raised audit traffic to 1.27%.
 
 ## Wrong guesses
 
