@@ -70,7 +70,7 @@ func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode) *
 		return transport.ResolveDial(s.client.config.Dial)(ctx, network, address)
 	}
 	opened.Link = relaylink.Open(context.Background(), relaylink.Config{
-		IsPolled: true, Dial: dial, Relay: s.grant.findRelay(relay), UseWebSocket: s.request.UseWebSocket, RunProof: s.highestRun.proof,
+		Dial: dial, Relay: s.grant.findRelay(relay), UseWebSocket: s.request.UseWebSocket, RunProof: s.highestRun.proof,
 		Network: s.grant.stream.Network, Key: s.key, Ticket: s.getTicketLocked(relay), Mode: mode, Verifier: s.client.getVerifier(s.grant),
 		AnswerProbe: func(nonce []byte) *apiv1.Receipt { return s.answerProbe(relay, nonce) },
 		HandleEvent: func(event subscribercore.LinkEvent) {
@@ -102,7 +102,6 @@ func (s *Subscription) handleLinkEvent(source *link, event subscribercore.LinkEv
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for s.queue.isPaused && event.Kind != subscribercore.LinkDequeued && s.links[source.relay] == source {
-		source.Socket.ReleasePoller()
 		s.queue.resumed.Wait()
 	}
 	if s.links[source.relay] != source {

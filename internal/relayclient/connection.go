@@ -11,7 +11,6 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
-	"github.com/streamjury/streamjury/internal/readiness"
 	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/wire"
 )
@@ -130,16 +129,4 @@ func (c *Connection) AnswerPing(frame wire.Frame) error {
 		return err
 	}
 	return c.WriteControl(wire.TypePong, &apiv1.Pong{Nonce: ping.GetNonce()})
-}
-
-func (c *Connection) MakeNonblocking() *readiness.Socket {
-	coalescing, ok := c.socket.(*coalescingConn)
-	if !ok {
-		return nil
-	}
-	s := readiness.New(coalescing.Conn)
-	if s != nil {
-		coalescing.Conn = s
-	}
-	return s
 }

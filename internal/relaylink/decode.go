@@ -8,7 +8,6 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/readiness"
 	"github.com/streamjury/streamjury/internal/relayclient"
 	"github.com/streamjury/streamjury/internal/subscribercore"
 	"github.com/streamjury/streamjury/internal/wire"
@@ -28,30 +27,9 @@ func (l *Link) subscribe(ctx context.Context) {
 		l.emitClosed(ctx, err)
 		return
 	}
-	if l.config.IsPolled {
-		l.Socket = connection.MakeNonblocking()
-	}
 	context.AfterFunc(ctx, connection.Close)
 	l.setConnection(connection)
 	l.emitAck(ack)
-	if l.Socket != nil {
-		isClosed := false
-		l.Socket.Start(func() {
-			for !isClosed {
-				frame, err := connection.ReadFrame()
-				if err == readiness.ErrWouldBlock {
-					return
-				}
-				if isClosed = err != nil; isClosed {
-					l.emitClosed(ctx, err)
-				} else {
-					_ = l.handleFrame(frame)
-				}
-			}
-		})
-		context.AfterFunc(ctx, func() { connection.Close(); l.Socket.Stop() })
-		return
-	}
 	go l.readEvents(ctx)
 }
 

@@ -10,7 +10,6 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/readiness"
 	"github.com/streamjury/streamjury/internal/relayclient"
 	"github.com/streamjury/streamjury/internal/subscribercore"
 	"github.com/streamjury/streamjury/internal/transport"
@@ -28,10 +27,10 @@ type Verifier interface {
 
 // Config describes one connection.
 type Config struct {
-	Dial                   transport.DialFunc
-	Relay                  *apiv1.RelayEndpoint
-	UseWebSocket, IsPolled bool
-	Network                protocol.NetworkID
+	Dial         transport.DialFunc
+	Relay        *apiv1.RelayEndpoint
+	UseWebSocket bool
+	Network      protocol.NetworkID
 	// Key is the ticket's subscriber key.
 	Key      identity.PrivateKey
 	Ticket   *apiv1.Ticket
@@ -50,7 +49,6 @@ type Config struct {
 // reads: a subscribercore.Link says when to close it.
 type Link struct {
 	config Config
-	Socket *readiness.Socket
 	cancel context.CancelCauseFunc
 
 	mutex sync.Mutex
