@@ -2,9 +2,12 @@ package publisher_test
 
 import (
 	"context"
+	"errors"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -88,6 +91,47 @@ func TestBurstSurvivesHalfOpenConnections(t *testing.T) {
 	publishing.Go(func() error { return n.publishConfirmed(sender, payloads[100:]...) })
 	feed.expectMessages(payloads...)
 	require.NoError(t, publishing.Wait())
+}
+
+// dialThroughProxy returns a bare TCP connection with small buffers, of which address gets only the first byteLimit bytes.
+func (n *testNetwork) dialThroughProxy(address string, byteLimit int64) (net.Conn, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	defer listener.Close()
+	client, clientErr := net.Dial("tcp", listener.Addr().String())
+	upstream, upstreamErr := net.Dial("tcp", address)
+	if err := errors.Join(clientErr, upstreamErr); err != nil {
+		return nil, err
+	}
+	accepted, err := listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(n.ctx, func() { _ = errors.Join(accepted.Close(), upstream.Close()) })
+	go func() { _, _ = io.Copy(accepted, upstream) }()
+	go func() { _, _ = io.CopyN(upstream, accepted, byteLimit) }()
+	return client, client.(*net.TCPConn).SetWriteBuffer(4096)
+}
+
+func TestRelayThatStopsReadingBlocksNoRound(t *testing.T) {
+	n := startNetwork(t)
+	var frozenDialCount atomic.Int64
+	n.config.Dial = func(_ context.Context, network, address string) (net.Conn, error) {
+		if address != n.route.GetRelays()[1].GetAddress() {
+			return net.Dial(network, address)
+		}
+		frozenDialCount.Add(1)
+		return n.dialThroughProxy(address, 20_000)
+	}
+	feed, sender := n.openFeed(), n.openPublisher()
+	for _, payload := range newPayloads(200, 10_000) {
+		_, err := sender.Publish(n.ctx, n.stream, []byte(payload)) // Without a Flush, only a round sends it.
+		require.NoError(t, err)
+		feed.expectMessages(payload)
+	}
+	n.ledger.WaitUntil("the publisher replaces the connection", func() bool { return frozenDialCount.Load() > 1 })
 }
 
 func TestFlushAndCloseFailWithoutAMajority(t *testing.T) {

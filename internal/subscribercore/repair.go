@@ -110,7 +110,7 @@ func (s *Subscription) expireRepairs() {
 		return len(repair.requests) > 0 && !relay.link.isQueued && (relay.isOpen() || relay != s.relays[0]) &&
 			s.hasReached(repair.requests[0].sentAt.Add(repairTimeout)) && s.hasReached(repair.readyAt.Add(repairTimeout))
 	}
-	for index := slices.IndexFunc(s.relays, isExpired); index >= 0; index = slices.IndexFunc(s.relays, isExpired) {
+	for index := slices.IndexFunc(s.listActiveRelays(), isExpired); index >= 0; index = slices.IndexFunc(s.listActiveRelays(), isExpired) {
 		s.failLink(s.relays[index])
 	}
 }

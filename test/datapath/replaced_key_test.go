@@ -57,7 +57,7 @@ func TestSubscriberAndRelayLeaveAFutureRunOfTheReplacedKey(t *testing.T) {
 	replacedKey := n.publisherConfig.Key
 	n.setNewPublisherKey()
 	forged := n.publishFutureRun(replacedKey, primary)
-	n.requireGap(subscription)
+	require.True(t, n.requireGap(subscription).IsUncertain)
 	n.requireMessages(subscription, forged)
 	n.openPublisherUnknownTo(primary)
 	payloads := n.publishBatches(2)
