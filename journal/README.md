@@ -21,6 +21,7 @@ is the design on paper that preceded the code.
 | | [publisher-backpressure](publisher-backpressure.md) | Batches, confirmation by a majority, and bounded buffers |
 | | [payload-keys](payload-keys.md) | A secret from the publisher key and the service key |
 | | [tickets-version-2](tickets-version-2.md) | Tickets that show nothing about their holder; limits, keys and withholding |
+| | [limited-tickets](limited-tickets.md) | A batch limit in every first ticket bounds what an audit ticket costs |
 | | [relay-backpressure](relay-backpressure.md) | A flag that slows the publisher, and an elastic history |
 | | [relay-admission](relay-admission.md) | A fair share of each resource |
 | | [relay-shards](relay-shards.md) | One loop for each core, and the cost of verification |
@@ -38,6 +39,11 @@ is the design on paper that preceded the code.
 | | [panel-budget](panel-budget.md) | The panels' token bucket |
 | | [audit-policy](audit-policy.md) | Version 2: one score, sampler, test and budget; supersedes the entries on sampling, the sentinel and peers |
 | | [audit-review](audit-review.md) | Ways to frame a relay or evade a sample in version 2, and those still open |
+| | [audit-budget](audit-budget.md) | One kind of token bucket for every audit budget; supersedes panel-budget |
+| | [peer-checks](peer-checks.md) | Peers' short checks, and the delay without a sentinel |
+| | [intermittent-downtime](intermittent-downtime.md) | One jury ejects for partial downtime |
+| | [free-accounts](free-accounts.md) | Why free accounts set the audit's weights where nobody is billed |
+| | [withholding](withholding.md) | Claims are time, and lost deliveries bound the burn |
 | Ledger | [replica-recovery](replica-recovery.md) | A restarted node is admitted by a committed entry, or by all voters |
 | | [replica-log-and-batching](replica-log-and-batching.md) | One checksummed log file, batches without a timer, an election timer in the core |
 | | [beacon-key-generation](beacon-key-generation.md) | Key generation as a state machine on the Raft log |
@@ -45,7 +51,7 @@ is the design on paper that preceded the code.
 | | [assignment](assignment.md) | The least loaded of eight random relays |
 | | [settlement](settlement.md) | One clock of paid time for each relay, rounding errors that cancel, held pay |
 | | [ejection-money](ejection-money.md) | An ejection takes held pay and a bond; only loss that jurors saw takes stake |
-| | [transaction-fees](transaction-fees.md) | A burned fee, with an allowance for each role |
+| | [transaction-fees](transaction-fees.md) | A burned fee, with free units for each role |
 | | [history-storage](history-storage.md) | Three append-only files instead of Pebble |
 | | [ledger-archive](ledger-archive.md) | History queries from an index that derives from the history |
 | | [ledger-throughput](ledger-throughput.md) | Small client batches, so that verification, replication and apply overlap |
@@ -54,6 +60,7 @@ is the design on paper that preceded the code.
 | | [one-history](one-history.md) | Lineages, claims and introductions |
 | | [history-agreement](history-agreement.md) | Signatures, reported roots and client marks |
 | | [history-scrub](history-scrub.md) | Repairing frames from peers |
+| | [slow-entries](slow-entries.md) | Arriving bytes count as heartbeats, and a sent batch fails only without a leader |
 | | [ledger-clocks-and-fees](ledger-clocks-and-fees.md) | Wrong clocks and unpaid entries at a node |
 | | [rules-versions](rules-versions.md) | One engine with a table, and old field numbers for old rules |
 | | [unobserved-time](unobserved-time.md) | A ledger outage is paid on the publisher's evidence |
@@ -78,5 +85,7 @@ is the design on paper that preceded the code.
 | | [single-machine-runs](single-machine-runs.md) | Every scenario and variants of the reference on real processes, with each failure |
 | | [real-machine-runs](real-machine-runs.md) | What each step from 26 machines to 1,000 exposed |
 | | [honest-judge](honest-judge.md) | Loss counts what was assigned, and the simulator counts the traffic itself |
+| | [unlisted-adversaries](unlisted-adversaries.md) | Droppers and cartel tactics devised from the manual alone |
+| | [trial-cost](trial-cost.md) | The processor time of the trials |
 | | [first-release-figures](first-release-figures.md) | The benchmarks of version 1 |
 | | [version-2-costs](version-2-costs.md) | What version 2 cost in speed and memory |

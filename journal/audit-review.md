@@ -74,12 +74,12 @@ widen the spread of what an honest relay loses.
 
 ## Open
 
-These come from reading, and have no test.
+Three findings were fixed later: a declared gap counted without a control, a restarted issuer refused receipts until each
+subscriber renewed, and a subscriber showed a new ticket after a fault, which an auditor did not. The rest come from reading,
+and have no test.
 
 | finding | effect |
 |---|---|
-| A declared gap counts without a control | A publisher that discards messages gives all of its relays downtime |
-| An issuer refuses receipts after its restart or a new service key, until each subscriber renews | Up to about two epochs withhold too little |
+| An issuer keeps receipts and claims in memory | A restart loses those that it has not submitted |
 | An auditor that is short of CPU, but not paused, can lag on the target's link and not on a new control's | Lateness on that auditor's path |
-| A subscriber renews its ticket after a disconnection or an invalid frame, and an auditor does not | A relay that provokes one recognizes auditors, and only withholding applies |
 | Tokens under `1.5 T` give subscribers shorter tickets than peers and jurors | A relay recognizes those, as it can by their addresses |

@@ -1,11 +1,11 @@
 # Baseline
 
-Later versions are measured against the tag `baseline`: **cfa2c6e**, the first commit on which the demo, the tests and the
+Later versions are measured against commit **cfa2c6e**, the first commit on which the demo, the tests and the
 linter pass and the architecture, protocol and threat model pages exist.
 
 ## Choice
 
-The tag was set afterwards, by checking out candidates in fresh clones on a shared 32-core machine, one run each.
+It was chosen afterwards, by checking out candidates in fresh clones on a shared 32-core machine, one run each.
 
 | Commit | Finding |
 |---|---|

@@ -53,3 +53,11 @@ of them would cost a pairing for each round of a replayed log. A node now checks
 
 A leader that violates Raft can show members different seals, and choose among the resulting values. Preventing that needs
 Byzantine consensus, and more than two thirds of the members for each round.
+
+## What remains
+
+- Raft assumes that members do not lie. One that does can stall the beacon. As the leader it can also show honest members different logs, obtain their shares of each, and choose among those values.
+- The last dealer can try several deals to influence a few bits of the *public* key. That tells it nothing about the secret or about any round.
+- The node keys of a majority of the present members, together with an export, recover the active key. Replace a member whose key has leaked.
+- The node keys of a majority of an earlier member set can sign another history from that time on. See [verification](../docs/verification.md#what-is-not-checked).
+- If the node keys of a majority are lost, only a [restore](../docs/ledger-administrator.md#salvage-and-restore) continues the ledger, under a key without a handover.

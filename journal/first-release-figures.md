@@ -7,7 +7,7 @@ These were measured with rules 1 and wire version 1. Unless a section says other
 
 One run of [scenarios/full.toml](../scenarios/full.toml) at 01e1753 on **903 real machines**. That commit predates the first release's sentinel, peer checks, ticket batching and
 overload handling. It exits with 1; the
-violations are listed below. Its report is [reports/full-scale.json](../docs/reports/full-scale.json).
+violations are listed below. Its report is [reports/full-scale.json](reports/full-scale.json).
 
 ```sh
 streamjury-sim run scenarios/full.toml --hosts hosts.txt --index N --out results --data data   # on every machine

@@ -54,4 +54,4 @@ collapsed (below), a dropper wrote more than they received, which showed 0%; a s
 | `droppers` | A tenth of one relay's subscriber keys carried 1.1% of its messages. | Such a dropper now adds keys until it reaches its loss. |
 | `cartel-flood` | The targets failed 0.6% and 1.1% in two runs and stayed, but audit messages reached 11% and 26% of deliveries (0.75% without the flood's). 25 colluding peers took audit tickets and stayed subscribed. | [Tickets now have a batch limit](limited-tickets.md). |
 | `cartel-chasing` | Two honest relays with under 1% loss kept 92.7% of their pay, through 2 to 5 real receipts an epoch. | The allowance counts deliveries and receipts count pay; quiet streams have little of the first and much of the second. |
-| `unavailable-relays` | One of ten droppers met its outcome. Records of path faults waited up to 1.2 epochs for a jury, and lateness gave no record. | See the [current results](../docs/simulator.md#results). |
+| `unavailable-relays` | One of ten droppers met its outcome. Records of path faults waited up to 1.2 epochs for a jury, and lateness gave no record. | See the [later runs](single-machine-runs.md#runs-of-version-2). |

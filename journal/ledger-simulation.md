@@ -79,3 +79,15 @@ member list.
 My first planted clone bug sent generation 0 and ran for minutes uncaught. The simulation reads the generation to learn
 that a node has recovered, so it never injected a clone. An old release is only a declared version here; `test/upgrade`
 runs the real one.
+
+## Faults and checks
+
+| | |
+|---|---|
+| Network | Loss, duplication, reordering, delays of seconds; two-way, one-way and partial partitions |
+| Processes | Kills, pauses, power loss on some or all nodes; crashes after a vote and in each phase of key generation and rotation; clones beside a running or paused original |
+| Administration | Members added, removed and replaced; growth from 3 to 7 with the founders wiped or rolled back; salvage and restore, with nodes on abandoned directories; upgrades, downgrades and the activation of rules |
+| Disks | Stalls, torn writes, a failure at any operation; wiped, rolled-back and corrupt disks up to the fault bound; latent damage to the history on every node |
+| Clocks | Jumps of 2 s on any node, of an hour on one, and of a day on all |
+| Replication checks | One log, one leader per term, no vote or acknowledgement before its sync or from stale state, linearizable reads, no answer on a minority side, equal state hashes from the genesis and from snapshots, no message from an abandoned lineage or an outdated release, nothing lost by a restore from a majority |
+| Ledger checks | Each epoch settled once, one payment per relay, charges within deposits, money conserved, retries idempotent, each panel redrawn and each ejection recounted, one beacon key, no share before its seal |

@@ -67,3 +67,59 @@ intact file of another version or network stops the start, or one bad upgrade wo
 
 A first start without an operator was a mistake, and so was discarding a directory for one damaged record. See
 [one-history](one-history.md) and [history-scrub](history-scrub.md).
+
+## The rule, and why it is safe
+
+A node cannot detect a rolled-back disk, so it distrusts its disk after every start. It draws a random *incarnation*,
+which every message carries, and ignores Raft messages until it is *admitted*. Admission gives it two bounds:
+
+| Bound | Effect |
+|---|---|
+| Fence term | The node moves to that term, so it accepts nothing from an earlier leader. It votes only in later terms |
+| Floor, a log position | The node votes only for a log, its own included, that is at least this up to date |
+
+It signs and answers once it has applied its log up to the floor and knows a leader. A leader that sees a new
+incarnation forgets what the old one had acknowledged, and a node drops messages addressed to an earlier incarnation.
+
+**Admission by the leader.** The leader appends an empty entry. Once a majority that excludes the node has committed
+it, its term is the fence and its position the floor. This is safe whatever the node has forgotten:
+
+- No later term had a leader before the restart. Its voters would overlap that majority, and would have refused the
+  entry. So every entry that the node acknowledged and that can still be committed precedes the floor.
+- A campaign that received a forgotten vote began before the entry existed. Each member of that majority either holds
+  the entry and refuses the candidate, or voted first and would have refused the entry. The campaign cannot succeed.
+
+**Admission by all voters.** Without a leader, the node collects every voter's term and last log position, synced or
+not. The highest term is the fence and the highest position the floor. The collection starts again whenever a voter's
+incarnation changes.
+
+- A candidate or leader that still counts a forgotten message is itself a voter, and reports that term and entry.
+- Whatever an earlier incarnation completed, an election or a commit, is on a majority. One node of that majority
+  has lost nothing, and reports after the completion because the collection started again.
+
+The voters are those of the newest membership that any reporter knows to be committed, and any member that a pending
+change promotes. A node therefore waits for a missing voter, which may hold the only copy of an acknowledged command.
+
+**Clones.** A process *claims* its member with a generation above any that its peers know, and peers ignore lower
+claims. It asks for admission only after a majority of the voters, not counting it, has accepted the claim, so no other
+process with its key can complete a quorum. A superseded process takes a new incarnation and recovers again.
+
+**Forgotten members.** Each node signs an *introduction* for every other member, which that member stores and presents
+when it dials. A node accepts its own signature for a membership that is newer than its disk, and is not admitted until
+it has learned that membership.
+
+### Forks of old disks
+
+| Who knows more | Effect |
+|---|---|
+| A node whose `members` setting has a majority that its disk lacks | It is not admitted until enough of them answer, or are declared lost |
+| A client that has seen a later record, or whose members have such a majority | The fork [refuses it](../docs/api.md#forks-and-restores), and it tries the other nodes |
+| A newer member that reaches one node of a running fork | That node makes a linearizable read. A read that lacks the introduced membership proves a second quorum, so the node stops voting and answering, reports the fork, and passes the introduction to the others. The file `forked` keeps its directory from starting again |
+
+### Commands are applied once
+
+Any node accepts commands. It packs them into batches, one log entry each, and forwards them to the leader. A batch
+can enter the log only in the term for which it was made, and only after its proposer's earlier batches. The proposer
+therefore learns for certain when one is lost, and proposes its commands again: none is applied twice. No command is
+sent later than 5 s after its submission. One that was sent waits for its outcome however slow the replication is, and
+fails as unavailable only after 2 s without a leader. It may then still be applied.

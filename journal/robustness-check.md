@@ -256,3 +256,23 @@ did not yet record.
     unpaid wait for a keepalive is not among the periods that a verdict subtracts.
 
 Nothing yet checks that claims survive a restart of the issuer, and they do not.
+
+## The checks for each promise
+
+| Promise | Checks | Requirement |
+|---|---|---|
+| P1 | `juries`, `ejections`, `beacon_key`, `verify` | Every node returns the same seats and verdicts. Each ejection has a recounted majority. A change of members replaces the beacon's key. The export verifies offline |
+| P2 | `accusations`, `stakes` | No real auditor counts a miss. No relay loses stake, except its own flags' deposits |
+| P6: one history | `linearizability`, `idempotency`, `monotonic_status`, `agreement`, `durability` | Transfers and reads have a legal order. Every answered transaction and settlement is in the export, once and unchanged |
+| P6: a network's life | `lineage`, `repair`, `activation`, `ledger_time` | A restore is visible, and older directories answer nothing. Damage is repaired. Rules change once, when every member has them. Wrong clocks move time only as documented |
+| P6: money | `epoch_order`, `payments`, `deposits`, `conservation`, `burned`, `fees`, `held_pay` | Each epoch settles once and pays each relay once, within the deposits. All money is accounted for, and released on time |
+| P6: service | `served_time`, `withholding`, `unobserved_time`, `closed_streams` | A dead relay and a closed stream cost nothing. Receipts take the pay of an unreachable relay, when nothing else fails. A ledger outage is paid only on a publisher's report |
+| P7 | `minority`, `ledger_outage` | A cut-off node decides nothing. New subscribers receive messages while the ledger is down |
+| P8 | `ejections`, `unpaid_time`, `deductions` | An outage costs at most the pay for its time. Only the relay that stays down is ejected, without a slash |
+| P9 | `delivery`, `gaps`, `access` | Messages arrive unaltered, once and in order. The only gap is an uncertain one between publisher runs. Only valid tokens yield messages |
+| Operation | `liveness`, `crash`, `watch_reserve` | Nodes recover unaided, no process exits by itself, and anonymous watches displace no funded one |
+
+A network has 5 ledger nodes, 14 honest relays, a sponsor daemon, 6 bursty publishers and dozens of billed subscribers that join
+and resume. Each ledger node has its own writers, readers and event watcher, which reach it during partitions. Writers resend and
+duplicate transactions. Deposits run out, and four relays file false flags. A second sponsor reports traffic that does not
+exist, so that the audit budget pays for juries.

@@ -100,3 +100,30 @@ which the simulator recognizes auditors, so it counted most real subscribers as 
 subscribers. Earlier runs on such VMs, the full-scale one included, presumably had the same overlap; their audit counts came
 from the daemons and are not affected. The audit ports now move above an overlapping range. That has only a unit test, and
 the run was not repeated.
+
+## Runs of version 2
+
+The latest run of each of these scenarios had no violation and ejected no honest relay. They used `streamjury-sim run` on a
+32-core machine shared with other work. One run does not measure a rate of success; [the trials](../docs/guarantees.md) do.
+
+| scenario | relays | epoch | droppers ejected, delay | audit messages, worst three epochs | audit bytes | lowest honest pay |
+|---|---|---|---|---|---|---|
+| `reference` | 150 | 45 s | 3 of 3, 83 to 140 s | 0.92% | 0.88% | 99.3% |
+| `agreement-600` | 120 | 600 s | 5 of 6, 101 to 456 s | 1.52% | 1.75% | |
+| `cartel-chasing` | 100 | 40 s | 2 of 2, 22 to 39 s | 0.72% | 0.76% | 100.0% |
+| `cartel-hot-streams` | 100 | 40 s | 2 of 2, 20 to 24 s | 0.85% | 0.90% | 100.0% |
+| `honest-isolation` | 100 | 40 s |  | 0.61% | 0.68% | 100.0% |
+| `honest-outages` | 200 | 40 s |  | 0.68% | 0.68% | 100.0% |
+| `honest-partitions` | 200 | 40 s |  | 0.85% | 0.82% | 99.8% |
+| `honest-restarts` | 200 | 40 s |  | 0.85% | 0.82% | 100.0% |
+| `honest-shared-outage` | 100 | 40 s |  | 0.79% | 0.70% | 100.0% |
+| `failover` | 60 | 45 s |  | 0.55% | 0.70% | 99.9% |
+| `ledger-faults` | 40 | 20 s |  | 0.91% | 0.45% | 99.9% |
+| `ledger-outage` | 40 | 20 s |  | 0.42% | 0.32% | 97.4% |
+
+- `agreement-600` and `failover` are too short to judge the audit's share, and the first ends before its droppers' deadlines.
+- `reference` needs about 13 cores. With 7 to 11 it missed a quarter of its messages, before relays had a lower priority.
+  Shortage of processor time also cost one honest relay of `honest-shared-outage` 8% of its pay.
+- `droppers`, `evasive-droppers`, `silent-droppers`, `unavailable-relays`, `demo-without-sentinel`, `nearly-idle` and
+  `tiny-bursts` broke P3 in their last recorded runs, and the last two P4. Those runs precede the present audit.
+- The other scenarios have no recorded run of the present audit.

@@ -95,7 +95,7 @@ Three runs before and three with all changes. The first run before is the one ab
 ## Reports that are not about droppers
 One allowance of 2 a second for each client covered outages, lateness and withheld messages, but not their copies. The
 873 clients of the full run could spend 0.58% of its deliveries that way, and a restart could suppress the report about a
-dropper. [The protocol](../docs/protocol.md#subscriber) has the present bounds, which come to 0.12% before copies.
+dropper. The bounds of that version came to 0.12% before copies.
 
 `honest-restarts.toml` sent 8,651 loss reports at 440fd80 and 6,775 afterwards, in one run each. Both counts include the
 reports about its 30 lossy relays, and with its 40 s epochs the allowance hardly binds. The full run's 1.0 million were not recorded by

@@ -16,7 +16,7 @@ streamjury-sim trials --pattern '^unlisted-' --divisor 10 --seed 7
 
 ## Droppers
 
-[simulator.md](../docs/simulator.md#dropper-strategies) defines them. Pay is the median of those that were not ejected.
+[The scenarios' reference](../scenarios/README.md#dropper-strategies) defines them. Pay is the median of those that were not ejected.
 
 | strategy | the documented rule that it exploits | required outcome, when found | pay kept |
 |---|---|---|---|

@@ -1,5 +1,5 @@
 // Package history defines the ledger's history as an RFC 6962 Merkle log: the tree that the state machine extends,
-// the frames of its records, inclusion proofs, and the export format. docs/verification.md describes the formats.
+// the frames of its records, inclusion proofs, and the export format. docs/formats.md describes the formats.
 package history
 
 import (

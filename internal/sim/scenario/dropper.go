@@ -1,6 +1,6 @@
 package scenario
 
-// Strategy names a dropper's behavior. docs/simulator.md describes each.
+// Strategy names a dropper's behavior. scenarios/README.md describes each.
 type Strategy string
 
 // The dropper strategies.

@@ -42,7 +42,7 @@ func ComputeDigest(message proto.Message) string {
 	return hex.EncodeToString(digest[:12])
 }
 
-// ParseExport decodes the format of docs/verification.md. It leaves checksums and signatures to `streamjury verify`.
+// ParseExport decodes the format of docs/formats.md. It leaves checksums and signatures to `streamjury verify`.
 func ParseExport(content []byte) ([]Record, error) {
 	rest, found := bytes.CutPrefix(content, []byte("streamjury-export v1\n"))
 	if !found {

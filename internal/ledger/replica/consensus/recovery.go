@@ -21,7 +21,7 @@ import (
 //
 // There are two ways to be admitted. A leader commits an entry without this replica, which shows that no campaign
 // or entry that depends on a forgotten message can still succeed. Or every voter reports its term and last entry
-// in one round during which none of them restarted. docs/replication.md has the argument and the fault bound.
+// in one round during which none of them restarted. journal/replica-recovery.md has the argument and the fault bound.
 type recoveryState struct {
 	isAdmitted  bool
 	isRecovered bool

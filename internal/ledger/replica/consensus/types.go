@@ -1,6 +1,6 @@
 // Package consensus is the deterministic core of a ledger replica: Raft, recovery after a restart, proposal
 // batching and membership changes. It takes messages and ticks, returns the writes, sends and applications to
-// perform, and imports no network, disk or clock. docs/replication.md derives the recovery rule.
+// perform, and imports no network, disk or clock. docs/replication.md describes the recovery rule.
 package consensus
 
 import (
