@@ -14,8 +14,10 @@ const (
 
 	// provedRateFactor slows the samples of downtime that is already proved.
 	provedRateFactor = 0.15
-	// lowFill is the part of the budget that speed may not spend, and below which the search slows down.
+	// lowFill is the part of the budget that speed may not spend.
 	lowFill = 0.25
+	// The search slows down when the budget has less than searchMessages for each relay.
+	searchMessages = 50
 )
 
 // getRate returns a sampler's rate in the policy's unit.
@@ -40,10 +42,12 @@ func (s *suspect) getScoreRate(now time.Time, index int, epochLength time.Durati
 	case rapidRate > 2*convictionRate, index != freshSampler && freshScore > convictionScore && s.samplers[freshSampler].evidence != nil:
 		return 0 // Cheaper samples show a loss that explains the reports.
 	}
+	savings := fill * s.budget.capacity.frames
 	// A costlier sample needs a score that is higher in proportion. So does a low budget, which makes many honest
 	// suspects yield to those whose samples fail.
-	price := math.Exp(convictionScore) * s.samplers[index].meanCost.messages / s.samplers[freshSampler].meanCost.messages * max(1, lowFill/fill)
-	return convictionRate * math.Sqrt(min(1, fill/lowFill/2)) * min(1, math.Expm1(s.getScore(now, index, epochLength))/price)
+	price := math.Exp(convictionScore) * s.samplers[index].meanCost.messages / s.samplers[freshSampler].meanCost.messages * max(1, searchMessages*float64(s.population.relayCount)/savings)
+	// Samples prove little until the loss is well above an allowance, so no audit spends the savings in under half an epoch.
+	return min(convictionRate*math.Sqrt(min(1, fill/lowFill/2)), 2*savings) * min(1, math.Expm1(s.getScore(now, index, epochLength))/price)
 }
 
 func (s *suspect) getScore(now time.Time, index int, epochLength time.Duration) float64 {
