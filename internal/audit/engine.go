@@ -197,6 +197,7 @@ func (e *engine) openSample(now time.Time, due *sampler, planned plannedSample, 
 	}
 	audited.budget.spendShare(now, reservation)
 	audited.runningCount++
+	planned.order.window.ignoresSilence = planned.order.window.isRapid && audited.hasPartialLoss
 	planned.order.window.isPaired = planned.order.window.extension == 0 && (due.hint.GetIsLate() || audited.showsLateness())
 	e.actions = append(e.actions, RunSample{Sample: &Sample{
 		Target: audited.endpoint, Stream: stream, Ticket: planned.ticket,

@@ -261,7 +261,7 @@ func (s *Sample) advanceOpening(now time.Time) bool {
 	if !s.servedAt.IsZero() || !s.window.hasNewFeed() {
 		return s.delivered.frames > 0 || !s.servedAt.IsZero() && !s.hasLoss() || s.awaitTime(now, end)
 	}
-	if s.window.isRapid {
+	if s.window.ignoresSilence {
 		return s.awaitTime(now, end)
 	} else if !s.awaitTime(now, end.Add(-s.getControlTimeout())) {
 		return false

@@ -25,8 +25,8 @@ type window struct {
 	// age is the time from the subscription to the window. A backup link spends it without a live feed.
 	age, duration time.Duration
 	isBackup      bool
-	// isRapid marks a sample that reports each loss at once, and leaves a silence to the other classes.
-	isRapid bool
+	// A rapid sample of a relay with partial loss ignoresSilence: it asks no control about an empty window.
+	isRapid, ignoresSilence bool
 	// isBrief ends the window at its first batch that is in time. isPaired dates late frames with a concurrent control.
 	isBrief, isPaired bool
 	// extension is the part by which a brief window was lengthened. Its stream is drawn as often, and so is exposed more.

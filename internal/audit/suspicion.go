@@ -51,6 +51,8 @@ type suspicion struct {
 	// losses estimate the allowances lost per epoch. Only time lowers them, so they hold the sampling rate between the
 	// periods of an intermittent loss.
 	losses [rapidSampler]decayingRate
+	// hasPartialLoss is true if the last sample with a skip also got a batch.
+	hasPartialLoss bool
 }
 
 // lossScores holds one score for each way to spread a loss. Steady loss affects batches independently, so a few samples
@@ -123,6 +125,9 @@ func (s *suspect) addSampleScore(sample *Sample) {
 		if lostCount > 0 {
 			s.addLoss(sample.endedAt, index, lostCount/sample.exposure/max(1, rules.AllowedLoss*s.deliveries), epochLength)
 		}
+	}
+	if sample.skipCount > 0 {
+		s.hasPartialLoss = sample.delivered.frames > 0
 	}
 	// Rapid samples are so many that a run of clean ones is common. It must not slow a conviction.
 	scores.steady = min(2*rapidScore, max(0, scores.steady+failureScore*(sample.skipCount-sample.counted.skipCount)-deliveryScore*frameCount))
