@@ -42,6 +42,13 @@ Wrong guesses:
 The cost is four signatures and about 500 bytes in a first grant, four `Renew` frames, and on a fast stream a pause of up to one round trip
 at each.
 
+## A relay could provoke a new ticket
+
+A subscriber fetches a grant after every fault, and used to show its ticket at once. After a refusal for expiry it showed its reserve
+ticket. Auditors did neither, so one close or one false refusal identified the sentinel. Imitating that would cost audit messages, and
+give peers unlimited tickets. The subscriber now keeps its ticket until it is due, or until its slot or the service key changes, and
+believes a relay's claim of expiry only while the issuer fails.
+
 ## Measurement
 
 `streamjury-sim run scenarios/adversaries/cartel-flood.toml`, one run each, on a shared machine with 32 cores:
@@ -63,5 +70,10 @@ The scenario's colluders ask only as peers of a sponsor with a sentinel. Colludi
   and one batch a ticket from each other relay. A smaller factor would cut honest samples short in bursts.
 - **A bound is visible.** If no ticket of a peer or juror covers more than N batches, a relay that serves the first N of each
   subscription passes them all. It could already do so by their addresses. The sentinel has no such N.
+- **A relay cannot prefer billed subscriptions under overload.** Whatever lets it do so also lets a dropper serve only those and the
+  auditors, and keep all of its pay. Issuers reserve capacity for billed accounts instead.
 - **Free accounts.** Whoever can get one causes the same frames without an audit ticket. Those are deliveries, and capacity bounds them.
 - **Requests.** Anybody can send a relay a request and get a refusal.
+
+Where all tokens last under one and a half epochs, the longer expiry also marks peers and jurors. That is not fixed. It would take a
+request to the issuer before each sample and each renewal, and the promises already assume that a relay knows them by their addresses.
