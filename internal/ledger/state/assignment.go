@@ -61,15 +61,15 @@ func (s *State) needsSubstitute(r *relay) bool {
 
 // listCandidates counts every subscription as reserved; limitReservations corrects that.
 func (s *State) listCandidates() []*statepb.DrawCandidate {
-	candidates, storage := make([]*statepb.DrawCandidate, len(s.pool)), make([]statepb.DrawCandidate, len(s.pool))
-	for index, r := range s.pool {
-		listed := &storage[index]
+	candidates, storage := make([]*statepb.DrawCandidate, 0, len(s.pool)), make([]statepb.DrawCandidate, len(s.pool))
+	for r := range iteratePrefetched(s.pool, prefetchRelays) {
+		listed := &storage[len(candidates)]
 		listed.RelayId, listed.Stake = r.Record.Id, r.getQualifyingStake()
 		listed.Capacity = uint64(protocol.GetRelayCapacity(r.Record.Capacity))
 		listed.Pay, listed.PositionCount = r.assignedLoad.pay, uint64(len(r.assignments))
 		listed.SubscriptionCount, listed.ReservedSubscriptionCount = r.assignedLoad.subscriptionCount, r.assignedLoad.subscriptionCount
 		listed.UnderAudit = s.isUnderAudit(r)
-		candidates[index] = listed
+		candidates = append(candidates, listed)
 	}
 	slices.SortStableFunc(candidates, func(left, right *statepb.DrawCandidate) int { return cmp.Compare(right.Stake, left.Stake) })
 	return candidates
@@ -120,7 +120,7 @@ func (b *drawBuilder) addStreams(streams []*stream, isReplaced map[uint32]bool) 
 	if b.draw.MoveLimit > 0 {
 		storage, relayIDs = make([]statepb.DrawStream, 0, len(streams)), make([]uint32, 0, b.draw.PositionCount)
 	}
-	for _, current := range streams {
+	for current := range iteratePrefetched(streams, prefetchStreams) {
 		record, load := current.Record, current.positionLoad
 		var openPositions uint64
 		for position, relayID := range record.RelayIds {

@@ -13,9 +13,14 @@ const interruptionDelayMs = 2000
 
 // RecordPresence notes that a ledger node heard from each of relayIDs. It ignores unknown and departed relays.
 func (s *State) RecordPresence(relayIDs []protocol.RelayID) Outcome {
+	heard := make([]*relay, 0, len(relayIDs))
 	for _, relayID := range relayIDs {
-		r := lookUp(s.relays, relayID)
-		if r == nil || !r.isTracked() {
+		if r := lookUp(s.relays, relayID); r != nil {
+			heard = append(heard, r)
+		}
+	}
+	for r := range iteratePrefetched(heard, prefetchRelays) {
+		if !r.isTracked() {
 			continue
 		}
 		if r.Record.Absent {

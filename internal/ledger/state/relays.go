@@ -74,9 +74,9 @@ func (s *State) mutateRelay(r *relay, mutate func()) { s.mutateRelayAt(s.header.
 func (s *State) mutateRelayAt(timeMs int64, r *relay, mutate func()) {
 	previousStatus, previousStake, wasAssignable := r.Record.Status, r.Record.Stake, s.isAssignable(r)
 	s.advanceConfirmedClock(r, timeMs)
-	s.unindexRelay(r)
+	poolIndex := s.unindexRelay(r)
 	mutate()
-	s.indexRelay(r)
+	s.indexRelay(r, poolIndex)
 	s.noteServiceChange(r, min(timeMs, r.ClockAtMs))
 	if s.isAssignable(r) && (!wasAssignable || r.Record.Stake > previousStake) {
 		s.header.PoolGrew = true
@@ -91,11 +91,16 @@ func (s *State) emitRelayEvent(r *relay) {
 	s.emitEvent(&apiv1.Event{Kind: &apiv1.Event_RelayChanged{RelayChanged: r.Record.CloneVT()}})
 }
 
-func (s *State) indexRelay(r *relay) {
+// notInPool is the pool index of a relay that is not assignable.
+const notInPool = -1
+
+// indexRelay takes the result of unindexRelay, or notInPool.
+func (s *State) indexRelay(r *relay, poolIndex int) {
 	s.countRelay(r, 1)
 	if s.isAssignable(r) {
-		index, _ := slices.BinarySearchFunc(s.pool, r, comparePoolOrder)
-		s.pool = slices.Insert(s.pool, index, r)
+		s.placeInPool(r, poolIndex)
+	} else if poolIndex != notInPool {
+		s.pool = slices.Delete(s.pool, poolIndex, poolIndex+1)
 	}
 	if r.Record.NoticeEndsAtMs != 0 {
 		s.leavingRelays.add(r.getID())
@@ -105,13 +110,28 @@ func (s *State) indexRelay(r *relay) {
 	}
 }
 
-func (s *State) unindexRelay(r *relay) {
-	s.countRelay(r, -1)
-	if index, found := slices.BinarySearchFunc(s.pool, r, comparePoolOrder); found {
-		s.pool = slices.Delete(s.pool, index, index+1)
+// placeInPool shifts only the relays between the old and the new index of r, which most changes of stake leave close.
+func (s *State) placeInPool(r *relay, oldIndex int) {
+	if oldIndex == notInPool {
+		oldIndex, s.pool = len(s.pool), append(s.pool, r)
 	}
+	newIndex, _ := slices.BinarySearchFunc(s.pool[:oldIndex], r, comparePoolOrder)
+	if copy(s.pool[newIndex+1:], s.pool[newIndex:oldIndex]) == 0 {
+		passedCount, _ := slices.BinarySearchFunc(s.pool[oldIndex+1:], r, comparePoolOrder)
+		newIndex += copy(s.pool[oldIndex:], s.pool[oldIndex+1:][:passedCount])
+	}
+	s.pool[newIndex] = r
+}
+
+// unindexRelay leaves r at poolIndex until indexRelay, which must precede any other use of the pool.
+func (s *State) unindexRelay(r *relay) (poolIndex int) {
+	s.countRelay(r, -1)
 	delete(s.leavingRelays, r.getID())
 	delete(s.absentRelays, r.getID())
+	if index, found := slices.BinarySearchFunc(s.pool, r, comparePoolOrder); found {
+		return index
+	}
+	return notInPool
 }
 
 // countRelay counts the relay once for sign 1, and reverses that for sign -1 through two's complement arithmetic.

@@ -163,7 +163,7 @@ func (s *State) restoreStream(stored *statepb.StreamState) error {
 // restoreRelayIndexes visits the relays in the order of each index, so that every insertion appends.
 func (s *State) restoreRelayIndexes() {
 	for _, r := range slices.SortedFunc(slices.Values(s.relays), comparePoolOrder) {
-		s.indexRelay(r)
+		s.indexRelay(r, notInPool)
 	}
 	compareHeardRounds := func(left, right *relay) int { return cmp.Compare(left.HeardRound, right.HeardRound) }
 	for _, r := range slices.SortedFunc(slices.Values(s.relays), compareHeardRounds) {

@@ -117,8 +117,7 @@ func (s *State) endEpoch(settledAt protocol.Timestamp) {
 func (s *State) startAbsenceRules() {
 	for _, r := range s.relays {
 		if r.Record.Absent {
-			s.unindexRelay(r)
-			s.indexRelay(r)
+			s.indexRelay(r, s.unindexRelay(r))
 			s.startOutage(r)
 		}
 	}

@@ -57,7 +57,7 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 		builder.paidMs[r.Record.Id], builder.isSlashed[r.Record.Id] = r.PaidMs, r.Slashed
 		builder.roundingLosses[r.Record.Id] = r.RoundingLoss
 	}
-	for _, charged := range s.liveStreams {
+	for charged := range iteratePrefetched(s.liveStreams, prefetchStreams) {
 		builder.chargeStream(charged, s.header.Epoch, s.parameters.EpochMs)
 		s.updatePositionLoad(charged)
 	}

@@ -63,7 +63,7 @@ func (s *State) isReportCurrent(reportedAtMs int64) bool {
 }
 
 func (s *State) sumCurrentDeliveries() (deliveries uint64) {
-	for _, live := range s.liveStreams {
+	for live := range iteratePrefetched(s.liveStreams, prefetchStreams) {
 		if observed := s.ObserveStream(live.getID()); observed.IsRateCurrent && observed.IsAudienceCurrent {
 			deliveries += observed.ServedDeliveries
 		}
