@@ -9,20 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 )
 
 func TestExplainedOpenCaseHasItsLaterFlags(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, ledgertest.Config{EpochLength: time.Hour})
-	var nodeKeys []identity.PrivateKey
-	for range 5 {
-		nodeKeys = append(nodeKeys, f.AddRelay("127.0.0.1:1", 10_000).NodeKey)
-	}
-	f.mustRun("stream", "create", "quotes", "--pay-per-epoch", "500", "--funding", "5000")
-	f.Launch()
-	f.WaitUntil("the stream has its relays", func() bool { return f.queryObject("relay", "show", "--relay-id", "5")["stream_count"] == 1.0 })
+	nodeKeys := f.launchStreamWithRelay("5")
 	for _, nodeKey := range nodeKeys[:2] {
 		f.submit(nodeKey, &apiv1.FlagRelay{AccusedId: 5, Charge: apiv1.Charge_CHARGE_DROPPING})
 	}

@@ -94,13 +94,7 @@ func TestImportIsRepeatableAndChecksEverythingFirst(t *testing.T) {
 func TestCaseExplainAgreesWithVerifiedExport(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, ledgertest.Config{EpochLength: 10 * time.Minute})
-	var nodeKeys []identity.PrivateKey
-	for range 5 {
-		nodeKeys = append(nodeKeys, f.AddRelay("127.0.0.1:1", 10_000).NodeKey)
-	}
-	f.mustRun("stream", "create", "quotes", "--pay-per-epoch", "500", "--funding", "5000")
-	f.Launch()
-	f.WaitUntil("the stream has its relays", func() bool { return f.queryObject("relay", "show", "--relay-id", "2")["stream_count"] == 1.0 })
+	nodeKeys := f.launchStreamWithRelay("2")
 	caseID := f.convictRelay(2, nodeKeys)
 	require.Regexp(t, `juror_samples_with_misses.*\n.*ejected_and_slashed .* [1-9]\d*00 +[1-9]\d*[05] +5000`, f.mustRun("relay", "show", "--relay-id", "2"))
 

@@ -103,3 +103,14 @@ func (f *fixture) convictRelay(accusedID uint32, nodeKeys []identity.PrivateKey)
 		}
 	}
 }
+
+// launchStreamWithRelay adds five relays and a stream, waits until relayID serves it, and returns the node keys.
+func (f *fixture) launchStreamWithRelay(relayID string) (nodeKeys []identity.PrivateKey) {
+	for range 5 {
+		nodeKeys = append(nodeKeys, f.AddRelay("127.0.0.1:1", 10_000).NodeKey)
+	}
+	f.mustRun("stream", "create", "quotes", "--pay-per-epoch", "500", "--funding", "5000")
+	f.Launch()
+	f.WaitUntil("the stream has its relays", func() bool { return f.queryObject("relay", "show", "--relay-id", relayID)["stream_count"] == 1.0 })
+	return nodeKeys
+}

@@ -84,10 +84,8 @@ func TestBurstReachesReaderThatPauses(t *testing.T) {
 	require.NoError(t, <-published)
 }
 
-func TestClosedStreamDeliversConfirmedMessagesFirst(t *testing.T) {
-	n := startNetwork(t, networkOptions{})
-	subscription, _ := n.subscribe()
-	payloads := n.publishMessages(7000, 1000)
+func requireDeliveryAcrossClose(t *testing.T, n *testNetwork, subscription *subscriber.Subscription, payloads [][]byte) {
+	t.Helper()
 	n.ledger.Submit(n.sponsor.Key, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_CloseStream{CloseStream: &apiv1.CloseStream{StreamId: uint32(n.stream)}}})
 	n.setRoutes()
 	n.requireMessages(subscription, payloads)
@@ -95,16 +93,19 @@ func TestClosedStreamDeliversConfirmedMessagesFirst(t *testing.T) {
 	require.ErrorIs(t, err, subscriber.ErrUnknownStream)
 }
 
+func TestClosedStreamDeliversConfirmedMessagesFirst(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	subscription, _ := n.subscribe()
+	payloads := n.publishMessages(7000, 1000)
+	requireDeliveryAcrossClose(t, n, subscription, payloads)
+}
+
 func TestPrimaryCannotWithholdTheEndOfClosedStream(t *testing.T) {
 	n := startNetwork(t, networkOptions{})
 	subscription, primary := n.subscribe()
 	primary.setFilter(concealStream)
 	payloads := n.publishMessages(3, 8)
-	n.ledger.Submit(n.sponsor.Key, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_CloseStream{CloseStream: &apiv1.CloseStream{StreamId: uint32(n.stream)}}})
-	n.setRoutes()
-	n.requireMessages(subscription, payloads)
-	_, err := subscription.Next(n.ctx)
-	require.ErrorIs(t, err, subscriber.ErrUnknownStream)
+	requireDeliveryAcrossClose(t, n, subscription, payloads)
 }
 
 func TestBadRequestsNameTheirCause(t *testing.T) {
