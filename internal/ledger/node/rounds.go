@@ -84,7 +84,7 @@ func (r *roundRunner) run(ctx context.Context, log *replica.Replica) error {
 	defer timer.Stop()
 	for {
 		// The status is read first: a leader's status implies that the summary has every entry of earlier terms.
-		status := log.Status()
+		status := log.GetStatus()
 		current := r.ledger.summary.Load()
 		if status.IsRecovered {
 			timeout, err := r.step(log, current.view, status.IsLeader)

@@ -55,7 +55,7 @@ func (s *service) GetNodeStatus(_ context.Context, request *apiv1.GetNodeStatusR
 }
 
 func (s *service) getNodeStatus() *apiv1.NodeStatus {
-	status, current, peers := s.replica.Status(), s.ledger.summary.Load(), s.rounds.status.Load()
+	status, current, peers := s.replica.GetStatus(), s.ledger.summary.Load(), s.rounds.status.Load()
 	if status.IsRecovered && !peers.IsConfirmed {
 		status.Obstacle = errUnconfirmed.Error()
 	}
@@ -93,7 +93,7 @@ func (s *service) requireQuorum() error {
 	if s.quorum.isInContact() {
 		return nil
 	}
-	if !s.replica.Status().IsRecovered {
+	if !s.replica.GetStatus().IsRecovered {
 		return newError(connect.CodeUnavailable, "node %d is recovering and waits for its peers", s.id)
 	}
 	return newError(connect.CodeUnavailable, "node %d has no contact with a majority of the ledger", s.id)

@@ -195,7 +195,7 @@ func (c *cluster) waitForLeader() (leader protocol.ReplicaID) {
 	c.t.Helper()
 	c.waitUntil("a leader is elected", func() bool {
 		for id, running := range c.replicas {
-			if running.Status().IsLeader {
+			if running.GetStatus().IsLeader {
 				leader = id
 			}
 		}
@@ -211,7 +211,7 @@ func (c *cluster) getFollower() protocol.ReplicaID {
 // propose returns count acknowledged commands, each in a log entry of its own.
 func (c *cluster) propose(id protocol.ReplicaID, prefix string, count int) (commands []string) {
 	c.t.Helper()
-	c.waitUntil("the proposer has recovered", func() bool { return c.replicas[id].Status().IsRecovered })
+	c.waitUntil("the proposer has recovered", func() bool { return c.replicas[id].GetStatus().IsRecovered })
 	for i := 0; len(commands) < count; i++ {
 		command := fmt.Sprint(prefix, "-", i)
 		if _, err := c.replicas[id].Propose(c.t.Context(), []byte(command)); err == nil {

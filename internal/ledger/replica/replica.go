@@ -170,8 +170,8 @@ func waitForResult(ctx context.Context, finished <-chan error) error {
 	}
 }
 
-// Status returns the last value passed to Config.OnStatus.
-func (r *Replica) Status() Status { return *r.status.Load() }
+// GetStatus returns the last value passed to Config.OnStatus.
+func (r *Replica) GetStatus() Status { return *r.status.Load() }
 
 // ListVoters returns the voters of the applied membership. Do not modify the result.
 func (r *Replica) ListVoters() []protocol.ReplicaID { return *r.voterIDs.Load() }
@@ -191,7 +191,7 @@ func (r *Replica) BroadcastDigest(digest *replicapb.StateDigest) {
 }
 
 func (r *Replica) sendOutsideLog(to protocol.ReplicaID, envelope *replicapb.Envelope) {
-	envelope.From, envelope.To, envelope.LineageId = uint64(r.config.ID), uint64(to), r.Status().LineageID
+	envelope.From, envelope.To, envelope.LineageId = uint64(r.config.ID), uint64(to), r.GetStatus().LineageID
 	r.transport.Send(envelope)
 }
 

@@ -83,7 +83,7 @@ func TestCommandThatIsSlowToTransferIsAcknowledged(t *testing.T) {
 	c.startAll()
 	c.requireApplied(c.propose(1, "first", 1))
 	c.waitUntil("the command is acknowledged", func() bool {
-		follower := c.replicas[1].Status().Leader%3 + 1
+		follower := c.replicas[1].GetStatus().Leader%3 + 1
 		_, err := c.replicas[follower].Propose(t.Context(), make([]byte, commandBytes))
 		return err == nil
 	})
@@ -125,7 +125,7 @@ func TestRolledBackReplicaDoesNotElectALaggingOne(t *testing.T) {
 	c.start(2)
 	c.start(3)
 	require.ErrorIs(t, c.replicas[2].ReadBarrier(t.Context()), replica.ErrUnavailable)
-	require.False(t, c.replicas[2].Status().IsRecovered || c.replicas[3].Status().IsRecovered)
+	require.False(t, c.replicas[2].GetStatus().IsRecovered || c.replicas[3].GetStatus().IsRecovered)
 	c.start(1)
 	c.requireApplied(commands)
 }
@@ -169,8 +169,8 @@ func TestEveryMemberIsReplacedWhileRunning(t *testing.T) {
 			_, err := c.replicas[3].Propose(t.Context(), []byte(command))
 			require.NoError(t, err)
 		}
-		c.waitUntil("the new member votes", func() bool { return c.replicas[newID].Status().IsVoter })
-		c.waitUntil("the old member is removed", func() bool { return !c.replicas[oldID].Status().IsVoter })
+		c.waitUntil("the new member votes", func() bool { return c.replicas[newID].GetStatus().IsVoter })
+		c.waitUntil("the old member is removed", func() bool { return !c.replicas[oldID].GetStatus().IsVoter })
 		c.cutPower(oldID)
 		commands = append(commands, c.propose(newID, fmt.Sprint("through-", newID), 3)...)
 	}
