@@ -55,7 +55,18 @@ export interface Gap {
   cause?: Error;
 }
 
-/** A subscription leaves every state but "ended" by itself, once its cause is removed. */
+/**
+ * A subscription leaves every state but "ended" by itself, once its cause is removed.
+ *
+ * - live: no fault is known.
+ * - unreachable: no relay accepts the subscription; see Status.cause.
+ * - repairing: delivery waits for missing messages.
+ * - ahead: afterSequence is above the stream's last message.
+ * - no-publisher: the publisher has stopped, or a relay declares that it has no link to it.
+ * - late: messages arrive after the stream's deadline.
+ * - silent: nothing valid arrives, and no relay declares a cause. The page's own network may be down.
+ * - awaiting-key: delivery waits for a payload key from an issuer.
+ */
 export type State = "live" | "unreachable" | "repairing" | "ahead" | "no-publisher" | "late" | "silent" | "awaiting-key" | "ended";
 
 export interface Status {
