@@ -219,7 +219,9 @@ func (e *engine) applySample(now time.Time, sample *Sample) {
 	audited.addSampleScore(sample)
 	audited.focus.addSample(sample)
 	if sample.isConclusive() {
-		audited.recordTraffic(now, sample, e.config.EpochLength)
+		if sample.window.reportedExposure == 0 {
+			audited.recordTraffic(now, sample, e.config.EpochLength)
+		}
 		e.verifySample(now, audited, sample)
 	}
 	e.scheduleSuspect(now, audited)

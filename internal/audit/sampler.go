@@ -33,6 +33,8 @@ type window struct {
 	extension float64
 	// meanMessages is the window's content at the reported rate, and maxBatches ends it early.
 	meanMessages, maxBatches float64
+	// reportedExposure, when set, is the relative exposure that the stream's loss reports earn.
+	reportedExposure float64
 	// weightSum is the sampler's sum of subscribers / duration, in 1/s, when the stream was drawn.
 	weightSum float64
 }
@@ -44,6 +46,9 @@ func (w window) countMessages(duration time.Duration) float64 {
 // getRelativeExposure is lower where a window is mostly overhead. As in stratified sampling, the best effort falls with
 // the square root of the cost. The floor keeps a stream sampled that is reported as silent.
 func (w window) getRelativeExposure() float64 {
+	if w.reportedExposure > 0 {
+		return w.reportedExposure
+	}
 	return (1 + w.extension) * math.Sqrt(max(rules.AllowedLoss, w.meanMessages/(w.meanMessages+exchangeMessages)))
 }
 
@@ -109,8 +114,18 @@ func (s *sampler) getWindow(stream *apiv1.AuditStream, epochLength time.Duration
 	duration := max(minWindow, scaleDuration(epochLength, min(class.maxEpochs, class.meanMessages/messagesPerEpoch)))
 	return s.adaptWindow(window{
 		age: scaleDuration(epochLength, class.ageEpochs), duration: duration, meanMessages: messagesPerEpoch * duration.Seconds() / epochLength.Seconds(),
-		maxBatches: maxBurstFactor * class.meanMessages, isRapid: s.index == rapidSampler,
+		maxBatches: maxBurstFactor * class.meanMessages, isRapid: s.index == rapidSampler, reportedExposure: s.getReportedExposure(stream, duration),
 	}, epochLength)
+}
+
+// getReportedExposure draws a long sample's stream by the square of its reports. Long samples are too costly to search
+// every stream.
+func (s *sampler) getReportedExposure(stream *apiv1.AuditStream, duration time.Duration) float64 {
+	if s.index != longSampler {
+		return 0
+	}
+	reportCount := s.suspect.reportCounts[stream.GetStreamId()]
+	return (rules.AllowedLoss + reportCount*reportCount) * duration.Seconds() / float64(stream.GetSubscriberCount())
 }
 
 // planStreams recomputes the weights after a change of the suspect's streams.

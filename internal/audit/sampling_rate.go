@@ -43,9 +43,12 @@ func (s *suspect) getScoreRate(now time.Time, index int, epochLength time.Durati
 		return 0 // Cheaper samples show a loss that explains the reports.
 	}
 	savings := fill * s.budget.capacity.frames
-	// A costlier sample needs a score that is higher in proportion. So does a low budget, which makes many honest
+	// An aged sample needs a score that is higher in proportion to its cost. So does a low budget, which makes many honest
 	// suspects yield to those whose samples fail.
-	price := math.Exp(convictionScore) * s.samplers[index].meanCost.messages / s.samplers[freshSampler].meanCost.messages * max(1, searchMessages*float64(s.population.relayCount)/savings)
+	price := math.Exp(convictionScore) * s.samplers[min(index, agedSampler)].meanCost.messages / s.samplers[freshSampler].meanCost.messages * max(1, searchMessages*float64(s.population.relayCount)/savings)
+	if index == longSampler { // The reports about a poor link are spread over all of its streams.
+		price /= 4 * s.reportConcentration * s.reportConcentration
+	}
 	// Samples prove little until the loss is well above an allowance, so no audit spends the savings in under half an epoch.
 	return min(convictionRate*math.Sqrt(min(1, fill/lowFill/2)), 2*savings) * min(1, math.Expm1(s.getScore(now, index, epochLength))/price)
 }

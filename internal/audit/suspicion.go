@@ -46,6 +46,9 @@ type suspicion struct {
 	reportScores lossScores
 	peakScore    float64
 	reports      decayingRate
+	// reportCounts is keyed by the IDs of the relay's streams. reportConcentration is the probability that two reports name the same one.
+	reportCounts        map[uint32]float64
+	reportConcentration float64
 	// scores and losses are indexed by sampler. Rapid samples share those of fresh ones.
 	scores [rapidSampler]lossScores
 	// losses estimate the allowances lost per epoch. Only time lowers them, so they hold the sampling rate between the
@@ -87,16 +90,30 @@ func (s *suspect) addComplaint(now time.Time, isOutage bool, epochLength time.Du
 	fresh, aged, rise := &s.scores[freshSampler], &s.scores[agedSampler], max(0, level-peak)
 	raiseScore := func(score *float64, change, limit float64) { *score = max(0, min(*score+change, max(*score, limit))) }
 	raiseScore(&fresh.confined, rise, level)
-	raiseScore(&s.scores[longSampler].steady, rise, level-1)
 	if raiseScore(&aged.steady, rise, level-1); isOutage {
 		raiseScore(&aged.confined, rise, level)
 	} else {
 		raiseScore(&fresh.steady, change, rapidScore)
+		raiseScore(&s.scores[longSampler].steady, rise, level)
 	}
 	s.peakScore, s.suspectedAt = peak+rise, now
 	if isOutage && level == maxSearchScore {
 		s.population.suspects.addEvents(now, s.addLoss(now, freshSampler, 1, epochLength), rapidEpochs, epochLength)
 	}
+}
+
+// countReport forgets the counts once most of them are of streams that the relay has left.
+func (s *suspect) countReport(streamID uint32, epochLength time.Duration) {
+	if s.reportCounts == nil || len(s.reportCounts) > 2*len(s.streams)+1 {
+		s.reportCounts = map[uint32]float64{}
+	}
+	s.reportCounts[streamID]++
+	s.samplers[longSampler].planStreams(epochLength)
+	var count, pairCount float64
+	for _, streamCount := range s.reportCounts {
+		count, pairCount = count+streamCount, pairCount+streamCount*(streamCount-1)
+	}
+	s.reportConcentration = pairCount / (count * count)
 }
 
 // addLoss adds at most an allowance, and at most the ejected loss since its last call. It returns what it added.
@@ -122,6 +139,9 @@ func (s *suspect) addSampleScore(sample *Sample) {
 			clearedShare *= min(1, agedClearingRate/sample.sampler.samplesPerS/epochLength.Seconds())
 		}
 		scores.confined = min(convictionScore+failureScore, max(0, scores.confined+lostShare-clearedShare))
+		if index == longSampler && lostShare > rules.EjectedLoss { // One long run is as significant as many skips.
+			scores.steady += failureScore * lostCount
+		}
 		if lostCount > 0 {
 			s.addLoss(sample.endedAt, index, lostCount/sample.exposure/max(1, rules.AllowedLoss*s.deliveries), epochLength)
 		}

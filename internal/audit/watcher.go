@@ -132,6 +132,7 @@ func (w *watcher) addReport(now time.Time, receipt *apiv1.Receipt) {
 	relay := protocol.RelayID(receipt.GetRelayId())
 	w.addComplaint(now, relay, receipt.GetUnavailable())
 	if audited := w.suspects[relay]; audited != nil {
+		audited.countReport(receipt.GetTicket().GetStreamId(), w.config.EpochLength)
 		w.refreshTarget(now, audited, now.Add(-2*getRefreshInterval(w.config.EpochLength)))
 	}
 }
