@@ -112,7 +112,7 @@ func (p *Publisher) applyRouteLocked(id StreamID, route *apiv1.StreamRoute) {
 	links := map[protocol.RelayID]*link{}
 	for _, endpoint := range route.GetRelays() {
 		if endpoint.GetRelayId() != 0 {
-			links[protocol.RelayID(endpoint.GetRelayId())] = p.getLinkLocked(endpoint)
+			links[protocol.RelayID(endpoint.GetRelayId())] = p.ensureLinkLocked(endpoint)
 		}
 	}
 	if p.streams[id] == nil {
@@ -156,7 +156,7 @@ func (p *Publisher) removeStreamLocked(id StreamID) {
 	}
 }
 
-func (p *Publisher) getLinkLocked(endpoint *apiv1.RelayEndpoint) *link {
+func (p *Publisher) ensureLinkLocked(endpoint *apiv1.RelayEndpoint) *link {
 	key := linkKey{relayID: protocol.RelayID(endpoint.GetRelayId()), address: endpoint.GetAddress(), nodeKey: string(endpoint.GetNodeKey())}
 	if p.links[key] == nil {
 		ctx, cancel := context.WithCancel(p.lifetime)

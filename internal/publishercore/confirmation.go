@@ -13,7 +13,7 @@ import (
 type confirmation struct {
 	// published is the last message that Publish accepted, and requested the last that a flush waits for.
 	published, requested protocol.Sequence
-	// Every message through confirmed was acknowledged by a majority or, from firstDiscarded on, maybe discarded.
+	// Every message through confirmed was acknowledged by a majority or, from firstDiscarded on, possibly discarded.
 	confirmed, firstDiscarded protocol.Sequence
 	// received is the last message that any relay has acknowledged.
 	received protocol.Sequence

@@ -16,7 +16,7 @@ const (
 	minorityTimeout = time.Second
 	// witnessTimeout is how long a start that follows a clean end waits for every relay, before it gives up certainty.
 	witnessTimeout = 3 * time.Second
-	// maxClaimCount ends a contest between publishers that start at the same moment.
+	// maxClaimCount bounds the repeated claims of publishers that start at the same moment.
 	maxClaimCount = 3
 )
 

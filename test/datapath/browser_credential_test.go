@@ -91,6 +91,21 @@ func TestBrowserFollowsReplacedPublisherKey(t *testing.T) {
 	require.Zero(t, p.getStatistic("lossReportCount"))
 }
 
+func TestBrowserLeavesAFutureRunOfTheReplacedKey(t *testing.T) {
+	p := openBrowserPage(startNetwork(t, longEpochOptions))
+	primary, replacedKey := p.startReading(nil), p.publisherConfig.Key
+	p.exchangeBatches(1)
+	p.setNewPublisherKey()
+	forged := p.publishFutureRun(replacedKey, primary)
+	require.True(t, p.takeDeliveries(1)[0].IsUncertain)
+	p.requirePayloads(forged)
+	p.openPublisherUnknownTo(primary)
+	payloads := p.publishBatches(2)
+	p.setRoutes(p.getRoute())
+	require.True(t, p.takeDeliveries(1)[0].IsRewind)
+	p.requirePayloads(payloads)
+}
+
 func TestBrowserReleasesItsTicketAtCloseAndReload(t *testing.T) {
 	p := openBrowserPage(startNetwork(t, networkOptions{}))
 	var releaseCount atomic.Int64

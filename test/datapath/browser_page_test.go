@@ -40,7 +40,7 @@ type browserDelivery struct {
 	Sequence               protocol.Sequence `json:"sequence,string"`
 	After                  protocol.Sequence `json:"after,string"`
 	Through                protocol.Sequence `json:"through,string"`
-	IsUncertain            bool
+	IsUncertain, IsRewind  bool
 	RelayID                protocol.RelayID
 }
 
