@@ -103,6 +103,12 @@ The same commands and seeds, so these figures are not independent of the fixes.
 | `decoys` | Median 319 s | 325 s | P3 holds; the target for the delay does not |
 | Pay of `on_off`, `subscriber_selective` and `hot_streams` at 10% | 99%, 92%, 91% | 98%, 93%, 86% | Open |
 
+A second run of the 60 real relays ejected `barely_late` after 167 s, and again neither of the other two. Its audit
+traffic was **1.33%** in the worst three epochs, against 0.69% in the first run; four fifths were sampled deliveries.
+
+Long samples were then aimed at the streams that reports name. With the new seed 31, `old_feeds` with skips met its outcome
+in 10 of 12 trials at 120 s, 11 of 12 at 30 s, and still 0 of 8 without a sentinel. No real run followed.
+
 The liars' next step is to spread over every position of their victims' streams, which a temporary change of the trials'
 placement tried, with 55% of the relays lossy and two runs each. Free liars ejected nobody, whatever share was billed.
 Billed liars on three victims **ejected 2 honest relays**, and on twelve victims none. They raised audit traffic to 1.27%.
