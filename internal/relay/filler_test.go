@@ -103,8 +103,8 @@ func TestPublisherFillsAGapButAnotherRunOfItsGenerationDoesNot(t *testing.T) {
 	publisher := f.startPublisher(0)
 	batches := signBatches(publisher.run, 3, 20)
 	publisher.publishFrames(batches[2])
-	rival := f.getStream().StartRun(wire.Run{Generation: wire.MinGeneration, ID: 99}, wire.Position{}, true)
-	require.EqualValues(t, base+2, publisher.publishFrames(signBatches(rival, 2, 20)...).GetGapEnd())
+	otherRun := f.getStream().StartRun(wire.Run{Generation: wire.MinGeneration, ID: 99}, wire.Position{}, true)
+	require.EqualValues(t, base+2, publisher.publishFrames(signBatches(otherRun, 2, 20)...).GetGapEnd())
 	require.Zero(t, publisher.publishFrames(batches[:2]...).GetGapEnd())
 	f.subscribeAt(0, startAfter(0)).expectFrames(batches...)
 }

@@ -2,14 +2,13 @@ package relay
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/ticket"
+	"github.com/streamjury/streamjury/internal/relayclient"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
@@ -41,15 +40,16 @@ func (s *Server) authorizeProbe(c *connection, key identity.PublicKey, frame wir
 	if err := frame.DecodeControl(&probe); err != nil {
 		return nil, err
 	}
-	if size := len(probe.GetNonce()); size == 0 || size > ticket.MaxNonceSize {
-		return nil, fmt.Errorf("%w: probe nonce has %d bytes, expected 1 to %d", wire.ErrMalformedFrame, size, ticket.MaxNonceSize)
+	nonce, err := relayclient.DecodeProbe(frame)
+	if err != nil {
+		return nil, err
 	}
 	st, err := s.authorizePeer(c, probe.GetStreamId(), key)
 	if err != nil {
 		return nil, err
 	}
 	// Copying the known fields keeps a peer from passing arbitrary bytes to the subscriber.
-	request := &apiv1.Probe{StreamId: probe.GetStreamId(), Slot: probe.GetSlot(), Nonce: probe.GetNonce()}
+	request := &apiv1.Probe{StreamId: probe.GetStreamId(), Slot: probe.GetSlot(), Nonce: nonce}
 	return &pendingProbe{connection: c, stream: st, key: key, request: request, deadline: s.config.Now().Add(probeTimeout)}, nil
 }
 

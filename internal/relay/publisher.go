@@ -142,7 +142,7 @@ func (l *publisherLink) attachStreams(attach *apiv1.Attach) error {
 	}
 	for _, id := range attach.GetStreamIds() {
 		l.pendingAcks[protocol.StreamID(id)] |= ackWithProof
-		if st := l.findOwnStream(protocol.StreamID(id)); st != nil && l.admitter == nil {
+		if st := l.authorizeStream(protocol.StreamID(id)); st != nil && l.admitter == nil {
 			l.admitter = st
 			st.admitLink(l)
 		}
@@ -151,8 +151,8 @@ func (l *publisherLink) attachStreams(attach *apiv1.Attach) error {
 	return l.checkPendingAckCount()
 }
 
-// findOwnStream returns nil unless the link's key publishes the stream.
-func (l *publisherLink) findOwnStream(id protocol.StreamID) *stream {
+// authorizeStream returns nil unless the link's key publishes the stream, and otherwise keeps the link open.
+func (l *publisherLink) authorizeStream(id protocol.StreamID) *stream {
 	st, _ := l.shard.server.getStream(id) // The Ack reports a missing stream.
 	if st == nil || st.route.Load().publisherKey != l.key {
 		return nil
@@ -188,7 +188,7 @@ func (l *publisherLink) receiveSignedFrames(frames []wire.Frame) error {
 		}
 		l.pendingAcks[header.Stream] |= ackPlain
 		l.unacknowledgedBytes += len(frame)
-		if st := l.findOwnStream(header.Stream); st != nil {
+		if st := l.authorizeStream(header.Stream); st != nil {
 			received = append(received, receivedFrame{st, header, frame})
 		}
 	}
