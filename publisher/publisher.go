@@ -73,7 +73,7 @@ type Config struct {
 	// StreamNames selects the streams to publish. Empty selects, and takes over, every stream of Key.
 	StreamNames []string
 	// BatchInterval is how long a message may wait for others to share its signature and its writes, up to 100 ms. An
-	// idle publisher sends at once. The default is 1.5 ms.
+	// idle publisher sends at once. The default is 1.5 ms. A stream that no relay keeps up with uses 100 ms.
 	BatchInterval time.Duration
 	// BufferSize bounds the bytes kept for resending, over all streams. The default is 128 MiB, the minimum 1 MiB.
 	BufferSize int64

@@ -44,7 +44,7 @@ func (s *stream) sealBatch(startWrite func(*link)) {
 	defer s.mutex.Unlock()
 	now := time.Now()
 	s.awaitsRound = false
-	s.core.SealBatch(now)
+	s.core.HandleRound(now)
 	s.executeActionsLocked(now, startWrite)
 }
 

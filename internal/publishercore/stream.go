@@ -22,6 +22,13 @@ const ProgressTimeout = 5 * time.Second
 // maintenanceInterval is the period of Tick while a stream waits for anything but its next batch or heartbeat.
 const maintenanceInterval = 250 * time.Millisecond
 
+const (
+	// congestionDelay exceeds the time in which a healthy relay acknowledges a batch, on any terrestrial path.
+	congestionDelay = 750 * time.Millisecond
+	// congestedBatchInterval is the longest interval that a publisher may configure.
+	congestedBatchInterval = 100 * time.Millisecond
+)
+
 var (
 	// ErrWouldBlock means that the call must be repeated after Actions.HasProgress.
 	ErrWouldBlock = errors.New("would block")
@@ -99,6 +106,8 @@ type Stream struct {
 	builder wire.BatchBuilder
 	// sealedAt is the network time of the last batch.
 	sealedAt time.Time
+	// heldUntil is zero unless a round has left the batch open.
+	heldUntil time.Time
 	// burstLength counts the latest batches that followed each other within wire.BurstInterval.
 	burstLength int
 	keyID       payloadkey.ID
@@ -175,9 +184,20 @@ func (s *Stream) getNextSequence() protocol.Sequence {
 	return s.signer.GetNextHeader().FirstSequence + protocol.Sequence(s.builder.GetMessageCount())
 }
 
+// HandleRound seals the open batch. While no relay keeps up, it lets the batch grow for congestedBatchInterval instead,
+// because signatures, headers and packets are spent for each batch (journal/subscriber-overload.md).
+func (s *Stream) HandleRound(now time.Time) {
+	inFlight := s.history.listAfter(s.confirmation.received)
+	if len(inFlight) == 0 || now.Sub(inFlight[0].sealedAt) < congestionDelay {
+		s.SealBatch(now)
+	} else if s.builder.GetMessageCount() > 0 && s.heldUntil.IsZero() {
+		s.heldUntil = now.Add(min(congestedBatchInterval, s.heartbeatAt.Sub(now)))
+	}
+}
+
 // SealBatch signs and sends the open batch, if there is one.
 func (s *Stream) SealBatch(now time.Time) {
-	if s.builder.GetMessageCount() == 0 {
+	if s.heldUntil = (time.Time{}); s.builder.GetMessageCount() == 0 {
 		return
 	}
 	networkTime := s.config.GetNetworkTime()
@@ -222,6 +242,8 @@ func (s *Stream) GetDeadline() time.Time {
 		return time.Time{}
 	case s.phase == phaseClaiming && !s.election.runAt.IsZero():
 		return s.election.runAt
+	case !s.heldUntil.IsZero():
+		return s.heldUntil
 	case s.phase != phaseRunning || s.hasBackpressure || s.history.isFull() || s.history.getSize() > wire.MaxBatchSize || s.countFeeds((*feed).isAwaitingAttach) > 0:
 		return s.maintainedAt.Add(maintenanceInterval)
 	}
@@ -237,7 +259,7 @@ func (s *Stream) Tick(now time.Time) {
 	if s.phase == phaseStopped {
 		return
 	}
-	if !now.Before(s.heartbeatAt) {
+	if !now.Before(s.heartbeatAt) || (!s.heldUntil.IsZero() && !now.Before(s.heldUntil)) {
 		s.SealBatch(now)
 	}
 	s.advanceElection(now)

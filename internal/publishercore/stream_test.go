@@ -40,6 +40,34 @@ func TestIdleStreamSendsAtOnceAndBusyStreamAtTheInterval(t *testing.T) {
 	require.Len(t, w.listFrames(0, wire.TypeBatch), 2)
 }
 
+func TestBatchesGrowOnlyWhileNoRelayKeepsUp(t *testing.T) {
+	w := newWorld(t)
+	p := w.startPublisher()
+	var payloads []string
+	publishForASecond := func() (batchCount int) {
+		previousCount := len(p.history.batches)
+		for range time.Second / batchInterval {
+			payloads = append(payloads, fmt.Sprint(len(payloads)))
+			p.publishAll(payloads[len(payloads)-1])
+			w.advanceTime(batchInterval)
+		}
+		return len(p.history.batches) - previousCount
+	}
+	for index := 1; index < relayCount; index++ {
+		p.links[index].nextTurnAt = w.now.Add(time.Minute)
+	}
+	publishForASecond()
+	require.EqualValues(t, time.Second/batchInterval, publishForASecond(), "one prompt relay")
+
+	p.links[0].nextTurnAt = w.now.Add(2 * time.Second)
+	publishForASecond()
+	require.EqualValues(t, time.Second/congestedBatchInterval, publishForASecond(), "no prompt relay")
+
+	publishForASecond()
+	require.EqualValues(t, time.Second/batchInterval, publishForASecond(), "after recovery")
+	require.Equal(t, payloads, w.readStream(0, wire.Position{}))
+}
+
 func TestHeartbeatsFollowSilenceAndTheEndOfABurst(t *testing.T) {
 	w := newWorld(t)
 	p := w.startPublisher()

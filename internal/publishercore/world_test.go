@@ -201,7 +201,7 @@ func (w *world) listFrames(relay int, frameType wire.FrameType) []wire.Frame {
 func (p *testPublisher) runDueRound() {
 	if p.takeActions(); !p.roundAt.IsZero() && !p.world.now.Before(p.roundAt) {
 		p.roundAt = time.Time{}
-		p.SealBatch(p.world.now)
+		p.HandleRound(p.world.now)
 	}
 }
 
