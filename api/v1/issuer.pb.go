@@ -918,9 +918,11 @@ type AccountClaim struct {
 	OutageMs       float64 `protobuf:"fixed64,5,opt,name=outage_ms,json=outageMs,proto3" json:"outage_ms,omitempty"`
 	DeliveryLossMs float64 `protobuf:"fixed64,6,opt,name=delivery_loss_ms,json=deliveryLossMs,proto3" json:"delivery_loss_ms,omitempty"`
 	// The most that the ledger can have paid the relay for a millisecond.
-	PayPerMs      float64 `protobuf:"fixed64,7,opt,name=pay_per_ms,json=payPerMs,proto3" json:"pay_per_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PayPerMs float64 `protobuf:"fixed64,7,opt,name=pay_per_ms,json=payPerMs,proto3" json:"pay_per_ms,omitempty"`
+	// The sampling variance of delivery_loss_ms, divided by its square. At most 1.
+	RelativeVariance float64 `protobuf:"fixed64,8,opt,name=relative_variance,json=relativeVariance,proto3" json:"relative_variance,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AccountClaim) Reset() {
@@ -1002,6 +1004,13 @@ func (x *AccountClaim) GetPayPerMs() float64 {
 	return 0
 }
 
+func (x *AccountClaim) GetRelativeVariance() float64 {
+	if x != nil {
+		return x.RelativeVariance
+	}
+	return 0
+}
+
 var File_streamjury_v1_issuer_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_issuer_proto_rawDesc = "" +
@@ -1067,7 +1076,7 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x14ForwardClaimsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x123\n" +
 	"\x06claims\x18\x02 \x03(\v2\x1b.streamjury.v1.AccountClaimR\x06claims\"\x17\n" +
-	"\x15ForwardClaimsResponse\"\xe6\x01\n" +
+	"\x15ForwardClaimsResponse\"\x93\x02\n" +
 	"\fAccountClaim\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x06R\aaccount\x12#\n" +
 	"\raccount_limit\x18\x02 \x01(\x01R\faccountLimit\x12\x19\n" +
@@ -1076,7 +1085,8 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\toutage_ms\x18\x05 \x01(\x01R\boutageMs\x12(\n" +
 	"\x10delivery_loss_ms\x18\x06 \x01(\x01R\x0edeliveryLossMs\x12\x1c\n" +
 	"\n" +
-	"pay_per_ms\x18\a \x01(\x01R\bpayPerMs2\xe1\x03\n" +
+	"pay_per_ms\x18\a \x01(\x01R\bpayPerMs\x12+\n" +
+	"\x11relative_variance\x18\b \x01(\x01R\x10relativeVariance2\xe1\x03\n" +
 	"\rIssuerService\x12T\n" +
 	"\vIssueTicket\x12!.streamjury.v1.IssueTicketRequest\x1a\".streamjury.v1.IssueTicketResponse\x12Z\n" +
 	"\rReleaseTicket\x12#.streamjury.v1.ReleaseTicketRequest\x1a$.streamjury.v1.ReleaseTicketResponse\x12Z\n" +

@@ -386,6 +386,7 @@ func (m *AccountClaim) CloneVT() *AccountClaim {
 	r.OutageMs = m.OutageMs
 	r.DeliveryLossMs = m.DeliveryLossMs
 	r.PayPerMs = m.PayPerMs
+	r.RelativeVariance = m.RelativeVariance
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -904,6 +905,9 @@ func (this *AccountClaim) EqualVT(that *AccountClaim) bool {
 		return false
 	}
 	if this.PayPerMs != that.PayPerMs {
+		return false
+	}
+	if this.RelativeVariance != that.RelativeVariance {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1758,6 +1762,12 @@ func (m *AccountClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RelativeVariance != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.RelativeVariance))))
+		i--
+		dAtA[i] = 0x41
+	}
 	if m.PayPerMs != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.PayPerMs))))
@@ -2143,6 +2153,9 @@ func (m *AccountClaim) SizeVT() (n int) {
 		n += 9
 	}
 	if m.PayPerMs != 0 {
+		n += 9
+	}
+	if m.RelativeVariance != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -4120,6 +4133,17 @@ func (m *AccountClaim) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.PayPerMs = float64(math.Float64frombits(v))
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelativeVariance", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.RelativeVariance = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -40,12 +40,16 @@ type audienceTable struct {
 	freeLimit  weighting.FreeLimit
 	// maxAccessDuration is the longest on any stream, and stands for the streams of other issuers.
 	maxAccessDuration time.Duration
+	// meanRelayDeliveries is per epoch.
+	meanRelayDeliveries float64
 	// reported holds the ledger's figures for each of the sponsor's streams; nil until they are first read.
 	reported map[protocol.StreamID]reportedTraffic
 }
 
 // leaseRequest asks for a new lease, or renews one.
 type leaseRequest struct {
+	// receiptDraw is uniform in [0, 1).
+	receiptDraw      float64
 	route            *apiv1.StreamRoute
 	subscriber       identity.PublicKey
 	account          accountID
@@ -109,10 +113,10 @@ func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
 		return leaseTerms{}, err
 	}
 	if held != nil {
-		renewed.claims, renewed.billedWeight = held.claims, held.billedWeight
+		renewed.claims, renewed.billedWeight, renewed.receiptRightProbability = held.claims, held.billedWeight, held.receiptRightProbability
 	}
 	a.addLease(request.subscriber, renewed, t.maxAccountLeases)
-	return t.getTermsLocked(a, request.route, renewed), nil
+	return t.drawTermsLocked(a, request, renewed), nil
 }
 
 func (t *audienceTable) assignSlotLocked(a *audience, request leaseRequest, assigned *lease) error {

@@ -54,6 +54,8 @@ type Config struct {
 	Access     Access
 	// SecretStore, when set, keeps retained messages readable after a replacement of ServiceKey.
 	SecretStore *secretstore.Store
+	// ClaimFile, when set, keeps the claims that are not yet submitted from one Run to the next.
+	ClaimFile string
 
 	// TicketLifetime bounds the access that a token gives without a renewal.
 	TicketLifetime       time.Duration
@@ -110,8 +112,21 @@ func New(config Config) (*Issuer, error) {
 
 // Run expires tickets, reports audiences and submits withheld pay until ctx ends.
 func (i *Issuer) Run(ctx context.Context) {
+	if path := i.config.ClaimFile; path != "" {
+		if err := i.receipts.loadClaims(path); err != nil {
+			i.config.Logger.Warn("the receipts from before the restart withhold no pay", "error", err)
+		}
+		defer func() {
+			if err := i.receipts.saveClaims(path); err != nil {
+				i.config.Logger.Warn("the pending receipts withhold no pay", "error", err)
+			}
+		}()
+	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	ticks := make(chan struct{}, 1)
+	defer close(ticks)
+	tasks.Go(func() { i.submitClaims(ctx, ticks) })
 	tasks.Go(func() { i.reportAudiences(ctx) })
 	tasks.Go(func() { i.auditors.followRelays(ctx) })
 	if store := i.config.SecretStore; store != nil {
@@ -122,6 +137,10 @@ func (i *Issuer) Run(ctx context.Context) {
 		i.audiences.refreshLoads(routes.Routes, routes.isHome, now)
 		i.auditTickets.removeExpired(now)
 		i.advanceWithholding(ctx, &tasks, routes, now)
+		select {
+		case ticks <- struct{}{}:
+		default:
+		}
 	}
 }
 

@@ -44,3 +44,9 @@ func (h keyedHasher) drawForAccount(account accountID, scope protocol.StreamScop
 	hash := h.computeHash(binary.BigEndian.AppendUint64(message, uint64(int64(now)/drawPeriod.Milliseconds())))
 	return protocol.Slot(binary.BigEndian.Uint64(hash)), float64(binary.BigEndian.Uint32(hash[8:])) / (1 << 32)
 }
+
+// drawReceiptRight returns a number in [0, 1). It is the same on every stream, or an account could search for a right.
+func (h keyedHasher) drawReceiptRight(account accountID, now protocol.Timestamp) float64 {
+	_, draw := h.drawForAccount(account, protocol.StreamScope{}, now)
+	return draw
+}

@@ -9,6 +9,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
 	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/withholding"
 )
@@ -23,6 +24,10 @@ type receiptTable struct {
 	// routes holds each version of a home stream's route that a tick of the epoch showed.
 	routes map[streamEpoch][]*apiv1.StreamRoute
 	claims map[protocol.Epoch][]*apiv1.AccountClaim
+	// loadedClaims were weighed before a restart.
+	loadedClaims map[protocol.Epoch][]*apiv1.AccountClaim
+	// batches wait for the ledger, oldest first.
+	batches []*apiv1.WithholdPay
 	// Each stage has closed the epochs up to these.
 	weighedEpoch, limitedEpoch protocol.Epoch
 }
@@ -80,6 +85,7 @@ func (t *receiptTable) addReceipt(receipt *apiv1.WithholdingReceipt, holder leas
 	}
 	t.receipts.AddReceipt(withholding.Subscription{
 		Stream: key.stream, Account: uint64(holder.account), AccountLimit: holder.withholdingLimit, BilledCount: cmp.Or(holder.billedWeight, 1),
+		RightProbability: holder.receiptRightProbability,
 	}, receipt)
 	return nil
 }
@@ -90,7 +96,14 @@ func (t *receiptTable) weighReceipts(last protocol.Epoch) map[protocol.Epoch][]*
 	defer t.mutex.Unlock()
 	t.weighedEpoch = max(t.weighedEpoch, last)
 	maps.DeleteFunc(t.routes, func(key streamEpoch, _ []*apiv1.StreamRoute) bool { return key.epoch <= last })
-	return t.receipts.CloseEpochs(last)
+	weighed := t.receipts.CloseEpochs(last)
+	for epoch, claims := range t.loadedClaims {
+		if epoch <= last {
+			weighed[epoch] = append(weighed[epoch], claims...)
+			delete(t.loadedClaims, epoch)
+		}
+	}
+	return weighed
 }
 
 func (t *receiptTable) addClaims(epoch protocol.Epoch, claims []*apiv1.AccountClaim) error {
@@ -106,17 +119,34 @@ func (t *receiptTable) addClaims(epoch protocol.Epoch, claims []*apiv1.AccountCl
 	return nil
 }
 
-// limitClaims closes the epochs up to last to claims, and returns each relay's sum by ascending relay ID.
-func (t *receiptTable) limitClaims(last protocol.Epoch) map[protocol.Epoch][]*apiv1.WithholdingClaim {
+// limitClaims closes the epochs up to last to claims, and queues each relay's sum for the ledger. A batch's ID is not
+// random, so that the ledger ignores the claims of a file that is loaded twice.
+func (t *receiptTable) limitClaims(last protocol.Epoch, issuerIndex int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.limitedEpoch = max(t.limitedEpoch, last)
-	sums := map[protocol.Epoch][]*apiv1.WithholdingClaim{}
-	for epoch, claims := range t.claims {
-		if epoch <= last {
-			sums[epoch] = withholding.SumClaims(claims)
-			delete(t.claims, epoch)
+	for _, epoch := range slices.Sorted(maps.Keys(t.claims)) {
+		if epoch > last {
+			break
 		}
+		batchID := uint64(epoch)<<32 | uint64(issuerIndex)<<16
+		for sums := range slices.Chunk(withholding.SumClaims(t.claims[epoch]), rules.MaxReportedRelays) {
+			batchID++
+			t.batches = append(t.batches, &apiv1.WithholdPay{Epoch: uint64(epoch), BatchId: batchID, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS, Claims: sums})
+		}
+		delete(t.claims, epoch)
 	}
-	return sums
+	t.batches = slices.DeleteFunc(t.batches, func(batch *apiv1.WithholdPay) bool { return batch.GetEpoch()+maxClaimEpochs <= uint64(last) })
+}
+
+func (t *receiptTable) listBatches() []*apiv1.WithholdPay {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Clone(t.batches)
+}
+
+func (t *receiptTable) removeBatch(removed *apiv1.WithholdPay) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.batches = slices.DeleteFunc(t.batches, func(batch *apiv1.WithholdPay) bool { return batch == removed })
 }

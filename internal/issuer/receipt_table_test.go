@@ -1,6 +1,8 @@
 package issuer
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -51,7 +53,9 @@ func TestReceiptPassesBothStagesOnce(t *testing.T) {
 	claims := table.weighReceipts(1)[1]
 	require.ErrorContains(t, table.addReceipt(receipt, holder, request.route), "closed to receipts")
 	require.NoError(t, table.addClaims(1, claims))
-	require.Equal(t, []*apiv1.WithholdingClaim{{RelayId: 1, LossMs: 60_000, DeliveryLossMs: 30_000, ReceiptCount: 1}}, table.limitClaims(1)[1])
+	table.limitClaims(1, 0)
+	// The standard error of 30 lost messages is 5,477 of their 30,000 ms.
+	require.Equal(t, []*apiv1.WithholdingClaim{{RelayId: 1, LossMs: 60_000, DeliveryLossMs: 24_522, ReceiptCount: 1}}, table.listBatches()[0].Claims)
 	require.ErrorContains(t, table.addClaims(1, claims), "already submitted")
 	require.Empty(t, table.routes)
 	require.Empty(t, table.claims)
@@ -98,4 +102,56 @@ func TestSubscribersOfAVacantPositionCountAtTheirPrimary(t *testing.T) {
 	load := table.measureLoad()
 	require.Zero(t, load.Positions[0].BilledCount)
 	require.InDelta(t, 10, sumBilled(load), 0)
+}
+
+func TestClaimOutlivesARestartInEachStage(t *testing.T) {
+	path, parameters := filepath.Join(t.TempDir(), "claims.json"), &apiv1.Parameters{EpochMs: 600_000, RoundMs: 2000}
+	audiences, table := newTestAudiences(t, 1, 0), newReceiptTable(parameters, 10)
+	restartIssuer := func() {
+		require.NoError(t, table.saveClaims(path))
+		table = newReceiptTable(parameters, 10)
+		require.NoError(t, table.loadClaims(path))
+	}
+	request := audiences.newRequest(1, 1000)
+	request.keyedSlot = 0
+	audiences.requireLease(request)
+	table.recordTick(1, withholding.Tick{Now: 2, Status: &apiv1.NetworkStatus{LaunchTimeMs: 1}}, audiences.routes, []withholding.StreamLoad{audiences.measureLoad()})
+	receipt := &apiv1.WithholdingReceipt{Ticket: &apiv1.Ticket{StreamId: 1}, Epoch: 1, RelayId: 1, DurationMs: 60_000, LossMillionths: 500_000}
+	holder, err := audiences.claimTime(receipt, request.subscriber, time.Minute)
+	require.NoError(t, err)
+	require.NoError(t, table.addReceipt(receipt, holder, request.route))
+
+	restartIssuer()
+	restartIssuer()
+	require.Empty(t, table.weighReceipts(0))
+	require.NoError(t, table.addClaims(1, table.weighReceipts(1)[1]))
+	restartIssuer()
+	table.limitClaims(1, 0)
+	restartIssuer()
+	require.Len(t, table.listBatches(), 1)
+	require.EqualValues(t, 60_000, table.listBatches()[0].Claims[0].LossMs)
+	table.removeBatch(table.listBatches()[0])
+	restartIssuer()
+	require.Empty(t, table.listBatches())
+
+	require.NoError(t, os.WriteFile(path, []byte("{"), 0o600))
+	require.ErrorContains(t, table.loadClaims(path), path)
+}
+
+func TestOnlyDrawnAccountsMaySendReceipts(t *testing.T) {
+	audiences := newTestAudiences(t, 1, 0)
+	for range 1000 {
+		audiences.requireLease(audiences.newRequest(1, 1000))
+	}
+	audiences.reported = map[protocol.StreamID]reportedTraffic{1: {messagesPerEpoch: 10}}
+	audiences.countSubscribers(1, 0)
+	for draw, hasRight := range map[float64]bool{0.01: true, 0.99: false} {
+		request := audiences.newRequest(1, 1000)
+		request.receiptDraw = draw
+		terms, err := audiences.renewLease(request)
+		require.NoError(t, err)
+		require.Equal(t, hasRight, terms.minReceiptProbability > 0)
+		_, err = audiences.claimTime(&apiv1.WithholdingReceipt{Ticket: &apiv1.Ticket{StreamId: 1}, Epoch: 1, DurationMs: 1}, request.subscriber, time.Minute)
+		require.Equal(t, hasRight, err == nil, err)
+	}
 }

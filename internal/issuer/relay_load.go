@@ -36,7 +36,7 @@ type leaseTerms struct {
 	slot protocol.Slot
 	// reportProbability is the chance of a report right.
 	reportProbability float64
-	// minReceiptProbability is 0 for a free account.
+	// minReceiptProbability is 0 without the right to send receipts.
 	minReceiptProbability float64
 }
 
@@ -52,7 +52,8 @@ func (t *audienceTable) openPrimaryLoadLocked(route *apiv1.StreamRoute, slot pro
 	return t.openLoadLocked(route.GetRelays()[protocol.GetPrimaryPosition(slot, len(route.GetRelays()))])
 }
 
-func (t *audienceTable) getTermsLocked(a *audience, route *apiv1.StreamRoute, held *lease) leaseTerms {
+func (t *audienceTable) drawTermsLocked(a *audience, request leaseRequest, held *lease) leaseTerms {
+	route := request.route
 	load, terms := t.openPrimaryLoadLocked(route, held.slot), leaseTerms{slot: held.slot}
 	messagesPerEpoch := float64(max(1, t.reported[protocol.StreamID(route.GetStreamId())].messagesPerEpoch))
 	serviceShare := ticket.GetServiceShare(messagesPerEpoch/max(messagesPerEpoch, load.deliveryWeight), 1/max(1, load.subscriberWeight))
@@ -63,7 +64,9 @@ func (t *audienceTable) getTermsLocked(a *audience, route *apiv1.StreamRoute, he
 	}
 	sum := a.SumPositions()
 	billedFraction := float64(sum.BilledCount) / (float64(sum.BilledCount) + a.getPosition(held.slot).GetWeight(false)*float64(sum.FreeCount))
-	terms.minReceiptProbability = load.receiptLoad.GetMinReceiptProbability(uint64(messagesPerEpoch), billedFraction)
+	if receipts := load.receiptLoad.GetReceiptTerms(uint64(messagesPerEpoch), billedFraction, t.meanRelayDeliveries); request.receiptDraw < receipts.RightProbability {
+		held.receiptRightProbability, terms.minReceiptProbability = receipts.RightProbability, receipts.MinProbability
+	}
 	return terms
 }
 
@@ -94,6 +97,7 @@ func (t *audienceTable) refreshLoads(routes map[protocol.StreamID]*apiv1.StreamR
 	}
 	t.updateWeightsLocked()
 	clear(t.loads)
+	var deliveries float64
 	for stream, route := range routes {
 		traffic := t.reported[stream]
 		if isHome(stream) {
@@ -108,9 +112,11 @@ func (t *audienceTable) refreshLoads(routes map[protocol.StreamID]*apiv1.StreamR
 			}
 			load := t.openLoadLocked(relay)
 			load.streamCount++
+			deliveries += float64(weightedCount) * float64(traffic.messagesPerEpoch)
 			load.addSubscribers(ticketCount, float64(weightedCount), traffic.messagesPerEpoch)
 		}
 	}
+	t.meanRelayDeliveries = deliveries / float64(max(1, len(t.loads)))
 }
 
 func (t *audienceTable) updateWeightsLocked() {

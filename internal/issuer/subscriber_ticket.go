@@ -83,7 +83,7 @@ func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, ro
 	leaseDuration := min(accessDuration, drawLeaseDuration(i.epochLength))
 	keyedSlot, reportDraw := i.hasher.drawForAccount(account, stream.Scope, now)
 	renewal := leaseRequest{
-		route: route, subscriber: subscriber, account: account, withholdingLimit: claims.WithholdingLimit,
+		route: route, subscriber: subscriber, account: account, withholdingLimit: claims.WithholdingLimit, receiptDraw: i.hasher.drawReceiptRight(account, now),
 		usesWebSocket: request.GetWebsocket(), accessDuration: accessDuration, keyedSlot: keyedSlot, now: now, expiresAt: now.Add(leaseDuration),
 	}
 	if previous := request.GetPreviousTicket(); previous != nil {

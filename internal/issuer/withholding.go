@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -17,7 +16,6 @@ import (
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/issuerclient"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/rules"
 	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/withholding"
@@ -75,6 +73,9 @@ func (t *audienceTable) claimTime(receipt *apiv1.WithholdingReceipt, subscriber 
 	holder := a.leases[subscriber]
 	if !holder.isBilled() || holder.isReleased {
 		return lease{}, fmt.Errorf("subscriber key %s holds no ticket of a billed account", subscriber)
+	}
+	if holder.receiptRightProbability == 0 {
+		return lease{}, fmt.Errorf("no grant of subscriber key %s asked for receipts", subscriber)
 	}
 	claimed := &holder.claims[epoch%2]
 	if claimed.epoch != epoch {
@@ -161,15 +162,6 @@ func (i *Issuer) advanceWithholding(ctx context.Context, tasks *sync.WaitGroup, 
 	}
 	i.receipts.recordTick(schedule.GetEpoch(now), withholding.Tick{Now: now, Status: routes.Status}, routes.Routes, loads)
 	getEndedEpoch := func(delay time.Duration) protocol.Epoch { return max(1, schedule.GetEpoch(now.Add(-delay))) - 1 }
-	startTransfer := func(epoch protocol.Epoch, timeout time.Duration, transfer func(context.Context) error) {
-		tasks.Go(func() {
-			transferContext, cancel := context.WithTimeout(ctx, timeout)
-			defer cancel()
-			if err := transfer(transferContext); err != nil && ctx.Err() == nil {
-				i.config.Logger.Warn("some receipts withhold no pay", "epoch", epoch, "error", err)
-			}
-		})
-	}
 	for epoch, claims := range i.receipts.weighReceipts(getEndedEpoch(i.getReceiptDelay())) {
 		claimsByIssuer := map[int][]*apiv1.AccountClaim{}
 		for _, claim := range claims {
@@ -177,18 +169,25 @@ func (i *Issuer) advanceWithholding(ctx context.Context, tasks *sync.WaitGroup, 
 			claimsByIssuer[index] = append(claimsByIssuer[index], claim)
 		}
 		for index, claims := range claimsByIssuer {
-			startTransfer(epoch, i.getReceiptDelay(), func(ctx context.Context) error { return i.forwardClaims(ctx, routes, index, epoch, claims) })
+			if index == i.config.ShardIndex {
+				i.logLostClaims(epoch, i.receipts.addClaims(epoch, claims))
+			} else {
+				tasks.Go(func() { i.logLostClaims(epoch, i.forwardClaims(ctx, routes, index, epoch, claims)) })
+			}
 		}
 	}
-	for epoch, sums := range i.receipts.limitClaims(getEndedEpoch(i.getReceiptDelay() * 3 / 2)) {
-		startTransfer(epoch, maxClaimEpochs*i.epochLength, func(ctx context.Context) error { return i.submitClaims(ctx, epoch, sums) })
+	i.receipts.limitClaims(getEndedEpoch(i.getReceiptDelay()*3/2), i.config.ShardIndex)
+}
+
+func (i *Issuer) logLostClaims(epoch protocol.Epoch, err error) {
+	if err != nil {
+		i.config.Logger.Warn("some receipts withhold no pay", "epoch", epoch, "error", err)
 	}
 }
 
 func (i *Issuer) forwardClaims(ctx context.Context, routes *routeTable, issuerIndex int, epoch protocol.Epoch, claims []*apiv1.AccountClaim) error {
-	if issuerIndex == i.config.ShardIndex {
-		return i.receipts.addClaims(epoch, claims)
-	}
+	ctx, cancel := context.WithTimeout(ctx, i.getReceiptDelay())
+	defer cancel()
 	peer := issuerclient.Issuer{Address: routes.getIssuerAddresses()[issuerIndex], Trust: issuerclient.Trust{ServiceKey: i.config.ServiceKey.Public()}}
 	for batch := range slices.Chunk(claims, maxForwardedClaims) {
 		request := &apiv1.ForwardClaimsRequest{Epoch: uint64(epoch), Claims: batch}
@@ -199,14 +198,18 @@ func (i *Issuer) forwardClaims(ctx context.Context, routes *routeTable, issuerIn
 	return nil
 }
 
-func (i *Issuer) submitClaims(ctx context.Context, epoch protocol.Epoch, sums []*apiv1.WithholdingClaim) error {
-	for batch := range slices.Chunk(sums, rules.MaxReportedRelays) {
-		withholding := &apiv1.WithholdPay{Epoch: uint64(epoch), BatchId: rand.Uint64() | 1, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS, Claims: batch}
-		if err := submitBatch(ctx, i.config.Ledger, i.config.ServiceKey, withholding, i.epochLength/20); err != nil {
-			return fmt.Errorf("submit claims: %w", err)
+// submitClaims submits the queued batches after each tick, until ticks is closed.
+func (i *Issuer) submitClaims(ctx context.Context, ticks <-chan struct{}) {
+	for range ticks {
+		for _, batch := range i.receipts.listBatches() {
+			err := submitBatch(ctx, i.config.Ledger, i.config.ServiceKey, batch, i.epochLength/20)
+			if ctx.Err() != nil {
+				return
+			}
+			i.logLostClaims(protocol.Epoch(batch.GetEpoch()), err)
+			i.receipts.removeBatch(batch)
 		}
 	}
-	return nil
 }
 
 // claimLedger is the part of client.Client that submitBatch uses.

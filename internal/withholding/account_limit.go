@@ -2,6 +2,7 @@ package withholding
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -31,8 +32,8 @@ func SumClaims(claims []*apiv1.AccountClaim) (sums []*apiv1.WithholdingClaim) {
 		accountTotals[claim.Account] += min(claim.AccountLimit, max(withheld, bound))
 	}
 	type relayTotal struct {
-		lossMs, outageMs, deliveryLossMs float64
-		receiptCount                     uint32
+		lossMs, outageMs, deliveryLossMs, variance float64
+		receiptCount                               uint32
 	}
 	relayTotals := map[uint32]relayTotal{}
 	for _, claim := range claims {
@@ -41,14 +42,18 @@ func SumClaims(claims []*apiv1.AccountClaim) (sums []*apiv1.WithholdingClaim) {
 		total := relayTotals[claim.RelayId]
 		total.lossMs += claim.LossMs * getScale(withheld, limit)
 		total.outageMs += claim.OutageMs * getScale(withheld, limit)
-		total.deliveryLossMs += claim.DeliveryLossMs * getScale(bound, limit)
+		deliveryLossMs := claim.DeliveryLossMs * getScale(bound, limit)
+		total.deliveryLossMs += deliveryLossMs
+		total.variance += claim.RelativeVariance * deliveryLossMs * deliveryLossMs
 		total.receiptCount++
 		relayTotals[claim.RelayId] = total
 	}
 	for _, relay := range slices.Sorted(maps.Keys(relayTotals)) {
 		total := relayTotals[relay]
 		sums = append(sums, &apiv1.WithholdingClaim{
-			RelayId: relay, LossMs: uint64(total.lossMs), OutageMs: uint64(total.outageMs), DeliveryLossMs: uint64(total.deliveryLossMs), ReceiptCount: total.receiptCount,
+			RelayId: relay, LossMs: uint64(total.lossMs), OutageMs: uint64(total.outageMs), ReceiptCount: total.receiptCount,
+			// Less one standard error, one lost message proves nothing in a sample of any size. More would let a claim lower the sum.
+			DeliveryLossMs: uint64(max(0, total.deliveryLossMs-math.Sqrt(total.variance))),
 		})
 	}
 	return sums

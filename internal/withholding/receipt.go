@@ -1,6 +1,7 @@
 package withholding
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -17,6 +18,8 @@ type Subscription struct {
 	AccountLimit float64
 	// BilledCount is what the subscription adds to PositionLoad.BilledCount: at most 1.
 	BilledCount float64
+	// RightProbability is that of its ReceiptTerms.
+	RightProbability float64
 }
 
 type storedReceipt struct {
@@ -29,7 +32,8 @@ type storedReceipt struct {
 // AddReceipt takes a verified receipt of an epoch that is not closed.
 func (t *Table) AddReceipt(sender Subscription, receipt *apiv1.WithholdingReceipt) {
 	record := t.openEpoch(protocol.Epoch(receipt.GetEpoch()))
-	record.receipts = append(record.receipts, storedReceipt{sender, protocol.RelayID(receipt.GetRelayId()), ticket.GetReceiptProbability(receipt), newLostTime(receipt)})
+	probability := sender.RightProbability * ticket.GetReceiptProbability(receipt)
+	record.receipts = append(record.receipts, storedReceipt{sender, protocol.RelayID(receipt.GetRelayId()), probability, newLostTime(receipt)})
 }
 
 // CountReceipts returns the number of receipts in the epochs that are not closed.
@@ -49,7 +53,7 @@ func (t *Table) CloseEpochs(last protocol.Epoch) map[protocol.Epoch][]*apiv1.Acc
 			break
 		}
 		record := t.epochs[epoch]
-		peaks := record.measurePeaks()
+		peaks, outages := record.measurePeaks(), []claimedOutage(nil)
 		for _, receipt := range record.receipts {
 			relay, stream, history := receipt.relay, record.streams[receipt.Stream], t.histories[receipt.Stream]
 			if stream == nil || history == nil || stream.findPosition(relay) < 0 || history.findHolder(relay) == nil {
@@ -65,16 +69,44 @@ func (t *Table) CloseEpochs(last protocol.Epoch) map[protocol.Epoch][]*apiv1.Acc
 			epochMs := float64(t.epochLength.Milliseconds())
 			deliveryLossMs := min(loss.batchLossMs, loss.messageCount*epochMs/max(minMessages, float64(stream.messagesPerEpoch)))
 			sampleShare, deliveryShare := peaks[relay].getShares(stream.messagesPerEpoch)
-			claims[epoch] = append(claims[epoch], &apiv1.AccountClaim{
+			// With both shares, loss that is confined to some subscriptions weighs at least its deliveries.
+			weight := count * (sampleShare + deliveryShare)
+			claim := &apiv1.AccountClaim{
 				Account: receipt.Account, AccountLimit: receipt.AccountLimit, RelayId: uint32(relay),
 				PayPerMs: record.peakPay[relay] / epochMs,
-				LossMs:   count * sampleShare * min(rules.WithholdingMultiplier*loss.otherMs, loss.durationMs-loss.outageMs),
+				LossMs:   max(count*sampleShare*min(rules.WithholdingMultiplier*loss.otherMs, loss.durationMs-loss.outageMs), weight*loss.otherMs),
 				OutageMs: count * sampleShare * loss.outageMs, DeliveryLossMs: count * deliveryShare * deliveryLossMs,
-			})
+				// The count of lost messages is Poisson.
+				RelativeVariance: 1 / max(1, loss.messageCount),
+			}
+			claims[epoch] = append(claims[epoch], claim)
+			outages = append(outages, claimedOutage{claim, weight * loss.outageMs, peaks[relay].homeShare * loss.outageMs})
 		}
+		raiseOutages(outages)
 		delete(t.epochs, epoch)
 	}
 	return claims
+}
+
+// claimedOutage lets claim.OutageMs rise to maxMs, while the sum of the relay's claims is below maxRelayMs.
+type claimedOutage struct {
+	claim             *apiv1.AccountClaim
+	maxMs, maxRelayMs float64
+}
+
+// raiseOutages makes up for quiet streams and for subscribers that sign nothing, which leave the mean outage far below the
+// downtime. It raises no relay's sum above the length of an outage that a receipt states (P8).
+func raiseOutages(outages []claimedOutage) {
+	relayMs := map[uint32]float64{}
+	for _, outage := range outages {
+		relayMs[outage.claim.RelayId] += outage.claim.OutageMs
+	}
+	slices.SortFunc(outages, func(left, right claimedOutage) int { return cmp.Compare(left.maxRelayMs, right.maxRelayMs) })
+	for _, outage := range outages {
+		addedMs := max(0, min(outage.maxMs-outage.claim.OutageMs, outage.maxRelayMs-relayMs[outage.claim.RelayId]))
+		outage.claim.OutageMs += addedMs
+		relayMs[outage.claim.RelayId] += addedMs
+	}
 }
 
 // lostTime is one subscription's loss as parts of the durationMs that its receipt covers.

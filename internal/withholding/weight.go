@@ -15,9 +15,6 @@ const (
 	fullSampleMessages = 100 / rules.AllowedLossPercent
 	// minMessages leaves a silent stream almost no weight, and gives equal weights where no publisher reports a rate.
 	minMessages = 1.0 / fullSampleMessages
-	// receiptsPerRelay is the expected number of receipts for a relay all of whose billed subscribers lost a little.
-	// Together they cost a sixth of the audit budget at the lowest supported load.
-	receiptsPerRelay = 25
 )
 
 // Load sums a relay's subscriptions with two weights.
@@ -41,20 +38,19 @@ func (l *Load) getShares(messagesPerEpoch uint64) (sampleShare, deliveryShare fl
 	return own.sampleWeight / max(own.sampleWeight, l.sampleWeight), own.deliveriesPerEpoch / max(own.deliveriesPerEpoch, l.deliveriesPerEpoch)
 }
 
-// GetMinReceiptProbability returns the least probability with which a billed subscription of the relay sends a receipt
-// after any loss. It is high where one receipt weighs much. billedFraction is that of the stream's subscriptions.
-func (l *Load) GetMinReceiptProbability(messagesPerEpoch uint64, billedFraction float64) float64 {
-	sampleShare, deliveryShare := l.getShares(messagesPerEpoch)
-	return min(1, receiptsPerRelay*(sampleShare+deliveryShare)/2/billedFraction)
-}
-
 // tickLoad is a relay's load at one tick: all subscriptions, those of home streams, and the billed ones among those.
 type tickLoad struct{ total, home, billed Load }
+
+// peakLoad is what one of a relay's billed subscriptions is a share of. homeShare is the sum of this issuer's shares.
+type peakLoad struct {
+	Load
+	homeShare float64
+}
 
 // measurePeaks returns each relay's greatest load in the epoch. The shares of the subscriptions that existed at any one
 // time then add up to at most 1, so their claims for an outage add up to at most its length (P8). Each issuer claims
 // its home streams' part of that.
-func (e *epochRecord) measurePeaks() map[protocol.RelayID]*Load {
+func (e *epochRecord) measurePeaks() map[protocol.RelayID]*peakLoad {
 	loads := map[protocol.RelayID]*[traffic.TicksPerEpoch]tickLoad{}
 	for _, receipt := range e.receipts {
 		if loads[receipt.relay] == nil {
@@ -75,12 +71,15 @@ func (e *epochRecord) measurePeaks() map[protocol.RelayID]*Load {
 			}
 		}
 	}
-	peaks := make(map[protocol.RelayID]*Load, len(loads))
+	peaks := make(map[protocol.RelayID]*peakLoad, len(loads))
 	for relay, ticks := range loads {
-		peak := new(Load)
+		peak := new(peakLoad)
 		for _, tick := range ticks {
 			peak.sampleWeight = max(peak.sampleWeight, tick.total.sampleWeight*tick.billed.sampleWeight/max(minMessages, tick.home.sampleWeight))
 			peak.deliveriesPerEpoch = max(peak.deliveriesPerEpoch, tick.total.deliveriesPerEpoch*tick.billed.deliveriesPerEpoch/max(minMessages, tick.home.deliveriesPerEpoch))
+		}
+		for _, tick := range ticks {
+			peak.homeShare = max(peak.homeShare, tick.billed.sampleWeight/max(minMessages, peak.sampleWeight))
 		}
 		peaks[relay] = peak
 	}

@@ -1,6 +1,8 @@
 package withholding
 
 import (
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -63,7 +65,7 @@ func (i *testIssuer) addReceipts(count int, stream protocol.StreamID, duration t
 		receipt := loss.DrawReceipt(ticket.Million, 0)
 		receipt.RelayId, receipt.Epoch, receipt.DurationMs = 1, 2, duration.Milliseconds()
 		i.accountCount++
-		i.AddReceipt(Subscription{Stream: stream, Account: i.accountCount, AccountLimit: 1e9, BilledCount: 1}, receipt)
+		i.AddReceipt(Subscription{Stream: stream, Account: i.accountCount, AccountLimit: 1e9, BilledCount: 1, RightProbability: 1}, receipt)
 	}
 }
 
@@ -87,7 +89,7 @@ func TestSilentStreamsAndFreeAccountsHideNoLoss(t *testing.T) {
 	issuer.addReceipts(10, 1, epochLength, newSkips(60, 600))
 	claim := issuer.closeEpoch()
 	require.InEpsilon(t, epochMs/2, claim.LossMs, 0.02)
-	require.InEpsilon(t, epochMs/10, claim.DeliveryLossMs, 0.02)
+	require.InEpsilon(t, epochMs/10*(1-1/math.Sqrt(600)), claim.DeliveryLossMs, 0.02)
 }
 
 func TestDrawnReceiptsClaimTheLossOnAverage(t *testing.T) {
@@ -98,11 +100,11 @@ func TestDrawnReceiptsClaimTheLossOnAverage(t *testing.T) {
 		for index := range subscriptionCount {
 			if receipt := loss.DrawReceipt(minMillionths, (float64(index)+0.5)/subscriptionCount); receipt != nil {
 				receipt.RelayId, receipt.Epoch, receipt.DurationMs = 1, 2, epochMs
-				issuer.AddReceipt(Subscription{Stream: 1, Account: uint64(index), AccountLimit: 1, BilledCount: 1}, receipt)
+				issuer.AddReceipt(Subscription{Stream: 1, Account: uint64(index), AccountLimit: 1, BilledCount: 1, RightProbability: 1}, receipt)
 			}
 		}
 		claim := issuer.closeEpoch()
-		require.InEpsilonSlice(t, []uint64{epochMs / 10, epochMs / 20, epochMs * 7 / 100}, []uint64{claim.LossMs, claim.OutageMs, claim.DeliveryLossMs}, 0.01)
+		require.InEpsilonSlice(t, []uint64{epochMs / 10, epochMs / 20, uint64(epochMs * 0.07 * (1 - 1/math.Sqrt(7*float64(claim.ReceiptCount))))}, []uint64{claim.LossMs, claim.OutageMs, claim.DeliveryLossMs}, 0.01)
 	}
 }
 
@@ -223,9 +225,57 @@ func TestAccountAddsAtMostItsLimitOverAllRelays(t *testing.T) {
 	}, sums)
 }
 
-func TestRelayWithLittleLossGetsFewReceipts(t *testing.T) {
+func TestReceiptsAndRightsOfARelayAreBounded(t *testing.T) {
 	var load Load
-	load.AddSubscriptions(50, 100_000)
+	load.AddSubscriptions(500, 10_000)
 	load.AddSubscriptions(5000, 10)
-	require.InDelta(t, receiptsPerRelay, 50*load.GetMinReceiptProbability(100_000, 1)+5000*load.GetMinReceiptProbability(10, 1), 1e-6)
+	fast, slow := load.GetReceiptTerms(10_000, 1, 30_000), load.GetReceiptTerms(10, 1, 30_000)
+	require.InDelta(t, receiptsPerRelay, 500*fast.RightProbability*fast.MinProbability+5000*slow.RightProbability*slow.MinProbability, 1e-6)
+	require.InDelta(t, 0.0025*30_000, 0.15*2*(500*fast.RightProbability+5000*slow.RightProbability), 1e-6)
+}
+
+func TestOneLostMessageOfASmallSampleBurnsNothing(t *testing.T) {
+	issuer := newTestIssuer().runSteadyTicks(newLoad(1, 30, 1))
+	issuer.addReceipts(1, 1, epochLength, newSkips(1, 30))
+	require.Zero(t, issuer.closeEpoch().DeliveryLossMs)
+}
+
+func TestOutageOfHalfTheSubscriptionsClaimsItsLength(t *testing.T) {
+	for receiptCount, expectedMs := range map[int]int{1: 12_000, 5: 60_000, 9: 60_000} {
+		issuer := newTestIssuer().runSteadyTicks(newLoad(1, 600, 10))
+		issuer.addReceipts(receiptCount, 1, epochLength, newOutage(60, 600, time.Minute))
+		require.InDelta(t, expectedMs, issuer.closeEpoch().OutageMs, 1)
+	}
+}
+
+func TestAddedClaimLowersNothingAndAddsAtMostItsLimit(t *testing.T) {
+	const limit, rounding = 5000, 2
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		var claims []*apiv1.AccountClaim
+		previous := new(apiv1.WithholdingClaim)
+		for account := range uint64(10) {
+			claims = append(claims, &apiv1.AccountClaim{
+				Account: account, AccountLimit: limit, RelayId: 1, PayPerMs: 1, LossMs: 1000 * random.ExpFloat64(), OutageMs: 1000 * random.ExpFloat64(),
+				DeliveryLossMs: 1000 * random.ExpFloat64(), RelativeVariance: random.Float64(),
+			})
+			sum := SumClaims(claims)[0]
+			require.InDelta(t, previous.LossMs+previous.OutageMs+limit/2, sum.LossMs+sum.OutageMs, limit/2+rounding)
+			require.InDelta(t, previous.DeliveryLossMs+0.09*limit/2, sum.DeliveryLossMs, 0.09*limit/2+rounding)
+			previous = sum
+		}
+	}
+}
+
+func TestStatedOutageRaisesNoOtherClaim(t *testing.T) {
+	var honestMs [2]float64
+	for liarCount := range honestMs {
+		issuer := newTestIssuer().runSteadyTicks(newLoad(1, 600, 10))
+		issuer.addReceipts(9, 1, epochLength, newOutage(60, 600, time.Minute))
+		issuer.addReceipts(liarCount, 1, epochLength, newOutage(600, 600, epochLength))
+		for _, claim := range issuer.CloseEpochs(2)[2][:9] {
+			honestMs[liarCount] += claim.OutageMs
+		}
+	}
+	require.LessOrEqual(t, honestMs[1], honestMs[0])
 }

@@ -65,6 +65,7 @@ func (w *world) startWithholding() {
 
 func (w *world) visitStreamLoads(rates []uint64, yield func(withholding.StreamLoad) bool) {
 	var positions []withholding.PositionLoad
+	var deliveries float64
 	for index := range w.streams {
 		loaded := &w.streams[index]
 		positions = positions[:0]
@@ -75,6 +76,7 @@ func (w *world) visitStreamLoads(rates []uint64, yield func(withholding.StreamLo
 				load.Relay = held.relay.id
 			}
 			positions = append(positions, load)
+			deliveries += load.SubscriberCount * float64(rates[index])
 		}
 		if !yield(withholding.StreamLoad{
 			Stream: loaded.id, IsHome: true, MessagesPerEpoch: rates[index], PayPerEpoch: uint64(loaded.Tier.PayPerEpoch), Positions: positions,
@@ -82,6 +84,7 @@ func (w *world) visitStreamLoads(rates []uint64, yield func(withholding.StreamLo
 			return
 		}
 	}
+	w.meanRelayDeliveries = deliveries / float64(w.scenario.Relays.Count)
 }
 
 // countBilled returns the expected count for a position whose subscribers are not simulated.
@@ -123,15 +126,17 @@ func (w *world) sendWithholdingReceipt(held *position, loss ticket.EpochLoss, ep
 		return
 	}
 	load, billedFraction := held.relay.getLoad(), min(1, max(1, held.stream.billedCount)/max(1, held.stream.subscriberCount))
-	minProbability := load.receiptLoad.GetMinReceiptProbability(held.stream.reportedRate, billedFraction)
-	receipt := loss.DrawReceipt(uint32(math.Ceil(minProbability*ticket.Million)), w.random.Float64())
-	if receipt == nil {
+	terms := load.receiptLoad.GetReceiptTerms(held.stream.reportedRate, billedFraction, w.meanRelayDeliveries)
+	receipt := loss.DrawReceipt(uint32(math.Ceil(terms.MinProbability*ticket.Million)), w.random.Float64())
+	if receipt == nil || w.random.Float64() >= terms.RightProbability {
 		return
 	}
 	w.countAudit(SpenderWithholding, 2, receiptSize)
 	receipt.RelayId, receipt.Epoch, receipt.DurationMs = uint32(held.relay.id), uint64(epochIndex+1), duration.Milliseconds()
 	// Each account has one subscription.
-	w.receipts.AddReceipt(withholding.Subscription{Stream: held.stream.id, Account: w.random.Uint64(), AccountLimit: w.withholdingLimit, BilledCount: 1}, receipt)
+	w.receipts.AddReceipt(withholding.Subscription{
+		Stream: held.stream.id, Account: w.random.Uint64(), AccountLimit: w.withholdingLimit, BilledCount: 1, RightProbability: terms.RightProbability,
+	}, receipt)
 }
 
 func (w *world) submitClaims(epochIndex int) {

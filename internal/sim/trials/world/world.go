@@ -55,7 +55,9 @@ type world struct {
 	// sponsorKey is also the sponsor's service key and its publisher key.
 	sponsorKey       identity.PublicKey
 	withholdingLimit float64
-	receipts         *withholding.Table
+	// meanRelayDeliveries is per epoch.
+	meanRelayDeliveries float64
+	receipts            *withholding.Table
 
 	// relays has the order of pool.Relays. relaysByID[0] is nil.
 	relays     []*relay
