@@ -128,6 +128,10 @@ func (s *Subscription) recordLoss(lostAt time.Time, after, first, last protocol.
 	if backup := findOpenRelay(s.relays[1:]); isReportDue && s.route.MayReport && backup != nil {
 		s.emitAction(Action{Kind: ActionReport, Relay: backup.id, Service: s.loss.policy.TakeReport(s.now)})
 	}
+	// A brief silence shows only beside a live backup. This one has lasted at least a deadline.
+	if fault == FaultSilence || fault == FaultLate {
+		s.keepBackupLive(min(liveBatchCount*s.route.Deadline, s.route.EpochLength))
+	}
 	// On a slow stream the next frame reveals an omission too late for a repair.
 	if link := s.relays[0].link; link != nil && liveBatchCount*link.meanInterval > s.route.Deadline {
 		s.keepBackupLive(liveBatchCount * link.meanInterval)

@@ -136,6 +136,15 @@ var scenarios = map[string]func(*testing.T, *model){
 		require.InDelta(t, 34, loss.OutageTime.Seconds(), 3)
 		require.Zero(t, loss.LossCount)
 	},
+	"repeated_silence_has_a_live_backup": func(t *testing.T, m *model) {
+		m.failPrimary(Config{}, behavior{isSilent: true})
+		m.relays[0].setBehavior(behavior{})
+		m.publishBatches(20, fastInterval)
+		m.advance(time.Minute)
+		require.NotNil(t, m.core.findLiveBackup())
+		m.advance(time.Minute)
+		require.Nil(t, m.core.findLiveBackup())
+	},
 	"live_backup_has_no_stall": func(t *testing.T, m *model) {
 		m.failPrimary(Config{HasLiveBackup: true}, behavior{isFrozen: true})
 		require.Equal(t, oneWayDelay, m.getMaxDelay())

@@ -123,6 +123,8 @@ function recordLoss(core: Core, lostAt: Time, header: Header, fault: Fault): voi
   if (policy.recordLoss(lostAt, header.messageCount, fault) && core.route.mayReport && backup) {
     core.emitAction({ kind: ActionKind.Report, relay: backup.id, service: policy.takeReport(core.now) });
   }
+  // A brief silence shows only beside a live backup. This one has lasted at least a deadline.
+  if (fault === Fault.Silence || fault === Fault.Late) keepBackupLive(core, Math.min(liveBatchCount * core.timing.deadline, core.timing.epochLength));
   // On a slow stream the next frame reveals an omission too late for a repair.
   const liveTime = liveBatchCount * (core.primary.link?.meanInterval ?? 0);
   if (liveTime > core.timing.deadline) keepBackupLive(core, liveTime);
