@@ -50,8 +50,10 @@ func (r *run) sumDropperPay(relayIndex int) (sum dropperPay) {
 		sum.kept, sum.assigned = sum.kept+float64(pay.Kept), sum.assigned+float64(pay.Assigned)
 		selected := r.selectOverlapping(epoch)
 		sum.earned += float64(pay.Assigned) * (1 - selected.getAssignedLoss(relayIndex))
-		sum.withholdable += selected.getAssignedLoss(relayIndex) *
-			min(float64(pay.Assigned), float64(selected.sumSeries(record.GetWithholdableSeries(relayIndex)))/record.WithholdableScale)
+		billedPay := float64(selected.sumSeries(record.GetWithholdableSeries(relayIndex))) / record.WithholdableScale
+		servedPay := float64(selected.sumSeries(record.GetServedWithholdableSeries(relayIndex))) / record.WithholdableScale
+		// Loss that is confined to some subscribers can miss the billed ones.
+		sum.withholdable += min(selected.getAssignedLoss(relayIndex)*min(float64(pay.Assigned), billedPay), billedPay-servedPay)
 		if epoch.GetOverlap(period) == epochLength {
 			sum.wholeKept, sum.wholeAssigned = sum.wholeKept+float64(pay.Kept), sum.wholeAssigned+float64(pay.Assigned)
 			sum.wholeEpochCount++

@@ -208,6 +208,16 @@ func TestEachDropperIsHeldToItsRequirement(t *testing.T) {
 	}
 }
 
+func TestOnlyServedBilledSubscribersExcuseKeptPay(t *testing.T) {
+	for servedPay, violationCount := range map[int64]int{20: 0, 16: 1} {
+		planted := newResult(t, `"random"`, `"subscriber_selective", recognizes_auditors = true`)
+		planted.keepDropper(200)
+		planted.worker.Measurements.Series[record.GetServedWithholdableSeries(planted.dropperIndex)] =
+			slices.Repeat([]int64{servedPay * record.WithholdableScale}, len(planted.plan.Buckets.List))
+		require.Len(t, planted.judge(t).Violations, violationCount)
+	}
+}
+
 func TestForbiddenSlashAndLostAudienceAreFound(t *testing.T) {
 	slashed := newResult(t, `"random"`, `"declared_gaps"`)
 	slashed.dropper.SlashedAmount = 400

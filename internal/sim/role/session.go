@@ -86,7 +86,7 @@ func (s *session) runSession(ctx context.Context) {
 		}
 		s.recordMessage(message)
 		if launch := host.launch.Load(); launch != nil && len(launch.TrackedRelays) > 0 && !isExempt(s.planned) {
-			s.recordAssignment(subscription.GetStats().PrimaryRelay)
+			s.recordAssignment(subscription.GetStats().PrimaryRelay, message)
 		}
 	}
 	if missingCount := s.missingCount.Load(); missingCount > 0 && host.timeline.GetElapsed() >= s.period.End {
@@ -189,7 +189,7 @@ func (s *session) recordMessage(message subscriber.Message) {
 }
 
 // recordAssignment counts one message toward the relay that should have delivered it.
-func (s *session) recordAssignment(primary protocol.RelayID) {
+func (s *session) recordAssignment(primary protocol.RelayID, message subscriber.Message) {
 	series, isTracked := s.host.getTrackedSeries()[primary]
 	if !isTracked || !s.host.recorder.AddToSeries(series.assigned, 1) || !s.planned.IsBilled || !s.planned.SignsReceipts {
 		return
@@ -203,6 +203,9 @@ func (s *session) recordAssignment(primary protocol.RelayID) {
 		s.messagePrice = int64(record.WithholdableScale * s.host.plan.Audience.GetWithholdablePay(s.planned, s.stream) / float64(max(1, messageCount)))
 	}
 	s.host.recorder.AddToSeries(series.withholdable, s.messagePrice)
+	if message.Relay == primary && time.Since(message.PublishedAt) <= s.stream.Tier.DeadlineS.Duration() {
+		s.host.recorder.AddToSeries(series.servedWithholdable, s.messagePrice)
+	}
 }
 
 // recordSkips counts the owed messages between the previous message and id. One publisher process sent both, so it

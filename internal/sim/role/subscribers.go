@@ -43,7 +43,7 @@ type subscriberHost struct {
 	connecting sync.WaitGroup
 }
 
-type trackedSeries struct{ assigned, withholdable record.SeriesName }
+type trackedSeries struct{ assigned, withholdable, servedWithholdable record.SeriesName }
 
 // clientKey identifies the subscribers that may share a client.
 type clientKey struct {
@@ -65,7 +65,10 @@ func newSubscriberHost(env *environment) *subscriberHost {
 	host.getTrackedSeries = sync.OnceValue(func() map[protocol.RelayID]trackedSeries {
 		names := map[protocol.RelayID]trackedSeries{}
 		for _, tracked := range env.launch.Load().TrackedRelays {
-			names[tracked.ID] = trackedSeries{assigned: record.GetAssignedSeries(tracked.RelayIndex), withholdable: record.GetWithholdableSeries(tracked.RelayIndex)}
+			names[tracked.ID] = trackedSeries{
+				assigned: record.GetAssignedSeries(tracked.RelayIndex), withholdable: record.GetWithholdableSeries(tracked.RelayIndex),
+				servedWithholdable: record.GetServedWithholdableSeries(tracked.RelayIndex),
+			}
 		}
 		return names
 	})
