@@ -13,8 +13,11 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
+const claimFileVersion = 1
+
 // pendingClaims is what an issuer has not yet passed on, and keeps in Config.ClaimFile while it is stopped.
 type pendingClaims struct {
+	FormatVersion int `json:"format_version"`
 	// Weighed claims are due to their accounts' issuers, and Accepted ones wait for their accounts' limits.
 	Weighed  map[protocol.Epoch][]*apiv1.AccountClaim `json:"weighed,omitempty"`
 	Accepted map[protocol.Epoch][]*apiv1.AccountClaim `json:"accepted,omitempty"`
@@ -30,7 +33,7 @@ func (t *receiptTable) saveClaims(path string) error {
 	if len(weighed)+len(t.claims)+len(t.batches) == 0 {
 		return nil
 	}
-	content, err := json.Marshal(pendingClaims{Weighed: weighed, Accepted: t.claims, Batches: t.batches})
+	content, err := json.Marshal(pendingClaims{FormatVersion: claimFileVersion, Weighed: weighed, Accepted: t.claims, Batches: t.batches})
 	if err != nil {
 		return err
 	}
@@ -46,6 +49,9 @@ func (t *receiptTable) loadClaims(path string) error {
 	var pending pendingClaims
 	if err == nil {
 		err = errors.Join(json.Unmarshal(content, &pending), os.Remove(path))
+	}
+	if err == nil && pending.FormatVersion != claimFileVersion {
+		err = fmt.Errorf("format_version is %d, expected %d", pending.FormatVersion, claimFileVersion)
 	}
 	if err != nil {
 		return fmt.Errorf("load %s: %w", path, err)

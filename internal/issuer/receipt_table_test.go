@@ -155,3 +155,14 @@ func TestOnlyDrawnAccountsMaySendReceipts(t *testing.T) {
 		require.Equal(t, hasRight, err == nil, err)
 	}
 }
+
+func TestVersion1ClaimFileOpens(t *testing.T) {
+	directory, table := t.TempDir(), newReceiptTable(&apiv1.Parameters{EpochMs: 600_000}, 10)
+	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata")))
+	require.NoError(t, table.loadClaims(filepath.Join(directory, "pending-claims-v1.json")))
+	require.NoError(t, table.addClaims(3, table.weighReceipts(3)[3]))
+	table.limitClaims(3, 0)
+	batches := table.listBatches()
+	require.Equal(t, &apiv1.WithholdPay{Epoch: 2, BatchId: 9, Cause: 1, Claims: []*apiv1.WithholdingClaim{{RelayId: 4, LossMs: 5}}}, batches[0])
+	require.Equal(t, []*apiv1.WithholdingClaim{{RelayId: 1, LossMs: 100, OutageMs: 40, DeliveryLossMs: 30, ReceiptCount: 2}}, batches[1].Claims)
+}
