@@ -70,6 +70,24 @@ A dropper that fails only old feeds of its fastest streams sees through samples 
 | At the price of an ordinary aged sample | 22 of 24 | 423, 324 s |
 | And only where reports concentrate on few streams (chosen) | 34 of 36 | 305, 211 s |
 
+## Ablations
+
+One number at a time, with seed 21: 108 headline droppers, 54 among 15% liars, and the 181 of `mixed-300` that show more than path
+faults. Most numbers have a wide optimum. Rapid samples buy about a minute, for four times the messages.
+
+| change | headline p50 / p99, s | liars | mixed, with their outcome |
+|---|---|---|---|
+| None | 137 / 195 | 142 / 257 | 180 |
+| `steadyReportRate` 150 to 50 | 140 / 193 | 144 / 203 | 181 |
+| `confinedReportRate` 15 to 40 | 140 / 201 | 141 / 239 | 180 |
+| `convictionRate` 7,000 to 3,500 | 136 / 197 | 140 / 203 | 180 |
+| `maxSearchScore` 7 to 5.5 | 136 / 188 | 144 / 322 | 181 |
+| `rapidScore` 12 to 15 | 138 / 195 | 144 / 232 | 180 |
+| `convictionLoss` 2.2 to 4 | 135 / 178 | 140 / 253 | 175 |
+| No rapid samples | 196 / 258 | 200 / 344 | 180 |
+| `recentEpochs` 0.02 to 0.5 | 135 / 194 | 257 / 403 | 181 |
+| `searchMessages` 50 to 0, which matters only in a pilot | 137 / 195 | 142 / 257 | 181 |
+
 ## Wrong guesses
 
 - We expected more report rights, or reports sent directly to the sentinel, to be necessary. Reporting at 1% of loss in place of
