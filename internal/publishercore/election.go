@@ -150,7 +150,7 @@ func (s *Stream) advanceElection(now time.Time) {
 		if s.countFeeds(func(feed *feed) bool { return feed.followsRun }) >= requiredCount {
 			s.phase, s.actions.HasProgress = phaseRunning, true
 			// From here on the verifier refuses higher generations under the replaced key.
-			_, _ = s.election.verifier.VerifyFrame(s.getStatement())
+			_, _ = s.election.verifier.VerifyFrame(s.ensureStatement())
 		}
 	}
 }

@@ -253,7 +253,7 @@ func (s *Stream) AppendFrames(now time.Time, relay protocol.RelayID, buffer []by
 		feed.sent = s.history.head
 	}
 	if feed.sent == s.history.head && feed.needsStatement {
-		buffer, feed.needsStatement = append(buffer, s.getStatement()...), false
+		buffer, feed.needsStatement = append(buffer, s.ensureStatement()...), false
 	}
 	if !s.needsPing(feed) {
 		return buffer, Requests{}

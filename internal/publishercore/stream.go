@@ -219,8 +219,8 @@ func (s *Stream) SealBatch(now time.Time) {
 	}
 }
 
-// getStatement signs once for all relays.
-func (s *Stream) getStatement() wire.Frame {
+// ensureStatement signs once for all relays.
+func (s *Stream) ensureStatement() wire.Frame {
 	if s.statement == nil {
 		s.statement = s.signer.SignHeartbeat(s.config.GetNetworkTime())
 	}
