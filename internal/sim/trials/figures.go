@@ -32,6 +32,9 @@ func getDropperLabel(dropper *world.DropperResult) string {
 	if table.Selection != scenario.SelectAny {
 		label += " " + string(table.Selection)
 	}
+	if table.Variant == scenario.VariantMaintenanceEarly { // No auditor can tell it from an honest relay with an outage.
+		label += " with early maintenance"
+	}
 	if dropper.ShowsOnlyPathFaults {
 		label += " (path faults)"
 	}
