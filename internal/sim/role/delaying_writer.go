@@ -19,26 +19,34 @@ type delayingWriter struct {
 }
 
 type delayedWrite struct {
-	data  []byte
-	dueAt time.Time
+	data      []byte
+	dueAt     time.Time
+	onWritten func([]byte)
 }
 
-// writeAfter must not be called concurrently.
-func (w *delayingWriter) writeAfter(data []byte, delay time.Duration) error {
+func (w *delayingWriter) writeNow(due delayedWrite) error {
+	_, err := w.Write(due.data)
+	if err == nil && due.onWritten != nil {
+		due.onWritten(due.data)
+	}
+	return err
+}
+
+// writeAfter must not be called concurrently. It calls onWritten, which may be nil, once the connection has taken data.
+func (w *delayingWriter) writeAfter(data []byte, delay time.Duration, onWritten func([]byte)) error {
 	if len(data) == 0 {
 		return nil
 	}
 	w.mutex.Lock()
 	if delay == 0 && len(w.queue) == 0 {
 		w.mutex.Unlock()
-		_, err := w.Write(data)
-		return err
+		return w.writeNow(delayedWrite{data: data, onWritten: onWritten})
 	}
 	dueAt := time.Now().Add(delay)
 	if last := len(w.queue) - 1; last >= 0 && w.queue[last].dueAt.After(dueAt) {
 		dueAt = w.queue[last].dueAt
 	}
-	w.queue = append(w.queue, delayedWrite{data: bytes.Clone(data), dueAt: dueAt})
+	w.queue = append(w.queue, delayedWrite{data: bytes.Clone(data), dueAt: dueAt, onWritten: onWritten})
 	queuedCount, firstDueAt := len(w.queue), w.queue[0].dueAt
 	w.mutex.Unlock()
 	if queuedCount == 1 {
@@ -56,7 +64,7 @@ func (w *delayingWriter) flushQueue() {
 		next := w.queue[0]
 		w.mutex.Unlock()
 		time.Sleep(time.Until(next.dueAt))
-		_, _ = w.Write(next.data) // The relay's read reports a failed connection.
+		_ = w.writeNow(next) // The relay's read reports a failed connection.
 		w.mutex.Lock()
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -136,4 +137,19 @@ func TestAuditTrafficCountsBothDirections(t *testing.T) {
 	require.EqualValues(t, 3, measured.SumSeries(record.GetAuditSeries(record.AuditSampleDelivery)))
 	require.EqualValues(t, 10, measured.SumSeries(record.SeriesAuditMessages))
 	require.EqualValues(t, 1, measured.SumSeries(record.SeriesHeartbeats))
+}
+
+func TestDelayedFrameCountsOnlyIfItIsWritten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clientSide, relaySide := net.Pipe()
+		writer, counted := delayingWriter{Conn: relaySide}, make(chan []byte, 2)
+		for _, delay := range []time.Duration{time.Second, 2 * time.Second} {
+			require.NoError(t, writer.writeAfter([]byte{1}, delay, func(data []byte) { counted <- data }))
+		}
+		_, err := clientSide.Read(make([]byte, 1))
+		require.NoError(t, err)
+		require.NoError(t, clientSide.Close())
+		time.Sleep(time.Minute)
+		require.Len(t, counted, 1)
+	})
 }

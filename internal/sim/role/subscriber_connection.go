@@ -47,6 +47,8 @@ type output struct {
 	frames   []byte
 	delay    time.Duration
 	isClosed bool
+	// onWritten counts frames that wait in the relay. Those of a connection that closes meanwhile are never sent.
+	onWritten func([]byte)
 	// The counts are messages.
 	owedCount, droppedCount, servedCount int
 }
@@ -80,7 +82,7 @@ func (c *subscriberConnection) Read(buffer []byte) (int, error) {
 // Write takes whole frames.
 func (c *subscriberConnection) Write(frames []byte) (int, error) {
 	result := c.transformFrames(frames)
-	err := c.writer.writeAfter(result.frames, result.delay)
+	err := c.writer.writeAfter(result.frames, result.delay, result.onWritten)
 	if result.isClosed {
 		return 0, errors.Join(net.ErrClosed, c.Close())
 	}
@@ -110,7 +112,11 @@ func (c *subscriberConnection) transformFrames(frames []byte) (result output) {
 			c.withholdFrameLocked(&result, availability, frame)
 		}
 	})
-	splitFrames(result.frames, c.countFrameLocked)
+	if result.delay > 0 || c.behavior.dropper != nil && time.Until(c.writer.getDueTime()) > 0 {
+		result.onWritten = c.countFrames
+	} else {
+		splitFrames(result.frames, c.countFrameLocked)
+	}
 	if c.origin == netfault.OriginOther && c.isPrimary {
 		behavior.recordDeliveriesLocked(now, result.owedCount, result.droppedCount)
 		if behavior.servedSeries != "" {
@@ -248,6 +254,12 @@ func appendAltered(frames []byte, frame wire.Frame, index int) []byte {
 	frames = append(frames, frame...)
 	frames[len(frames)-len(frame)+index]++
 	return frames
+}
+
+func (c *subscriberConnection) countFrames(frames []byte) {
+	c.behavior.mutex.Lock()
+	defer c.behavior.mutex.Unlock()
+	splitFrames(frames, c.countFrameLocked)
 }
 
 // countFrameLocked counts a frame of either direction on its line of the report.
