@@ -66,7 +66,9 @@ type lossScores struct{ steady, confined float64 }
 type population struct {
 	// reports counts those about the average relay, and suspects the outages that reports show.
 	reports, suspects decayingRate
-	relayCount        int
+	// outageReports counts those of reports that allege an outage.
+	outageReports decayingRate
+	relayCount    int
 }
 
 // addComplaint takes a report. It counts against the relay's usual rate, which a poor link or its own liars raise, and
@@ -74,7 +76,10 @@ type population struct {
 func (s *suspect) addComplaint(now time.Time, isOutage bool, epochLength time.Duration) {
 	epochs := s.reports.addEvents(now, 1, subscribercore.ReportIntervalEpochs, epochLength)
 	if s.reportScores.confined < maxSearchScore && s.reportScores.steady < rapidScore { // Droppers must not hide each other.
-		s.population.reports.addEvents(now, 1/float64(max(1, s.population.relayCount)), recentEpochs, epochLength)
+		share := 1 / float64(max(1, s.population.relayCount))
+		if s.population.reports.addEvents(now, share, recentEpochs, epochLength); isOutage {
+			s.population.outageReports.addEvents(now, share, recentEpochs, epochLength)
+		}
 	}
 	usualRate := 1 + max(s.reports.perEpoch, s.population.reports.perEpoch)
 	addReport := func(score *float64, dropperRate, limit float64) (change float64) {
@@ -83,6 +88,9 @@ func (s *suspect) addComplaint(now time.Time, isOutage bool, epochLength time.Du
 		return change
 	}
 	change := addReport(&s.reportScores.steady, steadyReportRate, rapidScore)
+	if isOutage { // Silence may have only one or two victims on a fast stream. Their reports suffice while such reports are rare.
+		usualRate = min(usualRate, s.population.outageReports.perEpoch)
+	}
 	addReport(&s.reportScores.confined, confinedReportRate, maxSearchScore)
 
 	// Only a steady loss of fresh samples is cheap to refute. The other scores follow nothing but a new peak.
@@ -137,6 +145,9 @@ func (s *suspect) addSampleScore(sample *Sample) {
 			aged.confined = max(0, aged.confined-lostShare)
 		} else { // An aged sample must be open before an intermittent loss returns.
 			clearedShare *= min(1, agedClearingRate/sample.sampler.samplesPerS/epochLength.Seconds())
+		}
+		if sample.getDowntimeLoss() > 0 { // An honest relay's downtime causes reports that reach this score too.
+			scores.confined = max(scores.confined, maxSearchScore*lostShare)
 		}
 		scores.confined = min(convictionScore+failureScore, max(0, scores.confined+lostShare-clearedShare))
 		if index == longSampler && lostShare > rules.EjectedLoss { // One long run is as significant as many skips.

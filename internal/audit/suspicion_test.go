@@ -78,6 +78,15 @@ func TestReportsOfARestartStartNoRapidSamples(t *testing.T) {
 	require.Less(t, s.getRate(audited, freshSampler), convictionRate)
 }
 
+func TestSingleOutageReportStartsASearchUnlessSuchReportsAreCommon(t *testing.T) {
+	s := newReportedSentinel()
+	require.Greater(t, s.getRate(s.sendReports(1, 1, time.Second, true), freshSampler), 300.0)
+	for relay := protocol.RelayID(2); relay < suspicionRelayCount; relay++ {
+		s.sendReports(relay, 1, time.Second, true)
+	}
+	require.Less(t, s.getRate(s.sendReports(suspicionRelayCount, 1, time.Second, true), freshSampler), 50.0)
+}
+
 func TestFailedSamplesOutrankReportsWhenTheBudgetIsLow(t *testing.T) {
 	s := newReportedSentinel()
 	reported, failing := s.sendReports(1, 150, 200*time.Millisecond, true), s.sendReports(2, 1, time.Second, false)
