@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -24,6 +25,7 @@ type downtimeScript struct {
 	isShared bool
 	// isOverdue gives the seat a second jury's allowance, in a case that has outlasted the excuses.
 	isOverdue     bool
+	seatMessages  uint32
 	task          apiv1.PanelTask
 	priorDowntime []*apiv1.DowntimePeriod
 }
@@ -62,7 +64,7 @@ func (d downtimeScript) runSeat(seed uint64) (ballot *apiv1.CastVote, exceedsExc
 		Id: 1, AccusedId: uint32(scriptedTarget), Status: apiv1.CaseStatus_CASE_STATUS_VOTING, PriorDowntime: d.priorDowntime,
 		SamplingHint: &apiv1.SamplingHint{IsTotal: true}, SuspectedSinceMs: scriptStart.UnixMilli(),
 		Panels: []*apiv1.Panel{{
-			Kind: apiv1.PanelKind_PANEL_KIND_FIRST_JURY, Task: max(d.task, apiv1.PanelTask_PANEL_TASK_SAMPLE), Seats: []uint32{2, 3}, SeatMessageBudget: rules.DowntimeSeatMessages,
+			Kind: apiv1.PanelKind_PANEL_KIND_FIRST_JURY, Task: max(d.task, apiv1.PanelTask_PANEL_TASK_SAMPLE), Seats: []uint32{2, 3}, SeatMessageBudget: cmp.Or(d.seatMessages, rules.DowntimeSeatMessages),
 		}},
 	}
 	if d.isOverdue {
@@ -72,7 +74,11 @@ func (d downtimeScript) runSeat(seed uint64) (ballot *apiv1.CastVote, exceedsExc
 	juror := NewJuror(Config{EpochLength: testEpochLength, Self: 2, Random: random})
 	// The ledger delays such a jury.
 	now := scriptStart.Add(rules.GetDowntimeWatch(testEpochLength))
-	for events := []Event{CaseUpdated{Case: record, Deadline: now.Add(2 * testEpochLength)}}; ; events = events[1:] {
+	period := 2 * testEpochLength
+	if court.LacksSurveyBudget(record.Panels[0]) {
+		period = court.GetVotingPeriod(record, apiv1.PanelKind_PANEL_KIND_FIRST_JURY, testEpochLength)
+	}
+	for events := []Event{CaseUpdated{Case: record, Deadline: now.Add(period)}}; ; events = events[1:] {
 		if len(events) == 0 {
 			now, events = juror.GetWakeTime(), []Event{Tick{}}
 		}
@@ -152,6 +158,18 @@ func TestSecondVerdictOnAnOutageOutlastsTheExcuse(t *testing.T) {
 		_, exceedsExcuse = script.runSeat(2)
 		require.True(t, exceedsExcuse)
 	}
+}
+
+func TestSeatWithoutBudgetSurveysOnlyBeforeAnEjection(t *testing.T) {
+	script := downtimeScript{task: apiv1.PanelTask_PANEL_TASK_CONNECT, seatMessages: 24, isShared: true}
+	script.getLoss = func(epochs float64) float64 { return getLossBetween(epochs, 0.5, 1.5, 1) }
+	ballot, _ := script.runSeat(1)
+	require.Equal(t, apiv1.Finding_FINDING_INNOCENT, ballot.GetFinding())
+
+	script.getLoss = func(float64) float64 { return 1 }
+	ballot, exceedsExcuse := script.runSeat(1)
+	require.True(t, exceedsExcuse)
+	require.EqualValues(t, rules.ControlRelayCount/5, ballot.GetUnreachableControlCount())
 }
 
 // timedLinkEvent is an event of a sample's link to relay, which is dropped unless that link is open.

@@ -17,7 +17,7 @@ type focus struct {
 	sampler                           *sampler
 	messagesPerEpoch, samplesPerEpoch float64
 
-	// Of the failedCount samples with downtime, totalCount got no batch in time, and backupCount aged as a backup link.
+	// Of the failedCount samples with downtime, totalCount did not get their first batch in time, and backupCount aged as a backup link.
 	failedCount, totalCount, backupCount int
 	// lateCount is the number of samples with a late frame, whether or not a control confirmed it.
 	lateCount int
@@ -30,7 +30,7 @@ func (f *focus) addSample(sample *Sample) {
 	if sample.getDowntimeLoss() == 0 {
 		return
 	}
-	if f.failedCount++; sample.delivered.frames == 0 {
+	if f.failedCount++; sample.delivered.frames == 0 || sample.pairing.isFirstBatchLate {
 		f.totalCount++
 	}
 	if sample.window.isBackup {

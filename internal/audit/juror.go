@@ -196,7 +196,7 @@ func (j *Juror) decideVote(now time.Time, held *seat) {
 		return
 	}
 	switch summary := held.summarizeDowntime(now, epochLength); {
-	case summary != nil:
+	case summary != nil && !held.reachability.needsSurvey:
 		isDecided := held.isScreening() || held.hasLongOutage(summary, epochLength) ||
 			court.ExceedsExcuse(held.record, held.record.GetPriorDowntime(), summary, epochLength)
 		if now.Sub(time.UnixMilli(summary.GetDowntime().GetEndedAtMs())) >= rules.GetDowntimeWatch(epochLength) {

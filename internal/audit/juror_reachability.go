@@ -5,6 +5,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/rules"
 	"github.com/streamjury/streamjury/internal/subscribercore"
@@ -30,6 +31,8 @@ type reachability struct {
 	// worstSurvey has the most failures of the surveyCount surveys.
 	worstSurvey SurveyEnded
 	surveyCount int
+	// needsSurvey is true while a survey is deferred. The seat then votes no downtime, which might have been shared.
+	needsSurvey bool
 }
 
 // awaitsHandshakes is false for a nil seat.
@@ -105,11 +108,21 @@ func (j *Juror) applyHandshake(now time.Time, held *seat, result HandshakeEnded)
 		r.longestOutage = r.outage
 	}
 	// A short outage can end before its survey does, so the first few get one each.
-	if r.outage.failedCount == 1 && r.surveyCount < minConclusiveCount && !held.isScreening() {
-		r.surveyCount, r.handshakeAt = r.surveyCount+1, time.Time{}
-		held.budget.spendMessages(now, exchangeMessages*rules.ControlRelayCount)
+	r.needsSurvey = r.needsSurvey || r.outage.failedCount == 1 && r.surveyCount < minConclusiveCount && !held.isScreening()
+	if r.needsSurvey && !held.defersSurvey(now, j.config.EpochLength) {
+		r.surveyCount, r.handshakeAt, r.needsSurvey = r.surveyCount+1, time.Time{}, false
+		held.budget.spendMessages(now, rules.SurveyMessages)
 		j.actions = append(j.actions, SurveyRelays{Accused: held.relay, Count: rules.ControlRelayCount})
 	}
+}
+
+// defersSurvey reports whether a seat that cannot afford a survey has seen no more than an excused outage.
+func (s *seat) defersSurvey(now time.Time, epochLength time.Duration) bool {
+	if !court.LacksSurveyBudget(s.panel) {
+		return false
+	}
+	summary := s.summarizeDowntime(now, epochLength)
+	return summary == nil || !court.ExceedsExcuse(s.record, s.record.GetPriorDowntime(), summary, epochLength)
 }
 
 func (j *Juror) applySurvey(now time.Time, held *seat, survey SurveyEnded) {

@@ -16,7 +16,7 @@ const pairingDelayDivisor = 10
 // pairing follows a control during the window. A frame that is late by the auditor's clock may have left the publisher
 // late, and a control that is opened afterwards confirms only lateness that lasts until the stream's next frame.
 type pairing struct {
-	hasLateFrame bool
+	hasLateFrame, isFirstBatchLate bool
 	// failedAt is when the control showed the last batch that counted as late.
 	failedAt     time.Time
 	control      link
@@ -73,7 +73,7 @@ func (s *Sample) observeLateFrame(now time.Time, header wire.Header) {
 	}
 	if now.Sub(p.arrivals[index].at) > s.timing.Deadline && !header.GetPublishTime().Before(s.windowStart) {
 		s.loss[measureOpening][classPath] += float64(header.MessageCount)
-		p.failedAt = p.arrivals[index].at
+		p.failedAt, p.isFirstBatchLate = p.arrivals[index].at, p.isFirstBatchLate || s.delivered.frames == 0
 	}
 	s.servedHead, s.runStart, s.isAnchored = head, now, false
 	s.endOutage(now)

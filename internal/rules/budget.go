@@ -43,8 +43,9 @@ const (
 	JurySeatMessages      = 1100
 	// RecordSeatMessages lets a juror see the loss of a record first-hand, which a slash needs.
 	RecordSeatMessages = 60
-	// ConnectionSeatMessages pays for the control relays, and for as many attempts to reach the accused.
-	ConnectionSeatMessages = 4 * ControlRelayCount
+	// SurveyMessages pays for a handshake with each control relay, and ConnectionSeatMessages for as many with the accused.
+	SurveyMessages         = 2 * ControlRelayCount
+	ConnectionSeatMessages = 2 * SurveyMessages
 )
 
 // GetMinAuditedDeliveries returns the deliveries per epoch that a network needs to eject one random dropper at a time
@@ -56,3 +57,10 @@ func GetMinAuditedDeliveries(hasSentinel bool) uint64 {
 	}
 	return 3_000_000
 }
+
+// A network needs both of these to eject in time one dropper that shows only path faults. Every juror must prove those itself,
+// and the deliveries that pay for audits are capped for each relay. The ledger does not read these values.
+const (
+	MinPathFaultDeliveries = 20_000_000
+	MinPathFaultRelayCount = 600
+)

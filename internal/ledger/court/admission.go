@@ -29,9 +29,20 @@ const (
 // classOrder lists the admission classes by descending priority.
 var classOrder = []apiv1.AdmissionClass{classEvidence, classConfirmed, classBacked, classSuspected, classReview, classUnbacked}
 
-// getReserve returns the billionths of the bucket that a class must leave: an eighth for each class before it.
-func getReserve(class apiv1.AdmissionClass) uint64 {
-	return uint64(slices.Index(classOrder, class)) * wholeBucket / 8
+func getRank(class apiv1.AdmissionClass) int { return slices.Index(classOrder, class) }
+
+// getReserve returns the billionths of the bucket that a class must leave: an eighth for each class before it. Where
+// sentinels watch most deliveries few flags are real, so up to their accusations a class leaves half of that.
+func (c *rules2) getReserve(class apiv1.AdmissionClass) uint64 {
+	reserve := uint64(getRank(class)) * wholeBucket / 8
+	if getRank(class) <= getRank(classSuspected) && c.isMostlyWatched() {
+		return reserve / 2
+	}
+	return reserve
+}
+
+func (c *rules2) isMostlyWatched() bool {
+	return c.ledger.GetSentinelDeliveriesPerEpoch() > c.ledger.GetDeliveriesPerEpoch()/2
 }
 
 // panelRequest describes the next panel of a waiting case.
@@ -135,15 +146,15 @@ func (c *rules2) selectPanelKind(waiting *apiv1.Case) apiv1.PanelKind {
 		return waiting.NextPanelKind
 	}
 	isBacked := last.AdmissionClass == classBacked || getBacking(waiting) >= c.getBackingPrice()
-	if isBacked && c.ledger.GetSentinelDeliveriesPerEpoch() <= c.ledger.GetDeliveriesPerEpoch()/2 {
+	if isBacked && !c.isMostlyWatched() {
 		return waiting.NextPanelKind
 	}
 	return last.Kind
 }
 
 // admitCases orders panels by class. Within a class it takes the cases with the fewest redraws, which cost the least for
-// each conviction, then those that have come furthest, then the cheapest, then the oldest.
-// A class without a running panel may use the
+// each conviction, then those that have come furthest, then the cheapest, then the oldest. All kinds of partial downtime
+// count as equally costly, or a dropper could choose one that is never heard. A class without a running panel may use the
 // reserves for one, so that every class advances, but not while that would keep backed flags from their first.
 func (c *rules2) admitCases() {
 	var requests []panelRequest
@@ -160,10 +171,10 @@ func (c *rules2) admitCases() {
 		}
 	}
 	slices.SortFunc(requests, func(first, second panelRequest) int {
-		return cmp.Or(cmp.Compare(getReserve(first.class), getReserve(second.class)),
+		return cmp.Or(cmp.Compare(getRank(first.class), getRank(second.class)),
 			cmp.Compare(first.countRepeatedSuspicions(), second.countRepeatedSuspicions()),
 			cmp.Compare(first.waiting.RedrawCount, second.waiting.RedrawCount), cmp.Compare(second.kind, first.kind),
-			cmp.Compare(first.seatMessages, second.seatMessages),
+			cmp.Compare(min(first.seatMessages, rules.DowntimeSeatMessages), min(second.seatMessages, rules.DowntimeSeatMessages)),
 			cmp.Compare(first.waiting.QueuedRound, second.waiting.QueuedRound), compareCaseIDs(first.waiting, second.waiting))
 	})
 	isBlocked := map[apiv1.AdmissionClass]bool{}
@@ -173,10 +184,10 @@ func (c *rules2) admitCases() {
 			request.pendingCaseCount = screeningCount
 		}
 		var reserve uint64
-		if isRunning[request.class] || isBackedWaiting && getReserve(request.class) > getReserve(classBacked) {
-			reserve = getReserve(request.class)
+		if isRunning[request.class] || isBackedWaiting && getRank(request.class) > getRank(classBacked) {
+			reserve = c.getReserve(request.class)
 		} else if request.class == classSuspected {
-			reserve = getReserve(classBacked) // Its jury could empty a small network's bucket.
+			reserve = c.getReserve(classBacked) // Its jury could empty a small network's bucket.
 		}
 		if isBlocked[request.class] = isBlocked[request.class] || !c.admitPanel(request, reserve); isBlocked[classConfirmed] {
 			return // Smaller panels would take each refill before it adds up to a jury.
@@ -194,7 +205,7 @@ func (c *rules2) admitFlaggedCases() {
 			c.InterruptCase(protocol.RelayID(request.waiting.AccusedId)) // It has lost its last stream.
 			continue
 		}
-		isUnbacked, reserve := request.class == classUnbacked, getReserve(request.class)
+		isUnbacked, reserve := request.class == classUnbacked, c.getReserve(request.class)
 		isAffordable := c.convertToMessages(c.getAvailable(reserve)) >= leastSeatMessages*uint64(c.getSeatCount(request.kind))
 		if !isAffordable || isUnbacked && uint64(c.sealedRound) < c.budget.NextUnbackedRound || !c.admitPanel(request, reserve) {
 			return

@@ -188,3 +188,21 @@ func TestUnbackedFlagNeedsTwoScreenings(t *testing.T) {
 	}
 	require.Equal(t, []apiv1.PanelKind{apiv1.PanelKind_PANEL_KIND_SCREENING, apiv1.PanelKind_PANEL_KIND_SCREENING, apiv1.PanelKind_PANEL_KIND_FIRST_JURY}, kinds)
 }
+
+func TestJuriesOnPathFaultsUseMostOfTheBucketOldestFirst(t *testing.T) {
+	f := newRules2Fixture(t)
+	f.deliveries, f.sentinelDeliveries = 60_000_000, 60_000_000
+	var caseIDs []protocol.CaseID
+	for index := range protocol.RelayID(20) {
+		record := newSentinelRecord(100 + index)
+		record.Charge, record.HasPathFaults = apiv1.Charge_CHARGE_UNAVAILABLE, true
+		record.Samples.Hint = &apiv1.SamplingHint{IsTotal: true, IsLate: index == 0}
+		caseID, err := f.SubmitSentinelRecord(1, record)
+		require.NoError(t, err)
+		caseIDs = append(caseIDs, caseID)
+	}
+	f.advanceRounds(roundsPerEpoch/2 + 2)
+	require.Equal(t, apiv1.CaseStatus_CASE_STATUS_VOTING, f.GetCase(caseIDs[0]).Status)
+	committed, capacity := f.GetAuditBudget()
+	require.Greater(t, committed, capacity*11/16)
+}

@@ -75,7 +75,7 @@ func (c *rules2) refillBucket(billionths uint64) {
 
 // chargeFlag stops at the reserve of the lowest class, so that no number of flags can stop a panel.
 func (c *rules2) chargeFlag() {
-	c.budget.SpentBillionths += min(c.convertToBillionths(flagMessages), c.getAvailable(getReserve(classUnbacked)))
+	c.budget.SpentBillionths += min(c.convertToBillionths(flagMessages), c.getAvailable(c.getReserve(classUnbacked)))
 }
 
 func (c *rules2) settleReservation(ended *apiv1.Panel) {

@@ -262,7 +262,9 @@ func getHintedSeatMessages(waiting *apiv1.Case) uint64 {
 	if hint.IsMostlyDown && !slices.ContainsFunc(waiting.Panels, isJury) {
 		count = rules.OutageSeatMessages
 	}
-	if hint.IsLate || hint.IsAged || !hint.IsTotal {
+	if hint.IsLate && !hint.IsTotal { // A control receives each batch of a whole window too.
+		count *= 3
+	} else if hint.IsLate || hint.IsAged || !hint.IsTotal {
 		count *= 2
 	}
 	return count

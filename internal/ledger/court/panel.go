@@ -31,7 +31,8 @@ func GetVotingPeriod(record *apiv1.Case, kind apiv1.PanelKind, epochLength time.
 	switch task := GetCurrentPanel(record).GetTask(); {
 	case task == taskConnect:
 		// After a verdict on downtime one jury can outlast the excuses, because the time between juries counts for nothing.
-		if period = rules.GetDowntimeWatch(epochLength) + rules.GetExcusedRestart(epochLength); len(record.GetPriorDowntime()) > 0 {
+		period = rules.GetDowntimeWatch(epochLength) + rules.GetExcusedRestart(epochLength)
+		if len(record.GetPriorDowntime()) > 0 || LacksSurveyBudget(GetCurrentPanel(record)) {
 			period += rules.GetExcusedOutage(epochLength)
 		}
 	case task == taskConfirmRecord, task != taskSample && hasEvidence(record):
@@ -42,6 +43,12 @@ func GetVotingPeriod(record *apiv1.Case, kind apiv1.PanelKind, epochLength time.
 		period += rules.GetExcusedRestart(epochLength)
 	}
 	return max(period, minVotingPeriod)
+}
+
+// LacksSurveyBudget reports whether a jury that only connects cannot pay for its control relays. Its jurors then try them,
+// and vote downtime, only once the outage ejects. An excused outage needs no verdict, because the accused is absent and unpaid.
+func LacksSurveyBudget(panel *apiv1.Panel) bool {
+	return panel.GetTask() == taskConnect && panel.SeatMessageBudget < rules.SurveyMessages
 }
 
 func (c *Court) countRounds(period time.Duration) uint64 {
