@@ -2,11 +2,13 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/figures"
 	"github.com/streamjury/streamjury/internal/output"
+	"github.com/streamjury/streamjury/internal/rules"
 )
 
 type statusCommand struct{}
@@ -44,15 +46,18 @@ func (*statusCommand) Run(s *session) error {
 		Add("shared_outage", status.SharedOutage).
 		Add("members", describeAll(network.Members, describeMember))
 	if standing != nil {
-		record = append(record, describeStanding(standing)...)
+		record = append(record, describeStanding(standing, status.ActiveRelayCount)...)
 	}
 	return s.printRecord(record)
 }
 
-func describeStanding(standing *apiv1.NetworkStanding) output.Record {
+func describeStanding(standing *apiv1.NetworkStanding, relayCount uint32) output.Record {
 	var warning string
 	if figures.HasTooLittleTraffic(standing) {
 		warning = "too little traffic to pay for audits: a dropper may not be ejected within three epochs"
+	} else if figures.IsTooSmallForPathFaults(standing, relayCount) {
+		warning = fmt.Sprintf("below %d deliveries per epoch or %d relays, a silent or late relay is unpaid but may not be ejected within three epochs",
+			rules.MinPathFaultDeliveries, rules.MinPathFaultRelayCount)
 	}
 	return output.NewRecord("healthy_stream_count", standing.HealthyStreamCount).
 		Add("deliveries_per_epoch", standing.DeliveriesPerEpoch).

@@ -136,6 +136,10 @@ func TestNetworkStatesCoveredPayAndTooLittleTraffic(t *testing.T) {
 	require.True(t, figures.HasTooLittleTraffic(n.getStanding()))
 	n.MustSubmit(statetest.Publisher, &apiv1.ReportPublishRates{StreamIds: []uint32{2}, MessagesPerEpoch: []uint64{n.getStanding().MinAuditedDeliveriesPerEpoch}})
 	require.False(t, figures.HasTooLittleTraffic(n.getStanding()))
+	require.True(t, figures.IsTooSmallForPathFaults(n.getStanding(), 6000))
+	fullScale := &apiv1.NetworkStanding{DeliveriesPerEpoch: 180_000_000}
+	require.False(t, figures.IsTooSmallForPathFaults(fullScale, 6000))
+	require.True(t, figures.IsTooSmallForPathFaults(fullScale, 100))
 }
 
 func TestFillEpochsKeepsEpochsThatPaidNothing(t *testing.T) {

@@ -81,6 +81,11 @@ func HasTooLittleTraffic(standing *apiv1.NetworkStanding) bool {
 	return standing.GetDeliveriesPerEpoch()+standing.GetUnconfirmedDeliveriesPerEpoch() < standing.GetMinAuditedDeliveriesPerEpoch()
 }
 
+// IsTooSmallForPathFaults reports whether a whole network cannot pay in time for a jury on path faults.
+func IsTooSmallForPathFaults(standing *apiv1.NetworkStanding, relayCount uint32) bool {
+	return standing.GetDeliveriesPerEpoch()+standing.GetUnconfirmedDeliveriesPerEpoch() < rules.MinPathFaultDeliveries || relayCount < rules.MinPathFaultRelayCount
+}
+
 // GetCoveredPercent returns the share of the pay that tokens with a withholding limit cover, rounded down.
 func GetCoveredPercent(standing *apiv1.NetworkStanding) uint64 {
 	return uint64(protocol.Amount(100).Scale(standing.GetCoveredPayPerEpoch(), max(1, standing.GetPayPerEpoch())))

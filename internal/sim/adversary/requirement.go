@@ -14,6 +14,9 @@ const (
 	MaxHonestLossRate = 0.01
 	// PromiseEpochCount is the period of the ejection deadline, of a held dropper's loss and of the audit budget.
 	PromiseEpochCount = 3
+	// An ejection for path faults alone is promised from MinPathFaultDeliveries per epoch and MinPathFaultRelayCount relays.
+	MinPathFaultDeliveries = 20_000_000
+	MinPathFaultRelayCount = 600
 )
 
 // GetExcusedOutage returns the length of the one outage in PromiseEpochCount epochs that costs a relay only its pay.

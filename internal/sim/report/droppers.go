@@ -85,7 +85,7 @@ func (r *run) measureDropper(planned workload.Dropper) Dropper {
 	dropper := Dropper{
 		RelayID: outcome.ID, RelayIndex: index, Strategy: table.Strategy, Variant: table.Variant, Selection: table.Selection,
 		RecognizesRelays: table.RecognizesRelays, RecognizesAuditors: table.RecognizesAuditors,
-		Requirement: policy.GetRequirement(), Outcome: OutcomeNeverDropped,
+		Requirement: policy.GetRequirement(), Outcome: OutcomeNeverDropped, ShowsOnlyPathFaults: policy.ShowsOnlyPathFaults(),
 		PlannedDropFraction:  table.DropFraction,
 		MeasuredDropFraction: divide(counted.DroppedCount, counted.OwedCount, 0),
 		OwedPerS:             counted.AssignedPerS,
@@ -180,10 +180,12 @@ func (r *run) getDeadline(firstDropAt time.Duration) time.Duration {
 	return deadline
 }
 
-// checkDroppers holds each dropper to the requirement of its table. Only the clock can leave one unjudged.
+// checkDroppers holds each dropper to the requirement of its table. Only the clock, or a network too small for the
+// promise, can leave one unjudged.
 func (r *run) checkDroppers(report *Report, violations, unjudged, warnings findings) {
 	var overdue, undecided, broken []string
-	judgedCount := 0
+	judgedCount, deliveriesPerEpoch := 0, report.DeliveriesPerS*r.plan.GetEpochLength().Seconds()
+	isSmallNetwork := deliveriesPerEpoch < adversary.MinPathFaultDeliveries || r.plan.Scenario.Relays.Count < adversary.MinPathFaultRelayCount
 	for _, dropper := range report.Droppers {
 		name := fmt.Sprintf("dropper %d (%s)", dropper.RelayID, dropper.describeBehavior())
 		requirement, outcome, firstDropAt := dropper.Requirement, r.Ledger.Relays[dropper.RelayIndex], r.Relays[dropper.RelayIndex].FirstDropAt
@@ -201,10 +203,17 @@ func (r *run) checkDroppers(report *Report, violations, unjudged, warnings findi
 			undecided = append(undecided, fmt.Sprintf("P3: the run ends before the deadline of %s at %.0f s", name, deadline.Seconds()))
 			continue
 		}
+		isAccepted := dropper.Outcome == OutcomeHeld || dropper.Outcome == OutcomeUnpaid && requirement.AcceptsUnpaid
+		needsJury := requirement.RequiresEjection && !isAccepted && !requirement.AcceptsUnpaid || requirement.RequiresNetLoss
+		if needsJury && isSmallNetwork && dropper.ShowsOnlyPathFaults && (outcome.EjectedAt == nil || *outcome.EjectedAt > deadline) {
+			undecided = append(undecided, fmt.Sprintf("P3: %s was not ejected within 3 epochs, which for path faults needs %d deliveries per epoch and %d relays; the run has %.0f and %d",
+				name, adversary.MinPathFaultDeliveries, adversary.MinPathFaultRelayCount, deliveriesPerEpoch, r.plan.Scenario.Relays.Count))
+			requirement.RequiresEjection, requirement.RequiresNetLoss, requirement.RequiresUnpaid = false, false, true
+			dropper.Requirement = requirement
+		}
 		if requirement.RequiresEjection && isDue {
 			judgedCount++
 		}
-		isAccepted := dropper.Outcome == OutcomeHeld || dropper.Outcome == OutcomeUnpaid && requirement.AcceptsUnpaid
 		switch {
 		case !requirement.RequiresEjection || isAccepted:
 		case outcome.EjectedAt == nil:

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/sim/adversary"
 	"github.com/streamjury/streamjury/internal/sim/plan"
 	"github.com/streamjury/streamjury/internal/sim/record"
 	"github.com/streamjury/streamjury/internal/sim/workload"
@@ -196,7 +197,10 @@ func TestEachDropperIsHeldToItsRequirement(t *testing.T) {
 		{`"random", recognizes_auditors = true`, 100, 80, OutcomePaid, "whose receipts were worth 700"},
 		{`"join_and_leave"`, 100, 30, OutcomeUnpaid, "lost 0, no more than"},
 	} {
-		planted := newResult(t, `"random"`, test.table)
+		planted := newResult(t, `"random"`, test.table, "count = 10 ", "count = 1000 ")
+		for index := range planted.plan.Buckets.List {
+			planted.worker.Measurements.AddToSeries(record.SeriesDeliveries, index, adversary.MinPathFaultDeliveries)
+		}
 		planted.setLossPercent(planted.dropperIndex, test.lossPercent)
 		planted.keepDropper(test.keptPay)
 		report := planted.judge(t)
@@ -216,6 +220,19 @@ func TestOnlyServedBilledSubscribersExcuseKeptPay(t *testing.T) {
 			slices.Repeat([]int64{servedPay * record.WithholdableScale}, len(planted.plan.Buckets.List))
 		require.Len(t, planted.judge(t).Violations, violationCount)
 	}
+}
+
+func TestSmallNetworkMustStillLeavePathFaultsUnpaid(t *testing.T) {
+	judgeDropper := func(table string, keptPay int64) *Report {
+		planted := newResult(t, `"random"`, table)
+		planted.keepDropper(keptPay)
+		return planted.judge(t)
+	}
+	unpaid := judgeDropper(`"late"`, 100)
+	require.Empty(t, unpaid.Violations)
+	require.Contains(t, unpaid.Unjudged[0], "which for path faults needs")
+	require.Contains(t, judgeDropper(`"late"`, 200).Violations[0], "of pay for deliveries worth")
+	require.Contains(t, judgeDropper(`"random"`, 100).Violations[0], "was not ejected")
 }
 
 func TestForbiddenSlashAndLostAudienceAreFound(t *testing.T) {
