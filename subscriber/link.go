@@ -145,6 +145,7 @@ func (s *Subscription) handleFaultLocked(source *link, fault subscribercore.Faul
 	// When no relay serves the subscription, the likely cause is a new route, ticket key or publisher key.
 	isBackupInvalid := fault != subscribercore.FaultDisconnected && (source.relay != s.stats.PrimaryRelay || len(s.grant.listRelays()) == 1)
 	status := s.core.GetStatus()
-	isRouteStale := isRefusal && refusal.Code == apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED && status != subscribercore.StatusLive
+	isRouteStale := isRefusal && refusal.Code == apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED &&
+		(status != subscribercore.StatusLive || source.relay == s.stats.PrimaryRelay)
 	s.refreshGrantLocked(isBackupInvalid || isRouteStale || status == subscribercore.StatusUnreachable)
 }

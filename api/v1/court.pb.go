@@ -2864,8 +2864,10 @@ type RelayCourtState struct {
 	DeductedUntilMs int64 `protobuf:"varint,6,opt,name=deducted_until_ms,json=deductedUntilMs,proto3" json:"deducted_until_ms,omitempty"`
 	// The round in which the first notice would end if no round were missed.
 	NoticeEndRound uint64 `protobuf:"varint,7,opt,name=notice_end_round,json=noticeEndRound,proto3" json:"notice_end_round,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The time of the current epoch in which the relay was in maintenance and not absent.
+	MaintenanceMs int64 `protobuf:"varint,8,opt,name=maintenance_ms,json=maintenanceMs,proto3" json:"maintenance_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RelayCourtState) Reset() {
@@ -2947,13 +2949,21 @@ func (x *RelayCourtState) GetNoticeEndRound() uint64 {
 	return 0
 }
 
+func (x *RelayCourtState) GetMaintenanceMs() int64 {
+	if x != nil {
+		return x.MaintenanceMs
+	}
+	return 0
+}
+
 // EpochPay is what one relay earned in one epoch, and what has been deducted from it. The epochs that a ledger outage
 // joined share one, which has the number of the last.
 type EpochPay struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	PaidMs   int64                  `protobuf:"varint,2,opt,name=paid_ms,json=paidMs,proto3" json:"paid_ms,omitempty"`
-	UnpaidMs int64                  `protobuf:"varint,3,opt,name=unpaid_ms,json=unpaidMs,proto3" json:"unpaid_ms,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Epoch  uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	PaidMs int64                  `protobuf:"varint,2,opt,name=paid_ms,json=paidMs,proto3" json:"paid_ms,omitempty"`
+	// The unpaid time in which subscribers may have seen an outage.
+	UnpaidMs int64 `protobuf:"varint,3,opt,name=unpaid_ms,json=unpaidMs,proto3" json:"unpaid_ms,omitempty"`
 	// The part of paid_ms that verdicts found to be downtime.
 	DownMs int64 `protobuf:"varint,4,opt,name=down_ms,json=downMs,proto3" json:"down_ms,omitempty"`
 	// The last of those verdicts.
@@ -3431,7 +3441,7 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"deductions\x18\x01 \x03(\v2\x1b.streamjury.v1.PayDeductionR\n" +
 	"deductions\x12!\n" +
 	"\fdeducted_pay\x18\x02 \x01(\x04R\vdeductedPay\x12-\n" +
-	"\x12forfeited_deposits\x18\x03 \x01(\x04R\x11forfeitedDeposits\"\xde\x02\n" +
+	"\x12forfeited_deposits\x18\x03 \x01(\x04R\x11forfeitedDeposits\"\x85\x03\n" +
 	"\x0fRelayCourtState\x120\n" +
 	"\x14unserved_epoch_count\x18\x01 \x01(\x04R\x12unservedEpochCount\x12$\n" +
 	"\x0enotice_owed_ms\x18\x02 \x01(\x03R\fnoticeOwedMs\x12/\n" +
@@ -3439,7 +3449,8 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x0eunpaid_periods\x18\x04 \x03(\v2\x1d.streamjury.v1.DowntimePeriodR\runpaidPeriods\x12&\n" +
 	"\x0funpaid_since_ms\x18\x05 \x01(\x03R\runpaidSinceMs\x12*\n" +
 	"\x11deducted_until_ms\x18\x06 \x01(\x03R\x0fdeductedUntilMs\x12(\n" +
-	"\x10notice_end_round\x18\a \x01(\x04R\x0enoticeEndRound\"\xbf\x01\n" +
+	"\x10notice_end_round\x18\a \x01(\x04R\x0enoticeEndRound\x12%\n" +
+	"\x0emaintenance_ms\x18\b \x01(\x03R\rmaintenanceMs\"\xbf\x01\n" +
 	"\bEpochPay\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\apaid_ms\x18\x02 \x01(\x03R\x06paidMs\x12\x1b\n" +

@@ -729,6 +729,7 @@ func (m *RelayCourtState) CloneVT() *RelayCourtState {
 	r.UnpaidSinceMs = m.UnpaidSinceMs
 	r.DeductedUntilMs = m.DeductedUntilMs
 	r.NoticeEndRound = m.NoticeEndRound
+	r.MaintenanceMs = m.MaintenanceMs
 	if rhs := m.Epochs; rhs != nil {
 		tmpContainer := make([]*EpochPay, len(rhs))
 		for k, v := range rhs {
@@ -2039,6 +2040,9 @@ func (this *RelayCourtState) EqualVT(that *RelayCourtState) bool {
 		return false
 	}
 	if this.NoticeEndRound != that.NoticeEndRound {
+		return false
+	}
+	if this.MaintenanceMs != that.MaintenanceMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4303,6 +4307,11 @@ func (m *RelayCourtState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaintenanceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaintenanceMs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.NoticeEndRound != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NoticeEndRound))
 		i--
@@ -5446,6 +5455,9 @@ func (m *RelayCourtState) SizeVT() (n int) {
 	}
 	if m.NoticeEndRound != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NoticeEndRound))
+	}
+	if m.MaintenanceMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaintenanceMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11204,6 +11216,25 @@ func (m *RelayCourtState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NoticeEndRound |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaintenanceMs", wireType)
+			}
+			m.MaintenanceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaintenanceMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -43,13 +43,16 @@ func (s *State) updateJoinedEpochs() {
 func (s *State) settleEpochPay(r *relay) {
 	stored := r.ensureCourtState()
 	stored.Epochs = slices.DeleteFunc(stored.Epochs, func(earned *apiv1.EpochPay) bool { return !s.isDeductible(earned.Epoch) })
+	// A running relay sends its subscribers to their new route at once. The rest of its maintenance must not offset their claims.
+	unroutedMs := max(0, stored.MaintenanceMs-s.getGraceMs())
+	stored.MaintenanceMs = 0
 	joinsNextEpoch := s.awaitsServiceReports()
 	if r.findEpochPay(s.header.Epoch) == nil && (!joinsNextEpoch || !r.isTracked()) {
 		return
 	}
 	earned := s.ensureEpochPay(r)
 	earned.PaidMs += r.PaidMs
-	earned.UnpaidMs += r.UnpaidMs + s.countUnobservedMs(s.header.TimeMs-s.parameters.EpochMs, s.header.TimeMs)
+	earned.UnpaidMs += r.UnpaidMs - unroutedMs + s.countUnobservedMs(s.header.TimeMs-s.parameters.EpochMs, s.header.TimeMs)
 	if joinsNextEpoch {
 		for _, pay := range earned.Sponsors {
 			if count := len(pay.Subtotals); count == 0 || pay.Subtotals[count-1].Amount < pay.Amount {

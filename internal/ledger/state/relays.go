@@ -169,6 +169,9 @@ func (r *relay) advanceClock(timeMs int64) {
 		r.PaidMs += elapsedMs
 	case r.isTracked():
 		r.UnpaidMs += elapsedMs
+		if r.Record.Status == statusMaintenance && !r.Record.Absent && r.Court != nil {
+			r.Court.MaintenanceMs += elapsedMs
+		}
 		if r.AwaitsContact && r.Court.GetUnpaidSinceMs() == 0 {
 			r.addUnpaidPeriod(timeMs-elapsedMs, timeMs)
 		}

@@ -8,6 +8,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 )
 
@@ -98,6 +99,16 @@ func TestWithheldOutageCostsItsTimeOnce(t *testing.T) {
 		n.MustSubmit(service, n.newWithholding(1, 0, positionPay/2))
 		require.InDelta(t, positionPay/2+deductible/2, n.getKeptPay(), deductible/2, name)
 	}
+}
+
+func TestMaintenanceOffsetsOnlyAGraceOfAnEarlierOutage(t *testing.T) {
+	n := launchCourtNetwork(t)
+	n.runAudits(epochLength / 2)
+	n.setMaintenance(true)
+	n.runAudits(epochLength / 2)
+	n.MustSubmit(service, n.newWithholding(1, 0, positionPay/2))
+	gracePay := positionPay * genesis.GetPresenceGrace(n.GetParameters()).Seconds() / epochLength.Seconds()
+	require.InDelta(t, gracePay, n.getKeptPay(), deductible/2)
 }
 
 func TestInvalidReportsAreRejected(t *testing.T) {

@@ -114,7 +114,9 @@ func (w *world) claimEpochLoss(held *position, epochIndex int) {
 }
 
 func (w *world) claimLoss(held *position, claimant *subscriber) {
-	w.flushDeliveries(claimant)
+	if w.flushDeliveries(claimant); claimant.hasOutage {
+		claimant.policy.ExtendOutage(w.getTime())
+	}
 	loss, start := claimant.policy.EndEpoch(), claimant.claimedUntil
 	if claimant.claimedUntil = w.now; claimant.isBilled && claimant.signsReceipts && start >= 0 {
 		w.sendWithholdingReceipt(held, loss, int(start/w.epochLength), w.now-start)

@@ -238,7 +238,8 @@ export class Driver {
     if (cause instanceof CloseError && cause.close.code === CloseCode.TICKET_EXPIRED && this.keeper.error) this.keeper.showReserveTicket();
     // When no relay serves the subscription, the likely cause is a new route, service key or publisher key.
     const isBackupInvalid = fault !== Fault.Disconnected && (relayId !== this.primaryRelayId || this.core.relays.length === 1);
-    const isRouteStale = cause instanceof CloseError && cause.close.code === CloseCode.NOT_ASSIGNED && getCoreStatus(this.core) !== "live";
+    const isUnassigned = cause instanceof CloseError && cause.close.code === CloseCode.NOT_ASSIGNED;
+    const isRouteStale = isUnassigned && (getCoreStatus(this.core) !== "live" || relayId === this.primaryRelayId);
     this.keeper.refreshGrant(isBackupInvalid || isRouteStale || !this.core.hasOpenLink ? "urgent" : "due");
   }
 
