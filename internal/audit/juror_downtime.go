@@ -73,7 +73,7 @@ func (s *seat) paceSamples(now time.Time, hasFailed bool, epochLength time.Durat
 	w, share, failureCount := s.watch, 1.0, failuresPerEpoch
 	age := scaleDuration(epochLength, windowClasses[s.focus.sampler.index].ageEpochs)
 	if w.isIntermittent {
-		s.pausedUntil = time.UnixMilli(s.record.GetSuspectedSinceMs()).Add(rules.GetExcusedOutage(epochLength) - age)
+		s.pausedUntil = s.getNextUsefulTime(epochLength).Add(-age)
 		share = min(share, s.budget.fill*epochLength.Seconds()/rules.GetDowntimeWatch(epochLength).Seconds())
 	} else if w.failedCount <= w.servedCount {
 		failureCount *= max(1, s.budget.capacity.messages/rules.DowntimeSeatMessages) // A larger budget buys speed.
@@ -82,6 +82,18 @@ func (s *seat) paceSamples(now time.Time, hasFailed bool, epochLength time.Durat
 	if hasFailed {
 		s.voteAt = now.Add(max(0, s.pausedUntil.Sub(now)) + age + rules.GetDowntimeWatch(epochLength))
 	}
+}
+
+// getNextUsefulTime returns the time from which a failure adds to a proof of intermittent downtime. That needs one failure
+// after the excused outage, and another more than a restart later.
+func (s *seat) getNextUsefulTime(epochLength time.Duration) time.Time {
+	excusedUntil := time.UnixMilli(s.record.GetSuspectedSinceMs()).Add(rules.GetExcusedOutage(epochLength))
+	for _, observed := range s.watch.provingSampler.history {
+		if observed.failure != nil && observed.at.After(excusedUntil) {
+			return observed.at.Add(rules.GetExcusedRestart(epochLength))
+		}
+	}
+	return excusedUntil
 }
 
 // isExhausted reports whether a seat that follows downtime can learn nothing more.
