@@ -107,6 +107,9 @@ func (s *suspect) addComplaint(now time.Time, isOutage bool, epochLength time.Du
 	s.peakScore, s.suspectedAt = peak+rise, now
 	if isOutage && level == maxSearchScore {
 		s.population.suspects.addEvents(now, s.addLoss(now, freshSampler, 1, epochLength), rapidEpochs, epochLength)
+		if s.losses[freshSampler].perEpoch > convictionLoss { // The reports have outlasted a restart.
+			s.addLoss(now, agedSampler, 1, epochLength)
+		}
 	}
 }
 
@@ -145,9 +148,6 @@ func (s *suspect) addSampleScore(sample *Sample) {
 			aged.confined = max(0, aged.confined-lostShare)
 		} else { // An aged sample must be open before an intermittent loss returns.
 			clearedShare *= min(1, agedClearingRate/sample.sampler.samplesPerS/epochLength.Seconds())
-		}
-		if sample.getDowntimeLoss() > 0 { // An honest relay's downtime causes reports that reach this score too.
-			scores.confined = max(scores.confined, maxSearchScore*lostShare)
 		}
 		scores.confined = min(convictionScore+failureScore, max(0, scores.confined+lostShare-clearedShare))
 		if index == longSampler && lostShare > rules.EjectedLoss { // One long run is as significant as many skips.
