@@ -41,6 +41,7 @@ var requiredCounts = []string{
 	"fee probes",
 	"beacon key rotations",
 	"resumed subscriptions",
+	"restarts that permit no gap",
 	"panels drawn: juries",
 	"votes: samples",
 }

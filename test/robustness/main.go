@@ -25,7 +25,7 @@ const (
 )
 
 func main() {
-	base := options{probesWithholding: true}
+	base := options{hasIsolatedFaults: true}
 	flag.StringVar(&base.binary, "binary", "bin/streamjury", "the program under test")
 	flag.StringVar(&base.oldBinary, "old-binary", "out/first-release/streamjury", "the first release, from which the scenario upgrade starts")
 	flag.StringVar(&base.clockBinary, "clock-binary", "out/clock/streamjury", "the program under test, built with the overlay of command clockoverlay")

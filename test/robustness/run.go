@@ -39,8 +39,8 @@ type options struct {
 	fillerMiB              int
 	rateFactor             float64
 	progress               io.Writer
-	// probesWithholding adds six epochs, and a check that needs claims to arrive in time.
-	probesWithholding bool
+	// hasIsolatedFaults adds six epochs with one fault at a time, and a check that needs claims to arrive in time.
+	hasIsolatedFaults bool
 }
 
 // run is one network, its clients and their history.
@@ -129,8 +129,11 @@ func (r *run) executePhases(ctx context.Context) error {
 		return err
 	}
 	r.logProgress("faults ended")
-	if r.probesWithholding {
+	if r.hasIsolatedFaults {
 		if err := r.probeWithholding(ctx); err != nil {
+			return err
+		}
+		if err := r.probeCleanRestarts(ctx); err != nil {
 			return err
 		}
 	}

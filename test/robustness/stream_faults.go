@@ -97,6 +97,24 @@ func (f *streamInjector) restartPublisher(ctx context.Context, s *stream) error 
 	return f.replacePublisher(ctx, s, func() error { return f.flushPublisher(ctx, s) })
 }
 
+// probeCleanRestarts restarts every publisher while nothing else fails. Elsewhere in a run, a relay's outage excuses the
+// gap of most restarts.
+func (r *run) probeCleanRestarts(ctx context.Context) error {
+	f := &streamInjector{run: r}
+	for _, s := range r.listOpenStreams() {
+		end := r.startFault("publisher restart", s.source.StreamName)
+		err := f.restartPublisher(ctx, s)
+		end()
+		if err != nil {
+			return err
+		}
+		if err := r.waitForCurrentRun(ctx, s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (f *streamInjector) killPublisher(ctx context.Context, s *stream) error {
 	return f.replacePublisher(ctx, s, func() error {
 		f.stopProcess(s.publisher)

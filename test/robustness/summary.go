@@ -32,6 +32,7 @@ func summarizeHistory(seed uint64, h *history.History) summary {
 		"settled epochs":               len(h.ListSettlements()),
 		"panels drawn":                 len(h.ListDraws()),
 		"damaged bytes of old history": len(h.Damages),
+		"restarts that permit no gap":  h.CountGaplessRestarts(),
 		"violations":                   len(result.violations),
 	}
 	for _, fault := range h.Faults {

@@ -156,6 +156,18 @@ func checkGaps(h *History, report reportFunc) {
 	}
 }
 
+// CountGaplessRestarts returns the number of publisher restarts at which checkGaps permits no gap.
+func (h *History) CountGaplessRestarts() (count int) {
+	wasFlushed := map[string]bool{}
+	for _, run := range h.PublisherRuns {
+		if _, isComplete := h.listIntactRelays(run); isComplete && wasFlushed[run.Stream] {
+			count++
+		}
+		wasFlushed[run.Stream] = run.Flushed
+	}
+	return count
+}
+
 // listIntactRelays returns the relays that held run's stream without an outage from shortly before its handover until
 // it has started. isComplete is true when the stream had no others in that time.
 func (h *History) listIntactRelays(run *PublisherRun) (ids []uint32, isComplete bool) {
