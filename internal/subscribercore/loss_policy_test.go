@@ -57,7 +57,7 @@ func TestReportFollowsTheSameShareOfLossAtAnyRate(t *testing.T) {
 	}
 }
 
-func TestReportsAreTwoEpochsApart(t *testing.T) {
+func TestOnlyARelayFaultAfterAnOutageIsReportedWithinTwoEpochs(t *testing.T) {
 	policy := NewLossPolicy(origin, epochLength, func() float64 { return 0 })
 	policy.RecordDelivery(origin, 5)
 	require.True(t, policy.RecordLoss(origin, 2, 2, FaultSilence))

@@ -208,7 +208,7 @@ func (e *experiment) listNetworkFigures(results []*world.Result, window time.Dur
 	addFigure("sentinel records of relay faults against honest relays", "", UnitCount, newMaxTarget(0), sumValues,
 		func(result *world.Result) float64 { return float64(result.WrongRecordCount) })
 	if results = listCompleteRuns(results); len(results) == 0 {
-		return figures
+		return append(figures, Figure{Measure: "complete runs, which judge audit traffic and pay", Estimate: newExactEstimate(0), Target: newMinTarget(1)})
 	}
 	addFigure(fmt.Sprintf("audit messages, worst three epochs of %d runs", len(results)), "audit messages", UnitPercent, newMaxTarget(maxAuditShare), slices.Max, func(result *world.Result) float64 {
 		messageShare, _ := result.GetAuditShares(window)

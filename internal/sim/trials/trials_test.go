@@ -69,6 +69,11 @@ func TestTruncatedRunHasTheSameEjections(t *testing.T) {
 	require.Equal(t, delays[0], delays[1])
 }
 
+func TestTruncatedRunsAloneMissATarget(t *testing.T) {
+	report := Report{Figures: new(experiment).listNetworkFigures([]*world.Result{{IsTruncated: true}}, 0)}
+	require.Len(t, report.ListMisses(), 1)
+}
+
 func TestRunRejectsWhatItCannotDo(t *testing.T) {
 	_, err := Run(t.Context(), Config{Pattern: regexp.MustCompile("^$")})
 	require.ErrorContains(t, err, "matches no experiment")
