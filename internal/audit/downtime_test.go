@@ -38,7 +38,7 @@ func (d downtimeScript) answerAction(now time.Time, action Action, random *rand.
 	case FetchTickets:
 		return TicketsFetched{Request: action, Tickets: slices.Repeat([]Ticket{{Credential: true}}, len(action.Orders))}
 	case AttemptHandshake:
-		return HandshakeEnded{Relay: action.Relay, IsReachable: loss < 1, IsControlReachable: true}
+		return HandshakeEnded{Relay: action.Relay, IsReachable: loss < 1, IsControlReachable: len(action.Controls) > 0}
 	case SurveyRelays:
 		survey := SurveyEnded{Accused: action.Accused, AttemptCount: action.Count}
 		if d.isShared && loss == 1 {

@@ -64,6 +64,11 @@ func (j *Juror) attemptDueHandshake(now time.Time, held *seat) {
 		return
 	}
 	attempt, holders := AttemptHandshake{Relay: held.relay}, held.panel.GetSeats()
+	// A handshake without a control counts as no failure, but can still end the outage.
+	if outage := held.reachability.outage; held.reachability.needsSurvey && len(held.record.GetPriorDowntime()) == 0 &&
+		outage.failedCount >= minConclusiveCount-1 && now.Sub(outage.firstAt) < rules.GetExcusedOutage(j.config.EpochLength) {
+		holders = nil
+	}
 	for _, index := range j.config.Random.Perm(len(holders)) {
 		control := protocol.RelayID(holders[index])
 		if control != j.config.Self && control != held.relay && len(attempt.Controls) < maxControls && !slices.Contains(attempt.Controls, control) {
@@ -83,7 +88,7 @@ func (j *Juror) scheduleHandshake(now time.Time, held *seat) {
 			interval = scaleDuration(time.Second, min(interval.Seconds(), minConclusiveCount/current.samplesPerS))
 		}
 		interval = scaleDuration(interval, 0.5+j.config.Random.Float64())
-	} else if held.budget.fill == 0 && r.outage.failedCount >= minConclusiveCount && held.record.GetPreviousVerdict() != apiv1.Verdict_VERDICT_SUSPENDED {
+	} else if (r.needsSurvey || held.budget.fill == 0 && r.outage.failedCount >= minConclusiveCount) && held.record.GetPreviousVerdict() != apiv1.Verdict_VERDICT_SUSPENDED {
 		interval = 2 * getRefreshInterval(j.config.EpochLength) // That would delay the return of a suspended relay.
 	}
 	r.handshakeAt = now.Add(interval)
