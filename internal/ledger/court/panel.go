@@ -32,7 +32,9 @@ func GetVotingPeriod(record *apiv1.Case, kind apiv1.PanelKind, epochLength time.
 	case task == taskConnect:
 		// After a verdict on downtime one jury can outlast the excuses, because the time between juries counts for nothing.
 		period = rules.GetDowntimeWatch(epochLength) + rules.GetExcusedRestart(epochLength)
-		if len(record.GetPriorDowntime()) > 0 || LacksSurveyBudget(GetCurrentPanel(record)) {
+		if LacksSurveyBudget(GetCurrentPanel(record)) { // Its survey and vote follow both excuses.
+			period += rules.GetExcusedOutage(epochLength) + minVotingPeriod
+		} else if len(record.GetPriorDowntime()) > 0 {
 			period += rules.GetExcusedOutage(epochLength)
 		}
 	case task == taskConfirmRecord, task != taskSample && hasEvidence(record):
