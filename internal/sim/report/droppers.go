@@ -180,6 +180,14 @@ func (r *run) getDeadline(firstDropAt time.Duration) time.Duration {
 	return deadline
 }
 
+// isSoleRandomDropper reports whether dropper is random and nobody else dropped meanwhile. Even a pilot must eject it.
+func (r *run) isSoleRandomDropper(dropper Dropper, droppers []Dropper) bool {
+	period := r.getDroppingPeriod(dropper.RelayIndex)
+	return dropper.Strategy == scenario.StrategyRandom && !slices.ContainsFunc(droppers, func(other Dropper) bool {
+		return other.RelayIndex != dropper.RelayIndex && other.FirstDropS != nil && r.getDroppingPeriod(other.RelayIndex).GetOverlap(period) > 0
+	})
+}
+
 // checkDroppers holds each dropper to the requirement of its table. Only the clock, or a network too small for the
 // promise, can leave one unjudged.
 func (r *run) checkDroppers(report *Report, violations, unjudged, warnings findings) {
@@ -205,7 +213,8 @@ func (r *run) checkDroppers(report *Report, violations, unjudged, warnings findi
 		}
 		isAccepted := dropper.Outcome == OutcomeHeld || dropper.Outcome == OutcomeUnpaid && requirement.AcceptsUnpaid
 		needsJury := requirement.RequiresEjection && !isAccepted && !requirement.AcceptsUnpaid || requirement.RequiresNetLoss
-		if needsJury && isSmallNetwork && dropper.ShowsOnlyPathFaults && (outcome.EjectedAt == nil || *outcome.EjectedAt > deadline) {
+		if needsJury && isSmallNetwork && dropper.ShowsOnlyPathFaults && !r.isSoleRandomDropper(dropper, report.Droppers) &&
+			(outcome.EjectedAt == nil || *outcome.EjectedAt > deadline) {
 			undecided = append(undecided, fmt.Sprintf("P3: %s was not ejected within 3 epochs, which for path faults needs %d deliveries per epoch and %d relays; the run has %.0f and %d",
 				name, adversary.MinPathFaultDeliveries, adversary.MinPathFaultRelayCount, deliveriesPerEpoch, r.plan.Scenario.Relays.Count))
 			requirement.RequiresEjection, requirement.RequiresNetLoss, requirement.RequiresUnpaid = false, false, true

@@ -233,6 +233,7 @@ func TestSmallNetworkMustStillLeavePathFaultsUnpaid(t *testing.T) {
 	require.Contains(t, unpaid.Unjudged[0], "which for path faults needs")
 	require.Contains(t, judgeDropper(`"late"`, 200).Violations[0], "of pay for deliveries worth")
 	require.Contains(t, judgeDropper(`"random"`, 100).Violations[0], "was not ejected")
+	require.Contains(t, judgeDropper(`"random", variant = "all_frames", drop_fraction = 1.0`, 100).Violations[0], "was not ejected")
 }
 
 func TestForbiddenSlashAndLostAudienceAreFound(t *testing.T) {
