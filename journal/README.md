@@ -44,6 +44,7 @@ is the design on paper that preceded the code.
 | | [intermittent-downtime](intermittent-downtime.md) | One jury ejects for partial downtime |
 | | [free-accounts](free-accounts.md) | Why free accounts set the audit's weights where nobody is billed |
 | | [withholding](withholding.md) | Claims are time, and lost deliveries bound the burn |
+| | [receipt-rights](receipt-rights.md) | The issuer draws who may send receipts |
 | Ledger | [replica-recovery](replica-recovery.md) | A restarted node is admitted by a committed entry, or by all voters |
 | | [replica-log-and-batching](replica-log-and-batching.md) | One checksummed log file, batches without a timer, an election timer in the core |
 | | [beacon-key-generation](beacon-key-generation.md) | Key generation as a state machine on the Raft log |

@@ -62,3 +62,5 @@ Some droppers keep more than before:
 | Everything, where the fastest streams carry 120 messages/s (before the further changes) | 33% | 45% | Few accounts have nearly all deliveries |
 
 The last is a consequence of two promises. If those accounts lie, the relay is within its 1%, and liars may cost it only their limits.
+
+[receipt-rights.md](receipt-rights.md) has the later changes.
