@@ -120,6 +120,10 @@ func (c *rules2) requestSampling(waiting *apiv1.Case) panelRequest {
 	default:
 		request.class = classUnbacked
 	}
+	// A panel may outlast a surge. Where flags are probably false, their seats get what a jury could have had before it.
+	if c.isMostlyWatched() && len(waiting.SentinelEvidence) == 0 && !isDowntime(waiting.PreviousVerdict) {
+		request.seatMessages = min(request.seatMessages, max(leastSeatMessages, c.getSteadyCapacity()/uint64(c.parameters.JurySize)))
+	}
 	return request
 }
 

@@ -206,3 +206,14 @@ func TestJuriesOnPathFaultsUseMostOfTheBucketOldestFirst(t *testing.T) {
 	committed, capacity := f.GetAuditBudget()
 	require.Greater(t, committed, capacity*11/16)
 }
+
+func TestSurgeEnlargesNoScreeningOfAnUnbackedFlag(t *testing.T) {
+	const usual = 250_000
+	f := newRules2Fixture(t)
+	f.deliveries, f.sentinelDeliveries = usual, 30*usual
+	f.advanceRounds(roundsPerEpoch)
+	f.changeLoad(30*usual, roundsPerEpoch)
+	caseID := f.flagRelay(10, accusedID)
+	f.countRoundsToPanel(caseID)
+	require.Less(t, court.GetCurrentPanel(f.GetCase(caseID)).SeatMessageBudget, uint32(rules.ScreeningSeatMessages/2))
+}

@@ -1,6 +1,8 @@
 package court
 
 import (
+	"slices"
+
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/rules"
@@ -24,6 +26,13 @@ func (c *rules2) getCapacity() uint64 {
 	watched := budgeted.Scale(min(deliveries, c.ledger.GetSentinelDeliveriesPerEpoch()), deliveries)
 	budgeted -= watched.Scale(rules.SentinelPercent, 100)
 	return uint64(budgeted.Scale(rules.WindowEpochs*uint64(c.parameters.BudgetBasisPoints), rules.CapacitiesPerWindow*basisPointsPerUnit))
+}
+
+// getSteadyCapacity returns the capacity at the least load of the last rules.WindowEpochs.
+func (c *rules2) getSteadyCapacity() uint64 {
+	budgeted := max(1, c.getBudgetedDeliveries())
+	least := slices.Min(append(slices.Clip(c.budget.RecentDeliveries), budgeted))
+	return uint64(protocol.Amount(c.getCapacity()).Scale(least, budgeted))
 }
 
 func (c *rules2) getBudget() (committed, limit uint64) {
