@@ -23,11 +23,15 @@ func (s *State) advanceConfirmedClock(r *relay, timeMs int64) {
 	r.advanceClock(timeMs)
 }
 
-// endPaidTime pays a silent relay up to timeMs at most, and returns that end. However the ledger was interrupted, it pays
-// no more than the grace after the earliest time at which the last keepalive can have arrived.
+// getPaidSilenceEndMs returns one grace after the earliest time at which the relay's last keepalive can have arrived.
+func (s *State) getPaidSilenceEndMs(r *relay) int64 {
+	return r.HeardAtMs - s.getPresenceIntervalMs() + s.getGraceMs()
+}
+
+// endPaidTime pays a silent relay up to timeMs at most, and returns that end, which no interruption of the ledger delays.
 func (s *State) endPaidTime(r *relay, timeMs int64) (endMs int64) {
 	if s.rules.excludesUnobservedTime {
-		timeMs = min(timeMs, r.HeardAtMs-s.getPresenceIntervalMs()+s.getGraceMs())
+		timeMs = min(timeMs, s.getPaidSilenceEndMs(r))
 	}
 	r.advanceClock(timeMs)
 	// The service period of a position that it got during the silence starts with its next paid time.

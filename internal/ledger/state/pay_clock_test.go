@@ -40,3 +40,19 @@ func TestSettlementPaysNoSilenceThatAnInterruptionProlonged(t *testing.T) {
 		return network.GetRelay(1).TotalPaid < 565
 	})
 }
+
+func TestBriefLedgerOutagesWithoutKeepalivesArePaidOnAReport(t *testing.T) {
+	network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, 2), 5)
+	network.AdvanceTime(time.Minute)
+	start := network.GetTime()
+	for range 8 {
+		network.SealAndReveal(network.GetTime().Add(15 * time.Second))
+	}
+	network.MustSubmit(publisher, newServiceReport(1, start, network.GetTime()))
+	network.CreateStreams(newOrder("scores", 5, 1, 1))
+	network.SealAndReveal(network.GetTime().Add(time.Second))
+	network.AdvanceEpochs(1)
+	payment := getPayment(getLastSettlement(network), 1)
+	require.InDelta(t, 600, payment.Amount, 2)
+	require.LessOrEqual(t, payment.UnpaidMs, int64(1000))
+}

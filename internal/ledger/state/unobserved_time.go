@@ -22,11 +22,18 @@ func (s *State) getUnobservedEndMs() int64 {
 	return 0
 }
 
+// isGapUnobserved judges the time from the last seal to nowMs. A ledger that fails repeatedly seals rounds without
+// recording keepalives, so any late seal counts once the pay for the latest keepalive of all has ended.
+func (s *State) isGapUnobserved(nowMs int64) bool {
+	delayMs, latest := nowMs-s.header.TimeMs-s.parameters.RoundMs, s.presentRelays.Back()
+	return delayMs > s.getGraceMs() || delayMs > s.parameters.RoundMs && latest != nil && nowMs > s.getPaidSilenceEndMs(latest.Value.(*relay))
+}
+
 // recordUnobservedTime runs before the ledger time advances towards nowMs.
 func (s *State) recordUnobservedTime(nowMs int64) {
 	header := s.header
 	if s.getUnobservedEndMs() <= header.TimeMs {
-		if nowMs-header.TimeMs <= s.parameters.RoundMs+s.getGraceMs() || header.LaunchTimeMs == 0 || nowMs <= header.LaunchTimeMs {
+		if !s.isGapUnobserved(nowMs) || header.LaunchTimeMs == 0 || nowMs <= header.LaunchTimeMs {
 			return
 		}
 		period := &apiv1.Period{StartMs: max(header.TimeMs, header.LaunchTimeMs)}
