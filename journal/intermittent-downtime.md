@@ -43,7 +43,4 @@ refusal after 456 s and 25% silence after 569 s, with 200 s epochs.
 - An absence ended a jury without guilty votes. With juries that sample for an epoch, withheld keepalives would have erased every proof.
 - With 10 s epochs, nine juries in a row each followed a dead relay for T/2, and the time between them kept it excused.
 
-## Open
-- A jury costs the same at any size. With 3 million deliveries an epoch, `unavailable-relays.toml` paid for about one small jury in each epoch.
-- The sentinel is slow to find a relay whose few victims get few reports through.
-- A relay that failed a tenth of all keys, but by chance none of its real subscribers, was ejected. The trials count that as an honest ejection.
+[path-fault-limits.md](path-fault-limits.md) continues with the misses that remained.
