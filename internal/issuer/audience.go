@@ -114,7 +114,7 @@ func (a *audience) setPositionCount(positionCount int) {
 	}
 }
 
-// addLease counts added, whose account must exist. Past maxAccountLeases it releases the account's stalest lease: a
+// addLease counts added, whose account must exist. Past maxAccountLeases it releases the least recently renewed lease: a
 // killed subscriber releases nothing, and must not lock its account out.
 func (a *audience) addLease(subscriber identity.PublicKey, added *lease, maxAccountLeases int) {
 	a.removeLease(subscriber)

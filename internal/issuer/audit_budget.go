@@ -32,33 +32,33 @@ type auditBudget struct {
 	refillPerS float64
 }
 
-type spending struct {
+type budgetUsage struct {
 	messageCount float64
 	updatedAt    protocol.Timestamp
 }
 
 // budgetTable holds relays to the budgets that honest ones keep by themselves. It is safe for concurrent use.
 type budgetTable struct {
-	mutex     sync.Mutex
-	spendings *simplelru.LRU[budgetID, spending]
+	mutex  sync.Mutex
+	usages *simplelru.LRU[budgetID, budgetUsage]
 }
 
 func newBudgetTable() *budgetTable {
-	spendings, _ := simplelru.NewLRU[budgetID, spending](maxAuditorCount, nil) // It fails only for a size below 1.
-	return &budgetTable{spendings: spendings}
+	usages, _ := simplelru.NewLRU[budgetID, budgetUsage](maxAuditorCount, nil) // It fails only for a size below 1.
+	return &budgetTable{usages: usages}
 }
 
 // chargeTicket charges price if budget covers it and admitTicket then returns true, which it reports.
 func (t *budgetTable) chargeTicket(budget auditBudget, price float64, now protocol.Timestamp, admitTicket func() bool) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	spent, _ := t.spendings.Get(budget.budgetID)
+	spent, _ := t.usages.Get(budget.budgetID)
 	now = max(now, spent.updatedAt)
 	spent.messageCount = max(0, spent.messageCount-budget.refillPerS*now.Sub(spent.updatedAt).Seconds())
 	if spent.messageCount+price > budget.capacity || !admitTicket() {
 		return false
 	}
-	t.spendings.Add(budget.budgetID, spending{spent.messageCount + price, now})
+	t.usages.Add(budget.budgetID, budgetUsage{spent.messageCount + price, now})
 	return true
 }
 

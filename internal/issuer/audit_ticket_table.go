@@ -13,7 +13,7 @@ const (
 	// small declared capacity stops an audit. An auditor that is refused more uses their keys again; the second is for a restart.
 	guaranteedAuditTickets = 2
 	// freeTicketsPerHeldTicket is the dynamic threshold of Choudhury and Hahne: an auditor gets a ticket while this many
-	// remain free for each that it holds. Greedy auditors then end with equal shares, and leave some to a newcomer.
+	// remain free for each that it holds. Auditors without a bound of their own then get equal shares, and a new one gets some.
 	freeTicketsPerHeldTicket = 4
 )
 
