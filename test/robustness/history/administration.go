@@ -47,7 +47,7 @@ func checkRepairs(h *History, report reportFunc) {
 func checkLedgerTime(h *History, report reportFunc) {
 	// clockTolerance covers rounding, and the slew of the machine's wall clock against its monotonic clock.
 	const clockTolerance = 50 * time.Millisecond
-	maxLeaderLead := 2*min(max(h.Epoch/80, 250*time.Millisecond), 2*time.Second) + 2*time.Second
+	maxLeaderLead := 2*h.getRoundLength() + 2*time.Second
 	for _, read := range slices.Concat(h.NetworkReads, h.LocalReads) {
 		maxLead, minorityLead, leaderLead := clockTolerance, time.Duration(0), time.Duration(0)
 		for _, step := range h.ClockSteps {

@@ -10,7 +10,13 @@ import (
 )
 
 // getGrace returns the silence after which a relay is absent, and the delay of a round after which time is unobserved.
-func (h *History) getGrace() time.Duration { return 3*max(h.Epoch/60, time.Second) + 3*time.Second }
+func (h *History) getGrace() time.Duration { return 3*h.getPresenceInterval() + 3*time.Second }
+
+func (h *History) getPresenceInterval() time.Duration { return max(h.Epoch/60, time.Second) }
+
+func (h *History) getRoundLength() time.Duration {
+	return min(max(h.Epoch/80, 250*time.Millisecond), 2*time.Second)
+}
 
 func (h *History) getEpochInterval(settlement *apiv1.Settlement) Interval {
 	end := h.convertLedgerTime(settlement.GetEpochEndMs())
@@ -20,9 +26,14 @@ func (h *History) getEpochInterval(settlement *apiv1.Settlement) Interval {
 // listReportPeriods returns the periods from the start of unobserved time until publishers have had time to report
 // service for it. An epoch that ends in such a period counts as one with the next, for withholding and for held pay.
 func (h *History) listReportPeriods() (periods []Interval) {
-	var previousMs int64
+	var previousMs, keepaliveMs int64
+	graceMs, roundMs := h.getGrace().Milliseconds(), h.getRoundLength().Milliseconds()
 	for _, record := range h.Export {
-		if previousMs > 0 && record.SealTimeMs-previousMs > h.getGrace().Milliseconds() {
+		if record.HasKeepalives {
+			keepaliveMs = previousMs - h.getPresenceInterval().Milliseconds()
+		}
+		delayMs := record.SealTimeMs - previousMs - roundMs
+		if previousMs > 0 && (delayMs > graceMs || delayMs > roundMs && keepaliveMs > 0 && record.SealTimeMs > keepaliveMs+graceMs) {
 			periods = append(periods, Interval{h.convertLedgerTime(previousMs), h.convertLedgerTime(record.SealTimeMs) + h.Epoch/4 + h.getGrace()})
 		}
 		previousMs = max(previousMs, record.SealTimeMs)

@@ -151,6 +151,14 @@ var version2Changes = []struct {
 		func(h *History) { interruptLedger(h, 6_000) },
 	},
 	{"held_pay", "epoch long after unobserved time does not count", holdFivePayments, func(h *History) { interruptLedger(h, 11_499) }},
+	{
+		"held_pay", "late seal within the grace of a keepalive is observed",
+		func(h *History) {
+			holdFivePayments(h)
+			h.Export[0].SealTimeMs, h.Export[1].HasKeepalives = 6_499, true
+		},
+		func(h *History) { h.Export[0].SealTimeMs++ },
+	},
 	{"served_time", "dead relay is paid", func(h *History) { h.DeadRelayID, h.DeadRelayKilledAt = 1, 5*time.Second }, func(h *History) { h.DeadRelayKilledAt -= time.Second }},
 	{
 		"served_time", "stopped relay is paid",
