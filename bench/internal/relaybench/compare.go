@@ -34,7 +34,7 @@ type Options struct {
 	Rates         []float64     `help:"Fixed deliveries per second to run, in place of the search for the highest rate."`
 	StepTime      time.Duration `default:"3s" help:"Duration of one rate."`
 	PayloadSize   int           `default:"200" help:"Payload bytes."`
-	BatchInterval time.Duration `default:"1ms" help:"The streamjury publisher's batch interval; 0 signs each message alone."`
+	BatchInterval time.Duration `default:"1.5ms" help:"The streamjury publisher's batch interval; 0 signs each message alone."`
 	ServerCores   int           `default:"1" help:"Number of cores for the server."`
 }
 
