@@ -24,6 +24,7 @@ is the design on paper that preceded the code.
 | | [limited-tickets](limited-tickets.md) | A batch limit in every first ticket bounds what an audit ticket costs |
 | | [relay-backpressure](relay-backpressure.md) | A flag that slows the publisher, and an elastic history |
 | | [relay-admission](relay-admission.md) | A fair share of each resource |
+| | [network-cost](network-cost.md) | Raw system calls, and why whole networks miss their CPU target |
 | | [relay-shards](relay-shards.md) | One loop for each core, and the cost of verification |
 | | [browser-subscriber](browser-subscriber.md) | A port of the Go core, checked by replaying its steps |
 | Audit | [covert-sampling](covert-sampling.md) | Windows of fixed length, opened at Poisson times |

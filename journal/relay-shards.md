@@ -43,4 +43,23 @@ Waking a loop costs about as much as a write, so a stream's connections fill one
 | One core | 17, 12, 20 | 44, 33, 57 |
 | Two cores | 9, 5, 3 | 39, 38, 19 |
 
-The peak rate on several cores was not measured.
+## One hot stream
+
+`bench-peers --only relay --relay-cases hot` has 300 connections on one stream. A pass over them takes milliseconds, in which the
+loop read nothing, so a batch waited for one pass to be read and for another to be written. A pass now lets the loop read after every
+32 feeds. It keeps its turn: at the back of the queue, a large audience would wait for all other streams after each slice. Feeds
+beyond 64 a shard are now spread evenly, not in blocks of 64, which matters only on several cores.
+
+p50 / p99 in ms at fixed rates, one run each, on 12 cores of a machine with a load average of 60 to 120:
+
+| Million deliveries/s | Cores | Before | After |
+|---|---|---|---|
+| 2 | 1 | 3.9 / 10.1 | 2.6 / 6.6 |
+| 4 | 1 | 6.6 / 13.0 | 4.0 / 10.2 |
+| 8 | 1 | 57 / 150 | 39 / 59 |
+| 8 | 4 | 3.7 / 11.1 | 2.3 / 10.6 |
+| 12 | 4 | 4.7 / 14.9 | 2.4 / 10.8 |
+| 16 | 4 | 9.4 / 49 | 3.1 / 14.0 |
+| 24 | 4 | 151 / 359 | 27 / 89 |
+
+One core saturates near 8 million, and four near 24 million.

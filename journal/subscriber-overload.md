@@ -113,3 +113,28 @@ comparison includes the [head proofs](head-proofs.md).
 
 8e5e18a then removed a lock and a clock read from the subscriber's path. A second comparison gave 25.0 to 28.2 µs at 440fd80 and
 26.8 to 28.0 µs at 8e5e18a, with means of 26.9 and 27.3.
+
+## Version 2: longer batches under congestion
+Goodput fell again in version 2. At 100 messages/s a stream's batches hold one message, however late they are. A stream now seals
+every 100 ms while no relay has acknowledged a batch that is 750 ms old. One prompt relay prevents that, so no liar can cause it alone.
+
+Deliveries/s at 10 / 50 times the base load. The runs before and after ran at the same time, on a shared machine.
+
+| limit | before | after |
+|---|---|---|
+| 140 Mbit/s, 500 KB | 5,871 / 5,867; 5,661 / 6,589 | 5,980 / 7,132; 6,035 / 7,475 |
+| 140 Mbit/s, 4 MB | 7,131 / 6,437; 6,508 / 5,636; 5,879 / 5,844 | 11,069 / 13,479; 9,771 / 11,158; 9,752 / 11,216 |
+| 80 Mbit/s, 2 MB | 3,704 / 2,529; 3,938 / 3,222; 4,297 / 3,725 | 4,534 / 5,026; 3,924 / 4,194; 4,276 / 4,618 |
+| All 23 processes on one core | 12,151 / 7,945; 12,901 / 8,421 | 13,281 / 9,808; 11,658 / 7,224 |
+
+No publisher was slowed in any run: a stream blocks at 4 MiB unacknowledged, and these did not reach that in 20 s.
+
+**On one core goodput still falls by 26% to 38%.** In a profile, relays spend 65% on receiving and verifying, and subscribers about a third on
+deliveries and much of the rest on timers and dials. Three attempts changed nothing beyond the noise, in a shorter scenario whose unchanged runs gave
+6,320, 9,301 and 9,922 at 50 times. None was kept.
+
+| attempt | deliveries/s |
+|---|---|
+| Keep the long batches for 5 s after the delay ends | 4,804; 6,354 |
+| The relay's loop runs a task for every four frames before it reads again | 6,594; 7,330; with the first, 6,404 |
+| A client remembers verified frames for 60 s, not 3 | 7,700; 10,131; with the second, 8,876; 10,845 |
