@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 func TestAssignmentPaysNoSilenceThatEndsInAnAbsence(t *testing.T) {
@@ -46,6 +47,7 @@ func TestBriefLedgerOutagesWithoutKeepalivesArePaidOnAReport(t *testing.T) {
 	network.AdvanceTime(time.Minute)
 	start := network.GetTime()
 	for range 8 {
+		network.RecordPresence([]protocol.RelayID{5})
 		network.SealAndReveal(network.GetTime().Add(15 * time.Second))
 	}
 	network.MustSubmit(publisher, newServiceReport(1, start, network.GetTime()))

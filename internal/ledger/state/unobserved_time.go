@@ -23,10 +23,12 @@ func (s *State) getUnobservedEndMs() int64 {
 }
 
 // isGapUnobserved judges the time from the last seal to nowMs. A ledger that fails repeatedly seals rounds without
-// recording keepalives, so any late seal counts once the pay for the latest keepalive of all has ended.
+// recording keepalives, so any late seal counts if it would leave a present relay unpaid.
 func (s *State) isGapUnobserved(nowMs int64) bool {
-	delayMs, latest := nowMs-s.header.TimeMs-s.parameters.RoundMs, s.presentRelays.Back()
-	return delayMs > s.getGraceMs() || delayMs > s.parameters.RoundMs && latest != nil && nowMs > s.getPaidSilenceEndMs(latest.Value.(*relay))
+	delayMs := nowMs - s.header.TimeMs - s.parameters.RoundMs
+	return delayMs > s.getGraceMs() || delayMs > s.parameters.RoundMs && slices.ContainsFunc(s.relays, func(r *relay) bool {
+		return r.presence != nil && (r.AwaitsContact || nowMs > s.getPaidSilenceEndMs(r))
+	})
 }
 
 // recordUnobservedTime runs before the ledger time advances towards nowMs.
