@@ -23,8 +23,7 @@ type Record struct {
 	TopUp         *apiv1.TopUpStream
 	Events        []*apiv1.Event
 	// SealTimeMs is 0 for a record that seals no round.
-	SealTimeMs    int64
-	HasKeepalives bool
+	SealTimeMs int64
 }
 
 // GetTransactionID identifies a transaction by its signature.
@@ -78,7 +77,6 @@ func parseRecord(encoded []byte) (Record, error) {
 	err := errors.Join(proto.Unmarshal(encoded, &stored), proto.Unmarshal(stored.GetEntry(), &entry),
 		proto.Unmarshal(stored.GetOutcome(), &outcome), proto.Unmarshal(entry.GetTransaction().GetBody(), &body))
 	record := Record{Code: outcome.GetResult().GetRejectionCode(), TopUp: body.GetTopUpStream(), Events: outcome.GetEvents(), SealTimeMs: entry.GetSealRound().GetTimeMs()}
-	record.HasKeepalives = entry.GetPresence() != nil
 	if transaction := entry.GetTransaction(); transaction != nil {
 		record.TransactionID, record.SignerKey, record.IsTransfer = GetTransactionID(transaction), transaction.GetSignerKey(), body.GetTransfer() != nil
 	}

@@ -26,14 +26,16 @@ func (h *History) getEpochInterval(settlement *apiv1.Settlement) Interval {
 // listReportPeriods returns the periods from the start of unobserved time until publishers have had time to report
 // service for it. An epoch that ends in such a period counts as one with the next, for withholding and for held pay.
 func (h *History) listReportPeriods() (periods []Interval) {
-	var previousMs, keepaliveMs int64
-	graceMs, roundMs := h.getGrace().Milliseconds(), h.getRoundLength().Milliseconds()
+	var previousMs int64
+	settlements := h.ListSettlements()
 	for _, record := range h.Export {
-		if record.HasKeepalives {
-			keepaliveMs = previousMs - h.getPresenceInterval().Milliseconds()
+		delay := time.Duration(record.SealTimeMs-previousMs)*time.Millisecond - h.getRoundLength()
+		// Whether a shorter delay is unobserved depends on the relays' keepalives, so the settlements must state it.
+		isObserved := func(settlement *apiv1.Settlement) bool {
+			endMs := settlement.GetEpochEndMs()
+			return min(endMs, record.SealTimeMs)-max(endMs-h.Epoch.Milliseconds(), previousMs) > settlement.GetUnobservedMs()
 		}
-		delayMs := record.SealTimeMs - previousMs - roundMs
-		if previousMs > 0 && (delayMs > graceMs || delayMs > roundMs && keepaliveMs > 0 && record.SealTimeMs > keepaliveMs+graceMs) {
+		if previousMs > 0 && (delay > h.getGrace() || delay > h.getRoundLength() && !slices.ContainsFunc(settlements, isObserved)) {
 			periods = append(periods, Interval{h.convertLedgerTime(previousMs), h.convertLedgerTime(record.SealTimeMs) + h.Epoch/4 + h.getGrace()})
 		}
 		previousMs = max(previousMs, record.SealTimeMs)

@@ -152,12 +152,12 @@ var version2Changes = []struct {
 	},
 	{"held_pay", "epoch long after unobserved time does not count", holdFivePayments, func(h *History) { interruptLedger(h, 11_499) }},
 	{
-		"held_pay", "late seal within the grace of a keepalive is observed",
+		"held_pay", "late seal is observed",
 		func(h *History) {
 			holdFivePayments(h)
-			h.Export[0].SealTimeMs, h.Export[1].HasKeepalives = 6_499, true
+			h.Export[0].SealTimeMs, h.ListSettlements()[0].UnobservedMs, h.ListSettlements()[1].UnobservedMs = 9_000, 1_000, 1_500
 		},
-		func(h *History) { h.Export[0].SealTimeMs++ },
+		func(h *History) { h.Export[0].SealTimeMs-- },
 	},
 	{"served_time", "dead relay is paid", func(h *History) { h.DeadRelayID, h.DeadRelayKilledAt = 1, 5*time.Second }, func(h *History) { h.DeadRelayKilledAt -= time.Second }},
 	{
