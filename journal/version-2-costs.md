@@ -21,9 +21,7 @@ ledger has lost 58%.
 
 **The cause** came later than that test. In a profile of all five nodes, the archive's indexer takes 36% and Pebble's flushes and
 compactions 23%, against 13% for applying entries. Under rules 1 a transfer had no event. Now it writes five keys on every
-node: its event, and a line and new running totals for each of its two accounts. Writing each account once for each round would
-remove most of that with Zipf keys, and is untried; a statement needs totals at an exact record, so it would have to add up the last
-lines.
+node: its event, and a line and new running totals for each of its two accounts. [transfer-index.md](transfer-index.md) has the remedy.
 
 **Memory.** With 200,000 subscriptions on one machine, the simulator's subscriber processes held 170 KB for each, and its relays
 90 KB with their fault injection. A heap profile at a twentieth of that size accounts for only 27 KB, a fifth of it the grant.
