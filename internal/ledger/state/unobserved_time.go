@@ -27,7 +27,8 @@ func (s *State) getUnobservedEndMs() int64 {
 func (s *State) isGapUnobserved(nowMs int64) bool {
 	delayMs := nowMs - s.header.TimeMs - s.parameters.RoundMs
 	return delayMs > s.getGraceMs() || delayMs > s.parameters.RoundMs && slices.ContainsFunc(s.relays, func(r *relay) bool {
-		return r.presence != nil && (r.AwaitsContact || nowMs > s.getPaidSilenceEndMs(r))
+		isOverdue := s.header.TimeMs > s.getMissedKeepaliveMs(r) || nowMs-r.HeardAtMs-s.parameters.RoundMs > s.getGraceMs()
+		return r.presence != nil && (r.AwaitsContact || isOverdue && nowMs > s.getPaidSilenceEndMs(r))
 	})
 }
 
