@@ -54,10 +54,17 @@ func (s courtRules2) applyVerdict(r *relay, verdict apiv1.Verdict) {
 		}
 		return
 	}
-	if r.Record.Status == statusActive {
+	if r.Record.Status == statusActive && !s.hasJustReturned(r) {
 		s.pauseRelay(r, statusSuspended)
 	}
 	r.ResumeRound = s.header.SealedRound + s.getRestartRounds()
+}
+
+// hasJustReturned reports whether unpaid time of the relay ended so recently that the votes can precede that. If it is
+// still unreachable, the next verdict takes its pay.
+func (s courtRules2) hasJustReturned(r *relay) bool {
+	periods := r.Court.GetUnpaidPeriods()
+	return r.isPaid() && len(periods) > 0 && s.header.TimeMs-periods[len(periods)-1].EndedAtMs <= s.getGraceMs()
 }
 
 // checkMaintenance lets the owner of a relay that is down announce that, which stops further downtime from counting.

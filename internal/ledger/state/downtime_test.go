@@ -239,3 +239,21 @@ func TestVerdictDoesNotDeductTheUnpaidWaitForAKeepalive(t *testing.T) {
 		require.GreaterOrEqual(t, n.getKeptPay(), uint64(positionPay/2), "down for %s", length)
 	}
 }
+
+func TestVerdictSuspendsNoRelayThatReturnedDuringTheVote(t *testing.T) {
+	n := launchCourtNetwork(t)
+	n.stopProcess(n.accusedID)
+	var ballot *apiv1.CastVote
+	for ballot == nil {
+		require.Less(t, int(n.GetEpoch()), 3)
+		if n.AdvanceRound(); n.getOpenCase().GetStatus() == apiv1.CaseStatus_CASE_STATUS_VOTING {
+			ballot = n.auditAccused(n.getOpenCase())
+		}
+	}
+	n.endFault(n.accusedID)
+	n.AdvanceRound()
+	n.castSeats(n.getOpenCase(), 21, ballot)
+	n.AdvanceTime(10 * time.Second)
+	require.Contains(t, n.listVerdicts(), apiv1.Verdict_VERDICT_SUSPENDED)
+	n.requireStatus(relayActive)
+}
