@@ -34,16 +34,27 @@ func (l *publisherLink) checkPendingAckCount() error {
 	return nil
 }
 
-// postAck may be called on any goroutine.
+// postAck may be called on any goroutine. The link's next Ack lists the stream, whatever causes it: a separate one could
+// follow the refusal of a later frame, and appear to withdraw it.
 func (l *publisherLink) postAck(id protocol.StreamID) {
-	l.shard.Post(func() {
+	l.postedMutex.Lock()
+	l.postedAcks = append(l.postedAcks, id)
+	l.postedMutex.Unlock()
+	l.shard.Post(l.sendAck)
+}
+
+func (l *publisherLink) collectPostedAcks() {
+	l.postedMutex.Lock()
+	defer l.postedMutex.Unlock()
+	for _, id := range l.postedAcks {
 		l.pendingAcks[id] |= ackPlain
-		l.sendAck()
-	})
+	}
+	l.postedAcks = nil
 }
 
 // sendAck sends the pending acknowledgements and then the pending Pongs. They wait while the socket is blocked.
 func (l *publisherLink) sendAck() {
+	l.collectPostedAcks()
 	if len(l.pendingAcks)+len(l.pendingPongs) == 0 || l.socket.IsBlocked() {
 		return
 	}

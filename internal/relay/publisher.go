@@ -3,6 +3,7 @@ package relay
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,9 @@ type publisherLink struct {
 	unacknowledgedBytes int
 	// pendingPongs has the nonces of the unanswered Pings.
 	pendingPongs []uint64
+	// postedMutex guards postedAcks, which other goroutines have added for pendingAcks.
+	postedMutex sync.Mutex
+	postedAcks  []protocol.StreamID
 
 	// authorizedAt is the time of the last frame for a stream of key.
 	receivedAt, authorizedAt time.Time
