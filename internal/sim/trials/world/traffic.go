@@ -8,13 +8,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/streamjury/streamjury/internal/publishercore"
 	"github.com/streamjury/streamjury/internal/sim/scenario"
 	"github.com/streamjury/streamjury/internal/sim/workload"
 	"github.com/streamjury/streamjury/internal/wire"
 )
-
-// batchInterval is the publisher's default.
-const batchInterval = time.Millisecond
 
 // Traffic is every batch and heartbeat that a scenario publishes, warm-up included. It is immutable, so runs with the
 // same streams share one.
@@ -68,7 +66,7 @@ func NewTraffic(config *scenario.Scenario) *Traffic {
 }
 
 // appendFrames batches one stream's messages as the publisher does: at once when it is idle, and otherwise at
-// batchInterval, with a heartbeat after a silence and after a burst.
+// the default interval, with a heartbeat after a silence and after a burst.
 func (t *Traffic) appendFrames(seconds [][]frame, streamIndex int, heartbeatInterval time.Duration) {
 	appendFrame := func(at time.Duration, messageCount int32) {
 		if second := int(at / time.Second); second < len(seconds) {
@@ -100,7 +98,7 @@ func (t *Traffic) appendFrames(seconds [][]frame, streamIndex int, heartbeatInte
 				if burstLength++; at-batchAt > wire.BurstInterval {
 					burstLength = 1
 				}
-				batchAt = max(at, batchAt+batchInterval)
+				batchAt = max(at, batchAt+publishercore.DefaultBatchInterval)
 			}
 			pendingCount++
 		}
