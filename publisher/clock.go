@@ -66,9 +66,9 @@ func (c *relayClocks) getMedian() (now time.Time, isKnown bool) {
 	return c.median.Time().Add(time.Since(c.origin)), true
 }
 
-// getCorroboratedTime returns the relays' median or, with too few for that, a relay's time that another relay or
+// corroborateTime returns the relays' median or, with too few for that, a relay's time that another relay or
 // hostTime confirms.
-func (c *relayClocks) getCorroboratedTime(hostTime time.Time) (now time.Time, isKnown bool) {
+func (c *relayClocks) corroborateTime(hostTime time.Time) (now time.Time, isKnown bool) {
 	if now, isKnown = c.getMedian(); isKnown {
 		return now, true
 	}
@@ -90,7 +90,7 @@ func (c *relayClocks) getCorroboratedTime(hostTime time.Time) (now time.Time, is
 
 func (p *Publisher) isTimeCorroborated() bool {
 	now, isSynchronized := p.view.GetNetworkTime()
-	_, isKnown := p.relayClocks.getCorroboratedTime(now)
+	_, isKnown := p.relayClocks.corroborateTime(now)
 	return isSynchronized || isKnown || p.view.IsConnected()
 }
 
@@ -101,7 +101,7 @@ func (p *Publisher) getNetworkTime() time.Time {
 	if isSynchronized {
 		return now
 	}
-	if relayTime, isKnown := p.relayClocks.getCorroboratedTime(now); isKnown {
+	if relayTime, isKnown := p.relayClocks.corroborateTime(now); isKnown {
 		now = relayTime
 	}
 	switch earliest := p.getCachedTime(); {

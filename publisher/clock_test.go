@@ -29,7 +29,7 @@ func TestTimeWithoutTheLedgerNeedsTwoAgreeingClocks(t *testing.T) {
 			clocks.recordTime(protocol.RelayID(index+1), protocol.NewTimestamp(time.Now().Add(relayError)))
 		}
 		for _, hostStep := range []time.Duration{0, 7 * day} {
-			now, isKnown := clocks.getCorroboratedTime(time.Now().Add(test.hostError + hostStep))
+			now, isKnown := clocks.corroborateTime(time.Now().Add(test.hostError + hostStep))
 			require.Equal(t, test.isKnown, isKnown, name)
 			if isKnown {
 				require.WithinDuration(t, time.Now(), now, time.Hour, name)

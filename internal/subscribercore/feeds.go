@@ -87,9 +87,9 @@ func (s *Subscription) needsLiveBackup(isPrimaryResponsive bool) bool {
 		if backup := s.findLiveBackup(); backup != nil {
 			return primary.isFailing() || backup.link.isCurrent || primary.sampledDelay > backup.link.sampledDelay+lateDelayFactor*s.route.Deadline
 		}
-		return primary.isFailing() && s.hasReached(feeds.lateRetryAt)
+		return primary.isFailing() && s.pollDeadline(feeds.lateRetryAt)
 	default:
-		return feeds.primaryFault != FaultNone || !s.hasReached(feeds.liveUntil)
+		return feeds.primaryFault != FaultNone || !s.pollDeadline(feeds.liveUntil)
 	}
 }
 
@@ -121,7 +121,7 @@ func (s *Subscription) redialUnresponsivePrimary() {
 		s.feeds.hasRedialedPrimary = findOpenRelay(s.relays) != nil
 	case len(s.loss.pending) == 0:
 	case link != nil && !link.isAwaitingResponse():
-		if arrivedAt := s.loss.pending[0].arrivedAt; primary.heardAt.Before(arrivedAt) && s.hasReached(arrivedAt.Add(link.responseTimeout)) {
+		if arrivedAt := s.loss.pending[0].arrivedAt; primary.heardAt.Before(arrivedAt) && s.pollDeadline(arrivedAt.Add(link.responseTimeout)) {
 			link.startPing(s.now)
 			s.emitAction(Action{Kind: ActionPing, Relay: primary.id})
 		}
@@ -183,7 +183,7 @@ func (s *Subscription) rotateFailingBackup() {
 	}
 	// A second late feed only adds load to a path that may be congested.
 	isRedundant := backup.link.fault == FaultLate && feeds.primaryFault == FaultLate && !s.config.HasLiveBackup
-	if isRedundant || len(s.relays) > 2 && s.hasReached(feeds.backupFailingSince.Add(delay)) {
+	if isRedundant || len(s.relays) > 2 && s.pollDeadline(feeds.backupFailingSince.Add(delay)) {
 		feeds.backupFailingSince = time.Time{}
 		s.relays = append(removeRelay(s.relays, backup), backup)
 		s.retireBackup(backup)

@@ -140,7 +140,7 @@ func (s *Subscription) recordLoss(lostAt time.Time, after, first, last protocol.
 
 // settleLoss counts the pending batches that are overdue, and closes the record of an epoch that has ended.
 func (s *Subscription) settleLoss() {
-	for loss := &s.loss; len(loss.pending) > 0 && s.hasReached(loss.pending[0].dueAt); {
+	for loss := &s.loss; len(loss.pending) > 0 && s.pollDeadline(loss.pending[0].dueAt); {
 		overdue := loss.pending[0]
 		loss.pending = loss.pending[1:]
 		// A dial that waits for the subscriber's own host is no failure of the primary.
@@ -148,7 +148,7 @@ func (s *Subscription) settleLoss() {
 			s.recordLoss(overdue.lateAt, overdue.after, overdue.first, overdue.last, loss.lastFault)
 		}
 	}
-	for epoch, end := s.getClaimEpoch(); epoch > 0 && s.hasReached(end); epoch, end = s.getClaimEpoch() {
+	for epoch, end := s.getClaimEpoch(); epoch > 0 && s.pollDeadline(end); epoch, end = s.getClaimEpoch() {
 		s.emitClaim()
 	}
 }

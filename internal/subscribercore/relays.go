@@ -108,7 +108,7 @@ func removeRelay(relays []*relayState, removed *relayState) []*relayState {
 // ensureLink dials relay in mode unless it has a link. It returns false while the relay may not be dialed.
 func (s *Subscription) ensureLink(relay *relayState, mode Mode) bool {
 	if relay.link == nil {
-		if !s.hasReached(relay.redialAt) || relay != s.relays[0] && !s.reserveBackupLink(mode) {
+		if !s.pollDeadline(relay.redialAt) || relay != s.relays[0] && !s.reserveBackupLink(mode) {
 			return false
 		}
 		if s.now.Sub(relay.neededAt) > rules.WindowEpochs*s.route.EpochLength {
@@ -145,9 +145,9 @@ func (s *Subscription) reserveBackupLink(mode Mode) bool {
 // isOverdue reports whether the link has taken unusually long to answer.
 func (s *Subscription) isOverdue(link *Link, waitingSince time.Time) bool {
 	if link.isQueued {
-		return s.hasReached(waitingSince.Add(link.config.ConnectTimeout / 2))
+		return s.pollDeadline(waitingSince.Add(link.config.ConnectTimeout / 2))
 	}
-	return s.hasReached(waitingSince.Add(link.responseTimeout))
+	return s.pollDeadline(waitingSince.Add(link.responseTimeout))
 }
 
 func (s *Subscription) closeLink(relay *relayState) {
@@ -186,7 +186,7 @@ func (s *Subscription) closeIdleBackups() {
 			continue
 		}
 		cleanPeriod := getBackoff(wire.GetHeartbeatInterval(s.route.EpochLength), relay.idleCloseCount, s.route.EpochLength)
-		if s.hasReached(relay.neededAt.Add(cleanPeriod)) {
+		if s.pollDeadline(relay.neededAt.Add(cleanPeriod)) {
 			relay.idleCloseCount++
 			relay.failureCount = 0
 			s.closeLink(relay)

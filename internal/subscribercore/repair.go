@@ -108,7 +108,7 @@ func (s *Subscription) expireRepairs() {
 	isExpired := func(relay *relayState) bool {
 		repair := &relay.repair
 		return len(repair.requests) > 0 && !relay.link.isQueued && (relay.isOpen() || relay != s.relays[0]) &&
-			s.hasReached(repair.requests[0].sentAt.Add(repairTimeout)) && s.hasReached(repair.readyAt.Add(repairTimeout))
+			s.pollDeadline(repair.requests[0].sentAt.Add(repairTimeout)) && s.pollDeadline(repair.readyAt.Add(repairTimeout))
 	}
 	for index := slices.IndexFunc(s.listActiveRelays(), isExpired); index >= 0; index = slices.IndexFunc(s.listActiveRelays(), isExpired) {
 		s.failLink(s.relays[index])
@@ -138,10 +138,10 @@ func (s *Subscription) requestRepairs(relay *relayState) bool {
 	repair := &relay.repair
 	if repair.failedUntil <= s.GetHead() {
 		repair.clearFailure()
-	} else if !repair.isConfirming && len(repair.requests) == 0 && s.heardAt.After(repair.failedAt) && s.hasReached(repair.confirmAt) {
+	} else if !repair.isConfirming && len(repair.requests) == 0 && s.heardAt.After(repair.failedAt) && s.pollDeadline(repair.confirmAt) {
 		repair.isConfirming, repair.retryAt, relay.redialAt = true, s.now, s.now
 	}
-	if !s.hasReached(repair.retryAt) || !s.ensureLink(relay, Mode{Start: StartRepairOnly}) {
+	if !s.pollDeadline(repair.retryAt) || !s.ensureLink(relay, Mode{Start: StartRepairOnly}) {
 		return false
 	}
 	for after, until := range s.order.listMissing(repair.requestedUntil) {

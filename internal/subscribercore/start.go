@@ -49,7 +49,7 @@ func (s *Subscription) maintainStart() {
 			openCount++
 		}
 	}
-	if openCount >= min(2, len(s.relays)) || s.hasReached(s.start.firstAckAt.Add(secondAckTimeout)) {
+	if openCount >= min(2, len(s.relays)) || s.pollDeadline(s.start.firstAckAt.Add(secondAckTimeout)) {
 		s.startAtBestProof()
 	}
 }

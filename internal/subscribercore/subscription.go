@@ -118,8 +118,8 @@ func (s *Subscription) reconcile() {
 	s.maintainDrain()
 }
 
-// hasReached reports whether dueAt has come. If not, it schedules a tick for that time.
-func (s *Subscription) hasReached(dueAt time.Time) bool {
+// pollDeadline reports whether dueAt has come. If not, it schedules a tick for that time.
+func (s *Subscription) pollDeadline(dueAt time.Time) bool {
 	if s.now.Before(dueAt) {
 		s.wakeAt = GetEarliest(s.wakeAt, dueAt)
 		return false
@@ -193,7 +193,7 @@ func (s *Subscription) maintainDrain() {
 	finalHead := max(s.order.knownHead, s.order.latest.GetHead().Sequence)
 	mayHaveMore := slices.ContainsFunc(s.relays, func(relay *relayState) bool { return relay.failureCount == 0 || relay.isOpen() })
 	isComplete := s.hasFinalHead && !mayHaveMore && s.GetHead() >= finalHead
-	if !isComplete && !s.hasReached(s.drainingSince.Add(drainTimeout)) {
+	if !isComplete && !s.pollDeadline(s.drainingSince.Add(drainTimeout)) {
 		return
 	}
 	if s.start.isFixed {

@@ -68,9 +68,9 @@ function needsLiveBackup(core: Core, isPrimaryResponsive: boolean): boolean {
   if (core.config.hasLiveBackup || !isPrimaryResponsive || core.start.needsSecondAck) return true;
   if (core.order.latest.hasReplacedKey) return true; // The primary may hide the run of the current key.
   const primary = core.primary.link;
-  if (primary?.fault !== Fault.Late) return core.feeds.primaryFault !== Fault.None || !core.hasReached(core.feeds.liveUntil);
+  if (primary?.fault !== Fault.Late) return core.feeds.primaryFault !== Fault.None || !core.pollDeadline(core.feeds.liveUntil);
   const backup = findLiveBackup(core)?.link;
-  if (!backup) return primary.isFailing && core.hasReached(core.feeds.lateRetryAt);
+  if (!backup) return primary.isFailing && core.pollDeadline(core.feeds.lateRetryAt);
   return primary.isFailing || backup.isOnTime || primary.sampledDelay > backup.sampledDelay + lateDelayFactor * core.timing.deadline;
 }
 
@@ -146,7 +146,7 @@ function rotateFailingBackup(core: Core): void {
   const delay = isLate ? getLateDelay(core) : getBackoff(firstRotationDelay, feeds.rotationCount, maxDelay);
   // A second late feed only adds load to a path that may be congested.
   const isRedundant = isLate && feeds.primaryFault === Fault.Late && !core.config.hasLiveBackup;
-  if (isRedundant || (relays.length > 2 && core.hasReached(feeds.backupFailingSince + delay))) {
+  if (isRedundant || (relays.length > 2 && core.pollDeadline(feeds.backupFailingSince + delay))) {
     feeds.backupFailingSince = undefined;
     demoteBackup(core, backup);
     retireBackup(core, backup);

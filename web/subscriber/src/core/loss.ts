@@ -133,11 +133,11 @@ function recordLoss(core: Core, lostAt: Time, header: Header, fault: Fault): voi
 /** Counts the pending batches that are overdue, and closes the record of an epoch that has ended. */
 export function settleLoss(core: Core): void {
   const { loss } = core;
-  while (loss.pending[0] && core.hasReached(loss.pending[0].dueAt)) {
+  while (loss.pending[0] && core.pollDeadline(loss.pending[0].dueAt)) {
     const { lateAt, header } = loss.pending.shift()!;
     recordLoss(core, lateAt, header, loss.lastFault);
   }
-  for (let claimed = getClaimEpoch(core); claimed && core.hasReached(claimed.end); claimed = getClaimEpoch(core)) emitClaim(core);
+  for (let claimed = getClaimEpoch(core); claimed && core.pollDeadline(claimed.end); claimed = getClaimEpoch(core)) emitClaim(core);
 }
 
 /** Returns the epoch that the next Claim belongs to, or undefined before the network's launch. */

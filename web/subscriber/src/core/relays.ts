@@ -65,7 +65,7 @@ export function setRoute(core: Core, route: Route): void {
 /** Dials relay in mode unless it has a link. Returns false while the relay may not be dialed. */
 export function ensureLink(core: Core, relay: RelayState, mode: Mode): relay is LinkedRelay {
   if (!relay.link) {
-    if (!core.hasReached(relay.redialAt) || (relay !== core.primary && !reserveBackupLink(core, mode))) return false;
+    if (!core.pollDeadline(relay.redialAt) || (relay !== core.primary && !reserveBackupLink(core, mode))) return false;
     if (core.now - relay.neededAt > windowEpochs * core.timing.epochLength) relay.idleCloseCount = 0;
     const timeout = defaultConnectTimeout * Math.min(1 + Math.trunc(relay.failureCount / 2), maxTimeoutFactor);
     relay.link = new Link(core.now, core.timing, mode, timeout);
@@ -88,7 +88,7 @@ function reserveBackupLink(core: Core, mode: Mode): boolean {
 
 /** Reports whether link has taken unusually long to answer. */
 export function isOverdue(core: Core, link: Link, waitingSince: Time): boolean {
-  return core.hasReached(waitingSince + link.responseTimeout);
+  return core.pollDeadline(waitingSince + link.responseTimeout);
 }
 
 export function closeLink(core: Core, relay: RelayState): void {
@@ -123,7 +123,7 @@ export function failLink(core: Core, relay: LinkedRelay): void {
 export function closeIdleBackups(core: Core): void {
   const { epochLength } = core.timing;
   for (const relay of core.backups) {
-    if (relay.link && core.hasReached(relay.neededAt + getBackoff(getHeartbeatInterval(epochLength), relay.idleCloseCount, epochLength))) {
+    if (relay.link && core.pollDeadline(relay.neededAt + getBackoff(getHeartbeatInterval(epochLength), relay.idleCloseCount, epochLength))) {
       relay.idleCloseCount++;
       relay.failureCount = 0;
       closeLink(core, relay);

@@ -110,7 +110,7 @@ export function expireRepairs(core: Core): void {
   for (const relay of core.relays.filter((candidate) => candidate.hasLink())) {
     const [oldest] = relay.repair.requests;
     if (!oldest || (!relay.isOpen && relay === core.primary)) continue;
-    if (core.hasReached(oldest.sentAt + repairTimeout) && core.hasReached(relay.repair.readyAt + repairTimeout)) failLink(core, relay);
+    if (core.pollDeadline(oldest.sentAt + repairTimeout) && core.pollDeadline(relay.repair.readyAt + repairTimeout)) failLink(core, relay);
   }
 }
 
@@ -128,11 +128,11 @@ function requestRepairs(core: Core, relay: RelayState): boolean {
   const { repair } = relay;
   if (repair.failedUntil <= core.head) {
     repair.clearFailure();
-  } else if (!repair.isConfirming && repair.requests.length === 0 && core.heardAt > repair.failedAt && core.hasReached(repair.confirmAt)) {
+  } else if (!repair.isConfirming && repair.requests.length === 0 && core.heardAt > repair.failedAt && core.pollDeadline(repair.confirmAt)) {
     repair.isConfirming = true;
     repair.retryAt = relay.redialAt = core.now;
   }
-  if (!core.hasReached(repair.retryAt) || !ensureLink(core, relay, { start: Start.REPAIR_ONLY })) return false;
+  if (!core.pollDeadline(repair.retryAt) || !ensureLink(core, relay, { start: Start.REPAIR_ONLY })) return false;
   for (const { after, until } of core.order.listMissing(repair.requestedUntil)) {
     if (repair.requests.length === maxPendingRepairs) break;
     if (repair.requests.length === 0) repair.restartTimers(core.now);

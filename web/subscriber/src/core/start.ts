@@ -42,7 +42,7 @@ export function considerStart(core: Core, link: Link, event: LinkEvent): void {
 export function maintainStart(core: Core): void {
   if (!core.start.needsSecondAck) return;
   const openCount = core.relays.filter((relay) => relay.isOpen).length;
-  if (openCount >= Math.min(2, core.relays.length) || core.hasReached(core.start.firstAckAt + secondAckTimeout)) startAtBestProof(core);
+  if (openCount >= Math.min(2, core.relays.length) || core.pollDeadline(core.start.firstAckAt + secondAckTimeout)) startAtBestProof(core);
 }
 
 function startAtBestProof(core: Core): void {

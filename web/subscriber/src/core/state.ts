@@ -68,7 +68,7 @@ export class Core {
   }
 
   /** Reports whether dueAt has come. If not, it schedules a tick for that time. */
-  hasReached(dueAt: Time): boolean {
+  pollDeadline(dueAt: Time): boolean {
     if (this.now < dueAt) this.wakeAt = Math.min(this.wakeAt, dueAt);
     return this.now >= dueAt;
   }

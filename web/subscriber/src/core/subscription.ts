@@ -106,7 +106,7 @@ function maintainDrain(core: Core): void {
   const finalHead = getHigher(core.order.knownHead, getHead(core.order.latest).sequence);
   const mayHaveMore = core.relays.some((relay) => relay.failureCount === 0 || relay.isOpen);
   const isComplete = core.hasFinalHead && !mayHaveMore && core.head >= finalHead;
-  if (!isComplete && !core.hasReached(core.drainingSince + drainTimeout)) return;
+  if (!isComplete && !core.pollDeadline(core.drainingSince + drainTimeout)) return;
   if (core.start.isFixed) {
     skipMissing(core, finalHead);
     if (!core.hasFinalHead) core.emitAction({ kind: ActionKind.Gap, after: core.head, until: maxSequence, isUncertain: true });
