@@ -25,6 +25,7 @@ is the design on paper that preceded the code.
 | | [relay-backpressure](relay-backpressure.md) | A flag that slows the publisher, and an elastic history |
 | | [relay-admission](relay-admission.md) | A fair share of each resource |
 | | [network-cost](network-cost.md) | Raw system calls, and why whole networks miss their CPU target |
+| | [client-cost](client-cost.md) | Shared batch rounds and less memory in the client libraries, and a rejected poller |
 | | [relay-shards](relay-shards.md) | One loop for each core, and the cost of verification |
 | | [browser-subscriber](browser-subscriber.md) | A port of the Go core, checked by replaying its steps |
 | Audit | [covert-sampling](covert-sampling.md) | Windows of fixed length, opened at Poisson times |
@@ -43,7 +44,9 @@ is the design on paper that preceded the code.
 | | [audit-budget](audit-budget.md) | One kind of token bucket for every audit budget; supersedes panel-budget |
 | | [peer-checks](peer-checks.md) | Peers' short checks, and the delay without a sentinel |
 | | [intermittent-downtime](intermittent-downtime.md) | One jury ejects for partial downtime |
-| | [free-accounts](free-accounts.md) | Why free accounts set the audit's weights where nobody is billed |
+| | [path-fault-limits](path-fault-limits.md) | What limits ejections for path faults |
+| | [sentinel-scores](sentinel-scores.md) | Where the sentinel spends its samples |
+| | [free-accounts](free-accounts.md) | Caps on the accounts that set the audit's weights, and what no cap prevents |
 | | [withholding](withholding.md) | Claims are time, and lost deliveries bound the burn |
 | | [receipt-rights](receipt-rights.md) | The issuer draws who may send receipts |
 | Ledger | [replica-recovery](replica-recovery.md) | A restarted node is admitted by a committed entry, or by all voters |
@@ -59,6 +62,8 @@ is the design on paper that preceded the code.
 | | [ledger-throughput](ledger-throughput.md) | Small client batches, so that verification, replication and apply overlap |
 | | [ledger-watch](ledger-watch.md) | Version stamps instead of queues |
 | | [verifier-speed](verifier-speed.md) | Signature checks in parallel with a serial replay |
+| | [replay-speed](replay-speed.md) | Why a replay under rules 2 waits for memory |
+| | [transfer-index](transfer-index.md) | Transfers are indexed by reference, once a round |
 | | [one-history](one-history.md) | Lineages, claims and introductions |
 | | [history-agreement](history-agreement.md) | Signatures, reported roots and client marks |
 | | [history-scrub](history-scrub.md) | Repairing frames from peers |
