@@ -37,3 +37,19 @@ files once those differ from it.
   row, so the list has the verdict's sentence instead.
 - The full-scale benchmark failed twice with three ledger nodes: 6,000 relay clients and their servers in one process
   exceeded 20,000 open files. With one node the slowest median was the overview's 274 ms, and the slowest load 665 ms.
+
+## Page loads
+
+The highest median and maximum of 5 loads in each section, by the [benchmark's method](../docs/benchmarks.md).
+
+| Section | 60 relays, 120 streams, ms | Full, ms |
+|---|---|---|
+| Overview | 116 / 211 | 274 / 350 |
+| Streams | 120 / 196 | 184 / 665 |
+| Relays | 105 / 145 | 157 / 566 |
+| Quality | 100 / 140 | 101 / 197 |
+| Cases | 83 / 92 | 67 / 385 |
+| Settlements | 81 / 102 | 95 / 526 |
+| Sponsors | 75 / 118 | 111 / 499 |
+| Ledger | 64 / 74 | 60 / 149 |
+| Search | 101 / 114 | 121 / 446 |

@@ -144,3 +144,119 @@ CPU cost is unchanged: the ratio of medians is 1.003, inside the baseline's rang
 | `failover` | 9777e14 | No message lost; p99 stall 44 ms after a kill (303 subscriptions), 2,359 ms after a freeze (313) |
 | `ledger-faults` | before 65909b7 | 10 of 10 epochs settled, in at most 268 ms, with 70 ms between sites |
 | `ledger-outage` | before 65909b7 | Ledger down for 62 s (3 epochs); all 1,510,069 owed messages received; 7 of 7 epochs settled once |
+
+The remaining figures are from one 32-core AMD EPYC VM over loopback, either idle or shared with other work. Semicolons separate
+runs, and "full" is 6,000 relays and 40,000 streams.
+
+## Replication alone
+
+`GOMAXPROCS=8 go test ./internal/ledger/replica -run '^$' -bench Propose -benchtime 0.7s`, idle, median (range) of 6 runs.
+Five replicas and the writers share one process and one disk, with TLS, 200 B commands, no signatures and an empty state machine.
+
+| Writers | Commands/s | p50, ms | p99, ms |
+|---|---|---|---|
+| 1 | 1,179 (1,134 to 1,416) | 0.8 | 1.4 |
+| 1,000 | 201,000 (178,000 to 220,000) | 4.6 | 12 |
+| 10,000 | 455,000 (423,000 to 497,000) | 18 | 67 |
+
+## Settlement
+
+`go -C bench build -o ../bin/ ./cmd/... && bin/bench-settlement --epoch 10s` at 79a666e, idle. Five node processes of
+2 cores each hold 40,000 streams and no open case; 6,000 relays watch, each on its own TLS connection. The verifier checks
+the payouts. A node uses 0.5 core, with keepalives every second, and 300 to 355 MiB.
+
+| Leader at the epoch's close | Until acknowledged, ms | Target, ms | Until the last relay sees it, at most, ms |
+|---|---|---|---|
+| Healthy | 175; 250; 149 | 1,000 | 152 |
+| Killed | 485; 679 | 3,000 | 607 |
+| Frozen | 1,242 | 3,000 | 3,022 |
+
+"Acknowledged" is a linearizable `GetSettlement`. A relay that watches a frozen node waits for its heartbeat timeout,
+which is 11 s with 600 s epochs.
+
+- **Ten times the size** (`--relays 60000 --streams 400000 --watchers 6000 --epoch 8s --faults none,none,none`): acknowledged
+  in 680; 476; 428 ms, with 1.0 to 1.2 GiB a node. 54,000 relays were absent and unpaid. The run was stopped after 110 s,
+  during the sponsor's first watch update of 400,000 routes, so its export was not verified.
+- **Growing history** (`--epoch 2s --snapshot 1000000` at 2583a8b, shared): the largest node used 359, 386, 363 and 373 MiB at
+  epochs 15, 30, 45 and 60. All 60 settlements were acknowledged in 103 to 342 ms.
+
+With 70 ms between all sites and an empty ledger: `go test ./test/failover -run '^$' -bench . -benchtime 10x`, shared
+(load 80), five nodes in one process, 10 runs each. The time ends at a follower's linearizable read.
+
+| Leader, 5 ms before the close | Median, s | Maximum, s |
+|---|---|---|
+| Healthy | 0.14 | 0.15 |
+| Stopped (connections close) | 0.56 | 0.61 |
+| Silent (freeze, power loss) | 1.57 | 1.59 |
+
+## State machine, beacon and history
+
+`go test ./internal/ledger/state -run '^$' -bench . -benchtime 500ms -cpu 2`, shared (load 75), one run. An earlier run at
+load 7 settled in 22.5 and 345 ms.
+
+| Operation | 6,000 relays, 40,000 streams | Ten times that |
+|---|---|---|
+| Settle an epoch | 21 ms | 238 ms |
+| Seal and reveal an ordinary round | 11 µs | 43 µs |
+| Presence report that names every relay | 63 µs | 3.6 ms |
+| Apply a transfer, without its signature check | 1.2 µs | 0.9 µs |
+| Assign every stream in one round (worst case) | 349 ms | 7.3 s |
+| Lowest relay load over the mean, after that | 0.91 | 0.87 |
+| Snapshot and hash | 22 ms | 177 ms |
+| Restore, with the invariant check | 161 ms | 1.9 s |
+| Snapshot size, heap | 5.7 MiB, 33 MiB | 60 MiB, 325 MiB |
+
+The presence report and the assignment grow faster than linearly.
+
+`go test ./internal/beacon ./internal/ledger/historystore -run '^$' -bench . -benchtime 300ms`, shared, one run, 5 members:
+
+| Operation | Time |
+|---|---|
+| Key generation, CPU of all members | 77 ms |
+| Sign a share | 0.37 ms |
+| Combine and verify | 3.4 ms |
+| Verify one round; each in a batch of 128 | 2.2 ms; 0.48 ms |
+| Append a 256 B record | 0.87 µs |
+
+## API
+
+From the `bench-settlement` run above, full, 5 calls each.
+
+| Call | Median / maximum, ms |
+|---|---|
+| `Submit` | 1.8 / 2.2 |
+| `GetNetwork`, `GetRelay`, `GetStream`, `GetAuditTarget` | at most 1.1 |
+| `ListRelays`, a page of 2,000 | 5.5 / 10 |
+| `ListStreams`, filtered | 20 / 49 |
+| `ListStreams`, all 20 pages | 122 / 329 |
+| `Search` | 18 / 30 |
+| `GetSettlement` with charges | 44 / 54 |
+| `ListEarnings` | 1.8 / 2.4 |
+| `ListStatementLines` | 5.3 / 6.5 |
+| `GetInclusionProof` | 1.3 / 2.0 |
+| First watch update of a relay | 2.2 / 3.4 |
+| First watch update of a sponsor of 40,000 streams | 236 / 278 |
+| `Backup` | 149 / 221 |
+
+`Export` waits for the next round and grows with the history. So does `Backup`: 821 / 1,003 ms after 60 epochs (shared).
+
+## Cases under a flag storm
+
+`GOMAXPROCS=5 go test ./internal/dashboard -run '^$' -bench FlagStorm -benchtime 20x` at 6e72b87, shared (load 140). Three nodes,
+6,000 relays, 40,000 streams and 5,894 open cases, without votes. Pages are fetched over HTTP, without a browser.
+
+| Call or page | Mean / worst of 20, ms |
+|---|---|
+| `ListCases`, 500 cases; of one relay | 7 / 13; 3 / 6 |
+| `GetCase` | 3 / 18 |
+| Overview | 54 / 85 |
+| Cases; case | 8 / 13; 3 / 8 |
+| Relay | 7 / 18 |
+
+## Cost of the test tools
+
+| Command | Cost, shared |
+|---|---|
+| `make ledger-seeds` (virtual time) | About 0.35 CPU-seconds a seed |
+| `make robustness` | About 3.5 minutes on 9 cores |
+| `go test -bench FullPlan ./internal/sim/plan` | 63 ms and 23 MB for each process to plan a full-scale run |
