@@ -38,6 +38,9 @@ With the liars spread over all positions of their victims' streams, two runs eac
 Billed ones that aimed at 3 relays ejected 2. Only the third row is closed by the rule. The others are made costlier, and the next section shows
 that they cannot be closed.
 
+The rule also stops `phantom_audience` from diluting its loss with tickets on its own positions. Of 18 such droppers, with none, a tenth and all of the
+accounts billed, 4, 11 and 12 were ejected in time before, and all are now, within 303 s. One that inflates a whole stream was not measured.
+
 ## No weighting prevents the rest
 
 Take a relay R that fails every subscription of stream s, and serves its other streams perfectly. The ordinary subscribers
