@@ -39,6 +39,8 @@ const (
 	// runEndTimeout is how long Close waits for the slowest relay once everything is confirmed. It covers the redial of
 	// one that has restarted.
 	runEndTimeout = maxRetryDelay + time.Second
+	// firstRunEndTimeout is how long it waits for the first relay. It covers the replacement of a half-open connection.
+	firstRunEndTimeout = publishercore.ProgressTimeout + 2*publishercore.LivenessInterval + runEndTimeout
 )
 
 type (
@@ -243,7 +245,8 @@ func (p *Publisher) Flush(ctx context.Context) error {
 }
 
 // Close tells subscribers where each stream's run ends, so that the next publisher continues without a gap. It waits up
-// to 5 s for confirmation, and fails as Flush does. Call Flush first to wait longer.
+// to 5 s for confirmation, and fails as Flush does. Call Flush first to wait longer. It then waits up to 10 s while no
+// relay has acknowledged the end.
 func (p *Publisher) Close() error { return p.close() }
 
 func (p *Publisher) endStreams() error {
@@ -259,7 +262,10 @@ func (p *Publisher) endStreams() error {
 	err := p.Flush(ctx)
 	ctx, cancel = context.WithTimeout(ctx, runEndTimeout)
 	defer cancel()
+	firstContext, cancel := context.WithTimeout(p.lifetime, firstRunEndTimeout)
+	defer cancel()
 	for _, stream := range streams {
+		_ = stream.waitUntil(firstContext, func(time.Time) bool { return err != nil || stream.core.IsEndStored() })
 		// A relay that misses the end costs subscribers at most the report of a possible gap.
 		_ = stream.waitUntil(ctx, func(time.Time) bool { return stream.core.HasEnded() })
 		stream.stopPublishing(ErrClosed)

@@ -93,6 +93,17 @@ func TestBurstSurvivesHalfOpenConnections(t *testing.T) {
 	require.NoError(t, publishing.Wait())
 }
 
+func TestCloseOnHalfOpenConnectionsLeavesNoGap(t *testing.T) {
+	n, dialer := startNetwork(t), new(halfOpenDialer)
+	n.config.Dial = dialer.dial
+	feed, first := n.openFeed(), n.openPublisher()
+	require.NoError(t, n.publishConfirmed(first, "before"))
+	dialer.resetCount.Add(1)
+	require.NoError(t, first.Close())
+	require.NoError(t, n.publishConfirmed(n.openPublisher(), "after"))
+	feed.expectMessages("before", "after")
+}
+
 // dialThroughProxy returns a bare TCP connection with small buffers, of which address gets only the first byteLimit bytes.
 func (n *testNetwork) dialThroughProxy(address string, byteLimit int64) (net.Conn, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -310,6 +310,11 @@ func (s *Stream) HasEnded() bool {
 	}) == 0
 }
 
+// IsEndStored is HasEnded, except that one relay suffices: the next publisher asks them all.
+func (s *Stream) IsEndStored() bool {
+	return s.HasEnded() || s.countFeeds(func(feed *feed) bool { return feed.hasRunEnd }) > 0
+}
+
 // Stop frees the stream's memory and sends nothing more. Publish then fails with cause.
 func (s *Stream) Stop(cause error) {
 	if s.phase == phaseStopped {
