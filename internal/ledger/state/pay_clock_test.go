@@ -58,3 +58,14 @@ func TestBriefLedgerOutagesWithoutKeepalivesArePaidOnAReport(t *testing.T) {
 	require.InDelta(t, 600, payment.Amount, 2)
 	require.LessOrEqual(t, payment.UnpaidMs, int64(1000))
 }
+
+func TestAnotherRelaysSilenceStopsNoPayAfterALateSeal(t *testing.T) {
+	network := launchMeteredStream(statetest.NewNetworkWithRules(t, epochLength, 2), 5)
+	network.AdvanceTime(epochLength - 40*time.Second)
+	runOutage(network, 26*time.Second, 5)
+	network.SealAndReveal(network.GetTime().Add(6 * time.Second))
+	runOutage(network, 10*time.Second, 1)
+	settlement := getLastSettlement(network)
+	require.Positive(t, settlement.UnobservedMs)
+	require.Zero(t, getPayment(settlement, 1).UnpaidMs)
+}

@@ -27,9 +27,14 @@ func (s *State) getUnobservedEndMs() int64 {
 func (s *State) isGapUnobserved(nowMs int64) bool {
 	delayMs := nowMs - s.header.TimeMs - s.parameters.RoundMs
 	return delayMs > s.getGraceMs() || delayMs > s.parameters.RoundMs && slices.ContainsFunc(s.relays, func(r *relay) bool {
-		isOverdue := s.header.TimeMs > s.getMissedKeepaliveMs(r) || nowMs-r.HeardAtMs-s.parameters.RoundMs > s.getGraceMs()
-		return r.presence != nil && (r.AwaitsContact || isOverdue && nowMs > s.getPaidSilenceEndMs(r))
+		return r.presence != nil && s.needsKeepaliveAt(r, nowMs)
 	})
+}
+
+// needsKeepaliveAt reports whether a gap from the last seal to nowMs outlasts the pay for the relay's last keepalive.
+func (s *State) needsKeepaliveAt(r *relay, nowMs int64) bool {
+	isOverdue := s.header.TimeMs > s.getMissedKeepaliveMs(r) || nowMs-r.HeardAtMs-s.parameters.RoundMs > s.getGraceMs()
+	return r.AwaitsContact || isOverdue && nowMs > s.getPaidSilenceEndMs(r)
 }
 
 // recordUnobservedTime runs before the ledger time advances towards nowMs.
@@ -47,18 +52,25 @@ func (s *State) recordUnobservedTime(nowMs int64) {
 }
 
 // advanceTime moves the ledger time forward to timeMs. Pay clocks skip unobserved time, and stay stopped until the
-// relay's next keepalive shows that it outlived the outage.
+// relay's next keepalive shows that it outlived the outage, unless its last one still covers that time.
 func (s *State) advanceTime(timeMs int64) {
 	if endMs := min(timeMs, s.getUnobservedEndMs()); endMs > s.header.TimeMs {
+		var covered []*relay
 		for _, r := range s.relays {
 			if r.isPaid() {
 				s.endPaidTime(r, s.header.TimeMs)
+				if !s.needsKeepaliveAt(r, s.getUnobservedEndMs()) {
+					covered = append(covered, r)
+				}
 			}
 			r.AwaitsContact = r.isTracked()
 		}
 		s.advanceAllClocks()
 		for _, r := range s.relays {
 			r.ClockAtMs = endMs
+		}
+		for _, r := range covered {
+			r.AwaitsContact = false
 		}
 	}
 	s.header.TimeMs = max(s.header.TimeMs, timeMs)
