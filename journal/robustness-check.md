@@ -255,7 +255,69 @@ did not yet record.
 17. **A verdict deducted 1,094 ms of an epoch in which only 472 ms of the downtime had been paid,** in a short run. The inferred cause is that the
     unpaid wait for a keepalive is not among the periods that a verdict subtracts.
 
-Nothing yet checks that claims survive a restart of the issuer, and they do not.
+Findings 15 to 17 were fixed before the fifth pass, and did not recur in it. No check here requires claims to survive a restart of the issuer.
+
+## Fifth pass: after the last fixes
+A second model, which had written neither the product nor the checks, reviewed each changed check. Nobody else reviewed its own fixes of findings 20 and 21.
+
+| change | as strict as the promise? | now |
+|---|---|---|
+| `gaps` excuses a clean restart while any relay is down | Yes, but it excused 62 of 76 restarts, and on two networks all but one | A run ends by restarting every publisher without another fault, and fails if it has no such restart |
+| `delivery` excuses a killed publisher's last line | Yes. It excused no line of 138 killed runs | Unchanged |
+| `deductions` and `held_pay` join the epochs around unobserved time | Yes, as documented | A shorter gap counts too if a settlement states it as unobserved, since finding 18 |
+| `ledger_time` lets a clock return to its earlier lead | Yes. The planted bug is still caught | Unchanged |
+| Held pay in maintenance counts as lost | No | Already reverted in the simulator and the trials |
+| Most trials end at their last ejection | Partly. Audit traffic and pay rest on three runs, and with none the command still succeeded | That is a miss |
+| The requirements of the unlisted strategies | Yes. A held dropper loses under 10%, which P3 does not cover | Unchanged |
+| No receipts are expected from billed subscribers that were served | Yes | Unchanged |
+| A delayed frame is audit traffic only once written | Yes | Unchanged |
+| A failed sample is a first drop in the trials | Yes for P3, whose deadline then starts earlier. For P2 it exempts a relay that deliberately fails only samples | Unchanged |
+| A small network need not eject for path faults | No. A pilot must eject one random dropper, and P3 permits a least traffic but no least relay count | A sole random dropper is judged again. The rest is a stated fault |
+| Two tests of the subscriber's report policy | Yes. They follow a new policy with the same tolerance, and the sentinel admits one report of each kind | One is renamed |
+
+### Runs
+Each full run had 3 networks and the default flags. None was repeated.
+
+| commit | seeds | ledger faults | all faults | transactions | deliveries | result |
+|---|---|---|---|---|---|---|
+| 41cb261 | 610011 to 610013 | 242 | 751 | 217,031 | 2,712,606 | Finding 18 |
+| c39059f | 620014 to 620016 | | | | | Stopped in its first minute, for a newer commit |
+| 3ce1ab4 | 630017 to 630019 | 240 | 742 | 265,413 | 2,494,939 | Finding 20 |
+| de8e63f | 650020 to 650022 | 246 | 726 | 246,347 | 2,358,779 | No violation |
+
+At 3ce1ab4 four of the 12 planted bugs were run, and each was caught: the resent transaction, the replaced publisher, the clock step and the observed outage.
+
+18. **Six healthy relays were unpaid for 6.8 s while the ledger failed repeatedly. Fixed.** Each gap between seals was under the grace, so none was
+    unobserved, but their keepalives could not be recorded. A late seal now counts once it would leave a present relay unpaid. The first fix looked only
+    at the latest keepalive of all, and the export showed that some relays had been heard.
+19. **A verdict suspended a relay 3 s after its return. Fixed.** This came from another full run, on seed 640013.
+20. **A clean restart on half-open connections reported a possible gap. Fixed.** `Close` waited 3 s for the run's end to be acknowledged, and needs up to 7 s
+    to detect such a connection. No message was lost.
+21. **One dead relay cost a healthy one 950 ms of pay,** in the short run at db28dcc. **Fixed.** After the fix of finding 18 it made a delay of a second
+    unobserved, which stopped every relay's pay until its next keepalive, and the epoch ended first.
+22. **The same wait follows an outage longer than the grace. Open,** and found by reading the source. A settlement cannot know yet whether the relay
+    outlived the outage. Paying the wait would pay dead relays, so a fix must carry that time into the next settlement. `unpaid_time` compares sums over a
+    run, and so misses this for a relay that also had a brief, paid outage.
+
+| scenario | commit | exit | droppers ejected in time | audit messages, worst three epochs |
+|---|---|---|---|---|
+| demo | 41cb261 | 0 | 3 of 3, in 9 to 20 s | 0.68% |
+| reference | 0dc41ce | 0 | 3 of 3, in 44 to 61 s | 0.78% |
+| droppers-recognizing-relays | 00b9b19 | 1 | 8 of 10 | 0.69% |
+| evasive-droppers | 00b9b19 | 1 | 5 of 10, and one held | 0.84% |
+
+No run ejected an honest relay. These droppers lacked their required outcome:
+
+| strategy | loss in its worst three epochs | outcome |
+|---|---|---|
+| `sample_aware` | 10.03% | Not ejected |
+| `phantom_audience` | 8.7% | Not ejected |
+| `hot_streams`, recognizes relays | 8.4% | Not ejected |
+| `stream_selective`, recognizes relays | 6.9% | Ejected after 125 s, against 120 s |
+| `websocket_only` | 0.2% | Not ejected |
+| `join_and_leave` with early maintenance | | Kept 2,052 for deliveries worth 1,698 |
+
+The first five were planned at 10%. The simulator judges by the plan, so for four of them it asks for more than P3.
 
 ## The checks for each promise
 
