@@ -152,3 +152,10 @@ Relays now run at a lower priority. For 30 s of `cartel-hot-streams` confined to
 |---|---|---|
 | Equal priority | 382,634 of 1,127,715 | 25.8 s |
 | Relays lowered | 151 of 1,147,751 | 1.9 s |
+
+## A fiftieth of full scale on three machines
+
+`load-change-small.toml` at 3d368e3 exited with 0 on three VMs of 4 cores, at 44% CPU. Its five 10% droppers took 131, 147, 212, 230
+and 277 s, against a median of 153 s and a p99 of 489 s in 40 runs of the trials. The two that started first were the fastest, and
+the delay rose with the start time. That fits a bucket that the earlier convictions had drained, but its fill was not recorded. No
+dropper was slashed, because each served the jurors. Five droppers cannot show or refute an agreement within 25%.

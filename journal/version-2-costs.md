@@ -26,3 +26,9 @@ node: its event, and a line and new running totals for each of its two accounts.
 **Memory.** With 200,000 subscriptions on one machine, the simulator's subscriber processes held 170 KB for each, and its relays
 90 KB with their fault injection. A heap profile at a twentieth of that size accounts for only 27 KB, a fifth of it the grant.
 Goroutine stacks that grew during signature checks are the untested guess for the rest.
+
+## After tuning
+
+The ledger's cost fell to 107 to 115 µs a transfer ([transfer-index](transfer-index.md)), against 85 to 101 µs for 07b094b in
+alternating idle runs. [Benchmarks](../docs/benchmarks.md) has the ratios. On the reference network a delivery costs the relays 40 µs and
+the subscribers 38 µs, against 36 and 29 µs for 07b094b, so most of the remaining loss is the subscriber's.

@@ -235,8 +235,8 @@ func TestReleaseThatComputesOtherRecordsExitsAndChangesNothing(t *testing.T) {
 	first, current := buildFirstRelease(t), buildBinary(t, "../..")
 	diverging := buildBinary(t, "../..", "-overlay", overlaytest.WriteOverlay(t, overlaytest.Patch{
 		Path:        "../../internal/ledger/machine/machine.go",
-		Original:    "\tencodedOutcome, _ := ",
-		Replacement: "for _, event := range outcome.Events { if settled := event.GetEpochSettled(); settled != nil { settled.TotalPaid++ } }\nencodedOutcome, _ := ",
+		Original:    "\tstored := ",
+		Replacement: "for _, event := range outcome.Events { if settled := event.GetEpochSettled(); settled != nil { settled.TotalPaid++ } }\nstored := ",
 	}))
 	for name, peerBinary := range map[string]string{"peers of the first release": first, "peers of this release": current} {
 		t.Run(name, func(t *testing.T) {
