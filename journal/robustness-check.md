@@ -285,7 +285,7 @@ Each full run had 3 networks and the default flags. None was repeated.
 | 3ce1ab4 | 630017 to 630019 | 240 | 742 | 265,413 | 2,494,939 | Finding 20 |
 | de8e63f | 650020 to 650022 | 246 | 726 | 246,347 | 2,358,779 | No violation |
 
-At 3ce1ab4 four of the 12 planted bugs were run, and each was caught: the resent transaction, the replaced publisher, the clock step and the observed outage.
+The short run then passed 8 of 8 times under the race detector. At 3ce1ab4 four of the 12 planted bugs were run, and each was caught: the resent transaction, the replaced publisher, the clock step and the observed outage.
 
 18. **Six healthy relays were unpaid for 6.8 s while the ledger failed repeatedly. Fixed.** Each gap between seals was under the grace, so none was
     unobserved, but their keepalives could not be recorded. A late seal now counts once it would leave a present relay unpaid. The first fix looked only
@@ -305,11 +305,17 @@ At 3ce1ab4 four of the 12 planted bugs were run, and each was caught: the resent
 | reference | 0dc41ce | 0 | 3 of 3, in 44 to 61 s | 0.78% |
 | droppers-recognizing-relays | 00b9b19 | 1 | 8 of 10 | 0.69% |
 | evasive-droppers | 00b9b19 | 1 | 5 of 10, and one held | 0.84% |
+| demo | de8e63f | 0 | 3 of 3, in 9 to 15 s | 0.71% |
+| reference | de8e63f | 0 | 3 of 3, in 45 to 50 s | 0.86% |
+| droppers | de8e63f | 1 | 8 of 10 | 0.63% |
+| cartel-colluding | de8e63f | 1 | 3 of 3, in 8 to 23 s | 0.87% |
 
 No run ejected an honest relay. These droppers lacked their required outcome:
 
 | strategy | loss in its worst three epochs | outcome |
 |---|---|---|
+| `subscriber_selective` | 12.1% until its ejection | Ejected after 126 s, against 120 s |
+| `on_off` | 10.1% until its ejection | Ejected after 149 s, against 120 s |
 | `sample_aware` | 10.03% | Not ejected |
 | `phantom_audience` | 8.7% | Not ejected |
 | `hot_streams`, recognizes relays | 8.4% | Not ejected |
@@ -317,7 +323,11 @@ No run ejected an honest relay. These droppers lacked their required outcome:
 | `websocket_only` | 0.2% | Not ejected |
 | `join_and_leave` with early maintenance | | Kept 2,052 for deliveries worth 1,698 |
 
-The first five were planned at 10%. The simulator judges by the plan, so for four of them it asks for more than P3.
+The simulator judges by the planned loss, so for the four below 10% it asks for more than P3.
+
+`cartel-colluding` failed because a relay answered pings on two connections of one ticket. By a reading of the source, the relay closes a replaced connection
+asynchronously on that connection's shard, so a ping can precede the close. That cause is not confirmed, and nothing was changed. The scenarios in
+`workloads/` were not run.
 
 ## The checks for each promise
 
