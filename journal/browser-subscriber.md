@@ -50,3 +50,16 @@ Go core has the same rule, and `liveBackup` avoids it.
 
 The test of withholding counts only receipts that the issuer accepts. It found that the issuer refused every receipt
 before its first audience sample of an epoch.
+
+## WebSocketStream crashed the page
+
+`TestBrowserFollowsReplacedServiceKey` sometimes hung. We first looked for a loop in our own code, but Chromium had left a crash dump
+of the renderer each time. The test restarts every relay in turn.
+
+| socket | runs passed | renderer crashes |
+|---|---|---|
+| `WebSocketStream` | 101 | 12 |
+| The same, closed only once, never after its end, and after its last write | 52 | 7 |
+| `WebSocket` (chosen) | 56 | 0 |
+
+The trigger inside Chromium is unknown. The price is that no page can slow a publisher. 41abb4b is the last commit with both sockets.

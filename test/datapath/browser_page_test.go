@@ -22,9 +22,6 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// socketScripts makes Chromium use each of the package's two sockets.
-var socketScripts = map[string]string{"WebSocketStream": "delete window.WebSocket", "WebSocket": "delete window.WebSocketStream"}
-
 // browserPage runs the bundle of web/subscriber, which `make test-browser` builds, on an origin of its own.
 type browserPage struct {
 	*testNetwork

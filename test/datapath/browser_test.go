@@ -55,25 +55,20 @@ func TestBrowserRepairsWithoutIterationOrDialForEachGap(t *testing.T) {
 }
 
 func TestBrowserReturnsToRestartedPrimary(t *testing.T) {
-	for name, script := range socketScripts {
-		t.Run(name, func(t *testing.T) {
-			p := openBrowserPage(startNetwork(t, networkOptions{}))
-			p.runScript(script)
-			primary := p.startReading(nil)
-			require.NoError(t, primary.server.Close())
-			require.NotEqual(t, primary.id, p.exchangeBatches(50).RelayID)
-			p.restartRelays(primary)
-			countSubscriptions := func() (count int) {
-				for _, connected := range p.relays {
-					count += connected.server.GetStatistics().SubscriptionCount
-				}
-				return count
-			}
-			p.ledger.WaitUntil("only the primary is connected", func() bool { return p.exchangeBatches(1).RelayID == primary.id && countSubscriptions() == 1 })
-			p.closeSubscription()
-			p.ledger.WaitUntil("no relay is connected", func() bool { return countSubscriptions() == 0 })
-		})
+	p := openBrowserPage(startNetwork(t, networkOptions{}))
+	primary := p.startReading(nil)
+	require.NoError(t, primary.server.Close())
+	require.NotEqual(t, primary.id, p.exchangeBatches(50).RelayID)
+	p.restartRelays(primary)
+	countSubscriptions := func() (count int) {
+		for _, connected := range p.relays {
+			count += connected.server.GetStatistics().SubscriptionCount
+		}
+		return count
 	}
+	p.ledger.WaitUntil("only the primary is connected", func() bool { return p.exchangeBatches(1).RelayID == primary.id && countSubscriptions() == 1 })
+	p.closeSubscription()
+	p.ledger.WaitUntil("no relay is connected", func() bool { return countSubscriptions() == 0 })
 }
 
 func TestBrowserLiveBackupCarriesSecondCopy(t *testing.T) {
@@ -129,48 +124,38 @@ func TestBrowserReportsGapThoughOneRelayIsUnreachable(t *testing.T) {
 }
 
 func TestBrowserBurstReachesReaderThatPauses(t *testing.T) {
-	for name, script := range socketScripts {
-		t.Run(name, func(t *testing.T) {
-			p := openBrowserPage(startNetwork(t, networkOptions{}))
-			p.runScript(script)
-			require.Empty(t, p.tryOpen(nil))
-			payloads := make([][]byte, 4000)
-			for index := range payloads {
-				payloads[index] = fmt.Appendf(nil, "%0*d", 8<<10, index)
-			}
-			published := make(chan error, 1)
-			go func() {
-				var err error
-				for index := 0; index < len(payloads) && err == nil; index++ {
-					_, err = p.publisher.Publish(p.ctx, p.stream, payloads[index])
-				}
-				published <- err
-			}()
-			p.waitUntil("subscription.statistics.byteCount > 3 << 20")
-			require.Never(t, func() bool { return p.getStatistic("byteCount") > 5<<20 }, time.Second, 50*time.Millisecond)
-			p.runScript("readSubscription()")
-			p.requirePayloads(payloads)
-			require.NoError(t, <-published)
-			require.Zero(t, p.getStatistic("lossReportCount"))
-		})
+	p := openBrowserPage(startNetwork(t, networkOptions{}))
+	require.Empty(t, p.tryOpen(nil))
+	payloads := make([][]byte, 4000)
+	for index := range payloads {
+		payloads[index] = fmt.Appendf(nil, "%0*d", 8<<10, index)
 	}
+	published := make(chan error, 1)
+	go func() {
+		var err error
+		for index := 0; index < len(payloads) && err == nil; index++ {
+			_, err = p.publisher.Publish(p.ctx, p.stream, payloads[index])
+		}
+		published <- err
+	}()
+	p.waitUntil("subscription.statistics.byteCount > 3 << 20")
+	require.Never(t, func() bool { return p.getStatistic("byteCount") > 5<<20 }, time.Second, 50*time.Millisecond)
+	p.runScript("readSubscription()")
+	p.requirePayloads(payloads)
+	require.NoError(t, <-published)
+	require.Zero(t, p.getStatistic("lossReportCount"))
 }
 
 func TestBrowserDeliversClosedStreamToItsEnd(t *testing.T) {
-	for name, script := range socketScripts {
-		t.Run(name, func(t *testing.T) {
-			p := openBrowserPage(startNetwork(t, networkOptions{}))
-			p.runScript(script)
-			require.Empty(t, p.tryOpen(nil))
-			payloads := p.publishMessages(7000, 1000)
-			p.ledger.Submit(p.sponsor.Key, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_CloseStream{CloseStream: &apiv1.CloseStream{StreamId: uint32(p.stream)}}})
-			p.setRoutes()
-			p.runScript("readSubscription()")
-			p.requirePayloads(payloads)
-			p.waitUntil("window.endReason?.startsWith('unknown-stream')")
-			require.Zero(t, evaluateScript[int](p, "deliveries.length"))
-		})
-	}
+	p := openBrowserPage(startNetwork(t, networkOptions{}))
+	require.Empty(t, p.tryOpen(nil))
+	payloads := p.publishMessages(7000, 1000)
+	p.ledger.Submit(p.sponsor.Key, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_CloseStream{CloseStream: &apiv1.CloseStream{StreamId: uint32(p.stream)}}})
+	p.setRoutes()
+	p.runScript("readSubscription()")
+	p.requirePayloads(payloads)
+	p.waitUntil("window.endReason?.startsWith('unknown-stream')")
+	require.Zero(t, evaluateScript[int](p, "deliveries.length"))
 }
 
 func TestBrowserCleanRestartCostsNoGapAndNoDial(t *testing.T) {

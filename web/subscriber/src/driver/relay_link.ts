@@ -14,7 +14,7 @@ import { createInvalidEvent, decodeEvents } from "./decode_event.js";
 import { convertToError } from "./errors.js";
 import { FrameReader } from "./frame_reader.js";
 import type { Grant } from "./grant.js";
-import { openSocket, type Socket } from "./socket.js";
+import { Socket } from "./socket.js";
 
 /** WebCrypto answers from other threads, so a link verifies frames concurrently and emits their events in order. */
 const maxConcurrentFrames = 32;
@@ -97,7 +97,7 @@ export class RelayLink {
     if (!/^wss?:\/\//.test(websocketUrl)) throw new Error(`websocket_url is ${JSON.stringify(websocketUrl)}, expected ws:// or wss://`);
     const { protocol, hostname } = new URL(websocketUrl);
     this.isUnauthenticated = protocol !== "wss:" && !/^(127(\.\d+){3}|\[::1\])$/.test(hostname);
-    this.socket = openSocket(websocketUrl);
+    this.socket = new Socket(websocketUrl);
     const reader = new FrameReader(this.socket);
     this.socket.sendBytes(await this.encodeSubscribe(await this.readFrame(reader, FrameType.Challenge)));
     const ack = await this.readFrame(reader, FrameType.SubscribeAck);
