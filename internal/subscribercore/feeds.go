@@ -195,8 +195,8 @@ func (s *Subscription) getLateDelay() time.Duration {
 }
 
 func (s *Subscription) findLiveBackup() *relayState {
-	for _, relay := range s.listActiveRelays()[1:] {
-		if relay.link != nil && relay.link.hasFeed() {
+	for index, relay := range s.listActiveRelays() {
+		if index > 0 && relay.link != nil && relay.link.hasFeed() {
 			return relay
 		}
 	}

@@ -389,3 +389,11 @@ func TestOwnOutageOfAnyLengthIsNoLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestRouteWithoutRelaysSurvivesAnEpochEndAndClose(t *testing.T) {
+	now := time.Unix(1_000_000, 0)
+	subscription := NewSubscription(Config{Mode: Mode{Start: StartNew}, Random: func() float64 { return 0 }})
+	subscription.Step(now, Event{Kind: EventRoute, Route: &Route{Timing: Timing{EpochLength: time.Minute, Deadline: time.Second}, LaunchTime: 1}})
+	subscription.Step(now.Add(2*time.Minute), Event{Kind: EventTick})
+	require.Equal(t, []Action{{Kind: ActionEnd}}, subscription.Step(now.Add(2*time.Minute), Event{Kind: EventClose}))
+}
