@@ -58,7 +58,7 @@ of the renderer each time. The test restarts every relay in turn.
 
 | socket | runs passed | renderer crashes |
 |---|---|---|
-| `WebSocketStream` | 101 | 12 |
+| `WebSocketStream` | 99 | 12 |
 | The same, closed only once, never after its end, and after its last write | 52 | 7 |
 | `WebSocket` (chosen) | 56 | 0 |
 
