@@ -14,7 +14,7 @@ import (
 	"github.com/streamjury/streamjury/verifier"
 )
 
-var updateFixtures = flag.Bool("update", false, "rewrite the version 2 fixtures in testdata")
+var updateFixtures = flag.Bool("update", false, "rewrite the version 3 fixture in testdata")
 
 // readFixture first replaces the file with the result of create if -update is set. create is nil for a released version.
 func readFixture(t *testing.T, name string, create func() []byte) []byte {
@@ -40,10 +40,18 @@ func TestVersion1FixtureVerifiesWithCaveats(t *testing.T) {
 }
 
 func TestVersion2FixtureVerifies(t *testing.T) {
-	report := verifyFixture(t, readFixture(t, "v2.export", func() []byte {
+	requireCompleteReport(t, verifyFixture(t, readFixture(t, "v2.export", nil)), 2)
+}
+
+func TestVersion3FixtureVerifies(t *testing.T) {
+	requireCompleteReport(t, verifyFixture(t, readFixture(t, "v3.export", func() []byte {
 		encoded, _ := parseExport(t, runSmallLedger(t)).encode()
 		return encoded
-	}))
+	})), 3)
+}
+
+func requireCompleteReport(t *testing.T, report *verifier.Report, rulesVersion uint32) {
+	require.Equal(t, rulesVersion, report.RulesVersion)
 	require.True(t, report.IsAuthenticated)
 	require.Empty(t, report.Caveats)
 	require.Positive(t, report.EjectionCount)
@@ -63,9 +71,9 @@ func TestUpgradedFixtureReplaysToItsSnapshotAndContinues(t *testing.T) {
 		require.NoError(t, builder.CaptureSnapshot().Write(&encoded))
 		return encoded.Bytes()
 	}
-	snapshot := readFixture(t, "upgraded-v2.snapshot", encodeSnapshot)
+	snapshot := readFixture(t, "upgraded-v2.snapshot", nil)
 	builder.revealRounds(builder.newThresholdSigner(builder.GetBeaconState().Active, 1, 2))
-	export := readFixture(t, "upgraded-v2.export", builder.encodeExport)
+	export := readFixture(t, "upgraded-v2.export", nil)
 	require.True(t, verifyFixture(t, export).IsAuthenticated)
 
 	reader := bytes.NewReader(export)

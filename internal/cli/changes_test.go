@@ -76,6 +76,6 @@ func TestAdminKeyIsReplaced(t *testing.T) {
 	nextKey := f.generateKey("next.key")
 	f.mustRun("admin", "replace-key", f.getPath("next.key"), "--admin-key", f.getPath("sponsor.key"))
 	require.Equal(t, strings.ToLower(nextKey), f.queryObject("status")["admin_key"])
-	require.Equal(t, 3, f.run("admin", "activate-rules", "2", "--admin-key", f.getPath("sponsor.key")).exitCode)
-	require.EqualValues(t, 2, f.queryObject("admin", "activate-rules", "2", "--admin-key", f.getPath("next.key"))["rules_version"])
+	require.Equal(t, 3, f.run("admin", "activate-rules", "3", "--admin-key", f.getPath("sponsor.key")).exitCode)
+	require.EqualValues(t, 3, f.queryObject("admin", "activate-rules", "3", "--admin-key", f.getPath("next.key"))["rules_version"])
 }

@@ -7,6 +7,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/figures"
+	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/output"
 	"github.com/streamjury/streamjury/internal/rules"
 )
@@ -31,6 +32,7 @@ func (*statusCommand) Run(s *session) error {
 		Add("genesis_hash", s.ledger.NetworkID()).
 		Add("rules_version", max(status.RulesVersion, 1)).
 		Add("next_rules_version", omitZero(status.NextRulesVersion)).
+		Add("rules_warning", describeOutdatedRules(status)).
 		Add("admin_key", status.AdminKey).
 		Add("ledger_time", output.ConvertTime(status.TimeMs)).
 		Add("launch_time", output.ConvertTime(status.LaunchTimeMs)).
@@ -49,6 +51,15 @@ func (*statusCommand) Run(s *session) error {
 		record = append(record, describeStanding(standing, status.ActiveRelayCount)...)
 	}
 	return s.printRecord(record)
+}
+
+// describeOutdatedRules returns "" once the newest rules are in force or scheduled.
+func describeOutdatedRules(status *apiv1.NetworkStatus) string {
+	if max(status.RulesVersion, status.NextRulesVersion) >= state.MaxRulesVersion {
+		return ""
+	}
+	return fmt.Sprintf("rules %d have known faults; upgrade every ledger node, then run: streamjury admin activate-rules %d",
+		max(status.RulesVersion, 1), state.MaxRulesVersion)
 }
 
 func describeStanding(standing *apiv1.NetworkStanding, relayCount uint32) output.Record {

@@ -30,7 +30,7 @@ func buildWithClockOffset(t *testing.T, offsetSeconds int64) (path string) {
 	}))
 }
 
-// openFixture unpacks what the first release wrote, and sets the clock to a minute after it stopped.
+// openFixture unpacks what an earlier release wrote, and sets the clock to a minute after it stopped.
 func openFixture(t *testing.T, name, host string) *ledger {
 	// A genesis fixes its addresses, so concurrent runs of a test take turns.
 	lock := flock.New(filepath.Join(os.TempDir(), "streamjury-test-"+host+".lock"))
@@ -51,7 +51,7 @@ func (l *ledger) decodeFile(name string, value any) {
 	require.NoError(l.t, json.Unmarshal(content, value))
 }
 
-// requireRecordedOutputs repeats the commands whose output the first release recorded. A record may have gained fields.
+// requireRecordedOutputs repeats the commands whose output that release recorded. A record may have gained fields.
 func (l *ledger) requireRecordedOutputs() {
 	l.t.Helper()
 	files, err := os.ReadDir(filepath.Join(l.directory, "expected"))
@@ -74,23 +74,31 @@ func (l *ledger) requireRecordedOutputs() {
 	}
 }
 
-// requireAuthenticatedUpgrade activates rules 2, and verifies an export that has a whole epoch under them.
-func (l *ledger) requireAuthenticatedUpgrade() {
+// requireAuthenticatedUpgrade activates rules 3, and verifies an export that has a whole epoch under them.
+func (l *ledger) requireAuthenticatedUpgrade(storedVersion int) {
 	l.t.Helper()
-	l.activateRules2()
+	require.Contains(l.t, l.mustRun("status"), "admin activate-rules 3")
+	l.activateNewestRules()
+	require.NotContains(l.t, l.mustRun("status"), "admin activate-rules")
 	l.mustRun("epoch wait")
 	l.mustRun("export --out upgraded.export")
-	require.Regexp(l.t, `authenticated +false\nrules_version +1`, l.mustRun("verify first.export"))
-	require.Regexp(l.t, `authenticated +true\nrules_version +2`, l.mustRun("verify upgraded.export"))
+	require.Regexp(l.t, fmt.Sprintf(`authenticated +%t\nrules_version +%d`, storedVersion > 1, storedVersion), l.mustRun("verify first.export"))
+	require.Regexp(l.t, `authenticated +true\nrules_version +3`, l.mustRun("verify upgraded.export"))
 	l.mustRun("verify upgraded.export --extends first.export")
 	l.requireRecordedOutputs()
 }
 
-func TestStoredLedgerOfTheFirstReleaseContinues(t *testing.T) {
+func TestStoredLedgerOfTheFirstReleaseContinues(t *testing.T) { checkStoredLedger(t, 1, "127.83.74.2") }
+
+func TestStoredLedgerOfTheSecondReleaseContinues(t *testing.T) {
+	checkStoredLedger(t, 2, "127.83.74.4")
+}
+
+func checkStoredLedger(t *testing.T, version int, host string) {
 	t.Parallel()
 	for name, usesBackup := range map[string]bool{"data directories": false, "backup": true} {
 		t.Run(name, func(t *testing.T) {
-			l := openFixture(t, "ledger-v1.tar.gz", "127.83.74.2")
+			l := openFixture(t, fmt.Sprintf("ledger-v%d.tar.gz", version), host)
 			l.environment = append(l.environment, "STREAMJURY_MEMBERS=1.json,2.json,4.json")
 			memberIDs := []int{1, 2, 4}
 			if usesBackup {
@@ -101,7 +109,7 @@ func TestStoredLedgerOfTheFirstReleaseContinues(t *testing.T) {
 			}
 			l.restartNodes(l.binary, memberIDs...)
 			l.requireRecordedOutputs()
-			l.requireAuthenticatedUpgrade()
+			l.requireAuthenticatedUpgrade(version)
 			l.mustRun("account transfer --from admin.key --to %s --amount 10", l.account)
 			for _, id := range memberIDs {
 				require.Equal(t, "5010", l.mustRun("account balance %s --members %d.json", l.account, id))
@@ -110,9 +118,15 @@ func TestStoredLedgerOfTheFirstReleaseContinues(t *testing.T) {
 	}
 }
 
-func TestStoredDevnetOfTheFirstReleaseContinues(t *testing.T) {
+func TestStoredDevnetOfTheFirstReleaseContinues(t *testing.T) { checkStoredDevnet(t, 1, "127.83.74.1") }
+
+func TestStoredDevnetOfTheSecondReleaseContinues(t *testing.T) {
+	checkStoredDevnet(t, 2, "127.83.74.3")
+}
+
+func checkStoredDevnet(t *testing.T, version int, host string) {
 	t.Parallel()
-	l := openFixture(t, "devnet-v1.tar.gz", "127.83.74.1")
+	l := openFixture(t, fmt.Sprintf("devnet-v%d.tar.gz", version), host)
 	l.startProcess(1, l.newCommand(l.binary, "devnet --directory ."))
 	l.waitUntil("the devnet is ready", func() bool { return strings.Contains(l.readLog(1), "is ready") })
 	l.environment = append(l.environment, "STREAMJURY_CONFIG=streamjury.toml")
@@ -137,6 +151,6 @@ func TestStoredDevnetOfTheFirstReleaseContinues(t *testing.T) {
 		require.Equal(t, "after the upgrade", message.Payload)
 	}
 	requireLaterMessage()
-	l.requireAuthenticatedUpgrade()
+	l.requireAuthenticatedUpgrade(version)
 	requireLaterMessage()
 }

@@ -170,15 +170,15 @@ func (l *ledger) requireAgreement() {
 	}
 }
 
-func (l *ledger) activateRules2() {
+func (l *ledger) activateNewestRules() {
 	l.waitUntil("the activation is accepted", func() bool {
-		_, err := l.runCommand("admin activate-rules 2")
+		_, err := l.runCommand("admin activate-rules 3")
 		return err == nil
 	})
-	l.waitUntil("rules 2 are active", func() bool {
+	l.waitUntil("rules 3 are active", func() bool {
 		var status map[string]any
 		require.NoError(l.t, json.Unmarshal([]byte(l.mustRun("status --json")), &status))
-		return status["rules_version"] == 2.0
+		return status["rules_version"] == 3.0
 	})
 }
 
@@ -205,13 +205,13 @@ func TestRollingUpgradeFromTheFirstRelease(t *testing.T) {
 		l.requireAgreement()
 	}
 	require.NotContains(t, l.readLog(3), "envelope was ignored")
-	_, err := l.runCommand("admin activate-rules 2 --members 1.json")
+	_, err := l.runCommand("admin activate-rules 3 --members 1.json")
 	require.ErrorContains(t, err, "ledger member 3")
 	l.mustRun("export --out mixed.export")
 	require.NoError(t, l.newCommand(first, "verify mixed.export").Run())
 
 	l.restartNodes(current, 3)
-	l.activateRules2()
+	l.activateNewestRules()
 	l.restartNodes(first, 3)
 	l.waitUntil("the first release waits for its peers", func() bool { return strings.Contains(l.readLog(3), "awaited_voters") })
 	require.NotContains(t, l.readLog(3), "replica admitted")

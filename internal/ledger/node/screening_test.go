@@ -107,7 +107,7 @@ func TestRulesAreNotActivatedWhileAMemberIsSilent(t *testing.T) {
 		Add: genesis.NewMember(4, identity.GenerateKey(), cluster.GetMember(1).PeerAddress, cluster.GetMember(1).ApiAddress),
 	}))
 	activateRules := func() error {
-		_, err := cluster.Client.Submit(cluster.NewContext(), cluster.AdminKey, transaction.NewBody(&apiv1.ActivateRules{Version: 2}))
+		_, err := cluster.Client.Submit(cluster.NewContext(), cluster.AdminKey, transaction.NewBody(&apiv1.ActivateRules{Version: 3}))
 		return err
 	}
 	requireValidExport(t, cluster, 1)

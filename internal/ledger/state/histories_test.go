@@ -2,21 +2,17 @@ package state_test
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"flag"
 	"fmt"
 	"maps"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
-	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 var historyCount = flag.Int("history-count", 12, "number of random histories")
@@ -69,92 +65,61 @@ func readHoldings(t *testing.T, snapshot []byte) holdings {
 
 // replicatedLedger applies each entry to a state and to a replica that is restored from snapshots.
 type replicatedLedger struct {
-	t                *testing.T
-	primary, replica *state.State
+	callbackLedger
+	replica *state.State
 	// statement follows the movements. It is nil under rules 1.
 	statement holdings
 }
 
-func (l *replicatedLedger) GetState() *state.State { return l.primary }
+func newReplicatedLedger(t *testing.T, version uint32) *replicatedLedger {
+	l := &replicatedLedger{replica: newWorkloadState(t, version)}
+	l.callbackLedger = callbackLedger{t: t, current: newWorkloadState(t, version), apply: l.applyEntry}
+	return l
+}
 
-func (l *replicatedLedger) applyEntry(apply func(*state.State) state.Outcome) {
-	encodeOutcome := func(applied *state.State) []byte {
-		outcome := apply(applied)
-		encoded, _ := (&apiv1.Outcome{Result: applied.GetStoredResult(outcome.Result), Events: outcome.Events}).MarshalVT()
-		if applied == l.primary && l.statement != nil {
-			l.statement.applyMovements(outcome.Events)
-		}
-		return encoded
+func (l *replicatedLedger) applyEntry(entry func(*state.State) state.Outcome) {
+	previousRound := l.current.GetSealedRound()
+	outcome := entry(l.current)
+	require.Equal(l.t, encodeOutcome(l.current, outcome), encodeOutcome(l.replica, entry(l.replica)))
+	if l.statement != nil {
+		l.statement.applyMovements(outcome.Events)
 	}
-	require.Equal(l.t, encodeOutcome(l.primary), encodeOutcome(l.replica))
-}
-
-func (l *replicatedLedger) ApplyBody(signer identity.PrivateKey, body *apiv1.TransactionBody) {
-	l.applyEntry(func(applied *state.State) state.Outcome { return applied.ApplyTransaction(signer.Public(), body) })
-}
-
-func (l *replicatedLedger) ApplyPresence(relayIDs []protocol.RelayID) {
-	l.applyEntry(func(applied *state.State) state.Outcome { return applied.RecordPresence(relayIDs) })
-}
-
-func (l *replicatedLedger) ApplyReveal() {
-	round := l.primary.GetRevealedRound() + 1
-	l.applyEntry(func(applied *state.State) state.Outcome {
-		outcome, err := applied.RevealRound(round, sha256.Sum256(fmt.Append(nil, round)))
-		require.NoError(l.t, err)
-		return outcome
-	})
-}
-
-func (l *replicatedLedger) ApplySeal(now protocol.Timestamp, isNewLeader bool) {
-	l.applyEntry(func(applied *state.State) state.Outcome {
-		if isNewLeader {
-			applied.RecordInterruption()
-		}
-		return applied.SealRound(now)
-	})
-	if l.primary.GetSealedRound()%7 != 0 {
+	if round := l.current.GetSealedRound(); round == previousRound || round%7 != 0 {
 		return
 	}
-	require.Equal(l.t, l.primary.GetHash(), l.replica.GetHash())
+	require.Equal(l.t, l.current.GetHash(), l.replica.GetHash())
 	var snapshot bytes.Buffer
-	require.NoError(l.t, l.primary.WriteSnapshot(&snapshot))
+	require.NoError(l.t, l.current.WriteSnapshot(&snapshot))
 	if actual := readHoldings(l.t, snapshot.Bytes()); l.statement != nil {
-		require.Equal(l.t, actual, l.statement, "holdings in round %d", l.primary.GetSealedRound())
-	} else if l.primary.GetRulesVersion() >= 2 {
+		require.Equal(l.t, actual, l.statement, "holdings in round %d", l.current.GetSealedRound())
+	} else if l.current.GetRulesVersion() >= 2 {
 		l.statement = actual
 	}
 	var err error
-	l.replica, err = state.ReadSnapshot(l.primary.GetGenesis(), &snapshot)
+	l.replica, err = state.ReadSnapshot(l.current.GetGenesis(), &snapshot)
 	require.NoError(l.t, err)
 }
 
-// Half of the histories start under rules 1 and activate rules 2 on the way.
+// The histories start under each version of the rules, and activate the later ones on the way.
 func TestRandomHistoriesRestoreAndReconcile(t *testing.T) {
 	for seed := range uint64(*historyCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			initial := statetest.NewGenesis(20 * time.Second)
-			initial.FormatVersion, initial.Parameters.RoundMs = uint32(1+seed%2), 500
-			ledger := &replicatedLedger{t: t}
-			for _, created := range []**state.State{&ledger.primary, &ledger.replica} {
-				var err error
-				*created, err = state.New(initial)
-				require.NoError(t, err)
-			}
+			ledger := newReplicatedLedger(t, uint32(1+seed%state.MaxRulesVersion))
 			workload := statetest.NewWorkload(ledger, seed)
 			workload.AddRules2Steps()
 			workload.Populate()
 			for round := range uint64(900) {
-				if round == seed*37%600 {
-					ledger.ApplyBody(admin, &apiv1.TransactionBody{
-						RequestId: make([]byte, 16), ExpiresAtMs: int64(ledger.primary.GetTime()),
-						Action: &apiv1.TransactionBody_ActivateRules{ActivateRules: &apiv1.ActivateRules{Version: 2}},
-					})
+				switch round {
+				case seed * 37 % 400:
+					ledger.activateRules(2)
+				case 400 + seed*37%300:
+					ledger.activateRules(3)
 				}
 				workload.RunRound()
 			}
 			require.NotNil(t, ledger.statement)
+			require.EqualValues(t, state.MaxRulesVersion, ledger.current.GetRulesVersion())
 		})
 	}
 }

@@ -56,11 +56,13 @@ func readFixtures(t require.TestingT, version int) (*apiv1.Genesis, []byte) {
 
 func TestVersion1SnapshotOpens(t *testing.T) { checkSnapshotFixture(t, 1) }
 
-func TestVersion2SnapshotOpens(t *testing.T) {
+func TestVersion2SnapshotOpens(t *testing.T) { checkSnapshotFixture(t, 2) }
+
+func TestVersion3SnapshotOpens(t *testing.T) {
 	if *updateFixtures {
 		writeFixtures(t)
 	}
-	checkSnapshotFixture(t, 2)
+	checkSnapshotFixture(t, 3)
 }
 
 func checkSnapshotFixture(t *testing.T, version int) {
@@ -94,9 +96,9 @@ func alterSnapshot(t *testing.T, snapshot []byte, alter func(*statepb.SnapshotRe
 func TestInvalidSnapshotIsRefused(t *testing.T) {
 	initial, snapshot := readFixtures(t, state.MaxRulesVersion)
 	for expected, alter := range map[string]func(*statepb.SnapshotRecord){
-		"format_version is 3": func(r *statepb.SnapshotRecord) {
+		"format_version is 4": func(r *statepb.SnapshotRecord) {
 			if preamble := r.GetPreamble(); preamble != nil {
-				preamble.FormatVersion = 3
+				preamble.FormatVersion = 4
 			}
 		},
 		"genesis supply is": func(r *statepb.SnapshotRecord) {

@@ -91,10 +91,7 @@ func New(initial *apiv1.Genesis) (*State, error) {
 		Members:    cloneMembers(initial.Members),
 		Membership: new(apiv1.Membership),
 	}
-	s.rules = getRuleSet(initial.FormatVersion)
-	if initial.FormatVersion > 1 { // A snapshot of version 1 has no such field.
-		s.header.RulesVersion = initial.FormatVersion
-	}
+	s.rules = getRuleSet(1)
 	for _, member := range initial.Members {
 		s.header.LastMemberId = max(s.header.LastMemberId, member.Id)
 	}
@@ -102,8 +99,8 @@ func New(initial *apiv1.Genesis) (*State, error) {
 		s.balances[identity.PublicKey(account.Key)] = account.Balance
 	}
 	s.court = court.New(s.parameters, courtLedger{s})
-	if initial.FormatVersion > 1 {
-		s.activateCourtRules()
+	for s.rules.version < initial.FormatVersion {
+		s.activateNextRules()
 	}
 	return s, nil
 }

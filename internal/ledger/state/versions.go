@@ -8,13 +8,15 @@ import (
 )
 
 // MaxRulesVersion is the highest version of the ledger rules that this release implements.
-const MaxRulesVersion = 2
+const MaxRulesVersion = 3
 
 // ruleSet is everything in which the versions of the ledger rules differ. The rest of the package is one engine for
 // all of them, and consults this table instead of comparing version numbers. A released version never changes, because
 // stored histories are replayed through it; for version 1 that includes the text of each rejection.
 type ruleSet struct {
 	version uint32
+	// activate converts the state that the previous version left. It runs once, at the genesis or between two epochs.
+	activate func(*State)
 	// parseTransaction returns the transaction as the version sees it. An error is a refusal that nothing records.
 	parseTransaction func(transaction.Checked) (transaction.Checked, error)
 	// prepareAssignment runs at the end of each seal, and completeAssignment in each reveal.
@@ -69,6 +71,7 @@ func getRuleSet(version uint32) *ruleSet {
 	case 2:
 		return &ruleSet{
 			version:             2,
+			activate:            (*State).activateCourtRules,
 			parseTransaction:    transaction.ParseStrictly,
 			prepareAssignment:   (*State).prepareDraw,
 			completeAssignment:  (*State).completeDraw,
@@ -92,6 +95,11 @@ func getRuleSet(version uint32) *ruleSet {
 			recordsMovements:       true,
 			needsMemberApprovals:   true,
 		}
+	case 3:
+		rules := getRuleSet(2)
+		rules.version = 3
+		rules.activate = (*State).activateRules3
+		return rules
 	}
 	return nil
 }
@@ -143,12 +151,25 @@ func (s *State) scheduleRules(activation *apiv1.ActivateRules) {
 
 // activateScheduledRules runs between two epochs, or in any seal before the launch, so no epoch is paid by two versions.
 // It waits for a proven beacon key, so that no draw under the new rules uses a key that one dealer may have chosen.
+// It passes through each version up to the scheduled one, so each has its conversion and its event.
 func (s *State) activateScheduledRules() {
 	version := s.header.NextRulesVersion
 	if version == 0 || s.beaconState != nil && !beacon.IsUpgradeComplete(s.beaconState) {
 		return
 	}
-	s.header.RulesVersion, s.header.NextRulesVersion, s.rules = version, 0, getRuleSet(version)
-	s.emitEvent(&apiv1.Event{Kind: &apiv1.Event_RulesActivated{RulesActivated: &apiv1.RulesActivation{Version: version, Epoch: s.header.Epoch}}})
-	s.activateCourtRules()
+	s.header.NextRulesVersion = 0
+	for s.rules.version < version {
+		activation := &apiv1.RulesActivation{Version: s.rules.version + 1, Epoch: s.header.Epoch}
+		s.emitEvent(&apiv1.Event{Kind: &apiv1.Event_RulesActivated{RulesActivated: activation}})
+		s.activateNextRules()
+	}
 }
+
+func (s *State) activateNextRules() {
+	s.rules = getRuleSet(s.rules.version + 1)
+	s.header.RulesVersion = s.rules.version
+	s.rules.activate(s)
+}
+
+// activateRules3 converts a state of rules 2.
+func (s *State) activateRules3() {}

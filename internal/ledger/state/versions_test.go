@@ -3,6 +3,9 @@ package state_test
 import (
 	"bytes"
 	"compress/gzip"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
 	"io"
 	"os"
 	"testing"
@@ -13,6 +16,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/history"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
+	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/verifier"
@@ -27,40 +31,65 @@ func TestVersion1ExportsReplayExactly(t *testing.T) {
 	} {
 		t.Run(path, func(t *testing.T) {
 			t.Parallel()
-			compressed, err := os.ReadFile(path)
-			require.NoError(t, err)
-			openExport := func() io.Reader {
-				export, err := gzip.NewReader(bytes.NewReader(compressed))
-				require.NoError(t, err)
-				return export
-			}
-			_, err = verifier.Verify(t.Context(), openExport(), verifier.Options{Concurrency: 2})
-			require.NoError(t, err)
-
-			export := openExport()
-			header, err := history.ReadExportHeader(export)
-			require.NoError(t, err)
-			ledger, err := machine.New(header.Genesis, nil)
-			require.NoError(t, err)
-			for index := range header.Checkpoint.RecordCount {
-				encoded, err := history.ReadFrame(export, index)
-				require.NoError(t, err)
-				record := new(apiv1.HistoryRecord)
-				require.NoError(t, record.UnmarshalVT(encoded))
-				require.Equal(t, encoded, ledger.Apply(record.Entry).Record, "record %d", index)
-			}
-			require.Equal(t, stateHash, ledger.GetState().GetHash().String())
+			require.Equal(t, stateHash, replayExport(t, path).GetHash().String())
 		})
 	}
 }
 
-// requireFixedByRules2 runs one scenario under both versions, and requires the fault under rules 1 only.
+// The second release wrote these exports in the same way. Seed 101 began under rules 1. Never rewrite them.
+func TestVersion2ExportsReplayExactly(t *testing.T) {
+	for path, stateHash := range map[string]string{
+		"testdata/seed100-v2.export.gz": "27b8095a0cf7a663355599a5245b0508d38ef2fd417c77a7a8807f2276b8254e",
+		"testdata/seed101-v2.export.gz": "c35739e4c3aa1de104dab2f1fbb44367ffe10b969ca95053bea1fd13fdb222ba",
+	} {
+		t.Run(path, func(t *testing.T) {
+			t.Parallel()
+			hasher := sha256.New()
+			hashStoredState(t, hasher, replayExport(t, path))
+			require.Equal(t, stateHash, hex.EncodeToString(hasher.Sum(nil)))
+		})
+	}
+}
+
+// replayExport verifies a compressed export, requires each of its records from a new machine, and returns the final state.
+func replayExport(t *testing.T, path string) *state.State {
+	compressed, err := os.ReadFile(path)
+	require.NoError(t, err)
+	openExport := func() io.Reader {
+		export, err := gzip.NewReader(bytes.NewReader(compressed))
+		require.NoError(t, err)
+		return export
+	}
+	_, err = verifier.Verify(t.Context(), openExport(), verifier.Options{Concurrency: 2})
+	require.NoError(t, err)
+
+	export := openExport()
+	header, err := history.ReadExportHeader(export)
+	require.NoError(t, err)
+	ledger, err := machine.New(header.Genesis, nil)
+	require.NoError(t, err)
+	for index := range header.Checkpoint.RecordCount {
+		encoded, err := history.ReadFrame(export, index)
+		require.NoError(t, err)
+		record := new(apiv1.HistoryRecord)
+		require.NoError(t, record.UnmarshalVT(encoded))
+		require.Equal(t, encoded, ledger.Apply(record.Entry).Record, "record %d", index)
+	}
+	return ledger.GetState()
+}
+
+// requireFixedByRules2 runs one scenario under each version, and requires the fault under rules 1 only.
 func requireFixedByRules2(t *testing.T, isCorrect func(t *testing.T, network *statetest.Network) bool) {
-	for version, name := range map[uint32]string{1: "rules 1", 2: "rules 2"} {
-		t.Run(name, func(t *testing.T) {
+	requireFixedByRules(t, 2, isCorrect)
+}
+
+// requireFixedByRules runs one scenario under the version before fixedVersion, where it requires the fault, and under each later one.
+func requireFixedByRules(t *testing.T, fixedVersion uint32, isCorrect func(t *testing.T, network *statetest.Network) bool) {
+	for version := fixedVersion - 1; version <= state.MaxRulesVersion; version++ {
+		t.Run(fmt.Sprint("rules ", version), func(t *testing.T) {
 			t.Parallel()
 			network := statetest.NewNetworkWithRules(t, epochLength, version)
-			require.Equal(t, version == 2, isCorrect(t, network))
+			require.Equal(t, version >= fixedVersion, isCorrect(t, network))
 			require.Equal(t, network.GetHash(), forkNetwork(t, network).GetHash())
 		})
 	}
@@ -79,7 +108,7 @@ func TestRulesActivateAtTheEndOfTheEpoch(t *testing.T) {
 	hash := network.GetHash()
 	require.Equal(t, transaction.WrongState, network.Submit(sponsor, closure).RejectionCode)
 	require.Equal(t, transaction.Unauthorized, network.Submit(sponsor, &apiv1.ActivateRules{Version: 2}).RejectionCode)
-	require.Equal(t, transaction.Malformed, network.Submit(admin, &apiv1.ActivateRules{Version: 3}).RejectionCode)
+	require.Equal(t, transaction.Malformed, network.Submit(admin, &apiv1.ActivateRules{Version: state.MaxRulesVersion + 1}).RejectionCode)
 	require.Equal(t, hash, network.GetHash(), "a node of version 1 records none of these")
 
 	network.MustSubmit(admin, &apiv1.ActivateRules{Version: 2})
@@ -136,4 +165,32 @@ func TestDistantLaunchOfAVersion1NetworkCanBeCorrected(t *testing.T) {
 	network.AdvanceTime(time.Minute)
 	require.EqualValues(t, 1, network.GetEpoch())
 	require.Equal(t, transaction.WrongState, submitLaunch(time.Minute))
+}
+
+func listActivatedVersions(network *statetest.Network) (versions []uint32) {
+	for _, event := range network.Events {
+		if activation := event.GetRulesActivated(); activation != nil {
+			versions = append(versions, activation.Version)
+		}
+	}
+	return versions
+}
+
+func TestActivationPassesThroughEachVersion(t *testing.T) {
+	network := populateAndLaunch(statetest.NewNetworkWithRules(t, epochLength, 1), 5, newOrder("quotes", 5, 500, 5000))
+	network.MustSubmit(admin, &apiv1.ActivateRules{Version: 3})
+	network.AdvanceEpochs(1)
+	require.Equal(t, []uint32{2, 3}, listActivatedVersions(network))
+	require.EqualValues(t, 3, forkNetwork(t, network).GetRulesVersion())
+}
+
+func TestRules3KeepOpenCases(t *testing.T) {
+	network := launchNetworkWithRules(t, 2, 30, largeStake, newOrder("quotes", 5, 500, 5000))
+	network.MustSubmit(admin, &apiv1.ActivateRules{Version: 3})
+	network.AdvanceTime(epochLength - 10*time.Second)
+	accusedID := getHolder(network, 1, 0)
+	network.MustSubmit(service, newSentinelRecord(accusedID))
+	network.AdvanceEpochs(1)
+	require.Equal(t, []uint32{3}, listActivatedVersions(network))
+	require.EqualValues(t, 1, network.GetRelay(accusedID).OpenCaseId)
 }

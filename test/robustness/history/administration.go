@@ -75,7 +75,7 @@ func (h *History) convertLedgerTime(timeMs int64) time.Duration {
 	return time.UnixMilli(timeMs).Sub(h.StartTime)
 }
 
-// checkActivation requires an upgraded network to change to rules 2 once, in the record that settles an epoch.
+// checkActivation requires an upgraded network to change to rules 3 once, in the record that settles an epoch.
 func checkActivation(h *History, report reportFunc) {
 	activationCount := 0
 	for index, record := range h.Export {
@@ -87,7 +87,7 @@ func checkActivation(h *History, report reportFunc) {
 			report("record %d activates rules, but ends no epoch", index)
 		}
 	}
-	if version := h.Final.Status.GetRulesVersion(); version != 2 || activationCount > 1 || (activationCount == 1) != h.IsUpgraded {
+	if version := h.Final.Status.GetRulesVersion(); version != 3 || activationCount > 1 || (activationCount == 1) != h.IsUpgraded {
 		report("rules_version is %d after %d activations; the network began under rules 1: %t", version, activationCount, h.IsUpgraded)
 	}
 }
