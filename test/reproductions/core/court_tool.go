@@ -1,0 +1,128 @@
+//go:build ignore
+
+// Command court_tool supplies the clients of court_network.py. It reads genesis.json and token.secret from the working directory.
+//
+//	court_tool subscribe -url URL -count N   runs N subscriptions that send no receipts or loss reports
+//	court_tool drop -key FILE -address ADDR  runs a relay daemon that omits half of its subscribers' batches after SIGUSR1
+//	court_tool flag -key FILE -accused ID    flags a relay, and prints the case's ID once a panel is drawn
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/signal"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/issuer"
+	"github.com/streamjury/streamjury/internal/relay"
+	"github.com/streamjury/streamjury/internal/relaynode"
+	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/subscriber"
+)
+
+var (
+	streamURL         = flag.String("url", "", "URL of the stream")
+	subscriptionCount = flag.Int("count", 1, "number of subscriptions")
+	keyPath           = flag.String("key", "", "node key file")
+	listenAddress     = flag.String("address", "", "listen address")
+	accusedID         = flag.Uint("accused", 0, "ID of the relay to flag")
+)
+
+func main() {
+	checkError(flag.CommandLine.Parse(os.Args[2:]))
+	map[string]func(context.Context){"subscribe": runSubscriptions, "drop": runDropper, "flag": flagRelay}[os.Args[1]](context.Background())
+}
+
+func checkError(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func requireValue[Value any](value Value, err error) Value {
+	checkError(err)
+	return value
+}
+
+func runSubscriptions(ctx context.Context) {
+	source, secret := requireValue(subscriber.ParseSource(*streamURL)), bytes.TrimSpace(requireValue(os.ReadFile("token.secret")))
+	subscribers := subscriber.NewClient(subscriber.Config{})
+	for index := range *subscriptionCount {
+		go func() {
+			claims := issuer.Claims{Subject: fmt.Sprint("account", index), Streams: []string{source.StreamName}, Expiry: time.Now().Add(time.Hour)}
+			request := subscriber.Request{Source: source, Token: requireValue(issuer.NewToken(secret, claims)), DisableReceipts: true}
+			subscription := requireValue(subscribers.Subscribe(ctx, request))
+			for {
+				_, err := subscription.Next(ctx)
+				if _, isGap := errors.AsType[*subscriber.GapError](err); !isGap {
+					checkError(err)
+				}
+			}
+		}()
+	}
+	select {}
+}
+
+var isDropping atomic.Bool
+
+type droppingListener struct{ relay.Listener }
+
+type droppingConnection struct{ net.Conn }
+
+func (l droppingListener) Accept() (*relay.Client, error) {
+	accepted, err := l.Listener.Accept()
+	if err == nil && accepted.FirstFrame.Type() == wire.TypeSubscribe {
+		accepted.Conn = droppingConnection{accepted.Conn}
+	}
+	return accepted, err
+}
+
+func (c droppingConnection) Write(frames []byte) (int, error) {
+	var kept []byte
+	for rest := frames; len(rest) > 0; {
+		frame, err := wire.SplitFrame(rest)
+		if frame == nil {
+			return 0, errors.Join(err, errors.New("incomplete frame"))
+		}
+		if rest = rest[len(frame):]; frame.Type() != wire.TypeBatch || !isDropping.Load() || rand.IntN(2) == 0 {
+			kept = append(kept, frame...)
+		}
+	}
+	_, err := c.Conn.Write(kept)
+	return len(frames), err
+}
+
+func runDropper(ctx context.Context) {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGUSR1)
+	go func() {
+		<-signals
+		isDropping.Store(true)
+	}()
+	genesis, key := requireValue(client.LoadGenesis("genesis.json")), requireValue(client.LoadKey(*keyPath))
+	listener := requireValue(relay.Listen(relay.ListenerConfig{Key: key, Address: *listenAddress, Logger: slog.Default()}))
+	checkError(relaynode.Run(ctx, relaynode.Config{Genesis: genesis, Key: key, Listener: droppingListener{listener}}))
+}
+
+func flagRelay(ctx context.Context) {
+	ledger := requireValue(client.New(client.Config{Genesis: requireValue(client.LoadGenesis("genesis.json"))}))
+	accusation := &apiv1.FlagRelay{AccusedId: uint32(*accusedID), Charge: apiv1.Charge_CHARGE_DROPPING}
+	caseID := requireValue(ledger.Submit(ctx, requireValue(client.LoadKey(*keyPath)), client.NewBody(accusation))).Result.Ids[0]
+	for len(requireValue(ledger.GetCase(ctx, client.CaseID(caseID))).GetPanels()) == 0 ||
+		requireValue(ledger.GetCase(ctx, client.CaseID(caseID))).Status == apiv1.CaseStatus_CASE_STATUS_DRAWING {
+		time.Sleep(20 * time.Millisecond)
+	}
+	fmt.Println(caseID)
+}
