@@ -6,6 +6,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
 )
 
 type service = apiv1connect.LedgerServiceClient
@@ -104,6 +105,16 @@ func (c *Client) GetStreamRoute(ctx context.Context, id StreamID) (*apiv1.Stream
 // ListStreams returns one page of streams.
 func (c *Client) ListStreams(ctx context.Context, request *apiv1.ListStreamsRequest) (*apiv1.ListStreamsResponse, error) {
 	return call(ctx, c, service.ListStreams, request)
+}
+
+// QuoteStreams returns the registration fee of planned streams, or the *RejectionError that their publisher keys or their
+// number would cause.
+func (c *Client) QuoteStreams(ctx context.Context, request *apiv1.QuoteStreamsRequest) (registrationFee Amount, err error) {
+	quote, err := call(ctx, c, service.QuoteStreams, request)
+	if err != nil {
+		return 0, err
+	}
+	return Amount(quote.RegistrationFee), transaction.GetResultError(quote.Rejection)
 }
 
 // GetCase returns an open or a closed case.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
 	"github.com/streamjury/streamjury/internal/ledger/daemoncalls"
+	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/retry"
 )
 
@@ -91,6 +92,10 @@ func call[Request, Response any](
 	ctx context.Context, c *Client,
 	method func(apiv1connect.LedgerServiceClient, context.Context, *Request) (*Response, error), request *Request,
 ) (response *Response, err error) {
+	// A node refuses an oversized query with the code of an overload, which would be retried.
+	if sized, isSized := any(request).(interface{ SizeVT() int }); isSized && sized.SizeVT() > rpc.MaxQueryBytes {
+		return nil, fmt.Errorf("%w: the query has %d bytes, limit is %d", ErrInvalidRequest, sized.SizeVT(), rpc.MaxQueryBytes)
+	}
 	err = c.callWithin(ctx, daemoncalls.RetryLimits{}, func(ctx context.Context, node service) error {
 		response, err = method(node, ctx, request)
 		return err

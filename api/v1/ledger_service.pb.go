@@ -720,6 +720,121 @@ func (x *GetNetworkStandingRequest) GetSponsorId() uint32 {
 	return 0
 }
 
+type QuoteStreamsRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SponsorKey []byte                 `protobuf:"bytes,1,opt,name=sponsor_key,json=sponsorKey,proto3" json:"sponsor_key,omitempty"`
+	// The number of new streams in all of the transactions.
+	AddedCount uint32 `protobuf:"varint,2,opt,name=added_count,json=addedCount,proto3" json:"added_count,omitempty"`
+	// Up to 400 keys fit a query.
+	PublisherKeys [][]byte `protobuf:"bytes,3,rep,name=publisher_keys,json=publisherKeys,proto3" json:"publisher_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuoteStreamsRequest) Reset() {
+	*x = QuoteStreamsRequest{}
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuoteStreamsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuoteStreamsRequest) ProtoMessage() {}
+
+func (x *QuoteStreamsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuoteStreamsRequest.ProtoReflect.Descriptor instead.
+func (*QuoteStreamsRequest) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *QuoteStreamsRequest) GetSponsorKey() []byte {
+	if x != nil {
+		return x.SponsorKey
+	}
+	return nil
+}
+
+func (x *QuoteStreamsRequest) GetAddedCount() uint32 {
+	if x != nil {
+		return x.AddedCount
+	}
+	return 0
+}
+
+func (x *QuoteStreamsRequest) GetPublisherKeys() [][]byte {
+	if x != nil {
+		return x.PublisherKeys
+	}
+	return nil
+}
+
+type StreamQuote struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	RegistrationFee uint64                 `protobuf:"varint,1,opt,name=registration_fee,json=registrationFee,proto3" json:"registration_fee,omitempty"`
+	// Set if a transaction would be rejected.
+	Rejection     *TransactionResult `protobuf:"bytes,2,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamQuote) Reset() {
+	*x = StreamQuote{}
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamQuote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamQuote) ProtoMessage() {}
+
+func (x *StreamQuote) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamQuote.ProtoReflect.Descriptor instead.
+func (*StreamQuote) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StreamQuote) GetRegistrationFee() uint64 {
+	if x != nil {
+		return x.RegistrationFee
+	}
+	return 0
+}
+
+func (x *StreamQuote) GetRejection() *TransactionResult {
+	if x != nil {
+		return x.Rejection
+	}
+	return nil
+}
+
 type GetAccountRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -729,7 +844,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[9]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +856,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[9]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +869,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetAccountRequest) GetKey() []byte {
@@ -778,7 +893,7 @@ type GetSponsorRequest struct {
 
 func (x *GetSponsorRequest) Reset() {
 	*x = GetSponsorRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[10]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +905,7 @@ func (x *GetSponsorRequest) String() string {
 func (*GetSponsorRequest) ProtoMessage() {}
 
 func (x *GetSponsorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[10]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +918,7 @@ func (x *GetSponsorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSponsorRequest.ProtoReflect.Descriptor instead.
 func (*GetSponsorRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetSponsorRequest) GetSelector() isGetSponsorRequest_Selector {
@@ -876,7 +991,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[11]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +1003,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[11]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +1016,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Page) GetSize() uint32 {
@@ -927,7 +1042,7 @@ type ListSponsorsRequest struct {
 
 func (x *ListSponsorsRequest) Reset() {
 	*x = ListSponsorsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[12]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1054,7 @@ func (x *ListSponsorsRequest) String() string {
 func (*ListSponsorsRequest) ProtoMessage() {}
 
 func (x *ListSponsorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[12]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1067,7 @@ func (x *ListSponsorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSponsorsRequest.ProtoReflect.Descriptor instead.
 func (*ListSponsorsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListSponsorsRequest) GetPage() *Page {
@@ -973,7 +1088,7 @@ type ListSponsorsResponse struct {
 
 func (x *ListSponsorsResponse) Reset() {
 	*x = ListSponsorsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[13]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1100,7 @@ func (x *ListSponsorsResponse) String() string {
 func (*ListSponsorsResponse) ProtoMessage() {}
 
 func (x *ListSponsorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[13]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1113,7 @@ func (x *ListSponsorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSponsorsResponse.ProtoReflect.Descriptor instead.
 func (*ListSponsorsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListSponsorsResponse) GetSponsors() []*Sponsor {
@@ -1028,7 +1143,7 @@ type GetRelayRequest struct {
 
 func (x *GetRelayRequest) Reset() {
 	*x = GetRelayRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[14]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1155,7 @@ func (x *GetRelayRequest) String() string {
 func (*GetRelayRequest) ProtoMessage() {}
 
 func (x *GetRelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[14]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1168,7 @@ func (x *GetRelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRelayRequest.ProtoReflect.Descriptor instead.
 func (*GetRelayRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetRelayRequest) GetSelector() isGetRelayRequest_Selector {
@@ -1111,7 +1226,7 @@ type ListRelaysRequest struct {
 
 func (x *ListRelaysRequest) Reset() {
 	*x = ListRelaysRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[15]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1238,7 @@ func (x *ListRelaysRequest) String() string {
 func (*ListRelaysRequest) ProtoMessage() {}
 
 func (x *ListRelaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[15]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1251,7 @@ func (x *ListRelaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRelaysRequest.ProtoReflect.Descriptor instead.
 func (*ListRelaysRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListRelaysRequest) GetPage() *Page {
@@ -1186,7 +1301,7 @@ type ListRelaysResponse struct {
 
 func (x *ListRelaysResponse) Reset() {
 	*x = ListRelaysResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[16]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1313,7 @@ func (x *ListRelaysResponse) String() string {
 func (*ListRelaysResponse) ProtoMessage() {}
 
 func (x *ListRelaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[16]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1326,7 @@ func (x *ListRelaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRelaysResponse.ProtoReflect.Descriptor instead.
 func (*ListRelaysResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListRelaysResponse) GetRelays() []*Relay {
@@ -1248,7 +1363,7 @@ type GetStreamRequest struct {
 
 func (x *GetStreamRequest) Reset() {
 	*x = GetStreamRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[17]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1375,7 @@ func (x *GetStreamRequest) String() string {
 func (*GetStreamRequest) ProtoMessage() {}
 
 func (x *GetStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[17]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1388,7 @@ func (x *GetStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStreamRequest.ProtoReflect.Descriptor instead.
 func (*GetStreamRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetStreamRequest) GetId() uint32 {
@@ -1317,7 +1432,7 @@ type ListStreamsRequest struct {
 
 func (x *ListStreamsRequest) Reset() {
 	*x = ListStreamsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[18]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1444,7 @@ func (x *ListStreamsRequest) String() string {
 func (*ListStreamsRequest) ProtoMessage() {}
 
 func (x *ListStreamsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[18]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1457,7 @@ func (x *ListStreamsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStreamsRequest.ProtoReflect.Descriptor instead.
 func (*ListStreamsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListStreamsRequest) GetPage() *Page {
@@ -1419,7 +1534,7 @@ type ListStreamsResponse struct {
 
 func (x *ListStreamsResponse) Reset() {
 	*x = ListStreamsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[19]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1546,7 @@ func (x *ListStreamsResponse) String() string {
 func (*ListStreamsResponse) ProtoMessage() {}
 
 func (x *ListStreamsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[19]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1559,7 @@ func (x *ListStreamsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStreamsResponse.ProtoReflect.Descriptor instead.
 func (*ListStreamsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListStreamsResponse) GetStreams() []*Stream {
@@ -1477,7 +1592,7 @@ type GetAuditTargetRequest struct {
 
 func (x *GetAuditTargetRequest) Reset() {
 	*x = GetAuditTargetRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[20]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1604,7 @@ func (x *GetAuditTargetRequest) String() string {
 func (*GetAuditTargetRequest) ProtoMessage() {}
 
 func (x *GetAuditTargetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[20]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1617,7 @@ func (x *GetAuditTargetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditTargetRequest.ProtoReflect.Descriptor instead.
 func (*GetAuditTargetRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{20}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetAuditTargetRequest) GetRelayId() uint32 {
@@ -1521,7 +1636,7 @@ type GetCaseRequest struct {
 
 func (x *GetCaseRequest) Reset() {
 	*x = GetCaseRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[21]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1648,7 @@ func (x *GetCaseRequest) String() string {
 func (*GetCaseRequest) ProtoMessage() {}
 
 func (x *GetCaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[21]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1661,7 @@ func (x *GetCaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCaseRequest.ProtoReflect.Descriptor instead.
 func (*GetCaseRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{21}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetCaseRequest) GetId() uint64 {
@@ -1572,7 +1687,7 @@ type ListCasesRequest struct {
 
 func (x *ListCasesRequest) Reset() {
 	*x = ListCasesRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[22]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1699,7 @@ func (x *ListCasesRequest) String() string {
 func (*ListCasesRequest) ProtoMessage() {}
 
 func (x *ListCasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[22]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1712,7 @@ func (x *ListCasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCasesRequest.ProtoReflect.Descriptor instead.
 func (*ListCasesRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{22}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListCasesRequest) GetPage() *Page {
@@ -1647,7 +1762,7 @@ type ListCasesResponse struct {
 
 func (x *ListCasesResponse) Reset() {
 	*x = ListCasesResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[23]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1774,7 @@ func (x *ListCasesResponse) String() string {
 func (*ListCasesResponse) ProtoMessage() {}
 
 func (x *ListCasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[23]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1787,7 @@ func (x *ListCasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCasesResponse.ProtoReflect.Descriptor instead.
 func (*ListCasesResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{23}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListCasesResponse) GetCases() []*Case {
@@ -1708,7 +1823,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[24]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1835,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[24]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1848,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{24}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SearchRequest) GetQuery() string {
@@ -1762,7 +1877,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[25]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1889,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[25]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1902,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{25}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SearchResponse) GetRelays() []*Relay {
@@ -1827,7 +1942,7 @@ type GetMembershipRequest struct {
 
 func (x *GetMembershipRequest) Reset() {
 	*x = GetMembershipRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[26]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1954,7 @@ func (x *GetMembershipRequest) String() string {
 func (*GetMembershipRequest) ProtoMessage() {}
 
 func (x *GetMembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[26]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1967,7 @@ func (x *GetMembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMembershipRequest.ProtoReflect.Descriptor instead.
 func (*GetMembershipRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{26}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetMembershipRequest) GetEpoch() uint64 {
@@ -1873,7 +1988,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[27]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +2000,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[27]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +2013,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{27}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetSettlementRequest) GetEpoch() uint64 {
@@ -1926,7 +2041,7 @@ type EpochRange struct {
 
 func (x *EpochRange) Reset() {
 	*x = EpochRange{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[28]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2053,7 @@ func (x *EpochRange) String() string {
 func (*EpochRange) ProtoMessage() {}
 
 func (x *EpochRange) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[28]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2066,7 @@ func (x *EpochRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRange.ProtoReflect.Descriptor instead.
 func (*EpochRange) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{28}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EpochRange) GetFirstEpoch() uint64 {
@@ -1978,7 +2093,7 @@ type ListEpochSummariesRequest struct {
 
 func (x *ListEpochSummariesRequest) Reset() {
 	*x = ListEpochSummariesRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[29]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2105,7 @@ func (x *ListEpochSummariesRequest) String() string {
 func (*ListEpochSummariesRequest) ProtoMessage() {}
 
 func (x *ListEpochSummariesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[29]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2118,7 @@ func (x *ListEpochSummariesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochSummariesRequest.ProtoReflect.Descriptor instead.
 func (*ListEpochSummariesRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{29}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListEpochSummariesRequest) GetPage() *Page {
@@ -2045,7 +2160,7 @@ type EpochSummary struct {
 
 func (x *EpochSummary) Reset() {
 	*x = EpochSummary{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[30]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2172,7 @@ func (x *EpochSummary) String() string {
 func (*EpochSummary) ProtoMessage() {}
 
 func (x *EpochSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[30]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2185,7 @@ func (x *EpochSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochSummary.ProtoReflect.Descriptor instead.
 func (*EpochSummary) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{30}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EpochSummary) GetEpoch() uint64 {
@@ -2175,7 +2290,7 @@ type ListEpochSummariesResponse struct {
 
 func (x *ListEpochSummariesResponse) Reset() {
 	*x = ListEpochSummariesResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[31]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2302,7 @@ func (x *ListEpochSummariesResponse) String() string {
 func (*ListEpochSummariesResponse) ProtoMessage() {}
 
 func (x *ListEpochSummariesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[31]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2315,7 @@ func (x *ListEpochSummariesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochSummariesResponse.ProtoReflect.Descriptor instead.
 func (*ListEpochSummariesResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{31}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListEpochSummariesResponse) GetSummaries() []*EpochSummary {
@@ -2231,7 +2346,7 @@ type ListEarningsRequest struct {
 
 func (x *ListEarningsRequest) Reset() {
 	*x = ListEarningsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[32]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2358,7 @@ func (x *ListEarningsRequest) String() string {
 func (*ListEarningsRequest) ProtoMessage() {}
 
 func (x *ListEarningsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[32]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2371,7 @@ func (x *ListEarningsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEarningsRequest.ProtoReflect.Descriptor instead.
 func (*ListEarningsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{32}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListEarningsRequest) GetPage() *Page {
@@ -2327,7 +2442,7 @@ type Earning struct {
 
 func (x *Earning) Reset() {
 	*x = Earning{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[33]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2454,7 @@ func (x *Earning) String() string {
 func (*Earning) ProtoMessage() {}
 
 func (x *Earning) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[33]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2467,7 @@ func (x *Earning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Earning.ProtoReflect.Descriptor instead.
 func (*Earning) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{33}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Earning) GetEpoch() uint64 {
@@ -2478,7 +2593,7 @@ type ListEarningsResponse struct {
 
 func (x *ListEarningsResponse) Reset() {
 	*x = ListEarningsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[34]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2605,7 @@ func (x *ListEarningsResponse) String() string {
 func (*ListEarningsResponse) ProtoMessage() {}
 
 func (x *ListEarningsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[34]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2618,7 @@ func (x *ListEarningsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEarningsResponse.ProtoReflect.Descriptor instead.
 func (*ListEarningsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{34}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListEarningsResponse) GetEarnings() []*Earning {
@@ -2533,7 +2648,7 @@ type ListStatementLinesRequest struct {
 
 func (x *ListStatementLinesRequest) Reset() {
 	*x = ListStatementLinesRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[35]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2660,7 @@ func (x *ListStatementLinesRequest) String() string {
 func (*ListStatementLinesRequest) ProtoMessage() {}
 
 func (x *ListStatementLinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[35]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2673,7 @@ func (x *ListStatementLinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStatementLinesRequest.ProtoReflect.Descriptor instead.
 func (*ListStatementLinesRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{35}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListStatementLinesRequest) GetPage() *Page {
@@ -2601,7 +2716,7 @@ type StatementLine struct {
 
 func (x *StatementLine) Reset() {
 	*x = StatementLine{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[36]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2728,7 @@ func (x *StatementLine) String() string {
 func (*StatementLine) ProtoMessage() {}
 
 func (x *StatementLine) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[36]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2741,7 @@ func (x *StatementLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementLine.ProtoReflect.Descriptor instead.
 func (*StatementLine) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{36}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StatementLine) GetEpoch() uint64 {
@@ -2661,7 +2776,7 @@ type ListStatementLinesResponse struct {
 
 func (x *ListStatementLinesResponse) Reset() {
 	*x = ListStatementLinesResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[37]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2673,7 +2788,7 @@ func (x *ListStatementLinesResponse) String() string {
 func (*ListStatementLinesResponse) ProtoMessage() {}
 
 func (x *ListStatementLinesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[37]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2686,7 +2801,7 @@ func (x *ListStatementLinesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStatementLinesResponse.ProtoReflect.Descriptor instead.
 func (*ListStatementLinesResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{37}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListStatementLinesResponse) GetLines() []*StatementLine {
@@ -2720,7 +2835,7 @@ type StatementColumns struct {
 
 func (x *StatementColumns) Reset() {
 	*x = StatementColumns{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[38]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +2847,7 @@ func (x *StatementColumns) String() string {
 func (*StatementColumns) ProtoMessage() {}
 
 func (x *StatementColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[38]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +2860,7 @@ func (x *StatementColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementColumns.ProtoReflect.Descriptor instead.
 func (*StatementColumns) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{38}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StatementColumns) GetEpochs() []uint64 {
@@ -2815,7 +2930,7 @@ type GetAccountStatementRequest struct {
 
 func (x *GetAccountStatementRequest) Reset() {
 	*x = GetAccountStatementRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[39]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2827,7 +2942,7 @@ func (x *GetAccountStatementRequest) String() string {
 func (*GetAccountStatementRequest) ProtoMessage() {}
 
 func (x *GetAccountStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[39]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2840,7 +2955,7 @@ func (x *GetAccountStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountStatementRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{39}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetAccountStatementRequest) GetKey() []byte {
@@ -2871,7 +2986,7 @@ type ListMovementsRequest struct {
 
 func (x *ListMovementsRequest) Reset() {
 	*x = ListMovementsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[40]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +2998,7 @@ func (x *ListMovementsRequest) String() string {
 func (*ListMovementsRequest) ProtoMessage() {}
 
 func (x *ListMovementsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[40]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +3011,7 @@ func (x *ListMovementsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovementsRequest.ProtoReflect.Descriptor instead.
 func (*ListMovementsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{40}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListMovementsRequest) GetPage() *Page {
@@ -2938,7 +3053,7 @@ type ListMovementsResponse struct {
 
 func (x *ListMovementsResponse) Reset() {
 	*x = ListMovementsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[41]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2950,7 +3065,7 @@ func (x *ListMovementsResponse) String() string {
 func (*ListMovementsResponse) ProtoMessage() {}
 
 func (x *ListMovementsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[41]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2963,7 +3078,7 @@ func (x *ListMovementsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovementsResponse.ProtoReflect.Descriptor instead.
 func (*ListMovementsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{41}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListMovementsResponse) GetMovements() []*DatedMovement {
@@ -2995,7 +3110,7 @@ type ListRelayQualityRequest struct {
 
 func (x *ListRelayQualityRequest) Reset() {
 	*x = ListRelayQualityRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3007,7 +3122,7 @@ func (x *ListRelayQualityRequest) String() string {
 func (*ListRelayQualityRequest) ProtoMessage() {}
 
 func (x *ListRelayQualityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3020,7 +3135,7 @@ func (x *ListRelayQualityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRelayQualityRequest.ProtoReflect.Descriptor instead.
 func (*ListRelayQualityRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{42}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListRelayQualityRequest) GetPage() *Page {
@@ -3061,7 +3176,7 @@ type ListRelayQualityResponse struct {
 
 func (x *ListRelayQualityResponse) Reset() {
 	*x = ListRelayQualityResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3188,7 @@ func (x *ListRelayQualityResponse) String() string {
 func (*ListRelayQualityResponse) ProtoMessage() {}
 
 func (x *ListRelayQualityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3201,7 @@ func (x *ListRelayQualityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRelayQualityResponse.ProtoReflect.Descriptor instead.
 func (*ListRelayQualityResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{43}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListRelayQualityResponse) GetQualities() []*RelayQuality {
@@ -3111,7 +3226,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3238,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3251,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{44}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{46}
 }
 
 type GetInclusionProofRequest struct {
@@ -3148,7 +3263,7 @@ type GetInclusionProofRequest struct {
 
 func (x *GetInclusionProofRequest) Reset() {
 	*x = GetInclusionProofRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3275,7 @@ func (x *GetInclusionProofRequest) String() string {
 func (*GetInclusionProofRequest) ProtoMessage() {}
 
 func (x *GetInclusionProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3288,7 @@ func (x *GetInclusionProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInclusionProofRequest.ProtoReflect.Descriptor instead.
 func (*GetInclusionProofRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{45}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetInclusionProofRequest) GetRecordIndex() uint64 {
@@ -3191,7 +3306,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3203,7 +3318,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3216,7 +3331,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{46}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{48}
 }
 
 type ExportRequest struct {
@@ -3227,7 +3342,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3239,7 +3354,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3252,7 +3367,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{47}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{49}
 }
 
 // FileChunk is the next part of a file.
@@ -3265,7 +3380,7 @@ type FileChunk struct {
 
 func (x *FileChunk) Reset() {
 	*x = FileChunk{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3277,7 +3392,7 @@ func (x *FileChunk) String() string {
 func (*FileChunk) ProtoMessage() {}
 
 func (x *FileChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3290,7 +3405,7 @@ func (x *FileChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChunk.ProtoReflect.Descriptor instead.
 func (*FileChunk) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{48}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *FileChunk) GetData() []byte {
@@ -3319,7 +3434,7 @@ type WatchFilter struct {
 
 func (x *WatchFilter) Reset() {
 	*x = WatchFilter{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3331,7 +3446,7 @@ func (x *WatchFilter) String() string {
 func (*WatchFilter) ProtoMessage() {}
 
 func (x *WatchFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3344,7 +3459,7 @@ func (x *WatchFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchFilter.ProtoReflect.Descriptor instead.
 func (*WatchFilter) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{49}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *WatchFilter) GetRole() isWatchFilter_Role {
@@ -3434,7 +3549,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3446,7 +3561,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3459,7 +3574,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{50}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *WatchRequest) GetFilter() *WatchFilter {
@@ -3510,7 +3625,7 @@ type WatchUpdate struct {
 
 func (x *WatchUpdate) Reset() {
 	*x = WatchUpdate{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3522,7 +3637,7 @@ func (x *WatchUpdate) String() string {
 func (*WatchUpdate) ProtoMessage() {}
 
 func (x *WatchUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3535,7 +3650,7 @@ func (x *WatchUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchUpdate.ProtoReflect.Descriptor instead.
 func (*WatchUpdate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{51}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *WatchUpdate) GetVersion() uint64 {
@@ -3632,7 +3747,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3644,7 +3759,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3657,7 +3772,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{52}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Selection) GetStreamIds() []uint32 {
@@ -3686,7 +3801,7 @@ type WatchEventsRequest struct {
 
 func (x *WatchEventsRequest) Reset() {
 	*x = WatchEventsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3698,7 +3813,7 @@ func (x *WatchEventsRequest) String() string {
 func (*WatchEventsRequest) ProtoMessage() {}
 
 func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3711,7 +3826,7 @@ func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsRequest.ProtoReflect.Descriptor instead.
 func (*WatchEventsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{53}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *WatchEventsRequest) GetFirstSequence() uint64 {
@@ -3740,7 +3855,7 @@ type WatchEventsResponse struct {
 
 func (x *WatchEventsResponse) Reset() {
 	*x = WatchEventsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3752,7 +3867,7 @@ func (x *WatchEventsResponse) String() string {
 func (*WatchEventsResponse) ProtoMessage() {}
 
 func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3765,7 +3880,7 @@ func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsResponse.ProtoReflect.Descriptor instead.
 func (*WatchEventsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{54}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *WatchEventsResponse) GetEvents() []*Event {
@@ -3790,7 +3905,7 @@ type KeepAliveRequest struct {
 
 func (x *KeepAliveRequest) Reset() {
 	*x = KeepAliveRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3802,7 +3917,7 @@ func (x *KeepAliveRequest) String() string {
 func (*KeepAliveRequest) ProtoMessage() {}
 
 func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3815,7 +3930,7 @@ func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveRequest.ProtoReflect.Descriptor instead.
 func (*KeepAliveRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{55}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{57}
 }
 
 type KeepAliveResponse struct {
@@ -3826,7 +3941,7 @@ type KeepAliveResponse struct {
 
 func (x *KeepAliveResponse) Reset() {
 	*x = KeepAliveResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3838,7 +3953,7 @@ func (x *KeepAliveResponse) String() string {
 func (*KeepAliveResponse) ProtoMessage() {}
 
 func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3851,7 +3966,7 @@ func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveResponse.ProtoReflect.Descriptor instead.
 func (*KeepAliveResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{56}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{58}
 }
 
 var File_streamjury_v1_ledger_service_proto protoreflect.FileDescriptor
@@ -3903,7 +4018,16 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\blineages\x18\x06 \x03(\v2\x16.streamjury.v1.LineageR\blineages\":\n" +
 	"\x19GetNetworkStandingRequest\x12\x1d\n" +
 	"\n" +
-	"sponsor_id\x18\x01 \x01(\rR\tsponsorId\"%\n" +
+	"sponsor_id\x18\x01 \x01(\rR\tsponsorId\"~\n" +
+	"\x13QuoteStreamsRequest\x12\x1f\n" +
+	"\vsponsor_key\x18\x01 \x01(\fR\n" +
+	"sponsorKey\x12\x1f\n" +
+	"\vadded_count\x18\x02 \x01(\rR\n" +
+	"addedCount\x12%\n" +
+	"\x0epublisher_keys\x18\x03 \x03(\fR\rpublisherKeys\"x\n" +
+	"\vStreamQuote\x12)\n" +
+	"\x10registration_fee\x18\x01 \x01(\x04R\x0fregistrationFee\x12>\n" +
+	"\trejection\x18\x02 \x01(\v2 .streamjury.v1.TransactionResultR\trejection\"%\n" +
 	"\x11GetAccountRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"[\n" +
 	"\x11GetSponsorRequest\x12\x10\n" +
@@ -4160,7 +4284,7 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x13STREAM_SORT_DEPOSIT\x10\x05\x12\x16\n" +
 	"\x12STREAM_SORT_RUNWAY\x10\x06\x12\x1b\n" +
 	"\x17STREAM_SORT_SUBSCRIBERS\x10\a\x12\x1a\n" +
-	"\x16STREAM_SORT_DELIVERIES\x10\b2\xf0\x15\n" +
+	"\x16STREAM_SORT_DELIVERIES\x10\b2\xc0\x16\n" +
 	"\rLedgerService\x12E\n" +
 	"\x06Submit\x12\x1c.streamjury.v1.SubmitRequest\x1a\x1d.streamjury.v1.SubmitResponse\x12O\n" +
 	"\rGetNodeStatus\x12#.streamjury.v1.GetNodeStatusRequest\x1a\x19.streamjury.v1.NodeStatus\x12F\n" +
@@ -4168,7 +4292,8 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"GetGenesis\x12 .streamjury.v1.GetGenesisRequest\x1a\x16.streamjury.v1.Genesis\x12F\n" +
 	"\n" +
 	"GetNetwork\x12 .streamjury.v1.GetNetworkRequest\x1a\x16.streamjury.v1.Network\x12^\n" +
-	"\x12GetNetworkStanding\x12(.streamjury.v1.GetNetworkStandingRequest\x1a\x1e.streamjury.v1.NetworkStanding\x12F\n" +
+	"\x12GetNetworkStanding\x12(.streamjury.v1.GetNetworkStandingRequest\x1a\x1e.streamjury.v1.NetworkStanding\x12N\n" +
+	"\fQuoteStreams\x12\".streamjury.v1.QuoteStreamsRequest\x1a\x1a.streamjury.v1.StreamQuote\x12F\n" +
 	"\n" +
 	"GetAccount\x12 .streamjury.v1.GetAccountRequest\x1a\x16.streamjury.v1.Account\x12F\n" +
 	"\n" +
@@ -4215,7 +4340,7 @@ func file_streamjury_v1_ledger_service_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_ledger_service_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_streamjury_v1_ledger_service_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_streamjury_v1_ledger_service_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(RelaySort)(0),                     // 0: streamjury.v1.RelaySort
 	(StreamSort)(0),                    // 1: streamjury.v1.StreamSort
@@ -4228,222 +4353,227 @@ var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(*GetNetworkRequest)(nil),          // 8: streamjury.v1.GetNetworkRequest
 	(*Network)(nil),                    // 9: streamjury.v1.Network
 	(*GetNetworkStandingRequest)(nil),  // 10: streamjury.v1.GetNetworkStandingRequest
-	(*GetAccountRequest)(nil),          // 11: streamjury.v1.GetAccountRequest
-	(*GetSponsorRequest)(nil),          // 12: streamjury.v1.GetSponsorRequest
-	(*Page)(nil),                       // 13: streamjury.v1.Page
-	(*ListSponsorsRequest)(nil),        // 14: streamjury.v1.ListSponsorsRequest
-	(*ListSponsorsResponse)(nil),       // 15: streamjury.v1.ListSponsorsResponse
-	(*GetRelayRequest)(nil),            // 16: streamjury.v1.GetRelayRequest
-	(*ListRelaysRequest)(nil),          // 17: streamjury.v1.ListRelaysRequest
-	(*ListRelaysResponse)(nil),         // 18: streamjury.v1.ListRelaysResponse
-	(*GetStreamRequest)(nil),           // 19: streamjury.v1.GetStreamRequest
-	(*ListStreamsRequest)(nil),         // 20: streamjury.v1.ListStreamsRequest
-	(*ListStreamsResponse)(nil),        // 21: streamjury.v1.ListStreamsResponse
-	(*GetAuditTargetRequest)(nil),      // 22: streamjury.v1.GetAuditTargetRequest
-	(*GetCaseRequest)(nil),             // 23: streamjury.v1.GetCaseRequest
-	(*ListCasesRequest)(nil),           // 24: streamjury.v1.ListCasesRequest
-	(*ListCasesResponse)(nil),          // 25: streamjury.v1.ListCasesResponse
-	(*SearchRequest)(nil),              // 26: streamjury.v1.SearchRequest
-	(*SearchResponse)(nil),             // 27: streamjury.v1.SearchResponse
-	(*GetMembershipRequest)(nil),       // 28: streamjury.v1.GetMembershipRequest
-	(*GetSettlementRequest)(nil),       // 29: streamjury.v1.GetSettlementRequest
-	(*EpochRange)(nil),                 // 30: streamjury.v1.EpochRange
-	(*ListEpochSummariesRequest)(nil),  // 31: streamjury.v1.ListEpochSummariesRequest
-	(*EpochSummary)(nil),               // 32: streamjury.v1.EpochSummary
-	(*ListEpochSummariesResponse)(nil), // 33: streamjury.v1.ListEpochSummariesResponse
-	(*ListEarningsRequest)(nil),        // 34: streamjury.v1.ListEarningsRequest
-	(*Earning)(nil),                    // 35: streamjury.v1.Earning
-	(*ListEarningsResponse)(nil),       // 36: streamjury.v1.ListEarningsResponse
-	(*ListStatementLinesRequest)(nil),  // 37: streamjury.v1.ListStatementLinesRequest
-	(*StatementLine)(nil),              // 38: streamjury.v1.StatementLine
-	(*ListStatementLinesResponse)(nil), // 39: streamjury.v1.ListStatementLinesResponse
-	(*StatementColumns)(nil),           // 40: streamjury.v1.StatementColumns
-	(*GetAccountStatementRequest)(nil), // 41: streamjury.v1.GetAccountStatementRequest
-	(*ListMovementsRequest)(nil),       // 42: streamjury.v1.ListMovementsRequest
-	(*ListMovementsResponse)(nil),      // 43: streamjury.v1.ListMovementsResponse
-	(*ListRelayQualityRequest)(nil),    // 44: streamjury.v1.ListRelayQualityRequest
-	(*ListRelayQualityResponse)(nil),   // 45: streamjury.v1.ListRelayQualityResponse
-	(*GetCheckpointRequest)(nil),       // 46: streamjury.v1.GetCheckpointRequest
-	(*GetInclusionProofRequest)(nil),   // 47: streamjury.v1.GetInclusionProofRequest
-	(*BackupRequest)(nil),              // 48: streamjury.v1.BackupRequest
-	(*ExportRequest)(nil),              // 49: streamjury.v1.ExportRequest
-	(*FileChunk)(nil),                  // 50: streamjury.v1.FileChunk
-	(*WatchFilter)(nil),                // 51: streamjury.v1.WatchFilter
-	(*WatchRequest)(nil),               // 52: streamjury.v1.WatchRequest
-	(*WatchUpdate)(nil),                // 53: streamjury.v1.WatchUpdate
-	(*Selection)(nil),                  // 54: streamjury.v1.Selection
-	(*WatchEventsRequest)(nil),         // 55: streamjury.v1.WatchEventsRequest
-	(*WatchEventsResponse)(nil),        // 56: streamjury.v1.WatchEventsResponse
-	(*KeepAliveRequest)(nil),           // 57: streamjury.v1.KeepAliveRequest
-	(*KeepAliveResponse)(nil),          // 58: streamjury.v1.KeepAliveResponse
-	(*Transaction)(nil),                // 59: streamjury.v1.Transaction
-	(*TransactionResult)(nil),          // 60: streamjury.v1.TransactionResult
-	(*NetworkStatus)(nil),              // 61: streamjury.v1.NetworkStatus
-	(*Lineage)(nil),                    // 62: streamjury.v1.Lineage
-	(*HistoryHead)(nil),                // 63: streamjury.v1.HistoryHead
-	(*Parameters)(nil),                 // 64: streamjury.v1.Parameters
-	(*LedgerMember)(nil),               // 65: streamjury.v1.LedgerMember
-	(*Sponsor)(nil),                    // 66: streamjury.v1.Sponsor
-	(RelayStatus)(0),                   // 67: streamjury.v1.RelayStatus
-	(*Relay)(nil),                      // 68: streamjury.v1.Relay
-	(StreamStatus)(0),                  // 69: streamjury.v1.StreamStatus
-	(*Stream)(nil),                     // 70: streamjury.v1.Stream
-	(Verdict)(0),                       // 71: streamjury.v1.Verdict
-	(CaseStatus)(0),                    // 72: streamjury.v1.CaseStatus
-	(*Case)(nil),                       // 73: streamjury.v1.Case
-	(*Payment)(nil),                    // 74: streamjury.v1.Payment
-	(*PayDeduction)(nil),               // 75: streamjury.v1.PayDeduction
-	(*StreamCharge)(nil),               // 76: streamjury.v1.StreamCharge
-	(*Period)(nil),                     // 77: streamjury.v1.Period
-	(*DatedMovement)(nil),              // 78: streamjury.v1.DatedMovement
-	(QualityAssessment)(0),             // 79: streamjury.v1.QualityAssessment
-	(*RelayQuality)(nil),               // 80: streamjury.v1.RelayQuality
-	(*StreamRoute)(nil),                // 81: streamjury.v1.StreamRoute
-	(*Event)(nil),                      // 82: streamjury.v1.Event
-	(*Genesis)(nil),                    // 83: streamjury.v1.Genesis
-	(*NetworkStanding)(nil),            // 84: streamjury.v1.NetworkStanding
-	(*Account)(nil),                    // 85: streamjury.v1.Account
-	(*AuditTarget)(nil),                // 86: streamjury.v1.AuditTarget
-	(*CaseLoss)(nil),                   // 87: streamjury.v1.CaseLoss
-	(*Membership)(nil),                 // 88: streamjury.v1.Membership
-	(*Settlement)(nil),                 // 89: streamjury.v1.Settlement
-	(*AccountStatement)(nil),           // 90: streamjury.v1.AccountStatement
-	(*LedgerCheckpoint)(nil),           // 91: streamjury.v1.LedgerCheckpoint
-	(*InclusionProof)(nil),             // 92: streamjury.v1.InclusionProof
+	(*QuoteStreamsRequest)(nil),        // 11: streamjury.v1.QuoteStreamsRequest
+	(*StreamQuote)(nil),                // 12: streamjury.v1.StreamQuote
+	(*GetAccountRequest)(nil),          // 13: streamjury.v1.GetAccountRequest
+	(*GetSponsorRequest)(nil),          // 14: streamjury.v1.GetSponsorRequest
+	(*Page)(nil),                       // 15: streamjury.v1.Page
+	(*ListSponsorsRequest)(nil),        // 16: streamjury.v1.ListSponsorsRequest
+	(*ListSponsorsResponse)(nil),       // 17: streamjury.v1.ListSponsorsResponse
+	(*GetRelayRequest)(nil),            // 18: streamjury.v1.GetRelayRequest
+	(*ListRelaysRequest)(nil),          // 19: streamjury.v1.ListRelaysRequest
+	(*ListRelaysResponse)(nil),         // 20: streamjury.v1.ListRelaysResponse
+	(*GetStreamRequest)(nil),           // 21: streamjury.v1.GetStreamRequest
+	(*ListStreamsRequest)(nil),         // 22: streamjury.v1.ListStreamsRequest
+	(*ListStreamsResponse)(nil),        // 23: streamjury.v1.ListStreamsResponse
+	(*GetAuditTargetRequest)(nil),      // 24: streamjury.v1.GetAuditTargetRequest
+	(*GetCaseRequest)(nil),             // 25: streamjury.v1.GetCaseRequest
+	(*ListCasesRequest)(nil),           // 26: streamjury.v1.ListCasesRequest
+	(*ListCasesResponse)(nil),          // 27: streamjury.v1.ListCasesResponse
+	(*SearchRequest)(nil),              // 28: streamjury.v1.SearchRequest
+	(*SearchResponse)(nil),             // 29: streamjury.v1.SearchResponse
+	(*GetMembershipRequest)(nil),       // 30: streamjury.v1.GetMembershipRequest
+	(*GetSettlementRequest)(nil),       // 31: streamjury.v1.GetSettlementRequest
+	(*EpochRange)(nil),                 // 32: streamjury.v1.EpochRange
+	(*ListEpochSummariesRequest)(nil),  // 33: streamjury.v1.ListEpochSummariesRequest
+	(*EpochSummary)(nil),               // 34: streamjury.v1.EpochSummary
+	(*ListEpochSummariesResponse)(nil), // 35: streamjury.v1.ListEpochSummariesResponse
+	(*ListEarningsRequest)(nil),        // 36: streamjury.v1.ListEarningsRequest
+	(*Earning)(nil),                    // 37: streamjury.v1.Earning
+	(*ListEarningsResponse)(nil),       // 38: streamjury.v1.ListEarningsResponse
+	(*ListStatementLinesRequest)(nil),  // 39: streamjury.v1.ListStatementLinesRequest
+	(*StatementLine)(nil),              // 40: streamjury.v1.StatementLine
+	(*ListStatementLinesResponse)(nil), // 41: streamjury.v1.ListStatementLinesResponse
+	(*StatementColumns)(nil),           // 42: streamjury.v1.StatementColumns
+	(*GetAccountStatementRequest)(nil), // 43: streamjury.v1.GetAccountStatementRequest
+	(*ListMovementsRequest)(nil),       // 44: streamjury.v1.ListMovementsRequest
+	(*ListMovementsResponse)(nil),      // 45: streamjury.v1.ListMovementsResponse
+	(*ListRelayQualityRequest)(nil),    // 46: streamjury.v1.ListRelayQualityRequest
+	(*ListRelayQualityResponse)(nil),   // 47: streamjury.v1.ListRelayQualityResponse
+	(*GetCheckpointRequest)(nil),       // 48: streamjury.v1.GetCheckpointRequest
+	(*GetInclusionProofRequest)(nil),   // 49: streamjury.v1.GetInclusionProofRequest
+	(*BackupRequest)(nil),              // 50: streamjury.v1.BackupRequest
+	(*ExportRequest)(nil),              // 51: streamjury.v1.ExportRequest
+	(*FileChunk)(nil),                  // 52: streamjury.v1.FileChunk
+	(*WatchFilter)(nil),                // 53: streamjury.v1.WatchFilter
+	(*WatchRequest)(nil),               // 54: streamjury.v1.WatchRequest
+	(*WatchUpdate)(nil),                // 55: streamjury.v1.WatchUpdate
+	(*Selection)(nil),                  // 56: streamjury.v1.Selection
+	(*WatchEventsRequest)(nil),         // 57: streamjury.v1.WatchEventsRequest
+	(*WatchEventsResponse)(nil),        // 58: streamjury.v1.WatchEventsResponse
+	(*KeepAliveRequest)(nil),           // 59: streamjury.v1.KeepAliveRequest
+	(*KeepAliveResponse)(nil),          // 60: streamjury.v1.KeepAliveResponse
+	(*Transaction)(nil),                // 61: streamjury.v1.Transaction
+	(*TransactionResult)(nil),          // 62: streamjury.v1.TransactionResult
+	(*NetworkStatus)(nil),              // 63: streamjury.v1.NetworkStatus
+	(*Lineage)(nil),                    // 64: streamjury.v1.Lineage
+	(*HistoryHead)(nil),                // 65: streamjury.v1.HistoryHead
+	(*Parameters)(nil),                 // 66: streamjury.v1.Parameters
+	(*LedgerMember)(nil),               // 67: streamjury.v1.LedgerMember
+	(*Sponsor)(nil),                    // 68: streamjury.v1.Sponsor
+	(RelayStatus)(0),                   // 69: streamjury.v1.RelayStatus
+	(*Relay)(nil),                      // 70: streamjury.v1.Relay
+	(StreamStatus)(0),                  // 71: streamjury.v1.StreamStatus
+	(*Stream)(nil),                     // 72: streamjury.v1.Stream
+	(Verdict)(0),                       // 73: streamjury.v1.Verdict
+	(CaseStatus)(0),                    // 74: streamjury.v1.CaseStatus
+	(*Case)(nil),                       // 75: streamjury.v1.Case
+	(*Payment)(nil),                    // 76: streamjury.v1.Payment
+	(*PayDeduction)(nil),               // 77: streamjury.v1.PayDeduction
+	(*StreamCharge)(nil),               // 78: streamjury.v1.StreamCharge
+	(*Period)(nil),                     // 79: streamjury.v1.Period
+	(*DatedMovement)(nil),              // 80: streamjury.v1.DatedMovement
+	(QualityAssessment)(0),             // 81: streamjury.v1.QualityAssessment
+	(*RelayQuality)(nil),               // 82: streamjury.v1.RelayQuality
+	(*StreamRoute)(nil),                // 83: streamjury.v1.StreamRoute
+	(*Event)(nil),                      // 84: streamjury.v1.Event
+	(*Genesis)(nil),                    // 85: streamjury.v1.Genesis
+	(*NetworkStanding)(nil),            // 86: streamjury.v1.NetworkStanding
+	(*Account)(nil),                    // 87: streamjury.v1.Account
+	(*AuditTarget)(nil),                // 88: streamjury.v1.AuditTarget
+	(*CaseLoss)(nil),                   // 89: streamjury.v1.CaseLoss
+	(*Membership)(nil),                 // 90: streamjury.v1.Membership
+	(*Settlement)(nil),                 // 91: streamjury.v1.Settlement
+	(*AccountStatement)(nil),           // 92: streamjury.v1.AccountStatement
+	(*LedgerCheckpoint)(nil),           // 93: streamjury.v1.LedgerCheckpoint
+	(*InclusionProof)(nil),             // 94: streamjury.v1.InclusionProof
 }
 var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
-	59, // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
+	61, // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
 	4,  // 1: streamjury.v1.SubmitResponse.acknowledgements:type_name -> streamjury.v1.Acknowledgement
-	60, // 2: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
-	61, // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
-	62, // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
-	63, // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
-	61, // 6: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
-	64, // 7: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
-	65, // 8: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
-	62, // 9: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
-	13, // 10: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
-	66, // 11: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	13, // 12: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
-	67, // 13: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
-	0,  // 14: streamjury.v1.ListRelaysRequest.order:type_name -> streamjury.v1.RelaySort
-	68, // 15: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
-	13, // 16: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
-	69, // 17: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
-	1,  // 18: streamjury.v1.ListStreamsRequest.order:type_name -> streamjury.v1.StreamSort
-	70, // 19: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
-	13, // 20: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
-	71, // 21: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
-	72, // 22: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
-	73, // 23: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
-	68, // 24: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
-	70, // 25: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
-	66, // 26: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	73, // 27: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
-	13, // 28: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
-	30, // 29: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	61, // 30: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
-	32, // 31: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
-	13, // 32: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
-	30, // 33: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
-	74, // 34: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
-	75, // 35: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
-	71, // 36: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
-	35, // 37: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
-	13, // 38: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
-	30, // 39: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	76, // 40: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
-	38, // 41: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
-	77, // 42: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
-	13, // 43: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
-	77, // 44: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
-	78, // 45: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
-	13, // 46: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
-	30, // 47: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
-	79, // 48: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
-	80, // 49: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
-	51, // 50: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
-	61, // 51: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
-	65, // 52: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
-	68, // 53: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
-	66, // 54: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
-	81, // 55: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
-	73, // 56: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
-	54, // 57: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
-	82, // 58: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
-	2,  // 59: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
-	5,  // 60: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
-	7,  // 61: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
-	8,  // 62: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
-	10, // 63: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
-	11, // 64: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
-	12, // 65: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
-	14, // 66: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
-	16, // 67: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
-	17, // 68: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
-	19, // 69: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
-	19, // 70: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
-	20, // 71: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
-	22, // 72: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
-	23, // 73: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
-	23, // 74: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
-	24, // 75: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
-	26, // 76: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
-	28, // 77: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
-	29, // 78: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
-	31, // 79: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
-	34, // 80: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
-	37, // 81: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
-	37, // 82: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
-	41, // 83: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
-	42, // 84: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
-	44, // 85: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
-	46, // 86: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
-	47, // 87: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
-	48, // 88: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
-	49, // 89: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
-	52, // 90: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
-	55, // 91: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
-	57, // 92: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
-	3,  // 93: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
-	6,  // 94: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
-	83, // 95: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
-	9,  // 96: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
-	84, // 97: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
-	85, // 98: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
-	66, // 99: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
-	15, // 100: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
-	68, // 101: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
-	18, // 102: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
-	70, // 103: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
-	81, // 104: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
-	21, // 105: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
-	86, // 106: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
-	73, // 107: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
-	87, // 108: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
-	25, // 109: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
-	27, // 110: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
-	88, // 111: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
-	89, // 112: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
-	33, // 113: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
-	36, // 114: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
-	39, // 115: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
-	40, // 116: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
-	90, // 117: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
-	43, // 118: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
-	45, // 119: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
-	91, // 120: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
-	92, // 121: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
-	50, // 122: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
-	50, // 123: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
-	53, // 124: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
-	56, // 125: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
-	58, // 126: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
-	93, // [93:127] is the sub-list for method output_type
-	59, // [59:93] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	62, // 2: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
+	63, // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
+	64, // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
+	65, // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
+	63, // 6: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
+	66, // 7: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
+	67, // 8: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
+	64, // 9: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
+	62, // 10: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
+	15, // 11: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
+	68, // 12: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	15, // 13: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
+	69, // 14: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
+	0,  // 15: streamjury.v1.ListRelaysRequest.order:type_name -> streamjury.v1.RelaySort
+	70, // 16: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
+	15, // 17: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
+	71, // 18: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
+	1,  // 19: streamjury.v1.ListStreamsRequest.order:type_name -> streamjury.v1.StreamSort
+	72, // 20: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
+	15, // 21: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
+	73, // 22: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
+	74, // 23: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
+	75, // 24: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
+	70, // 25: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
+	72, // 26: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
+	68, // 27: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	75, // 28: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
+	15, // 29: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
+	32, // 30: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	63, // 31: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
+	34, // 32: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
+	15, // 33: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
+	32, // 34: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
+	76, // 35: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
+	77, // 36: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
+	73, // 37: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
+	37, // 38: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
+	15, // 39: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
+	32, // 40: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	78, // 41: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
+	40, // 42: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
+	79, // 43: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
+	15, // 44: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
+	79, // 45: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
+	80, // 46: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
+	15, // 47: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
+	32, // 48: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
+	81, // 49: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
+	82, // 50: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
+	53, // 51: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
+	63, // 52: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
+	67, // 53: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
+	70, // 54: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
+	68, // 55: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
+	83, // 56: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
+	75, // 57: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
+	56, // 58: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
+	84, // 59: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
+	2,  // 60: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
+	5,  // 61: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
+	7,  // 62: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
+	8,  // 63: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
+	10, // 64: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
+	11, // 65: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
+	13, // 66: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
+	14, // 67: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
+	16, // 68: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
+	18, // 69: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
+	19, // 70: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
+	21, // 71: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
+	21, // 72: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
+	22, // 73: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
+	24, // 74: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
+	25, // 75: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
+	25, // 76: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
+	26, // 77: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
+	28, // 78: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
+	30, // 79: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
+	31, // 80: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
+	33, // 81: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
+	36, // 82: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
+	39, // 83: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
+	39, // 84: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
+	43, // 85: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
+	44, // 86: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
+	46, // 87: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
+	48, // 88: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
+	49, // 89: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
+	50, // 90: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
+	51, // 91: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
+	54, // 92: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
+	57, // 93: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
+	59, // 94: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
+	3,  // 95: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
+	6,  // 96: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
+	85, // 97: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
+	9,  // 98: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
+	86, // 99: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
+	12, // 100: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
+	87, // 101: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
+	68, // 102: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
+	17, // 103: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
+	70, // 104: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
+	20, // 105: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
+	72, // 106: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
+	83, // 107: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
+	23, // 108: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
+	88, // 109: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
+	75, // 110: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
+	89, // 111: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
+	27, // 112: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
+	29, // 113: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
+	90, // 114: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
+	91, // 115: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
+	35, // 116: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
+	38, // 117: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
+	41, // 118: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
+	42, // 119: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
+	92, // 120: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
+	45, // 121: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
+	47, // 122: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
+	93, // 123: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
+	94, // 124: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
+	52, // 125: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
+	52, // 126: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
+	55, // 127: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
+	58, // 128: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
+	60, // 129: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
+	95, // [95:130] is the sub-list for method output_type
+	60, // [60:95] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_ledger_service_proto_init() }
@@ -4458,16 +4588,16 @@ func file_streamjury_v1_ledger_service_proto_init() {
 	file_streamjury_v1_genesis_proto_init()
 	file_streamjury_v1_records_proto_init()
 	file_streamjury_v1_transaction_proto_init()
-	file_streamjury_v1_ledger_service_proto_msgTypes[10].OneofWrappers = []any{
+	file_streamjury_v1_ledger_service_proto_msgTypes[12].OneofWrappers = []any{
 		(*GetSponsorRequest_Id)(nil),
 		(*GetSponsorRequest_Key)(nil),
 		(*GetSponsorRequest_Name)(nil),
 	}
-	file_streamjury_v1_ledger_service_proto_msgTypes[14].OneofWrappers = []any{
+	file_streamjury_v1_ledger_service_proto_msgTypes[16].OneofWrappers = []any{
 		(*GetRelayRequest_Id)(nil),
 		(*GetRelayRequest_NodeKey)(nil),
 	}
-	file_streamjury_v1_ledger_service_proto_msgTypes[49].OneofWrappers = []any{
+	file_streamjury_v1_ledger_service_proto_msgTypes[51].OneofWrappers = []any{
 		(*WatchFilter_RelayNodeKey)(nil),
 		(*WatchFilter_SponsorKey)(nil),
 		(*WatchFilter_PublisherKey)(nil),
@@ -4478,7 +4608,7 @@ func file_streamjury_v1_ledger_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_ledger_service_proto_rawDesc), len(file_streamjury_v1_ledger_service_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   57,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

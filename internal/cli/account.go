@@ -4,6 +4,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/output"
 )
 
@@ -46,11 +47,10 @@ type accountTransferCommand struct {
 }
 
 func (c *accountTransferCommand) Run(s *session) error {
-	key, err := loadKey("from", c.From)
-	if err != nil {
-		return err
-	}
-	if err := c.submitOnce(s, key, &apiv1.Transfer{RecipientKey: c.To.key.Bytes(), Amount: c.Amount, RecipientChecked: c.To.hasChecksum}); err != nil {
+	if err := c.submitOnce(s, func() (identity.PrivateKey, transaction.Action, error) {
+		key, err := loadKey("from", c.From)
+		return key, &apiv1.Transfer{RecipientKey: c.To.key.Bytes(), Amount: c.Amount, RecipientChecked: c.To.hasChecksum}, err
+	}); err != nil {
 		return err
 	}
 	return s.printRecord(output.NewRecord("transferred", c.Amount).Add("to", c.To.key))

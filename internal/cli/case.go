@@ -23,6 +23,9 @@ type caseListCommand struct {
 }
 
 func (c *caseListCommand) Run(s *session) error {
+	if err := s.checkRelayFilter(c.Relay); err != nil {
+		return err
+	}
 	request := &apiv1.ListCasesRequest{
 		Closed: c.Closed || c.Verdict != "", AccusedId: c.Relay, Verdict: apiv1.Verdict(apiv1.Verdict_value["VERDICT_"+strings.ToUpper(c.Verdict)]),
 	}

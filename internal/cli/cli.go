@@ -74,6 +74,12 @@ func newUsageError(format string, arguments ...any) error {
 	return usageError{fmt.Errorf(format, arguments...)}
 }
 
+// incompleteError marks a command that lost messages or applied only a part of its changes. It decides the exit code,
+// whatever error or signal ended the command.
+type incompleteError struct{ error }
+
+func (e incompleteError) Unwrap() error { return e.error }
+
 // parserExit carries the exit that kong requests after --help or --version.
 type parserExit struct{ code int }
 
@@ -136,7 +142,9 @@ func Run(ctx context.Context, arguments []string, streams Streams) (exitCode int
 		return exitSuccess
 	}
 	fmt.Fprintf(streams.Error, "streamjury: %v\n", err)
-	if ctx.Err() != nil {
+	if errors.As(err, new(incompleteError)) {
+		return exitFailure
+	} else if ctx.Err() != nil {
 		return exitInterrupted
 	}
 	return getExitCode(err)

@@ -80,7 +80,7 @@ func TestImportIsRepeatableAndChecksEverythingFirst(t *testing.T) {
 	f.writeFile("streams.csv", header+rows.String()+"=1+1,10,100\n")
 	require.EqualValues(t, 2501, f.queryObject("stream", "import", path)["created_count"])
 	f.writeFile("streams.csv", header+rows.String()+"=1+1,10,150\n")
-	require.Equal(t, map[string]any{"created_count": 0.0, "topped_up_count": 1.0, "unchanged_count": 2500.0, "cost": 50.0, "dry_run": false},
+	require.Equal(t, map[string]any{"created_count": 0.0, "topped_up_count": 1.0, "unchanged_count": 2500.0, "cost": 50.0, "registration_fee": 0.0, "dry_run": false},
 		f.queryObject("stream", "import", path))
 	require.EqualValues(t, sponsorBalance-250_150, f.queryObject("account", "balance", f.sponsor.Public().String())["balance"])
 

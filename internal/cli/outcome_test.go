@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -79,4 +80,20 @@ func TestOversizedInputFilesAreRefused(t *testing.T) {
 		require.Equal(t, 2, outcome.exitCode)
 		require.Contains(t, outcome.error, "larger than the limit")
 	}
+}
+
+func TestExitCodeNamesTheCause(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, ledgertest.Config{})
+	f.mustRun("stream", "import", f.writeStreamList(2, ""))
+	f.mustRun("stream", "close", "s1")
+	for command, expectedCode := range map[string]int{
+		"stream show " + strings.Repeat("x", 17_000): 2,
+		"stream update s0 s1 --pay-per-epoch 9":      3,
+		"case list --relay 7":                        4,
+		"stream list --relay 7":                      4,
+	} {
+		require.Equal(t, expectedCode, f.run(strings.Fields(command)...).exitCode, "%.40s", command)
+	}
+	require.EqualValues(t, 1, f.queryObject("stream", "show", "s0")["pay_per_epoch"])
 }

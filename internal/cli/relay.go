@@ -67,6 +67,14 @@ func (f relaySelector) findRelay(s *session) (*apiv1.Relay, error) {
 	return owned.Relays[0], nil
 }
 
+// checkRelayFilter refuses an unknown relay, whose empty list would read as an answer. relayID 0 is no filter.
+func (s *session) checkRelayFilter(relayID uint32) (err error) {
+	if relayID != 0 {
+		_, err = query(s, (*client.Client).GetRelay, protocol.RelayID(relayID))
+	}
+	return err
+}
+
 func describeRelay(relay *apiv1.Relay) output.Record {
 	return output.NewRecord("id", relay.Id).
 		Add("status", relay.Status).

@@ -124,15 +124,14 @@ func (c *relayReduceStakeCommand) Run(s *session) error {
 
 // changeStake is changeRelay for an action that must not be applied twice.
 func (f relaySelector) changeStake(s *session, request requestKeyFlag, newAction func(relayID uint32) transaction.Action) error {
-	key, err := f.loadOwnerKey()
-	if err != nil {
-		return err
-	}
-	selected, err := f.findRelay(s)
-	if err != nil {
-		return err
-	}
-	if err := request.submitOnce(s, key, newAction(selected.Id)); err != nil {
+	var selected *apiv1.Relay
+	if err := request.submitOnce(s, func() (identity.PrivateKey, transaction.Action, error) {
+		key, err := f.loadOwnerKey()
+		if err == nil {
+			selected, err = f.findRelay(s)
+		}
+		return key, newAction(selected.GetId()), err
+	}); err != nil {
 		return err
 	}
 	return s.printChangedRelay(selected.Id)

@@ -9,6 +9,7 @@ import (
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/figures"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/output"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/streamlist"
@@ -113,14 +114,14 @@ type streamTopUpCommand struct {
 }
 
 func (c *streamTopUpCommand) Run(s *session) error {
-	key, streamID, err := c.findOwnStream(s)
-	if err != nil {
+	action := &apiv1.TopUpStream{Amount: c.Amount}
+	if err := c.submitOnce(s, func() (key identity.PrivateKey, _ transaction.Action, err error) {
+		key, action.StreamId, err = c.findOwnStream(s)
+		return key, action, err
+	}); err != nil {
 		return err
 	}
-	if err := c.submitOnce(s, key, &apiv1.TopUpStream{StreamId: streamID, Amount: c.Amount}); err != nil {
-		return err
-	}
-	return s.printChangedStream(streamID)
+	return s.printChangedStream(action.StreamId)
 }
 
 type streamListCommand struct {
@@ -138,6 +139,9 @@ func (c *streamListCommand) Run(s *session) error {
 	}
 	network, err := s.getNetwork()
 	if err != nil {
+		return err
+	}
+	if err := s.checkRelayFilter(c.Relay); err != nil {
 		return err
 	}
 	request := &apiv1.ListStreamsRequest{SponsorId: uint32(sponsorID), RelayId: c.Relay, RunwayBelowEpochs: c.RunwayBelow, Unhealthy: c.Unhealthy}

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -8,7 +10,9 @@ import (
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/inputfile"
+	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/ledger/state"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/output"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/streamlist"
@@ -78,8 +82,9 @@ func (c *streamCreateCommand) Run(s *session) error {
 }
 
 type streamImportCommand struct {
-	File   string `arg:"" help:"CSV file with the columns name, pay_per_epoch and funding. Each flag below is the default of an optional column."`
-	DryRun bool   `help:"Check the file against the ledger and print what would change."`
+	File         string `arg:"" help:"CSV file with the columns name, pay_per_epoch and funding. Each flag below is the default of an optional column."`
+	DryRun       bool   `help:"Check the file against the ledger and print what would change."`
+	AllowSumRows bool   `help:"Import rows whose amounts equal the sums of other rows as streams."`
 	streamSettingsFlags
 }
 
@@ -87,7 +92,8 @@ type streamImportCommand struct {
 type importPlan struct {
 	orders       []*apiv1.StreamOrder
 	createdCount int
-	cost         protocol.Amount
+	// cost includes registrationFee.
+	cost, registrationFee protocol.Amount
 }
 
 // Run checks the whole file against the ledger before it submits anything, so a mistake creates no stream.
@@ -108,19 +114,17 @@ func (c *streamImportCommand) Run(s *session) error {
 		return err
 	}
 	if !c.DryRun {
-		reportProgress, submittedCount := s.newProgressReporter(), 0
-		for batch := range slices.Chunk(plan.orders, state.MaxBatchSize) {
-			if _, err := s.submit(key, &apiv1.CreateStreams{Streams: batch}); err != nil {
-				return fmt.Errorf("%w\n%d of %d streams were imported; repeat the command to continue", err, submittedCount, len(plan.orders))
-			}
-			submittedCount += len(batch)
-			reportProgress("imported %d of %d streams", submittedCount, len(plan.orders))
+		if err := submitBatches(s, key, plan.orders, "imported", func(batch []*apiv1.StreamOrder) transaction.Action {
+			return &apiv1.CreateStreams{Streams: batch}
+		}); err != nil {
+			return err
 		}
 	}
 	return s.printRecord(output.NewRecord("created_count", plan.createdCount).
 		Add("topped_up_count", len(plan.orders)-plan.createdCount).
 		Add("unchanged_count", len(orders)-len(plan.orders)).
 		Add("cost", plan.cost).
+		Add("registration_fee", plan.registrationFee).
 		Add("dry_run", c.DryRun))
 }
 
@@ -134,7 +138,9 @@ func (c *streamImportCommand) readOrders(s *session) ([]*apiv1.StreamOrder, erro
 		return nil, usageError{err}
 	}
 	orders, warnings, err := streamlist.Parse(content, defaults)
-	if err != nil {
+	if hasSumRows := errors.As(err, new(*streamlist.SumRowError)); hasSumRows && !c.AllowSumRows {
+		return nil, newUsageError("%s: %w; delete each totals row, or pass --allow-sum-rows if all of them are streams", c.File, err)
+	} else if err != nil && !hasSumRows {
 		return nil, newUsageError("%s: %w", c.File, err)
 	}
 	for _, warning := range warnings {
@@ -177,6 +183,10 @@ func planImport(s *session, sponsorKey identity.PublicKey, orders []*apiv1.Strea
 	for _, order := range orders {
 		stream := existing[order.Settings.Name]
 		if stream.GetStatus() != apiv1.StreamStatus_STREAM_STATUS_OPEN {
+			if printed := output.EscapeFormulas(order.Settings.Name); existing[printed].GetStatus() == apiv1.StreamStatus_STREAM_STATUS_OPEN {
+				return nil, newUsageError("the row for the new stream %q may mean the open stream %q: write that name as %q, or use `stream create`",
+					order.Settings.Name, printed, output.EscapeFormulas(printed))
+			}
 			stream = nil
 			plan.createdCount++
 		} else if err := state.CheckRepeatedOrder(stream, order); err != nil {
@@ -190,6 +200,12 @@ func planImport(s *session, sponsorKey identity.PublicKey, orders []*apiv1.Strea
 			return nil, newUsageError("sum of funding: %w", err)
 		}
 	}
+	if plan.registrationFee, err = quoteImport(s, sponsorKey, plan); err != nil {
+		return nil, err
+	}
+	if plan.cost, err = plan.cost.Add(plan.registrationFee); err != nil {
+		return nil, newUsageError("sum of funding and registration fee: %w", err)
+	}
 	balance, err := query(s, (*client.Client).GetBalance, sponsorKey)
 	if err == nil && balance < plan.cost {
 		err = &client.RejectionError{
@@ -198,6 +214,22 @@ func planImport(s *session, sponsorKey identity.PublicKey, orders []*apiv1.Strea
 		}
 	}
 	return plan, err
+}
+
+// quoteImport returns the plan's registration fee, or the rejection that one of its batches would get.
+func quoteImport(s *session, sponsorKey identity.PublicKey, plan *importPlan) (registrationFee protocol.Amount, err error) {
+	publisherKeys := make([][]byte, len(plan.orders))
+	for index, order := range plan.orders {
+		publisherKeys[index] = order.Settings.PublisherKey
+	}
+	slices.SortFunc(publisherKeys, bytes.Compare)
+	for keys := range slices.Chunk(slices.CompactFunc(publisherKeys, bytes.Equal), rpc.MaxQuotedKeys) {
+		request := &apiv1.QuoteStreamsRequest{SponsorKey: sponsorKey.Bytes(), AddedCount: uint32(plan.createdCount), PublisherKeys: keys}
+		if registrationFee, err = query(s, (*client.Client).QuoteStreams, request); err != nil {
+			return 0, err
+		}
+	}
+	return registrationFee, nil
 }
 
 // listStreamsByName returns the newest stream of each name.

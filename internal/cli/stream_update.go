@@ -9,7 +9,6 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/identity"
-	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/output"
 	"github.com/streamjury/streamjury/internal/streamlist"
@@ -23,7 +22,8 @@ type ownStreamsSelector struct {
 	PublishedBy identity.PublicKey `placeholder:"PUBLIC_KEY" help:"Select the open streams of this publisher, in place of names."`
 }
 
-func (f ownStreamsSelector) findStreamIDs(s *session, sponsorKey identity.PublicKey) ([]uint32, error) {
+// findStreamIDs omits closed streams, and refuses one that is named unless skipsClosed.
+func (f ownStreamsSelector) findStreamIDs(s *session, sponsorKey identity.PublicKey, skipsClosed bool) ([]uint32, error) {
 	hasPublisher := f.PublishedBy != identity.PublicKey{}
 	if (len(f.Names) > 0) == (f.All || hasPublisher) || f.All && hasPublisher {
 		return nil, newUsageError("expected exactly one of stream names, --all and --published-by")
@@ -40,6 +40,8 @@ func (f ownStreamsSelector) findStreamIDs(s *session, sponsorKey identity.Public
 	for _, name := range f.Names {
 		if name = streamlist.NormalizeName(name); streams[name] == nil {
 			return nil, fmt.Errorf("%w: stream named %q", client.ErrNotFound, name)
+		} else if !skipsClosed && streams[name].Status != apiv1.StreamStatus_STREAM_STATUS_OPEN {
+			return nil, transaction.Reject(transaction.WrongState, "stream %q is closed", name)
 		}
 		isNamed[name] = true
 	}
@@ -56,35 +58,28 @@ func (f ownStreamsSelector) findStreamIDs(s *session, sponsorKey identity.Public
 
 // changeStreams submits the action that newAction returns for each batch of the selected streams. It prints a single
 // named stream, and otherwise their number as countName.
-func (f ownStreamsSelector) changeStreams(s *session, countName string, newAction func(streamIDs []uint32) transaction.Action) error {
+func (f ownStreamsSelector) changeStreams(s *session, countName string, skipsClosed bool, newAction func(streamIDs []uint32) transaction.Action) error {
 	key, err := f.loadSponsorKey()
 	if err != nil {
 		return err
 	}
-	streamIDs, err := f.findStreamIDs(s, key.Public())
+	streamIDs, err := f.findStreamIDs(s, key.Public(), skipsClosed)
 	if err != nil {
 		return err
 	}
-	reportProgress, changedCount := s.newProgressReporter(), 0
-	for batch := range slices.Chunk(streamIDs, state.MaxBatchSize) {
-		if _, err := s.submit(key, newAction(batch)); err != nil && changedCount > 0 {
-			return fmt.Errorf("%w\n%d of %d streams were changed; repeat the command to continue", err, changedCount, len(streamIDs))
-		} else if err != nil {
-			return err
-		}
-		changedCount += len(batch)
-		reportProgress("changed %d of %d streams", changedCount, len(streamIDs))
+	if err := submitBatches(s, key, streamIDs, "changed", newAction); err != nil {
+		return err
 	}
 	if len(f.Names) == 1 {
 		return s.printChangedStream(streamIDs[0])
 	}
-	return s.printRecord(output.NewRecord(countName, changedCount))
+	return s.printRecord(output.NewRecord(countName, len(streamIDs)))
 }
 
 type streamCloseCommand struct{ ownStreamsSelector }
 
 func (c *streamCloseCommand) Run(s *session) error {
-	return c.changeStreams(s, "closed_count", func(streamIDs []uint32) transaction.Action {
+	return c.changeStreams(s, "closed_count", true, func(streamIDs []uint32) transaction.Action {
 		if len(c.Names) == 1 { // Rules 1 accept this action too.
 			return &apiv1.CloseStream{StreamId: streamIDs[0]}
 		}
@@ -112,7 +107,7 @@ func (c *streamUpdateCommand) Run(s *session) error {
 	if template.SizeVT() == 0 {
 		return newUsageError("expected at least one of --pay-per-epoch, --relay-count, --deadline-ms, --declared-messages-per-s and --publisher")
 	}
-	return c.changeStreams(s, "updated_count", func(streamIDs []uint32) transaction.Action {
+	return c.changeStreams(s, "updated_count", false, func(streamIDs []uint32) transaction.Action {
 		updates := make([]*apiv1.StreamUpdate, len(streamIDs))
 		for index, streamID := range streamIDs {
 			updates[index] = template.CloneVT()

@@ -73,8 +73,11 @@ func (c *subscribeCommand) Run(s *session) error {
 
 	printer := messagePrinter{output: bufio.NewWriter(s.streams.Output), logger: logger, isJSON: s.JSON, hasSubjects: c.WithSubjects}
 	err = cmp.Or(printer.printMessages(s.ctx, subscription, c.Count), printer.output.Flush())
-	if err == nil || errors.Is(err, syscall.EPIPE) {
-		return printer.lastGap
+	if errors.Is(err, syscall.EPIPE) {
+		err = nil
+	}
+	if printer.lastGap != nil {
+		return incompleteError{errors.Join(printer.lastGap, err)}
 	}
 	return err
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/csv"
 	"io"
 	"iter"
-	"strings"
 	"unicode/utf8"
 )
 
@@ -139,24 +138,10 @@ func writeCSVList(writer io.Writer, records iter.Seq2[Record, error]) error {
 	return table.Error()
 }
 
-// formatCSV puts an apostrophe before text that a spreadsheet would evaluate as a formula. It does the same after
-// a semicolon, where a spreadsheet in a semicolon locale starts a new cell.
 func formatCSV(value any) string {
 	value = normalizeValue(value)
-	text, isText := value.(string)
-	if !isText || !isFormula(text) && !strings.Contains(text, ";") {
-		return formatValue(value)
+	if text, isText := value.(string); isText {
+		return EscapeFormulas(text)
 	}
-	parts := strings.Split(text, ";")
-	for index, part := range parts {
-		if isFormula(part) {
-			parts[index] = "'" + part
-		}
-	}
-	return strings.Join(parts, ";")
-}
-
-func isFormula(text string) bool {
-	first, size := utf8.DecodeRuneInString(strings.TrimLeft(text, " \""))
-	return size > 0 && strings.ContainsRune("=+-@\t\r＝＋－＠", first)
+	return formatValue(value)
 }

@@ -38,6 +38,15 @@ func TestCSVKeepsFormulasAsText(t *testing.T) {
 	}
 }
 
+func FuzzEscapeFormulas(f *testing.F) {
+	for _, text := range []string{"=1", "'=1", "''@a", "a;'-1", "' =1", "'a", "'"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		require.Equal(t, text, output.UnescapeFormulas(output.EscapeFormulas(text)))
+	})
+}
+
 func TestInterruptedJSONListIsInvalid(t *testing.T) {
 	var text strings.Builder
 	failure := errors.New("ledger unavailable")

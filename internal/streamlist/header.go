@@ -12,6 +12,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/output"
 )
 
 // maxHeaderLine bounds the title lines that may precede the header.
@@ -36,7 +37,7 @@ func newIntegerColumn(name string, isRequired bool, limit uint64, assign func(*a
 
 var knownColumns = []*column{
 	{"name", true, func(order *apiv1.StreamOrder, value cell) error {
-		order.Settings.Name = NormalizeName(value.text)
+		order.Settings.Name = NormalizeName(output.UnescapeFormulas(value.text))
 		return nil
 	}},
 	newIntegerColumn("pay_per_epoch", true, math.MaxInt64, func(o *apiv1.StreamOrder, n uint64) { o.Settings.PayPerEpoch = n }),

@@ -39,7 +39,8 @@ func Parse(content []byte, defaults *apiv1.StreamSettings) (orders []*apiv1.Stre
 
 func parseRows(layout *layout, body []byte, defaults *apiv1.StreamSettings) ([]*apiv1.StreamOrder, error) {
 	var orders []*apiv1.StreamOrder
-	lineByName := make(map[string]int)
+	var amountRows []amountRow
+	lineByName, previousLine := make(map[string]int), layout.line
 	rows := newRowReader(body, layout.separator)
 	for {
 		cells, err := rows.Read()
@@ -63,11 +64,14 @@ func parseRows(layout *layout, body []byte, defaults *apiv1.StreamSettings) ([]*
 		}
 		lineByName[order.Settings.Name] = line
 		orders = append(orders, order)
+		amountRows = append(amountRows, amountRow{SumRow{line, order.Settings.Name}, amounts{order.Settings.PayPerEpoch, order.TotalFunding}, line > previousLine+1})
+		previousLine, _ = rows.FieldPos(len(cells) - 1)
+		previousLine += layout.line + strings.Count(cells[len(cells)-1], "\n")
 	}
 	if len(orders) == 0 {
 		return nil, fmt.Errorf("line %d: no stream follows the header", layout.line)
 	}
-	return orders, nil
+	return orders, checkSumRows(amountRows)
 }
 
 // NormalizeName returns the NFC form of a stream name. macOS saves accents in another form, which looks the same

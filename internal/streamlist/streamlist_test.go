@@ -1,6 +1,7 @@
 package streamlist_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -96,6 +97,31 @@ func TestErrorNamesLineAndCause(t *testing.T) {
 	} {
 		_, err := readList(t, content)
 		assert.ErrorContains(t, err, expected)
+	}
+}
+
+func TestSumRowsAreNamedWhateverTheirLabel(t *testing.T) {
+	const twoRows = "a,1,10\nb,2,20\n"
+	for rows, expectedLines := range map[string][]int{
+		twoRows + "Subtotal,3,30\n":                                  {4},
+		twoRows + ",,\nTotal général,3,30\n":                         {5},
+		"Summe,3,30\n" + twoRows:                                     {2},
+		twoRows + "x,3,30\nc,5,1\nd,6,1\ny,11,2\ne,1,1\n":            {4, 7},
+		"c,9,9\n\n" + twoRows + "x,3,30\nd,7,7\n":                    {6},
+		"c,9,9\nx,9,9\n" + twoRows + "y,3,30\n":                      {6},
+		twoRows + "c,3,31\n":                                         nil,
+		"a,1,10\nb,1,10\n":                                           nil,
+		"c,9,9\n" + twoRows + "price tier in the middle,3,30\nd,7,7": nil,
+	} {
+		orders, err := readList(t, header+rows)
+		require.NotEmpty(t, orders, rows)
+		var lines []int
+		if sums, hasSums := errors.AsType[*streamlist.SumRowError](err); hasSums {
+			for _, row := range sums.Rows {
+				lines = append(lines, row.Line)
+			}
+		}
+		assert.Equal(t, expectedLines, lines, rows)
 	}
 }
 

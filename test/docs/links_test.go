@@ -76,7 +76,7 @@ func findBrokenLinks(t *testing.T, files fs.FS, page string) (problems []string)
 }
 
 func TestRelativeLinksResolve(t *testing.T) {
-	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md", "scenarios/*.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md", "journal/bugs/*.md", "scenarios/*.md"} {
 		pages, err := fs.Glob(repository, pattern)
 		require.NoError(t, err)
 		require.NotEmpty(t, pages, pattern)

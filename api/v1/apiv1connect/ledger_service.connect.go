@@ -47,6 +47,9 @@ const (
 	// LedgerServiceGetNetworkStandingProcedure is the fully-qualified name of the LedgerService's
 	// GetNetworkStanding RPC.
 	LedgerServiceGetNetworkStandingProcedure = "/streamjury.v1.LedgerService/GetNetworkStanding"
+	// LedgerServiceQuoteStreamsProcedure is the fully-qualified name of the LedgerService's
+	// QuoteStreams RPC.
+	LedgerServiceQuoteStreamsProcedure = "/streamjury.v1.LedgerService/QuoteStreams"
 	// LedgerServiceGetAccountProcedure is the fully-qualified name of the LedgerService's GetAccount
 	// RPC.
 	LedgerServiceGetAccountProcedure = "/streamjury.v1.LedgerService/GetAccount"
@@ -138,6 +141,8 @@ type LedgerServiceClient interface {
 	GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.Network, error)
 	// GetNetworkStanding visits every stream, so it costs as much as a filtered list.
 	GetNetworkStanding(context.Context, *v1.GetNetworkStandingRequest) (*v1.NetworkStanding, error)
+	// QuoteStreams checks planned CreateStreams transactions against the state that no record shows. It changes nothing.
+	QuoteStreams(context.Context, *v1.QuoteStreamsRequest) (*v1.StreamQuote, error)
 	GetAccount(context.Context, *v1.GetAccountRequest) (*v1.Account, error)
 	GetSponsor(context.Context, *v1.GetSponsorRequest) (*v1.Sponsor, error)
 	ListSponsors(context.Context, *v1.ListSponsorsRequest) (*v1.ListSponsorsResponse, error)
@@ -219,6 +224,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceGetNetworkStandingProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetNetworkStanding")),
+			connect.WithClientOptions(opts...),
+		),
+		quoteStreams: connect.NewClient[v1.QuoteStreamsRequest, v1.StreamQuote](
+			httpClient,
+			baseURL+LedgerServiceQuoteStreamsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("QuoteStreams")),
 			connect.WithClientOptions(opts...),
 		),
 		getAccount: connect.NewClient[v1.GetAccountRequest, v1.Account](
@@ -405,6 +416,7 @@ type ledgerServiceClient struct {
 	getGenesis           *connect.Client[v1.GetGenesisRequest, v1.Genesis]
 	getNetwork           *connect.Client[v1.GetNetworkRequest, v1.Network]
 	getNetworkStanding   *connect.Client[v1.GetNetworkStandingRequest, v1.NetworkStanding]
+	quoteStreams         *connect.Client[v1.QuoteStreamsRequest, v1.StreamQuote]
 	getAccount           *connect.Client[v1.GetAccountRequest, v1.Account]
 	getSponsor           *connect.Client[v1.GetSponsorRequest, v1.Sponsor]
 	listSponsors         *connect.Client[v1.ListSponsorsRequest, v1.ListSponsorsResponse]
@@ -475,6 +487,15 @@ func (c *ledgerServiceClient) GetNetwork(ctx context.Context, req *v1.GetNetwork
 // GetNetworkStanding calls streamjury.v1.LedgerService.GetNetworkStanding.
 func (c *ledgerServiceClient) GetNetworkStanding(ctx context.Context, req *v1.GetNetworkStandingRequest) (*v1.NetworkStanding, error) {
 	response, err := c.getNetworkStanding.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// QuoteStreams calls streamjury.v1.LedgerService.QuoteStreams.
+func (c *ledgerServiceClient) QuoteStreams(ctx context.Context, req *v1.QuoteStreamsRequest) (*v1.StreamQuote, error) {
+	response, err := c.quoteStreams.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -737,6 +758,8 @@ type LedgerServiceHandler interface {
 	GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.Network, error)
 	// GetNetworkStanding visits every stream, so it costs as much as a filtered list.
 	GetNetworkStanding(context.Context, *v1.GetNetworkStandingRequest) (*v1.NetworkStanding, error)
+	// QuoteStreams checks planned CreateStreams transactions against the state that no record shows. It changes nothing.
+	QuoteStreams(context.Context, *v1.QuoteStreamsRequest) (*v1.StreamQuote, error)
 	GetAccount(context.Context, *v1.GetAccountRequest) (*v1.Account, error)
 	GetSponsor(context.Context, *v1.GetSponsorRequest) (*v1.Sponsor, error)
 	ListSponsors(context.Context, *v1.ListSponsorsRequest) (*v1.ListSponsorsResponse, error)
@@ -814,6 +837,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceGetNetworkStandingProcedure,
 		svc.GetNetworkStanding,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetNetworkStanding")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceQuoteStreamsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceQuoteStreamsProcedure,
+		svc.QuoteStreams,
+		connect.WithSchema(ledgerServiceMethods.ByName("QuoteStreams")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetAccountHandler := connect.NewUnaryHandlerSimple(
@@ -1002,6 +1031,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetNetworkHandler.ServeHTTP(w, r)
 		case LedgerServiceGetNetworkStandingProcedure:
 			ledgerServiceGetNetworkStandingHandler.ServeHTTP(w, r)
+		case LedgerServiceQuoteStreamsProcedure:
+			ledgerServiceQuoteStreamsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetAccountProcedure:
 			ledgerServiceGetAccountHandler.ServeHTTP(w, r)
 		case LedgerServiceGetSponsorProcedure:
@@ -1087,6 +1118,10 @@ func (UnimplementedLedgerServiceHandler) GetNetwork(context.Context, *v1.GetNetw
 
 func (UnimplementedLedgerServiceHandler) GetNetworkStanding(context.Context, *v1.GetNetworkStandingRequest) (*v1.NetworkStanding, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.LedgerService.GetNetworkStanding is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) QuoteStreams(context.Context, *v1.QuoteStreamsRequest) (*v1.StreamQuote, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.LedgerService.QuoteStreams is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetAccount(context.Context, *v1.GetAccountRequest) (*v1.Account, error) {

@@ -13,7 +13,7 @@ import (
 )
 
 // smallRequestBytes holds any query, and any flag or vote.
-const smallRequestBytes = 16 << 10
+const smallRequestBytes = rpc.MaxQueryBytes
 
 // limitRequestBodies ends an upload at its limit. Connect alone would read an oversized body to its end, and would
 // buffer any number of requests at once. A request is read before its signers are known, so it is charged to the key of

@@ -12,6 +12,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/figures"
 	"github.com/streamjury/streamjury/internal/ledger/state"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -105,6 +106,16 @@ func (s *service) GetNetworkStanding(ctx context.Context, request *apiv1.GetNetw
 			return nil, newError(connect.CodeNotFound, "sponsor %d", request.SponsorId)
 		}
 		return figures.AssessNetwork(ledger, iterateStreamIDs(ledger, request.SponsorId)), nil
+	})
+}
+
+func (s *service) QuoteStreams(ctx context.Context, request *apiv1.QuoteStreamsRequest) (*apiv1.StreamQuote, error) {
+	return scanState(ctx, s, func(ledger *state.State) (*apiv1.StreamQuote, error) {
+		registrationFee, err := ledger.QuoteStreams(request)
+		if err != nil {
+			return &apiv1.StreamQuote{Rejection: transaction.NewRejectedResult(err)}, nil
+		}
+		return &apiv1.StreamQuote{RegistrationFee: registrationFee}, nil
 	})
 }
 

@@ -10,6 +10,10 @@ import (
 const (
 	// MaxRequestBytes holds a few transactions of the largest size.
 	MaxRequestBytes = 4 << 20
+	// MaxQueryBytes bounds every request but Submit.
+	MaxQueryBytes = 16 << 10
+	// MaxQuotedKeys keeps a QuoteStreamsRequest within MaxQueryBytes.
+	MaxQuotedKeys = 400
 	// MaxResponseBytes holds a settlement with its charges at ten times the full scale.
 	MaxResponseBytes = 64 << 20
 	// MaxBatchTransactions bounds the signature checks that one Submit call can cause.

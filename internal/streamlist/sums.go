@@ -1,0 +1,84 @@
+package streamlist
+
+import (
+	"fmt"
+	"strings"
+)
+
+// maxListedSumRows bounds the length of a SumRowError's message.
+const maxListedSumRows = 10
+
+// SumRow is a row whose pay_per_epoch and funding equal the sums of other rows.
+type SumRow struct {
+	Line int
+	Name string
+}
+
+// SumRowError reports rows that may be a spreadsheet's totals. Parse returns it together with every order, because only
+// the user knows whether those rows are streams.
+type SumRowError struct{ Rows []SumRow }
+
+func (e *SumRowError) Error() string {
+	var listed []string
+	for _, row := range e.Rows[:min(len(e.Rows), maxListedSumRows)] {
+		listed = append(listed, fmt.Sprintf("line %d (%q)", row.Line, row.Name))
+	}
+	if omittedCount := len(e.Rows) - len(listed); omittedCount > 0 {
+		listed = append(listed, fmt.Sprintf("%d more", omittedCount))
+	}
+	return strings.Join(listed, ", ") + ": pay_per_epoch and funding equal the sums of other rows, as in a spreadsheet's totals row"
+}
+
+// amounts may wrap around, which at worst reports one more row.
+type amounts struct{ pay, funding uint64 }
+
+func (a amounts) add(addend amounts) amounts {
+	return amounts{a.pay + addend.pay, a.funding + addend.funding}
+}
+
+type amountRow struct {
+	SumRow
+	amounts
+	followsEmptyRow bool
+}
+
+// checkSumRows looks where spreadsheets put sums: below a section, which starts at the header, an empty row or a sum; in
+// the last row; and in the first. Any run of rows would also match most long lists that have price tiers.
+func checkSumRows(rows []amountRow) error {
+	var found []SumRow
+	var sectionSum amounts
+	sectionSize := 0
+	for index, row := range rows {
+		if sectionSize >= 2 && row.amounts == sectionSum || index == len(rows)-1 && isSumOfLastRows(row, rows[:index]) || index == 0 && isSumOfAllRows(row, rows[1:]) {
+			found, sectionSum, sectionSize = append(found, row.SumRow), amounts{}, 0
+			continue
+		}
+		if row.followsEmptyRow {
+			sectionSum, sectionSize = amounts{}, 0
+		}
+		sectionSum, sectionSize = sectionSum.add(row.amounts), sectionSize+1
+	}
+	if found == nil {
+		return nil
+	}
+	return &SumRowError{found}
+}
+
+func isSumOfAllRows(candidate amountRow, rows []amountRow) bool {
+	var sum amounts
+	for _, row := range rows {
+		sum = sum.add(row.amounts)
+	}
+	return len(rows) >= 2 && sum == candidate.amounts
+}
+
+// isSumOfLastRows reports whether the last two or more of rows add up to candidate.
+func isSumOfLastRows(candidate amountRow, rows []amountRow) bool {
+	var sum amounts
+	for count := 1; count <= len(rows); count++ {
+		if sum = sum.add(rows[len(rows)-count].amounts); count >= 2 && sum == candidate.amounts {
+			return true
+		}
+	}
+	return false
+}
