@@ -79,7 +79,7 @@ type Config struct {
 	BatchInterval time.Duration
 	// BufferSize bounds the bytes kept for resending, over all streams. The default is 128 MiB, the minimum 1 MiB.
 	BufferSize int64
-	// Dial opens every connection to a relay. The default is net.Dialer.
+	// Dial opens every connection to a relay or an issuer. The default is net.Dialer.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Now dates messages until the ledger has stated the network's time. The default is time.Now.
 	Now func() time.Time
@@ -182,6 +182,7 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 	}
 	p.applyRoutes(snapshot, nil)
 	p.tasks.Go(func() { p.followRoutes(snapshot) })
+	p.tasks.Go(func() { p.sendReplacedSecrets(snapshot) })
 	p.tasks.Go(p.watchLiveness)
 	p.tasks.Go(p.reportRates)
 	p.tasks.Go(p.reportService)

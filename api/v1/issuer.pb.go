@@ -907,6 +907,96 @@ func (*ForwardClaimsResponse) Descriptor() ([]byte, []int) {
 	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{13}
 }
 
+type RestorePayloadSecretRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sponsor's previous_service_key.
+	ServiceKey []byte `protobuf:"bytes,1,opt,name=service_key,json=serviceKey,proto3" json:"service_key,omitempty"`
+	// The X25519 result of the caller's key and service_key.
+	SharedKey     []byte `protobuf:"bytes,2,opt,name=shared_key,json=sharedKey,proto3" json:"shared_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestorePayloadSecretRequest) Reset() {
+	*x = RestorePayloadSecretRequest{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestorePayloadSecretRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestorePayloadSecretRequest) ProtoMessage() {}
+
+func (x *RestorePayloadSecretRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestorePayloadSecretRequest.ProtoReflect.Descriptor instead.
+func (*RestorePayloadSecretRequest) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RestorePayloadSecretRequest) GetServiceKey() []byte {
+	if x != nil {
+		return x.ServiceKey
+	}
+	return nil
+}
+
+func (x *RestorePayloadSecretRequest) GetSharedKey() []byte {
+	if x != nil {
+		return x.SharedKey
+	}
+	return nil
+}
+
+type RestorePayloadSecretResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestorePayloadSecretResponse) Reset() {
+	*x = RestorePayloadSecretResponse{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestorePayloadSecretResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestorePayloadSecretResponse) ProtoMessage() {}
+
+func (x *RestorePayloadSecretResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestorePayloadSecretResponse.ProtoReflect.Descriptor instead.
+func (*RestorePayloadSecretResponse) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{15}
+}
+
 // AccountClaim is one receipt's part of a WithholdingClaim, before its account's limit applies.
 type AccountClaim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -927,7 +1017,7 @@ type AccountClaim struct {
 
 func (x *AccountClaim) Reset() {
 	*x = AccountClaim{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[14]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1029,7 @@ func (x *AccountClaim) String() string {
 func (*AccountClaim) ProtoMessage() {}
 
 func (x *AccountClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[14]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1042,7 @@ func (x *AccountClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountClaim.ProtoReflect.Descriptor instead.
 func (*AccountClaim) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AccountClaim) GetAccount() uint64 {
@@ -1076,7 +1166,13 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x14ForwardClaimsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x123\n" +
 	"\x06claims\x18\x02 \x03(\v2\x1b.streamjury.v1.AccountClaimR\x06claims\"\x17\n" +
-	"\x15ForwardClaimsResponse\"\x93\x02\n" +
+	"\x15ForwardClaimsResponse\"]\n" +
+	"\x1bRestorePayloadSecretRequest\x12\x1f\n" +
+	"\vservice_key\x18\x01 \x01(\fR\n" +
+	"serviceKey\x12\x1d\n" +
+	"\n" +
+	"shared_key\x18\x02 \x01(\fR\tsharedKey\"\x1e\n" +
+	"\x1cRestorePayloadSecretResponse\"\x93\x02\n" +
 	"\fAccountClaim\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x06R\aaccount\x12#\n" +
 	"\raccount_limit\x18\x02 \x01(\x01R\faccountLimit\x12\x19\n" +
@@ -1086,13 +1182,14 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x10delivery_loss_ms\x18\x06 \x01(\x01R\x0edeliveryLossMs\x12\x1c\n" +
 	"\n" +
 	"pay_per_ms\x18\a \x01(\x01R\bpayPerMs\x12+\n" +
-	"\x11relative_variance\x18\b \x01(\x01R\x10relativeVariance2\xe1\x03\n" +
+	"\x11relative_variance\x18\b \x01(\x01R\x10relativeVariance2\xd2\x04\n" +
 	"\rIssuerService\x12T\n" +
 	"\vIssueTicket\x12!.streamjury.v1.IssueTicketRequest\x1a\".streamjury.v1.IssueTicketResponse\x12Z\n" +
 	"\rReleaseTicket\x12#.streamjury.v1.ReleaseTicketRequest\x1a$.streamjury.v1.ReleaseTicketResponse\x12Z\n" +
 	"\rSubmitReceipt\x12#.streamjury.v1.SubmitReceiptRequest\x1a$.streamjury.v1.SubmitReceiptResponse\x12f\n" +
 	"\x11IssueAuditTickets\x12'.streamjury.v1.IssueAuditTicketsRequest\x1a(.streamjury.v1.IssueAuditTicketsResponse\x12Z\n" +
-	"\rForwardClaims\x12#.streamjury.v1.ForwardClaimsRequest\x1a$.streamjury.v1.ForwardClaimsResponseB/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
+	"\rForwardClaims\x12#.streamjury.v1.ForwardClaimsRequest\x1a$.streamjury.v1.ForwardClaimsResponse\x12o\n" +
+	"\x14RestorePayloadSecret\x12*.streamjury.v1.RestorePayloadSecretRequest\x1a+.streamjury.v1.RestorePayloadSecretResponseB/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
 
 var (
 	file_streamjury_v1_issuer_proto_rawDescOnce sync.Once
@@ -1106,56 +1203,60 @@ func file_streamjury_v1_issuer_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_issuer_proto_rawDescData
 }
 
-var file_streamjury_v1_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_streamjury_v1_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_streamjury_v1_issuer_proto_goTypes = []any{
-	(*IssueTicketRequest)(nil),        // 0: streamjury.v1.IssueTicketRequest
-	(*IssueTicketResponse)(nil),       // 1: streamjury.v1.IssueTicketResponse
-	(*Grant)(nil),                     // 2: streamjury.v1.Grant
-	(*PayloadKey)(nil),                // 3: streamjury.v1.PayloadKey
-	(*ReleaseTicketRequest)(nil),      // 4: streamjury.v1.ReleaseTicketRequest
-	(*ReleaseTicketResponse)(nil),     // 5: streamjury.v1.ReleaseTicketResponse
-	(*SubmitReceiptRequest)(nil),      // 6: streamjury.v1.SubmitReceiptRequest
-	(*SubmitReceiptResponse)(nil),     // 7: streamjury.v1.SubmitReceiptResponse
-	(*IssueAuditTicketsRequest)(nil),  // 8: streamjury.v1.IssueAuditTicketsRequest
-	(*AuditTicketOrder)(nil),          // 9: streamjury.v1.AuditTicketOrder
-	(*IssueAuditTicketsResponse)(nil), // 10: streamjury.v1.IssueAuditTicketsResponse
-	(*AuditTicketBatch)(nil),          // 11: streamjury.v1.AuditTicketBatch
-	(*ForwardClaimsRequest)(nil),      // 12: streamjury.v1.ForwardClaimsRequest
-	(*ForwardClaimsResponse)(nil),     // 13: streamjury.v1.ForwardClaimsResponse
-	(*AccountClaim)(nil),              // 14: streamjury.v1.AccountClaim
-	(*Ticket)(nil),                    // 15: streamjury.v1.Ticket
-	(*StreamRoute)(nil),               // 16: streamjury.v1.StreamRoute
-	(*ReportRight)(nil),               // 17: streamjury.v1.ReportRight
-	(*WithholdingReceipt)(nil),        // 18: streamjury.v1.WithholdingReceipt
+	(*IssueTicketRequest)(nil),           // 0: streamjury.v1.IssueTicketRequest
+	(*IssueTicketResponse)(nil),          // 1: streamjury.v1.IssueTicketResponse
+	(*Grant)(nil),                        // 2: streamjury.v1.Grant
+	(*PayloadKey)(nil),                   // 3: streamjury.v1.PayloadKey
+	(*ReleaseTicketRequest)(nil),         // 4: streamjury.v1.ReleaseTicketRequest
+	(*ReleaseTicketResponse)(nil),        // 5: streamjury.v1.ReleaseTicketResponse
+	(*SubmitReceiptRequest)(nil),         // 6: streamjury.v1.SubmitReceiptRequest
+	(*SubmitReceiptResponse)(nil),        // 7: streamjury.v1.SubmitReceiptResponse
+	(*IssueAuditTicketsRequest)(nil),     // 8: streamjury.v1.IssueAuditTicketsRequest
+	(*AuditTicketOrder)(nil),             // 9: streamjury.v1.AuditTicketOrder
+	(*IssueAuditTicketsResponse)(nil),    // 10: streamjury.v1.IssueAuditTicketsResponse
+	(*AuditTicketBatch)(nil),             // 11: streamjury.v1.AuditTicketBatch
+	(*ForwardClaimsRequest)(nil),         // 12: streamjury.v1.ForwardClaimsRequest
+	(*ForwardClaimsResponse)(nil),        // 13: streamjury.v1.ForwardClaimsResponse
+	(*RestorePayloadSecretRequest)(nil),  // 14: streamjury.v1.RestorePayloadSecretRequest
+	(*RestorePayloadSecretResponse)(nil), // 15: streamjury.v1.RestorePayloadSecretResponse
+	(*AccountClaim)(nil),                 // 16: streamjury.v1.AccountClaim
+	(*Ticket)(nil),                       // 17: streamjury.v1.Ticket
+	(*StreamRoute)(nil),                  // 18: streamjury.v1.StreamRoute
+	(*ReportRight)(nil),                  // 19: streamjury.v1.ReportRight
+	(*WithholdingReceipt)(nil),           // 20: streamjury.v1.WithholdingReceipt
 }
 var file_streamjury_v1_issuer_proto_depIdxs = []int32{
-	15, // 0: streamjury.v1.IssueTicketRequest.previous_ticket:type_name -> streamjury.v1.Ticket
+	17, // 0: streamjury.v1.IssueTicketRequest.previous_ticket:type_name -> streamjury.v1.Ticket
 	2,  // 1: streamjury.v1.IssueTicketResponse.grant:type_name -> streamjury.v1.Grant
-	15, // 2: streamjury.v1.Grant.ticket:type_name -> streamjury.v1.Ticket
-	16, // 3: streamjury.v1.Grant.route:type_name -> streamjury.v1.StreamRoute
-	15, // 4: streamjury.v1.Grant.reserve_ticket:type_name -> streamjury.v1.Ticket
+	17, // 2: streamjury.v1.Grant.ticket:type_name -> streamjury.v1.Ticket
+	18, // 3: streamjury.v1.Grant.route:type_name -> streamjury.v1.StreamRoute
+	17, // 4: streamjury.v1.Grant.reserve_ticket:type_name -> streamjury.v1.Ticket
 	3,  // 5: streamjury.v1.Grant.payload_keys:type_name -> streamjury.v1.PayloadKey
-	17, // 6: streamjury.v1.Grant.report_right:type_name -> streamjury.v1.ReportRight
-	15, // 7: streamjury.v1.Grant.limited_tickets:type_name -> streamjury.v1.Ticket
-	15, // 8: streamjury.v1.ReleaseTicketRequest.ticket:type_name -> streamjury.v1.Ticket
-	18, // 9: streamjury.v1.SubmitReceiptRequest.receipt:type_name -> streamjury.v1.WithholdingReceipt
+	19, // 6: streamjury.v1.Grant.report_right:type_name -> streamjury.v1.ReportRight
+	17, // 7: streamjury.v1.Grant.limited_tickets:type_name -> streamjury.v1.Ticket
+	17, // 8: streamjury.v1.ReleaseTicketRequest.ticket:type_name -> streamjury.v1.Ticket
+	20, // 9: streamjury.v1.SubmitReceiptRequest.receipt:type_name -> streamjury.v1.WithholdingReceipt
 	9,  // 10: streamjury.v1.IssueAuditTicketsRequest.orders:type_name -> streamjury.v1.AuditTicketOrder
 	11, // 11: streamjury.v1.IssueAuditTicketsResponse.batches:type_name -> streamjury.v1.AuditTicketBatch
-	16, // 12: streamjury.v1.AuditTicketBatch.route:type_name -> streamjury.v1.StreamRoute
-	15, // 13: streamjury.v1.AuditTicketBatch.tickets:type_name -> streamjury.v1.Ticket
-	14, // 14: streamjury.v1.ForwardClaimsRequest.claims:type_name -> streamjury.v1.AccountClaim
+	18, // 12: streamjury.v1.AuditTicketBatch.route:type_name -> streamjury.v1.StreamRoute
+	17, // 13: streamjury.v1.AuditTicketBatch.tickets:type_name -> streamjury.v1.Ticket
+	16, // 14: streamjury.v1.ForwardClaimsRequest.claims:type_name -> streamjury.v1.AccountClaim
 	0,  // 15: streamjury.v1.IssuerService.IssueTicket:input_type -> streamjury.v1.IssueTicketRequest
 	4,  // 16: streamjury.v1.IssuerService.ReleaseTicket:input_type -> streamjury.v1.ReleaseTicketRequest
 	6,  // 17: streamjury.v1.IssuerService.SubmitReceipt:input_type -> streamjury.v1.SubmitReceiptRequest
 	8,  // 18: streamjury.v1.IssuerService.IssueAuditTickets:input_type -> streamjury.v1.IssueAuditTicketsRequest
 	12, // 19: streamjury.v1.IssuerService.ForwardClaims:input_type -> streamjury.v1.ForwardClaimsRequest
-	1,  // 20: streamjury.v1.IssuerService.IssueTicket:output_type -> streamjury.v1.IssueTicketResponse
-	5,  // 21: streamjury.v1.IssuerService.ReleaseTicket:output_type -> streamjury.v1.ReleaseTicketResponse
-	7,  // 22: streamjury.v1.IssuerService.SubmitReceipt:output_type -> streamjury.v1.SubmitReceiptResponse
-	10, // 23: streamjury.v1.IssuerService.IssueAuditTickets:output_type -> streamjury.v1.IssueAuditTicketsResponse
-	13, // 24: streamjury.v1.IssuerService.ForwardClaims:output_type -> streamjury.v1.ForwardClaimsResponse
-	20, // [20:25] is the sub-list for method output_type
-	15, // [15:20] is the sub-list for method input_type
+	14, // 20: streamjury.v1.IssuerService.RestorePayloadSecret:input_type -> streamjury.v1.RestorePayloadSecretRequest
+	1,  // 21: streamjury.v1.IssuerService.IssueTicket:output_type -> streamjury.v1.IssueTicketResponse
+	5,  // 22: streamjury.v1.IssuerService.ReleaseTicket:output_type -> streamjury.v1.ReleaseTicketResponse
+	7,  // 23: streamjury.v1.IssuerService.SubmitReceipt:output_type -> streamjury.v1.SubmitReceiptResponse
+	10, // 24: streamjury.v1.IssuerService.IssueAuditTickets:output_type -> streamjury.v1.IssueAuditTicketsResponse
+	13, // 25: streamjury.v1.IssuerService.ForwardClaims:output_type -> streamjury.v1.ForwardClaimsResponse
+	15, // 26: streamjury.v1.IssuerService.RestorePayloadSecret:output_type -> streamjury.v1.RestorePayloadSecretResponse
+	21, // [21:27] is the sub-list for method output_type
+	15, // [15:21] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -1178,7 +1279,7 @@ func file_streamjury_v1_issuer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_issuer_proto_rawDesc), len(file_streamjury_v1_issuer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

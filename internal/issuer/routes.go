@@ -10,6 +10,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/view"
 )
@@ -18,6 +19,7 @@ import (
 type routeTable struct {
 	*view.Snapshot
 	streamsByName map[string]protocol.StreamID
+	publisherKeys map[identity.PublicKey]bool
 	issuerIndex   int
 }
 
@@ -41,7 +43,7 @@ func (i *Issuer) getRoutes() *routeTable {
 	i.routesMutex.Lock()
 	defer i.routesMutex.Unlock()
 	previous := i.routes.Load()
-	routes := &routeTable{Snapshot: i.config.View.GetSnapshot(), streamsByName: previous.streamsByName, issuerIndex: i.config.ShardIndex}
+	routes := &routeTable{Snapshot: i.config.View.GetSnapshot(), streamsByName: previous.streamsByName, publisherKeys: previous.publisherKeys, issuerIndex: i.config.ShardIndex}
 	if changed, removed := routes.DiffRoutes(previous.Snapshot); len(changed)+len(removed) > 0 {
 		routes.streamsByName = maps.Clone(previous.streamsByName)
 		for _, stream := range removed {
@@ -49,6 +51,12 @@ func (i *Issuer) getRoutes() *routeTable {
 		}
 		for _, route := range changed {
 			routes.streamsByName[route.GetName()] = protocol.StreamID(route.GetStreamId())
+		}
+		routes.publisherKeys = map[identity.PublicKey]bool{}
+		for _, route := range routes.Routes {
+			if key, err := identity.NewPublicKey(route.GetPublisherKey()); err == nil {
+				routes.publisherKeys[key] = true
+			}
 		}
 	}
 	i.routes.Store(routes)

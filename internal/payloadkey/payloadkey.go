@@ -70,12 +70,23 @@ func (s Secret) String() string { return fmt.Sprintf("payload secret %x", s.salt
 
 // NewPublisherSecret computes the secret on the publisher's side.
 func NewPublisherSecret(publisherKey identity.PrivateKey, serviceKey identity.PublicKey) (Secret, error) {
-	return newSecret(publisherKey, serviceKey, hashKeys(publisherKey.Public(), serviceKey))
+	return newSecret(NewAgreementKey(publisherKey), serviceKey, hashKeys(publisherKey.Public(), serviceKey))
 }
 
 // NewIssuerSecret computes the secret on the issuer's side.
 func NewIssuerSecret(serviceKey identity.PrivateKey, publisherKey identity.PublicKey) (Secret, error) {
-	return newSecret(serviceKey, publisherKey, hashKeys(publisherKey, serviceKey.Public()))
+	return RecomputeSecret(NewAgreementKey(serviceKey), publisherKey, serviceKey.Public())
+}
+
+// NewAgreementKey returns the X25519 private key of key. It is as confidential as key: its holder can sign too.
+func NewAgreementKey(key identity.PrivateKey) Key {
+	seed := key.Seed()
+	return Key(x25519.EdPrivateKeyToX25519(ed25519.NewKeyFromSeed(seed[:])))
+}
+
+// RecomputeSecret computes the secret on the issuer's side from the agreement key of serviceKey.
+func RecomputeSecret(agreementKey Key, publisherKey, serviceKey identity.PublicKey) (Secret, error) {
+	return newSecret(agreementKey, publisherKey, hashKeys(publisherKey, serviceKey))
 }
 
 // RestoreSecret returns the secret whose GetSharedKey is sharedKey.
@@ -90,13 +101,12 @@ func hashKeys(publisherKey, serviceKey identity.PublicKey) [sha256.Size]byte {
 	return sha256.Sum256(append(publisherKey.Bytes(), serviceKey[:]...))
 }
 
-func newSecret(own identity.PrivateKey, other identity.PublicKey, salt [sha256.Size]byte) (Secret, error) {
+func newSecret(agreementKey Key, other identity.PublicKey, salt [sha256.Size]byte) (Secret, error) {
 	point, isValid := x25519.EdPublicKeyToX25519(other[:])
 	if !isValid {
 		return Secret{}, fmt.Errorf("derive payload secret: public key %s is not a curve point", other)
 	}
-	seed := own.Seed()
-	shared, err := x25519.X25519(x25519.EdPrivateKeyToX25519(ed25519.NewKeyFromSeed(seed[:])), point)
+	shared, err := x25519.X25519(agreementKey[:], point)
 	if err != nil {
 		return Secret{}, fmt.Errorf("derive payload secret with public key %s: %w", other, err)
 	}

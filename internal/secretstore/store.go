@@ -1,7 +1,8 @@
 // Package secretstore keeps an issuer's payload secrets across a replacement of the service key.
 //
 // The new key cannot derive the secrets of the old one, but relays still retain batches under them, and a publisher
-// that is cut off from the ledger still uses them. The file holds no key that can sign.
+// that is cut off from the ledger still uses them. The file also holds the service key's agreement key, for publisher
+// keys that the ledger names while the issuer is down, so it is as confidential as the service key.
 package secretstore
 
 import (
@@ -29,6 +30,8 @@ const formatVersion = 1
 type secretFile struct {
 	FormatVersion int            `json:"format_version"`
 	Secrets       []storedSecret `json:"secrets"`
+	// AgreementKeys is optional. It maps each service key to its payloadkey.NewAgreementKey.
+	AgreementKeys map[identity.PublicKey][]byte `json:"agreement_keys,omitempty"`
 }
 
 type storedSecret struct {
@@ -41,9 +44,13 @@ type storedSecret struct {
 type Store struct {
 	path       string
 	serviceKey identity.PrivateKey
-	isUnsaved  bool
 
-	// Only Run writes secretsByPublisher, and it holds mutex for that.
+	// updateMutex serializes the writers, and guards the next two fields.
+	updateMutex   sync.Mutex
+	isUnsaved     bool
+	agreementKeys map[identity.PublicKey][]byte
+
+	// A writer of secretsByPublisher holds both mutexes.
 	mutex              sync.RWMutex
 	secretsByPublisher map[identity.PublicKey][]storedSecret
 }
@@ -62,6 +69,14 @@ func Open(path string, serviceKey identity.PrivateKey) (*Store, error) {
 		return nil, fmt.Errorf("%s has format_version %d, expected %d", path, file.FormatVersion, formatVersion)
 	}
 	s := &Store{path: path, serviceKey: serviceKey, secretsByPublisher: map[identity.PublicKey][]storedSecret{}}
+	agreementKey := payloadkey.NewAgreementKey(serviceKey)
+	s.agreementKeys, s.isUnsaved = map[identity.PublicKey][]byte{serviceKey.Public(): agreementKey[:]}, file.AgreementKeys[serviceKey.Public()] == nil
+	for replacedKey, encoded := range file.AgreementKeys {
+		if len(encoded) != payloadkey.KeySize {
+			return nil, fmt.Errorf("%s has an agreement key of %d bytes, expected %d", path, len(encoded), payloadkey.KeySize)
+		}
+		s.agreementKeys[replacedKey] = encoded
+	}
 	for _, secret := range file.Secrets {
 		if len(secret.SharedKey) != payloadkey.KeySize {
 			return nil, fmt.Errorf("%s has a shared_key of %d bytes, expected %d", path, len(secret.SharedKey), payloadkey.KeySize)
@@ -86,12 +101,29 @@ func (s *Store) ListReplacedSecrets(publisherKey identity.PublicKey) (replaced [
 	return replaced
 }
 
+// AddSecret saves the secret of publisherKey and serviceKey, unless the store has one.
+func (s *Store) AddSecret(publisherKey, serviceKey identity.PublicKey, sharedKey payloadkey.Key) error {
+	s.updateMutex.Lock()
+	if secrets := s.secretsByPublisher[publisherKey]; !hasSecret(secrets, serviceKey) {
+		s.mutex.Lock()
+		s.secretsByPublisher[publisherKey], s.isUnsaved = append(secrets, storedSecret{publisherKey, serviceKey, sharedKey[:]}), true
+		s.mutex.Unlock()
+	}
+	s.updateMutex.Unlock()
+	return s.saveChanges()
+}
+
+func hasSecret(secrets []storedSecret, serviceKey identity.PublicKey) bool {
+	return slices.ContainsFunc(secrets, func(secret storedSecret) bool { return secret.ServiceKey == serviceKey })
+}
+
 func (s *Store) isCurrent(secret storedSecret) bool {
 	return secret.ServiceKey == s.serviceKey.Public()
 }
 
 // Run saves the secret of each publisher key as soon as a route names it, until ctx ends. From retentionTime after the
-// start, it deletes the secrets of keys that the routes name neither as current nor as previous.
+// start, it deletes the secrets of keys that the routes name neither as current nor as previous, and the agreement keys
+// of replaced service keys.
 func (s *Store) Run(ctx context.Context, routes *view.View, retentionTime time.Duration, logger *slog.Logger) {
 	var previous *view.Snapshot
 	startedAt, hadExpired := time.Now(), false
@@ -112,6 +144,8 @@ func (s *Store) Run(ctx context.Context, routes *view.View, retentionTime time.D
 }
 
 func (s *Store) updateSecrets(snapshot *view.Snapshot, deletesUnused bool) {
+	s.updateMutex.Lock()
+	defer s.updateMutex.Unlock()
 	publisherKeys := map[identity.PublicKey]bool{}
 	for _, route := range snapshot.Routes {
 		for _, encoded := range [][]byte{route.GetPublisherKey(), route.GetPreviousPublisherKey()} {
@@ -131,15 +165,22 @@ func (s *Store) updateSecrets(snapshot *view.Snapshot, deletesUnused bool) {
 			}
 		}
 	}
-	for publisherKey := range publisherKeys {
-		if slices.ContainsFunc(updated[publisherKey], s.isCurrent) {
+	for serviceKey, agreementKey := range s.agreementKeys {
+		if deletesUnused && serviceKey != s.serviceKey.Public() {
+			delete(s.agreementKeys, serviceKey)
+			s.isUnsaved = true
 			continue
 		}
-		// A key without a secret cannot sign a batch either.
-		if secret, err := payloadkey.NewIssuerSecret(s.serviceKey, publisherKey); err == nil {
-			sharedKey := secret.GetSharedKey()
-			updated[publisherKey] = append(updated[publisherKey], storedSecret{publisherKey, s.serviceKey.Public(), sharedKey[:]})
-			s.isUnsaved = true
+		for publisherKey := range publisherKeys {
+			if hasSecret(updated[publisherKey], serviceKey) {
+				continue
+			}
+			// A key without a secret cannot sign a batch either.
+			if secret, err := payloadkey.RecomputeSecret(payloadkey.Key(agreementKey), publisherKey, serviceKey); err == nil {
+				sharedKey := secret.GetSharedKey()
+				updated[publisherKey] = append(updated[publisherKey], storedSecret{publisherKey, serviceKey, sharedKey[:]})
+				s.isUnsaved = true
+			}
 		}
 	}
 	s.mutex.Lock()
@@ -148,10 +189,12 @@ func (s *Store) updateSecrets(snapshot *view.Snapshot, deletesUnused bool) {
 }
 
 func (s *Store) saveChanges() error {
+	s.updateMutex.Lock()
+	defer s.updateMutex.Unlock()
 	if !s.isUnsaved {
 		return nil
 	}
-	encoded, err := json.Marshal(secretFile{formatVersion, slices.Concat(slices.Collect(maps.Values(s.secretsByPublisher))...)})
+	encoded, err := json.Marshal(secretFile{formatVersion, slices.Concat(slices.Collect(maps.Values(s.secretsByPublisher))...), s.agreementKeys})
 	if err == nil {
 		err = durable.WriteFile(s.path, encoded)
 	}

@@ -67,3 +67,12 @@ func TestInvalidFileIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestReplacedAgreementKeyIsDeletedAfterTheRetentionTime(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "secrets.json")
+	startStore(t, path, 1, false)
+	startStore(t, path, 2, false)
+	require.Len(t, startStore(t, path, 2, false).agreementKeys, 2)
+	startStore(t, path, 2, true)
+	require.Len(t, startStore(t, path, 2, false).agreementKeys, 1)
+}

@@ -48,6 +48,9 @@ const (
 	// IssuerServiceForwardClaimsProcedure is the fully-qualified name of the IssuerService's
 	// ForwardClaims RPC.
 	IssuerServiceForwardClaimsProcedure = "/streamjury.v1.IssuerService/ForwardClaims"
+	// IssuerServiceRestorePayloadSecretProcedure is the fully-qualified name of the IssuerService's
+	// RestorePayloadSecret RPC.
+	IssuerServiceRestorePayloadSecretProcedure = "/streamjury.v1.IssuerService/RestorePayloadSecret"
 )
 
 // IssuerServiceClient is a client for the streamjury.v1.IssuerService service.
@@ -65,6 +68,9 @@ type IssuerServiceClient interface {
 	// ForwardClaims passes claims to the issuer that enforces their accounts' limits. The client certificate must be the
 	// sponsor's service key.
 	ForwardClaims(context.Context, *v1.ForwardClaimsRequest) (*v1.ForwardClaimsResponse, error)
+	// RestorePayloadSecret gives the issuer a secret that it cannot derive after a replacement of the service key. The
+	// client certificate must be the publisher key of one of the sponsor's streams.
+	RestorePayloadSecret(context.Context, *v1.RestorePayloadSecretRequest) (*v1.RestorePayloadSecretResponse, error)
 }
 
 // NewIssuerServiceClient constructs a client for the streamjury.v1.IssuerService service. By
@@ -108,16 +114,23 @@ func NewIssuerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(issuerServiceMethods.ByName("ForwardClaims")),
 			connect.WithClientOptions(opts...),
 		),
+		restorePayloadSecret: connect.NewClient[v1.RestorePayloadSecretRequest, v1.RestorePayloadSecretResponse](
+			httpClient,
+			baseURL+IssuerServiceRestorePayloadSecretProcedure,
+			connect.WithSchema(issuerServiceMethods.ByName("RestorePayloadSecret")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // issuerServiceClient implements IssuerServiceClient.
 type issuerServiceClient struct {
-	issueTicket       *connect.Client[v1.IssueTicketRequest, v1.IssueTicketResponse]
-	releaseTicket     *connect.Client[v1.ReleaseTicketRequest, v1.ReleaseTicketResponse]
-	submitReceipt     *connect.Client[v1.SubmitReceiptRequest, v1.SubmitReceiptResponse]
-	issueAuditTickets *connect.Client[v1.IssueAuditTicketsRequest, v1.IssueAuditTicketsResponse]
-	forwardClaims     *connect.Client[v1.ForwardClaimsRequest, v1.ForwardClaimsResponse]
+	issueTicket          *connect.Client[v1.IssueTicketRequest, v1.IssueTicketResponse]
+	releaseTicket        *connect.Client[v1.ReleaseTicketRequest, v1.ReleaseTicketResponse]
+	submitReceipt        *connect.Client[v1.SubmitReceiptRequest, v1.SubmitReceiptResponse]
+	issueAuditTickets    *connect.Client[v1.IssueAuditTicketsRequest, v1.IssueAuditTicketsResponse]
+	forwardClaims        *connect.Client[v1.ForwardClaimsRequest, v1.ForwardClaimsResponse]
+	restorePayloadSecret *connect.Client[v1.RestorePayloadSecretRequest, v1.RestorePayloadSecretResponse]
 }
 
 // IssueTicket calls streamjury.v1.IssuerService.IssueTicket.
@@ -165,6 +178,15 @@ func (c *issuerServiceClient) ForwardClaims(ctx context.Context, req *v1.Forward
 	return nil, err
 }
 
+// RestorePayloadSecret calls streamjury.v1.IssuerService.RestorePayloadSecret.
+func (c *issuerServiceClient) RestorePayloadSecret(ctx context.Context, req *v1.RestorePayloadSecretRequest) (*v1.RestorePayloadSecretResponse, error) {
+	response, err := c.restorePayloadSecret.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // IssuerServiceHandler is an implementation of the streamjury.v1.IssuerService service.
 type IssuerServiceHandler interface {
 	// IssueTicket issues or renews the tickets of one subscriber key. A renewal keeps the slot.
@@ -180,6 +202,9 @@ type IssuerServiceHandler interface {
 	// ForwardClaims passes claims to the issuer that enforces their accounts' limits. The client certificate must be the
 	// sponsor's service key.
 	ForwardClaims(context.Context, *v1.ForwardClaimsRequest) (*v1.ForwardClaimsResponse, error)
+	// RestorePayloadSecret gives the issuer a secret that it cannot derive after a replacement of the service key. The
+	// client certificate must be the publisher key of one of the sponsor's streams.
+	RestorePayloadSecret(context.Context, *v1.RestorePayloadSecretRequest) (*v1.RestorePayloadSecretResponse, error)
 }
 
 // NewIssuerServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -219,6 +244,12 @@ func NewIssuerServiceHandler(svc IssuerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(issuerServiceMethods.ByName("ForwardClaims")),
 		connect.WithHandlerOptions(opts...),
 	)
+	issuerServiceRestorePayloadSecretHandler := connect.NewUnaryHandlerSimple(
+		IssuerServiceRestorePayloadSecretProcedure,
+		svc.RestorePayloadSecret,
+		connect.WithSchema(issuerServiceMethods.ByName("RestorePayloadSecret")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/streamjury.v1.IssuerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case IssuerServiceIssueTicketProcedure:
@@ -231,6 +262,8 @@ func NewIssuerServiceHandler(svc IssuerServiceHandler, opts ...connect.HandlerOp
 			issuerServiceIssueAuditTicketsHandler.ServeHTTP(w, r)
 		case IssuerServiceForwardClaimsProcedure:
 			issuerServiceForwardClaimsHandler.ServeHTTP(w, r)
+		case IssuerServiceRestorePayloadSecretProcedure:
+			issuerServiceRestorePayloadSecretHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -258,4 +291,8 @@ func (UnimplementedIssuerServiceHandler) IssueAuditTickets(context.Context, *v1.
 
 func (UnimplementedIssuerServiceHandler) ForwardClaims(context.Context, *v1.ForwardClaimsRequest) (*v1.ForwardClaimsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.IssuerService.ForwardClaims is not implemented"))
+}
+
+func (UnimplementedIssuerServiceHandler) RestorePayloadSecret(context.Context, *v1.RestorePayloadSecretRequest) (*v1.RestorePayloadSecretResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.IssuerService.RestorePayloadSecret is not implemented"))
 }
