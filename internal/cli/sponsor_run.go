@@ -43,7 +43,7 @@ func (c *sponsorRunCommand) Run(s *session) (err error) {
 		return err
 	}
 	if c.IssuerListenAddress != "" {
-		if config.Access, err = c.loadAccess(s.ctx); err != nil {
+		if config.Access, err = c.loadAccess(); err != nil {
 			return err
 		}
 	}

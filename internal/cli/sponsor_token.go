@@ -1,12 +1,7 @@
 package cli
 
 import (
-	"context"
-	"net"
-	"net/url"
 	"time"
-
-	"github.com/MicahParks/keyfunc/v3"
 
 	"github.com/streamjury/streamjury/internal/issuer"
 	"github.com/streamjury/streamjury/internal/keyfile"
@@ -27,8 +22,7 @@ type accessFlags struct {
 	Public              bool   `env:"STREAMJURY_PUBLIC" help:"Give a ticket to anyone. By default a subscriber needs a token."`
 }
 
-// loadAccess refreshes the keys of TokenJWKSURL until ctx ends.
-func (f accessFlags) loadAccess(ctx context.Context) (access issuer.Access, err error) {
+func (f accessFlags) loadAccess() (access issuer.Access, err error) {
 	hasTokenKeys := f.TokenSecret != "" || f.TokenJWKSURL != ""
 	switch {
 	case f.Public && hasTokenKeys:
@@ -49,12 +43,10 @@ func (f accessFlags) loadAccess(ctx context.Context) (access issuer.Access, err 
 	if f.TokenJWKSURL == "" {
 		return access, nil
 	}
-	location, err := url.Parse(f.TokenJWKSURL)
-	if err != nil || (location.Scheme != "https" && !net.ParseIP(location.Hostname()).IsLoopback()) {
-		return access, newUsageError("token_jwks_url is %q, expected an https URL", f.TokenJWKSURL)
+	if access.TokenKeys, err = issuer.NewTokenKeys(f.TokenJWKSURL); err != nil {
+		return access, newUsageError("%v", err)
 	}
-	access.TokenKeys, err = keyfunc.NewDefaultCtx(ctx, []string{f.TokenJWKSURL})
-	return access, err
+	return access, nil
 }
 
 type sponsorSecretCommand struct {

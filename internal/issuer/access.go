@@ -1,7 +1,9 @@
 package issuer
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,7 +11,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/MicahParks/keyfunc/v3"
 	"github.com/golang-jwt/jwt/v5"
 )
 
@@ -28,7 +29,7 @@ type Access struct {
 	TokenSecrets [][]byte
 	// TokenKeys verifies RS256 and ES256 tokens. It requires TokenIssuer and TokenAudience, because a login provider
 	// signs other applications' tokens with the same keys.
-	TokenKeys keyfunc.Keyfunc
+	TokenKeys *TokenKeys
 	// TokenIssuer, when set, is the required iss claim.
 	TokenIssuer string
 	// TokenAudience is the required aud claim. When it is empty, a token must have none.
@@ -53,6 +54,25 @@ type encodedClaims struct {
 	jwt.RegisteredClaims
 	Streams          jwt.ClaimStrings `json:"streams"`
 	WithholdingLimit float64          `json:"withholding_limit,omitempty"`
+}
+
+// UnmarshalJSON reads only the exact claim names. For a struct, encoding/json would match them in any letter case.
+func (c *encodedClaims) UnmarshalJSON(encoded []byte) error {
+	var values map[string]json.RawMessage
+	if err := json.Unmarshal(encoded, &values); err != nil {
+		return err
+	}
+	for name, field := range map[string]any{
+		"iss": &c.Issuer, "sub": &c.Subject, "aud": &c.Audience, "exp": &c.ExpiresAt, "nbf": &c.NotBefore,
+		"streams": &c.Streams, "withholding_limit": &c.WithholdingLimit,
+	} {
+		if value, exists := values[name]; exists {
+			if err := json.Unmarshal(value, field); err != nil {
+				return fmt.Errorf("claim %s: %w", name, err)
+			}
+		}
+	}
+	return nil
 }
 
 // NewToken returns the HS256 token that a login system would issue.
@@ -86,16 +106,12 @@ func (a Access) authorizeStream(ctx context.Context, token, streamName string, n
 	if token == "" {
 		return Claims{}, connect.NewError(connect.CodeUnauthenticated, errors.New("a token from the sponsor is required"))
 	}
-	var claims encodedClaims
-	_, err := jwt.ParseWithClaims(token, &claims, func(token *jwt.Token) (any, error) { return a.findKeys(ctx, token) },
-		jwt.WithValidMethods(a.getAlgorithms()), jwt.WithExpirationRequired(), jwt.WithIssuer(a.TokenIssuer),
-		jwt.WithLeeway(loginClockTolerance), jwt.WithTimeFunc(func() time.Time { return now }))
-	if errors.Is(err, keyfunc.ErrKeyfunc) {
-		// The key may be new and the JWKS URL unreachable, so the subscriber retries.
-		return Claims{}, connect.NewError(connect.CodeUnavailable, err)
-	}
-	if err == nil {
-		err = a.checkClaims(claims, now)
+	claims, mayHaveNewKey, err := a.verifyToken(token, now)
+	if mayHaveNewKey {
+		if err := a.TokenKeys.refreshKeys(ctx, token); err != nil {
+			return Claims{}, connect.NewError(connect.CodeUnavailable, fmt.Errorf("no known key verifies the token, and token_jwks_url has not answered: %w", err))
+		}
+		claims, _, err = a.verifyToken(token, now)
 	}
 	if err != nil {
 		return Claims{}, connect.NewError(connect.CodeUnauthenticated, err)
@@ -110,6 +126,25 @@ func (a Access) authorizeStream(ctx context.Context, token, streamName string, n
 	return Claims{Subject: claims.Subject, Expiry: claims.ExpiresAt.Time, WithholdingLimit: claims.WithholdingLimit}, nil
 }
 
+// verifyToken returns mayHaveNewKey for a token whose only fault is that none of the present TokenKeys verifies it.
+func (a Access) verifyToken(token string, now time.Time) (claims encodedClaims, mayHaveNewKey bool, err error) {
+	var claimsErr error
+	usesTokenKeys := false
+	findKeys := func(token *jwt.Token) (any, error) {
+		// Invalid claims refuse a token whichever key signed it.
+		if claimsErr = a.checkClaims(claims, now); claimsErr != nil {
+			return nil, claimsErr
+		}
+		usesTokenKeys = token.Method != jwt.SigningMethodHS256
+		return a.findKeys(token), nil
+	}
+	_, err = jwt.ParseWithClaims(token, &claims, findKeys, jwt.WithValidMethods(a.getAlgorithms()), jwt.WithoutClaimsValidation())
+	if err != nil && usesTokenKeys {
+		return claims, true, fmt.Errorf("no key of token_jwks_url verifies the token: %w", err)
+	}
+	return claims, false, cmp.Or(claimsErr, err)
+}
+
 // getAlgorithms never returns nil, which the parser would take as any algorithm.
 func (a Access) getAlgorithms() []string {
 	algorithms := []string{}
@@ -122,26 +157,31 @@ func (a Access) getAlgorithms() []string {
 	return algorithms
 }
 
-func (a Access) findKeys(ctx context.Context, token *jwt.Token) (any, error) {
+func (a Access) findKeys(token *jwt.Token) jwt.VerificationKeySet {
 	if token.Method != jwt.SigningMethodHS256 {
-		return a.TokenKeys.KeyfuncCtx(ctx)(token)
+		return a.TokenKeys.findKeys(token)
 	}
 	var secrets jwt.VerificationKeySet
 	for _, secret := range a.TokenSecrets {
 		secrets.Keys = append(secrets.Keys, secret)
 	}
-	return secrets, nil
+	return secrets
 }
 
 func (a Access) checkClaims(claims encodedClaims, now time.Time) error {
+	err := jwt.NewValidator(jwt.WithExpirationRequired(), jwt.WithIssuer(a.TokenIssuer),
+		jwt.WithLeeway(loginClockTolerance), jwt.WithTimeFunc(func() time.Time { return now })).Validate(claims)
+	audiences := slices.DeleteFunc(slices.Clone(claims.Audience), func(audience string) bool { return audience == "" })
 	switch {
+	case err != nil:
+		return err
 	case claims.Subject == "":
 		return errors.New("token has no sub claim")
 	case !claims.ExpiresAt.After(now):
 		return jwt.ErrTokenExpired
 	case claims.ExpiresAt.After(now.AddDate(maxTokenYears, 0, 0)):
 		return fmt.Errorf("token has exp %d, expected Unix seconds and not milliseconds", claims.ExpiresAt.Unix())
-	case (a.TokenAudience != "" || len(claims.Audience) > 0) && !slices.Contains(claims.Audience, a.TokenAudience):
+	case (a.TokenAudience != "" || len(audiences) > 0) && !slices.Contains(audiences, a.TokenAudience):
 		return fmt.Errorf("token has aud %q, and the issuer's token_audience is %q", claims.Audience, a.TokenAudience)
 	case claims.WithholdingLimit < 0:
 		return fmt.Errorf("token has withholding_limit %g, expected at least 0", claims.WithholdingLimit)

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/MicahParks/keyfunc/v3"
 	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/require"
 )
@@ -58,16 +57,17 @@ func TestInvalidTokensAreRefused(t *testing.T) {
 		return signToken(t, jwt.SigningMethodHS256, secret, jwt.MapClaims{claim: value})
 	}
 	for name, token := range map[string]string{
-		"empty":                  "",
-		"unsigned":               signToken(t, jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, nil),
-		"other secret":           signToken(t, jwt.SigningMethodHS256, []byte("other"), nil),
-		"without expiry":         signChanged("exp", nil),
-		"expired":                signChanged("exp", time.Now().Unix()-1),
-		"expiry in milliseconds": signChanged("exp", time.Now().UnixMilli()),
-		"valid tomorrow":         signChanged("nbf", time.Now().Unix()+86_400),
-		"without subject":        signChanged("sub", nil),
-		"foreign audience":       signChanged("aud", "billing"),
-		"negative limit":         signChanged("withholding_limit", -1),
+		"empty":                      "",
+		"unsigned":                   signToken(t, jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, nil),
+		"other secret":               signToken(t, jwt.SigningMethodHS256, []byte("other"), nil),
+		"without expiry":             signChanged("exp", nil),
+		"expired":                    signChanged("exp", time.Now().Unix()-1),
+		"expiry in milliseconds":     signChanged("exp", time.Now().UnixMilli()),
+		"valid tomorrow":             signChanged("nbf", time.Now().Unix()+86_400),
+		"without subject":            signChanged("sub", nil),
+		"foreign audience":           signChanged("aud", "billing"),
+		"foreign and empty audience": signChanged("aud", []string{"billing", ""}),
+		"negative limit":             signChanged("withholding_limit", -1),
 	} {
 		require.Equal(t, connect.CodeUnauthenticated, getRefusalCode(t, Access{TokenSecrets: [][]byte{secret}}, token, "scores"), name)
 	}
@@ -88,8 +88,7 @@ func TestTokensFromAJWKSURLNeedTheirIssuerAndAudience(t *testing.T) {
 			encode(rsaKey.N.Bytes()), encode(point[1:33]), encode(point[33:]))
 	}))
 	defer provider.Close()
-	keys, err := keyfunc.NewDefaultCtx(t.Context(), []string{provider.URL})
-	require.NoError(t, err)
+	keys := startTokenKeys(t, provider.URL, nil)
 	require.ErrorContains(t, Access{TokenKeys: keys}.validate(), "token_audience")
 
 	access := Access{TokenKeys: keys, TokenIssuer: "login", TokenAudience: "streams"}
@@ -101,6 +100,21 @@ func TestTokensFromAJWKSURLNeedTheirIssuerAndAudience(t *testing.T) {
 	}
 	confused := signToken(t, jwt.SigningMethodHS256, rsaKey.N.Bytes(), jwt.MapClaims{"iss": "login", "aud": "streams"})
 	require.Equal(t, connect.CodeUnauthenticated, getRefusalCode(t, access, confused, "scores"))
+}
+
+func TestClaimNamesAreCaseSensitive(t *testing.T) {
+	for claims, expected := range map[string]connect.Code{
+		`{"sub": "alice", "exp": 9000000000, "streams": ["free"], "Streams": ["scores"]}`:    connect.CodePermissionDenied,
+		`{"sub": "alice", "exp": 1, "EXP": 9000000000, "streams": ["scores"]}`:               connect.CodeUnauthenticated,
+		`{"sub": "alice", "exp": 9000000000, "aud": "billing", "AUD": "", "streams": ["*"]}`: connect.CodeUnauthenticated,
+		`{"sub": "alice", "exp": 9000000000, "streams": ["scores"], "Streams": 1}`:           0,
+	} {
+		encode := base64.RawURLEncoding.EncodeToString
+		content := encode([]byte(`{"alg": "HS256"}`)) + "." + encode([]byte(claims))
+		signature, err := jwt.SigningMethodHS256.Sign(content, secret)
+		require.NoError(t, err)
+		require.Equal(t, expected, getRefusalCode(t, Access{TokenSecrets: [][]byte{secret}}, content+"."+encode(signature), "scores"), claims)
+	}
 }
 
 func FuzzAuthorizeStream(f *testing.F) {

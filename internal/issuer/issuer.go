@@ -129,6 +129,9 @@ func (i *Issuer) Run(ctx context.Context) {
 	tasks.Go(func() { i.submitClaims(ctx, ticks) })
 	tasks.Go(func() { i.reportAudiences(ctx) })
 	tasks.Go(func() { i.auditors.followRelays(ctx) })
+	if keys := i.config.Access.TokenKeys; keys != nil {
+		tasks.Go(func() { keys.followKeys(ctx, i.config.Logger) })
+	}
 	if store := i.config.SecretStore; store != nil {
 		tasks.Go(func() { store.Run(ctx, i.config.View, wire.GetRetentionTime(i.epochLength), i.config.Logger) })
 	}

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// minTicketLifetime lets the holder of a token that is about to expire reach a relay whose clock is a round ahead.
+	// minTicketLifetime is the least Config.TicketLifetime. It lets a ticket reach a relay whose clock is a round ahead.
 	minTicketLifetime = 5 * time.Second
 	// publisherClockTolerance widens the hours of a grant's payload keys.
 	publisherClockTolerance = 5 * time.Minute
@@ -79,7 +79,7 @@ func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, ro
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("subscriber_key: %w", err))
 	}
 	stream, account := ticket.NewStream(i.network, route), i.hasher.getAccountID(claims.Subject, subscriber)
-	accessDuration := min(max(claims.Expiry.Sub(now.Time()), minTicketLifetime), i.config.TicketLifetime)
+	accessDuration := min(claims.Expiry.Sub(now.Time()), i.config.TicketLifetime)
 	leaseDuration := min(accessDuration, drawLeaseDuration(i.epochLength))
 	keyedSlot, reportDraw := i.hasher.drawForAccount(account, stream.Scope, now)
 	renewal := leaseRequest{

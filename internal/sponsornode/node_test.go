@@ -147,6 +147,18 @@ func TestGrantEndsWithItsToken(t *testing.T) {
 	require.ErrorIs(t, err, issuerclient.ErrDenied)
 }
 
+func TestTicketOfAnExpiringTokenDoesNotOutlastIt(t *testing.T) {
+	n := startSponsorNetwork(t)
+	n.WaitUntil("the issuer has answered before the token's expiry", func() bool {
+		expiry := time.Now().Add(3 * time.Second).Truncate(time.Second)
+		token, err := issuer.NewToken(tokenSecret, issuer.Claims{Subject: "alice", Streams: []string{"*"}, Expiry: expiry})
+		require.NoError(t, err)
+		grant, err := n.newSession(n.sponsor.Key).RequestGrant(n.NewContext(), token)
+		require.LessOrEqual(t, grant.GetTicket().GetExpiresAtMs(), expiry.UnixMilli())
+		return err == nil
+	})
+}
+
 func TestRestartedIssuerTakesAReceiptAfterARenewal(t *testing.T) {
 	n := startSponsorNetwork(t)
 	n.Launch()

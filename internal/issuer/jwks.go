@@ -1,0 +1,72 @@
+package issuer
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/MicahParks/jwkset"
+)
+
+const (
+	jwksTimeout      = 30 * time.Second
+	maxJWKSBytes     = 4 << 20
+	maxJWKSRedirects = 10
+)
+
+func isLoopbackURL(location *url.URL) bool { return net.ParseIP(location.Hostname()).IsLoopback() }
+
+// checkJWKSRedirect allows plain HTTP only within the loopback network.
+func checkJWKSRedirect(next *http.Request, earlier []*http.Request) error {
+	if len(earlier) > maxJWKSRedirects {
+		return fmt.Errorf("more than %d redirects", maxJWKSRedirects)
+	}
+	if next.URL.Scheme != "https" && (earlier[0].URL.Scheme == "https" || !isLoopbackURL(next.URL)) {
+		return fmt.Errorf("redirect to %s, expected an https URL", next.URL.Redacted())
+	}
+	return nil
+}
+
+// fetchJWKS returns the signature keys of the set at location. It skips a key that it cannot use, as RFC 7517 asks.
+func fetchJWKS(ctx context.Context, location string, logger *slog.Logger) (keys []jwkset.JWK, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, location, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := (&http.Client{Timeout: jwksTimeout, CheckRedirect: checkJWKSRedirect}).Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("HTTP status %d, expected 200", response.StatusCode)
+	}
+	var set struct {
+		Keys []json.RawMessage `json:"keys"`
+	}
+	if err := json.NewDecoder(http.MaxBytesReader(nil, response.Body, maxJWKSBytes)).Decode(&set); err != nil {
+		return nil, fmt.Errorf("expected a JSON Web Key Set of at most %d bytes: %w", maxJWKSBytes, err)
+	}
+	if set.Keys == nil {
+		return nil, errors.New("the response has no member keys")
+	}
+	var firstErr error
+	for _, encoded := range set.Keys {
+		key, err := jwkset.NewJWKFromRawJSON(encoded, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
+		if use := key.Marshal().USE; err == nil && (use == "" || use == jwkset.UseSig) {
+			keys = append(keys, key)
+		} else if firstErr == nil {
+			firstErr = err
+		}
+	}
+	if firstErr != nil {
+		logger.Warn("token_jwks_url lists an unusable key", "usable_count", len(keys), "key_count", len(set.Keys), "error", firstErr)
+	}
+	return keys, nil
+}
