@@ -1,13 +1,14 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/durable"
+	"github.com/streamjury/streamjury/internal/identity"
 	ledgerstore "github.com/streamjury/streamjury/internal/ledger/machine/durable"
 	"github.com/streamjury/streamjury/internal/ledger/node"
 	"github.com/streamjury/streamjury/internal/output"
@@ -28,13 +29,28 @@ func (f dataDirectoryFlag) loadOfflineGenesis(s *session) (*apiv1.Genesis, error
 }
 
 func describeHistory(record output.Record, summary ledgerstore.HistorySummary) output.Record {
-	return record.Add("lineage", formatLineage(summary.Lineage)).
+	return record.Add("lineage", ledgerstore.FormatLineage(summary.Lineage)).
 		Add("record_count", summary.RecordCount).
 		Add("ledger_time", summary.LedgerTime.Time()).
 		Add("settled_epoch", uint64(summary.SettledEpoch))
 }
 
-type ledgerInitCommand struct{ dataDirectoryFlag }
+// loadOptionalNodeKey returns the zero key if no node key is configured.
+func (f nodeKeyFlag) loadOptionalNodeKey() (identity.PublicKey, error) {
+	if f.NodeKey == "" {
+		return identity.PublicKey{}, nil
+	}
+	key, err := f.loadNodeKey()
+	if err != nil {
+		return identity.PublicKey{}, err
+	}
+	return key.Public(), nil
+}
+
+type ledgerInitCommand struct {
+	dataDirectoryFlag
+	nodeKeyFlag
+}
 
 func (c *ledgerInitCommand) Run(s *session) error {
 	initial, err := c.loadOfflineGenesis(s)
@@ -50,11 +66,15 @@ func (c *ledgerInitCommand) Run(s *session) error {
 			return fmt.Errorf("node %d already holds this network's history; start this node on an empty data directory", answer.member.Id)
 		}
 	}
-	summary, err := node.InitializeHistory(initial, c.DataDirectory)
+	nodeKey, err := c.loadOptionalNodeKey()
 	if err != nil {
 		return err
 	}
-	return s.printRecord(output.NewRecord("initialized", c.DataDirectory).Add("lineage", formatLineage(summary.Lineage)))
+	summary, err := node.RestoreBackup(initial, c.DataDirectory, ledgerstore.LineageOptions{Name: node.FirstLineageName, NodeKey: nodeKey})
+	if err != nil {
+		return err
+	}
+	return s.printRecord(output.NewRecord("initialized", c.DataDirectory).Add("lineage", ledgerstore.FormatLineage(summary.Lineage)))
 }
 
 type ledgerRepairCommand struct {
@@ -91,7 +111,7 @@ func (c *ledgerSalvageCommand) Run(s *session) error {
 	}
 	var summary ledgerstore.HistorySummary
 	if err := durable.StreamNewFile(c.Out, publicFileMode, func(file io.Writer) (err error) {
-		summary, err = node.SalvageDirectory(initial, c.DataDirectory, s.newLogger(), file)
+		summary, err = node.SalvageDirectory(initial, c.DataDirectory, filepath.Dir(c.Out), s.newLogger(), file)
 		return err
 	}); err != nil {
 		return err
@@ -101,9 +121,10 @@ func (c *ledgerSalvageCommand) Run(s *session) error {
 
 type ledgerRestoreCommand struct {
 	dataDirectoryFlag
+	nodeKeyFlag
 	lostMembersFlag
 	Lineage string   `default:"restored" placeholder:"NAME" help:"Name of the new lineage, which the history records."`
-	Files   []string `arg:"" name:"file" help:"Output of 'ledger backup' or 'ledger salvage'. Of several, the most up to date is restored."`
+	Files   []string `arg:"" name:"file" help:"Output of 'ledger backup' or 'ledger salvage'. Of several, the one that holds the committed records of all the others is restored."`
 }
 
 func (c *ledgerRestoreCommand) Run(s *session) error {
@@ -114,7 +135,24 @@ func (c *ledgerRestoreCommand) Run(s *session) error {
 	if err := protocol.ValidateName(c.Lineage); err != nil {
 		return newUsageError("--lineage: %w", err)
 	}
-	path, err := selectNewestBackup(initial, c.Files)
+	nodeKey, err := c.loadOptionalNodeKey()
+	if err != nil {
+		return err
+	}
+	var files []ledgerstore.BackupFile
+	for _, path := range c.Files {
+		file, err := os.Open(path)
+		if err != nil {
+			return usageError{err}
+		}
+		defer file.Close()
+		files = append(files, ledgerstore.BackupFile{Name: path, Content: file})
+	}
+	// A single file is read only once, so it may be a pipe.
+	selection := ledgerstore.BackupSelection{Selected: files[0]}
+	if len(files) > 1 {
+		selection, err = ledgerstore.SelectBackup(initial, nil, files)
+	}
 	if err != nil {
 		return err
 	}
@@ -127,37 +165,18 @@ func (c *ledgerRestoreCommand) Run(s *session) error {
 			return fmt.Errorf("node %d is serving with a majority, so a restore would fork the ledger; stop every node first", answer.member.Id)
 		}
 	}
-	backup, err := os.Open(path)
-	if err != nil {
-		return usageError{err}
-	}
-	defer backup.Close()
-	summary, err := node.RestoreBackup(initial, c.DataDirectory, backup, c.Lineage, c.LostMembers)
+	path := selection.Selected.Name
+	// Nodes order lineages by their start, so the new one must follow even a lineage that a wrong clock dated.
+	started, err := node.RestoreBackup(initial, c.DataDirectory, ledgerstore.LineageOptions{
+		Name: c.Lineage, Now: selection.LastLineageStart + 1, Backup: selection.Selected.Content, LostMemberIDs: c.LostMembers, NodeKey: nodeKey,
+	})
 	if err != nil {
 		return fmt.Errorf("restore %s: %w", path, err)
 	}
-	return s.printRecord(describeHistory(output.NewRecord("restored", c.DataDirectory).Add("file", path), summary).
-		Add("beacon_key_discarded", len(summary.Lineage.NewKeyHolderIds) > 0))
-}
-
-// selectNewestBackup does not open a single file, which may be a pipe.
-func selectNewestBackup(initial *apiv1.Genesis, paths []string) (newestPath string, err error) {
-	if len(paths) == 1 {
-		return paths[0], nil
+	for _, name := range selection.DivergentNames {
+		s.newLogger().Warn("a file ends in records that the restored history lacks; nothing shows that a ledger committed them", "file", name)
 	}
-	var newest ledgerstore.HistorySummary
-	for index, path := range paths {
-		backup, err := os.Open(path)
-		if err != nil {
-			return "", usageError{err}
-		}
-		summary, err := ledgerstore.InspectBackup(initial, nil, backup)
-		if err = errors.Join(err, backup.Close()); err != nil {
-			return "", fmt.Errorf("backup %s: %w", path, err)
-		}
-		if index == 0 || newest.IsBefore(summary) {
-			newest, newestPath = summary, path
-		}
-	}
-	return newestPath, nil
+	return s.printRecord(describeHistory(output.NewRecord("restored", c.DataDirectory).Add("file", path), started.HistorySummary).
+		Add("beacon_key_discarded", len(started.Lineage.NewKeyHolderIds) > 0).
+		Add("voters", started.VoterIDs))
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	ledgerstore "github.com/streamjury/streamjury/internal/ledger/machine/durable"
 	"github.com/streamjury/streamjury/internal/output"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
@@ -50,14 +51,6 @@ func (s *session) queryLedgerNode(member *apiv1.LedgerMember, maxRecordCount uin
 	return status
 }
 
-// formatLineage includes the ID, because two restores may have the same name.
-func formatLineage(lineage *apiv1.Lineage) string {
-	if lineage == nil {
-		return "unnamed"
-	}
-	return fmt.Sprintf("%s/%016x", lineage.Name, lineage.Id)
-}
-
 type ledgerStatusCommand struct{ listFlags }
 
 func (c *ledgerStatusCommand) Run(s *session) error {
@@ -75,10 +68,17 @@ func (c *ledgerStatusCommand) Run(s *session) error {
 	return cmp.Or(forkErr, majorityErr)
 }
 
-// markForkedNodes compares each history with that of a reference node: the newest serving member of the newest lineage.
+// markForkedNodes compares each history with that of a reference node: the newest member of the newest lineage, among
+// those that serve, or else among those whose lineage has ever run.
 func (s *session) markForkedNodes(answers []*nodeAnswer) (err error) {
 	holders := slices.DeleteFunc(slices.Clone(answers), func(answer *nodeAnswer) bool { return answer.status.GetHead().GetRecordCount() == 0 })
 	candidates := slices.DeleteFunc(slices.Clone(holders), func(answer *nodeAnswer) bool { return !answer.status.Serving })
+	if len(candidates) == 0 {
+		candidates = slices.DeleteFunc(slices.Clone(holders), func(answer *nodeAnswer) bool {
+			lineage := answer.status.Lineage
+			return lineage != nil && answer.status.Head.RecordCount == lineage.FirstRecordIndex+1
+		})
+	}
 	if len(candidates) == 0 {
 		candidates = holders
 	}
@@ -111,7 +111,7 @@ func (s *session) areHistoriesDifferent(shorter, longer *nodeAnswer) bool {
 func describeNode(answer *nodeAnswer) output.Record {
 	status, lineage, maxRulesVersion := answer.status, "", uint32(0)
 	if status.GetBeaconReady() || status.GetLineage() != nil {
-		lineage = formatLineage(status.Lineage)
+		lineage = ledgerstore.FormatLineage(status.Lineage)
 	}
 	if status != nil {
 		maxRulesVersion = max(status.MaxRulesVersion, 1)

@@ -37,3 +37,22 @@ func TestLedgerCommandsRefuseToForkAndStatusShowsAFork(t *testing.T) {
 	f.WaitUntilServing(1, 2)
 	require.Regexp(t, `(?m)^3 .* forked .* genesis/`, requireFailure("hold different histories", "ledger", "status").output)
 }
+
+func TestRepeatedInitOutranksTheLedgerNeitherInStatusNorInRestore(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, ledgertest.Config{NodeCount: 3})
+	f.StopNode(2)
+	f.StopNode(3)
+	f.WipeNode(1)
+	f.mustRun("ledger", "salvage", "--data-directory", f.GetDirectory(3), "--out", f.getPath("ledger.backup"))
+	f.mustRun("ledger", "init", "--data-directory", f.GetDirectory(1))
+	f.mustRun("ledger", "salvage", "--data-directory", f.GetDirectory(1), "--out", f.getPath("empty.backup"))
+	f.StartNode(1)
+	f.StartNode(2)
+	f.WaitUntil("nodes 1 and 2 report their histories", func() bool {
+		return f.GetNodeStatus(1).GetHead().GetRecordCount() == 1 && f.GetNodeStatus(2).GetHead().GetRecordCount() > 1
+	})
+	require.Regexp(t, `(?m)^1 .* forked .*\n2 .* recovering `, f.run("ledger", "status").output)
+	restored := f.queryObject("ledger", "restore", "--data-directory", f.getPath("new"), f.getPath("empty.backup"), f.getPath("ledger.backup"))
+	require.Equal(t, f.getPath("ledger.backup"), restored["file"])
+}

@@ -8,6 +8,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
+	ledgerstore "github.com/streamjury/streamjury/internal/ledger/machine/durable"
 	"github.com/streamjury/streamjury/internal/output"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/verifier"
@@ -92,7 +93,7 @@ func (c *verifyCommand) Run(s *session) error {
 	}
 	var lineages []string
 	for _, lineage := range report.Lineages {
-		lineages = append(lineages, fmt.Sprintf("%s from record %d", formatLineage(&apiv1.Lineage{Id: lineage.ID, Name: lineage.Name}), lineage.FirstRecordIndex))
+		lineages = append(lineages, fmt.Sprintf("%s from record %d", ledgerstore.FormatLineage(&apiv1.Lineage{Id: lineage.ID, Name: lineage.Name}), lineage.FirstRecordIndex))
 	}
 	return s.printRecord(output.NewRecord("verified", true).
 		Add("network_name", report.NetworkName).

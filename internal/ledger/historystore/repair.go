@@ -3,10 +3,7 @@ package historystore
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
-
-	"golang.org/x/mod/sumdb/tlog"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/history"
@@ -64,32 +61,4 @@ func (s *Scrubber) ReceiveRepair(answer *apiv1.RepairMessage) (isUsed bool, err 
 	frames := pass.received[:intactSize]
 	pass.received, pass.isBlocked = nil, false
 	return true, s.restoreBytes(&s.store.records, pass.offset, frames)
-}
-
-// RepairFrom runs one pass, and takes each damaged record from frames, a copy of the history from its first record. The
-// copy may itself be damaged elsewhere.
-func (s *Scrubber) RepairFrom(frames io.Reader) error {
-	for consumedSize := int64(0); ; {
-		if isComplete, err := s.Step(repairChunkBytes); isComplete || err != nil {
-			return err
-		}
-		answer := s.GetRepairRequest()
-		if answer == nil {
-			continue
-		}
-		_, _ = io.CopyN(io.Discard, frames, s.pass.offset-consumedSize) // history.ReadFrame reports a copy that is too short.
-		record, err := history.ReadFrame(frames, answer.RecordIndex)
-		if err != nil {
-			return fmt.Errorf("the copy lacks record %d too: %w", answer.RecordIndex, err)
-		}
-		stored, err := s.store.readHashes([]int64{tlog.StoredHashIndex(0, int64(answer.RecordIndex))})
-		if err != nil || stored[0] != tlog.RecordHash(record) {
-			return errors.Join(fmt.Errorf("record %d of the copy does not have the stored hash", answer.RecordIndex), err)
-		}
-		answer.Data = history.AppendFrame(nil, answer.RecordIndex, record)
-		consumedSize = s.pass.offset + int64(len(answer.Data))
-		if _, err := s.ReceiveRepair(answer); err != nil {
-			return err
-		}
-	}
 }

@@ -122,9 +122,23 @@ func TestRepairFromACopyTakesOnlyTheDamagedRecords(t *testing.T) {
 	overwriteByte(t, fileSystem, "records", 6)
 	overwriteByte(t, fileSystem, "records", 2000)
 	frames[1000] ^= 1
-	repair := func(frames []byte) error { return historystore.NewScrubber(store).RepairFrom(bytes.NewReader(frames)) }
-	require.ErrorContains(t, repair(history.AppendFrame(nil, 0, []byte("other"))), "does not have the stored hash")
+	repair := func(frames []byte) error {
+		_, err := openStore(t, fileSystem).RepairFromCopy(buildTree(100), func() (io.Reader, error) { return bytes.NewReader(frames), nil })
+		return err
+	}
+	damaged := readStoreFile(t, fileSystem, "records")
+	otherHistory := bytes.Clone(frames)
+	copy(otherHistory, history.AppendFrame(nil, 0, bytes.ToUpper(createRecord(0))))
+	require.ErrorContains(t, repair(otherHistory), "another history")
 	require.ErrorContains(t, repair(frames[:1500]), "the copy lacks record")
+	require.Equal(t, damaged, readStoreFile(t, fileSystem, "records"), "a failed repair writes nothing")
 	require.NoError(t, repair(frames))
+	requireRecords(t, store, 100)
+
+	require.NoError(t, fileSystem.RemoveAll("/history"))
+	frames[1000] ^= 1
+	require.NoError(t, repair(frames))
+	store = openStore(t, fileSystem)
+	require.NoError(t, store.Rewind(buildTree(100)))
 	requireRecords(t, store, 100)
 }

@@ -91,6 +91,10 @@ func (s *Store) Clear() error {
 	}
 	s.tree, s.failure = history.Tree{}, nil
 	s.generation++
+	return s.createMarker()
+}
+
+func (s *Store) createMarker() error {
 	marker, err := s.fs.Create(s.getMarkerPath(), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return fmt.Errorf("create history marker: %w", err)
@@ -152,17 +156,22 @@ func (s *Store) rewindLocked(expected *history.Tree) error {
 	if _, err := s.fs.Stat(s.getMarkerPath()); err != nil {
 		return err
 	}
-	recordCount := expected.GetRecordCount()
 	endOffset, err := s.findEndOffset(expected)
 	if err != nil {
 		return err
 	}
+	s.setLengthLocked(expected, endOffset)
+	return nil
+}
+
+// setLengthLocked makes the store end with the records of expected, whose frames take endOffset bytes.
+func (s *Store) setLengthLocked(expected *history.Tree, endOffset int64) {
+	recordCount := expected.GetRecordCount()
 	s.tree = expected.Clone()
 	s.generation++
 	s.records.setSize(endOffset)
 	s.offsets.setSize(int64(recordCount) * offsetSize)
 	s.hashes.setSize(getHashesSize(recordCount))
-	return nil
 }
 
 // findEndOffset returns the size of the frames of expected. It needs only the last offsets and one hash to be intact.

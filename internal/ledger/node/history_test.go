@@ -19,6 +19,7 @@ import (
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/history"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
 	"github.com/streamjury/streamjury/internal/ledger/node"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/verifier"
@@ -83,7 +84,7 @@ func (l *administeredLedger) takeBackup() []byte {
 func (l *administeredLedger) salvageNode(id protocol.ReplicaID) []byte {
 	l.StopNode(id)
 	var backup bytes.Buffer
-	_, err := node.SalvageDirectory(l.Genesis, l.GetDirectory(id), slog.New(slog.DiscardHandler), &backup)
+	_, err := node.SalvageDirectory(l.Genesis, l.GetDirectory(id), l.t.TempDir(), slog.New(slog.DiscardHandler), &backup)
 	require.NoError(l.t, err)
 	return backup.Bytes()
 }
@@ -91,7 +92,7 @@ func (l *administeredLedger) salvageNode(id protocol.ReplicaID) []byte {
 // restoreBackup empties the directories of ids, restores on the first and starts them.
 func (l *administeredLedger) restoreBackup(backup []byte, lostIDs []protocol.ReplicaID, ids ...protocol.ReplicaID) {
 	forEachNode(l.WipeNode, ids...)
-	_, err := node.RestoreBackup(l.Genesis, l.GetDirectory(ids[0]), bytes.NewReader(backup), "second", lostIDs)
+	_, err := node.RestoreBackup(l.Genesis, l.GetDirectory(ids[0]), durable.LineageOptions{Name: "second", Backup: bytes.NewReader(backup), LostMemberIDs: lostIDs})
 	require.NoError(l.t, err)
 	forEachNode(l.StartNode, ids...)
 }

@@ -5,8 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,45 +18,48 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/history"
-	"github.com/streamjury/streamjury/internal/ledger/historystore"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
-	"github.com/streamjury/streamjury/internal/ledger/replica"
 	replicastorage "github.com/streamjury/streamjury/internal/ledger/replica/storage"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// firstLineageName names the lineage that starts at the genesis.
-const firstLineageName = "genesis"
+// FirstLineageName names the lineage that starts at the genesis.
+const FirstLineageName = "genesis"
+
+// StartedLineage is the result of InitializeHistory and RestoreBackup.
+type StartedLineage struct {
+	durable.HistorySummary
+	// VoterIDs are the members that must all run before the ledger serves.
+	VoterIDs []protocol.ReplicaID
+}
 
 // InitializeHistory starts a new network's history in the empty or missing dataDirectory of one genesis member. The
 // other members start on empty directories.
-func InitializeHistory(initial *apiv1.Genesis, dataDirectory string) (durable.HistorySummary, error) {
-	return RestoreBackup(initial, dataDirectory, nil, firstLineageName, nil)
+func InitializeHistory(initial *apiv1.Genesis, dataDirectory string) (StartedLineage, error) {
+	return RestoreBackup(initial, dataDirectory, durable.LineageOptions{Name: FirstLineageName})
 }
 
-// RestoreBackup is InitializeHistory for a lineage that continues backup, without the members in lostMemberIDs.
-func RestoreBackup(
-	initial *apiv1.Genesis, dataDirectory string, backup io.Reader, lineageName string, lostMemberIDs []protocol.ReplicaID,
-) (durable.HistorySummary, error) {
+// RestoreBackup is InitializeHistory for the lineage of options. It draws options.ID, and raises options.Now to the
+// current time.
+func RestoreBackup(initial *apiv1.Genesis, dataDirectory string, options durable.LineageOptions) (started StartedLineage, _ error) {
+	options.ID, options.Now = rand.Uint64()|1, max(options.Now, protocol.NewTimestamp(time.Now()))
 	lock, err := lockDirectory(vfs.Default, dataDirectory)
 	if err != nil {
-		return durable.HistorySummary{}, err
+		return started, err
 	}
 	defer lock.Close()
 	names, err := vfs.Default.List(dataDirectory)
 	if err != nil {
-		return durable.HistorySummary{}, err
+		return started, err
 	}
 	for _, name := range names {
 		if name != lockFileName && name != "lost+found" {
-			return durable.HistorySummary{}, fmt.Errorf("data directory %s holds %q, expected it to be empty", dataDirectory, name)
+			return started, fmt.Errorf("data directory %s holds %q, expected it to be empty", dataDirectory, name)
 		}
 	}
-	summary, err := useStoppedNode(initial, dataDirectory, func(ledger *durable.Machine, log *replicastorage.Store) error {
-		_, err := ledger.StartLineage(log, durable.LineageOptions{
-			ID: rand.Uint64() | 1, Name: lineageName, Now: protocol.NewTimestamp(time.Now()), Backup: backup, LostMemberIDs: lostMemberIDs,
-		})
+	started.HistorySummary, err = useStoppedNode(initial, dataDirectory, func(ledger *durable.Machine, log *replicastorage.Store) (err error) {
+		started.VoterIDs, err = ledger.StartLineage(log, options)
 		return err
 	})
 	if err != nil {
@@ -60,31 +67,53 @@ func RestoreBackup(
 			err = errors.Join(err, vfs.Default.RemoveAll(vfs.Default.PathJoin(dataDirectory, name)))
 		}
 	}
-	return summary, err
+	return started, err
 }
 
-// SalvageDirectory writes a backup of everything that a stopped node's dataDirectory holds.
-func SalvageDirectory(initial *apiv1.Genesis, dataDirectory string, logger *slog.Logger, backup io.Writer) (durable.HistorySummary, error) {
-	return useExistingDirectory(initial, dataDirectory, func(ledger *durable.Machine, log *replicastorage.Store) error {
+// SalvageDirectory writes a backup of everything that a stopped node's dataDirectory holds. The directory may be the only
+// copy, and on a full or read-only disk, so the work is done on a temporary copy in scratchDirectory.
+func SalvageDirectory(
+	initial *apiv1.Genesis, dataDirectory, scratchDirectory string, logger *slog.Logger, backup io.Writer,
+) (summary durable.HistorySummary, err error) {
+	if err := checkDataDirectory(dataDirectory); err != nil {
+		return summary, err
+	}
+	if lock, err := lockDirectory(vfs.Default, dataDirectory); err == nil {
+		defer lock.Close()
+	} else if !errors.Is(err, syscall.EROFS) {
+		return summary, err
+	}
+	copyDirectory, err := os.MkdirTemp(scratchDirectory, ".salvage-")
+	if err != nil {
+		return summary, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(copyDirectory)) }()
+	for _, name := range []string{replicaDirectoryName, historyDirectoryName} {
+		source := filepath.Join(dataDirectory, name)
+		if _, err := os.Stat(source); errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err := os.CopyFS(filepath.Join(copyDirectory, name), os.DirFS(source)); err != nil {
+			return summary, fmt.Errorf("copy %s: %w", source, err)
+		}
+	}
+	return useStoppedNode(initial, copyDirectory, func(ledger *durable.Machine, log *replicastorage.Store) error {
 		return ledger.Salvage(log, logger, backup)
 	})
 }
 
-type offlineAction func(*durable.Machine, *replicastorage.Store) error
-
-func useExistingDirectory(initial *apiv1.Genesis, dataDirectory string, action offlineAction) (durable.HistorySummary, error) {
-	if _, err := vfs.Default.Stat(vfs.Default.PathJoin(dataDirectory, replicaDirectoryName)); err != nil {
-		if _, err := vfs.Default.Stat(vfs.Default.PathJoin(dataDirectory, historyDirectoryName)); err != nil {
-			return durable.HistorySummary{}, fmt.Errorf("%s is not the data directory of a ledger node: %w", dataDirectory, err)
+// checkDataDirectory returns an error unless dataDirectory holds a node's files, and they are not known to be a fork.
+func checkDataDirectory(dataDirectory string) error {
+	replicaDirectory := filepath.Join(dataDirectory, replicaDirectoryName)
+	if _, err := os.Stat(replicaDirectory); err != nil {
+		if _, err := os.Stat(filepath.Join(dataDirectory, historyDirectoryName)); err != nil {
+			return fmt.Errorf("%s is not the data directory of a ledger node: %w", dataDirectory, err)
 		}
 	}
-	lock, err := lockDirectory(vfs.Default, dataDirectory)
-	if err != nil {
-		return durable.HistorySummary{}, err
-	}
-	defer lock.Close()
-	return useStoppedNode(initial, dataDirectory, action)
+	return replicastorage.CheckNotForked(vfs.Default, replicaDirectory)
 }
+
+type offlineAction func(*durable.Machine, *replicastorage.Store) error
 
 // useStoppedNode runs action on the files of dataDirectory, which the caller has locked.
 func useStoppedNode(initial *apiv1.Genesis, dataDirectory string, action offlineAction) (_ durable.HistorySummary, err error) {
@@ -104,24 +133,51 @@ func useStoppedNode(initial *apiv1.Genesis, dataDirectory string, action offline
 // RepairDirectory rewrites the damaged records of a stopped node from source, a backup, an export or the history/records
 // file of another node. It returns the number of damaged parts.
 func RepairDirectory(initial *apiv1.Genesis, dataDirectory string, logger *slog.Logger, source io.ReadSeeker) (repairCount uint64, err error) {
-	frames, err := openFrames(initial, source)
+	if err := checkDataDirectory(dataDirectory); err != nil {
+		return 0, err
+	}
+	lock, err := lockDirectory(vfs.Default, dataDirectory)
 	if err != nil {
 		return 0, err
 	}
-	_, err = useExistingDirectory(initial, dataDirectory, func(ledger *durable.Machine, log *replicastorage.Store) error {
-		// The node recomputes the records after its snapshot at each start.
-		if _, _, err := replica.LoadState(ledger, log, logger); err != nil {
-			return err
+	defer lock.Close()
+	_, err = useStoppedNode(initial, dataDirectory, func(ledger *durable.Machine, log *replicastorage.Store) error {
+		expected, err := readSnapshotTree(initial, log, logger)
+		if err != nil {
+			return fmt.Errorf("the records cannot be checked: %w; start the node if its peers hold the history, or else use 'ledger salvage'", err)
 		}
-		scrubber := historystore.NewScrubber(ledger.GetHistory())
-		defer func() { repairCount = scrubber.RepairCount }()
-		return scrubber.RepairFrom(frames)
+		repairCount, err = ledger.GetHistory().RepairFromCopy(expected, func() (io.Reader, error) { return openFrames(initial, source) })
+		return err
 	})
 	return repairCount, err
 }
 
+// readSnapshotTree returns the tree of the records that the node does not recompute from its log at each start.
+func readSnapshotTree(initial *apiv1.Genesis, log *replicastorage.Store, logger *slog.Logger) (*history.Tree, error) {
+	stored, err := log.Read(logger)
+	if err != nil {
+		return nil, err
+	}
+	tree := new(history.Tree)
+	if stored.Snapshot.Position.Index > 0 {
+		err = log.ReadSnapshot(stored.Snapshot.Position.Index, func(reader *replicastorage.SnapshotReader) error {
+			ledger, err := machine.ReadSnapshot(initial, nil, bufio.NewReader(reader))
+			if err == nil {
+				tree = ledger.GetTree()
+			}
+			return err
+		})
+	} else if len(stored.Entries) == 0 {
+		err = errors.New("the data directory holds no snapshot and no log")
+	}
+	return tree, err
+}
+
 // openFrames returns a reader that is positioned at the first record of source.
 func openFrames(initial *apiv1.Genesis, source io.ReadSeeker) (io.Reader, error) {
+	if _, err := source.Seek(0, io.SeekStart); err != nil {
+		return nil, err
+	}
 	if backup, err := replicastorage.NewSnapshotReader(source, genesis.GetNetworkID(initial)); err == nil {
 		frames := bufio.NewReader(backup)
 		_, err := machine.ReadSnapshot(initial, nil, frames)

@@ -17,6 +17,7 @@ import (
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
 	"github.com/streamjury/streamjury/internal/ledger/node"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/view"
@@ -179,7 +180,7 @@ func TestBackupRestoresALedgerThatLostEveryDisk(t *testing.T) {
 		n.StopNode(id)
 	}
 	restore := func(content []byte) error {
-		_, err := node.RestoreBackup(n.Genesis, n.GetDirectory(1), bytes.NewReader(content), "restored", nil)
+		_, err := node.RestoreBackup(n.Genesis, n.GetDirectory(1), durable.LineageOptions{Name: "restored", Backup: bytes.NewReader(content)})
 		return err
 	}
 	require.ErrorContains(t, restore(backup.Bytes()), "expected it to be empty")

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -39,23 +38,21 @@ func LoadBackup(machine StateMachine, network protocol.NetworkID, backup io.Read
 	return machine.Verify()
 }
 
-// LoadWholeLog is LoadState followed by every stored entry. The stored commit index lags, so an entry beyond it may
-// have been acknowledged; applying one that was not only completes a request whose outcome was unknown.
-func LoadWholeLog(machine StateMachine, store *storage.Store, logger *slog.Logger) (*Applier, error) {
-	applier, stored, err := LoadState(machine, store, logger)
-	if err != nil {
-		return nil, err
-	}
-	task := consensus.Task{After: stored.Snapshot}
+// ReplayLog applies the entries of stored that follow the applied ones, up to lastIndex, whether committed or not.
+func (a *Applier) ReplayLog(stored consensus.StoredState, lastIndex uint64) error {
+	task := consensus.Task{After: a.applied}
 	task.After.Lineage = stored.Lineage
 	for _, entry := range stored.Entries {
+		if entry.GetIndex() <= a.applied.Position.Index || entry.GetIndex() > lastIndex {
+			continue
+		}
 		if entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 {
 			task.Batches = append(task.Batches, consensus.CommittedBatch{Index: entry.GetIndex(), Data: entry.Data})
 		}
 		task.After.Position = consensus.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
 	}
-	if err := applier.RunTask(task); err != nil {
-		return nil, fmt.Errorf("replay log: %w", err)
+	if err := a.RunTask(task); err != nil {
+		return fmt.Errorf("replay log: %w", err)
 	}
-	return applier, nil
+	return nil
 }

@@ -105,7 +105,7 @@ func (r *Replica) open() (err error) {
 	if r.store, err = storage.Open(config.FS, config.Directory, config.Network); err != nil {
 		return err
 	}
-	if err := r.store.CheckNotForked(); err != nil {
+	if err := storage.CheckNotForked(config.FS, config.Directory); err != nil {
 		return err
 	}
 	var stored consensus.StoredState

@@ -3,6 +3,7 @@ package ledgersim
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -31,10 +32,11 @@ func (w *world) openOffline(files vfs.FS) (*durable.Machine, *storage.Store) {
 func (w *world) startLineage(backup io.Reader) *node {
 	firstDisk := newDisk(w)
 	ledger, store := w.openOffline(firstDisk.files)
-	lineage, err := ledger.StartLineage(store, durable.LineageOptions{ID: w.random.Uint64() | 1, Name: "simulated", Now: w.getTrueTime(), Backup: backup})
+	lineageID := w.random.Uint64() | 1
+	voterIDs, err := ledger.StartLineage(store, durable.LineageOptions{ID: lineageID, Name: "simulated", Now: w.getTrueTime(), Backup: backup})
 	w.requireNoError(errors.Join(err, store.Close()))
 
-	w.model = newModel(w, lineage.Id)
+	w.model = newModel(w, lineageID)
 	w.requireNoError(ledger.GetHistory().ScanRecords(0, ledger.GetMachine().GetRecordCount(), func(_ uint64, encoded []byte) error {
 		record := new(apiv1.HistoryRecord)
 		w.requireNoError(record.UnmarshalVT(encoded))
@@ -45,7 +47,7 @@ func (w *world) startLineage(backup io.Reader) *node {
 	w.model.appendEntry(1, nil)
 
 	members := w.listMembers()
-	first := drawOne(w.scheduler, members...)
+	first := drawOne(w.scheduler, slices.DeleteFunc(slices.Clone(members), func(n *node) bool { return !slices.Contains(voterIDs, n.id) })...)
 	for _, n := range w.nodes {
 		n.disk, n.hasLostData, n.isRetired, n.introductions = newDisk(w), n != first, !slices.Contains(members, n), nil
 	}
@@ -96,9 +98,9 @@ func (f *faultInjector) restoreLedger() {
 }
 
 // salvageNewest returns the most up-to-date backup of the synced part of images, or nil if one of them gives none.
-func (w *world) salvageNewest(images []*vfs.MemFS) (newest io.Reader) {
-	var newestSummary durable.HistorySummary
-	for _, image := range images {
+func (w *world) salvageNewest(images []*vfs.MemFS) io.Reader {
+	var files []durable.BackupFile
+	for index, image := range images {
 		ledger, store := w.openOffline(image.CrashClone(vfs.CrashCloneCfg{}))
 		backup := new(bytes.Buffer)
 		if err := ledger.Salvage(store, w.logger, backup); errors.Is(err, historystore.ErrAwaitsRepair) || ledger.GetMachine().GetRecordCount() == 0 {
@@ -106,13 +108,11 @@ func (w *world) salvageNewest(images []*vfs.MemFS) (newest io.Reader) {
 		} else {
 			w.requireNoError(err)
 		}
-		summary, err := durable.InspectBackup(w.genesis, w.curve, bytes.NewReader(backup.Bytes()))
-		w.requireNoError(err)
-		if newest == nil || newestSummary.IsBefore(summary) {
-			newest, newestSummary = backup, summary
-		}
+		files = append(files, durable.BackupFile{Name: fmt.Sprint("image ", index), Content: bytes.NewReader(backup.Bytes())})
 	}
-	return newest
+	selection, err := durable.SelectBackup(w.genesis, w.curve, files)
+	w.requireNoError(err)
+	return selection.Selected.Content
 }
 
 // checkRestoreContains checks that the restored history begins with everything that any node had applied.

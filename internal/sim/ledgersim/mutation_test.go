@@ -41,7 +41,7 @@ var mutations = []mutation{
 	},
 	{
 		"log is never synced", "replica/storage/store.go",
-		"return writeAndSync(s.logFile, s.getPath(logName), buffer)", "_, err := s.logFile.Write(buffer); return err", lostDataChecks,
+		"err := writeAndSync(s.logFile, s.getPath(logName), buffer);", "_, err := s.logFile.Write(buffer);", lostDataChecks,
 	},
 	{
 		"stale node votes for a stale log", "replica/consensus/recovery.go",
@@ -80,8 +80,8 @@ var mutations = []mutation{
 		"return c.hardState.Term == 0 }", "return true }", "lineage",
 	},
 	{
-		"salvage trusts the stored commit index", "replica/offline.go",
-		" && len(entry.Data) > 0 {", " && len(entry.Data) > 0 && entry.GetIndex() <= stored.HardState.Commit {", "restore",
+		"salvage trusts the stored commit index", "machine/durable/salvage.go",
+		"ReplayLog(stored, math.MaxUint64)", "ReplayLog(stored, min(math.MaxUint64, stored.HardState.Commit))", "restore",
 	},
 	{
 		"superseded process keeps its vote", "replica/consensus/claims.go",

@@ -1,18 +1,15 @@
 package durable
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/beacon"
+	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
-	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
 	"github.com/streamjury/streamjury/internal/ledger/replica/storage"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -28,10 +25,13 @@ type LineageOptions struct {
 	Backup io.Reader
 	// LostMemberIDs are members whose node keys are gone. The lineage runs without them.
 	LostMemberIDs []protocol.ReplicaID
+	// NodeKey, unless zero, is that of the node which gets the lineage's only copy. It must belong to a voter.
+	NodeKey identity.PublicKey
 }
 
-// StartLineage replaces the machine's state, and writes the start of the lineage to the empty store.
-func (m *Machine) StartLineage(store *storage.Store, options LineageOptions) (*apiv1.Lineage, error) {
+// StartLineage replaces the machine's state, and writes the start of the lineage to the empty store. It returns the
+// voters, all of which must run before the lineage does.
+func (m *Machine) StartLineage(store *storage.Store, options LineageOptions) (voterIDs []protocol.ReplicaID, _ error) {
 	err := m.Reset()
 	if err == nil && options.Backup != nil {
 		err = replica.LoadBackup(m, m.machine.GetState().GetNetworkID(), options.Backup)
@@ -46,11 +46,54 @@ func (m *Machine) StartLineage(store *storage.Store, options LineageOptions) (*a
 	if lineage.NewKeyHolderIds, err = m.selectNewKeyHolders(options.LostMemberIDs); err != nil {
 		return nil, err
 	}
+	unstartedIDs := m.listUnstartedMembers()
 	if _, err := m.applyEntry(machine.EncodeLineage(lineage)); err != nil {
 		return nil, err
 	}
-	voters := ConvertMembers(excludeMembers(beacon.ListParticipants(m.machine.GetBeaconState()), options.LostMemberIDs))
-	return lineage, replica.StartLineage(m, store, convertLineage(lineage), voters)
+	voters := m.selectVoters(options.LostMemberIDs, unstartedIDs)
+	for _, voter := range voters {
+		voterIDs = append(voterIDs, voter.ID)
+	}
+	if options.NodeKey != (identity.PublicKey{}) && !slices.ContainsFunc(voters, func(voter replica.Member) bool { return voter.Key == options.NodeKey }) {
+		return nil, fmt.Errorf("node key %s belongs to no voter of this history; run the command on one of the members %v", options.NodeKey, voterIDs)
+	}
+	return voterIDs, replica.StartLineage(m, store, convertLineage(lineage), voters)
+}
+
+// listUnstartedMembers returns the added members that have taken no part in the generation of the current keys.
+func (m *Machine) listUnstartedMembers() (ids []protocol.ReplicaID) {
+	beaconState := m.machine.GetBeaconState()
+	approverIDs := slices.Concat(beaconState.GetActive().GetApproverIds(), beaconState.GetPending().GetApproverIds())
+	for _, member := range beacon.ListParticipants(beaconState) {
+		isFounder := slices.ContainsFunc(m.config.Genesis.Members, func(founder *apiv1.LedgerMember) bool { return founder.Id == member.Id })
+		if !isFounder && !slices.Contains(approverIDs, member.Id) {
+			ids = append(ids, protocol.ReplicaID(member.Id))
+		}
+	}
+	return ids
+}
+
+// selectVoters omits the unstarted members unless the beacon needs them. The leader adds them as learners.
+func (m *Machine) selectVoters(lostIDs, unstartedIDs []protocol.ReplicaID) []replica.Member {
+	beaconState, omittedIDs := m.machine.GetBeaconState(), slices.Concat(lostIDs, unstartedIDs)
+	if !canSignWithout(beaconState, omittedIDs) {
+		omittedIDs = lostIDs
+	}
+	return ConvertMembers(excludeMembers(beacon.ListParticipants(beaconState), omittedIDs))
+}
+
+// canSignWithout reports whether the other members can sign with the current key, and with a pending key that they or
+// earlier approvals would activate.
+func canSignWithout(beaconState *apiv1.BeaconState, absentIDs []protocol.ReplicaID) bool {
+	hasThreshold := func(holders []*apiv1.LedgerMember, excludedIDs []protocol.ReplicaID) bool {
+		return len(excludeMembers(holders, excludedIDs)) >= beacon.GetThreshold(len(holders))
+	}
+	pending := beaconState.GetPending()
+	nonApproverIDs := slices.DeleteFunc(slices.Clone(absentIDs), func(id protocol.ReplicaID) bool {
+		return slices.Contains(pending.GetApproverIds(), uint64(id))
+	})
+	mayActivate := pending != nil && hasThreshold(pending.Holders, nonApproverIDs)
+	return hasThreshold(beacon.ListKeyHolders(beaconState), absentIDs) && (!mayActivate || hasThreshold(pending.Holders, absentIDs))
 }
 
 func convertLineage(lineage *apiv1.Lineage) *replicapb.Lineage {
@@ -66,8 +109,7 @@ func (m *Machine) selectNewKeyHolders(lostIDs []protocol.ReplicaID) (holderIDs [
 	if len(remaining) == 0 {
 		return nil, fmt.Errorf("lost members are %v, which leaves no member of the ledger", lostIDs)
 	}
-	holders := m.machine.GetBeaconState().GetActive().GetHolders()
-	if len(holders) == 0 || len(excludeMembers(holders, lostIDs)) >= beacon.GetThreshold(len(holders)) {
+	if canSignWithout(m.machine.GetBeaconState(), lostIDs) {
 		return nil, nil
 	}
 	for _, member := range remaining {
@@ -88,48 +130,4 @@ func (m *Machine) applyEntry(entry []byte) (record []byte, err error) {
 	}
 	applied := results[0].(machine.Applied)
 	return applied.Record, applied.Ignored
-}
-
-// Salvage writes a backup of the longest history that a stopped node's files give. The history holds every entry too,
-// so it takes over where the snapshot or the log is damaged.
-func (m *Machine) Salvage(store *storage.Store, logger *slog.Logger, backup io.Writer) error {
-	applier, err := replica.LoadWholeLog(m, store, logger)
-	if err != nil {
-		return err
-	}
-	loggedRecordCount := m.machine.GetRecordCount()
-	m.store.ScanSurplusRecords(func(record []byte) bool {
-		err = m.replayRecord(record)
-		return err == nil
-	})
-	if err = errors.Join(err, m.Verify()); err != nil {
-		return err
-	}
-	if m.machine.GetRecordCount() == 0 {
-		return errors.New("the data directory holds no history")
-	}
-	capture, err := applier.CaptureSnapshot(replica.ScopeFull)
-	if err != nil {
-		return err
-	}
-	if m.machine.GetRecordCount() > loggedRecordCount {
-		capture.Metadata.Position = consensus.Position{}
-	}
-	capture.Metadata.Lineage = convertLineage(m.machine.GetLineage())
-	return errors.Join(capture.Encode(backup, m.machine.GetState().GetNetworkID()), capture.Close())
-}
-
-func (m *Machine) replayRecord(encoded []byte) error {
-	index, record := m.machine.GetRecordCount(), new(apiv1.HistoryRecord)
-	if err := record.UnmarshalVT(encoded); err != nil {
-		return fmt.Errorf("decode record %d: %w", index, err)
-	}
-	recomputed, err := m.applyEntry(record.Entry)
-	if err != nil {
-		return fmt.Errorf("replay record %d: %w", index, err)
-	}
-	if !bytes.Equal(recomputed, encoded) {
-		return fmt.Errorf("record %d has another outcome than this release computes", index)
-	}
-	return nil
 }

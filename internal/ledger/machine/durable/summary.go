@@ -1,16 +1,10 @@
 package durable
 
 import (
-	"bufio"
-	"cmp"
-	"io"
+	"fmt"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/beacon"
-	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/machine"
-	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
-	"github.com/streamjury/streamjury/internal/ledger/replica/storage"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -21,8 +15,6 @@ type HistorySummary struct {
 	RecordCount  uint64
 	LedgerTime   protocol.Timestamp
 	SettledEpoch protocol.Epoch
-	// position is known only for a backup, and is zero for one that was salvaged without its log.
-	position consensus.Position
 }
 
 // SummarizeHistory describes the history of ledger.
@@ -33,27 +25,10 @@ func SummarizeHistory(ledger *machine.Machine) HistorySummary {
 	}
 }
 
-// IsBefore reports whether the backup that other describes is more up to date. A later Raft term takes precedence over
-// a longer history, whose last records may be a deposed leader's.
-func (s HistorySummary) IsBefore(other HistorySummary) bool {
-	termOrder := 0
-	if s.position.Term > 0 && other.position.Term > 0 {
-		termOrder = cmp.Compare(s.position.Term, other.position.Term)
+// FormatLineage includes the ID, because two restores may have the same name.
+func FormatLineage(lineage *apiv1.Lineage) string {
+	if lineage == nil {
+		return "unnamed"
 	}
-	return cmp.Or(cmp.Compare(s.Lineage.GetStartedAtMs(), other.Lineage.GetStartedAtMs()), termOrder, cmp.Compare(s.RecordCount, other.RecordCount)) < 0
-}
-
-// InspectBackup reads the state at the start of a backup. curve is as in Config.
-func InspectBackup(initial *apiv1.Genesis, curve beacon.Curve, backup io.Reader) (HistorySummary, error) {
-	reader, err := storage.NewSnapshotReader(backup, genesis.GetNetworkID(initial))
-	if err != nil {
-		return HistorySummary{}, err
-	}
-	ledger, err := machine.ReadSnapshot(initial, curve, bufio.NewReader(reader))
-	if err != nil {
-		return HistorySummary{}, err
-	}
-	summary := SummarizeHistory(ledger)
-	summary.position = reader.Metadata.Position
-	return summary, nil
+	return fmt.Sprintf("%s/%016x", lineage.Name, lineage.Id)
 }

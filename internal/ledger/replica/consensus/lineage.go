@@ -18,6 +18,11 @@ func NewLineageStart(lineage *replicapb.Lineage, members []Member) SnapshotMetad
 	return SnapshotMetadata{Position: startPosition, Membership: membership, Lineage: lineage}
 }
 
+// IsLineageStart reports whether m describes the first snapshot of a lineage.
+func (m SnapshotMetadata) IsLineageStart() bool {
+	return m.Lineage != nil && m.Position == startPosition
+}
+
 // isEmpty is true until a replica without stored state is admitted. Its lineage is provisional until then.
 func (c *Core) isEmpty() bool { return c.hardState.Term == 0 }
 

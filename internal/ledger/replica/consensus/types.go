@@ -81,6 +81,8 @@ type SnapshotMetadata struct {
 	Position   Position
 	Membership *replicapb.Membership
 	Lineage    *replicapb.Lineage
+	// UnconfirmedRecordCount is 0 except in a salvaged backup, whose last records may never have been committed.
+	UnconfirmedRecordCount uint64
 }
 
 // StagedSnapshot is a complete, synced snapshot file that the log does not refer to yet.

@@ -1210,9 +1210,11 @@ type FileHeader struct {
 	// The membership at position. Absent in a log file.
 	Membership *Membership `protobuf:"bytes,4,opt,name=membership,proto3" json:"membership,omitempty"`
 	// Present exactly in format version 2.
-	Lineage       *Lineage `protobuf:"bytes,5,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lineage *Lineage `protobuf:"bytes,5,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// Only in a salvaged backup: the number of records at the end of its history that are not known to be committed.
+	UnconfirmedRecordCount uint64 `protobuf:"varint,6,opt,name=unconfirmed_record_count,json=unconfirmedRecordCount,proto3" json:"unconfirmed_record_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *FileHeader) Reset() {
@@ -1278,6 +1280,13 @@ func (x *FileHeader) GetLineage() *Lineage {
 		return x.Lineage
 	}
 	return nil
+}
+
+func (x *FileHeader) GetUnconfirmedRecordCount() uint64 {
+	if x != nil {
+		return x.UnconfirmedRecordCount
+	}
+	return 0
 }
 
 // LogRecord replaces the Raft hard state, and every entry from the index of its first entry on.
@@ -1507,7 +1516,7 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"\x06claims\x18\t \x03(\v2\x1c.streamjury.replica.v1.ClaimR\x06claims\"3\n" +
 	"\aForward\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05batch\x18\x02 \x01(\fR\x05batch\"\x87\x02\n" +
+	"\x05batch\x18\x02 \x01(\fR\x05batch\"\xc1\x02\n" +
 	"\n" +
 	"FileHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
@@ -1516,7 +1525,8 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x04 \x01(\v2!.streamjury.replica.v1.MembershipR\n" +
 	"membership\x128\n" +
-	"\alineage\x18\x05 \x01(\v2\x1e.streamjury.replica.v1.LineageR\alineage\"\x86\x01\n" +
+	"\alineage\x18\x05 \x01(\v2\x1e.streamjury.replica.v1.LineageR\alineage\x128\n" +
+	"\x18unconfirmed_record_count\x18\x06 \x01(\x04R\x16unconfirmedRecordCount\"\x86\x01\n" +
 	"\tLogRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +

@@ -473,6 +473,7 @@ func (m *FileHeader) CloneVT() *FileHeader {
 	r.Position = m.Position.CloneVT()
 	r.Membership = m.Membership.CloneVT()
 	r.Lineage = m.Lineage.CloneVT()
+	r.UnconfirmedRecordCount = m.UnconfirmedRecordCount
 	if rhs := m.Network; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1284,6 +1285,9 @@ func (this *FileHeader) EqualVT(that *FileHeader) bool {
 		return false
 	}
 	if !this.Lineage.EqualVT(that.Lineage) {
+		return false
+	}
+	if this.UnconfirmedRecordCount != that.UnconfirmedRecordCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2462,6 +2466,11 @@ func (m *FileHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnconfirmedRecordCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedRecordCount))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Lineage != nil {
 		size, err := m.Lineage.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3120,6 +3129,9 @@ func (m *FileHeader) SizeVT() (n int) {
 	if m.Lineage != nil {
 		l = m.Lineage.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnconfirmedRecordCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedRecordCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5760,6 +5772,25 @@ func (m *FileHeader) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedRecordCount", wireType)
+			}
+			m.UnconfirmedRecordCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedRecordCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

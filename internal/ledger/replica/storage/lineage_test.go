@@ -61,3 +61,22 @@ func TestSnapshotOfAnotherLineageLeavesAnEmptyReplica(t *testing.T) {
 	_, stored := loadDirectory(t, directory)
 	require.Zero(t, stored)
 }
+
+func TestLogThatLostEveryEntryIsNotTakenForANewLineage(t *testing.T) {
+	start := consensus.NewLineageStart(testLineage, nil)
+	directory := t.TempDir()
+	store, err := Open(vfs.Default, directory, testNetwork)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(store.Initialize(start, writeText("state")), store.Close()))
+	store, stored := loadDirectory(t, directory)
+	require.True(t, stored.Snapshot.IsLineageStart())
+	require.NoError(t, store.Write([]consensus.Write{{Lineage: testLineage, HardState: consensus.HardState{Term: 2}, Entries: newEntries(2, 2, "B")}}))
+
+	log, err := os.ReadFile(filepath.Join(directory, logName))
+	require.NoError(t, err)
+	for size := range log {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, logName), log[:size], 0o600))
+		_, err := store.Read(slog.New(slog.DiscardHandler))
+		require.ErrorIs(t, err, ErrCorrupt, "log of %d bytes", size)
+	}
+}

@@ -49,9 +49,21 @@ func syncAncestors(filesystem vfs.FS, path string) error {
 	return nil
 }
 
-// Load returns the newest intact state. It rewrites the log, which drops a torn tail and makes durable whatever
-// was read from the page cache after a crash or a failed sync.
+// Load returns the newest intact state, and quarantines files that give none. It rewrites the log, which drops a torn
+// tail and makes durable whatever was read from the page cache after a crash or a failed sync.
 func (s *Store) Load(logger *slog.Logger) (consensus.StoredState, error) {
+	stored, err := s.Read(logger)
+	if errors.Is(err, ErrCorrupt) {
+		logger.Warn("snapshot or log is damaged; the state comes from the other replicas", "error", err)
+		return consensus.StoredState{}, s.Quarantine()
+	} else if err != nil {
+		return consensus.StoredState{}, err
+	}
+	return stored, s.replaceLog(logContent{base: stored.Snapshot.Position, lineage: stored.Lineage, hardState: stored.HardState, entries: stored.Entries})
+}
+
+// Read is Load without any change to the files. Its error wraps ErrCorrupt if they give no state.
+func (s *Store) Read(logger *slog.Logger) (consensus.StoredState, error) {
 	log, err := s.readLog()
 	if errors.Is(err, ErrCorrupt) {
 		logger.Warn("log is damaged; the rest comes from the other replicas", "error", err)
@@ -60,13 +72,12 @@ func (s *Store) Load(logger *slog.Logger) (consensus.StoredState, error) {
 	}
 	var snapshot consensus.SnapshotMetadata
 	if log == nil || log.base.Index > 0 {
-		snapshot, err = s.verifySnapshot(log)
-		if errors.Is(err, ErrCorrupt) {
-			logger.Warn("snapshot is damaged; the state comes from the other replicas", "error", err)
-			return consensus.StoredState{}, s.Quarantine()
-		} else if err != nil {
+		if snapshot, err = s.verifySnapshot(log); err != nil {
 			return consensus.StoredState{}, err
 		}
+	}
+	if err := s.checkLineageStart(snapshot, log); err != nil {
+		return consensus.StoredState{}, err
 	}
 	if log == nil {
 		log = &logContent{base: snapshot.Position, lineage: snapshot.Lineage}
@@ -76,7 +87,7 @@ func (s *Store) Load(logger *slog.Logger) (consensus.StoredState, error) {
 	if log.hardState.Term == 0 {
 		log.lineage = nil
 	}
-	return consensus.StoredState{Lineage: log.lineage, Snapshot: snapshot, HardState: log.hardState, Entries: log.entries}, s.replaceLog(*log)
+	return consensus.StoredState{Lineage: log.lineage, Snapshot: snapshot, HardState: log.hardState, Entries: log.entries}, nil
 }
 
 // readLog returns nil if there is no log, or its header is corrupt.
@@ -154,7 +165,9 @@ func (s *Store) Initialize(metadata consensus.SnapshotMetadata, save func(io.Wri
 	return s.storeSnapshot(consensus.Write{Lineage: metadata.Lineage, Snapshot: &staged})
 }
 
-func holdsState(name string) bool { return name == logName || strings.HasPrefix(name, snapshotPrefix) }
+func holdsState(name string) bool {
+	return name == logName || name == startedMarkerName || strings.HasPrefix(name, snapshotPrefix)
+}
 
 func (s *Store) listFiles() ([]string, error) {
 	names, err := s.fs.List(s.directory)

@@ -105,6 +105,7 @@ func (d *recordDecoder) wrapReadError(err error) error {
 
 func newFileHeader(network protocol.NetworkID, metadata consensus.SnapshotMetadata) *replicapb.FileHeader {
 	header := &replicapb.FileHeader{FormatVersion: 1, Network: network[:], Position: metadata.Position.Encode(), Membership: metadata.Membership}
+	header.UnconfirmedRecordCount = metadata.UnconfirmedRecordCount
 	if metadata.Lineage != nil {
 		header.FormatVersion, header.Lineage = FormatVersion, metadata.Lineage
 	}
@@ -130,5 +131,8 @@ func (d *recordDecoder) readFileHeader(network protocol.NetworkID) (consensus.Sn
 	case string(header.Network) != string(network[:]):
 		return consensus.SnapshotMetadata{}, fmt.Errorf("file belongs to network %x, expected %s", header.Network, network)
 	}
-	return consensus.SnapshotMetadata{Position: consensus.NewPosition(header.Position), Membership: header.Membership, Lineage: header.Lineage}, nil
+	return consensus.SnapshotMetadata{
+		Position: consensus.NewPosition(header.Position), Membership: header.Membership, Lineage: header.Lineage,
+		UnconfirmedRecordCount: header.UnconfirmedRecordCount,
+	}, nil
 }

@@ -4,6 +4,7 @@
 //	snapshot-N    the state machine at index N
 //	staged-N      a snapshot or log that is being written; removed on the next start
 //	introductions what the other replicas have issued to this one
+//	started       present once the log has held an entry after the first snapshot of its lineage
 //	forked        present once the log is known to be a fork
 //	quarantine/   the files that the last failed start set aside
 //
@@ -50,20 +51,23 @@ type Store struct {
 	logFile vfs.File
 	encoder recordEncoder
 	buffer  []byte
+	// isStartedMarkerDue is true while the log follows the first snapshot of its lineage and has no entries.
+	isStartedMarkerDue bool
 }
 
 // Write performs writes in order, and returns once all of them are synced.
 func (s *Store) Write(writes []consensus.Write) error {
-	buffer := s.buffer[:0]
+	buffer, hasEntries := s.buffer[:0], false
 	for _, write := range writes {
 		var err error
 		if write.Snapshot != nil {
-			buffer = buffer[:0] // The new log includes the earlier writes.
+			buffer, hasEntries = buffer[:0], false // The new log includes the earlier writes.
 			err = s.storeSnapshot(write)
 		} else if write.Lineage.GetId() != s.lineage.GetId() {
 			err = s.replaceLog(logContent{lineage: write.Lineage, hardState: write.HardState, entries: write.Entries})
 		} else {
 			buffer, err = s.encoder.appendLogRecords(buffer, write.HardState, write.Entries)
+			hasEntries = hasEntries || len(write.Entries) > 0
 		}
 		if err != nil {
 			return err
@@ -75,7 +79,10 @@ func (s *Store) Write(writes []consensus.Write) error {
 	if len(buffer) == 0 {
 		return nil
 	}
-	return writeAndSync(s.logFile, s.getPath(logName), buffer)
+	if err := writeAndSync(s.logFile, s.getPath(logName), buffer); err != nil || !hasEntries {
+		return err
+	}
+	return s.markStarted()
 }
 
 func (s *Store) storeSnapshot(write consensus.Write) error {
@@ -108,6 +115,12 @@ func (s *Store) replaceLog(content logContent) error {
 	}
 	if err := s.renameAndSync(name, logName); err != nil {
 		return err
+	}
+	s.isStartedMarkerDue = consensus.SnapshotMetadata{Position: content.base, Lineage: content.lineage}.IsLineageStart()
+	if len(content.entries) > 0 {
+		if err := s.markStarted(); err != nil {
+			return err
+		}
 	}
 	return s.removeFiles(func(name string) bool {
 		return strings.HasPrefix(name, snapshotPrefix) && name != getSnapshotName(content.base.Index)

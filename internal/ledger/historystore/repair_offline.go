@@ -1,0 +1,74 @@
+package historystore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/streamjury/streamjury/internal/ledger/history"
+)
+
+// RepairFromCopy makes a store that is not in use hold the records of expected, and returns the number of parts that it
+// rewrote. It takes each damaged or missing record from a copy of the history, which may itself be damaged elsewhere.
+// openCopy returns its frames from the first record. Nothing is written unless the two together give expected.
+func (s *Store) RepairFromCopy(expected *history.Tree, openCopy func() (io.Reader, error)) (repairCount uint64, err error) {
+	if _, err := s.mergeCopy(expected, openCopy, func(int64, []byte) error { return nil }); err != nil {
+		return 0, err
+	}
+	endOffset, err := s.mergeCopy(expected, openCopy, func(offset int64, frame []byte) error {
+		repairCount++
+		_, err := s.records.file.WriteAt(frame, offset)
+		return err
+	})
+	if err != nil {
+		return repairCount, err
+	}
+	s.mutex.Lock()
+	s.setLengthLocked(expected, endOffset)
+	s.mutex.Unlock()
+	scrubber := NewScrubber(s)
+	for isComplete := false; !isComplete; {
+		if isComplete, err = scrubber.Step(repairChunkBytes); err != nil {
+			return repairCount, err
+		}
+		if s.IsDamaged() {
+			return repairCount, errors.New("a record is damaged again after its repair")
+		}
+	}
+	if err := s.Sync(); err != nil {
+		return repairCount, err
+	}
+	return repairCount + scrubber.RepairCount, s.createMarker()
+}
+
+// mergeCopy passes the copy's frame of each damaged record to replace, and returns the size of the frames of expected.
+func (s *Store) mergeCopy(expected *history.Tree, openCopy func() (io.Reader, error), replace func(offset int64, frame []byte) error) (int64, error) {
+	frames, err := openCopy()
+	if err != nil {
+		return 0, err
+	}
+	var merged history.Tree
+	var offset, copyOffset int64
+	for reader := s.newRecordReader(0); merged.GetRecordCount() < expected.GetRecordCount(); {
+		index := merged.GetRecordCount()
+		record, err := history.ReadFrame(reader, index)
+		if err != nil {
+			_, _ = io.CopyN(io.Discard, frames, offset-copyOffset) // history.ReadFrame reports a copy that is too short.
+			if record, err = history.ReadFrame(frames, index); err != nil {
+				return 0, fmt.Errorf("the copy lacks record %d too: %w", index, err)
+			}
+			frame := history.AppendFrame(nil, index, record)
+			if err := replace(offset, frame); err != nil {
+				return 0, err
+			}
+			copyOffset = offset + int64(len(frame))
+			reader = s.newRecordReader(copyOffset)
+		}
+		merged.Append(record)
+		offset += int64(len(record) + history.FrameOverhead)
+	}
+	if err := compareTrees(&merged, expected); err != nil {
+		return 0, fmt.Errorf("the copy or the stored records belong to another history than the snapshot: %w", err)
+	}
+	return offset, nil
+}

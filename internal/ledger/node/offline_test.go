@@ -1,0 +1,78 @@
+package node_test
+
+import (
+	"bytes"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+	"github.com/streamjury/streamjury/internal/ledger/node"
+)
+
+// readDirectory returns the content of every file below directory.
+func readDirectory(t *testing.T, directory string) map[string]string {
+	contents := map[string]string{}
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		contents[path] = string(content)
+		return err
+	}))
+	return contents
+}
+
+func TestOfflineCommandsKeepTheLogOfADamagedDirectory(t *testing.T) {
+	l := startAdministeredLedger(t, ledgertest.Config{EpochLength: time.Minute})
+	backup, directory, logger := l.takeBackup(), l.GetDirectory(1), slog.New(slog.DiscardHandler)
+	l.Fund(l.account, 70)
+	l.StopNode(1)
+	require.NoError(t, os.Truncate(filepath.Join(directory, "history", "records"), 0))
+	damaged, scratchDirectory := readDirectory(t, directory), t.TempDir()
+
+	_, err := node.SalvageDirectory(l.Genesis, directory, scratchDirectory, logger, io.Discard)
+	require.Error(t, err)
+	_, err = node.RepairDirectory(l.Genesis, directory, logger, bytes.NewReader(nil))
+	require.ErrorContains(t, err, "the copy lacks record 0")
+	require.Equal(t, damaged, readDirectory(t, directory))
+	require.Empty(t, readDirectory(t, scratchDirectory))
+
+	repairCount, err := node.RepairDirectory(l.Genesis, directory, logger, bytes.NewReader(backup))
+	require.NoError(t, err)
+	require.EqualValues(t, 1, repairCount)
+	l.StartNode(1)
+	l.requireBalance(70, 1)
+}
+
+func TestOfflineCommandsRefuseAFork(t *testing.T) {
+	l := startAdministeredLedger(t, ledgertest.Config{EpochLength: time.Minute})
+	backup, directory, logger := l.takeBackup(), l.GetDirectory(1), slog.New(slog.DiscardHandler)
+	l.StopNode(1)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "replica", "forked"), nil, 0o600))
+	_, err := node.SalvageDirectory(l.Genesis, directory, t.TempDir(), logger, io.Discard)
+	require.ErrorContains(t, err, "holds a fork")
+	_, err = node.RepairDirectory(l.Genesis, directory, logger, bytes.NewReader(backup))
+	require.ErrorContains(t, err, "holds a fork")
+}
+
+func TestSoleSurvivorWithoutItsLogEntriesWaitsForARestore(t *testing.T) {
+	l := startAdministeredLedger(t, ledgertest.Config{NodeCount: 3, EpochLength: time.Minute})
+	l.Fund(l.account, 70)
+	l.requireBalance(70, 1)
+	requireValidExport(t, l.Cluster, 1)
+	l.StopNode(1)
+	forEachNode(l.WipeNode, 2, 3)
+	require.NoError(t, os.Truncate(filepath.Join(l.GetDirectory(1), "replica", "log"), 20))
+	forEachNode(l.StartNode, 1, 2, 3)
+	l.waitForObstacle(1, "no voter holds a history")
+	l.restoreBackup(l.salvageNode(1), nil, 1, 2, 3)
+	l.requireBalance(70, 1, 2, 3)
+}
