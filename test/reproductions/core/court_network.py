@@ -173,12 +173,16 @@ class Network:
 
         threading.Thread(target=write_lines, daemon=True).start()
 
-    def start_subscribers(self, name: str, count: int) -> None:
+    def start_subscribers(self, name: str, count: int, withholding_limit: int = 0) -> None:
         url = self.run_command("stream", "url", name, "--sponsor-key", "sponsor.key")
-        self.start_process(f"subscribers-{name}", "subscribe", "-url", url, "-count", count, binary=self.tool)
+        self.start_process(f"subscribers-{name}", "subscribe", "-url", url, "-count", count, "-limit", withholding_limit, binary=self.tool)
 
     def get_relay(self, relay_id: int) -> dict[str, Any]:
         return self.query_json("relay", "show", "--relay-id", relay_id)
+
+    def get_earnings(self, relay_id: int) -> dict[int, dict[str, Any]]:
+        """Returns the rows of `relay earnings` by epoch."""
+        return {row["epoch"]: row for row in self.run_owner_command(relay_id, "earnings")}
 
     def list_cases(self, relay_id: int) -> list[dict[str, Any]]:
         return self.query_json("case", "list", "--relay", relay_id)

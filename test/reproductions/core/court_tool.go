@@ -2,9 +2,10 @@
 
 // Command court_tool supplies the clients of court_network.py. It reads genesis.json and token.secret from the working directory.
 //
-//	court_tool subscribe -url URL -count N   runs N subscriptions that send no receipts or loss reports
-//	court_tool drop -key FILE -address ADDR  runs a relay daemon that omits half of its subscribers' batches after SIGUSR1
-//	court_tool flag -key FILE -accused ID    flags a relay, and prints the case's ID once a panel is drawn
+//	court_tool subscribe -url URL -count N -limit L     runs N subscriptions, which send receipts only with a withholding limit L
+//	court_tool drop -key FILE -address ADDR -percent N  runs a relay daemon that omits N% of its subscribers' batches after SIGUSR1
+//	court_tool flag -key FILE -accused ID               flags a relay, and prints the case's ID once a panel is drawn
+//	court_tool record -key FILE -accused ID             files a sentinel's record of dropping without sampling, and prints the case's ID
 package main
 
 import (
@@ -19,6 +20,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -32,17 +34,23 @@ import (
 	"github.com/streamjury/streamjury/subscriber"
 )
 
+// subscriberIP is the source address of the subscriptions, and of no auditor.
+const subscriberIP = "127.0.9.1"
+
 var (
 	streamURL         = flag.String("url", "", "URL of the stream")
 	subscriptionCount = flag.Int("count", 1, "number of subscriptions")
-	keyPath           = flag.String("key", "", "node key file")
+	withholdingLimit  = flag.Float64("limit", 0, "withholding limit of each account")
+	keyPath           = flag.String("key", "", "file of a node key, or of the service key for a record")
 	listenAddress     = flag.String("address", "", "listen address")
-	accusedID         = flag.Uint("accused", 0, "ID of the relay to flag")
+	dropPercent       = flag.Float64("percent", 50, "percentage of batches to omit")
+	servesAuditors    = flag.Bool("serve-auditors", false, "omit batches only for connections from "+subscriberIP)
+	accusedID         = flag.Uint("accused", 0, "ID of the relay to accuse")
 )
 
 func main() {
 	checkError(flag.CommandLine.Parse(os.Args[2:]))
-	map[string]func(context.Context){"subscribe": runSubscriptions, "drop": runDropper, "flag": flagRelay}[os.Args[1]](context.Background())
+	map[string]func(context.Context){"subscribe": runSubscriptions, "drop": runDropper, "flag": flagRelay, "record": submitRecord}[os.Args[1]](context.Background())
 }
 
 func checkError(err error) {
@@ -58,11 +66,11 @@ func requireValue[Value any](value Value, err error) Value {
 
 func runSubscriptions(ctx context.Context) {
 	source, secret := requireValue(subscriber.ParseSource(*streamURL)), bytes.TrimSpace(requireValue(os.ReadFile("token.secret")))
-	subscribers := subscriber.NewClient(subscriber.Config{})
+	subscribers := subscriber.NewClient(subscriber.Config{Dial: (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(subscriberIP)}}).DialContext})
 	for index := range *subscriptionCount {
 		go func() {
-			claims := issuer.Claims{Subject: fmt.Sprint("account", index), Streams: []string{source.StreamName}, Expiry: time.Now().Add(time.Hour)}
-			request := subscriber.Request{Source: source, Token: requireValue(issuer.NewToken(secret, claims)), DisableReceipts: true}
+			claims := issuer.Claims{Subject: fmt.Sprint("account", index), Streams: []string{source.StreamName}, Expiry: time.Now().Add(time.Hour), WithholdingLimit: *withholdingLimit}
+			request := subscriber.Request{Source: source, Token: requireValue(issuer.NewToken(secret, claims)), DisableReceipts: *withholdingLimit == 0}
 			subscription := requireValue(subscribers.Subscribe(ctx, request))
 			for {
 				_, err := subscription.Next(ctx)
@@ -83,7 +91,8 @@ type droppingConnection struct{ net.Conn }
 
 func (l droppingListener) Accept() (*relay.Client, error) {
 	accepted, err := l.Listener.Accept()
-	if err == nil && accepted.FirstFrame.Type() == wire.TypeSubscribe {
+	if err == nil && accepted.FirstFrame.Type() == wire.TypeSubscribe &&
+		(!*servesAuditors || strings.HasPrefix(accepted.Conn.RemoteAddr().String(), subscriberIP+":")) {
 		accepted.Conn = droppingConnection{accepted.Conn}
 	}
 	return accepted, err
@@ -96,7 +105,7 @@ func (c droppingConnection) Write(frames []byte) (int, error) {
 		if frame == nil {
 			return 0, errors.Join(err, errors.New("incomplete frame"))
 		}
-		if rest = rest[len(frame):]; frame.Type() != wire.TypeBatch || !isDropping.Load() || rand.IntN(2) == 0 {
+		if rest = rest[len(frame):]; frame.Type() != wire.TypeBatch || !isDropping.Load() || 100*rand.Float64() >= *dropPercent {
 			kept = append(kept, frame...)
 		}
 	}
@@ -125,4 +134,11 @@ func flagRelay(ctx context.Context) {
 		time.Sleep(20 * time.Millisecond)
 	}
 	fmt.Println(caseID)
+}
+
+func submitRecord(ctx context.Context) {
+	ledger := requireValue(client.New(client.Config{Genesis: requireValue(client.LoadGenesis("genesis.json"))}))
+	samples := &apiv1.SampleSummary{SampleCount: 100, MissCount: 50, LogEvidenceMillis: 20_000}
+	record := &apiv1.SentinelRecord{AccusedId: uint32(*accusedID), Charge: apiv1.Charge_CHARGE_DROPPING, Samples: samples}
+	fmt.Println(requireValue(ledger.Submit(ctx, requireValue(client.LoadKey(*keyPath)), client.NewBody(record))).Result.Ids[0])
 }
