@@ -296,7 +296,7 @@ func (x *ProblemCount) GetStreamCount() uint32 {
 // settlement's movements are dated at the last millisecond of their epoch.
 type AccountStatement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The requested period, limited to the time for which the ledger has movements.
+	// The requested period, limited to the time for which the ledger has movements. It can gain no further movement.
 	Period *Period `protobuf:"bytes,1,opt,name=period,proto3" json:"period,omitempty"`
 	// By ascending kind.
 	Holdings      []*HoldingStatement `protobuf:"bytes,2,rep,name=holdings,proto3" json:"holdings,omitempty"`
@@ -372,9 +372,11 @@ type HoldingStatement struct {
 	OpeningAmount uint64                 `protobuf:"varint,2,opt,name=opening_amount,json=openingAmount,proto3" json:"opening_amount,omitempty"`
 	ClosingAmount uint64                 `protobuf:"varint,3,opt,name=closing_amount,json=closingAmount,proto3" json:"closing_amount,omitempty"`
 	// By ascending kind.
-	Totals        []*MovementTotal `protobuf:"bytes,4,rep,name=totals,proto3" json:"totals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Totals []*MovementTotal `protobuf:"bytes,4,rep,name=totals,proto3" json:"totals,omitempty"`
+	// The present amount, less the genesis and every movement up to now. Not 0 only if the history lacks a movement.
+	UnexplainedAmount int64 `protobuf:"zigzag64,5,opt,name=unexplained_amount,json=unexplainedAmount,proto3" json:"unexplained_amount,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HoldingStatement) Reset() {
@@ -433,6 +435,13 @@ func (x *HoldingStatement) GetTotals() []*MovementTotal {
 		return x.Totals
 	}
 	return nil
+}
+
+func (x *HoldingStatement) GetUnexplainedAmount() int64 {
+	if x != nil {
+		return x.UnexplainedAmount
+	}
+	return 0
 }
 
 type MovementTotal struct {
@@ -773,12 +782,13 @@ const file_streamjury_v1_books_proto_rawDesc = "" +
 	"\x06period\x18\x01 \x01(\v2\x15.streamjury.v1.PeriodR\x06period\x12;\n" +
 	"\bholdings\x18\x02 \x03(\v2\x1f.streamjury.v1.HoldingStatementR\bholdings\x12%\n" +
 	"\x0emovement_count\x18\x03 \x01(\x04R\rmovementCount\x12!\n" +
-	"\fwithheld_pay\x18\x04 \x01(\x04R\vwithheldPay\"\xc6\x01\n" +
+	"\fwithheld_pay\x18\x04 \x01(\x04R\vwithheldPay\"\xf5\x01\n" +
 	"\x10HoldingStatement\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.streamjury.v1.HoldingKindR\x04kind\x12%\n" +
 	"\x0eopening_amount\x18\x02 \x01(\x04R\ropeningAmount\x12%\n" +
 	"\x0eclosing_amount\x18\x03 \x01(\x04R\rclosingAmount\x124\n" +
-	"\x06totals\x18\x04 \x03(\v2\x1c.streamjury.v1.MovementTotalR\x06totals\"n\n" +
+	"\x06totals\x18\x04 \x03(\v2\x1c.streamjury.v1.MovementTotalR\x06totals\x12-\n" +
+	"\x12unexplained_amount\x18\x05 \x01(\x12R\x11unexplainedAmount\"n\n" +
 	"\rMovementTotal\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.streamjury.v1.MovementKindR\x04kind\x12\x16\n" +
 	"\x06credit\x18\x02 \x01(\x04R\x06credit\x12\x14\n" +

@@ -107,6 +107,7 @@ func (m *HoldingStatement) CloneVT() *HoldingStatement {
 	r.Kind = m.Kind
 	r.OpeningAmount = m.OpeningAmount
 	r.ClosingAmount = m.ClosingAmount
+	r.UnexplainedAmount = m.UnexplainedAmount
 	if rhs := m.Totals; rhs != nil {
 		tmpContainer := make([]*MovementTotal, len(rhs))
 		for k, v := range rhs {
@@ -376,6 +377,9 @@ func (this *HoldingStatement) EqualVT(that *HoldingStatement) bool {
 				return false
 			}
 		}
+	}
+	if this.UnexplainedAmount != that.UnexplainedAmount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -758,6 +762,11 @@ func (m *HoldingStatement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnexplainedAmount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.UnexplainedAmount)<<1)^uint64((m.UnexplainedAmount>>63))))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Totals) > 0 {
 		for iNdEx := len(m.Totals) - 1; iNdEx >= 0; iNdEx-- {
@@ -1143,6 +1152,9 @@ func (m *HoldingStatement) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.UnexplainedAmount != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.UnexplainedAmount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1949,6 +1961,27 @@ func (m *HoldingStatement) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnexplainedAmount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.UnexplainedAmount = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2596,7 +2596,7 @@ func (x *PayDeduction) GetDownMs() int64 {
 }
 
 // ReportDeliveryQuality publishes what a sentinel saw in one of the last two settled epochs. It moves no money and is
-// no evidence. Signed by the service key. A later report of the same sponsor, epoch and relay replaces the earlier. Rules 2.
+// no evidence. Signed by the service key. Reports on the same epoch and relay add up. Rules 2.
 type ReportDeliveryQuality struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`

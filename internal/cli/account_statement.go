@@ -28,7 +28,7 @@ func (c *accountStatementCommand) Run(s *session) error {
 	var records []output.Record
 	addLine := func(holding, item any, amount int64) {
 		records = append(records, output.NewRecord("holding", holding).Add("item", item).Add("amount", amount).
-			Add("from", output.ConvertTime(statement.Period.GetStartMs())).Add("to", output.ConvertTime(statement.Period.GetEndMs())))
+			Add("from", output.ConvertExactTime(statement.Period.GetStartMs())).Add("to", output.ConvertExactTime(statement.Period.GetEndMs())))
 	}
 	for _, holding := range statement.Holdings {
 		addLine(holding.Kind, "opening", int64(holding.OpeningAmount))
@@ -41,6 +41,9 @@ func (c *accountStatementCommand) Run(s *session) error {
 			}
 		}
 		addLine(holding.Kind, "closing", int64(holding.ClosingAmount))
+		if holding.UnexplainedAmount != 0 {
+			addLine(holding.Kind, "unexplained", holding.UnexplainedAmount)
+		}
 	}
 	if statement.WithheldPay > 0 {
 		addLine(nil, "withheld_from_relays", int64(statement.WithheldPay))
@@ -66,7 +69,7 @@ func (c *accountMovementsCommand) Run(s *session) error {
 func (c *accountMovementsCommand) describeMovement(line *apiv1.DatedMovement) (records []output.Record) {
 	movement := line.GetMovement()
 	addSide := func(own, other *apiv1.Holding, amount int64) {
-		records = append(records, output.NewRecord("time", output.ConvertTime(line.TimeMs)).
+		records = append(records, output.NewRecord("time", output.ConvertExactTime(line.TimeMs)).
 			Add("epoch", movement.GetEpoch()).
 			Add("holding", own.GetKind()).
 			Add("item", movement.GetKind()).

@@ -67,7 +67,7 @@ func TestBooksAgreeAfterWithholdingAnEjectionAndARefund(t *testing.T) {
 	f.WaitForEpoch(2)
 	f.submit(f.service, &apiv1.WithholdPay{Epoch: 1, BatchId: 1, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS,
 		Claims: []*apiv1.WithholdingClaim{{RelayId: 3, LossMs: 1_000_000, DeliveryLossMs: 1_000_000, ReceiptCount: 7}}})
-	for range 2 { // The second report replaces the first.
+	for range 2 { // One report from each of two sentinels.
 		f.submit(f.service, &apiv1.ReportDeliveryQuality{Epoch: 1, Relays: []*apiv1.DeliveryQuality{
 			{RelayId: 1, SampleCount: 50}, {RelayId: 2, SampleCount: 50, FailedSampleCount: 6},
 			{RelayId: 3, SampleCount: 50, ComplaintCount: 9}, {RelayId: 4, SampleCount: 50, ComplaintCount: 1},
@@ -115,7 +115,7 @@ func TestBooksAgreeAfterWithholdingAnEjectionAndARefund(t *testing.T) {
 
 	quality := f.queryRows("relay quality --all --to-epoch 1")
 	require.Equal(t, []any{"clean", "failing", "disputed", "complaints", "unsampled"}, quality.getColumn("assessment"))
-	require.EqualValues(t, 200, quality.sumColumn("sample_count"))
+	require.EqualValues(t, 400, quality.sumColumn("sample_count"))
 	require.Equal(t, quality[2:3], f.queryRows("relay quality --relay-id 3 --complaints"))
 }
 

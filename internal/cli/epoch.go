@@ -30,7 +30,7 @@ func (c *epochListCommand) Run(s *session) error {
 	return c.printList(s, listRecords(s, (*client.Client).ListEpochSummaries, &apiv1.ListEpochSummariesRequest{Epochs: epochs},
 		(*apiv1.ListEpochSummariesResponse).GetSummaries, func(summary *apiv1.EpochSummary) output.Record {
 			return output.NewRecord("epoch", summary.Epoch).
-				Add("end", output.ConvertTime(summary.EpochEndMs)).
+				Add("end", output.ConvertExactTime(summary.EpochEndMs)).
 				Add("total_paid", summary.TotalPaid).
 				Add("total_shortfall", summary.TotalShortfall).
 				Add("paid_relay_count", summary.PaidRelayCount).

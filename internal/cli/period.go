@@ -32,13 +32,13 @@ type periodFlags struct {
 	From      dateValue `placeholder:"DATE" xor:"from" help:"Start of the period: a month, a day or an RFC 3339 time. The default zone is UTC."`
 	To        dateValue `placeholder:"DATE" xor:"to" help:"End of the period. It includes a month or a day, and excludes a time."`
 	FromEpoch uint64    `placeholder:"EPOCH" xor:"from" help:"First epoch, in place of --from."`
-	ToEpoch   uint64    `placeholder:"EPOCH" xor:"to" help:"Last epoch, in place of --to."`
+	ToEpoch   *uint64   `placeholder:"EPOCH" xor:"to" help:"Last epoch, in place of --to."`
 }
 
 // AfterApply is called by kong.
 func (f periodFlags) AfterApply() error {
-	if f.ToEpoch != 0 && f.FromEpoch > f.ToEpoch {
-		return fmt.Errorf("--from-epoch %d is after --to-epoch %d", f.FromEpoch, f.ToEpoch)
+	if f.ToEpoch != nil && f.FromEpoch > *f.ToEpoch {
+		return fmt.Errorf("--from-epoch %d is after --to-epoch %d", f.FromEpoch, *f.ToEpoch)
 	}
 	return nil
 }
@@ -53,8 +53,8 @@ func (f periodFlags) resolvePeriod(s *session) (*apiv1.Period, *apiv1.EpochRange
 	if f.FromEpoch != 0 {
 		period.StartMs = calendar.GetEndMs(f.FromEpoch - 1)
 	}
-	if f.ToEpoch != 0 {
-		period.EndMs = calendar.GetEndMs(f.ToEpoch)
+	if f.ToEpoch != nil {
+		period.EndMs = calendar.GetEndMs(*f.ToEpoch)
 	} else if !f.To.end.IsZero() {
 		period.EndMs = max(1, f.To.end.UnixMilli())
 	}

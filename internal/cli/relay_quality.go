@@ -50,7 +50,7 @@ func (c *relayQualityCommand) buildRequests(s *session) (requests []*apiv1.ListR
 	if epochs.LastEpoch != 0 {
 		last = min(last, epochs.LastEpoch)
 	}
-	if period.StartMs == 0 {
+	if period.StartMs == 0 && first <= last {
 		first = last - min(last, rules.ReportEpochs)
 	}
 	for epoch := max(first, 1); epoch <= last; epoch++ {

@@ -9,40 +9,64 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/output"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 type sponsorStatementCommand struct {
 	sponsorSelector
 	periodFlags
 	listFlags
-	Stream   string `placeholder:"NAME" help:"List only this stream."`
+	Stream   string `placeholder:"NAME" help:"List only the streams that have had this name."`
 	ByStream bool   `help:"List one line for each stream, with its sums over the period."`
 }
 
-func (c *sponsorStatementCommand) Run(s *session) (err error) {
-	request := &apiv1.ListStatementLinesRequest{}
-	if c.Stream != "" {
-		stream, err := c.findStream(s, c.Stream)
-		if err != nil {
-			return err
-		}
-		request.StreamId = stream.Id
-	} else {
-		sponsorID, err := c.findSponsorID(s)
-		if err != nil {
-			return err
-		}
-		if request.SponsorId = uint32(sponsorID); sponsorID == 0 {
-			return newUsageError("a statement needs --sponsor, --sponsor-key or --stream")
-		}
-	}
-	if _, request.Epochs, err = c.resolvePeriod(s); err != nil {
+func (c *sponsorStatementCommand) Run(s *session) error {
+	requests, err := c.buildRequests(s)
+	if err != nil {
 		return err
 	}
-	if c.ByStream {
-		return c.printStreamSums(s, listStatementPages(s, request))
+	_, epochs, err := c.resolvePeriod(s)
+	if err != nil {
+		return err
 	}
-	return c.printList(s, describeStatementLines(listStatementPages(s, request)))
+	pages := func(yield func(*apiv1.StatementColumns, error) bool) {
+		for _, request := range requests {
+			request.Epochs = epochs
+			for page, err := range listStatementPages(s, request) {
+				if !yield(page, err) {
+					return
+				}
+			}
+		}
+	}
+	if c.ByStream {
+		return c.printStreamSums(s, pages)
+	}
+	return c.printList(s, describeStatementLines(pages))
+}
+
+// buildRequests returns one request for the sponsor, or one for each of its streams of the selected name, oldest first.
+func (c *sponsorStatementCommand) buildRequests(s *session) (requests []*apiv1.ListStatementLinesRequest, err error) {
+	if c.Stream == "" {
+		sponsorID, err := c.findSponsorID(s)
+		if err == nil && sponsorID == 0 {
+			err = newUsageError("a statement needs --sponsor, --sponsor-key or --stream")
+		}
+		return []*apiv1.ListStatementLinesRequest{{SponsorId: uint32(sponsorID)}}, err
+	}
+	newest, err := c.findStream(s, c.Stream)
+	if err != nil {
+		return nil, err
+	}
+	for stream, err := range listItems(s, (*client.Client).ListStreams, &apiv1.ListStreamsRequest{SponsorId: newest.SponsorId}, (*apiv1.ListStreamsResponse).GetStreams) {
+		if err != nil {
+			return nil, err
+		}
+		if stream.Settings.GetName() == newest.Settings.GetName() {
+			requests = append(requests, &apiv1.ListStatementLinesRequest{StreamId: stream.Id})
+		}
+	}
+	return requests, nil
 }
 
 // listStatementPages yields pages whose columns have equal lengths.
@@ -101,7 +125,7 @@ func (c *sponsorStatementCommand) printStreamSums(s *session, pages iter.Seq2[*a
 		for index := range page.Epochs {
 			id := page.StreamIds[index]
 			sum := sums[id]
-			sums[id] = streamSum{page.StreamNames[index], sum.epochCount + 1, sum.amount + page.Amounts[index], sum.shortfall + page.Shortfalls[index]}
+			sums[id] = streamSum{page.StreamNames[index], sum.epochCount + 1, sum.amount + page.Amounts[index], protocol.AddSaturating(sum.shortfall, page.Shortfalls[index])}
 		}
 	}
 	return c.printList(s, output.IterateRecords(describeAll(slices.Sorted(maps.Keys(sums)), func(id uint32) output.Record {

@@ -35,9 +35,9 @@ func (*statusCommand) Run(s *session) error {
 		Add("rules_warning", describeOutdatedRules(status)).
 		Add("admin_key", status.AdminKey).
 		Add("ledger_time", output.ConvertTime(status.TimeMs)).
-		Add("launch_time", output.ConvertTime(status.LaunchTimeMs)).
+		Add("launch_time", output.ConvertExactTime(status.LaunchTimeMs)).
 		Add("epoch", status.Epoch).
-		Add("epoch_end", output.ConvertTime(epochEndMs)).
+		Add("epoch_end", output.ConvertExactTime(epochEndMs)).
 		Add("settled_epoch", status.SettledEpoch).
 		Add("revealed_round", status.RevealedRound).
 		Add("active_relay_count", status.ActiveRelayCount).

@@ -14,12 +14,16 @@ import (
 )
 
 func (s *server) loadCases(ctx context.Context, request *http.Request, _ *apiv1.Network) (page, error) {
+	if query := request.URL.Query(); query.Get("verdict") != "" && query.Get("status") == "" { // Only closed cases have a verdict.
+		query.Set("status", "closed")
+		request.URL.RawQuery, request.Form = query.Encode(), query
+	}
 	p := parameters{request: request}
-	filter := &apiv1.ListCasesRequest{Page: p.parsePage(), AccusedId: p.parseNumber("accused")}
+	filter := &apiv1.ListCasesRequest{
+		Page: p.parsePage(), AccusedId: p.parseNumber("accused"), Verdict: apiv1.Verdict(p.parseEnum("verdict", "VERDICT_", apiv1.Verdict_value)),
+	}
 	status := apiv1.CaseStatus(p.parseEnum("status", "CASE_STATUS_", apiv1.CaseStatus_value))
-	if filter.Closed = status == apiv1.CaseStatus_CASE_STATUS_CLOSED; filter.Closed {
-		filter.Verdict = apiv1.Verdict(p.parseEnum("verdict", "VERDICT_", apiv1.Verdict_value))
-	} else {
+	if filter.Closed = status == apiv1.CaseStatus_CASE_STATUS_CLOSED; !filter.Closed {
 		filter.Status = status
 	}
 	if p.err != nil {

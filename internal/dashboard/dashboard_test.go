@@ -68,6 +68,9 @@ func TestPages(t *testing.T) {
 		require.NotContains(t, body, "venue-51<")
 		body = requirePage(t, f.url+"/streams?status=open&sort=id&page=101", http.StatusOK, "venue-120<", "First page", `href="?sort=id&amp;status=closed"`)
 		require.NotContains(t, body, "Next page")
+		requirePage(t, f.url+"/streams?status=open&unhealthy=false", http.StatusOK, "120 matching")
+		requirePage(t, f.url+"/streams?unhealthy=perhaps", http.StatusBadRequest, "expected true or false")
+		requirePage(t, f.url+"/cases?verdict=ejected", http.StatusOK, `href="/cases/1"`, "Any verdict", `href="?status=waiting"`)
 		requirePage(t, f.url+"/search?q=VENUE-77", http.StatusOK, `href="/streams/77"`)
 	})
 

@@ -106,11 +106,12 @@ func (v pageView) ListSections() []link {
 
 // ListFilters returns links that set the parameter name to each value and return to the first page.
 // labelsAndValues alternates between the two.
+// A verdict does not outlast a change of the status.
 func (v pageView) ListFilters(name string, labelsAndValues ...string) []link {
 	var links []link
 	for index := 0; index+1 < len(labelsAndValues); index += 2 {
 		value := labelsAndValues[index+1]
-		links = append(links, link{Label: labelsAndValues[index], URL: v.BuildURL(name, value, "page", ""), IsCurrent: v.GetQueryValue(name) == value})
+		links = append(links, link{Label: labelsAndValues[index], URL: v.BuildURL("verdict", "", name, value, "page", ""), IsCurrent: v.GetQueryValue(name) == value})
 	}
 	return links
 }

@@ -61,6 +61,16 @@ func (p *parameters) parseNumber(name string) uint32 {
 	return 0
 }
 
+// parseBool returns false for an absent parameter.
+func (p *parameters) parseBool(name string) bool {
+	text := cmp.Or(p.request.FormValue(name), "false")
+	value, err := strconv.ParseBool(text)
+	if err != nil {
+		p.recordError("%s is %.40q, expected true or false", name, text)
+	}
+	return value
+}
+
 func (p *parameters) parseUnsigned(name, text string, bitCount int) uint64 {
 	number, err := strconv.ParseUint(text, 10, bitCount)
 	if err != nil {

@@ -20,7 +20,7 @@ func (s *server) loadStreams(ctx context.Context, request *http.Request, _ *apiv
 		Page:              p.parsePage(),
 		Order:             apiv1.StreamSort(order.parseEnum("STREAM_SORT_", apiv1.StreamSort_value)),
 		Descending:        order.isDescending,
-		Unhealthy:         request.FormValue("unhealthy") != "",
+		Unhealthy:         p.parseBool("unhealthy"),
 		SponsorId:         p.parseNumber("sponsor"),
 		RelayId:           p.parseNumber("relay"),
 		RunwayBelowEpochs: p.parseNumber("runway"),

@@ -27,6 +27,17 @@ func GetHoldings(ledger *state.State, key identity.PublicKey) Holdings {
 	return holdings
 }
 
+// GetGenesisHoldings returns the money with which the key began.
+func GetGenesisHoldings(initial *apiv1.Genesis, key identity.PublicKey) Holdings {
+	holdings := Holdings{}
+	for _, account := range initial.Accounts {
+		if bytes.Equal(account.Key, key[:]) {
+			holdings[apiv1.HoldingKind_HOLDING_KIND_BALANCE] += account.Balance
+		}
+	}
+	return holdings
+}
+
 // GetOwnSponsorID returns 0 unless key is a sponsor's own key. A service key owns no deposit.
 func GetOwnSponsorID(ledger *state.State, key identity.PublicKey) protocol.SponsorID {
 	if id := ledger.GetSponsorIDByKey(key); bytes.Equal(ledger.GetSponsor(id).GetKey(), key[:]) {

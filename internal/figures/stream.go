@@ -4,6 +4,8 @@ package figures
 
 import (
 	"cmp"
+	"encoding/binary"
+	"hash/fnv"
 	"math"
 	"math/bits"
 	"strings"
@@ -88,6 +90,14 @@ func (s *Stream) GetUrgencyRank() uint64 {
 		return math.MaxUint64
 	}
 	return uint64(bits.TrailingZeros64(s.problems))*(maxRunwayMs+1) + uint64(s.RunwayMs)
+}
+
+// GetRunwayRevision returns a nonzero digest of all that changes the runway or the urgency rank, other than time.
+func (s *Stream) GetRunwayRevision() uint64 {
+	digest, record := fnv.New64a(), s.Record
+	inputs := []uint64{uint64(record.Status), record.TotalFunded, record.Settings.PayPerEpoch, record.NextPayPerEpoch, s.problems}
+	_ = binary.Write(digest, binary.BigEndian, inputs) // A hash accepts every write.
+	return digest.Sum64() | 1
 }
 
 // GetStream returns a copy of the stream's record with its standing, or nil for an unknown id.

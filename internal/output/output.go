@@ -49,6 +49,14 @@ func ConvertTime(timeMs int64) any {
 	return time.UnixMilli(timeMs)
 }
 
+// ConvertExactTime is ConvertTime with milliseconds, for a time that bounds a period or must be compared with such a bound.
+func ConvertExactTime(timeMs int64) any {
+	if timeMs == 0 {
+		return nil
+	}
+	return time.UnixMilli(timeMs).UTC().Format("2006-01-02T15:04:05.000Z07:00")
+}
+
 // GetEnumName returns "active" for RELAY_STATUS_ACTIVE, and "" for the zero value.
 func GetEnumName(value protoreflect.Enum) string {
 	values := value.Descriptor().Values()

@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/bits"
 )
 
@@ -20,6 +21,9 @@ func (a Amount) Add(addend Amount) (Amount, error) {
 	}
 	return Amount(sum), nil
 }
+
+// AddSaturating returns total + addend, or the greatest uint64 on overflow.
+func AddSaturating(total, addend uint64) uint64 { return total + min(addend, math.MaxUint64-total) }
 
 // Sub returns a - subtrahend, or ErrAmountOutOfRange when subtrahend exceeds a.
 func (a Amount) Sub(subtrahend Amount) (Amount, error) {

@@ -35,6 +35,8 @@ type Present struct {
 	TimeMs      int64
 	RecordCount uint64
 	Holdings    figures.Holdings
+	// GenesisHoldings are the key's holdings in the genesis.
+	GenesisHoldings figures.Holdings
 }
 
 // appendBooks appends each book that lists movement.
@@ -72,9 +74,11 @@ func (a *Archive) getTotalsBefore(book Book, timeMs int64, recordCount uint64) (
 	return sums, err
 }
 
-// GetStatement takes three lookups for a period of any length. It derives the opening and closing amounts from the
-// present ones, so a network that began under rules 1, without movements, needs no record of its holdings at the
-// upgrade. The period must not be negative or reversed.
+// GetStatement takes four lookups for a period of any length. The opening and closing amounts are the genesis plus the
+// movements, and any difference to the present holdings is reported. A network that began under rules 1 has no record of its
+// holdings at the upgrade, so its amounts are derived from the present ones. The period must not be negative or reversed.
+//
+// A period that is still open ends at present.TimeMs, or one millisecond later if it has a movement of that time.
 func (a *Archive) GetStatement(book Book, period *apiv1.Period, present Present) (_ *apiv1.AccountStatement, err error) {
 	current := a.getProgress()
 	clampTime := func(timeMs int64) int64 { return min(max(timeMs, current.BooksStartMs), present.TimeMs+1) }
@@ -89,15 +93,21 @@ func (a *Archive) GetStatement(book Book, period *apiv1.Period, present Present)
 	}
 	period = &apiv1.Period{StartMs: clampTime(period.GetStartMs()), EndMs: clampTime(cmp.Or(period.GetEndMs(), math.MaxInt64))}
 	atStart, atEnd, atPresent := getTotals(period.StartMs), getTotals(period.EndMs), getTotals(math.MaxInt64)
+	if period.EndMs > present.TimeMs && getTotals(present.TimeMs).movementCount == atPresent.movementCount {
+		period = &apiv1.Period{StartMs: min(period.StartMs, present.TimeMs), EndMs: present.TimeMs}
+	}
 
 	statement := &apiv1.AccountStatement{
 		Period: period, MovementCount: atEnd.movementCount - atStart.movementCount, WithheldPay: atEnd.withheldPay - atStart.withheldPay,
 	}
 	for _, kind := range slices.Sorted(maps.Keys(present.Holdings)) {
-		initialAmount := present.Holdings[kind] - atPresent.sumChanges(kind)
+		initialAmount, derivedAmount := present.GenesisHoldings[kind], present.Holdings[kind]-atPresent.sumChanges(kind)
+		if current.BooksStartMs != 0 {
+			initialAmount = derivedAmount
+		}
 		statement.Holdings = append(statement.Holdings, &apiv1.HoldingStatement{
 			Kind: kind, OpeningAmount: initialAmount + atStart.sumChanges(kind), ClosingAmount: initialAmount + atEnd.sumChanges(kind),
-			Totals: atEnd.listChanges(atStart, kind),
+			Totals: atEnd.listChanges(atStart, kind), UnexplainedAmount: int64(derivedAmount - initialAmount),
 		})
 	}
 	return statement, err

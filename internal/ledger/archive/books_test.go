@@ -154,6 +154,7 @@ func TestBooksOfRandomHistoriesReconcile(t *testing.T) {
 func checkStatement(t *testing.T, ledger *recordedLedger, books *archive.Archive, key identity.PublicKey, start, end holdingSample) {
 	book, period := archive.Book{Key: key}, &apiv1.Period{StartMs: start.timeMs, EndMs: end.timeMs}
 	present := archive.Present{TimeMs: int64(ledger.GetTime()), RecordCount: uint64(len(ledger.outcomes)), Holdings: figures.GetHoldings(ledger.State, key)}
+	present.GenesisHoldings = figures.GetGenesisHoldings(ledger.GetGenesis(), key)
 	statement, err := books.GetStatement(book, period, present)
 	require.NoError(t, err)
 	lines := collectPages(t, 77, func(page archive.Page) ([]*apiv1.DatedMovement, uint64, error) {
@@ -177,6 +178,7 @@ func checkStatement(t *testing.T, ledger *recordedLedger, books *archive.Archive
 	for _, holding := range statement.Holdings {
 		require.Equal(t, start.holdings[key][holding.Kind], holding.OpeningAmount, holding.Kind)
 		require.Equal(t, end.holdings[key][holding.Kind], holding.ClosingAmount, holding.Kind)
+		require.Zero(t, holding.UnexplainedAmount, holding.Kind)
 		amount := holding.OpeningAmount
 		for _, total := range holding.Totals {
 			require.Equal(t, credits[totalKey{holding.Kind, total.Kind}], total.Credit)

@@ -12,6 +12,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/ledger/historystore"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/retry"
 )
 
@@ -273,7 +274,7 @@ func (w *recordWriter) addSummary(settlement *apiv1.Settlement) {
 		}
 	}
 	for _, charge := range settlement.Charges {
-		summary.TotalShortfall += charge.Shortfall
+		summary.TotalShortfall = protocol.AddSaturating(summary.TotalShortfall, charge.Shortfall)
 	}
 	w.setMessage(encodeKey(summaryTable, settlement.Epoch), summary)
 	w.progress.ClosedCaseCount, w.progress.EjectionCount, w.progress.SlashedAmount = 0, 0, 0

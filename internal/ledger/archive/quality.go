@@ -39,7 +39,7 @@ func (a *Archive) ListRelayQuality(request *apiv1.ListRelayQualityRequest, relay
 
 // readQuality returns the selected relays of one group that have pay or a report, by ascending epoch and relay ID.
 func (a *Archive) readQuality(groupIndex, first, last uint64, isSelected func(relayID uint32) bool) ([]*apiv1.RelayQuality, error) {
-	// A sponsor's later counts replace its earlier ones, and those of different sponsors add up.
+	// A deduction repeats its sponsor's total of receipts so far. All other counts add up.
 	type partKey struct {
 		epoch              uint64
 		relayID, sponsorID uint32
@@ -59,7 +59,9 @@ func (a *Archive) readQuality(groupIndex, first, last uint64, isSelected func(re
 	reportErr := scanEpochs(a, encodeKey(courtEventTable, groupIndex), first, last, func(epoch uint64, event *apiv1.CourtEvent) {
 		for _, report := range event.DeliveryQuality.GetRelays() {
 			part := getPart(partKey{epoch, report.RelayId, event.SponsorId})
-			part.SampleCount, part.FailedSampleCount, part.ComplaintCount = uint64(report.SampleCount), uint64(report.FailedSampleCount), uint64(report.ComplaintCount)
+			part.SampleCount += uint64(report.SampleCount)
+			part.FailedSampleCount += uint64(report.FailedSampleCount)
+			part.ComplaintCount += uint64(report.ComplaintCount)
 		}
 		for _, deduction := range event.Deductions {
 			if deduction.Cause == apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS {

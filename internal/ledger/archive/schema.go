@@ -11,7 +11,7 @@ import (
 )
 
 // formatVersion changes with the schema. An archive of another version is rebuilt, not migrated.
-const formatVersion = 2
+const formatVersion = 3
 
 // A key is a table byte followed by 8-byte big-endian numbers.
 type table byte

@@ -60,11 +60,30 @@ func TestStatementExcludesRecordsAfterThePresent(t *testing.T) {
 			spent += movement.Amount
 		}
 		present := archive.Present{TimeMs: getRoundTimeMs(recordCount - 1), RecordCount: uint64(recordCount), Holdings: figures.Holdings{balanceKind: 0}}
+		present.GenesisHoldings = figures.Holdings{balanceKind: spent}
 		statement, err := opened.GetStatement(archive.Book{Key: accountKeys[0]}, nil, present)
 		require.NoError(t, err)
 		require.Len(t, movements, int(statement.MovementCount))
 		require.Equal(t, spent, statement.Holdings[0].OpeningAmount, "recordCount %d", recordCount)
+		require.Zero(t, statement.Holdings[0].ClosingAmount, "recordCount %d", recordCount)
+		require.Zero(t, statement.Holdings[0].UnexplainedAmount, "recordCount %d", recordCount)
 	}
+}
+
+func TestStatementShowsAMissingMovement(t *testing.T) {
+	opened, ledger := openFeeArchive(t, feeRecordCount)
+	const genesisBalance, unrecordedFee = 1 << 30, 3
+	balance := uint64(genesisBalance - unrecordedFee)
+	for _, movement := range ledger.listMovements() {
+		balance -= movement.Amount
+	}
+	statement, err := opened.GetStatement(archive.Book{Key: accountKeys[0]}, nil, archive.Present{
+		TimeMs: getRoundTimeMs(feeRecordCount), RecordCount: feeRecordCount,
+		Holdings: figures.Holdings{balanceKind: balance}, GenesisHoldings: figures.Holdings{balanceKind: genesisBalance},
+	})
+	require.NoError(t, err)
+	require.EqualValues(t, genesisBalance, statement.Holdings[0].OpeningAmount)
+	require.EqualValues(t, -unrecordedFee, statement.Holdings[0].UnexplainedAmount)
 }
 
 func TestSmallRecordsAreReadBackFromAnyIndex(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 
 var updateFixture = flag.Bool("update", false, "rewrite "+fixtureDirectory)
 
-const fixtureDirectory = "testdata/version2"
+const fixtureDirectory = "testdata/version3"
 
 func openDirectory(t *testing.T, directory string) *archive.Archive {
 	opened, err := archive.Open(archive.Config{FS: vfs.Default, Directory: directory, History: newHistory(), Logger: slog.New(slog.DiscardHandler)})
@@ -76,11 +76,13 @@ func TestFixtureOpensWithoutRebuild(t *testing.T) {
 	require.NoError(t, errors.Join(checkContent(t, opened), opened.Close()))
 }
 
-func TestVersion1ArchiveIsRebuilt(t *testing.T) {
-	directory := t.TempDir()
-	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/version1")))
-	opened := openDirectory(t, directory)
-	require.NoError(t, runUntilCurrent(t, opened, func() error { return checkContent(t, opened) }))
+func TestOlderArchivesAreRebuilt(t *testing.T) {
+	for _, fixture := range []string{"testdata/version1", "testdata/version2"} {
+		directory := t.TempDir()
+		require.NoError(t, os.CopyFS(directory, os.DirFS(fixture)))
+		opened := openDirectory(t, directory)
+		require.NoError(t, runUntilCurrent(t, opened, func() error { return checkContent(t, opened) }))
+	}
 }
 
 func TestArchiveOfAnotherHistoryIsRebuilt(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/figures"
+	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/archive"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -36,6 +37,23 @@ func (s *service) GetAccountStatement(ctx context.Context, request *apiv1.GetAcc
 	if err != nil {
 		return nil, err
 	}
+	if err := s.waitForPassedEnd(ctx, request.Period.GetEndMs()); err != nil {
+		return nil, err
+	}
+	statement, isClosed, err := s.readStatement(ctx, key, request.Period)
+	if err != nil || isClosed {
+		return statement, err
+	}
+	if err := s.waitForLedgerTime(ctx, statement.Period.EndMs); err != nil {
+		return nil, err
+	}
+	statement, _, err = s.readStatement(ctx, key, statement.Period)
+	return statement, err
+}
+
+// readStatement returns a statement that includes every movement so far, as far as period does. Unless isClosed, the
+// statement's period can still gain movements.
+func (s *service) readStatement(ctx context.Context, key identity.PublicKey, period *apiv1.Period) (_ *apiv1.AccountStatement, isClosed bool, err error) {
 	var sponsorID protocol.SponsorID
 	var rulesVersion uint32
 	present, err := scanState(ctx, s, func(ledger *state.State) (*archive.Present, error) {
@@ -43,26 +61,31 @@ func (s *service) GetAccountStatement(ctx context.Context, request *apiv1.GetAcc
 		return &archive.Present{TimeMs: int64(ledger.GetTime()), RecordCount: s.ledger.getRecordCount(), Holdings: figures.GetHoldings(ledger, key)}, nil
 	})
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	return queryArchive(ctx, s, func(events *archive.Archive) (*apiv1.AccountStatement, error) {
-		if err := s.checkPeriod(request.Period, rulesVersion); err != nil {
+	present.GenesisHoldings = figures.GetGenesisHoldings(s.config.Genesis, key)
+	statement, err := queryArchive(ctx, s, func(events *archive.Archive) (*apiv1.AccountStatement, error) {
+		if err := s.checkPeriod(period, rulesVersion); err != nil {
 			return nil, err
 		}
-		statement, err := events.GetStatement(archive.Book{Key: key}, request.Period, *present)
-		statement.Period.StartMs = min(max(statement.Period.StartMs, s.config.Genesis.CreatedAtMs), statement.Period.EndMs)
-		if err != nil || sponsorID == 0 {
-			return statement, err
+		statement, err := events.GetStatement(archive.Book{Key: key}, period, *present)
+		if err == nil && sponsorID != 0 {
+			var claims *apiv1.AccountStatement
+			claims, err = events.GetStatement(archive.Book{SponsorID: sponsorID}, period, *present)
+			statement.WithheldPay, statement.Period.EndMs = claims.WithheldPay, max(statement.Period.EndMs, claims.Period.EndMs)
 		}
-		claims, err := events.GetStatement(archive.Book{SponsorID: sponsorID}, request.Period, *present)
-		statement.WithheldPay = claims.WithheldPay
+		statement.Period.StartMs = min(max(statement.Period.StartMs, s.config.Genesis.CreatedAtMs), statement.Period.EndMs)
 		return statement, err
 	})
+	return statement, statement.GetPeriod().GetEndMs() <= present.TimeMs, err
 }
 
 func (s *service) ListMovements(ctx context.Context, request *apiv1.ListMovementsRequest) (*apiv1.ListMovementsResponse, error) {
 	key, err := parseKey("key", request.Key)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.waitForPassedEnd(ctx, request.Period.GetEndMs()); err != nil {
 		return nil, err
 	}
 	var rulesVersion uint32
@@ -90,11 +113,14 @@ func (s *service) getRelayByID(ctx context.Context, id uint32) (*apiv1.Relay, er
 }
 
 func (s *service) ListEarnings(ctx context.Context, request *apiv1.ListEarningsRequest) (*apiv1.ListEarningsResponse, error) {
+	if err := s.waitForPassedEpochs(ctx, request.Epochs); err != nil {
+		return nil, err
+	}
 	relay, err := s.getRelayByID(ctx, request.RelayId)
 	if err != nil {
 		return nil, err
 	}
-	calendar := figures.Calendar{LaunchTimeMs: s.ledger.summary.Load().status.LaunchTimeMs, EpochMs: s.config.Genesis.Parameters.EpochMs}
+	calendar := s.getCalendar()
 	epochs := &apiv1.EpochRange{FirstEpoch: max(request.Epochs.GetFirstEpoch(), calendar.GetEpoch(relay.JoinedAtMs)), LastEpoch: request.Epochs.GetLastEpoch()}
 	earnings, nextToken, err := listArchive(ctx, s, request.Page, func(events *archive.Archive, page archive.Page) ([]*apiv1.Earning, uint64, error) {
 		listed, nextCursor, err := events.ListEarnings(relay, epochs, page)
@@ -178,6 +204,9 @@ func (s *service) visitCharges(
 		return requireFound(ledger.GetSponsor(protocol.SponsorID(sponsorID)), "sponsor %d", sponsorID)
 	})
 	if err != nil {
+		return "", err
+	}
+	if err := s.waitForPassedEpochs(ctx, request.Epochs); err != nil {
 		return "", err
 	}
 	_, nextToken, err = listArchive(ctx, s, request.Page, func(events *archive.Archive, page archive.Page) ([]struct{}, uint64, error) {

@@ -131,6 +131,9 @@ func (s *service) GetSettlement(ctx context.Context, request *apiv1.GetSettlemen
 }
 
 func (s *service) ListEpochSummaries(ctx context.Context, request *apiv1.ListEpochSummariesRequest) (*apiv1.ListEpochSummariesResponse, error) {
+	if err := s.waitForPassedEpochs(ctx, request.Epochs); err != nil {
+		return nil, err
+	}
 	summaries, nextToken, err := listArchive(ctx, s, request.Page, func(events *archive.Archive, page archive.Page) ([]*apiv1.EpochSummary, uint64, error) {
 		return events.ListEpochSummaries(request.Epochs, page)
 	})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 
@@ -55,19 +56,19 @@ func getRelaySortKey(order apiv1.RelaySort, relay *apiv1.Relay) (key sortKey) {
 	switch order {
 	case apiv1.RelaySort_RELAY_SORT_UNSPECIFIED:
 	case apiv1.RelaySort_RELAY_SORT_STATUS:
-		if key.number = 2 * uint64(relay.Status); relay.Absent {
-			key.number++
+		if key.Number = 2 * uint64(relay.Status); relay.Absent {
+			key.Number++
 		}
 	case apiv1.RelaySort_RELAY_SORT_ADDRESS:
-		key.text = relay.Address
+		key.Text = relay.Address
 	case apiv1.RelaySort_RELAY_SORT_STAKE:
-		key.number = relay.Stake
+		key.Number = relay.Stake
 	case apiv1.RelaySort_RELAY_SORT_STREAM_COUNT:
-		key.number = uint64(relay.StreamCount)
+		key.Number = uint64(relay.StreamCount)
 	case apiv1.RelaySort_RELAY_SORT_TOTAL_PAID:
-		key.number = relay.TotalPaid
+		key.Number = relay.TotalPaid
 	case apiv1.RelaySort_RELAY_SORT_HELD_PAY:
-		key.number = relay.HeldPay
+		key.Number = relay.HeldPay
 	}
 	return key
 }
@@ -94,7 +95,7 @@ func (s *service) ListStreams(ctx context.Context, request *apiv1.ListStreamsReq
 			})
 		}
 		ids, nextToken, totalCount := cutOrderedPage(selected, candidates, func(id protocol.StreamID) sortKey {
-			return getStreamSortKey(request.Order, figures.AssessStream(ledger, id))
+			return getStreamSortKey(request, figures.AssessStream(ledger, id))
 		})
 		return &apiv1.ListStreamsResponse{Streams: getStreams(ledger, ids), NextPageToken: nextToken, TotalCount: totalCount}, nil
 	})
@@ -140,25 +141,33 @@ func matchesStreamFilter(filter *apiv1.ListStreamsRequest, stream figures.Stream
 		(!filter.Unhealthy || stream.HasProblem())
 }
 
-func getStreamSortKey(order apiv1.StreamSort, stream figures.Stream) (key sortKey) {
-	switch order {
+func getStreamSortKey(request *apiv1.ListStreamsRequest, stream figures.Stream) (key sortKey) {
+	if stream.Record == nil { // A token may hold any ID.
+		return key
+	}
+	switch request.Order {
 	case apiv1.StreamSort_STREAM_SORT_UNSPECIFIED:
 	case apiv1.StreamSort_STREAM_SORT_URGENCY:
-		key.number = stream.GetUrgencyRank()
+		key.Number, key.Revision = stream.GetUrgencyRank(), stream.GetRunwayRevision()
 	case apiv1.StreamSort_STREAM_SORT_NAME:
-		key.text = strings.ToLower(stream.Record.Settings.Name)
+		key.Text = strings.ToLower(stream.Record.Settings.Name)
 	case apiv1.StreamSort_STREAM_SORT_SERVING_RELAYS:
-		key.number = uint64(stream.CountServingRelays())
+		key.Number = uint64(stream.CountServingRelays())
 	case apiv1.StreamSort_STREAM_SORT_PAY:
-		key.number = stream.Record.Settings.PayPerEpoch
+		key.Number = stream.Record.Settings.PayPerEpoch
 	case apiv1.StreamSort_STREAM_SORT_DEPOSIT:
-		key.number = stream.Record.Deposit
+		key.Number = stream.Record.Deposit
 	case apiv1.StreamSort_STREAM_SORT_RUNWAY:
-		key.number = uint64(stream.RunwayMs)
+		// A closed stream has no runway, and comes last in both directions.
+		if stream.IsOpen() {
+			key.Number, key.Revision = uint64(stream.RunwayMs)+1, stream.GetRunwayRevision()
+		} else if !request.Descending {
+			key.Number = math.MaxUint64
+		}
 	case apiv1.StreamSort_STREAM_SORT_SUBSCRIBERS:
-		key.number = stream.SubscriberCount
+		key.Number = stream.SubscriberCount
 	case apiv1.StreamSort_STREAM_SORT_DELIVERIES:
-		key.number = stream.Deliveries
+		key.Number = stream.Deliveries
 	}
 	return key
 }

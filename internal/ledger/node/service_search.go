@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
@@ -24,11 +26,11 @@ const (
 )
 
 func (s *service) Search(ctx context.Context, request *apiv1.SearchRequest) (*apiv1.SearchResponse, error) {
-	text := strings.ToLower(strings.TrimSpace(request.Query))
+	text := strings.TrimSpace(request.Query)
 	if text == "" || len(text) > maxQueryBytes {
 		return nil, newError(connect.CodeInvalidArgument, "query has %d bytes, expected 1 to %d", len(text), maxQueryBytes)
 	}
-	query := searchQuery{text: text, limit: int(min(cmp.Or(request.Limit, defaultSearchLimit), maxSearchLimit))}
+	query := searchQuery{text: foldText(text), limit: int(min(cmp.Or(request.Limit, defaultSearchLimit), maxSearchLimit))}
 	query.id, _ = strconv.ParseUint(strings.TrimPrefix(text, "#"), 10, 64) // Any other text gives an unused ID.
 
 	response, err := scanState(ctx, s, func(ledger *state.State) (*apiv1.SearchResponse, error) {
@@ -63,15 +65,18 @@ func (s *service) Search(ctx context.Context, request *apiv1.SearchRequest) (*ap
 }
 
 type searchQuery struct {
-	// text is in lower case.
+	// text is the result of foldText.
 	text  string
 	id    uint64
 	limit int
 }
 
 func (q searchQuery) matchesText(text string) bool {
-	return strings.Contains(strings.ToLower(text), q.text)
+	return strings.Contains(foldText(text), q.text)
 }
+
+// foldText removes the differences of case, and between composed and combining accents.
+func foldText(text string) string { return norm.NFC.String(cases.Fold().String(text)) }
 
 func (q searchQuery) matchesKey(key []byte) bool {
 	var digits [2 * len(identity.PublicKey{})]byte

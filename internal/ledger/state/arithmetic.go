@@ -3,10 +3,12 @@ package state
 import (
 	"math"
 	"math/bits"
+
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 // addSaturating adds to a lifetime total, which can outgrow the supply because money circulates.
-func addSaturating(total, addend uint64) uint64 { return total + min(addend, math.MaxUint64-total) }
+func addSaturating(total, addend uint64) uint64 { return protocol.AddSaturating(total, addend) }
 
 // scaleSaturating returns value * numerator / denominator, rounded down, or the largest uint64 if that is less.
 func scaleSaturating(value, numerator, denominator uint64) uint64 {

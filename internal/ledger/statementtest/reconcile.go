@@ -66,18 +66,16 @@ func ReconcileAccounts(ctx context.Context, ledger Ledger, genesis *apiv1.Genesi
 }
 
 func reconcileAccount(ctx context.Context, ledger Ledger, key []byte, initialBalance uint64, addRecipient func([]byte)) error {
-	// Without an end, the closing amounts are those of the ledger's state.
 	statement, err := ledger.GetAccountStatement(ctx, &apiv1.GetAccountStatementRequest{Key: key})
 	if err != nil {
 		return err
 	}
-	amounts, lineCount := map[apiv1.HoldingKind]uint64{apiv1.HoldingKind_HOLDING_KIND_BALANCE: initialBalance}, uint64(0)
+	amounts := map[apiv1.HoldingKind]uint64{apiv1.HoldingKind_HOLDING_KIND_BALANCE: initialBalance}
 	for page, err := range client.IteratePages(ctx, ledger.ListMovements, &apiv1.ListMovementsRequest{Key: key, Period: statement.Period}) {
 		if err != nil {
 			return err
 		}
-		for _, line := range page.Movements[:min(uint64(len(page.Movements)), statement.MovementCount-lineCount)] {
-			lineCount++
+		for _, line := range page.Movements {
 			movement := line.Movement
 			if bytes.Equal(movement.Source.AccountKey, key) {
 				amounts[movement.Source.Kind] -= movement.Amount
@@ -91,6 +89,9 @@ func reconcileAccount(ctx context.Context, ledger Ledger, key []byte, initialBal
 		total := holding.OpeningAmount
 		for _, sum := range holding.Totals {
 			total += sum.Credit - sum.Debit
+		}
+		if holding.UnexplainedAmount != 0 {
+			return fmt.Errorf("%v differs by %d from its movements", holding.Kind, holding.UnexplainedAmount)
 		}
 		if amounts[holding.Kind] != holding.ClosingAmount || total != holding.ClosingAmount {
 			return fmt.Errorf("%v is %d, but the lines give %d and the totals %d", holding.Kind, holding.ClosingAmount, amounts[holding.Kind], total)

@@ -1,0 +1,55 @@
+package node
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+)
+
+func TestSortedPagesHoldEachUnchangedElementOnce(t *testing.T) {
+	for name, changeKeys := range map[string]func(keys map[uint32]sortKey, listedID uint32){
+		"a listed element leaves": func(keys map[uint32]sortKey, listedID uint32) { delete(keys, listedID) },
+		"every key counts down": func(keys map[uint32]sortKey, _ uint32) {
+			for id, key := range keys {
+				keys[id] = sortKey{Number: key.Number - 100, Revision: key.Revision}
+			}
+		},
+		"a listed element moves to the other end": func(keys map[uint32]sortKey, listedID uint32) {
+			keys[listedID] = sortKey{Number: 5000, Revision: 3}
+		},
+	} {
+		for _, isDescending := range []bool{false, true} {
+			keys := map[uint32]sortKey{}
+			for id := range uint32(6) {
+				keys[id+1] = sortKey{Number: 1000 + uint64(id/3), Revision: 1}
+			}
+			listPage := func(page *apiv1.Page) ([]uint32, string) {
+				selected, err := parseOrderedPage(page, apiv1.StreamSort_STREAM_SORT_RUNWAY, isDescending)
+				require.NoError(t, err)
+				ids, nextToken, _ := cutOrderedPage(selected, maps.Keys(keys), func(id uint32) sortKey { return keys[id] })
+				return ids, nextToken
+			}
+			expected, _ := listPage(nil)
+			first, token := listPage(&apiv1.Page{Size: 2})
+			changeKeys(keys, first[1])
+			second, _ := listPage(&apiv1.Page{Size: 4, Token: token})
+			require.Equal(t, expected, slices.Concat(first, second), "%s, descending %v", name, isDescending)
+		}
+	}
+}
+
+func FuzzParseOrderedPage(f *testing.F) {
+	for _, token := range []string{"2", "bnVsbA", "eyJpZCI6OTksInJldmlzaW9uIjoxfQ"} {
+		f.Add(token)
+	}
+	f.Fuzz(func(t *testing.T, token string) {
+		if selected, err := parseOrderedPage(&apiv1.Page{Token: token}, apiv1.StreamSort_STREAM_SORT_NAME, false); err == nil {
+			_, _, totalCount := cutOrderedPage(selected, iterateIDs[uint32](3), func(uint32) sortKey { return sortKey{} })
+			require.EqualValues(t, 3, totalCount)
+		}
+	})
+}
