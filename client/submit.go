@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -10,13 +11,29 @@ import (
 )
 
 // Submit signs body with signer and returns once the transaction is synced on a majority and applied. It is
-// Sign followed by SubmitSigned.
+// Sign followed by SubmitSigned. A repeat with the same RequestId returns the first result, also when signer can no longer
+// pay a fee.
 func (c *Client) Submit(ctx context.Context, signer PrivateKey, body *apiv1.TransactionBody) (*apiv1.Acknowledgement, error) {
 	signed, err := c.Sign(signer, body)
 	if err != nil {
 		return nil, err
 	}
-	return c.SubmitSigned(ctx, signed)
+	acknowledgement, err := c.SubmitSigned(ctx, signed)
+	if len(body.RequestId) == 0 || !hasRejectionCode(err, transaction.FeeUnpaid) {
+		return acknowledgement, err
+	}
+	// A copy that has already expired is never applied and needs no fee, so it only reads the first result.
+	expired := &apiv1.TransactionBody{RequestId: body.RequestId, ExpiresAtMs: 1, Action: body.Action}
+	acknowledgement, readErr := c.SubmitSigned(ctx, transaction.Sign(signer, c.networkID, expired))
+	if hasRejectionCode(readErr, transaction.Expired) {
+		return nil, err
+	}
+	return acknowledgement, readErr
+}
+
+func hasRejectionCode(err error, code apiv1.RejectionCode) bool {
+	rejection, isRejection := errors.AsType[*RejectionError](err)
+	return isRejection && rejection.Code == code
 }
 
 // Sign signs body without modifying it. An empty RequestId becomes a random one, and an ExpiresAtMs of 0 becomes

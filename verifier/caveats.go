@@ -23,5 +23,9 @@ func (r *replay) listCaveats() (caveats []string) {
 				lineage.Name, lineage.NewKeyHolderIDs))
 		}
 	}
+	for _, omission := range r.omissions {
+		caveats = append(caveats, fmt.Sprintf("Record %d lacks the movements of %d fees of repeated requests. Balances include those fees; account statements do not list them.",
+			omission.recordIndex, omission.feeCount))
+	}
 	return caveats
 }

@@ -22,6 +22,13 @@ type replay struct {
 	report             Report
 	continuity         continuity
 	keyChain           keyChain
+	omissions          []feeOmission
+}
+
+// feeOmission is a record of rules 2 that lacks the movements of feeCount earlier repeated requests.
+type feeOmission struct {
+	recordIndex uint64
+	feeCount    int
 }
 
 func newReplay(ledger *machine.Machine, lastCheckpoint *apiv1.LedgerCheckpoint, options Options) *replay {
@@ -79,7 +86,7 @@ func (r *replay) applyRecord(index uint64, entry machine.Entry, record []byte) e
 			return err
 		}
 	}
-	applied := r.ledger.ApplyDecoded(entry)
+	applied := r.ledger.ApplyRecorded(entry, record)
 	if applied.Ignored != nil {
 		return fmt.Errorf("the ledger would not have recorded this entry: %w", applied.Ignored)
 	}
@@ -92,6 +99,9 @@ func (r *replay) applyRecord(index uint64, entry machine.Entry, record []byte) e
 	}
 	if !bytes.Equal(applied.Record, record) {
 		return describeMismatch(record, applied.Record)
+	}
+	if applied.OmittedFeeCount > 0 {
+		r.omissions = append(r.omissions, feeOmission{index, applied.OmittedFeeCount})
 	}
 	r.trackContinuity(entry.Message)
 	r.keyChain.track(r.ledger)

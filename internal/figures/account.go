@@ -12,9 +12,15 @@ import (
 // Holdings is one key's money by kind.
 type Holdings map[apiv1.HoldingKind]uint64
 
-// GetHoldings sums the key's present money over all of its relays and streams.
+// GetHoldings sums the key's present money over all of its relays and streams, as the history's movements leave it: a
+// deferred fee still counts toward the balance.
 func GetHoldings(ledger *state.State, key identity.PublicKey) Holdings {
 	holdings := Holdings{apiv1.HoldingKind_HOLDING_KIND_BALANCE: uint64(ledger.GetBalance(key))}
+	for _, fee := range ledger.GetDeferredFees() {
+		if bytes.Equal(fee.GetSource().GetAccountKey(), key[:]) {
+			holdings[apiv1.HoldingKind_HOLDING_KIND_BALANCE] += fee.Amount
+		}
+	}
 	for _, id := range ledger.GetRelayIDsByOwner(key) {
 		relay := ledger.GetRelay(id)
 		holdings[apiv1.HoldingKind_HOLDING_KIND_STAKE] += relay.Stake

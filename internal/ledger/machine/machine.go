@@ -49,6 +49,8 @@ type Applied struct {
 	RecordHash  protocol.Hash
 	// Ignored says why Record is nil. Duplicate proposals are normal after a timeout or a leader change.
 	Ignored error
+	// OmittedFeeCount is the number of deferred fees that ApplyRecorded left out of Record.
+	OmittedFeeCount int
 }
 
 var errNoEffect = errors.New("transaction was already applied, has expired or is unpaid")
@@ -84,6 +86,11 @@ func (m *Machine) ApplyDecoded(entry Entry) Applied {
 	if err != nil {
 		return Applied{Outcome: outcome, Ignored: err}
 	}
+	return m.recordOutcome(entry, outcome)
+}
+
+// recordOutcome appends the record of an executed entry to the history.
+func (m *Machine) recordOutcome(entry Entry, outcome state.Outcome) Applied {
 	// Direct calls keep both messages on the stack. The generated encoders have no failure path.
 	stored := apiv1.Outcome{Result: m.state.GetStoredResult(outcome.Result), Events: outcome.Events}
 	size := stored.SizeVT()

@@ -28,11 +28,14 @@ const (
 )
 
 // CheckFee returns a *transaction.Rejection when ApplyChecked would refuse checked because its signer cannot pay,
-// or because the rules in force do not admit it. Ask GetRepeatResult first: a repeat needs no fee.
+// or because the rules in force do not admit it. Ask GetRepeatResult first: a repeat that it answers needs no fee.
 func (s *State) CheckFee(checked transaction.Checked) error {
 	checked, err := s.parseTransaction(checked)
 	if err != nil {
 		return err
+	}
+	if first, exists := s.findFirstCopy(checked); exists {
+		return s.checkExtensionFee(first, checked)
 	}
 	// Only a staked relay's vote or flag can succeed without the means for a fee: a join needs its stake.
 	r := s.relaysByNodeKey[checked.Signer]

@@ -43,7 +43,7 @@ func TestBalanceBoundsTheRecordsAndAccountsOfAKey(t *testing.T) {
 			body := n.NewBody(&apiv1.LeaveRelay{})
 			body.RequestId, body.ExpiresAtMs = make([]byte, transaction.RequestIDSize), body.ExpiresAtMs+1000*int64(index)
 			return body
-		}, 100},
+		}, 100 + 1}, // The last one is the unpaid extension.
 	} {
 		t.Run(name, func(t *testing.T) {
 			network := launchNetwork(t, 5, largeStake, newOrder("quotes", 5, 500, 5000))

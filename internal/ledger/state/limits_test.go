@@ -51,7 +51,7 @@ func TestSignerWithoutMeansStaysOutOfTheLog(t *testing.T) {
 	require.Zero(t, network.ApplyTransaction(unknownSigner.Public(), body).Result.RejectionCode)
 
 	body.ExpiresAtMs += 2000
-	require.NotNil(t, network.GetRepeatResult(transaction.NewChecked(unknownSigner.Public(), body)))
+	require.Error(t, network.CheckFee(transaction.NewChecked(unknownSigner.Public(), body)))
 	join := network.NewBody(network.NewJoinFor(unknownSigner.Public(), 1000))
 	require.Error(t, network.CheckFee(transaction.NewChecked(unknownSigner.Public(), join)))
 }

@@ -51,6 +51,7 @@ func (s *State) recordMovement(kind apiv1.MovementKind, amount uint64, source, d
 
 // emitMovements runs at the end of an entry.
 func (s *State) emitMovements() {
+	s.hasUnknownDeferredFees = false
 	if len(s.pendingMovements) > 0 {
 		s.emitEvent(&apiv1.Event{Kind: &apiv1.Event_MoneyMoved{MoneyMoved: &apiv1.Movements{Movements: s.pendingMovements}}})
 		s.pendingMovements = nil

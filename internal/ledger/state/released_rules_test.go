@@ -69,9 +69,13 @@ func newWorkloadState(t *testing.T, version uint32) *state.State {
 	return created
 }
 
+// encodeOutcome returns what the history records of outcome.
 func encodeOutcome(applied *state.State, outcome state.Outcome) []byte {
+	if outcome.Unchanged {
+		return nil
+	}
 	encoded, _ := (&apiv1.Outcome{Result: applied.GetStoredResult(outcome.Result), Events: outcome.Events}).MarshalVT()
-	return fmt.Append(encoded, outcome.Unchanged)
+	return append(binary.AppendUvarint(nil, uint64(len(encoded))), encoded...)
 }
 
 // hashStoredState leaves out the preamble, which no record depends on.

@@ -18,6 +18,8 @@ type requestEntry struct {
 	actionHash   uint64
 	expirySecond int64
 	result       *apiv1.TransactionResult // Nil for the empty result, which most transactions have.
+	// isExtensionUnpaid is true when no fee paid for expirySecond.
+	isExtensionUnpaid bool
 }
 
 // requestWindow remembers each transaction's result until the transaction expires. At the ledger's full rate it holds
@@ -46,7 +48,8 @@ type storedRequest struct {
 	key        requestKey
 	actionHash uint64
 	// resultNumber is 1 plus an index into results, or 0 for the empty result.
-	resultNumber int
+	resultNumber      uint32
+	isExtensionUnpaid bool
 }
 
 func newRequestWindow() requestWindow {
@@ -89,12 +92,6 @@ func (e requestEntry) getRepeatResult(repeat *apiv1.TransactionBody, actionHash 
 
 func getExpirySecond(expiresAtMs int64) int64 { return expiresAtMs / 1000 }
 
-// remember stores entry until expiresAtMs.
-func (w *requestWindow) remember(key requestKey, entry requestEntry, expiresAtMs int64) {
-	entry.expirySecond = getExpirySecond(expiresAtMs)
-	w.insert(key, entry)
-}
-
 func (w *requestWindow) findBucket(expirySecond int64) (index int, exists bool) {
 	return slices.BinarySearchFunc(w.buckets, expirySecond, func(bucket requestBucket, second int64) int {
 		return cmp.Compare(bucket.expirySecond, second)
@@ -112,7 +109,7 @@ func (w *requestWindow) find(key requestKey) (entry requestEntry, exists bool) {
 
 func (b *requestBucket) getEntry(index int) requestEntry {
 	stored := b.requests[index]
-	entry := requestEntry{actionHash: stored.actionHash, expirySecond: b.expirySecond}
+	entry := requestEntry{actionHash: stored.actionHash, expirySecond: b.expirySecond, isExtensionUnpaid: stored.isExtensionUnpaid}
 	if stored.resultNumber > 0 {
 		entry.result = b.results[stored.resultNumber-1]
 	}
@@ -124,10 +121,10 @@ func (w *requestWindow) insert(key requestKey, entry requestEntry) {
 	if !exists {
 		w.buckets = slices.Insert(w.buckets, bucketIndex, requestBucket{expirySecond: entry.expirySecond})
 	}
-	bucket, stored := &w.buckets[bucketIndex], storedRequest{key: key, actionHash: entry.actionHash}
+	bucket, stored := &w.buckets[bucketIndex], storedRequest{key: key, actionHash: entry.actionHash, isExtensionUnpaid: entry.isExtensionUnpaid}
 	if entry.result != nil {
 		bucket.results = append(bucket.results, entry.result)
-		stored.resultNumber = len(bucket.results)
+		stored.resultNumber = uint32(len(bucket.results))
 	}
 	w.locations[key] = requestLocation{expirySecond: entry.expirySecond, index: len(bucket.requests)}
 	bucket.requests = append(bucket.requests, stored)
@@ -144,6 +141,19 @@ func (w *requestWindow) removeExpired(nowMs int64) {
 		}
 	}
 	w.buckets = slices.Delete(w.buckets, 0, expiredCount)
+}
+
+// collectExtendedKeys returns the requests that remain in an earlier bucket. An extension since the last seal is among them.
+func (w *requestWindow) collectExtendedKeys() map[requestKey]bool {
+	keys := map[requestKey]bool{}
+	for _, bucket := range w.buckets {
+		for _, stored := range bucket.requests {
+			if w.locations[stored.key].expirySecond != bucket.expirySecond {
+				keys[stored.key] = true
+			}
+		}
+	}
+	return keys
 }
 
 // captureBuckets returns the present content, which later insertions and expiries do not modify.

@@ -57,7 +57,7 @@ func readRecord(reader io.Reader, buffer *bytes.Buffer) (*statepb.SnapshotRecord
 func (s *State) restoreRecord(index int, record *statepb.SnapshotRecord) (err error) {
 	switch index {
 	case 0:
-		return s.checkPreamble(record.GetPreamble())
+		return s.restorePreamble(record.GetPreamble())
 	case 1:
 		return s.restoreHeader(record.GetHeader())
 	}
@@ -85,7 +85,7 @@ func (s *State) restoreRecord(index int, record *statepb.SnapshotRecord) (err er
 		if len(request.GetKey()) != len(requestKey{}) {
 			return fmt.Errorf("request key has %d bytes, expected %d", len(request.GetKey()), len(requestKey{}))
 		}
-		s.requests.insert(requestKey(request.Key), requestEntry{request.ActionHash, request.ExpirySecond, request.Result})
+		s.requests.insert(requestKey(request.Key), requestEntry{request.ActionHash, request.ExpirySecond, request.Result, request.IsExtensionUnpaid})
 		return nil
 	case *statepb.SnapshotRecord_Court:
 		s.court, err = court.Restore(s.parameters, courtLedger{s}, kind.Court)
@@ -94,13 +94,14 @@ func (s *State) restoreRecord(index int, record *statepb.SnapshotRecord) (err er
 	return fmt.Errorf("unexpected kind %T", record.Kind)
 }
 
-func (s *State) checkPreamble(preamble *statepb.SnapshotPreamble) error {
+func (s *State) restorePreamble(preamble *statepb.SnapshotPreamble) error {
 	if version := preamble.GetFormatVersion(); getRuleSet(version) == nil {
 		return fmt.Errorf("format_version is %d, expected 1 to %d", version, MaxRulesVersion)
 	}
 	if !bytes.Equal(preamble.NetworkId, s.networkID[:]) {
 		return fmt.Errorf("network ID is %x, genesis has %s", preamble.NetworkId, s.networkID)
 	}
+	s.pendingMovements, s.hasUnknownDeferredFees = preamble.DeferredFees.GetMovements(), preamble.DeferredFees == nil
 	return nil
 }
 
@@ -118,6 +119,7 @@ func (s *State) restoreHeader(header *statepb.StateHeader) error {
 		return errors.New("header has an unobserved period without times")
 	}
 	s.header, s.rules = header, getRuleSet(max(header.RulesVersion, 1))
+	s.hasUnknownDeferredFees = s.hasUnknownDeferredFees && s.rules.defersRepeatFees
 	return nil
 }
 

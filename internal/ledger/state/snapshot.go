@@ -63,6 +63,7 @@ func (s *Snapshot) Write(writer io.Writer) error {
 			entry := bucket.getEntry(index)
 			request.Key = bucket.requests[index].key[:]
 			request.ActionHash, request.ExpirySecond, request.Result = entry.actionHash, entry.expirySecond, s.rules.getStoredResult(entry.result)
+			request.IsExtensionUnpaid = entry.isExtensionUnpaid
 			_, _ = buffered.Write(appendRecord(buffered.AvailableBuffer(), record))
 		}
 	}
@@ -96,7 +97,7 @@ func (s *State) iterateRecords() iter.Seq[*statepb.SnapshotRecord] {
 
 		// The format's version is that of the rules, so a release can read exactly the states that it can continue.
 		record.Kind = &statepb.SnapshotRecord_Preamble{
-			Preamble: &statepb.SnapshotPreamble{FormatVersion: s.GetRequiredRulesVersion(), NetworkId: s.networkID[:]},
+			Preamble: &statepb.SnapshotPreamble{FormatVersion: s.GetRequiredRulesVersion(), NetworkId: s.networkID[:], DeferredFees: s.captureDeferredFees()},
 		}
 		emit()
 		record.Kind = &statepb.SnapshotRecord_Header{Header: s.header}

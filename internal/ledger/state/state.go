@@ -60,8 +60,10 @@ type State struct {
 	beaconState *apiv1.BeaconState
 
 	// pending collects the effects of the entry that is being applied.
-	pending          Outcome
-	pendingMovements []*apiv1.Movement
+	pending Outcome
+	// Between entries, pendingMovements holds the deferred fees.
+	pendingMovements       []*apiv1.Movement
+	hasUnknownDeferredFees bool
 }
 
 // totals are maintained incrementally, so that no round scans the relays or the streams.

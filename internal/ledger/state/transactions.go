@@ -17,7 +17,7 @@ func (s *State) ApplyTransaction(signer identity.PublicKey, body *apiv1.Transact
 }
 
 // ApplyChecked charges for a transaction whose signature the caller has verified, and applies it. A repeat of a request
-// ID with the same action returns the first result, rejection included, until the latest expiry that any paid copy
+// ID with the same action returns the first result, rejection included, until the latest expiry that any answered copy
 // carried. The State keeps no reference to the body.
 func (s *State) ApplyChecked(checked transaction.Checked) Outcome {
 	checked, err := s.parseTransaction(checked)
@@ -28,13 +28,9 @@ func (s *State) ApplyChecked(checked transaction.Checked) Outcome {
 	if size := len(body.GetRequestId()); size != transaction.RequestIDSize {
 		return newRefusal(transaction.Reject(transaction.Malformed, "request_id has %d bytes, expected %d", size, transaction.RequestIDSize))
 	}
-	key, actionHash := getRequestKey(checked.Signer, body.RequestId), hashAction(body)
+	key := getRequestKey(checked.Signer, body.RequestId)
 	if first, exists := s.requests.find(key); exists {
-		isExtended := getExpirySecond(body.ExpiresAtMs) > first.expirySecond && s.chargeFee(checked) == nil
-		if isExtended {
-			s.requests.remember(key, first, body.ExpiresAtMs)
-		}
-		return Outcome{Result: first.getRepeatResult(body, actionHash), Unchanged: !isExtended}
+		return s.applyRepeat(key, first, checked)
 	}
 	if err := s.CheckExpiry(body); err != nil {
 		return newRefusal(err)
@@ -43,8 +39,8 @@ func (s *State) ApplyChecked(checked transaction.Checked) Outcome {
 	if feeError != nil {
 		return newRefusal(feeError)
 	}
-	entry := requestEntry{actionHash: actionHash, result: result}
-	s.requests.remember(key, entry, body.ExpiresAtMs)
+	entry := requestEntry{actionHash: hashAction(body), expirySecond: getExpirySecond(body.ExpiresAtMs), result: result}
+	s.requests.insert(key, entry)
 	s.pending.Result = entry.getResult()
 	return s.takeOutcome()
 }
@@ -75,25 +71,6 @@ func (s *State) chargeAndApply(checked transaction.Checked) (result *apiv1.Trans
 		return &apiv1.TransactionResult{Ids: ids}, nil
 	}
 	return nil, nil
-}
-
-// GetRepeatResult returns what ApplyChecked would for a request ID that the ledger remembers. It returns nil when
-// checked must go through the log: it is new, or it expires later than every earlier copy and can pay for that.
-func (s *State) GetRepeatResult(checked transaction.Checked) *apiv1.TransactionResult {
-	first, exists := s.requests.find(getRequestKey(checked.Signer, checked.Body.GetRequestId()))
-	if !exists || len(checked.Body.RequestId) != transaction.RequestIDSize {
-		return nil
-	}
-	checked, err := s.parseTransaction(checked)
-	if err != nil {
-		return nil
-	}
-	if getExpirySecond(checked.Body.ExpiresAtMs) > first.expirySecond {
-		if _, _, err := s.selectPayment(checked); err == nil {
-			return nil
-		}
-	}
-	return first.getRepeatResult(checked.Body, hashAction(checked.Body))
 }
 
 // GetStoredResult returns the part of result that the history and snapshots hold.

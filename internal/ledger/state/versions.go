@@ -50,6 +50,10 @@ type ruleSet struct {
 	recordsMovements bool
 	// needsMemberApprovals rejects a change of ledger members that the holders of the beacon's key have not approved.
 	needsMemberApprovals bool
+	// defersRepeatFees lists the fee of a repeated request in a later record than its own.
+	defersRepeatFees bool
+	// extendsUnpaidRequests remembers a request for one later copy that cannot pay its fee.
+	extendsUnpaidRequests bool
 }
 
 // getRuleSet returns nil for a version that this release does not implement.
@@ -94,11 +98,14 @@ func getRuleSet(version uint32) *ruleSet {
 			omitsRejectionReasons:  true,
 			recordsMovements:       true,
 			needsMemberApprovals:   true,
+			defersRepeatFees:       true,
 		}
 	case 3:
 		rules := getRuleSet(2)
 		rules.version = 3
 		rules.activate = (*State).activateRules3
+		rules.defersRepeatFees = false
+		rules.extendsUnpaidRequests = true
 		return rules
 	}
 	return nil

@@ -82,31 +82,43 @@ func (m *Machine) Apply(_ uint64, commands [][]byte) ([]any, error) {
 	for index, command := range commands {
 		previousCheckpoint := m.machine.GetCheckpoint()
 		applied := m.machine.Apply(command)
-		if checkpoint := m.machine.GetCheckpoint(); checkpoint != previousCheckpoint {
-			// The signers of checkpoint have verified the reveals that it covers, so a long replay needs few pairings.
-			isCovered := func(earlier reveal) bool { return earlier.recordIndex < checkpoint.RecordCount }
-			m.unverifiedReveals = append(slices.DeleteFunc(m.unverifiedReveals, isCovered), reveal{checkpoint, applied.RecordIndex})
-		}
-		if applied.Record != nil {
-			if err := m.store.AppendHashed(applied.Record, applied.RecordHash); err != nil {
-				return nil, err
-			}
+		if err := m.storeApplied(&applied, previousCheckpoint); err != nil {
+			return nil, err
 		}
 		results[index] = applied
 	}
 	return results, nil
 }
 
+// storeApplied follows each entry. previousCheckpoint is the machine's before that entry.
+func (m *Machine) storeApplied(applied *machine.Applied, previousCheckpoint *apiv1.LedgerCheckpoint) error {
+	if checkpoint := m.machine.GetCheckpoint(); checkpoint != previousCheckpoint {
+		// The signers of checkpoint have verified the reveals that it covers, so a long replay needs few pairings.
+		isCovered := func(earlier reveal) bool { return earlier.recordIndex < checkpoint.RecordCount }
+		m.unverifiedReveals = append(slices.DeleteFunc(m.unverifiedReveals, isCovered), reveal{checkpoint, applied.RecordIndex})
+	}
+	if applied.Record == nil {
+		return nil
+	}
+	return m.store.AppendHashed(applied.Record, applied.RecordHash)
+}
+
 // Verify implements replica.StateMachine. A revealed round is a majority's signature of its own history, so it is valid
 // here only if this node has computed the same records.
 func (m *Machine) Verify() error {
 	for scheme := m.machine.GetScheme(); len(m.unverifiedReveals) > 0; m.unverifiedReveals = m.unverifiedReveals[1:] {
-		checkpoint := m.unverifiedReveals[0].checkpoint
-		signed := beacon.SignedMessage{Message: scheme.EncodeCheckpointMessage(checkpoint), Signature: checkpoint.Signature}
-		if err := scheme.Verify(checkpoint.PublicKey, signed); err != nil {
-			return fmt.Errorf("%w: the signature of round %d does not cover its %d records with root %x: %w",
-				history.ErrDiverged, checkpoint.Round, checkpoint.RecordCount, checkpoint.RootHash, err)
+		if err := verifyCheckpoint(scheme, m.unverifiedReveals[0].checkpoint); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+func verifyCheckpoint(scheme beacon.Scheme, checkpoint *apiv1.LedgerCheckpoint) error {
+	signed := beacon.SignedMessage{Message: scheme.EncodeCheckpointMessage(checkpoint), Signature: checkpoint.Signature}
+	if err := scheme.Verify(checkpoint.PublicKey, signed); err != nil {
+		return fmt.Errorf("%w: the signature of round %d does not cover its %d records with root %x: %w",
+			history.ErrDiverged, checkpoint.Round, checkpoint.RecordCount, checkpoint.RootHash, err)
 	}
 	return nil
 }
@@ -182,6 +194,9 @@ func (m *Machine) Restore(input io.Reader) error {
 		if err = m.store.Rewind(restored.GetTree()); err != nil {
 			err = fmt.Errorf("%w: %w", replica.ErrCorruptState, err)
 		}
+	}
+	if err == nil {
+		err = m.recoverDeferredFees(restored)
 	}
 	if err == nil {
 		m.replaceMachine(restored)

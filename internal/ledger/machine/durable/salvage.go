@@ -1,14 +1,11 @@
 package durable
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"math"
 
-	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
 	"github.com/streamjury/streamjury/internal/ledger/replica/storage"
@@ -63,16 +60,10 @@ func (m *Machine) Salvage(store *storage.Store, logger *slog.Logger, backup io.W
 }
 
 func (m *Machine) replayRecord(encoded []byte) error {
-	index, record := m.machine.GetRecordCount(), new(apiv1.HistoryRecord)
-	if err := record.UnmarshalVT(encoded); err != nil {
-		return fmt.Errorf("decode record %d: %w", index, err)
-	}
-	recomputed, err := m.applyEntry(record.Entry)
+	previousCheckpoint := m.machine.GetCheckpoint()
+	applied, err := applyRecord(m.machine, encoded)
 	if err != nil {
-		return fmt.Errorf("replay record %d: %w", index, err)
+		return err
 	}
-	if !bytes.Equal(recomputed, encoded) {
-		return fmt.Errorf("record %d has another outcome than this release computes", index)
-	}
-	return nil
+	return m.storeApplied(&applied, previousCheckpoint)
 }

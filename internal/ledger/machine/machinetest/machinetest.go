@@ -72,7 +72,13 @@ type Ledger struct {
 
 // NewLedger returns a ledger that has completed key generation and keeps its history in directory.
 func NewLedger(t testing.TB, epochLength time.Duration, fileSystem vfs.FS, directory string) *Ledger {
+	return NewLedgerWithRules(t, epochLength, genesis.FormatVersion, fileSystem, directory)
+}
+
+// NewLedgerWithRules is NewLedger for a genesis of the given version.
+func NewLedgerWithRules(t testing.TB, epochLength time.Duration, version uint32, fileSystem vfs.FS, directory string) *Ledger {
 	l := &Ledger{t: t, Genesis: NewGenesis(1, epochLength)}
+	l.Genesis.FormatVersion = version
 	var err error
 	l.Machine, err = durable.Open(durable.Config{Genesis: l.Genesis, FS: fileSystem, Directory: directory})
 	require.NoError(t, err)

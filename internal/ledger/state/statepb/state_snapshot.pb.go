@@ -1167,9 +1167,11 @@ type RequestRecord struct {
 	ActionHash   uint64                 `protobuf:"fixed64,2,opt,name=action_hash,json=actionHash,proto3" json:"action_hash,omitempty"`
 	ExpirySecond int64                  `protobuf:"varint,3,opt,name=expiry_second,json=expirySecond,proto3" json:"expiry_second,omitempty"`
 	// Absent for an applied transaction that returned no IDs.
-	Result        *v1.TransactionResult `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Result *v1.TransactionResult `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
+	// Rules 3. No fee paid for expiry_second.
+	IsExtensionUnpaid bool `protobuf:"varint,5,opt,name=is_extension_unpaid,json=isExtensionUnpaid,proto3" json:"is_extension_unpaid,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RequestRecord) Reset() {
@@ -1228,6 +1230,13 @@ func (x *RequestRecord) GetResult() *v1.TransactionResult {
 		return x.Result
 	}
 	return nil
+}
+
+func (x *RequestRecord) GetIsExtensionUnpaid() bool {
+	if x != nil {
+		return x.IsExtensionUnpaid
+	}
+	return false
 }
 
 // PublisherRecord exists for a publisher key that has sent a heartbeat or was replaced. It stays its sponsor's.
@@ -1561,6 +1570,8 @@ type SnapshotPreamble struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	NetworkId     []byte                 `protobuf:"bytes,2,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
+	// Set under rules 2, also when it is empty. The second release ignores it, and writes none.
+	DeferredFees  *DeferredFees `protobuf:"bytes,3,opt,name=deferred_fees,json=deferredFees,proto3" json:"deferred_fees,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1609,11 +1620,63 @@ func (x *SnapshotPreamble) GetNetworkId() []byte {
 	return nil
 }
 
+func (x *SnapshotPreamble) GetDeferredFees() *DeferredFees {
+	if x != nil {
+		return x.DeferredFees
+	}
+	return nil
+}
+
+// DeferredFees are the fees of repeated requests that are burned, and that the next record will list.
+type DeferredFees struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Movements     []*v1.Movement         `protobuf:"bytes,1,rep,name=movements,proto3" json:"movements,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeferredFees) Reset() {
+	*x = DeferredFees{}
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeferredFees) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeferredFees) ProtoMessage() {}
+
+func (x *DeferredFees) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeferredFees.ProtoReflect.Descriptor instead.
+func (*DeferredFees) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *DeferredFees) GetMovements() []*v1.Movement {
+	if x != nil {
+		return x.Movements
+	}
+	return nil
+}
+
 var File_streamjury_v1_state_snapshot_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xdc\x06\n" +
+	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xdc\x06\n" +
 	"\vStateHeader\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12$\n" +
 	"\x0elaunch_time_ms\x18\x02 \x01(\x03R\flaunchTimeMs\x12\x14\n" +
@@ -1728,13 +1791,14 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\rR\bposition\"A\n" +
 	"\vEndedPeriod\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x17\n" +
-	"\apaid_ms\x18\x02 \x01(\x03R\x06paidMs\"\xa1\x01\n" +
+	"\apaid_ms\x18\x02 \x01(\x03R\x06paidMs\"\xd1\x01\n" +
 	"\rRequestRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1f\n" +
 	"\vaction_hash\x18\x02 \x01(\x06R\n" +
 	"actionHash\x12#\n" +
 	"\rexpiry_second\x18\x03 \x01(\x03R\fexpirySecond\x128\n" +
-	"\x06result\x18\x04 \x01(\v2 .streamjury.v1.TransactionResultR\x06result\"e\n" +
+	"\x06result\x18\x04 \x01(\v2 .streamjury.v1.TransactionResultR\x06result\x12.\n" +
+	"\x13is_extension_unpaid\x18\x05 \x01(\bR\x11isExtensionUnpaid\"e\n" +
 	"\x0fPublisherRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -1756,11 +1820,14 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x06stream\x18\x06 \x01(\v2\x1a.streamjury.v1.StreamStateH\x00R\x06stream\x128\n" +
 	"\arequest\x18\a \x01(\v2\x1c.streamjury.v1.RequestRecordH\x00R\arequest\x124\n" +
 	"\x05court\x18\b \x01(\v2\x1c.streamjury.v1.CourtSnapshotH\x00R\x05courtB\x06\n" +
-	"\x04kind\"X\n" +
+	"\x04kind\"\x9a\x01\n" +
 	"\x10SnapshotPreamble\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
-	"network_id\x18\x02 \x01(\fR\tnetworkIdB@Z>github.com/streamjury/streamjury/internal/ledger/state/statepbb\x06proto3"
+	"network_id\x18\x02 \x01(\fR\tnetworkId\x12@\n" +
+	"\rdeferred_fees\x18\x03 \x01(\v2\x1b.streamjury.v1.DeferredFeesR\fdeferredFees\"E\n" +
+	"\fDeferredFees\x125\n" +
+	"\tmovements\x18\x01 \x03(\v2\x17.streamjury.v1.MovementR\tmovementsB@Z>github.com/streamjury/streamjury/internal/ledger/state/statepbb\x06proto3"
 
 var (
 	file_streamjury_v1_state_snapshot_proto_rawDescOnce sync.Once
@@ -1774,7 +1841,7 @@ func file_streamjury_v1_state_snapshot_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_state_snapshot_proto_rawDescData
 }
 
-var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_streamjury_v1_state_snapshot_proto_goTypes = []any{
 	(*StateHeader)(nil),          // 0: streamjury.v1.StateHeader
 	(*JoinedEpochs)(nil),         // 1: streamjury.v1.JoinedEpochs
@@ -1793,51 +1860,55 @@ var file_streamjury_v1_state_snapshot_proto_goTypes = []any{
 	(*UsedAllowance)(nil),        // 14: streamjury.v1.UsedAllowance
 	(*SnapshotRecord)(nil),       // 15: streamjury.v1.SnapshotRecord
 	(*SnapshotPreamble)(nil),     // 16: streamjury.v1.SnapshotPreamble
-	(*v1.LedgerMember)(nil),      // 17: streamjury.v1.LedgerMember
-	(*v1.Membership)(nil),        // 18: streamjury.v1.Membership
-	(*v1.Period)(nil),            // 19: streamjury.v1.Period
-	(*v1.Relay)(nil),             // 20: streamjury.v1.Relay
-	(*v1.RelayCourtState)(nil),   // 21: streamjury.v1.RelayCourtState
-	(*v1.Stream)(nil),            // 22: streamjury.v1.Stream
-	(*v1.KeyChange)(nil),         // 23: streamjury.v1.KeyChange
-	(*v1.TransactionResult)(nil), // 24: streamjury.v1.TransactionResult
-	(*v1.Account)(nil),           // 25: streamjury.v1.Account
-	(*v1.Sponsor)(nil),           // 26: streamjury.v1.Sponsor
-	(*v1.CourtSnapshot)(nil),     // 27: streamjury.v1.CourtSnapshot
+	(*DeferredFees)(nil),         // 17: streamjury.v1.DeferredFees
+	(*v1.LedgerMember)(nil),      // 18: streamjury.v1.LedgerMember
+	(*v1.Membership)(nil),        // 19: streamjury.v1.Membership
+	(*v1.Period)(nil),            // 20: streamjury.v1.Period
+	(*v1.Relay)(nil),             // 21: streamjury.v1.Relay
+	(*v1.RelayCourtState)(nil),   // 22: streamjury.v1.RelayCourtState
+	(*v1.Stream)(nil),            // 23: streamjury.v1.Stream
+	(*v1.KeyChange)(nil),         // 24: streamjury.v1.KeyChange
+	(*v1.TransactionResult)(nil), // 25: streamjury.v1.TransactionResult
+	(*v1.Account)(nil),           // 26: streamjury.v1.Account
+	(*v1.Sponsor)(nil),           // 27: streamjury.v1.Sponsor
+	(*v1.CourtSnapshot)(nil),     // 28: streamjury.v1.CourtSnapshot
+	(*v1.Movement)(nil),          // 29: streamjury.v1.Movement
 }
 var file_streamjury_v1_state_snapshot_proto_depIdxs = []int32{
-	17, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
-	18, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
+	18, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
+	19, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
 	2,  // 2: streamjury.v1.StateHeader.unobserved_periods:type_name -> streamjury.v1.UnobservedPeriod
 	3,  // 3: streamjury.v1.StateHeader.pending_draw:type_name -> streamjury.v1.PendingDraw
 	1,  // 4: streamjury.v1.StateHeader.joined_epochs:type_name -> streamjury.v1.JoinedEpochs
-	19, // 5: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
+	20, // 5: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
 	4,  // 6: streamjury.v1.PendingDraw.candidates:type_name -> streamjury.v1.DrawCandidate
 	5,  // 7: streamjury.v1.PendingDraw.streams:type_name -> streamjury.v1.DrawStream
-	20, // 8: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
+	21, // 8: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
 	8,  // 9: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
 	7,  // 10: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
-	21, // 11: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
-	22, // 12: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
+	22, // 11: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
+	23, // 12: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
 	11, // 13: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
 	10, // 14: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
-	23, // 15: streamjury.v1.StreamState.key_change:type_name -> streamjury.v1.KeyChange
-	24, // 16: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
+	24, // 15: streamjury.v1.StreamState.key_change:type_name -> streamjury.v1.KeyChange
+	25, // 16: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
 	16, // 17: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
 	0,  // 18: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
-	25, // 19: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
+	26, // 19: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
 	14, // 20: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
 	13, // 21: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
-	26, // 22: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
+	27, // 22: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
 	6,  // 23: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
 	9,  // 24: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
 	12, // 25: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
-	27, // 26: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	28, // 26: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
+	17, // 27: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
+	29, // 28: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_state_snapshot_proto_init() }
@@ -1863,7 +1934,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_state_snapshot_proto_rawDesc), len(file_streamjury_v1_state_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
