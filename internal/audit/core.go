@@ -73,6 +73,10 @@ type CaseUpdated struct {
 	Deadline time.Time
 }
 
+// LedgerStalled tells a Juror that it has seen no new round for a while. The time from Since does not count toward a
+// seat's period, until the next CaseUpdated, which is due only after a new round.
+type LedgerStalled struct{ Since time.Time }
+
 // TargetFetched answers FetchTarget.
 type TargetFetched struct {
 	Relay protocol.RelayID
@@ -115,6 +119,8 @@ type HandshakeEnded struct {
 	Relay protocol.RelayID
 	// IsReachable is true when the handshake with Relay completed, and IsControlReachable when that with a control did.
 	IsReachable, IsControlReachable bool
+	// IsInconclusive is true when the auditor lacked Relay's address, or its own host failed the dial.
+	IsInconclusive bool
 }
 
 // SurveyEnded answers SurveyRelays.
@@ -183,6 +189,7 @@ func (Tick) isEvent()             {}
 func (NetworkUpdated) isEvent()   {}
 func (LossReported) isEvent()     {}
 func (CaseUpdated) isEvent()      {}
+func (LedgerStalled) isEvent()    {}
 func (TargetFetched) isEvent()    {}
 func (TicketsFetched) isEvent()   {}
 func (SampleEnded) isEvent()      {}

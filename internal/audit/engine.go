@@ -111,6 +111,8 @@ func (e *engine) wakeSuspect(now time.Time, audited *suspect) {
 		due.waitingCount, due.waitingRate = min(maxQueuedSamples, due.waitingCount+1), due.samplesPerS
 		e.openSamples(now, due)
 		e.refreshTarget(now, audited, now.Add(-audited.allowances.periodLength))
+	case len(audited.unverified) > 0:
+		e.refreshTarget(now, audited, now)
 	case len(audited.streams) == 0:
 		e.refreshTarget(now, audited, now.Add(-getRefreshInterval(e.config.EpochLength)))
 	}
@@ -133,6 +135,8 @@ func (e *engine) applyTarget(now time.Time, fetched TargetFetched) {
 	}
 	requestedAt, unverified := audited.requestedAt, audited.unverified
 	if audited.requestedAt, audited.unverified = (time.Time{}), nil; fetched.Target == nil {
+		// A relay may rightly refuse its streams while the ledger is down, but it may not skip a batch.
+		audited.unverified = slices.DeleteFunc(unverified, func(sample *Sample) bool { return sample.getDowntimeLoss() > 0 })
 		return
 	}
 	audited.targetAt = requestedAt

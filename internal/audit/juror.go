@@ -46,7 +46,12 @@ type seat struct {
 
 func (s *seat) isScreening() bool { return s.panel.GetKind() == apiv1.PanelKind_PANEL_KIND_SCREENING }
 
-func (s *seat) getVoteTime() time.Time { return subscribercore.GetEarliest(s.voteAt, s.lastVoteAt) }
+func (s *seat) getVoteTime() time.Time {
+	if !s.stalledAt.IsZero() {
+		return time.Time{}
+	}
+	return subscribercore.GetEarliest(s.voteAt, s.lastVoteAt)
+}
 
 // NewJuror returns the Core of relay config.Self.
 func NewJuror(config Config) *Juror {
@@ -72,6 +77,11 @@ func (j *Juror) Step(now time.Time, event Event) []Action {
 	switch event := event.(type) {
 	case CaseUpdated:
 		j.applyCase(now, event)
+	case LedgerStalled:
+		for _, held := range j.seats {
+			held.stalledAt = subscribercore.GetEarliest(held.stalledAt, event.Since)
+			j.scheduleSuspect(now, held.suspect)
+		}
 	case HandshakeEnded:
 		if held := j.findSeat(event.Relay); held.awaitsHandshakes() {
 			j.applyHandshake(now, held, event)
@@ -122,9 +132,22 @@ func (j *Juror) applyCase(now time.Time, update CaseUpdated) {
 		return
 	} else if held == nil {
 		held = j.addSeat(now, update, panelIndex)
+	} else if !held.stalledAt.IsZero() {
+		j.resumeSeat(now, held)
 	}
 	remaining := update.Deadline.Sub(now)
 	held.lastVoteAt = subscribercore.GetEarliest(held.lastVoteAt, update.Deadline.Add(-min(remaining/2, minVoteTime+remaining/20)))
+}
+
+// resumeSeat adds the time of a ledger outage to the seat's period, as the ledger does.
+func (j *Juror) resumeSeat(now time.Time, held *seat) {
+	if !held.voteAt.IsZero() {
+		held.voteAt = held.voteAt.Add(now.Sub(held.stalledAt))
+	}
+	held.stalledAt, held.lastVoteAt, held.suspectedAt = time.Time{}, time.Time{}, now
+	if j.scheduleSuspect(now, held.suspect); len(held.unverified) > 0 {
+		j.refreshTarget(now, held.suspect, now)
+	}
 }
 
 func (j *Juror) addSeat(now time.Time, update CaseUpdated, panelIndex int) *seat {
@@ -209,7 +232,7 @@ func (j *Juror) decideVote(now time.Time, held *seat) {
 		// Evidence that would pass a screening is no ground for an acquittal, which costs the flaggers their deposits.
 		finding := apiv1.Finding_FINDING_INNOCENT
 		_, isSuspicious := held.findProof(now, classRelay, screeningPolicy.logThreshold, epochLength)
-		if isSuspicious || held.sampleCount < minConclusiveCount && !held.hasReachedAccused {
+		if isSuspicious || len(held.unverified) > 0 || held.sampleCount < minConclusiveCount && !held.hasReachedAccused {
 			finding = apiv1.Finding_FINDING_ABSTAIN
 		}
 		j.submitBallot(held, finding, held.summarizeSamples(now, proof{}))

@@ -28,6 +28,12 @@ type reachability struct {
 	// outage covers the handshakes that failed since the last one that completed. longestOutage has minConclusiveCount
 	// of them, or none.
 	outage, longestOutage downtime
+	// failedAt is the last attempt if that failed, and otherwise zero. observedTime sums the outage's intervals between two
+	// failed attempts. The accused may have been reachable in any other.
+	failedAt     time.Time
+	observedTime time.Duration
+	// hasControls is true if the last attempt could try other relays.
+	hasControls bool
 	// worstSurvey has the most failures of the surveyCount surveys.
 	worstSurvey SurveyEnded
 	surveyCount int
@@ -75,7 +81,7 @@ func (j *Juror) attemptDueHandshake(now time.Time, held *seat) {
 			attempt.Controls = append(attempt.Controls, control)
 		}
 	}
-	held.reachability.handshakeAt, j.actions = time.Time{}, append(j.actions, attempt)
+	held.reachability.handshakeAt, held.reachability.hasControls, j.actions = time.Time{}, len(attempt.Controls) > 0, append(j.actions, attempt)
 	held.budget.spendMessages(now, exchangeMessages)
 }
 
@@ -94,9 +100,24 @@ func (j *Juror) scheduleHandshake(now time.Time, held *seat) {
 	r.handshakeAt = now.Add(interval)
 }
 
+// observeAttempt leaves out of observedTime the intervals in which the juror was paused, isolated or without a ledger.
+func (r *reachability) observeAttempt(now time.Time, result HandshakeEnded, epochLength time.Duration) {
+	// The longest interval that scheduleHandshake sets is followed by the timeouts of a survey and of the attempt.
+	interval, maxInterval := now.Sub(r.failedAt), 2*getRefreshInterval(epochLength)+rules.GetExcusedRestart(epochLength)
+	if r.failedAt = (time.Time{}); result.IsReachable || result.IsInconclusive || r.hasControls && !result.IsControlReachable {
+		return
+	}
+	if r.failedAt = now; r.outage.failedCount == 0 {
+		r.observedTime = 0
+	} else if interval <= maxInterval {
+		r.observedTime += interval
+	}
+}
+
 func (j *Juror) applyHandshake(now time.Time, held *seat, result HandshakeEnded) {
 	r := &held.reachability
 	j.scheduleHandshake(now, held)
+	r.observeAttempt(now, result, j.config.EpochLength)
 	if result.IsReachable {
 		if r.outage = (downtime{}); held.panel.GetTask() == apiv1.PanelTask_PANEL_TASK_CONNECT {
 			held.sampleCount, held.voteAt, held.hasReachedAccused = held.sampleCount+1, now, true
@@ -107,7 +128,7 @@ func (j *Juror) applyHandshake(now time.Time, held *seat, result HandshakeEnded)
 		return
 	}
 	r.outage.firstAt, r.outage.lastAt = subscribercore.GetEarliest(r.outage.firstAt, now), now
-	r.outage.total, r.outage.failedCount = r.outage.getSpan(), r.outage.failedCount+1
+	r.outage.total, r.outage.failedCount = r.observedTime, r.outage.failedCount+1
 	held.sampleCount, held.failedCounts[classPath] = held.sampleCount+1, held.failedCounts[classPath]+1
 	if r.outage.failedCount >= minConclusiveCount && r.outage.total > r.longestOutage.total {
 		r.longestOutage = r.outage

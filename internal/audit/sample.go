@@ -71,6 +71,8 @@ type Sample struct {
 	latest           wire.Header
 	servedHead       protocol.Sequence
 	firstPublishedAt time.Time
+	// queuedUntil is when a relay that works at the stream's declared rate would have sent everything up to latest.
+	queuedUntil time.Time
 	// runStart is the time from which lost messages are not yet counted.
 	runStart time.Time
 	// isAnchored is true when the last frame arrived inside the window, and isWindowOver once none can.
@@ -143,6 +145,9 @@ func (s *Sample) observeTarget(now time.Time, event subscribercore.LinkEvent) {
 	isSigned := event.Kind == subscribercore.LinkAck || event.Kind == subscribercore.LinkFrame && !s.link.isResumed
 	if isSigned && event.Header.Type != wire.TypeRunEnd && now.Sub(event.Header.GetPublishTime()) > s.getSilenceTimeout() {
 		// A relay that is this far behind would send its whole backlog, so the sample leaves as after a refusal.
+		if event.Header.IsAfter(s.latest) {
+			s.setLatest(now, event.Header)
+		}
 		s.extendOutage(now, subscribercore.FaultDisconnected)
 		if s.outage.fault = subscribercore.FaultLate; fault == subscribercore.FaultStall {
 			s.outage.fault = fault
@@ -174,7 +179,8 @@ func (s *Sample) observeTarget(now time.Time, event subscribercore.LinkEvent) {
 // or a relay could avoid every sample with a fault from which subscribers recover.
 func (s *Sample) startWindow(now time.Time, head wire.Header) {
 	s.handshakeDuration = s.link.handshakeDuration
-	s.windowStart, s.runStart, s.latest, s.servedHead = now, now, head, head.GetHead().Sequence
+	s.windowStart, s.runStart, s.servedHead = now, now, head.GetHead().Sequence
+	s.setLatest(now, head)
 	if !s.window.isBackup {
 		s.windowStart = now.Add(s.window.age)
 	}
@@ -187,8 +193,9 @@ func (s *Sample) observeFrame(now time.Time, header wire.Header, observation sub
 	if observation.Missed.Messages > 0 {
 		s.recordLoss(now, observation.Fault, observation.Missed.Messages)
 	}
-	s.latest, s.statedCount, s.hasInvalidFrame = header, 0, false
-	if observation.Fault == subscribercore.FaultLate || observation.Late.Batches > 0 {
+	s.setLatest(now, header)
+	s.statedCount, s.hasInvalidFrame = 0, false
+	if (observation.Fault == subscribercore.FaultLate || observation.Late.Batches > 0) && now.Sub(s.queuedUntil) > s.timing.Deadline {
 		s.observeLateFrame(now, header)
 		return
 	}
@@ -201,7 +208,7 @@ func (s *Sample) observeFrame(now time.Time, header wire.Header, observation sub
 		s.firstPublishedAt = header.GetPublishTime()
 	}
 	s.servedAt, s.servedHead = now, header.GetHead().Sequence
-	s.delivered.add(cost{messages: float64(observation.Delivered.Messages), frames: float64(observation.Delivered.Batches)}, 1)
+	s.delivered.add(getBatchCost(observation), 1)
 	// The publisher's clock bounds the window too, or frames that queued at a busy auditor would lengthen it.
 	s.isWindowOver = s.isWindowOver || s.window.isBrief || now.Sub(s.windowStart) > s.window.duration || s.delivered.frames > s.window.maxBatches ||
 		header.GetPublishTime().Sub(s.firstPublishedAt) > s.window.duration

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -58,6 +59,7 @@ func (s *Sample) observePairedControl(now time.Time, event subscribercore.LinkEv
 		s.closeLink(now, &p.control)
 	case float64(len(p.arrivals)) > s.window.maxBatches:
 		s.isWindowOver = true
+	case now.Sub(event.Header.GetPublishTime()) > s.timing.Deadline: // The publisher may have sent it late.
 	case head > s.latest.GetHead().Sequence && (len(p.arrivals) == 0 || head > p.arrivals[len(p.arrivals)-1].head):
 		p.arrivals = append(p.arrivals, arrival{head, now})
 	}
@@ -77,4 +79,28 @@ func (s *Sample) observeLateFrame(now time.Time, header wire.Header) {
 	}
 	s.servedHead, s.runStart, s.isAnchored = head, now, false
 	s.endOutage(now)
+}
+
+// setLatest takes a signed frame that the relay shows at now. The relay's backlog from before the sample is unknown, so
+// the queue at the declared rate starts with the first such frame.
+func (s *Sample) setLatest(now time.Time, header wire.Header) {
+	if s.timing.DeclaredRate > 0 && s.latest.RunID == 0 {
+		s.queuedUntil = now
+	} else {
+		s.queuedUntil = s.getQueueEnd(header)
+	}
+	s.latest = header
+}
+
+// getQueueEnd returns the latest time at which a relay that works at the declared rate sends header, or the zero time
+// if the stream declares no rate.
+func (s *Sample) getQueueEnd(header wire.Header) time.Time {
+	if s.timing.DeclaredRate == 0 || s.latest.RunID == 0 {
+		return time.Time{}
+	}
+	start, queueTime := header.GetPublishTime(), countMessagesAfter(s.latest.GetHead().Sequence, header)/float64(s.timing.DeclaredRate)
+	if s.queuedUntil.After(start) {
+		start = s.queuedUntil
+	}
+	return start.Add(scaleDuration(time.Second, min(queueTime, math.MaxInt32)))
 }

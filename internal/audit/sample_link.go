@@ -98,7 +98,7 @@ func (s *Sample) classifyEvent(now time.Time, l *link, event subscribercore.Link
 		}
 	case event.Kind == subscribercore.LinkFrame && s.openedAt.Sub(event.Header.GetPublishTime()) < 2*s.timing.Deadline:
 		// Older batches were not requested. Charging them would let a relay empty the budget with its history.
-		batch := cost{messages: float64(observation.Delivered.Messages + observation.Late.Messages), frames: float64(observation.Delivered.Batches + observation.Late.Batches)}
+		batch := getBatchCost(observation)
 		l.received.add(batch, 1)
 		s.cost.add(batch, 1)
 	case observation.ShouldPing && observation.Fault == subscribercore.FaultNone && s.window.hasNewFeed():
@@ -109,4 +109,9 @@ func (s *Sample) classifyEvent(now time.Time, l *link, event subscribercore.Link
 		s.sendRequest(l, PingLink, subscribercore.Mode{})
 	}
 	return observation
+}
+
+// getBatchCost returns the size of the observation's batch, whether or not it was late.
+func getBatchCost(observation subscribercore.Observation) cost {
+	return cost{messages: float64(observation.Delivered.Messages + observation.Late.Messages), frames: float64(observation.Delivered.Batches + observation.Late.Batches)}
 }

@@ -11,8 +11,9 @@ import (
 
 // outage is a refusal, disconnection, stall, silence or lateness from which the sampled relay has not recovered.
 //
-// It counts only if a control shows a signed frame that the relay still lacks one deadline later. That compares two
-// arrivals on the auditor's clock, so neither the publisher, nor a clock, nor an isolated auditor can cause it.
+// It counts only if a control shows a timely signed frame that the relay still lacks one deadline later, not counting the
+// time that the frame would queue at the declared rate. That compares two arrivals on the auditor's clock, so neither
+// the publisher, nor a clock, nor an isolated auditor can cause it.
 type outage struct {
 	fault subscribercore.Fault
 	// isConjecture is true for a silence that the stream's own may explain.
@@ -111,12 +112,21 @@ func (s *Sample) observeControl(now time.Time, event subscribercore.LinkEvent) {
 	if isHealthy && event.Kind != referenceKind {
 		return
 	}
-	// A control may lie that it is current. An old frame does not show that the publisher still runs, or still has its key.
-	isHealthy = isHealthy && now.Sub(event.Header.GetPublishTime()) < 2*s.getSilenceTimeout()
+	// A control may lie that it is current. A late frame does not show that the publisher keeps up, and an old head not
+	// that it still runs, or still has its key.
+	maxAge := s.timing.Deadline
+	if event.Kind == subscribercore.LinkAck {
+		maxAge = s.getSilenceTimeout()
+	}
+	isHealthy = isHealthy && now.Sub(event.Header.GetPublishTime()) <= maxAge
 	if isHealthy && event.Header.IsAfter(s.latest) && event.Header.Type != wire.TypeRunEnd {
-		o.reference, o.referenceAt, o.confirmAt = event.Header, now, now.Add(s.timing.Deadline)
+		owedAt := now
+		if queueEnd := s.getQueueEnd(event.Header); queueEnd.After(now) && o.fault != subscribercore.FaultDisconnected {
+			owedAt = queueEnd
+		}
+		o.reference, o.referenceAt, o.confirmAt = event.Header, now, owedAt.Add(s.timing.Deadline)
 		if s.link.Link == nil {
-			o.redialAt, o.confirmAt = now.Add(s.timing.Deadline/2), o.confirmAt.Add(o.control.handshakeDuration)
+			o.redialAt, o.confirmAt = owedAt.Add(s.timing.Deadline/2), o.confirmAt.Add(o.control.handshakeDuration)
 		} else if o.fault == subscribercore.FaultSilence && !s.window.isBrief {
 			// Silence costs nothing to wait out. If it ends in a skip, it was a relay fault.
 			o.confirmAt = o.confirmAt.Add(2 * s.getSilenceTimeout())
@@ -129,8 +139,13 @@ func (s *Sample) observeControl(now time.Time, event subscribercore.LinkEvent) {
 
 // countMissing returns the messages up to the control's head that the relay has not accounted for.
 func (s *Sample) countMissing() float64 {
-	head := s.outage.reference.GetHead().Sequence
-	firstOwed := max(s.servedHead+protocol.Sequence(s.statedCount)+1, wire.GetGeneration(head).GetFirstSequence())
+	return countMessagesAfter(s.servedHead+protocol.Sequence(s.statedCount), s.outage.reference)
+}
+
+// countMessagesAfter returns the messages above after, up to the head of header, that belong to the run of that head.
+func countMessagesAfter(after protocol.Sequence, header wire.Header) float64 {
+	head := header.GetHead().Sequence
+	firstOwed := max(after+1, wire.GetGeneration(head).GetFirstSequence())
 	return float64(head + 1 - min(head+1, firstOwed))
 }
 
@@ -152,4 +167,11 @@ func (s *Sample) recordOutage() {
 // getFailureTime returns a time at which a sample with downtime was not served.
 func (s *Sample) getFailureTime() time.Time {
 	return cmp.Or(s.outage.referenceAt, s.pairing.failedAt, s.gap.declaredAt, s.endedAt)
+}
+
+// DiscardDowntime is called on a done sample whose timing the auditor's own host may have caused. Skips still count.
+func (s *Sample) DiscardDowntime() {
+	for measure := range s.loss {
+		s.loss[measure][classDeclared], s.loss[measure][classPath] = 0, 0
+	}
 }

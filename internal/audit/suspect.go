@@ -42,6 +42,8 @@ type suspect struct {
 	pausedUntil time.Time
 	provedUntil time.Time
 	accusedAt   [classCount]time.Time
+	// stalledAt is set while a seat waits for the ledger. It then opens no sample, and its audit does not end.
+	stalledAt time.Time
 
 	// wakeAt is the next opening if opensAtWake is set, and otherwise the next update of the rates.
 	wakeAt      time.Time
@@ -119,7 +121,7 @@ func (s *suspect) hasStream(stream *apiv1.AuditStream) bool {
 func (s *suspect) isCleared(now time.Time, epochLength time.Duration) bool {
 	isIdle := s.samplers[freshSampler].samplesPerS+s.policy.baseRate == 0 && s.countFailed() == 0
 	elapsed := now.Sub(s.suspectedAt)
-	return elapsed > rules.WindowEpochs*epochLength || isIdle && elapsed > s.allowances.periodLength
+	return s.stalledAt.IsZero() && (elapsed > rules.WindowEpochs*epochLength || isIdle && elapsed > s.allowances.periodLength)
 }
 
 func (s *suspect) countFailed() uint32 {
@@ -135,7 +137,7 @@ func (s *suspect) showsOnlyPathFaults() bool {
 func (s *suspect) updateRates(now time.Time, epochLength time.Duration) (sum float64) {
 	for index := range s.samplers {
 		current := &s.samplers[index]
-		if current.samplesPerS = 0; len(s.streams) == 0 || s.budget.refill(now) < s.budget.getShare(current.meanCost) || now.Before(s.pausedUntil) {
+		if current.samplesPerS = 0; len(s.streams) == 0 || s.budget.refill(now) < s.budget.getShare(current.meanCost) || now.Before(s.pausedUntil) || !s.stalledAt.IsZero() {
 			continue
 		}
 		current.samplesPerS = s.focus.getRate(current, s.getRate(now, index, epochLength)*s.rateScale) / max(1, s.budget.capacity.frames) / s.budget.getShare(current.meanCost) / epochLength.Seconds()

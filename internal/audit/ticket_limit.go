@@ -12,8 +12,8 @@ func (o TicketOrder) GetBatchCount() uint32 {
 	return uint32(min(2*o.window.estimateCost().frames, math.MaxUint32))
 }
 
-// EndEarly ends a sample whose last ticket is used up. An outage that is not yet confirmed does not count, because the
-// relay may now stop sending.
+// EndEarly ends a sample whose last ticket is used up, or whose dial has failed on the auditor's own host. An outage that
+// is not yet confirmed does not count, because the relay can no longer end it.
 func (s *Sample) EndEarly(now time.Time) []LinkAction {
 	s.actions = s.actions[:0]
 	return s.completeSample(now)

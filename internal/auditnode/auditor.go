@@ -49,6 +49,7 @@ type auditor struct {
 	tickets     *ticketSource
 	sentinels   sentinelClients
 	forwarder   *reportForwarder
+	delays      delayMonitor
 	// sendProbe is set for a relay.
 	sendProbe ProbeSender
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/streamjury/streamjury/internal/relayclient"
 )
 
-// errUnreachable distinguishes a failed handshake from a failure to read the relay's address.
+// errUnreachable distinguishes a failed handshake from a failure to read the relay's address, or of the auditor's own host.
 var errUnreachable = errors.New("relay is unreachable")
 
 func (a *auditor) attemptHandshake(ctx context.Context, relay protocol.RelayID) error {
@@ -25,11 +25,20 @@ func (a *auditor) attemptHandshake(ctx context.Context, relay protocol.RelayID) 
 	if err != nil {
 		return err
 	}
-	dialContext, cancelDial := context.WithTimeout(ctx, min(max(a.epochLength/40, time.Second), requestTimeout)) // Jurors try every T/40.
+	return a.dialEndpoint(ctx, &apiv1.RelayEndpoint{RelayId: record.GetId(), NodeKey: record.GetNodeKey(), Address: record.GetAddress()})
+}
+
+func (a *auditor) dialEndpoint(ctx context.Context, endpoint *apiv1.RelayEndpoint) error {
+	timeout := min(max(a.epochLength/40, time.Second), requestTimeout) // Jurors try every T/40.
+	dialContext, cancelDial := context.WithTimeout(ctx, timeout)
 	defer cancelDial()
 	a.meter.addMessages(kindSubscription, 2)
-	connection, err := relayclient.Dial(dialContext, a.AuditDial, &apiv1.RelayEndpoint{RelayId: record.GetId(), NodeKey: record.GetNodeKey(), Address: record.GetAddress()})
-	if err != nil {
+	endMeasurement := a.delays.startMeasurement()
+	connection, err := relayclient.Dial(dialContext, a.AuditDial, endpoint)
+	if wasDelayed := endMeasurement() > timeout/delayDivisor; err != nil {
+		if wasDelayed && dialContext.Err() != nil || isLocalDialError(err) {
+			return err
+		}
 		return fmt.Errorf("%w: %w", errUnreachable, err)
 	}
 	connection.Close()
@@ -38,7 +47,7 @@ func (a *auditor) attemptHandshake(ctx context.Context, relay protocol.RelayID) 
 
 func (a *auditor) compareHandshakes(ctx context.Context, attempt audit.AttemptHandshake) audit.HandshakeEnded {
 	err := a.attemptHandshake(ctx, attempt.Relay)
-	ended := audit.HandshakeEnded{Relay: attempt.Relay, IsReachable: err == nil}
+	ended := audit.HandshakeEnded{Relay: attempt.Relay, IsReachable: err == nil, IsInconclusive: err != nil && !errors.Is(err, errUnreachable)}
 	if errors.Is(err, errUnreachable) {
 		ended.IsControlReachable = slices.ContainsFunc(attempt.Controls, func(control protocol.RelayID) bool { return a.attemptHandshake(ctx, control) == nil })
 	}

@@ -2,6 +2,7 @@ package auditnode
 
 import (
 	"context"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/audit"
+	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/view"
@@ -97,10 +99,33 @@ func (r *Relay) followPeers(ctx context.Context, self protocol.RelayID) {
 	})
 }
 
+// followRounds yields the view's snapshots. Once no round has been sealed for a while it tells the juror, and yields
+// nothing until one is.
+func (r *Relay) followRounds(ctx context.Context) iter.Seq[*view.Snapshot] {
+	return func(yield func(*view.Snapshot) bool) {
+		current, sealedAt := r.auditor.View.GetSnapshot(), time.Now()
+		timeout := 2 * (rpc.GetHeartbeatInterval(current.Parameters) + time.Duration(current.Parameters.GetRoundMs())*time.Millisecond)
+		for yield(current) {
+			round := current.Status.GetSealedRound()
+			waitContext, cancel := context.WithDeadline(ctx, sealedAt.Add(timeout))
+			next, err := r.auditor.View.WaitUntil(waitContext, func(snapshot *view.Snapshot) bool { return snapshot != current })
+			if cancel(); err != nil {
+				r.juror.sendEvent(ctx, audit.LedgerStalled{Since: r.auditor.View.Now().Add(-time.Since(sealedAt))})
+				if next, err = r.auditor.View.WaitUntil(ctx, func(snapshot *view.Snapshot) bool { return snapshot.Status.GetSealedRound() != round }); err != nil {
+					return
+				}
+			}
+			if current = next; current.Status.GetSealedRound() != round {
+				sealedAt = time.Now()
+			}
+		}
+	}
+}
+
 // followCases repeats every case with each snapshot, because a ledger outage moves the deadlines.
 func (r *Relay) followCases(ctx context.Context, self protocol.RelayID) {
 	var previous map[protocol.CaseID]*apiv1.Case
-	for snapshot := range r.auditor.View.Follow(ctx) {
+	for snapshot := range r.followRounds(ctx) {
 		for id, known := range previous {
 			if snapshot.Cases[id] == nil { // It is closed, or has a later panel without this relay.
 				ended := known.CloneVT()

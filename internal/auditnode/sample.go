@@ -43,6 +43,12 @@ func (a *auditor) runSample(ctx context.Context, now time.Time, sample *audit.Sa
 	a.meter.samples.Inc()
 	a.meter.runningSamples.Inc()
 	defer a.meter.runningSamples.Dec()
+	endMeasurement := a.delays.startMeasurement()
+	defer func() {
+		if endMeasurement() > time.Duration(sample.Stream.GetDeadlineMs())*time.Millisecond/delayDivisor {
+			sample.DiscardDowntime()
+		}
+	}()
 	run := &sampleRun{
 		auditor: a, sample: sample, credential: held, clock: sampleClock{startTime: now, startedAt: time.Now(), latest: now},
 		verifier: newVerifier(a.Client.NetworkID(), held.route, false),
@@ -52,6 +58,10 @@ func (a *auditor) runSample(ctx context.Context, now time.Time, sample *audit.Sa
 	for run.executeActions(ctx, sample.Tick(now)); !sample.IsDone(); {
 		select {
 		case event := <-run.events:
+			if event.isTarget && isLocalDialError(event.Err) {
+				run.executeActions(ctx, sample.EndEarly(run.clock.advanceTime(sample.GetWakeTime())))
+				continue
+			}
 			run.executeActions(ctx, sample.Step(run.clock.advanceTime(sample.GetWakeTime()), event.link, event.LinkEvent))
 			if event.isTarget && !sample.IsDone() && run.tickets.observeHeader(event.Header) {
 				run.showNextTicket(ctx)

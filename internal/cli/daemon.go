@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -71,12 +72,23 @@ func listenOn(flagName, address string) (net.Listener, error) {
 }
 
 type auditEgressFlags struct {
-	AuditSourceIP string `env:"STREAMJURY_AUDIT_SOURCE_IP" placeholder:"IP" help:"Local address of covert subscriptions; use one that relays cannot link to you."`
+	AuditSourceIP string `env:"STREAMJURY_AUDIT_SOURCE_IP" placeholder:"IP" help:"Local address of covert subscriptions; use one that relays cannot link to you. Relays of the other address family see the default address."`
 	AuditProxy    string `env:"STREAMJURY_AUDIT_PROXY" placeholder:"URL" help:"socks5:// proxy for covert subscriptions."`
 }
 
+// sourceDialer uses the default local address for a destination that has no address in the family of LocalAddr.
+type sourceDialer struct{ *net.Dialer }
+
+func (d sourceDialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	socket, err := d.Dialer.DialContext(ctx, network, address)
+	if _, isAddressError := errors.AsType[*net.AddrError](err); isAddressError && d.LocalAddr != nil {
+		return transport.NewDialer().DialContext(ctx, network, address)
+	}
+	return socket, err
+}
+
 func (f auditEgressFlags) newAuditDial() (transport.DialFunc, error) {
-	dialer := transport.NewDialer()
+	dialer := sourceDialer{transport.NewDialer()}
 	if f.AuditSourceIP != "" {
 		sourceIP := net.ParseIP(f.AuditSourceIP)
 		if sourceIP == nil {

@@ -39,6 +39,14 @@ func TestAuditDialUsesSourceIP(t *testing.T) {
 	require.Equal(t, "127.0.0.9", dialed.LocalAddr().(*net.TCPAddr).IP.String())
 }
 
+func TestAuditDialReachesTheOtherAddressFamily(t *testing.T) {
+	dial, err := auditEgressFlags{AuditSourceIP: "::1"}.newAuditDial()
+	require.NoError(t, err)
+	dialed, err := dial(t.Context(), "tcp", listenOnLoopback(t).Addr().String())
+	require.NoError(t, err)
+	require.NoError(t, dialed.Close())
+}
+
 func TestAuditDialLeavesNameResolutionToProxy(t *testing.T) {
 	listener := listenOnLoopback(t)
 	const expectedRequest = "\x05\x01\x00" + "\x05\x01\x00\x03\x0drelay.invalid\x1c\x20" // RFC 1928: greeting, then CONNECT.

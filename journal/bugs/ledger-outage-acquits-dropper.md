@@ -1,6 +1,6 @@
 # A ledger outage dismisses the case against a dropper, and the honest flagger loses its deposit
 
-Status: open
+Status: fixed
 
 Found by an independent check of the promises.
 
@@ -20,4 +20,11 @@ from the draw on, an honest juror voted `innocent` on 8 samples, and five seats 
 - The ledger counts the period in rounds, but the juror does not. `applyCase` (juror.go) only ever moves `lastVoteAt`
   earlier, and `voteAt` is fixed at the draw, so the juror votes at the original time.
 
-**Script.** [ledger-outage-acquits-dropper.sh](../../test/reproductions/core/ledger-outage-acquits-dropper.sh)
+**Fix.** A sample with only skips waits for the next read of the target. One with downtime is still discarded, because a relay
+that restarts without a ledger may not know its streams. The driver tells the juror when no round has been sealed for a few
+seconds. Its seats then open no sample and cast no vote without a proof, and the next round extends their periods by the
+outage. A seat that still has an unverified loss at its deadline abstains.
+
+**Cost.** A juror that is cut off from the ledger's updates votes only on a proof.
+
+**Test.** `TestLedgerOutageAcquitsNobody` in internal/audit.

@@ -1,6 +1,6 @@
 # An honest relay is ejected for the time in which the ledger was down
 
-Status: open
+Status: fixed
 
 Found by an independent check of the promises.
 
@@ -19,4 +19,9 @@ an attempt, but keeps the open outage, and the next failure sets `outage.total` 
 `assessVote` (internal/ledger/court/downtime.go) compares that with the excuses without subtracting unobserved time, as
 `deductDowntime` does for the pay. By the code, jurors that are paused or cut off from the ledger make the same error.
 
-**Script.** [ledger-outage-joins-relay-outages.sh](../../test/reproductions/core/ledger-outage-joins-relay-outages.sh)
+**Fix.** A juror counts only the intervals between two attempts that both failed at the accused. An attempt without an address,
+one whose controls failed too, and a pause of the juror each leave their interval out of `down_ms`. The ledger is unchanged.
+
+**Cost.** A relay that is down throughout a ledger outage is ejected that much later.
+
+**Test.** `TestUnobservedTimeIsNoDowntime` in internal/audit.
