@@ -1,6 +1,7 @@
 // Package client talks to a streamjury ledger.
 //
-// A Client pins each ledger node's key from the genesis and learns later membership changes. Every call moves
+// A Client pins each ledger node's key from the genesis and learns later membership changes within seconds while it
+// watches or makes calls. An idle one learns none, so call GetNetwork periodically in a long pause. Every call moves
 // among the nodes, with jittered backoff, until one answers or the call's context ends; give it a deadline.
 // Queries are linearizable, and a transaction is applied at most once however often it is resent. A Client
 // takes no answer from a node that lacks what it has already seen, unless an administrator has restored the ledger.
@@ -84,7 +85,7 @@ func New(config Config) (*Client, error) {
 	client := &Client{config: config, networkID: genesis.GetNetworkID(config.Genesis)}
 	client.daemonCalls = daemoncalls.New(config.Genesis.Parameters, client.callWithin)
 	client.lifetime, client.cancel = context.WithCancel(context.Background())
-	client.nodes = newNodePool(config.Dial, certificates, newSeenHistory(cmp.Or(config.Logger, slog.Default())))
+	client.nodes = newNodePool(client.lifetime, config.Dial, certificates, newSeenHistory(cmp.Or(config.Logger, slog.Default())))
 	if err := client.SetMembers(config.Members); err != nil {
 		client.cancel()
 		return nil, err
@@ -101,10 +102,7 @@ func (c *Client) CloneWithKey(key PrivateKey) (*Client, error) {
 }
 
 // Close ends every call and connection.
-func (c *Client) Close() {
-	c.cancel()
-	c.nodes.close()
-}
+func (c *Client) Close() { c.cancel() }
 
 // NetworkID returns the hash of the genesis.
 func (c *Client) NetworkID() NetworkID { return c.networkID }

@@ -35,6 +35,8 @@ type nodeConnection struct {
 // nodePool holds the known ledger nodes in this client's own random order, so that the clients of a failed node
 // spread over all the others.
 type nodePool struct {
+	// lifetime closes every connection when it ends, also one with running calls or to a removed member.
+	lifetime     context.Context
 	dial         transport.DialFunc
 	certificates []tls.Certificate
 	history      *seenHistory
@@ -45,16 +47,36 @@ type nodePool struct {
 	// refreshAt is when the member list is next requested.
 	refreshAt     time.Time
 	failoverCount int
+	// watchCount counts the established calls of Watch, whose updates make those requests needless.
+	watchCount int
 }
 
-func newNodePool(dial transport.DialFunc, certificates []tls.Certificate, history *seenHistory) *nodePool {
-	return &nodePool{dial: transport.ResolveDial(dial), certificates: certificates, history: history, refreshAt: time.Now().Add(memberRefreshInterval)}
+func newNodePool(lifetime context.Context, dial transport.DialFunc, certificates []tls.Certificate, history *seenHistory) *nodePool {
+	return &nodePool{
+		lifetime: lifetime, dial: transport.ResolveDial(dial), certificates: certificates, history: history, refreshAt: time.Now().Add(memberRefreshInterval),
+	}
 }
 
 func (p *nodePool) dialWithTimeout(ctx context.Context, network, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	return p.dial(ctx, network, address)
+	defer context.AfterFunc(p.lifetime, cancel)()
+	socket, err := p.dial(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return pooledSocket{socket, context.AfterFunc(p.lifetime, func() { _ = socket.Close() })}, nil
+}
+
+type pooledSocket struct {
+	net.Conn
+	leavePool func() bool
+}
+
+// Close implements net.Conn.
+func (s pooledSocket) Close() error {
+	s.leavePool()
+	return s.Conn.Close()
 }
 
 func (p *nodePool) newConnection(member *apiv1.LedgerMember) (*nodeConnection, error) {
@@ -166,10 +188,12 @@ func (p *nodePool) failOver(failed *nodeConnection) {
 	}
 	p.nodes = append(p.nodes[1:], failed)
 	p.failoverCount++
-	// A failed node may have been removed from the ledger.
-	if soon := time.Now().Add(memberRefreshAfterFailure); soon.Before(p.refreshAt) {
-		p.refreshAt = soon
-	}
+}
+
+func (p *nodePool) countWatch(change int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.watchCount += change
 }
 
 // claimRefresh reports whether the caller should request the member list now.
@@ -177,17 +201,9 @@ func (p *nodePool) claimRefresh() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
-	if now.Before(p.refreshAt) {
+	if p.watchCount > 0 || now.Before(p.refreshAt) {
 		return false
 	}
 	p.refreshAt = now.Add(memberRefreshInterval)
 	return true
-}
-
-func (p *nodePool) close() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, node := range p.nodes {
-		node.httpClient.CloseIdleConnections()
-	}
 }

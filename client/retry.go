@@ -21,8 +21,8 @@ const (
 	// maxTimeoutDoublings lets the attempt timeout grow to 4 times its configured value.
 	maxTimeoutDoublings = 2
 
-	memberRefreshInterval     = 10 * time.Minute
-	memberRefreshAfterFailure = 5 * time.Second
+	// memberRefreshInterval is far below the time that it takes to replace every member that a client knows.
+	memberRefreshInterval = 5 * time.Second
 )
 
 // attempt is one try of a call on one node.

@@ -24,6 +24,12 @@ func (c *Client) Watch(ctx context.Context, request *apiv1.WatchRequest, handle 
 	request = request.CloneVT()
 	return c.retry(ctx, func(current *attempt) error {
 		var update *apiv1.WatchUpdate
+		isEstablished := false
+		defer func() {
+			if isEstablished {
+				c.nodes.countWatch(-1)
+			}
+		}()
 		return receiveStream(ctx, c, current, c.getWatchTimeout(), service.Watch, request, func(part *apiv1.WatchUpdate) error {
 			if update == nil {
 				update = part
@@ -40,6 +46,10 @@ func (c *Client) Watch(ctx context.Context, request *apiv1.WatchRequest, handle 
 				if err := c.SetMembers(complete.Members); err != nil {
 					return err
 				}
+			}
+			if !isEstablished {
+				isEstablished = true
+				c.nodes.countWatch(1)
 			}
 			return handle(complete)
 		})
@@ -59,6 +69,7 @@ func (c *Client) WatchEvents(ctx context.Context, request *apiv1.WatchEventsRequ
 			if isRestored() {
 				return ErrHistoryChanged
 			}
+			c.refreshMembersWhenDue()
 			firstSequence := response.NextSequence - uint64(len(response.Events))
 			for index, event := range response.Events {
 				if err := handle(firstSequence+uint64(index), event); err != nil {

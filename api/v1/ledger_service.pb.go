@@ -3609,11 +3609,12 @@ type WatchUpdate struct {
 	ReplacesAll bool           `protobuf:"varint,3,opt,name=replaces_all,json=replacesAll,proto3" json:"replaces_all,omitempty"`
 	Status      *NetworkStatus `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
 	// All members, or none when they are unchanged.
-	Members          []*LedgerMember `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
-	Relay            *Relay          `protobuf:"bytes,6,opt,name=relay,proto3" json:"relay,omitempty"`
-	Sponsors         []*Sponsor      `protobuf:"bytes,7,rep,name=sponsors,proto3" json:"sponsors,omitempty"`
-	Routes           []*StreamRoute  `protobuf:"bytes,8,rep,name=routes,proto3" json:"routes,omitempty"`
-	RemovedStreamIds []uint32        `protobuf:"varint,9,rep,packed,name=removed_stream_ids,json=removedStreamIds,proto3" json:"removed_stream_ids,omitempty"`
+	Members  []*LedgerMember `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
+	Relay    *Relay          `protobuf:"bytes,6,opt,name=relay,proto3" json:"relay,omitempty"`
+	Sponsors []*Sponsor      `protobuf:"bytes,7,rep,name=sponsors,proto3" json:"sponsors,omitempty"`
+	// Only a sponsor filter's routes have issuer_addresses. The sponsor's record has that list for every filter.
+	Routes           []*StreamRoute `protobuf:"bytes,8,rep,name=routes,proto3" json:"routes,omitempty"`
+	RemovedStreamIds []uint32       `protobuf:"varint,9,rep,packed,name=removed_stream_ids,json=removedStreamIds,proto3" json:"removed_stream_ids,omitempty"`
 	// A case that closes is sent a last time, with its verdict.
 	Cases          []*Case  `protobuf:"bytes,10,rep,name=cases,proto3" json:"cases,omitempty"`
 	RemovedCaseIds []uint64 `protobuf:"varint,11,rep,packed,name=removed_case_ids,json=removedCaseIds,proto3" json:"removed_case_ids,omitempty"`

@@ -10,12 +10,14 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/retry"
 	"github.com/streamjury/streamjury/internal/transport"
 )
 
@@ -26,6 +28,9 @@ const (
 	maxPageBurst      = 100
 	// defaultQueryTimeout outlasts a leader election and the client's failover to another node.
 	defaultQueryTimeout = 8 * time.Second
+
+	// memberRefreshInterval is far below the time that it takes to replace every ledger member.
+	memberRefreshInterval = 5 * time.Second
 
 	// refreshHeader marks the requests of static/refresh.js.
 	refreshHeader = "X-Refresh"
@@ -51,7 +56,19 @@ func Run(ctx context.Context, config Config) error {
 		return errors.New("dashboard configuration needs a Client and a Listener")
 	}
 	server := transport.HTTPServer{Handler: NewHandler(config), MaxConnections: maxConnections, Logger: cmp.Or(config.Logger, slog.Default())}
+	var follower sync.WaitGroup
+	defer follower.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	follower.Go(func() { followMembers(ctx, config.Client) })
 	return server.Serve(ctx, config.Listener)
+}
+
+// followMembers keeps the client's ledger members current while nobody requests a page.
+func followMembers(ctx context.Context, ledger *client.Client) {
+	for retry.Sleep(ctx, memberRefreshInterval) == nil {
+		_, _ = ledger.GetNetwork(ctx) // It retries until ctx ends, and the next page shows a lasting failure.
+	}
 }
 
 type server struct {

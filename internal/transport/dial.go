@@ -24,7 +24,7 @@ func NewDialer() *net.Dialer {
 // ResolveDial returns dial, or the default when dial is nil, with UseDirectCalls applied to its connections.
 func ResolveDial(dial DialFunc) DialFunc {
 	if dial == nil {
-		dial = OverlapDials(NewDialer().DialContext)
+		dial = DialAllAddresses(OverlapDials(NewDialer().DialContext))
 	}
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		socket, err := dial(ctx, network, address)

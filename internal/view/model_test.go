@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -101,7 +102,9 @@ func findDifference(ledger *state.State, filter *apiv1.WatchFilter, snapshot *Sn
 		if slices.Equal(route.PublisherKey, filter.GetPublisherKey()) ||
 			slices.Equal(sponsor.Key, filter.GetSponsorKey()) || slices.Equal(route.ServiceKey, filter.GetSponsorKey()) ||
 			relay != nil && slices.Contains(ledger.GetStream(id).RelayIds, relay.Id) {
-			routes[id] = route
+			if routes[id] = route; filter.GetSponsorKey() == nil {
+				route.IssuerAddresses = nil
+			}
 			if !sponsor.EqualVT(snapshot.Sponsors[protocol.SponsorID(sponsor.Id)]) {
 				return fmt.Sprintf("sponsors are %v, expected %v", snapshot.Sponsors, sponsor)
 			}
@@ -120,6 +123,53 @@ func findDifference(ledger *state.State, filter *apiv1.WatchFilter, snapshot *Sn
 		return fmt.Sprintf("cases are %v, expected %v", snapshot.Cases, cases)
 	}
 	return ""
+}
+
+func TestViewsLearnThatTheirSponsorIsRestricted(t *testing.T) {
+	n := newWatchedNetwork(t)
+	n.JoinRelays(3, 1_000_000)
+	n.CreateStreams(statetest.NewOrder("quotes", 3, 100, 10_000))
+	n.AdvanceRound()
+	relay, publisher := NewRelayFilter(statetest.DeriveNodeKey(1).Public()), NewPublisherFilter(statetest.Publisher.Public())
+	connected, resumed := []*follower{n.follow(t, relay), n.follow(t, publisher)}, n.follow(t, relay)
+	resumed.disconnect()
+	n.MustSubmit(statetest.Admin, &apiv1.AdmitSponsor{SponsorKey: statetest.Sponsor.Public().Bytes(), Name: n.GetSponsor(1).Name, Restricted: true})
+	resumed.connect(t, n)
+	for _, f := range append(connected, resumed) {
+		f.receiveIfWoken(t)
+		require.True(t, f.snapshot.Sponsors[1].GetRestricted())
+	}
+}
+
+func TestLargestIssuerListBoundsEachPartAndReachesARelayOnce(t *testing.T) {
+	const streamCount, listBytes = 20, 1000 * 260
+	n := newWatchedNetwork(t)
+	n.JoinRelays(3, 1_000_000)
+	for index := range streamCount {
+		n.CreateStreams(statetest.NewOrder(fmt.Sprint("stream ", index), 3, 100, 10_000))
+	}
+	n.AdvanceRound()
+	services := n.GetSponsor(1).Services
+	services.IssuerAddresses = nil
+	for index := range 1000 {
+		services.IssuerAddresses = append(services.IssuerAddresses, fmt.Sprintf("%s:%d", strings.Repeat("a", 254), 10_000+index))
+	}
+	n.MustSubmit(statetest.Sponsor, services)
+	measureUpdate := func(filter *apiv1.WatchFilter) (totalBytes int) {
+		watcher, err := n.hub.Open(&apiv1.WatchRequest{Filter: filter})
+		require.NoError(t, err)
+		routeCount := 0
+		require.NoError(t, watcher.SendUpdate(func(part *apiv1.WatchUpdate) error {
+			require.Less(t, part.SizeVT(), 2<<20)
+			routeCount, totalBytes = routeCount+len(part.Routes), totalBytes+part.SizeVT()
+			return nil
+		}))
+		require.Equal(t, streamCount, routeCount)
+		return totalBytes
+	}
+	require.Greater(t, measureUpdate(NewSponsorFilter(statetest.Sponsor.Public())), streamCount*listBytes)
+	require.Less(t, measureUpdate(NewRelayFilter(statetest.DeriveNodeKey(1).Public())), 2*listBytes)
+	require.Less(t, measureUpdate(NewPublisherFilter(statetest.Publisher.Public())), 2*listBytes)
 }
 
 func TestViewsEqualTheLedgerThroughChangesAndReconnections(t *testing.T) {

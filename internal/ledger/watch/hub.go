@@ -85,6 +85,9 @@ func (h *Hub) Record(version uint64, changes *state.Changes, events []*apiv1.Eve
 	}
 	for _, id := range changes.Sponsors {
 		h.sponsorVersions.set(id, version)
+		for _, stream := range h.state.GetStreamIDsOfSponsor(id) { // A sponsor's record is sent with its routes.
+			h.streamVersions.set(stream, version)
+		}
 	}
 	for _, id := range changes.Cases {
 		for _, relayID := range h.cases.update(id, h.state.GetCourt().GetCase(id), version) {

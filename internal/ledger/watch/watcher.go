@@ -9,8 +9,12 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// maxRoutesPerPart bounds one message to about 500 KB, and one hold of the state's lock to about a millisecond.
-const maxRoutesPerPart = 256
+const (
+	// maxRoutesPerPart bounds one hold of the state's lock to about a millisecond.
+	maxRoutesPerPart = 256
+	// maxPartBytes is the size of routes and sponsors at which a part ends. One of each can have 800 KB more.
+	maxPartBytes = 512 << 10
+)
 
 // Watcher produces the updates of one filter. One goroutine uses it.
 type Watcher struct {
@@ -74,8 +78,7 @@ func (w *Watcher) SendUpdate(send func(*apiv1.WatchUpdate) error) error {
 	part, pendingStreamIDs := w.beginUpdate()
 	for {
 		// A route in a later part may be newer than the update's version. The next update then sends it again.
-		count := min(len(pendingStreamIDs), maxRoutesPerPart)
-		w.addRoutes(part, pendingStreamIDs[:count])
+		count := w.addRoutes(part, pendingStreamIDs[:min(len(pendingStreamIDs), maxRoutesPerPart)])
 		w.hub.stateLock.Unlock()
 
 		pendingStreamIDs = pendingStreamIDs[count:]
@@ -178,25 +181,37 @@ func (w *Watcher) addRemovals(update *apiv1.WatchUpdate, current *selection) {
 	}
 }
 
-func (w *Watcher) addRoutes(update *apiv1.WatchUpdate, streamIDs []protocol.StreamID) {
-	for _, id := range streamIDs {
+// addRoutes returns the number of streamIDs that it has added, which is at least 1 unless there is none.
+func (w *Watcher) addRoutes(update *apiv1.WatchUpdate, streamIDs []protocol.StreamID) int {
+	size := 0
+	for index, id := range streamIDs {
+		if size >= maxPartBytes {
+			return index
+		}
 		route := w.hub.state.GetStreamRoute(id)
 		if route == nil { // The stream is closed.
 			update.RemovedStreamIds = append(update.RemovedStreamIds, uint32(id))
 			continue
 		}
+		if w.filter.GetSponsorKey() == nil {
+			// The sponsor's record has the list. A copy in each route would let any sponsor exhaust a relay's memory.
+			route.IssuerAddresses = nil
+		}
 		update.Routes = append(update.Routes, route)
-		w.addSponsor(update, protocol.SponsorID(route.SponsorId))
+		size += route.SizeVT() + w.addSponsor(update, protocol.SponsorID(route.SponsorId))
 	}
+	return len(streamIDs)
 }
 
-// addSponsor adds the sponsor unless the caller holds its current record. A change of a sponsor's services changes
-// all of its routes, so every watcher that needs the new record comes here.
-func (w *Watcher) addSponsor(update *apiv1.WatchUpdate, id protocol.SponsorID) {
+// addSponsor adds the sponsor unless the caller holds its current record, and returns the added bytes. The hub stamps
+// all streams of a changed sponsor, so every watcher that needs the new record comes here.
+func (w *Watcher) addSponsor(update *apiv1.WatchUpdate, id protocol.SponsorID) (size int) {
 	if version := max(w.hub.sponsorVersions.get(id), w.hub.resetVersion); id != 0 && version > w.sentSponsors[id] {
-		update.Sponsors = append(update.Sponsors, w.hub.state.GetSponsor(id))
+		sponsor := w.hub.state.GetSponsor(id)
+		update.Sponsors, size = append(update.Sponsors, sponsor), sponsor.SizeVT()
 		w.sentSponsors[id] = version
 	}
+	return size
 }
 
 // subtract returns the elements of the ascending list minuend that the ascending list subtrahend lacks.
