@@ -177,6 +177,15 @@ class Network:
         url = self.run_command("stream", "url", name, "--sponsor-key", "sponsor.key")
         self.start_process(f"subscribers-{name}", "subscribe", "-url", url, "-count", count, "-limit", withholding_limit, binary=self.tool)
 
+    def block_relay_port(self, relay_id: int) -> None:
+        """Resets every connection to the relay. Its own connections, and so its keepalives, still pass. Needs nft."""
+        host, port = self.get_address(f"relay{relay_id}", 7200).split(":")
+        rule = f"ip daddr {host} tcp dport {port} reject with tcp reset"
+        subprocess.run(["nft", f"table ip partition {{ chain input {{ type filter hook input priority 0; {rule}; }}; }}"], check=True)
+
+    def unblock_relay_port(self) -> None:
+        subprocess.run(["nft", "delete table ip partition"], check=True)
+
     def get_relay(self, relay_id: int) -> dict[str, Any]:
         return self.query_json("relay", "show", "--relay-id", relay_id)
 

@@ -1,0 +1,16 @@
+# Jurors earn nothing until somebody has forfeited money
+
+Status: open
+
+Found by an independent check of the promises.
+
+**Promise.** Each seat that votes in time earns 2. The only stated exception is the case of a false flag, which pays from its own forfeits.
+
+**How it showed.** A relay was down until the ledger drew a jury, which reached and acquitted it. Twelve seats voted in time and
+earned 0, in two of two runs. After two dismissed flags had forfeited their deposits, the same jury earned 24.
+
+**Cause.** `payJurors` (internal/ledger/court/money.go) pays `min(seat_fee, funds / seats)` from the treasury, and records no debt.
+The treasury starts empty, and only forfeits fill it, so a network with crashes but no offenders never pays a juror. Stating that
+limit in docs/court.md may be enough.
+
+**Script.** [jurors-unpaid-with-empty-treasury.sh](../../test/reproductions/core/jurors-unpaid-with-empty-treasury.sh)
