@@ -1,7 +1,7 @@
 export CGO_ENABLED ?= 0
 
 .PHONY: build dist demo test test-browser fuzz lint generate bench-peers bench-failover \
-	ledger-seeds ledger-mutations trials scenarios robustness robustness-mutations
+	ledger-seeds ledger-mutations trials scenarios known-bugs robustness robustness-mutations
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -80,6 +80,10 @@ trials: build
 # Real processes, one line for each scenario; see docs/simulator.md. SCENARIOS selects files.
 scenarios: build
 	@scenarios/run-all $(SCENARIOS)
+
+# Runs the scripts of open bugs as expected failures. Needs root, iproute2, nftables, jq and python3. BUGS selects scripts.
+known-bugs: build
+	@test/reproductions/run $(BUGS)
 
 # Real processes under faults; see docs/robustness.md. ROBUSTNESS_FLAGS passes options, such as --seed 7 --faults 400.
 robustness: build out/first-release/streamjury
