@@ -820,9 +820,11 @@ func (x *AuditTicketBatch) GetTickets() []*Ticket {
 }
 
 type ForwardClaimsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Claims        []*AccountClaim        `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Epoch  uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Claims []*AccountClaim        `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`
+	// Unique in the epoch, or 0. The issuer ignores a request with the batch_id of an earlier one.
+	BatchId       uint64 `protobuf:"varint,3,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -869,6 +871,13 @@ func (x *ForwardClaimsRequest) GetClaims() []*AccountClaim {
 		return x.Claims
 	}
 	return nil
+}
+
+func (x *ForwardClaimsRequest) GetBatchId() uint64 {
+	if x != nil {
+		return x.BatchId
+	}
+	return 0
 }
 
 type ForwardClaimsResponse struct {
@@ -1162,10 +1171,11 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\abatches\x18\x01 \x03(\v2\x1f.streamjury.v1.AuditTicketBatchR\abatches\"u\n" +
 	"\x10AuditTicketBatch\x120\n" +
 	"\x05route\x18\x01 \x01(\v2\x1a.streamjury.v1.StreamRouteR\x05route\x12/\n" +
-	"\atickets\x18\x02 \x03(\v2\x15.streamjury.v1.TicketR\atickets\"a\n" +
+	"\atickets\x18\x02 \x03(\v2\x15.streamjury.v1.TicketR\atickets\"|\n" +
 	"\x14ForwardClaimsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x123\n" +
-	"\x06claims\x18\x02 \x03(\v2\x1b.streamjury.v1.AccountClaimR\x06claims\"\x17\n" +
+	"\x06claims\x18\x02 \x03(\v2\x1b.streamjury.v1.AccountClaimR\x06claims\x12\x19\n" +
+	"\bbatch_id\x18\x03 \x01(\x04R\abatchId\"\x17\n" +
 	"\x15ForwardClaimsResponse\"]\n" +
 	"\x1bRestorePayloadSecretRequest\x12\x1f\n" +
 	"\vservice_key\x18\x01 \x01(\fR\n" +

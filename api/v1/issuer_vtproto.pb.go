@@ -340,6 +340,7 @@ func (m *ForwardClaimsRequest) CloneVT() *ForwardClaimsRequest {
 	}
 	r := new(ForwardClaimsRequest)
 	r.Epoch = m.Epoch
+	r.BatchId = m.BatchId
 	if rhs := m.Claims; rhs != nil {
 		tmpContainer := make([]*AccountClaim, len(rhs))
 		for k, v := range rhs {
@@ -895,6 +896,9 @@ func (this *ForwardClaimsRequest) EqualVT(that *ForwardClaimsRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.BatchId != that.BatchId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1759,6 +1763,11 @@ func (m *ForwardClaimsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BatchId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BatchId))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Claims) > 0 {
 		for iNdEx := len(m.Claims) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Claims[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2273,6 +2282,9 @@ func (m *ForwardClaimsRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.BatchId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BatchId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4135,6 +4147,25 @@ func (m *ForwardClaimsRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BatchId", wireType)
+			}
+			m.BatchId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BatchId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

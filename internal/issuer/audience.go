@@ -26,6 +26,9 @@ type lease struct {
 	withholdingLimit          float64
 	expiresAt                 protocol.Timestamp
 	isReleased, usesWebSocket bool
+	// primary is the primary relay of the latest grant, and of every grant from primarySince on.
+	primary      protocol.RelayID
+	primarySince protocol.Timestamp
 	// accessDuration is the lifetime of the holder's longest ticket.
 	accessDuration time.Duration
 	// billedWeight is the lease's weight in withholding. It is 0 until weighBilledLeases has counted the lease against its
@@ -42,6 +45,14 @@ type claimedTime struct {
 	epoch        protocol.Epoch
 	durationMs   int64
 	receiptCount uint8
+}
+
+// getAssignmentEnd returns the latest time, up to now, at which the holder's grant can have named relay as its primary.
+func (l *lease) getAssignmentEnd(relay protocol.RelayID, now protocol.Timestamp) protocol.Timestamp {
+	if relay == l.primary {
+		return now
+	}
+	return l.primarySince
 }
 
 func (l *lease) isBilled() bool { return l.withholdingLimit > 0 }

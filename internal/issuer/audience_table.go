@@ -112,6 +112,10 @@ func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
 	} else if err := t.assignSlotLocked(a, request, renewed); err != nil {
 		return leaseTerms{}, err
 	}
+	renewed.primary, renewed.primarySince = protocol.RelayID(ticket.GetPrimaryRelay(request.route, renewed.slot).GetRelayId()), request.now
+	if held != nil && held.primary == renewed.primary {
+		renewed.primarySince = held.primarySince
+	}
 	if held != nil {
 		renewed.claims, renewed.billedWeight, renewed.receiptRightProbability = held.claims, held.billedWeight, held.receiptRightProbability
 	}

@@ -54,7 +54,7 @@ type Config struct {
 	Access     Access
 	// SecretStore, when set, keeps retained messages readable after a replacement of ServiceKey.
 	SecretStore *secretstore.Store
-	// ClaimFile, when set, keeps the claims that are not yet submitted from one Run to the next.
+	// ClaimFile, when set, and the receipt logs in its directory keep what is not yet submitted across a crash.
 	ClaimFile string
 
 	// TicketLifetime bounds the access that a token gives without a renewal.
@@ -106,27 +106,23 @@ func New(config Config) (*Issuer, error) {
 			Name: "streamjury_issuer_tickets_total", Help: "Tickets by outcome: issued, audit or refused.",
 		}, []string{"outcome"}),
 	}
+	if config.ClaimFile != "" {
+		issuer.receipts.setFiles(newClaimFiles(config.ClaimFile, config.Logger))
+	}
 	issuer.routes.Store(&routeTable{streamsByName: map[string]protocol.StreamID{}})
 	return issuer, nil
 }
 
 // Run expires tickets, reports audiences and submits withheld pay until ctx ends.
 func (i *Issuer) Run(ctx context.Context) {
-	if path := i.config.ClaimFile; path != "" {
-		if err := i.receipts.loadClaims(path); err != nil {
-			i.config.Logger.Warn("the receipts from before the restart withhold no pay", "error", err)
-		}
-		defer func() {
-			if err := i.receipts.saveClaims(path); err != nil {
-				i.config.Logger.Warn("the pending receipts withhold no pay", "error", err)
-			}
-		}()
-	}
+	defer i.receipts.saveClaims()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	ticks := make(chan struct{}, 1)
-	defer close(ticks)
-	tasks.Go(func() { i.submitClaims(ctx, ticks) })
+	submissionTicks, deliveryTicks := make(chan struct{}, 1), make(chan struct{}, 1)
+	defer close(submissionTicks)
+	defer close(deliveryTicks)
+	tasks.Go(func() { i.submitClaims(ctx, submissionTicks) })
+	tasks.Go(func() { i.deliverClaims(ctx, deliveryTicks) })
 	tasks.Go(func() { i.reportAudiences(ctx) })
 	tasks.Go(func() { i.auditors.followRelays(ctx) })
 	if keys := i.config.Access.TokenKeys; keys != nil {
@@ -135,14 +131,19 @@ func (i *Issuer) Run(ctx context.Context) {
 	if store := i.config.SecretStore; store != nil {
 		tasks.Go(func() { store.Run(ctx, i.config.View, wire.GetRetentionTime(i.epochLength), i.config.Logger) })
 	}
+	if err := i.receipts.loadClaims(); err != nil {
+		i.config.Logger.Warn("some receipts from before the restart withhold no pay", "error", err)
+	}
 	for range traffic.IterateTicks(ctx, i.epochLength) {
 		routes, now := i.getRoutes(), i.getTime()
 		i.audiences.refreshLoads(routes.Routes, routes.isHome, now)
 		i.auditTickets.removeExpired(now)
-		i.advanceWithholding(ctx, &tasks, routes, now)
-		select {
-		case ticks <- struct{}{}:
-		default:
+		i.advanceWithholding(routes, now)
+		for _, ticks := range []chan struct{}{submissionTicks, deliveryTicks} {
+			select {
+			case ticks <- struct{}{}:
+			default:
+			}
 		}
 	}
 }

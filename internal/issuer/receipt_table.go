@@ -2,34 +2,59 @@ package issuer
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/rules"
 	"github.com/streamjury/streamjury/internal/ticket"
+	"github.com/streamjury/streamjury/internal/traffic"
 	"github.com/streamjury/streamjury/internal/withholding"
 )
+
+// forwardingTicks is how long after weighing an epoch an issuer waits for the other issuers' claims.
+const forwardingTicks = traffic.TicksPerEpoch / 4
+
+// errLoading answers the receipts and claims that arrive before loadClaims has ended.
+var errLoading = errors.New("the issuer is loading its receipts")
 
 // receiptTable holds an issuer's share of both stages of package withholding: the receipts of its home streams, and
 // the claims of its home accounts. It is safe for concurrent use, and reads no clock.
 type receiptTable struct {
-	maxClaims int
+	parameters *apiv1.Parameters
+	maxClaims  int
+	// files is nil when nothing outlasts the process.
+	files *claimFiles
 
-	mutex    sync.Mutex
-	receipts *withholding.Table
+	mutex     sync.Mutex
+	isLoading bool
+	// isUnsaved is true while the claim file lacks a change.
+	isUnsaved bool
+	receiptState
+}
+
+// receiptState is what a receiptTable knows of the epochs after one launch.
+type receiptState struct {
+	launchTime protocol.Timestamp
+	receipts   *withholding.Table
 	// routes holds each version of a home stream's route that a tick of the epoch showed.
 	routes map[streamEpoch][]*apiv1.StreamRoute
-	claims map[protocol.Epoch][]*apiv1.AccountClaim
-	// loadedClaims were weighed before a restart.
-	loadedClaims map[protocol.Epoch][]*apiv1.AccountClaim
+	// loadedReceipts were accepted before a restart, which their senders' new leases do not show.
+	loadedReceipts map[receiptID]bool
+	// weighedClaims are due to their accounts' issuers once their epoch is weighed, and claims wait for their accounts' limits.
+	weighedClaims, claims map[protocol.Epoch][]*apiv1.AccountClaim
+	acceptedBatches       map[forwardedBatch]bool
 	// batches wait for the ledger, oldest first.
 	batches []*apiv1.WithholdPay
 	// Each stage has closed the epochs up to these.
-	weighedEpoch, limitedEpoch protocol.Epoch
+	sealedEpoch, weighedEpoch, limitedEpoch protocol.Epoch
+	// recentWeighedEpochs holds weighedEpoch after each of the last forwardingTicks ticks.
+	recentWeighedEpochs []protocol.Epoch
 }
 
 type streamEpoch struct {
@@ -37,22 +62,56 @@ type streamEpoch struct {
 	epoch  protocol.Epoch
 }
 
+type forwardedBatch struct {
+	epoch protocol.Epoch
+	id    uint64
+}
+
+type receiptID struct {
+	subscriber identity.PublicKey
+	relay      protocol.RelayID
+	streamEpoch
+}
+
+func getReceiptID(receipt *apiv1.WithholdingReceipt) receiptID {
+	subscriber, _ := identity.NewPublicKey(receipt.GetTicket().GetSubscriberKey()) // The receipt is verified.
+	return receiptID{subscriber, protocol.RelayID(receipt.GetRelayId()), streamEpoch{protocol.StreamID(receipt.GetTicket().GetStreamId()), protocol.Epoch(receipt.GetEpoch())}}
+}
+
 func newReceiptTable(parameters *apiv1.Parameters, maxClaims int) *receiptTable {
-	return &receiptTable{
-		maxClaims: maxClaims, receipts: withholding.NewTable(parameters),
-		routes: map[streamEpoch][]*apiv1.StreamRoute{}, claims: map[protocol.Epoch][]*apiv1.AccountClaim{},
+	return &receiptTable{parameters: parameters, maxClaims: maxClaims, receiptState: newReceiptState(parameters)}
+}
+
+func newReceiptState(parameters *apiv1.Parameters) receiptState {
+	return receiptState{
+		receipts: withholding.NewTable(parameters), routes: map[streamEpoch][]*apiv1.StreamRoute{}, loadedReceipts: map[receiptID]bool{},
+		weighedClaims: map[protocol.Epoch][]*apiv1.AccountClaim{}, claims: map[protocol.Epoch][]*apiv1.AccountClaim{}, acceptedBatches: map[forwardedBatch]bool{},
 	}
 }
 
 func (t *receiptTable) recordTick(epoch protocol.Epoch, tick withholding.Tick, routes map[protocol.StreamID]*apiv1.StreamRoute, loads []withholding.StreamLoad) {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	if launchTime := protocol.Timestamp(tick.Status.GetLaunchTimeMs()); launchTime != t.launchTime {
+		if t.launchTime != 0 { // Another network, or a restore to before the launch, numbers its epochs anew.
+			t.receiptState = newReceiptState(t.parameters)
+			t.files.removeLogs(maxEpoch)
+		}
+		t.launchTime, t.isUnsaved = launchTime, true
+	}
 	t.receipts.RecordTick(tick, slices.Values(loads))
 	for _, load := range loads {
 		if key := (streamEpoch{load.Stream, epoch}); load.IsHome && !slices.Contains(t.routes[key], routes[load.Stream]) {
 			t.routes[key] = append(t.routes[key], routes[load.Stream])
 		}
 	}
+	t.mutex.Unlock()
+	if epoch > 0 && slices.ContainsFunc(loads, hasBilledSubscriber) {
+		t.files.appendEntry(epoch, logEntry{Tick: newLoggedTick(tick, loads)})
+	}
+}
+
+func hasBilledSubscriber(load withholding.StreamLoad) bool {
+	return slices.ContainsFunc(load.Positions, func(position withholding.PositionLoad) bool { return position.BilledCount > 0 })
 }
 
 func (t *receiptTable) checkCapacityLocked(addedCount int) error {
@@ -66,65 +125,151 @@ func (t *receiptTable) checkCapacityLocked(addedCount int) error {
 	return nil
 }
 
-// addReceipt takes a verified receipt of holder, and the current route of its stream.
-func (t *receiptTable) addReceipt(receipt *apiv1.WithholdingReceipt, holder lease, current *apiv1.StreamRoute) error {
+func (t *receiptTable) checkLoaded() error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	key := streamEpoch{protocol.StreamID(current.GetStreamId()), protocol.Epoch(receipt.GetEpoch())}
-	namesPrimary := func(route *apiv1.StreamRoute) bool {
-		return receipt.GetRelayId() != 0 && ticket.GetPrimaryRelay(route, holder.slot).GetRelayId() == receipt.GetRelayId()
+	if t.isLoading {
+		return errLoading
 	}
-	if key.epoch <= t.weighedEpoch {
-		return fmt.Errorf("epoch %d is closed to receipts", key.epoch)
-	}
-	if !namesPrimary(current) && !slices.ContainsFunc(t.routes[key], namesPrimary) {
-		return fmt.Errorf("relay %d was not the subscription's primary in epoch %d", receipt.GetRelayId(), key.epoch)
-	}
-	if err := t.checkCapacityLocked(1); err != nil {
-		return err
-	}
-	t.receipts.AddReceipt(withholding.Subscription{
-		Stream: key.stream, Account: uint64(holder.account), AccountLimit: holder.withholdingLimit, BilledCount: cmp.Or(holder.billedWeight, 1),
-		RightProbability: holder.receiptRightProbability,
-	}, receipt)
 	return nil
 }
 
-// weighReceipts closes the epochs up to last to receipts, and returns their claims.
-func (t *receiptTable) weighReceipts(last protocol.Epoch) map[protocol.Epoch][]*apiv1.AccountClaim {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.weighedEpoch = max(t.weighedEpoch, last)
-	maps.DeleteFunc(t.routes, func(key streamEpoch, _ []*apiv1.StreamRoute) bool { return key.epoch <= last })
-	weighed := t.receipts.CloseEpochs(last)
-	for epoch, claims := range t.loadedClaims {
-		if epoch <= last {
-			weighed[epoch] = append(weighed[epoch], claims...)
-			delete(t.loadedClaims, epoch)
-		}
+// addReceipt takes a verified receipt of holder, and the current route of its stream. It returns once the receipt is stored.
+func (t *receiptTable) addReceipt(receipt *apiv1.WithholdingReceipt, holder lease, current *apiv1.StreamRoute, now protocol.Timestamp) error {
+	id := getReceiptID(receipt)
+	sender := withholding.Subscription{
+		Stream: id.stream, Account: uint64(holder.account), AccountLimit: holder.withholdingLimit, BilledCount: cmp.Or(holder.billedWeight, 1),
+		RightProbability: holder.receiptRightProbability, AssignedUntil: holder.getAssignmentEnd(id.relay, now),
 	}
-	return weighed
+	t.mutex.Lock()
+	err := t.checkReceiptLocked(id, holder.slot, current)
+	if err == nil {
+		t.receipts.AddReceipt(sender, receipt)
+	}
+	t.mutex.Unlock()
+	if err == nil {
+		t.files.appendEntry(id.epoch, logEntry{Receipt: receipt, Sender: new(loggedSender(sender))})
+	}
+	return err
 }
 
-func (t *receiptTable) addClaims(epoch protocol.Epoch, claims []*apiv1.AccountClaim) error {
+func (t *receiptTable) checkReceiptLocked(id receiptID, slot protocol.Slot, current *apiv1.StreamRoute) error {
+	namesPrimary := func(route *apiv1.StreamRoute) bool {
+		return id.relay != 0 && protocol.RelayID(ticket.GetPrimaryRelay(route, slot).GetRelayId()) == id.relay
+	}
+	switch {
+	case id.epoch <= t.sealedEpoch:
+		return fmt.Errorf("epoch %d is closed to receipts", id.epoch)
+	case t.loadedReceipts[id]:
+		return fmt.Errorf("the issuer has the subscription's receipt for relay %d in epoch %d", id.relay, id.epoch)
+	case !namesPrimary(current) && !slices.ContainsFunc(t.routes[id.streamEpoch], namesPrimary):
+		return fmt.Errorf("relay %d was not the subscription's primary in epoch %d", id.relay, id.epoch)
+	}
+	return t.checkCapacityLocked(1)
+}
+
+// advanceStages runs after each recordTick. The receipts of the epochs up to dueEpoch have arrived, and the tick has
+// shown the routes after the epochs up to observedEpoch.
+func (t *receiptTable) advanceStages(dueEpoch, observedEpoch protocol.Epoch, issuerIndex int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if epoch <= t.limitedEpoch {
+	t.sealReceiptsLocked(dueEpoch)
+	if dueEpoch > observedEpoch+maxClaimEpochs {
+		observedEpoch = dueEpoch - maxClaimEpochs
+		t.receipts.CloseEpochs(observedEpoch) // These epochs have waited too long, and claim nothing.
+	}
+	t.weighReceiptsLocked(min(dueEpoch, observedEpoch))
+	if t.recentWeighedEpochs = append(t.recentWeighedEpochs, t.weighedEpoch); len(t.recentWeighedEpochs) > forwardingTicks {
+		t.limitClaimsLocked(t.recentWeighedEpochs[0], issuerIndex)
+		t.recentWeighedEpochs = t.recentWeighedEpochs[1:]
+	}
+	// Claims are forwarded only once they are saved, because weighing an epoch again could give different ones.
+	t.saveClaimsLocked()
+}
+
+func (t *receiptTable) sealReceiptsLocked(last protocol.Epoch) {
+	t.sealedEpoch = max(t.sealedEpoch, last)
+	t.receipts.SealEpochs(last)
+	maps.DeleteFunc(t.routes, func(key streamEpoch, _ []*apiv1.StreamRoute) bool { return key.epoch <= last })
+	maps.DeleteFunc(t.loadedReceipts, func(id receiptID, _ bool) bool { return id.epoch <= last })
+}
+
+func (t *receiptTable) weighReceiptsLocked(last protocol.Epoch) {
+	t.weighedEpoch = max(t.weighedEpoch, last)
+	for epoch, claims := range t.receipts.CloseEpochs(last) {
+		t.weighedClaims[epoch], t.isUnsaved = append(t.weighedClaims[epoch], claims...), true
+	}
+	maps.DeleteFunc(t.weighedClaims, func(epoch protocol.Epoch, _ []*apiv1.AccountClaim) bool { return epoch+maxClaimEpochs <= last })
+}
+
+// claimDelivery holds the claims of one epoch whose accounts have one home issuer.
+type claimDelivery struct {
+	epoch                    protocol.Epoch
+	issuerIndex, issuerCount int
+}
+
+func newClaimDelivery(epoch protocol.Epoch, claim *apiv1.AccountClaim, issuerCount int) claimDelivery {
+	return claimDelivery{epoch, int(claim.GetAccount() % uint64(issuerCount)), issuerCount}
+}
+
+// listDeliveries returns the weighed claims, in the same order at each call, until removeDelivery.
+func (t *receiptTable) listDeliveries(issuerCount int) map[claimDelivery][]*apiv1.AccountClaim {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	deliveries := map[claimDelivery][]*apiv1.AccountClaim{}
+	for epoch, claims := range t.weighedClaims {
+		for _, claim := range claims {
+			if delivery := newClaimDelivery(epoch, claim, issuerCount); epoch <= t.weighedEpoch {
+				deliveries[delivery] = append(deliveries[delivery], claim)
+			}
+		}
+	}
+	return deliveries
+}
+
+func (t *receiptTable) removeDelivery(removed claimDelivery) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isUnsaved, t.weighedClaims[removed.epoch] = true, slices.DeleteFunc(t.weighedClaims[removed.epoch], func(claim *apiv1.AccountClaim) bool {
+		return newClaimDelivery(removed.epoch, claim, removed.issuerCount) == removed
+	})
+	if len(t.weighedClaims[removed.epoch]) == 0 {
+		delete(t.weighedClaims, removed.epoch)
+	}
+}
+
+// addClaims returns once the claims are stored. Repeating a batchID other than 0 adds nothing.
+func (t *receiptTable) addClaims(epoch protocol.Epoch, batchID uint64, claims []*apiv1.AccountClaim) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch {
+	case t.isLoading:
+		return errLoading
+	case epoch <= t.limitedEpoch:
 		return fmt.Errorf("the claims of epoch %d are already submitted", epoch)
+	case batchID != 0 && t.acceptedBatches[forwardedBatch{epoch, batchID}]:
+		return nil
 	}
 	if err := t.checkCapacityLocked(len(claims)); err != nil {
 		return err
 	}
-	t.claims[epoch] = append(t.claims[epoch], claims...)
+	t.acceptClaims(epoch, batchID, claims)
+	t.files.appendEntry(epoch, logEntry{Claims: claims, BatchID: batchID})
 	return nil
 }
 
-// limitClaims closes the epochs up to last to claims, and queues each relay's sum for the ledger. A batch's ID is not
-// random, so that the ledger ignores the claims of a file that is loaded twice.
-func (t *receiptTable) limitClaims(last protocol.Epoch, issuerIndex int) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.limitedEpoch = max(t.limitedEpoch, last)
+func (s *receiptState) acceptClaims(epoch protocol.Epoch, batchID uint64, claims []*apiv1.AccountClaim) {
+	s.claims[epoch], s.acceptedBatches[forwardedBatch{epoch, batchID}] = append(s.claims[epoch], claims...), true
+}
+
+// limitClaimsLocked closes the epochs up to last to claims, and queues each relay's sum for the ledger. A batch's ID is
+// not random, so that the ledger ignores the claims of a file that is loaded twice.
+func (t *receiptTable) limitClaimsLocked(last protocol.Epoch, issuerIndex int) {
+	if last <= t.limitedEpoch {
+		return
+	}
+	t.limitedEpoch, t.isUnsaved = last, true
+	maps.DeleteFunc(t.acceptedBatches, func(batch forwardedBatch, _ bool) bool { return batch.epoch <= last })
 	for _, epoch := range slices.Sorted(maps.Keys(t.claims)) {
 		if epoch > last {
 			break
@@ -148,5 +293,5 @@ func (t *receiptTable) listBatches() []*apiv1.WithholdPay {
 func (t *receiptTable) removeBatch(removed *apiv1.WithholdPay) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.batches = slices.DeleteFunc(t.batches, func(batch *apiv1.WithholdPay) bool { return batch == removed })
+	t.batches, t.isUnsaved = slices.DeleteFunc(t.batches, func(batch *apiv1.WithholdPay) bool { return batch == removed }), true
 }

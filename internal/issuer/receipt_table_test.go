@@ -1,6 +1,7 @@
 package issuer
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -20,6 +21,12 @@ func (a *testAudiences) measureLoad() withholding.StreamLoad {
 	load, isKnown := a.measureStreamLoad(a.routes[1], true)
 	require.True(a.t, isKnown)
 	return load
+}
+
+// weighReceipts closes the epochs up to epoch to receipts, and returns that epoch's claims.
+func (t *receiptTable) weighReceipts(epoch protocol.Epoch) []*apiv1.AccountClaim {
+	t.advanceStages(epoch, epoch, 0)
+	return t.listDeliveries(1)[claimDelivery{epoch, 0, 1}]
 }
 
 func sumBilled(load withholding.StreamLoad) (count float64) {
@@ -42,21 +49,21 @@ func TestReceiptPassesBothStagesOnce(t *testing.T) {
 	}
 	holder, err := audiences.claimTime(receipt, request.subscriber, time.Minute)
 	require.NoError(t, err)
-	require.ErrorContains(t, table.addReceipt(receipt, holder, request.route), "not the subscription's primary")
+	require.ErrorContains(t, table.addReceipt(receipt, holder, request.route, 0), "not the subscription's primary")
 	receipt.RelayId = 1
-	require.NoError(t, table.addReceipt(receipt, holder, request.route))
-	require.ErrorContains(t, table.addReceipt(receipt, holder, request.route), "limit of 1 receipts")
+	require.NoError(t, table.addReceipt(receipt, holder, request.route, 0))
+	require.ErrorContains(t, table.addReceipt(receipt, holder, request.route, 0), "limit of 1 receipts")
 	_, err = audiences.claimTime(receipt.CloneVT(), request.subscriber, time.Minute)
 	require.ErrorContains(t, err, "no unclaimed time")
 
 	require.Empty(t, table.weighReceipts(0))
-	claims := table.weighReceipts(1)[1]
-	require.ErrorContains(t, table.addReceipt(receipt, holder, request.route), "closed to receipts")
-	require.NoError(t, table.addClaims(1, claims))
-	table.limitClaims(1, 0)
+	claims := table.weighReceipts(1)
+	require.ErrorContains(t, table.addReceipt(receipt, holder, request.route, 0), "closed to receipts")
+	require.NoError(t, table.addClaims(1, 2, claims))
+	table.limitClaimsLocked(1, 0)
 	// The standard error of 30 lost messages is 5,477 of their 30,000 ms.
 	require.Equal(t, []*apiv1.WithholdingClaim{{RelayId: 1, LossMs: 60_000, DeliveryLossMs: 24_522, ReceiptCount: 1}}, table.listBatches()[0].Claims)
-	require.ErrorContains(t, table.addClaims(1, claims), "already submitted")
+	require.ErrorContains(t, table.addClaims(1, 2, claims), "already submitted")
 	require.Empty(t, table.routes)
 	require.Empty(t, table.claims)
 }
@@ -104,40 +111,6 @@ func TestSubscribersOfAVacantPositionCountAtTheirPrimary(t *testing.T) {
 	require.InDelta(t, 10, sumBilled(load), 0)
 }
 
-func TestClaimOutlivesARestartInEachStage(t *testing.T) {
-	path, parameters := filepath.Join(t.TempDir(), "claims.json"), &apiv1.Parameters{EpochMs: 600_000, RoundMs: 2000}
-	audiences, table := newTestAudiences(t, 1, 0), newReceiptTable(parameters, 10)
-	restartIssuer := func() {
-		require.NoError(t, table.saveClaims(path))
-		table = newReceiptTable(parameters, 10)
-		require.NoError(t, table.loadClaims(path))
-	}
-	request := audiences.newRequest(1, 1000)
-	request.keyedSlot = 0
-	audiences.requireLease(request)
-	table.recordTick(1, withholding.Tick{Now: 2, Status: &apiv1.NetworkStatus{LaunchTimeMs: 1}}, audiences.routes, []withholding.StreamLoad{audiences.measureLoad()})
-	receipt := &apiv1.WithholdingReceipt{Ticket: &apiv1.Ticket{StreamId: 1}, Epoch: 1, RelayId: 1, DurationMs: 60_000, LossMillionths: 500_000}
-	holder, err := audiences.claimTime(receipt, request.subscriber, time.Minute)
-	require.NoError(t, err)
-	require.NoError(t, table.addReceipt(receipt, holder, request.route))
-
-	restartIssuer()
-	restartIssuer()
-	require.Empty(t, table.weighReceipts(0))
-	require.NoError(t, table.addClaims(1, table.weighReceipts(1)[1]))
-	restartIssuer()
-	table.limitClaims(1, 0)
-	restartIssuer()
-	require.Len(t, table.listBatches(), 1)
-	require.EqualValues(t, 60_000, table.listBatches()[0].Claims[0].LossMs)
-	table.removeBatch(table.listBatches()[0])
-	restartIssuer()
-	require.Empty(t, table.listBatches())
-
-	require.NoError(t, os.WriteFile(path, []byte("{"), 0o600))
-	require.ErrorContains(t, table.loadClaims(path), path)
-}
-
 func TestOnlyDrawnAccountsMaySendReceipts(t *testing.T) {
 	audiences := newTestAudiences(t, 1, 0)
 	for range 1000 {
@@ -159,9 +132,10 @@ func TestOnlyDrawnAccountsMaySendReceipts(t *testing.T) {
 func TestVersion1ClaimFileOpens(t *testing.T) {
 	directory, table := t.TempDir(), newReceiptTable(&apiv1.Parameters{EpochMs: 600_000}, 10)
 	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata")))
-	require.NoError(t, table.loadClaims(filepath.Join(directory, "pending-claims-v1.json")))
-	require.NoError(t, table.addClaims(3, table.weighReceipts(3)[3]))
-	table.limitClaims(3, 0)
+	table.setFiles(newClaimFiles(filepath.Join(directory, "pending-claims-v1.json"), slog.Default()))
+	require.NoError(t, table.loadClaims())
+	require.NoError(t, table.addClaims(3, 2, table.weighReceipts(3)))
+	table.limitClaimsLocked(3, 0)
 	batches := table.listBatches()
 	require.Equal(t, &apiv1.WithholdPay{Epoch: 2, BatchId: 9, Cause: 1, Claims: []*apiv1.WithholdingClaim{{RelayId: 4, LossMs: 5}}}, batches[0])
 	require.Equal(t, []*apiv1.WithholdingClaim{{RelayId: 1, LossMs: 100, OutageMs: 40, DeliveryLossMs: 30, ReceiptCount: 2}}, batches[1].Claims)

@@ -48,9 +48,12 @@ func (i *Issuer) SubmitReceipt(_ context.Context, request *apiv1.SubmitReceiptRe
 	if epoch > schedule.GetEpoch(now) || epoch < max(1, schedule.GetEpoch(now.Add(-i.getReceiptDelay()))) {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("epoch %d is not open to receipts in epoch %d", epoch, schedule.GetEpoch(now)))
 	}
+	if err := i.receipts.checkLoaded(); err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
 	holder, err := i.audiences.claimTime(receipt, subscriber, min(now, schedule.GetEnd(epoch)).Sub(schedule.GetEnd(epoch-1)))
 	if err == nil {
-		err = i.receipts.addReceipt(receipt, holder, route)
+		err = i.receipts.addReceipt(receipt, holder, route, now)
 	}
 	switch {
 	case errors.Is(err, errUnknownLease): // The subscriber renews its ticket and retries.
@@ -130,7 +133,9 @@ func (i *Issuer) ForwardClaims(ctx context.Context, request *apiv1.ForwardClaims
 	if caller, err := transport.GetCallerKey(ctx); err != nil || caller != i.config.ServiceKey.Public() {
 		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("the client certificate is not the sponsor's service key"))
 	}
-	if err := i.receipts.addClaims(protocol.Epoch(request.GetEpoch()), request.GetClaims()); err != nil {
+	if err := i.receipts.addClaims(protocol.Epoch(request.GetEpoch()), request.GetBatchId(), request.GetClaims()); errors.Is(err, errLoading) {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	} else if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	return &apiv1.ForwardClaimsResponse{}, nil
@@ -148,36 +153,58 @@ func (r *routeTable) allowsWithholding() bool {
 	return r.Status.GetRulesVersion() >= 2 && !r.GetOwnSponsor().GetRestricted() && len(r.getIssuerAddresses()) > 0
 }
 
-// advanceWithholding runs at each tick. It records the loads, and starts the transfers of the epochs that close.
-func (i *Issuer) advanceWithholding(ctx context.Context, tasks *sync.WaitGroup, routes *routeTable, now protocol.Timestamp) {
+// advanceWithholding runs at each tick. It records the loads, and weighs the epochs that are complete.
+func (i *Issuer) advanceWithholding(routes *routeTable, now protocol.Timestamp) {
 	schedule := i.getSchedule(routes)
 	if !routes.allowsWithholding() {
 		return
 	}
 	loads := make([]withholding.StreamLoad, 0, len(routes.Routes))
 	for stream, route := range routes.Routes {
-		if load, isKnown := i.audiences.measureStreamLoad(route, routes.isHome(stream)); isKnown {
-			loads = append(loads, load)
+		load, isKnown := i.audiences.measureStreamLoad(route, routes.isHome(stream))
+		if !isKnown { // A tick without the loads would hide a route change.
+			return
 		}
+		loads = append(loads, load)
 	}
 	i.receipts.recordTick(schedule.GetEpoch(now), withholding.Tick{Now: now, Status: routes.Status}, routes.Routes, loads)
-	getEndedEpoch := func(delay time.Duration) protocol.Epoch { return max(1, schedule.GetEpoch(now.Add(-delay))) - 1 }
-	for epoch, claims := range i.receipts.weighReceipts(getEndedEpoch(i.getReceiptDelay())) {
-		claimsByIssuer := map[int][]*apiv1.AccountClaim{}
-		for _, claim := range claims {
-			index := int(claim.Account % uint64(len(routes.getIssuerAddresses())))
-			claimsByIssuer[index] = append(claimsByIssuer[index], claim)
+	getEndedEpoch := func(instant protocol.Timestamp) protocol.Epoch { return max(1, schedule.GetEpoch(instant)) - 1 }
+	i.receipts.advanceStages(getEndedEpoch(now.Add(-i.getReceiptDelay())), getEndedEpoch(protocol.Timestamp(routes.Status.GetTimeMs())), i.config.ShardIndex)
+}
+
+// deliverClaims passes the weighed claims to their accounts' issuers after each tick, until ticks is closed. An issuer
+// that is down gets them at a later tick, and delays no other.
+func (i *Issuer) deliverClaims(ctx context.Context, ticks <-chan struct{}) {
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	var running sync.Map
+	for range ticks {
+		routes := i.getRoutes()
+		if !routes.allowsWithholding() {
+			continue
 		}
-		for index, claims := range claimsByIssuer {
-			if index == i.config.ShardIndex {
-				i.logLostClaims(epoch, i.receipts.addClaims(epoch, claims))
-			} else {
-				tasks.Go(func() { i.logLostClaims(epoch, i.forwardClaims(ctx, routes, index, epoch, claims)) })
+		for delivery, claims := range i.receipts.listDeliveries(len(routes.getIssuerAddresses())) {
+			if _, isRunning := running.LoadOrStore(delivery, true); isRunning {
+				continue
 			}
+			senders.Go(func() {
+				defer running.Delete(delivery)
+				var err error
+				if delivery.issuerIndex == i.config.ShardIndex {
+					err = i.receipts.addClaims(delivery.epoch, i.getFirstBatchID(), claims)
+				} else if err = i.forwardClaims(ctx, routes, delivery.issuerIndex, delivery.epoch, claims); err != nil && connect.CodeOf(err) != connect.CodeFailedPrecondition {
+					i.config.Logger.Debug("claims are not forwarded; a later tick repeats them", "epoch", delivery.epoch, "error", err)
+					return
+				}
+				i.logLostClaims(delivery.epoch, err)
+				i.receipts.removeDelivery(delivery)
+			})
 		}
 	}
-	i.receipts.limitClaims(getEndedEpoch(i.getReceiptDelay()*3/2), i.config.ShardIndex)
 }
+
+// getFirstBatchID numbers the claims that this issuer passes to another one for one epoch.
+func (i *Issuer) getFirstBatchID() uint64 { return uint64(i.config.ShardIndex+1) << 32 }
 
 func (i *Issuer) logLostClaims(epoch protocol.Epoch, err error) {
 	if err != nil {
@@ -189,8 +216,10 @@ func (i *Issuer) forwardClaims(ctx context.Context, routes *routeTable, issuerIn
 	ctx, cancel := context.WithTimeout(ctx, i.getReceiptDelay())
 	defer cancel()
 	peer := issuerclient.Issuer{Address: routes.getIssuerAddresses()[issuerIndex], Trust: issuerclient.Trust{ServiceKey: i.config.ServiceKey.Public()}}
+	batchID := i.getFirstBatchID()
 	for batch := range slices.Chunk(claims, maxForwardedClaims) {
-		request := &apiv1.ForwardClaimsRequest{Epoch: uint64(epoch), Claims: batch}
+		request := &apiv1.ForwardClaimsRequest{Epoch: uint64(epoch), Claims: batch, BatchId: batchID}
+		batchID++
 		if _, err := issuerclient.Call(ctx, i.config.Peers, peer, apiv1connect.IssuerServiceClient.ForwardClaims, request); err != nil {
 			return fmt.Errorf("forward claims to issuer %s: %w", peer.Address, err)
 		}

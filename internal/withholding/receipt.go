@@ -20,6 +20,8 @@ type Subscription struct {
 	BilledCount float64
 	// RightProbability is that of its ReceiptTerms.
 	RightProbability float64
+	// AssignedUntil is the latest time at which the subscription's grant can have named the relay as its primary.
+	AssignedUntil protocol.Timestamp
 }
 
 type storedReceipt struct {
@@ -29,7 +31,7 @@ type storedReceipt struct {
 	loss        lostTime
 }
 
-// AddReceipt takes a verified receipt of an epoch that is not closed.
+// AddReceipt takes a verified receipt of an epoch that is neither sealed nor closed.
 func (t *Table) AddReceipt(sender Subscription, receipt *apiv1.WithholdingReceipt) {
 	record := t.openEpoch(protocol.Epoch(receipt.GetEpoch()))
 	probability := sender.RightProbability * ticket.GetReceiptProbability(receipt)
@@ -44,23 +46,42 @@ func (t *Table) CountReceipts() (count int) {
 	return count
 }
 
+// SealEpochs ends the receipts and loads of the epochs up to last, and frees the loads that no receipt needs. An epoch
+// can then wait for the route changes that CloseEpochs needs.
+func (t *Table) SealEpochs(last protocol.Epoch) {
+	for epoch, record := range t.epochs {
+		if epoch > last || record.peaks != nil {
+			continue
+		}
+		streams := map[protocol.StreamID]*streamRecord{}
+		for _, receipt := range record.receipts {
+			if stream := record.streams[receipt.Stream]; stream != nil {
+				streams[receipt.Stream] = stream
+			}
+		}
+		record.peaks = record.measurePeaks()
+		record.streams = streams
+	}
+}
+
 // CloseEpochs forgets the epochs up to last, and returns the claims of their receipts. A receipt claims nothing when no
-// tick of its epoch showed the relay on its stream.
+// tick of its epoch showed the relay on its stream. The last tick must show the ledger's routes after those epochs.
 func (t *Table) CloseEpochs(last protocol.Epoch) map[protocol.Epoch][]*apiv1.AccountClaim {
+	t.SealEpochs(last)
 	claims := map[protocol.Epoch][]*apiv1.AccountClaim{}
 	for _, epoch := range slices.Sorted(maps.Keys(t.epochs)) {
 		if epoch > last {
 			break
 		}
 		record := t.epochs[epoch]
-		peaks, outages := record.measurePeaks(), []claimedOutage(nil)
+		peaks, outages := record.peaks, []claimedOutage(nil)
 		for _, receipt := range record.receipts {
 			relay, stream, history := receipt.relay, record.streams[receipt.Stream], t.histories[receipt.Stream]
-			if stream == nil || history == nil || stream.findPosition(relay) < 0 || history.findHolder(relay) == nil {
+			if stream == nil || peaks[relay] == nil || history == nil || stream.findPosition(relay) < 0 || history.findHolder(relay) == nil {
 				continue
 			}
 			holder, loss := history.findHolder(relay), receipt.loss
-			loss.excuseTime(t.sumPropagationMs(epoch, history.keyChanges...), t.sumPropagationMs(epoch, holder.assignment, holder.removal))
+			loss.excuseTime(t.sumPropagationMs(epoch, history.keyChanges...), t.sumPropagationMs(epoch, holder.assignment)+t.measureRemovalMs(epoch, holder.removal, receipt))
 			if loss.outageMs+loss.otherMs == 0 {
 				continue
 			}

@@ -97,3 +97,16 @@ func (t *Table) sumPropagationMs(epoch protocol.Epoch, changes ...routeChange) (
 	}
 	return totalMs
 }
+
+// measureRemovalMs returns the time in epoch for which the sender of receipt can have expected service from a relay that
+// had lost the position. A subscriber that reaches no current issuer does so for longer than the removal propagates.
+func (t *Table) measureRemovalMs(epoch protocol.Epoch, removal routeChange, receipt storedReceipt) float64 {
+	if removal == (routeChange{}) {
+		return 0
+	}
+	start, end := t.getSchedule().GetEnd(epoch-1), t.getSchedule().GetEnd(epoch)
+	removedAt := max(start, removal.notBefore)
+	// A duration above the time for which the relay held the position shows a grant that did not arrive.
+	knownAt := max(t.getPropagationEnd(removal), receipt.AssignedUntil, start+protocol.Timestamp(receipt.loss.durationMs))
+	return float64(max(0, min(end, knownAt)-removedAt))
+}

@@ -55,6 +55,8 @@ type epochRecord struct {
 	// peakPay is the greatest pay per epoch that each relay's positions offered at once.
 	peakPay  map[protocol.RelayID]float64
 	receipts []storedReceipt
+	// peaks is nil until the epoch is sealed.
+	peaks map[protocol.RelayID]*peakLoad
 }
 
 type streamRecord struct {
