@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -52,6 +54,7 @@ type ledgerRunCommand struct {
 	dataDirectoryFlag
 	monitorFlag
 	lostMembersFlag
+	MembershipFile           string `type:"path" env:"STREAMJURY_MEMBERSHIP_FILE" placeholder:"FILE" help:"File in which the node records the last change of members, to detect an old data directory. Keep it out of that directory's images. The default is the data directory's path with the suffix .membership."`
 	APIListenAddress         string `env:"STREAMJURY_API_LISTEN_ADDRESS" placeholder:"HOST:PORT" help:"Address to bind for the API. The default is the member's api_address."`
 	PeerListenAddress        string `env:"STREAMJURY_PEER_LISTEN_ADDRESS" placeholder:"HOST:PORT" help:"Address to bind for other ledger nodes. The default is the member's peer_address."`
 	MaxConnections           uint32 `env:"STREAMJURY_MAX_CONNECTIONS" placeholder:"COUNT" help:"Limit of client connections. The default is about 16,000."`
@@ -74,7 +77,8 @@ func (c *ledgerRunCommand) Run(s *session) error {
 	return c.runDaemon(s, ledgerMonitorAddress, func(ctx context.Context, logger *slog.Logger, health *monitor.Monitor) error {
 		return node.Run(ctx, node.Config{
 			Genesis: initial, Key: key, Members: members, DataDirectory: c.DataDirectory, LostMemberIDs: c.LostMembers,
-			APIAddress: c.APIListenAddress, PeerAddress: c.PeerListenAddress,
+			MembershipPath: cmp.Or(c.MembershipFile, filepath.Clean(c.DataDirectory)+".membership"),
+			APIAddress:     c.APIListenAddress, PeerAddress: c.PeerListenAddress,
 			Limits: node.Limits{
 				MaxConnections:           int(c.MaxConnections),
 				MaxConnectionsPerAddress: int(c.MaxConnectionsPerAddress),

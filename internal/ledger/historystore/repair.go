@@ -2,6 +2,7 @@ package historystore
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 
@@ -59,6 +60,16 @@ func (s *Scrubber) ReceiveRepair(answer *apiv1.RepairMessage) (isUsed bool, err 
 		return true, nil
 	}
 	frames := pass.received[:intactSize]
+	if pass.isOffsetUnverified && !s.fitsStoredOffsets(frames) {
+		pass.received = nil
+		return false, nil
+	}
 	pass.received, pass.isBlocked = nil, false
 	return true, s.restoreBytes(&s.store.records, pass.offset, frames)
+}
+
+// fitsStoredOffsets reports whether the first of frames, written at the pass's offset, would end at its stored offset.
+func (s *Scrubber) fitsStoredOffsets(frames []byte) bool {
+	endOffset, err := s.store.readStartOffset(s.pass.checked.GetRecordCount() + 1)
+	return err == nil && len(frames) > 0 && endOffset-s.pass.offset == int64(binary.BigEndian.Uint32(frames))+history.FrameOverhead
 }

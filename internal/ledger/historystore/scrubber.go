@@ -29,7 +29,7 @@ func (s *Store) IsDamaged() bool {
 }
 
 // Scrubber rereads a Store in passes from its first record. It recomputes the offsets and hashes, rewrites those that
-// differ, and stops at a damaged record until a copy arrives. It is not safe for concurrent use, but runs beside any use
+// differ, and stops at a damaged record until a copy arrives or SkipRecord is called. It is not safe for concurrent use, but runs beside any use
 // of the Store.
 type Scrubber struct {
 	store *Store
@@ -37,6 +37,8 @@ type Scrubber struct {
 	pass *scrubPass
 	// RepairCount counts the writes that replaced damaged bytes.
 	RepairCount uint64
+	// hasSkipped is true from a call of SkipRecord until a pass is complete.
+	hasSkipped bool
 }
 
 type scrubPass struct {
@@ -49,6 +51,9 @@ type scrubPass struct {
 	// isBlocked is true while the record at offset is damaged. received is the start of its replacement.
 	isBlocked bool
 	received  []byte
+	// hasSkipped is true after SkipRecord. isOffsetUnverified is true while offset is a stored value that no intact frame
+	// confirms, and isTreeUnverified once checked includes a stored hash that target does not confirm.
+	hasSkipped, isOffsetUnverified, isTreeUnverified bool
 }
 
 // NewScrubber returns a Scrubber whose first Step starts a pass.
@@ -61,24 +66,59 @@ func (s *Scrubber) Step(maxBytes int64) (isComplete bool, err error) {
 		return false, err
 	}
 	pass, store := s.pass, s.store
-	firstIndex, endOffset, reader := pass.checked.GetRecordCount(), pass.offset+maxBytes, store.newRecordReader(pass.offset)
+	firstIndex, startOffset, reader := pass.checked.GetRecordCount(), pass.offset, store.newRecordReader(pass.offset)
 	var offsets, hashes []byte
-	for pass.checked.GetRecordCount() < pass.target.GetRecordCount() && pass.offset < endOffset {
+	for pass.checked.GetRecordCount() < pass.target.GetRecordCount() && pass.offset-startOffset < maxBytes {
 		record, err := history.ReadFrame(reader, pass.checked.GetRecordCount())
 		if pass.isBlocked = err != nil; pass.isBlocked {
 			_ = store.reportDamage(err)
 			break
 		}
 		pass.offset, pass.received = pass.offset+int64(len(record)+history.FrameOverhead), nil
+		pass.isOffsetUnverified = false
 		offsets = binary.BigEndian.AppendUint64(offsets, uint64(pass.offset))
 		pass.checked.AppendLeaf(tlog.RecordHash(record), func(hash tlog.Hash) { hashes = append(hashes, hash[:]...) })
+	}
+	if pass.isTreeUnverified {
+		hashes = nil
 	}
 	err = errors.Join(s.restoreBytes(&store.offsets, int64(firstIndex)*offsetSize, offsets), s.restoreBytes(&store.hashes, getHashesSize(firstIndex), hashes))
 	if err != nil || pass.checked.GetRecordCount() < pass.target.GetRecordCount() {
 		return false, err
 	}
+	if pass.hasSkipped {
+		s.pass = nil
+		return false, nil
+	}
+	s.hasSkipped = false
 	return true, s.completePass()
 }
+
+// SkipRecord continues a pass after the damaged record at which it has stopped, with that record's stored offset and
+// hash. The pass then repairs later damage but never completes, and the next one stops at the record again.
+func (s *Scrubber) SkipRecord() {
+	if s.GetRepairRequest() == nil {
+		return
+	}
+	pass, hashReader := s.pass, tlog.HashReaderFunc(s.store.readHashes)
+	index, recordCount := int64(pass.checked.GetRecordCount()), int64(pass.target.GetRecordCount())
+	// An unreadable offset is 0, where the next record appears damaged too.
+	pass.offset, _ = s.store.readStartOffset(uint64(index) + 1)
+	var leafHash tlog.Hash
+	if stored, err := hashReader([]int64{tlog.StoredHashIndex(0, index)}); err == nil {
+		leafHash = stored[0]
+	}
+	path, err := tlog.ProveRecord(recordCount, index, hashReader)
+	if err != nil || tlog.CheckRecord(path, recordCount, tlog.Hash(pass.target.GetRootHash()), index, leafHash) != nil {
+		pass.isTreeUnverified = true
+	}
+	pass.checked.AppendLeaf(leafHash, func(tlog.Hash) {})
+	pass.isBlocked, pass.received = false, nil
+	s.hasSkipped, pass.hasSkipped, pass.isOffsetUnverified = true, true, true
+}
+
+// HasSkipped reports whether a record was skipped since the last complete pass.
+func (s *Scrubber) HasSkipped() bool { return s.hasSkipped }
 
 // preparePass starts a pass, unless one is running on the store's current content.
 func (s *Scrubber) preparePass() error {

@@ -2,6 +2,7 @@ package historystore_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 	"testing"
@@ -141,4 +142,48 @@ func TestRepairFromACopyTakesOnlyTheDamagedRecords(t *testing.T) {
 	store = openStore(t, fileSystem)
 	require.NoError(t, store.Rewind(buildTree(100)))
 	requireRecords(t, store, 100)
+}
+
+func TestScrubRepairsDamageBesideARecordThatNoPeerHolds(t *testing.T) {
+	const recordCount, lostIndex = 21, 5
+	sharedFileSystem := vfs.NewCrashableMem()
+	peer := createStore(t, sharedFileSystem, recordCount)
+	lostEndOffset := int64(binary.BigEndian.Uint64(readStoreFile(t, sharedFileSystem, "offsets")[8*lostIndex:]))
+	overwriteByte(t, sharedFileSystem, "records", lostEndOffset-1)
+	require.NoError(t, peer.Sync())
+	names, unrepairedCount := []string{"records", "offsets", "hashes"}, 0
+	for _, name := range names {
+		for offset := range readStoreFile(t, sharedFileSystem, name) {
+			fileSystem := sharedFileSystem.CrashClone(vfs.CrashCloneCfg{})
+			store := openStore(t, fileSystem)
+			require.NoError(t, store.Rewind(buildTree(recordCount)))
+			if name != "records" || int64(offset) != lostEndOffset-1 {
+				overwriteByte(t, fileSystem, name, int64(offset))
+			}
+			for scrubber, step := historystore.NewScrubber(store), 0; step < 10; step++ {
+				isComplete, err := scrubber.Step(1 << 20)
+				require.NoError(t, err)
+				require.False(t, isComplete)
+				isUsed := false
+				if request := scrubber.GetRepairRequest(); request != nil && peer.AnswerRepairRequest(request) != nil {
+					isUsed, err = scrubber.ReceiveRepair(peer.AnswerRepairRequest(request))
+					require.NoError(t, err)
+				}
+				if !isUsed {
+					scrubber.SkipRecord()
+				}
+			}
+			require.True(t, store.IsDamaged())
+			for _, checkedName := range names {
+				actual, expected := readStoreFile(t, fileSystem, checkedName), readStoreFile(t, sharedFileSystem, checkedName)
+				if checkedName == name && actual[offset] != expected[offset] {
+					actual[offset] = expected[offset]
+					unrepairedCount++
+				}
+				require.Equal(t, expected, actual, "%s after damage to %s at offset %d", checkedName, name, offset)
+			}
+		}
+	}
+	lostFrameSize := len(createRecord(lostIndex)) + history.FrameOverhead
+	require.LessOrEqual(t, unrepairedCount, lostFrameSize+8+8*32, "only the lost frame, its offset and the hashes of its proof stay damaged")
 }

@@ -29,6 +29,8 @@ type Config struct {
 	// Members lists the ledger's current members, this one included. Only a node that joins after genesis needs it.
 	Members       []*apiv1.LedgerMember
 	DataDirectory string
+	// MembershipPath, if set, is a file outside DataDirectory that shows when that predates a change of members.
+	MembershipPath string
 	// LostMemberIDs are members that will not return. The node recovers without an answer from them.
 	LostMemberIDs []protocol.ReplicaID
 

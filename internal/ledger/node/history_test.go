@@ -114,8 +114,8 @@ func (l *administeredLedger) waitForSnapshots() {
 	}
 }
 
-// damageRecord alters the last byte of the record's frame.
-func (l *administeredLedger) damageRecord(id protocol.ReplicaID, recordIndex uint64) {
+// damageRecord alters the last byte of the record's frame, and returns its offset.
+func (l *administeredLedger) damageRecord(id protocol.ReplicaID, recordIndex uint64) int {
 	file, err := os.OpenFile(filepath.Join(l.GetDirectory(id), "history", "records"), os.O_RDWR, 0)
 	require.NoError(l.t, err)
 	var frames []byte
@@ -126,11 +126,12 @@ func (l *administeredLedger) damageRecord(id protocol.ReplicaID, recordIndex uin
 	}
 	_, err = file.WriteAt([]byte{^frames[len(frames)-1]}, int64(len(frames)-1))
 	require.NoError(l.t, errors.Join(err, file.Close()))
+	return len(frames) - 1
 }
 
 // startGrownLedger grows 3 nodes to 7 and then funds the account with 5000. rollBack returns a founder to before both.
-func startGrownLedger(t *testing.T) (l *administeredLedger, rollBack func(protocol.ReplicaID)) {
-	l = startAdministeredLedger(t, ledgertest.Config{NodeCount: 3, EpochLength: time.Minute})
+func startGrownLedger(t *testing.T, adjustNode func(protocol.ReplicaID, *node.Config)) (l *administeredLedger, rollBack func(protocol.ReplicaID)) {
+	l = startAdministeredLedger(t, ledgertest.Config{NodeCount: 3, EpochLength: time.Minute, AdjustNode: adjustNode})
 	rollBack = l.copyDirectories(1, 2, 3)
 	forEachNode(l.StartNode, 1, 2, 3)
 	for range 4 {
@@ -145,8 +146,21 @@ func startGrownLedger(t *testing.T) (l *administeredLedger, rollBack func(protoc
 	return l, rollBack
 }
 
+func TestIsolatedFoundersOnOldDirectoriesWaitForTheNewerMembers(t *testing.T) {
+	l, rollBack := startGrownLedger(t, func(_ protocol.ReplicaID, config *node.Config) {
+		config.MembershipPath = config.DataDirectory + ".membership"
+	})
+	l.Isolate(1, 2, 3)
+	forEachNode(rollBack, 1, 2, 3)
+	forEachNode(l.StartNode, 1, 2, 3)
+	forEachNode(func(id protocol.ReplicaID) { l.waitForObstacle(id, "the membership file of member") }, 1, 2, 3)
+	l.Isolate()
+	l.requireBalance(5000, 1, 2, 3)
+}
+
+// Without a membership file the founders are as after a rollback of their whole hosts.
 func TestForkOfIsolatedFoundersIsRefusedByInformedClientsAndStopsOnContact(t *testing.T) {
-	l, rollBack := startGrownLedger(t)
+	l, rollBack := startGrownLedger(t, nil)
 	l.requireBalance(5000, 4, 5, 6, 7)
 	l.Isolate(1, 2, 3)
 	forEachNode(rollBack, 1, 2, 3)
@@ -175,7 +189,7 @@ func TestForkOfIsolatedFoundersIsRefusedByInformedClientsAndStopsOnContact(t *te
 }
 
 func TestFoundersOfAGrownLedgerRejoinFromEmptyAndOldDirectories(t *testing.T) {
-	l, rollBack := startGrownLedger(t)
+	l, rollBack := startGrownLedger(t, nil)
 	l.Isolate(1, 2, 3)
 	forEachNode(l.WipeNode, 1, 2, 3)
 	forEachNode(l.StartNode, 1, 2, 3)
@@ -205,6 +219,24 @@ func TestDamagedRecordOnEveryNodeIsRepairedFromPeers(t *testing.T) {
 		forEachNode(func(id protocol.ReplicaID) { requireValidExport(t, l.Cluster, id) }, 1, 2, 3)
 		l.requireBalance(777, 1, 2, 3)
 	}
+}
+
+func TestScrubContinuesAfterARecordThatEveryNodeLacks(t *testing.T) {
+	l := startAdministeredLedger(t, ledgertest.Config{NodeCount: 3, AdjustNode: shortenSnapshotInterval})
+	l.waitForSnapshots()
+	l.StopNode(1)
+	forEachNode(func(id protocol.ReplicaID) { l.damageRecord(id, 2) }, 2, 3)
+	path := filepath.Join(l.GetDirectory(1), "history", "records")
+	intact, err := os.ReadFile(path)
+	require.NoError(t, err)
+	offset := l.damageRecord(1, 10)
+	l.damageRecord(1, 2)
+	l.StartNode(1)
+	l.WaitUntil("the later record is repaired", func() bool {
+		content, err := os.ReadFile(path)
+		return err == nil && content[offset] == intact[offset]
+	})
+	require.True(t, l.GetNodeStatus(1).GetHistoryDamaged())
 }
 
 func TestScrubFindsDamageThatOnlyABackupRepairs(t *testing.T) {

@@ -51,6 +51,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		LostMemberIDs:         config.LostMemberIDs,
 		Listener:              config.PeerListener,
 		Directory:             config.FS.PathJoin(config.DataDirectory, replicaDirectoryName),
+		MembershipPath:        config.MembershipPath,
 		MachineVersion:        state.MaxRulesVersion,
 		StateMachine:          ledger,
 		OnStatus:              rounds.notifyStatus,

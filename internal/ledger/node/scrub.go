@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -14,12 +15,14 @@ import (
 )
 
 const (
-	// A pass reads scrubStepBytes every scrubStepInterval, 10 MiB/s, and without a pause while damage is known.
+	// A pass reads scrubStepBytes every scrubStepInterval, 10 MiB/s, and without a pause while damage is known that
+	// a peer may repair.
 	scrubStepBytes    = 1 << 20
 	scrubStepInterval = 100 * time.Millisecond
 	// defaultScrubInterval separates the passes, of which the first begins at the node's start.
 	defaultScrubInterval = 10 * time.Minute
-	// repairTimeout is how long an export or a snapshot transfer waits at a damaged record.
+	// repairTimeout is how long an export or a snapshot transfer waits at a damaged record, and a pass for a
+	// peer's answer.
 	repairTimeout = 10 * time.Second
 	// repairQueueLength holds one message from every peer. A dropped request is repeated.
 	repairQueueLength = 8
@@ -41,6 +44,8 @@ type scrubRunner struct {
 	interval time.Duration
 
 	nextPassTime time.Time
+	// unansweredSince is the time of the first repair request since the last answer, and zero if there is none.
+	unansweredSince time.Time
 }
 
 func newScrubRunner(api *service) *scrubRunner {
@@ -64,6 +69,7 @@ func (r *scrubRunner) run(ctx context.Context) error {
 			if isUsed, err := r.handleRepair(repair); err != nil {
 				return err
 			} else if isUsed {
+				r.unansweredSince = time.Time{}
 				timer.Reset(0)
 			}
 		case <-timer.C:
@@ -100,11 +106,19 @@ func (r *scrubRunner) step() (delay time.Duration, err error) {
 		r.metrics.historyScrubs.Inc()
 	}
 	request, sourceIDs := r.scrubber.GetRepairRequest(), r.rounds.status.Load().AgreeingPeerIDs
-	if request == nil && r.store.IsDamaged() {
-		return 0, err
-	}
-	if request != nil && len(sourceIDs) > 0 {
+	switch {
+	case request == nil || len(sourceIDs) == 0:
+		r.unansweredSince = time.Time{}
+	case !r.unansweredSince.IsZero() && time.Since(r.unansweredSince) >= repairTimeout:
+		r.logger.Error("no peer holds a damaged record; stop one node and run 'ledger repair'", "record_index", request.RecordIndex)
+		r.scrubber.SkipRecord()
+		r.unansweredSince = time.Time{}
+	default:
+		r.unansweredSince = cmp.Or(r.unansweredSince, time.Now())
 		r.replica.SendDirect(sourceIDs[rand.N(len(sourceIDs))], member.EncodeRepair(request))
+	}
+	if request == nil && r.store.IsDamaged() && !r.scrubber.HasSkipped() {
+		return 0, err
 	}
 	return scrubStepInterval, err
 }

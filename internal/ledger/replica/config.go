@@ -36,6 +36,8 @@ type Config struct {
 	// Directory holds the log and the snapshots, and nothing else.
 	Directory    string
 	StateMachine StateMachine
+	// MembershipPath is a file that is not rolled back with Directory. It is not on FS. The default is none.
+	MembershipPath string
 
 	// OnStatus receives each change of Status, in order, on the goroutine that calls the StateMachine.
 	// It must not block.
@@ -105,7 +107,7 @@ func (c Config) validate() error {
 func (c Config) newCoreConfig() consensus.Config {
 	return consensus.Config{
 		ID: c.ID, GenesisMembers: c.GenesisMembers, SeedMembers: c.SeedMembers, SnapshotIntervalBytes: c.SnapshotIntervalBytes,
-		LostMemberIDs: c.LostMemberIDs, MachineVersion: c.MachineVersion,
+		LostMemberIDs: c.LostMemberIDs, MachineVersion: c.MachineVersion, RecordedMembership: c.readMembershipFile(),
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: c.Logger,
 	}
 }

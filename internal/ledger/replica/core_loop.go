@@ -74,6 +74,9 @@ func (r *Replica) dispatchOutput() {
 		r.transport.SetPeers(output.Peers)
 		r.voterIDs.Store(new(output.VoterIDs))
 	}
+	if output.RecordedMembership != nil && r.config.MembershipPath != "" {
+		r.recordedMemberships.put(output.RecordedMembership)
+	}
 	r.writes.put(output.Writes...)
 	for _, envelope := range output.Envelopes {
 		if introduction := envelope.GetIntroduction(); introduction != nil {

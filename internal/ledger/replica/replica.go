@@ -56,6 +56,8 @@ type Replica struct {
 	applyJobs   *mailbox[applyJob]
 	captures    captureGroup
 
+	recordedMemberships *mailbox[*replicapb.Introduction]
+
 	// ctx ends with the cause ErrStopped on Close, and with any other cause on a failure.
 	ctx        context.Context
 	stop       context.CancelCauseFunc
@@ -75,6 +77,8 @@ func Start(config Config) (*Replica, error) {
 		writes:      newMailbox[consensus.Write](),
 		applyJobs:   newMailbox[applyJob](),
 		done:        make(chan struct{}),
+
+		recordedMemberships: newMailbox[*replicapb.Introduction](),
 	}
 	if err := r.open(); err != nil {
 		if config.Listener != nil {
@@ -90,7 +94,7 @@ func Start(config Config) (*Replica, error) {
 	r.captures.reset(r.ctx)
 	r.dispatchOutput() // This sets the peers before the first connection is accepted.
 	r.transport.Start()
-	for _, run := range []func() error{r.runCore, r.runWriter, r.runApplier, r.runIntroductionWriter} {
+	for _, run := range []func() error{r.runCore, r.runWriter, r.runApplier, r.runIntroductionWriter, r.runMembershipWriter} {
 		r.goroutines.Go(func() { r.stopOnError(run()) })
 	}
 	go r.shutDown()

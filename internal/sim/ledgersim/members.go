@@ -88,7 +88,8 @@ func (f *faultInjector) growLedger() {
 	f.damageFounders()
 }
 
-// damageFounders wipes them under any other fault. Founders on old disks are safe only if a newer member reaches them.
+// damageFounders wipes them or rolls them back. Founders on old disks are safe only if one has kept its membership file,
+// or a newer member reaches them.
 func (f *faultInjector) damageFounders() {
 	w := f.world
 	members, founders := w.listMembers(), w.nodes[:len(w.genesis.Members)]
@@ -103,8 +104,17 @@ func (f *faultInjector) damageFounders() {
 		}
 	}
 	isRollback := w.drawChance(0.5)
-	if isRollback {
+	if isRollback && w.drawChance(0.5) {
+		w.record("founders rolled back and cut off")
+		for _, n := range founders[1:] {
+			n.recordedMembership = nil
+		}
+		f.startPartition("founders cut off", 3*time.Second+f.maxDowntime, func(from, to *node) bool { return from.isFounder() != to.isFounder() })
+	} else if isRollback {
 		w.record("founders rolled back")
+		for _, n := range founders {
+			n.recordedMembership = nil
+		}
 		f.startExclusiveFault(func() bool { return f.countNodesWithLostData() > 0 })
 	} else {
 		w.record("founders wiped")

@@ -76,6 +76,10 @@ var mutations = []mutation{
 		"c.getNewestMembership()) {", "c.getNewestMembership()) && c.isEmpty() {", lostDataChecks + "|lineage",
 	},
 	{
+		"founders on old disks ignore the membership file", "replica/consensus/recorded_membership.go",
+		"if recorded == nil || floor", "if true || floor", lostDataChecks + "|lineage",
+	},
+	{
 		"node of an abandoned lineage is admitted", "replica/consensus/lineage.go",
 		"return c.hardState.Term == 0 }", "return true }", "lineage",
 	},

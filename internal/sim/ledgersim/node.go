@@ -41,6 +41,8 @@ type node struct {
 	wasUpgraded     bool
 	// introductions is indexed by issuer. It stands for the file of the replica's driver.
 	introductions map[protocol.ReplicaID]*replicapb.Introduction
+	// recordedMembership stands for the membership file, which no disk fault affects.
+	recordedMembership *replicapb.Introduction
 
 	// oldDisks are copies to roll back to.
 	oldDisks []*vfs.MemFS
@@ -129,6 +131,7 @@ func (p *process) open() (err error) {
 	})
 	config := consensus.Config{
 		ID: n.id, GenesisMembers: durable.ConvertMembers(w.genesis.Members), Logger: logger, MachineVersion: n.maxRulesVersion,
+		RecordedMembership:    n.recordedMembership,
 		SnapshotIntervalBytes: drawOne(w.scheduler, 32<<10, 128<<10, 1<<20), Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)),
 	}
 	if w.faults.foundersNeedMemberList || w.faults.membershipChangeCount > 1 && !n.isFounder() {

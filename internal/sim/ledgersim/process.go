@@ -109,6 +109,9 @@ func (p *process) flush() {
 	if output.ForkReason != "" && !p.isAbandoned {
 		p.world.fail("lineage", "node %d: %s", p.node.id, output.ForkReason)
 	}
+	if output.RecordedMembership != nil {
+		p.node.recordedMembership = output.RecordedMembership
+	}
 	if output.Peers != nil {
 		p.peers, p.voterIDs = output.Peers, output.VoterIDs
 	}

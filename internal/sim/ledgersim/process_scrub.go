@@ -26,6 +26,9 @@ func (p *process) scheduleScrub() {
 		if request, sourceIDs := p.scrubber.GetRepairRequest(), p.driver.GetStatus().AgreeingPeerIDs; request != nil && len(sourceIDs) > 0 {
 			p.sendDirect(drawOne(p.world.scheduler, sourceIDs...), member.EncodeRepair(request))
 		}
+		if p.scrubber.GetRepairRequest() != nil && p.world.drawChance(0.05) {
+			p.scrubber.SkipRecord() // A node does that when no answer arrives in time.
+		}
 		p.scheduleScrub()
 	})
 }

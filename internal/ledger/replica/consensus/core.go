@@ -12,7 +12,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-// Config configures a Core. Every field but SeedMembers and LostMemberIDs is required.
+// Config configures a Core. Every field but SeedMembers, LostMemberIDs and RecordedMembership is required.
 type Config struct {
 	ID             protocol.ReplicaID
 	GenesisMembers []Member
@@ -20,6 +20,8 @@ type Config struct {
 	SeedMembers []Member
 	// LostMemberIDs are voters for which recovery does not wait. Each counts as a replica that has lost its data.
 	LostMemberIDs []protocol.ReplicaID
+	// RecordedMembership is the last Output.RecordedMembership of an earlier process, which StoredState may predate.
+	RecordedMembership *replicapb.Introduction
 	// MachineVersion is the highest state machine version that this replica implements.
 	MachineVersion        uint32
 	SnapshotIntervalBytes int
@@ -101,6 +103,7 @@ func New(config Config, stored StoredState) (*Core, error) {
 		membership: membershipState{
 			committed: stored.Snapshot.Membership, requirements: stored.Requirements, isPeerSetStale: true,
 			introductions: map[uint64]*replicapb.Introduction{}, replayEndIndex: stored.HardState.Commit,
+			recorded: config.RecordedMembership,
 		},
 		writes:    writeState{hardState: stored.HardState},
 		snapshots: snapshotState{storedIndexes: []uint64{stored.Snapshot.Position.Index}},
@@ -157,6 +160,7 @@ func (c *Core) Flush() Output {
 	c.drainRaft()
 	c.flushFork()
 	c.flushPeers()
+	c.flushRecordedMembership()
 	output := c.output
 	c.output = Output{}
 	return output

@@ -80,6 +80,25 @@ func TestFoundersOnOldDisksWaitForAMajorityOfTheConfiguredMembers(t *testing.T) 
 	require.True(t, h.replicas[1].GetStatus().IsRecovered, "a member that is configured before its addition blocks nothing")
 }
 
+func TestOneMembershipFileKeepsIsolatedFoundersOnOldDisksFromContinuing(t *testing.T) {
+	for _, laterLineageMs := range []int64{0, 1} {
+		h := newHarness(t, 3)
+		recorded := h.replicas[2].membership.recorded.CloneVT()
+		recorded.Lineage.StartedAtMs += laterLineageMs
+		recorded.MembershipIndex += uint64(1 - laterLineageMs)
+		h.adjustConfig = func(config *Config) {
+			if config.ID == 2 {
+				config.RecordedMembership = recorded
+			}
+		}
+		for id := range uint64(3) {
+			h.start(id + 1)
+		}
+		h.runTicks(3*electionTicks, matchAll)
+		h.requireBlocked("the membership file of member 2", 1, 2, 3)
+	}
+}
+
 func TestIntroductionToOneReplicaStopsARunningFork(t *testing.T) {
 	for contactedID := uint64(1); contactedID <= 3; contactedID++ {
 		h := newHarness(t, 3)

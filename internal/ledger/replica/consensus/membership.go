@@ -30,6 +30,8 @@ type membershipState struct {
 	// removed member can learn of its removal.
 	previous        *replicapb.Membership
 	previousEndTick uint64
+	// recorded names the newest committed membership of any admitted process of this member, or is nil.
+	recorded *replicapb.Introduction
 	// introductions holds the last one that each member has presented.
 	introductions  map[uint64]*replicapb.Introduction
 	requirements   Requirements

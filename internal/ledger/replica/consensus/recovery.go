@@ -172,6 +172,7 @@ func (c *Core) newReport(round uint64) *replicapb.Report {
 		LastMembership:      c.log.getMembershipAt(math.MaxUint64),
 		Lineage:             c.lineage,
 		Claims:              c.listClaims(),
+		RecordedMembership:  c.membership.recorded,
 	}
 }
 
@@ -260,7 +261,7 @@ func (c *Core) evaluateRound() (term uint64, floor Position, obstacle string) {
 	} else if floor != startPosition && len(emptyIDs) > len(voterIDs)/2 {
 		obstacle = fmt.Sprintf("voters %v, a majority, have lost their data: run 'ledger salvage' and 'ledger restore'", emptyIDs)
 	}
-	return term, floor, obstacle
+	return term, floor, cmp.Or(obstacle, c.describeForgottenMembership(floor))
 }
 
 func (c *Core) isLost(id uint64) bool {

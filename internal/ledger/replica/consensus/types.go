@@ -155,6 +155,8 @@ type Output struct {
 	Peers []Member
 	// VoterIDs accompanies Peers, and lists the voters of the applied membership.
 	VoterIDs []protocol.ReplicaID
+	// RecordedMembership, if not nil, is to be stored apart from the log, for Config.RecordedMembership.
+	RecordedMembership *replicapb.Introduction
 	// ForkReason is set once, when the log turns out to be a fork. No replica may start from this stored state again.
 	ForkReason string
 }

@@ -1049,9 +1049,11 @@ type Report struct {
 	Committed *Position `protobuf:"bytes,7,opt,name=committed,proto3" json:"committed,omitempty"`
 	Lineage   *Lineage  `protobuf:"bytes,8,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The highest claim known for each other member.
-	Claims        []*Claim `protobuf:"bytes,9,rep,name=claims,proto3" json:"claims,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Claims []*Claim `protobuf:"bytes,9,rep,name=claims,proto3" json:"claims,omitempty"`
+	// The lineage and membership_index of the newest committed membership in the sender's membership file.
+	RecordedMembership *Introduction `protobuf:"bytes,10,opt,name=recorded_membership,json=recordedMembership,proto3" json:"recorded_membership,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1143,6 +1145,13 @@ func (x *Report) GetLineage() *Lineage {
 func (x *Report) GetClaims() []*Claim {
 	if x != nil {
 		return x.Claims
+	}
+	return nil
+}
+
+func (x *Report) GetRecordedMembership() *Introduction {
+	if x != nil {
+		return x.RecordedMembership
 	}
 	return nil
 }
@@ -1503,7 +1512,7 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"\x06reason\"F\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12'\n" +
-	"\x0fneeds_admission\x18\x02 \x01(\bR\x0eneedsAdmission\"\xf7\x03\n" +
+	"\x0fneeds_admission\x18\x02 \x01(\bR\x0eneedsAdmission\"\xcd\x04\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x123\n" +
@@ -1513,7 +1522,9 @@ const file_streamjury_replica_v1_replica_proto_rawDesc = "" +
 	"\tadmission\x18\x06 \x01(\v2\x1f.streamjury.replica.v1.PositionR\tadmission\x12=\n" +
 	"\tcommitted\x18\a \x01(\v2\x1f.streamjury.replica.v1.PositionR\tcommitted\x128\n" +
 	"\alineage\x18\b \x01(\v2\x1e.streamjury.replica.v1.LineageR\alineage\x124\n" +
-	"\x06claims\x18\t \x03(\v2\x1c.streamjury.replica.v1.ClaimR\x06claims\"3\n" +
+	"\x06claims\x18\t \x03(\v2\x1c.streamjury.replica.v1.ClaimR\x06claims\x12T\n" +
+	"\x13recorded_membership\x18\n" +
+	" \x01(\v2#.streamjury.replica.v1.IntroductionR\x12recordedMembership\"3\n" +
 	"\aForward\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05batch\x18\x02 \x01(\fR\x05batch\"\xc1\x02\n" +
@@ -1593,15 +1604,16 @@ var file_streamjury_replica_v1_replica_proto_depIdxs = []int32{
 	0,  // 19: streamjury.replica.v1.Report.committed:type_name -> streamjury.replica.v1.Position
 	3,  // 20: streamjury.replica.v1.Report.lineage:type_name -> streamjury.replica.v1.Lineage
 	4,  // 21: streamjury.replica.v1.Report.claims:type_name -> streamjury.replica.v1.Claim
-	0,  // 22: streamjury.replica.v1.FileHeader.position:type_name -> streamjury.replica.v1.Position
-	1,  // 23: streamjury.replica.v1.FileHeader.membership:type_name -> streamjury.replica.v1.Membership
-	3,  // 24: streamjury.replica.v1.FileHeader.lineage:type_name -> streamjury.replica.v1.Lineage
-	16, // 25: streamjury.replica.v1.LogRecord.entries:type_name -> streamjury.replica.v1.LogEntry
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	5,  // 22: streamjury.replica.v1.Report.recorded_membership:type_name -> streamjury.replica.v1.Introduction
+	0,  // 23: streamjury.replica.v1.FileHeader.position:type_name -> streamjury.replica.v1.Position
+	1,  // 24: streamjury.replica.v1.FileHeader.membership:type_name -> streamjury.replica.v1.Membership
+	3,  // 25: streamjury.replica.v1.FileHeader.lineage:type_name -> streamjury.replica.v1.Lineage
+	16, // 26: streamjury.replica.v1.LogRecord.entries:type_name -> streamjury.replica.v1.LogEntry
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_replica_v1_replica_proto_init() }

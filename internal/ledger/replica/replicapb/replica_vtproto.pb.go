@@ -424,6 +424,7 @@ func (m *Report) CloneVT() *Report {
 	r.Admission = m.Admission.CloneVT()
 	r.Committed = m.Committed.CloneVT()
 	r.Lineage = m.Lineage.CloneVT()
+	r.RecordedMembership = m.RecordedMembership.CloneVT()
 	if rhs := m.Claims; rhs != nil {
 		tmpContainer := make([]*Claim, len(rhs))
 		for k, v := range rhs {
@@ -1233,6 +1234,9 @@ func (this *Report) EqualVT(that *Report) bool {
 				return false
 			}
 		}
+	}
+	if !this.RecordedMembership.EqualVT(that.RecordedMembership) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2306,6 +2310,16 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecordedMembership != nil {
+		size, err := m.RecordedMembership.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
+	}
 	if len(m.Claims) > 0 {
 		for iNdEx := len(m.Claims) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Claims[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3083,6 +3097,10 @@ func (m *Report) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RecordedMembership != nil {
+		l = m.RecordedMembership.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5453,6 +5471,42 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Claims = append(m.Claims, &Claim{})
 			if err := m.Claims[len(m.Claims)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordedMembership", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RecordedMembership == nil {
+				m.RecordedMembership = &Introduction{}
+			}
+			if err := m.RecordedMembership.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

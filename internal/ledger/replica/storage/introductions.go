@@ -2,9 +2,11 @@ package storage
 
 import (
 	"bufio"
+	"io"
 
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 // The introductions file is a FileHeader and one record for each Introduction.
@@ -14,14 +16,19 @@ const (
 )
 
 // ReadIntroductions returns those that are intact. The other replicas issue the rest again.
-func (s *Store) ReadIntroductions() (introductions []*replicapb.Introduction) {
+func (s *Store) ReadIntroductions() []*replicapb.Introduction {
 	file, err := s.fs.Open(s.getPath(introductionsName))
 	if err != nil {
 		return nil
 	}
 	defer file.Close()
-	decoder := recordDecoder{source: bufio.NewReader(file), checksum: introductionsChecksumSeed}
-	if _, err := decoder.readFileHeader(s.network); err != nil {
+	return DecodeIntroductions(bufio.NewReader(file), s.network)
+}
+
+// DecodeIntroductions returns the intact part of the output of EncodeIntroductions.
+func DecodeIntroductions(source io.Reader, network protocol.NetworkID) (introductions []*replicapb.Introduction) {
+	decoder := recordDecoder{source: source, checksum: introductionsChecksumSeed}
+	if _, err := decoder.readFileHeader(network); err != nil {
 		return nil
 	}
 	for {
@@ -35,15 +42,21 @@ func (s *Store) ReadIntroductions() (introductions []*replicapb.Introduction) {
 
 // WriteIntroductions atomically replaces them. It may run concurrently with Write.
 func (s *Store) WriteIntroductions(introductions []*replicapb.Introduction) error {
+	content, err := EncodeIntroductions(s.network, introductions...)
+	if err != nil {
+		return err
+	}
+	return s.replaceFile(introductionsName, content)
+}
+
+// EncodeIntroductions returns the content of an introductions file.
+func EncodeIntroductions(network protocol.NetworkID, introductions ...*replicapb.Introduction) ([]byte, error) {
 	encoder := recordEncoder{checksum: introductionsChecksumSeed}
-	buffer, err := encoder.appendMessage(nil, newFileHeader(s.network, consensus.SnapshotMetadata{}))
+	buffer, err := encoder.appendMessage(nil, newFileHeader(network, consensus.SnapshotMetadata{}))
 	for _, introduction := range introductions {
 		if err == nil {
 			buffer, err = encoder.appendMessage(buffer, introduction)
 		}
 	}
-	if err != nil {
-		return err
-	}
-	return s.replaceFile(introductionsName, buffer)
+	return buffer, err
 }
