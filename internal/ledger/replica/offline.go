@@ -23,19 +23,19 @@ func StartLineage(machine StateMachine, store *storage.Store, lineage *replicapb
 	return errors.Join(store.Initialize(consensus.NewLineageStart(lineage, members), snapshot.Save), snapshot.Close())
 }
 
-// LoadBackup brings machine to the state in the output of Replica.Backup.
-func LoadBackup(machine StateMachine, network protocol.NetworkID, backup io.Reader) error {
+// LoadBackup brings machine to the state in the output of Replica.Backup, and returns its membership, which may be nil.
+func LoadBackup(machine StateMachine, network protocol.NetworkID, backup io.Reader) (*replicapb.Membership, error) {
 	reader, err := storage.NewSnapshotReader(backup, network)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := machine.Restore(reader); err != nil {
-		return err
+		return nil, err
 	}
 	if _, err := io.Copy(io.Discard, reader); err != nil {
-		return err
+		return nil, err
 	}
-	return machine.Verify()
+	return reader.Metadata.Membership, machine.Verify()
 }
 
 // ReplayLog applies the entries of stored that follow the applied ones, up to lastIndex, whether committed or not.
@@ -48,6 +48,11 @@ func (a *Applier) ReplayLog(stored consensus.StoredState, lastIndex uint64) erro
 		}
 		if entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 {
 			task.Batches = append(task.Batches, consensus.CommittedBatch{Index: entry.GetIndex(), Data: entry.Data})
+		} else if entry.GetType() == raftpb.EntryConfChange {
+			var err error
+			if task.After.Membership, err = consensus.DecodeMembership(entry); err != nil {
+				return err
+			}
 		}
 		task.After.Position = consensus.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
 	}

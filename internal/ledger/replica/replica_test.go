@@ -194,7 +194,8 @@ func TestBackupRestoresACluster(t *testing.T) {
 	}
 	c.initialState = &listMachine{cluster: c}
 	load := func(network protocol.NetworkID, data []byte) error {
-		return replica.LoadBackup(c.initialState, network, bytes.NewReader(data))
+		_, err := replica.LoadBackup(c.initialState, network, bytes.NewReader(data))
+		return err
 	}
 	require.ErrorContains(t, load(protocol.NetworkID{2}, backup.Bytes()), "belongs to network")
 	require.ErrorContains(t, load(testNetwork, backup.Bytes()[:backup.Len()-1]), "truncated")

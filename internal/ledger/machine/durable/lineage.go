@@ -32,9 +32,10 @@ type LineageOptions struct {
 // StartLineage replaces the machine's state, and writes the start of the lineage to the empty store. It returns the
 // voters, all of which must run before the lineage does.
 func (m *Machine) StartLineage(store *storage.Store, options LineageOptions) (voterIDs []protocol.ReplicaID, _ error) {
+	var membership *replicapb.Membership
 	err := m.Reset()
 	if err == nil && options.Backup != nil {
-		err = replica.LoadBackup(m, m.machine.GetState().GetNetworkID(), options.Backup)
+		membership, err = replica.LoadBackup(m, m.machine.GetState().GetNetworkID(), options.Backup)
 	}
 	if err != nil {
 		return nil, err
@@ -46,7 +47,7 @@ func (m *Machine) StartLineage(store *storage.Store, options LineageOptions) (vo
 	if lineage.NewKeyHolderIds, err = m.selectNewKeyHolders(options.LostMemberIDs); err != nil {
 		return nil, err
 	}
-	unstartedIDs := m.listUnstartedMembers()
+	unstartedIDs := m.listUnstartedMembers(membership)
 	if _, err := m.applyEntry(machine.EncodeLineage(lineage)); err != nil {
 		return nil, err
 	}
@@ -60,13 +61,15 @@ func (m *Machine) StartLineage(store *storage.Store, options LineageOptions) (vo
 	return voterIDs, replica.StartLineage(m, store, convertLineage(lineage), voters)
 }
 
-// listUnstartedMembers returns the added members that have taken no part in the generation of the current keys.
-func (m *Machine) listUnstartedMembers() (ids []protocol.ReplicaID) {
+// listUnstartedMembers returns the added members that neither vote in membership nor have approved a current key. A backup
+// that was salvaged without its log has no membership, and rules 1 record only a majority's approvals.
+func (m *Machine) listUnstartedMembers(membership *replicapb.Membership) (ids []protocol.ReplicaID) {
 	beaconState := m.machine.GetBeaconState()
 	approverIDs := slices.Concat(beaconState.GetActive().GetApproverIds(), beaconState.GetPending().GetApproverIds())
 	for _, member := range beacon.ListParticipants(beaconState) {
 		isFounder := slices.ContainsFunc(m.config.Genesis.Members, func(founder *apiv1.LedgerMember) bool { return founder.Id == member.Id })
-		if !isFounder && !slices.Contains(approverIDs, member.Id) {
+		isVoter := slices.ContainsFunc(membership.GetMembers(), func(voter *replicapb.Member) bool { return voter.Id == member.Id && !voter.IsLearner })
+		if !isFounder && !isVoter && !slices.Contains(approverIDs, member.Id) {
 			ids = append(ids, protocol.ReplicaID(member.Id))
 		}
 	}

@@ -125,6 +125,12 @@ func decodeMembershipChange(entry *raftpb.Entry) (*raftpb.ConfChange, *replicapb
 	return change, membership, nil
 }
 
+// DecodeMembership returns the membership after the change in entry.
+func DecodeMembership(entry *raftpb.Entry) (*replicapb.Membership, error) {
+	_, membership, err := decodeMembershipChange(entry)
+	return membership, err
+}
+
 func (c *Core) applyMembershipChange(entry *raftpb.Entry) {
 	change, membership, err := decodeMembershipChange(entry)
 	mustSucceed(err)
