@@ -2427,7 +2427,7 @@ type Earning struct {
 	NetAmount uint64 `protobuf:"varint,10,opt,name=net_amount,json=netAmount,proto3" json:"net_amount,omitempty"`
 	// The parts of withheld_amount and downtime_amount: one for each sponsor and cause, and one for each case.
 	Deductions []*PayDeduction `protobuf:"bytes,11,rep,name=deductions,proto3" json:"deductions,omitempty"`
-	// The streams that paid the relay, and those of them whose deposit covered only a part of the pay.
+	// The streams that owed the relay pay, and those of them whose deposit did not cover it.
 	PayingStreamCount      uint32 `protobuf:"varint,12,opt,name=paying_stream_count,json=payingStreamCount,proto3" json:"paying_stream_count,omitempty"`
 	UnderfundedStreamCount uint32 `protobuf:"varint,13,opt,name=underfunded_stream_count,json=underfundedStreamCount,proto3" json:"underfunded_stream_count,omitempty"`
 	// See Settlement.

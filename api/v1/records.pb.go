@@ -2064,8 +2064,13 @@ type StreamCharge struct {
 	SponsorId    uint32   `protobuf:"varint,7,opt,name=sponsor_id,json=sponsorId,proto3" json:"sponsor_id,omitempty"`
 	// Service during unobserved time that amount includes, summed over the relays. It may lie in earlier epochs.
 	ReportedServiceMs int64 `protobuf:"varint,8,opt,name=reported_service_ms,json=reportedServiceMs,proto3" json:"reported_service_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Rules 3. Service from the end of a ledger outage to the previous settlement that amount includes, summed over the relays
+	// whose first keepalive came after that settlement.
+	CarriedServiceMs int64 `protobuf:"varint,9,opt,name=carried_service_ms,json=carriedServiceMs,proto3" json:"carried_service_ms,omitempty"`
+	// Rules 3. The relays that served, and that the shortfall left without any pay.
+	UnpaidRelayIds []uint32 `protobuf:"varint,10,rep,packed,name=unpaid_relay_ids,json=unpaidRelayIds,proto3" json:"unpaid_relay_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StreamCharge) Reset() {
@@ -2152,6 +2157,20 @@ func (x *StreamCharge) GetReportedServiceMs() int64 {
 		return x.ReportedServiceMs
 	}
 	return 0
+}
+
+func (x *StreamCharge) GetCarriedServiceMs() int64 {
+	if x != nil {
+		return x.CarriedServiceMs
+	}
+	return 0
+}
+
+func (x *StreamCharge) GetUnpaidRelayIds() []uint32 {
+	if x != nil {
+		return x.UnpaidRelayIds
+	}
+	return nil
 }
 
 var File_streamjury_v1_records_proto protoreflect.FileDescriptor
@@ -2352,7 +2371,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x12\n" +
 	"\x04held\x18\x03 \x01(\bR\x04held\x12\x1b\n" +
-	"\tunpaid_ms\x18\x04 \x01(\x03R\bunpaidMs\"\x97\x02\n" +
+	"\tunpaid_ms\x18\x04 \x01(\x03R\bunpaidMs\"\xef\x02\n" +
 	"\fStreamCharge\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x1c\n" +
@@ -2362,7 +2381,10 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\rrelay_amounts\x18\x06 \x03(\x04R\frelayAmounts\x12\x1d\n" +
 	"\n" +
 	"sponsor_id\x18\a \x01(\rR\tsponsorId\x12.\n" +
-	"\x13reported_service_ms\x18\b \x01(\x03R\x11reportedServiceMs*\xd0\x01\n" +
+	"\x13reported_service_ms\x18\b \x01(\x03R\x11reportedServiceMs\x12,\n" +
+	"\x12carried_service_ms\x18\t \x01(\x03R\x10carriedServiceMs\x12(\n" +
+	"\x10unpaid_relay_ids\x18\n" +
+	" \x03(\rR\x0eunpaidRelayIds*\xd0\x01\n" +
 	"\vRelayStatus\x12\x1c\n" +
 	"\x18RELAY_STATUS_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13RELAY_STATUS_ACTIVE\x10\x01\x12\x1c\n" +

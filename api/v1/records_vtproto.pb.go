@@ -555,6 +555,7 @@ func (m *StreamCharge) CloneVT() *StreamCharge {
 	r.DepositAfter = m.DepositAfter
 	r.SponsorId = m.SponsorId
 	r.ReportedServiceMs = m.ReportedServiceMs
+	r.CarriedServiceMs = m.CarriedServiceMs
 	if rhs := m.RelayIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -564,6 +565,11 @@ func (m *StreamCharge) CloneVT() *StreamCharge {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.RelayAmounts = tmpContainer
+	}
+	if rhs := m.UnpaidRelayIds; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnpaidRelayIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1428,6 +1434,18 @@ func (this *StreamCharge) EqualVT(that *StreamCharge) bool {
 	}
 	if this.ReportedServiceMs != that.ReportedServiceMs {
 		return false
+	}
+	if this.CarriedServiceMs != that.CarriedServiceMs {
+		return false
+	}
+	if len(this.UnpaidRelayIds) != len(that.UnpaidRelayIds) {
+		return false
+	}
+	for i, vx := range this.UnpaidRelayIds {
+		vy := that.UnpaidRelayIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3021,6 +3039,31 @@ func (m *StreamCharge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnpaidRelayIds) > 0 {
+		var pksize2 int
+		for _, num := range m.UnpaidRelayIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.UnpaidRelayIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x52
+	}
+	if m.CarriedServiceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CarriedServiceMs))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.ReportedServiceMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedServiceMs))
 		i--
@@ -3032,33 +3075,13 @@ func (m *StreamCharge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x38
 	}
 	if len(m.RelayAmounts) > 0 {
-		var pksize2 int
-		for _, num := range m.RelayAmounts {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.RelayAmounts {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x32
-	}
-	if len(m.RelayIds) > 0 {
 		var pksize4 int
-		for _, num := range m.RelayIds {
+		for _, num := range m.RelayAmounts {
 			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize4
 		j3 := i
-		for _, num := range m.RelayIds {
+		for _, num := range m.RelayAmounts {
 			for num >= 1<<7 {
 				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -3068,6 +3091,26 @@ func (m *StreamCharge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j3++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i--
+		dAtA[i] = 0x32
+	}
+	if len(m.RelayIds) > 0 {
+		var pksize6 int
+		for _, num := range m.RelayIds {
+			pksize6 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize6
+		j5 := i
+		for _, num := range m.RelayIds {
+			for num >= 1<<7 {
+				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j5++
+			}
+			dAtA[j5] = uint8(num)
+			j5++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
 		i--
 		dAtA[i] = 0x2a
 	}
@@ -3812,6 +3855,16 @@ func (m *StreamCharge) SizeVT() (n int) {
 	}
 	if m.ReportedServiceMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReportedServiceMs))
+	}
+	if m.CarriedServiceMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CarriedServiceMs))
+	}
+	if len(m.UnpaidRelayIds) > 0 {
+		l = 0
+		for _, e := range m.UnpaidRelayIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8650,6 +8703,101 @@ func (m *StreamCharge) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CarriedServiceMs", wireType)
+			}
+			m.CarriedServiceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CarriedServiceMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.UnpaidRelayIds = append(m.UnpaidRelayIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.UnpaidRelayIds) == 0 {
+					m.UnpaidRelayIds = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.UnpaidRelayIds = append(m.UnpaidRelayIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnpaidRelayIds", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -1,6 +1,6 @@
 # After a ledger outage, a dropper keeps its whole pay for the epoch before it
 
-Status: open
+Status: fixed
 
 Found by an independent check of the promises.
 
@@ -18,4 +18,8 @@ only then extends the result to the start of its joined range. The joined epochs
 epoch. `isDeductible` (epoch_pay.go) counts in the same way, so after three ends of epochs it also deletes that epoch's `EpochPay`, which a
 verdict on downtime needs too.
 
-**Script.** [ledger-outage-voids-previous-claims.sh](../../test/reproductions/core/ledger-outage-voids-previous-claims.sh)
+**Fix.** Under rules 3 both count back in steps, and a joined range is one step.
+
+**Cost.** The pay records of the two epochs before an outage are kept until it is settled.
+
+**Test.** `TestOutageLeavesTheEpochBeforeItOpenToClaims`.

@@ -120,10 +120,14 @@ func TestBooksOfRandomHistoriesReconcile(t *testing.T) {
 			require.True(t, hasOccurred, kind)
 		}
 	})
-	for seed := range uint64(12) {
+	for seed := range uint64(18) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			ledger, fs := recordRandomHistory(t, seed, uint32(1+seed%2)), vfs.NewMem()
+			version := uint32(1 + seed%2)
+			if seed >= 12 {
+				version = 3
+			}
+			ledger, fs := recordRandomHistory(t, seed, version), vfs.NewMem()
 			recordCount := uint64(len(ledger.outcomes))
 			first, closeFirst := openArchive(t, fs, ledger)
 			first.Enqueue(0, recordCount/4)
@@ -237,4 +241,25 @@ func checkCaseLosses(t *testing.T, ledger *recordedLedger, books *archive.Archiv
 			require.Equal(t, expected, figures.GetCaseLoss(closed, ledger.GetRelay(protocol.RelayID(closed.AccusedId)), downtimePay).Total)
 		}
 	}
+}
+
+func TestEarningsExplainAnEmptyDeposit(t *testing.T) {
+	network := statetest.NewNetwork(t, time.Minute)
+	ledger := &recordedLedger{State: network.State}
+	network.Observe = ledger.addOutcome
+	network.JoinRelays(1, 1000)
+	network.CreateStreams(statetest.NewOrder("small", 1, 100, 200), statetest.NewOrder("large", 1, 1000, 1000))
+	network.Launch()
+	network.AdvanceEpochs(3)
+	books, closeBooks := openArchive(t, vfs.NewMem(), ledger)
+	defer closeBooks()
+	books.Enqueue(0, uint64(len(ledger.outcomes)))
+	require.NoError(t, books.WaitUntilCurrent(t.Context()))
+	earnings, _, err := books.ListEarnings(network.GetRelay(1), &apiv1.EpochRange{}, archive.Page{Size: 10})
+	require.NoError(t, err)
+	var reasons [][]string
+	for _, earning := range earnings {
+		reasons = append(reasons, figures.ExplainEarning(earning))
+	}
+	require.Equal(t, [][]string{nil, {"1 of 2 streams underfunded"}, {"2 of 2 streams underfunded"}}, reasons)
 }

@@ -15,20 +15,28 @@ const forfeitScanEpochs = 16
 func (w *recordWriter) addEarnings(settlement *apiv1.Settlement) {
 	earnings := make(map[uint32]*apiv1.Earning, len(settlement.Payments))
 	groups := map[uint32]*apiv1.ListEarningsResponse{}
-	for _, payment := range settlement.Payments {
+	addEarning := func(payment *apiv1.Payment) *apiv1.Earning {
 		earning := &apiv1.Earning{Epoch: settlement.Epoch, Payment: payment}
 		earnings[payment.RelayId] = earning
 		group := getOrCreate(groups, payment.RelayId/relaysPerValue)
 		group.Earnings = append(group.Earnings, earning)
+		return earning
+	}
+	for _, payment := range settlement.Payments {
+		addEarning(payment)
 	}
 	for _, charge := range settlement.Charges {
-		for index, relayID := range charge.RelayIds {
-			if earning := earnings[relayID]; earning != nil {
+		for index, relayID := range slices.Concat(charge.RelayIds, charge.UnpaidRelayIds) {
+			earning := earnings[relayID]
+			if earning == nil { // Each of the relay's streams has an empty deposit.
+				earning = addEarning(&apiv1.Payment{RelayId: relayID})
+			}
+			if index < len(charge.RelayIds) {
 				earning.StreamIds = append(earning.StreamIds, charge.StreamId)
 				earning.StreamAmounts = append(earning.StreamAmounts, charge.RelayAmounts[index])
-				earning.PayingStreamCount++
-				earning.UnderfundedStreamCount += uint32(min(charge.Shortfall, 1))
 			}
+			earning.PayingStreamCount++
+			earning.UnderfundedStreamCount += uint32(min(charge.Shortfall, 1))
 		}
 	}
 	for groupIndex, group := range groups {

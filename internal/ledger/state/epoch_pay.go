@@ -23,7 +23,19 @@ func (s *State) getJoinedEpochs(epoch uint64) (firstEpoch, lastEpoch uint64) {
 
 // isDeductible reports whether a verdict can reach lastEpoch's pay after the current epoch: as far back as a claim, and one epoch more.
 func (s *State) isDeductible(lastEpoch uint64) bool {
-	return lastEpoch+rules.WindowEpochs > s.header.Epoch
+	return lastEpoch >= s.getEarlierEpoch(rules.WindowEpochs-1)
+}
+
+// getEarlierEpoch returns the epoch that lies stepCount epochs before the current one, or 0.
+func (s *State) getEarlierEpoch(stepCount int) uint64 {
+	epoch := s.header.Epoch
+	for range stepCount {
+		if s.rules.countsJoinedEpochsOnce {
+			epoch, _ = s.getJoinedEpochs(epoch)
+		}
+		epoch -= min(epoch, 1)
+	}
+	return epoch
 }
 
 // updateJoinedEpochs runs after each settlement, before the epoch's number changes.

@@ -78,7 +78,7 @@ func (s courtRules2) recordIncome(r *relay, amount uint64) {
 		r.Court = nil
 		return
 	}
-	if endMs := s.header.TimeMs; r.Record.WithdrawableEpoch > s.header.Epoch && 2*s.countUnobservedMs(endMs-s.parameters.EpochMs, endMs) > s.parameters.EpochMs {
+	if r.Record.WithdrawableEpoch > s.header.Epoch && s.isEpochMostlyUnobserved() {
 		r.Record.WithdrawableEpoch++
 		s.markRelayChanged(r)
 	}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -111,12 +112,25 @@ func (s *State) checkStream(checked *stream) error {
 		}
 	}
 	for _, ended := range checked.EndedPeriods {
-		if lookUp(s.relays, ended.RelayId) == nil || ended.PaidMs <= 0 || ended.PaidMs > s.parameters.EpochMs+checked.ReportedServiceMs {
+		if lookUp(s.relays, ended.RelayId) == nil || ended.PaidMs <= 0 || ended.PaidMs > s.parameters.EpochMs+checked.ReportedServiceMs+checked.CarriedServiceMs {
 			return fmt.Errorf("ended service period of relay %d has paid_ms %d or an unknown relay", ended.RelayId, ended.PaidMs)
 		}
+		if !isValidPrice(ended.Price) {
+			return fmt.Errorf("ended service period of relay %d has a price with relay_count 0", ended.RelayId)
+		}
+	}
+	for _, unreported := range checked.UnreportedService {
+		if lookUp(s.relays, unreported.RelayId) == nil || unreported.Period == nil || !isValidPrice(unreported.Price) {
+			return fmt.Errorf("unreported service of relay %d has an unknown relay, no period or a price with relay_count 0", unreported.RelayId)
+		}
+	}
+	if !isValidPrice(checked.PreviousPrice) {
+		return errors.New("previous_price has relay_count 0")
 	}
 	return nil
 }
+
+func isValidPrice(price *statepb.Price) bool { return price == nil || price.RelayCount > 0 }
 
 func (s *State) checkRelay(r *relay, expectedLocked uint64) error {
 	record := r.Record
@@ -125,6 +139,9 @@ func (s *State) checkRelay(r *relay, expectedLocked uint64) error {
 	}
 	if record.OpenCaseId != 0 && s.court.GetCase(protocol.CaseID(record.OpenCaseId)) == nil {
 		return fmt.Errorf("open_case_id %d is not an open case", record.OpenCaseId)
+	}
+	if slices.ContainsFunc(r.Undecided.GetStreamIds(), func(streamID uint32) bool { return lookUp(s.streams, streamID) == nil }) {
+		return errors.New("a stream of its undecided time does not exist")
 	}
 	for _, former := range r.FormerPositions {
 		if lookUp(s.streams, former.StreamId) == nil {

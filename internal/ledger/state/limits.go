@@ -76,7 +76,7 @@ func abridgeSettlements(events []*apiv1.Event, maxBytes int) {
 		for _, event := range events {
 			settlement := event.GetEpochSettled()
 			for _, charge := range settlement.GetCharges() {
-				settlement.Abridged, charge.RelayIds, charge.RelayAmounts = true, nil, nil
+				settlement.Abridged, charge.RelayIds, charge.RelayAmounts, charge.UnpaidRelayIds = true, nil, nil, nil
 			}
 			if settlement != nil && !keepsCharges {
 				settlement.Charges = nil

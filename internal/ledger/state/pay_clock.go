@@ -56,8 +56,36 @@ func (s *State) closeClocks() {
 		if r.isPaid() && s.header.SealedRound-r.ContactRound > s.countRounds(s.getGraceMs()) {
 			s.awaitContact(r)
 		}
+		if s.rules.decidesSilenceOnContact && s.awaitsFirstKeepalive(r) {
+			s.leaveTimeUndecided(r)
+		} else {
+			r.Undecided = nil
+		}
 	}
 	s.advanceAllClocks()
+}
+
+// awaitsFirstKeepalive reports whether a relay may have served since the last ledger outage, with no keepalive yet.
+func (s *State) awaitsFirstKeepalive(r *relay) bool {
+	endMs := s.getUnobservedEndMs()
+	return r.AwaitsContact && r.isServing() && !r.Record.Absent && r.HeardAtMs <= endMs && endMs <= r.ClockAtMs &&
+		r.ClockAtMs < s.header.TimeMs && !s.hasMissedGrace(r)
+}
+
+// hasMissedGrace reports whether the relay would be absent, had no interruption of the ledger restarted its grace.
+func (s *State) hasMissedGrace(r *relay) bool {
+	graceMs := s.getGraceMs()
+	return s.header.SealedRound-r.ContactRound > s.countRounds(graceMs) && s.header.TimeMs-max(r.HeardAtMs, s.getUnobservedEndMs()) > graceMs
+}
+
+// decideSilence runs at the keepalive of a present relay. A silence beyond the grace costs what an absence would.
+func (s *State) decideSilence(r *relay) {
+	if s.hasMissedGrace(r) {
+		s.awaitContact(r)
+		r.advanceClock(s.header.TimeMs - s.getPresenceIntervalMs())
+	} else if r.Undecided != nil {
+		s.creditUndecidedTime(r)
+	}
 }
 
 // advanceAllClocks accounts the time up to now. While the ledger has heard from no relay, the wait for a keepalive is
@@ -66,10 +94,15 @@ func (s *State) advanceAllClocks() {
 	hasContact := slices.ContainsFunc(s.relays, (*relay).isPaid)
 	for _, r := range s.relays {
 		if !hasContact && r.isServing() && !r.Record.Absent && r.ClockAtMs < s.header.TimeMs {
-			r.addUnpaidPeriod(r.ClockAtMs, s.header.TimeMs)
-			s.ensureEpochPay(r).UnpaidMs += s.header.TimeMs - r.ClockAtMs
-			r.ClockAtMs = s.header.TimeMs
+			s.skipClock(r)
 		}
 		r.advanceClock(s.header.TimeMs)
 	}
+}
+
+// skipClock accounts the time up to now as unpaid, but not as the relay's absence.
+func (s *State) skipClock(r *relay) {
+	r.addUnpaidPeriod(r.ClockAtMs, s.header.TimeMs)
+	s.ensureEpochPay(r).UnpaidMs += s.header.TimeMs - r.ClockAtMs
+	r.ClockAtMs = s.header.TimeMs
 }

@@ -119,24 +119,29 @@ func (s *State) endServicePeriod(vacated *stream, position int) {
 	if holder == nil {
 		return
 	}
+	s.keepUnreportedService(vacated, position)
 	s.advanceConfirmedClock(holder, s.header.TimeMs)
 	if paidMs := holder.PaidMs - vacated.PeriodStarts[position]; paidMs > 0 && s.header.Epoch > 0 {
-		vacated.addEndedPeriod(holder.Record.Id, paidMs)
+		vacated.addEndedPeriod(holder.Record.Id, paidMs, nil)
 	}
 	vacated.Record.RelayIds[position], vacated.PeriodStarts[position] = 0, 0
 	holder.removeAssignment(vacated)
 	s.markRelayChanged(holder)
 }
 
-// addEndedPeriod keeps one element for each relay, however often that relay leaves and returns.
-func (t *stream) addEndedPeriod(relayID uint32, paidMs int64) {
+// addEndedPeriod keeps one element for each relay and price, however often that relay leaves and returns. A nil price is
+// the current one.
+func (t *stream) addEndedPeriod(relayID uint32, paidMs int64, price *statepb.Price) {
+	if price != nil && price.EqualVT(t.getPrice()) {
+		price = nil
+	}
 	for _, ended := range t.EndedPeriods {
-		if ended.RelayId == relayID {
+		if ended.RelayId == relayID && ended.Price.EqualVT(price) {
 			ended.PaidMs += paidMs
 			return
 		}
 	}
-	t.EndedPeriods = append(t.EndedPeriods, &statepb.EndedPeriod{RelayId: relayID, PaidMs: paidMs})
+	t.EndedPeriods = append(t.EndedPeriods, &statepb.EndedPeriod{RelayId: relayID, PaidMs: paidMs, Price: price})
 }
 
 // shareStream reports whether both relays hold a position of the same stream.

@@ -25,6 +25,8 @@ func (s *State) RecordPresence(relayIDs []protocol.RelayID) Outcome {
 		}
 		if r.Record.Absent {
 			s.markPresent(r)
+		} else if s.rules.decidesSilenceOnContact {
+			s.decideSilence(r)
 		}
 		s.recordContact(r)
 		if r.Record.Status == statusSuspended && s.header.SealedRound >= r.ResumeRound {
@@ -44,7 +46,7 @@ func (s *State) IsPresenceOverdue(relayID protocol.RelayID) bool {
 
 func (s *State) recordContact(r *relay) {
 	r.HeardRound, r.ContactRound, r.HeardAtMs = s.header.SealedRound, s.header.SealedRound, s.header.TimeMs
-	r.AwaitsContact = false
+	r.AwaitsContact, r.Undecided = false, nil
 	if r.presence == nil {
 		r.presence = s.presentRelays.PushBack(r)
 	} else {

@@ -61,6 +61,9 @@ func (s *State) addRelay(stored *statepb.RelayState) *relay {
 	added := &relay{RelayState: stored}
 	s.relays = append(s.relays, added)
 	s.relaysByNodeKey[identity.PublicKey(added.Record.NodeKey)] = added
+	for _, key := range added.RetiredNodeKeys {
+		s.retiredNodeKeys[identity.PublicKey(key)] = true
+	}
 	owner := identity.PublicKey(added.Record.OwnerKey)
 	s.relaysByOwner[owner] = append(s.relaysByOwner[owner], added.getID())
 	return added

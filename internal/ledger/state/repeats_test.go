@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -32,13 +33,19 @@ func (l *repeatingLedger) ApplyBody(signer identity.PrivateKey, body *apiv1.Tran
 
 // A snapshot must hold everything that later records depend on, whichever entry it follows.
 func TestRestoreAfterAnyEntryGivesTheSameRecords(t *testing.T) {
+	var rejectionCodes sync.Map
+	t.Cleanup(func() {
+		for _, code := range []apiv1.RejectionCode{transaction.FeeUnpaid, transaction.Malformed, transaction.WrongState} {
+			_, hasOccurred := rejectionCodes.Load(code)
+			require.True(t, hasOccurred, code)
+		}
+	})
 	for seed := range uint64(*historyCount / 2) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			version := uint32(1 + seed%state.MaxRulesVersion)
 			current, restored := newWorkloadState(t, version), newWorkloadState(t, version)
 			ledger := &repeatingLedger{callbackLedger{t: t, current: current}, rand.New(rand.NewPCG(seed, 1))}
-			resultCounts := map[apiv1.RejectionCode]int{}
 			ledger.apply = func(entry func(*state.State) state.Outcome) {
 				var snapshot bytes.Buffer
 				require.NoError(t, restored.WriteSnapshot(&snapshot))
@@ -47,7 +54,7 @@ func TestRestoreAfterAnyEntryGivesTheSameRecords(t *testing.T) {
 				require.NoError(t, err)
 				outcome := entry(current)
 				require.Equal(t, encodeOutcome(current, outcome), encodeOutcome(restored, entry(restored)))
-				resultCounts[outcome.Result.GetRejectionCode()]++
+				rejectionCodes.Store(outcome.Result.GetRejectionCode(), true)
 			}
 			workload := statetest.NewWorkload(ledger, 1000+seed)
 			workload.AddRules2Steps()
@@ -59,8 +66,6 @@ func TestRestoreAfterAnyEntryGivesTheSameRecords(t *testing.T) {
 				workload.RunRound()
 			}
 			require.Equal(t, current.GetHash(), restored.GetHash())
-			require.Positive(t, resultCounts[transaction.FeeUnpaid])
-			require.Positive(t, resultCounts[transaction.Malformed])
 		})
 	}
 }

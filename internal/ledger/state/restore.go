@@ -138,6 +138,9 @@ func (s *State) restoreRelay(stored *statepb.RelayState) error {
 	if int(record.GetId()) != len(s.relays)+1 || !isKey(record.OwnerKey) || !isKey(record.NodeKey) || len(stored.RecentPay) != collateralEpochs {
 		return fmt.Errorf("relay %d is out of order or has a malformed key or recent_pay", record.GetId())
 	}
+	if slices.ContainsFunc(stored.RetiredNodeKeys, func(key []byte) bool { return !isKey(key) }) {
+		return fmt.Errorf("relay %d has a malformed key in retired_node_keys", record.Id)
+	}
 	s.addRelay(stored)
 	return nil
 }

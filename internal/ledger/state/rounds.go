@@ -83,11 +83,12 @@ func (s *State) endEpoch(settledAt protocol.Timestamp) {
 	for _, r := range s.relays {
 		r.PaidMs, r.UnpaidMs, r.ClockAtMs, r.load = 0, 0, s.header.TimeMs, 0
 	}
-	// Nobody could see a change during an outage of the ledger, and service in it keeps its price.
-	isObserved := s.getUnobservedEndMs() < s.header.TimeMs
+	// Rules 2 pay reported service at the current price, so they change nothing during an outage of the ledger.
+	appliesUpdates := s.rules.pricesServiceByEpoch || s.getUnobservedEndMs() < s.header.TimeMs
 	for _, current := range s.liveStreams {
 		clear(current.PeriodStarts)
-		current.EndedPeriods, current.ReportedServiceMs = nil, 0
+		current.EndedPeriods, current.ReportedServiceMs, current.CarriedServiceMs, current.PreviousPrice = nil, 0, 0, nil
+		s.expireUnreportedService(current)
 		if len(s.header.UnobservedPeriods) == 0 || !current.isOpen() {
 			current.CreditedUntilMs = nil
 		}
@@ -97,12 +98,15 @@ func (s *State) endEpoch(settledAt protocol.Timestamp) {
 				s.relays[relayID-1].load += current.Weight
 			}
 		}
-		if isObserved {
+		if appliesUpdates {
 			s.applyDeferredSettings(current)
 		}
 	}
 	s.liveStreams = slices.DeleteFunc(s.liveStreams, func(current *stream) bool { return !current.isLive() })
-	if isObserved {
+	if s.rules.pricesServiceByEpoch {
+		s.postponeUnobservedReductions()
+	}
+	if appliesUpdates {
 		s.returnDueStakes()
 		s.applyDueCapacities()
 	}

@@ -6,6 +6,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
+	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -19,12 +20,14 @@ type settlementBuilder struct {
 	// roundingLosses is what rounding has cost each relay so far, in 1/fractionScale units.
 	roundingLosses []int64
 
-	carriesRounding bool
+	carriesRounding, listsUnpaidRelays bool
 
-	charges        []apiv1.StreamCharge
-	relayIDs       []uint32
-	relayAmounts   []uint64
-	servicePeriods []servicePeriod // Of the stream that is being charged.
+	charges      []apiv1.StreamCharge
+	relayIDs     []uint32
+	relayAmounts []uint64
+	// These belong to the stream that is being charged.
+	servicePeriods []servicePeriod
+	unpaidRelayIDs []uint32
 }
 
 // servicePeriod is the time in one epoch for which a relay was both assigned to a stream and present.
@@ -43,14 +46,15 @@ const fractionScale = 1 << 20
 // settleEpoch charges every stream and makes at most one payment to each relay. No record can make it fail.
 func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 	builder := settlementBuilder{
-		carriesRounding: s.rules.carriesRounding,
-		paidMs:          make([]int64, len(s.relays)+1),
-		isSlashed:       make([]bool, len(s.relays)+1),
-		earnings:        make([]uint64, len(s.relays)+1),
-		roundingLosses:  make([]int64, len(s.relays)+1),
-		charges:         make([]apiv1.StreamCharge, 0, len(s.liveStreams)),
-		relayIDs:        make([]uint32, 0, s.totals.positionCount*9/8),
-		relayAmounts:    make([]uint64, 0, s.totals.positionCount*9/8),
+		carriesRounding:   s.rules.carriesRounding,
+		listsUnpaidRelays: s.rules.listsUnpaidRelays,
+		paidMs:            make([]int64, len(s.relays)+1),
+		isSlashed:         make([]bool, len(s.relays)+1),
+		earnings:          make([]uint64, len(s.relays)+1),
+		roundingLosses:    make([]int64, len(s.relays)+1),
+		charges:           make([]apiv1.StreamCharge, 0, len(s.liveStreams)),
+		relayIDs:          make([]uint32, 0, s.totals.positionCount*9/8),
+		relayAmounts:      make([]uint64, 0, s.totals.positionCount*9/8),
 	}
 	s.closeClocks()
 	for _, r := range s.relays {
@@ -64,7 +68,7 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 	s.recordCharges(builder.charges)
 	s.getCourtRules().recordSponsorPay(builder.charges)
 	for _, charged := range s.liveStreams {
-		if charged.Record.Status == apiv1.StreamStatus_STREAM_STATUS_CLOSING {
+		if charged.Record.Status == apiv1.StreamStatus_STREAM_STATUS_CLOSING && !s.awaitsReportOf(charged) {
 			s.refundDeposit(charged)
 		}
 	}
@@ -108,14 +112,17 @@ func (s *State) recordCharges(charges []apiv1.StreamCharge) {
 	}
 }
 
-// roundEarnedPay returns the stream's pay for totalMs of service, to the nearest unit. With a carry, the error does not
+// roundEarnedPay returns the stream's pay for totalMs of service at price, to the nearest unit. With a carry, the error does not
 // add up over epochs of equal service.
-func (b *settlementBuilder) roundEarnedPay(charged *stream, totalMs uint64, epochMs int64) protocol.Amount {
-	settings := charged.Record.Settings
-	fullMs := uint64(settings.RelayCount) * uint64(epochMs)
-	totalMs = min(totalMs, fullMs+uint64(charged.ReportedServiceMs))
-	earned := min(scaleSaturating(settings.PayPerEpoch, totalMs, fullMs), uint64(genesis.MaxSupply))
-	high, low := bits.Mul64(settings.PayPerEpoch, totalMs)
+func (b *settlementBuilder) roundEarnedPay(charged *stream, price *statepb.Price, totalMs uint64, epochMs int64) protocol.Amount {
+	payPerEpoch, relayCount := charged.Record.Settings.PayPerEpoch, charged.Record.Settings.RelayCount
+	if price != nil {
+		payPerEpoch, relayCount = price.PayPerEpoch, price.RelayCount
+	}
+	fullMs := uint64(relayCount) * uint64(epochMs)
+	totalMs = min(totalMs, fullMs+uint64(charged.ReportedServiceMs+charged.CarriedServiceMs))
+	earned := min(scaleSaturating(payPerEpoch, totalMs, fullMs), uint64(genesis.MaxSupply))
+	high, low := bits.Mul64(payPerEpoch, totalMs)
 	gain := charged.RoundingGain + int64(scaleSaturating(fractionScale, bits.Rem64(high, low, fullMs), fullMs))
 	if gain >= fractionScale/2 {
 		earned, gain = earned+1, gain-fractionScale
@@ -126,18 +133,21 @@ func (b *settlementBuilder) roundEarnedPay(charged *stream, totalMs uint64, epoc
 	return protocol.Amount(earned)
 }
 
-// collectServicePeriods fills b.servicePeriods with one element for each relay that earned time on the stream, and returns
-// their sum, which is at most relay_count epochs and the reported service.
-func (b *settlementBuilder) collectServicePeriods(charged *stream) (totalMs int64) {
+// collectServicePeriods fills b.servicePeriods with one element for each relay that earned time on the stream at price, and
+// returns their sum, which is at most relay_count epochs and the service of earlier epochs. A nil price is the current one.
+func (b *settlementBuilder) collectServicePeriods(charged *stream, price *statepb.Price) (totalMs int64) {
 	b.servicePeriods = b.servicePeriods[:0]
 	for position, relayID := range charged.Record.RelayIds {
-		if paidMs := b.paidMs[relayID] - charged.PeriodStarts[position]; paidMs > 0 {
+		if paidMs := b.paidMs[relayID] - charged.PeriodStarts[position]; paidMs > 0 && price == nil {
 			b.servicePeriods = append(b.servicePeriods, servicePeriod{relayID: relayID, paidMs: paidMs})
 			totalMs += paidMs
 		}
 	}
 	holderCount := len(b.servicePeriods)
 	for _, ended := range charged.EndedPeriods {
+		if !ended.Price.EqualVT(price) {
+			continue
+		}
 		totalMs += ended.PaidMs
 		if index := slices.IndexFunc(b.servicePeriods[:holderCount], func(t servicePeriod) bool { return t.relayID == ended.RelayId }); index >= 0 {
 			b.servicePeriods[index].paidMs += ended.PaidMs
@@ -178,45 +188,67 @@ func (b *settlementBuilder) divideShares(payable protocol.Amount, totalMs, epoch
 	}
 }
 
-// chargeStream splits the stream's pay by service period. Vacant and absent time is not charged. A slashed relay's share
-// is computed like any other and then left in the deposit, so that its peers gain nothing from the ejection. The share of
-// any other ejected relay is charged and burned, so that a sponsor gains nothing from a false record.
+// chargeStream adds one charge for the stream's service at every price. The deposit covers earlier epochs first.
 func (b *settlementBuilder) chargeStream(charged *stream, epoch uint64, epochMs int64) {
-	totalMs := uint64(b.collectServicePeriods(charged))
-	if totalMs == 0 {
-		return
-	}
-	record := charged.Record
-	earned := b.roundEarnedPay(charged, totalMs, epochMs)
-	payable := min(earned, protocol.Amount(record.Deposit))
-
-	b.divideShares(payable, totalMs, epoch)
-	var forfeitedMs uint64
-	var amount protocol.Amount
-	first := len(b.relayIDs)
-	for _, served := range b.servicePeriods {
-		if b.isSlashed[served.relayID] {
-			forfeitedMs += uint64(served.paidMs)
-		} else if served.share > 0 {
-			amount += served.share
-			b.earnings[served.relayID] += uint64(served.share)
-			b.relayIDs, b.relayAmounts = append(b.relayIDs, served.relayID), append(b.relayAmounts, uint64(served.share))
+	record, first := charged.Record, len(b.relayIDs)
+	b.unpaidRelayIDs = nil
+	previousDeposit, shortfall, hasService := record.Deposit, uint64(0), false
+	chargePrice := func(price *statepb.Price) {
+		if totalMs := uint64(b.collectServicePeriods(charged, price)); totalMs > 0 {
+			earned := b.roundEarnedPay(charged, price, totalMs, epochMs)
+			shortfall, hasService = addSaturating(shortfall, b.payShares(record, earned, totalMs, epoch, first)), true
 		}
 	}
-
-	shortfall := uint64((earned - payable).Scale(totalMs-forfeitedMs, totalMs))
-	record.Deposit -= uint64(amount)
-	record.TotalPaid = addSaturating(record.TotalPaid, uint64(amount))
+	for index, ended := range charged.EndedPeriods {
+		hasSamePrice := func(other *statepb.EndedPeriod) bool { return other.Price.EqualVT(ended.Price) }
+		if ended.Price != nil && slices.IndexFunc(charged.EndedPeriods, hasSamePrice) == index {
+			chargePrice(ended.Price)
+		}
+	}
+	if chargePrice(nil); !hasService {
+		return
+	}
+	amount := previousDeposit - record.Deposit
+	record.TotalPaid = addSaturating(record.TotalPaid, amount)
 	record.TotalShortfall = addSaturating(record.TotalShortfall, shortfall)
 	b.charges = append(b.charges, apiv1.StreamCharge{
 		StreamId:     record.Id,
 		SponsorId:    record.SponsorId,
-		Amount:       uint64(amount),
+		Amount:       amount,
 		Shortfall:    shortfall,
 		DepositAfter: record.Deposit,
 		RelayIds:     slices.Clip(b.relayIDs[first:]),
 		RelayAmounts: slices.Clip(b.relayAmounts[first:]),
 
 		ReportedServiceMs: charged.ReportedServiceMs,
+		CarriedServiceMs:  charged.CarriedServiceMs,
+		UnpaidRelayIds:    b.unpaidRelayIDs,
 	})
+}
+
+// payShares splits earned among b.servicePeriods, takes it from the deposit, and lists each relay once from index first on.
+// Vacant and absent time is not charged. A slashed relay's share is computed like any other and then left in the deposit, so
+// that its peers gain nothing from the ejection. The share of any other ejected relay is charged and burned, so that a
+// sponsor gains nothing from a false record.
+func (b *settlementBuilder) payShares(record *apiv1.Stream, earned protocol.Amount, totalMs, epoch uint64, first int) (shortfall uint64) {
+	payable, listedIDs := min(earned, protocol.Amount(record.Deposit)), b.relayIDs[first:]
+	b.divideShares(payable, totalMs, epoch)
+	var forfeitedMs uint64
+	for _, served := range b.servicePeriods {
+		if b.isSlashed[served.relayID] {
+			forfeitedMs += uint64(served.paidMs)
+			continue
+		}
+		share := uint64(served.share)
+		record.Deposit -= share
+		b.earnings[served.relayID] += share
+		if index := slices.Index(listedIDs, served.relayID); index >= 0 {
+			b.relayAmounts[first+index] += share
+		} else if share > 0 {
+			b.relayIDs, b.relayAmounts = append(b.relayIDs, served.relayID), append(b.relayAmounts, share)
+		} else if b.listsUnpaidRelays && payable < earned && !slices.Contains(b.unpaidRelayIDs, served.relayID) {
+			b.unpaidRelayIDs = append(b.unpaidRelayIDs, served.relayID)
+		}
+	}
+	return uint64((earned - payable).Scale(totalMs-forfeitedMs, totalMs))
 }

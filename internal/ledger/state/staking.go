@@ -33,6 +33,8 @@ func (s *State) joinRelay(signer identity.PublicKey, join *apiv1.JoinRelay) ([]u
 	switch existing := s.relaysByNodeKey[nodeKey]; {
 	case existing != nil:
 		return nil, transaction.Reject(transaction.Conflict, "node_key %s belongs to relay %d", nodeKey, existing.Record.Id)
+	case s.retiredNodeKeys[nodeKey]:
+		return nil, rejectRetiredNodeKey(nodeKey)
 	case join.Stake < s.parameters.MinStake:
 		return nil, transaction.Reject(transaction.Malformed, "stake is %d, min_stake is %d", join.Stake, s.parameters.MinStake)
 	case len(s.relays) >= MaxRelayIDs:
@@ -181,12 +183,15 @@ func (s *State) replaceNodeKey(signer identity.PublicKey, replacement *apiv1.Rep
 		return nil
 	case existing != nil:
 		return transaction.Reject(transaction.Conflict, "node_key %s belongs to relay %d", nodeKey, existing.Record.Id)
+	case s.retiredNodeKeys[nodeKey]:
+		return rejectRetiredNodeKey(nodeKey)
 	case !transaction.VerifyJoinProof(nodeKey, s.networkID, signer, replacement.NodeSignature):
 		return transaction.Reject(transaction.BadSignature, "node_signature is not node key %s's proof for owner %s", nodeKey, signer)
 	}
 	previousKey := identity.PublicKey(r.Record.NodeKey)
 	delete(s.relaysByNodeKey, previousKey)
 	r.Record.PreviousNodeKey, r.Record.NodeKey, s.relaysByNodeKey[nodeKey] = r.Record.NodeKey, nodeKey.Bytes(), r
+	s.retirePreviousNodeKey(r)
 	s.inheritUsedFreeUnits(previousKey, nodeKey)
 	s.markEndpointChanged(r)
 	s.emitRelayEvent(r)

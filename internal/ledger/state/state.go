@@ -43,6 +43,7 @@ type State struct {
 	rules              *ruleSet
 	sponsorsByKey      map[identity.PublicKey]*sponsor // By sponsor key and by service key.
 	relaysByNodeKey    map[identity.PublicKey]*relay
+	retiredNodeKeys    map[identity.PublicKey]bool
 	relaysByOwner      map[identity.PublicKey][]protocol.RelayID
 	streamsByPublisher map[identity.PublicKey][]protocol.StreamID
 	liveStreamCounts   map[identity.PublicKey]int // By publisher key.
@@ -129,6 +130,7 @@ func newEmptyState(initial *apiv1.Genesis) (*State, error) {
 		requests:           newRequestWindow(),
 		sponsorsByKey:      make(map[identity.PublicKey]*sponsor),
 		relaysByNodeKey:    make(map[identity.PublicKey]*relay),
+		retiredNodeKeys:    make(map[identity.PublicKey]bool),
 		relaysByOwner:      make(map[identity.PublicKey][]protocol.RelayID),
 		streamsByPublisher: make(map[identity.PublicKey][]protocol.StreamID),
 		absentRelays:       make(idSet[protocol.RelayID]),

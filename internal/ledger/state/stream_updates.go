@@ -34,6 +34,9 @@ func (s *State) updateStreams(signer identity.PublicKey, updates []*apiv1.Stream
 		if err := s.checkPublisherKey(owner, identity.PublicKey(settings.PublisherKey)); err != nil {
 			return err
 		}
+		if err := updated.checkFormerPublisherKeys(settings.PublisherKey); err != nil {
+			return err
+		}
 		settingsByID[update.StreamId] = settings
 	}
 	for _, update := range updates {
@@ -61,6 +64,7 @@ func (s *State) changeSettings(changed *stream, settings *apiv1.StreamSettings) 
 	if !bytes.Equal(current.PublisherKey, settings.PublisherKey) {
 		s.unindexPublisher(changed)
 		record.PreviousPublisherKey, current.PublisherKey = current.PublisherKey, settings.PublisherKey
+		s.retirePreviousPublisherKey(changed)
 		changed.KeyChange = s.newKeyChange()
 		s.indexPublisher(changed)
 		s.inheritUsedFreeUnits(identity.PublicKey(record.PreviousPublisherKey), changed.getPublisherKey())
@@ -88,6 +92,7 @@ func (s *State) applyDeferredSettings(changed *stream) {
 	if record.NextPayPerEpoch == 0 && record.NextRelayCount == 0 {
 		return
 	}
+	s.keepPrice(changed)
 	record.Settings.PayPerEpoch = cmp.Or(record.NextPayPerEpoch, record.Settings.PayPerEpoch)
 	if record.NextRelayCount != 0 {
 		s.resizeStream(changed, record.NextRelayCount)

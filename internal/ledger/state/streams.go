@@ -174,6 +174,7 @@ func (s *State) refundDeposit(closed *stream) {
 	s.creditAccount(owner.Key, record.Deposit)
 	s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_REFUND, record.Deposit, newDepositHolding(owner, record.Id), newBalanceHolding(owner.Key))
 	record.Status, record.Refund, record.Deposit = apiv1.StreamStatus_STREAM_STATUS_CLOSED, record.Deposit, 0
+	closed.UnreportedService, closed.FormerPublisherKeys = nil, nil
 	s.totals.liveStreamCount--
 	s.liveStreamCounts[closed.getPublisherKey()]--
 	owner.liveStreamCount--

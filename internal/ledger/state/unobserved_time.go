@@ -63,7 +63,7 @@ func (s *State) advanceTime(timeMs int64) {
 					covered = append(covered, r)
 				}
 			}
-			r.AwaitsContact = r.isTracked()
+			r.AwaitsContact, r.Undecided = r.isTracked(), nil
 		}
 		s.advanceAllClocks()
 		for _, r := range s.relays {
@@ -79,7 +79,7 @@ func (s *State) advanceTime(timeMs int64) {
 // getServiceReportDelayMs is enough time for a publisher to reconnect and report.
 func (s *State) getServiceReportDelayMs() int64 { return s.parameters.EpochMs/4 + s.getGraceMs() }
 
-// awaitsServiceReports holds rebalancing back, because a report counts only for a position's present holder.
+// awaitsServiceReports holds rebalancing back, because under rules 2 a report counts only for a position's present holder.
 func (s *State) awaitsServiceReports() bool {
 	endMs := s.getUnobservedEndMs()
 	return endMs != 0 && s.header.TimeMs < endMs+s.getServiceReportDelayMs()
@@ -121,20 +121,33 @@ func (s *State) reportService(signer identity.PublicKey, records []*apiv1.Servic
 }
 
 func (s *State) creditService(served *stream, record *apiv1.ServiceRecord) {
+	s.creditEndedService(served, record)
 	position := slices.Index(served.Record.RelayIds, record.RelayId)
 	if position < 0 || record.RelayId == 0 {
 		return
 	}
-	startMs, endMs := record.Period.GetStartMs(), min(record.Period.GetEndMs(), s.getUnobservedEndMs())
-	if position < len(served.CreditedUntilMs) {
-		startMs = max(startMs, served.CreditedUntilMs[position])
-	}
-	if servedMs := s.countUnobservedMs(startMs, endMs); servedMs > 0 {
+	startMs, endMs := max(record.Period.GetStartMs(), served.getCreditedUntil(position)), min(record.Period.GetEndMs(), s.getUnobservedEndMs())
+	if s.creditUnobservedTime(served, record.RelayId, startMs, endMs, nil) {
 		served.setCreditedUntil(position, endMs)
-		served.addEndedPeriod(record.RelayId, servedMs)
-		served.ReportedServiceMs += servedMs
-		s.recordReportedService(lookUp(s.relays, record.RelayId), served.Record.SponsorId, startMs, endMs)
 	}
+}
+
+// creditUnobservedTime reports whether there is any from startMs up to endMs. A nil price is the current one.
+func (s *State) creditUnobservedTime(served *stream, relayID uint32, startMs, endMs int64, price *statepb.Price) bool {
+	servedMs := s.countUnobservedMs(startMs, endMs)
+	if servedMs > 0 {
+		served.addEndedPeriod(relayID, servedMs, price)
+		served.ReportedServiceMs += servedMs
+		s.recordReportedService(lookUp(s.relays, relayID), served.Record.SponsorId, startMs, endMs)
+	}
+	return servedMs > 0
+}
+
+func (t *stream) getCreditedUntil(position int) int64 {
+	if position < len(t.CreditedUntilMs) {
+		return t.CreditedUntilMs[position]
+	}
+	return 0
 }
 
 func (t *stream) setCreditedUntil(position int, timeMs int64) {

@@ -54,6 +54,16 @@ type ruleSet struct {
 	defersRepeatFees bool
 	// extendsUnpaidRequests remembers a request for one later copy that cannot pay its fee.
 	extendsUnpaidRequests bool
+	// retiresKeys rejects a node key that was replaced, and a stream's former publisher key.
+	retiresKeys bool
+	// listsUnpaidRelays names, in a charge, the relays that an empty deposit paid nothing.
+	listsUnpaidRelays bool
+	// pricesServiceByEpoch lets no ledger outage delay an update. Service that is paid later keeps its relay and its price.
+	pricesServiceByEpoch bool
+	// decidesSilenceOnContact lets the keepalive that ends a silence decide its pay, whatever interrupted the ledger in it.
+	decidesSilenceOnContact bool
+	// countsJoinedEpochsOnce keeps the epochs before a ledger outage open to claims and verdicts, however long it lasts.
+	countsJoinedEpochsOnce bool
 }
 
 // getRuleSet returns nil for a version that this release does not implement.
@@ -106,6 +116,11 @@ func getRuleSet(version uint32) *ruleSet {
 		rules.activate = (*State).activateRules3
 		rules.defersRepeatFees = false
 		rules.extendsUnpaidRequests = true
+		rules.retiresKeys = true
+		rules.listsUnpaidRelays = true
+		rules.pricesServiceByEpoch = true
+		rules.decidesSilenceOnContact = true
+		rules.countsJoinedEpochsOnce = true
 		return rules
 	}
 	return nil
@@ -179,4 +194,6 @@ func (s *State) activateNextRules() {
 }
 
 // activateRules3 converts a state of rules 2.
-func (s *State) activateRules3() {}
+func (s *State) activateRules3() {
+	s.retirePreviousKeys()
+}

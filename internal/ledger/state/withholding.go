@@ -17,7 +17,7 @@ const maxRecentDeductions = 8
 
 // checkReport validates what WithholdPay and ReportDeliveryQuality share.
 func checkReport[Element interface{ GetRelayId() uint32 }](s *State, epoch uint64, field string, elements []Element) error {
-	oldestEpoch, _ := s.getJoinedEpochs(s.header.Epoch - min(s.header.Epoch, rules.ReportEpochs))
+	oldestEpoch, _ := s.getJoinedEpochs(s.getEarlierEpoch(rules.ReportEpochs))
 	switch {
 	case epoch == 0 || epoch >= s.header.Epoch:
 		return transaction.Reject(transaction.WrongState, "epoch %d is not settled, current epoch is %d", epoch, s.header.Epoch)

@@ -170,7 +170,7 @@ func (m *payModel) addSettlement(acknowledged record.SettlementRecord, settlemen
 		charged += amount
 		m.totalCharge[stream.Index] += amount
 		// A settlement may include service during an earlier outage of the ledger, which was not paid then.
-		if amount > stream.GetPay(1) && charge.ReportedServiceMs == 0 || m.totalCharge[stream.Index] > stream.GetPay(float64(settlement.Epoch)) {
+		if amount > stream.GetPay(1) && charge.ReportedServiceMs+charge.CarriedServiceMs == 0 || m.totalCharge[stream.Index] > stream.GetPay(float64(settlement.Epoch)) {
 			m.AddProblem("P6: stream %d paid %d for epoch %d, above its pay_per_epoch of %d", charge.StreamId, amount, settlement.Epoch, stream.GetPay(1))
 		}
 		if charge.Shortfall > 0 {

@@ -247,7 +247,7 @@ func checkClosedStreams(h *History, report reportFunc) {
 		epochStart := h.convertLedgerTime(settlement.GetEpochEndMs()) - h.Epoch
 		for _, charge := range settlement.GetCharges() {
 			closedAt := h.Streams[charge.GetStreamId()].ClosedAt
-			if closedAt != 0 && closedAt < epochStart && charge.GetReportedServiceMs() == 0 && charge.GetAmount()+charge.GetShortfall() > 0 {
+			if closedAt != 0 && closedAt < epochStart && charge.GetReportedServiceMs()+charge.GetCarriedServiceMs() == 0 && charge.GetAmount()+charge.GetShortfall() > 0 {
 				report("epoch %d has the charge {%v} for a stream that was closed at %v", settlement.GetEpoch(), charge, closedAt)
 			}
 		}

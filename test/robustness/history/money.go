@@ -74,7 +74,7 @@ func checkPayments(h *History, report reportFunc) {
 			charged += charge.GetAmount()
 			// Full pay for exactly relay_count present relays means equal times, so only rounding may separate their shares.
 			terms, amounts := h.Streams[charge.GetStreamId()], charge.GetRelayAmounts()
-			isFullPay := charge.GetAmount()+charge.GetShortfall() == terms.PayPerEpoch && charge.GetReportedServiceMs() == 0
+			isFullPay := charge.GetAmount()+charge.GetShortfall() == terms.PayPerEpoch && charge.GetReportedServiceMs()+charge.GetCarriedServiceMs() == 0
 			if isFullPay && len(amounts) == terms.RelayCount && !slices.ContainsFunc(charge.GetRelayIds(), wasAbsent) && slices.Max(amounts)-slices.Min(amounts) > 1 {
 				report("epoch %d has the charge {%v}, expected shares that differ by at most 1", epoch, charge)
 			}
@@ -130,11 +130,11 @@ func checkDeposits(h *History, report reportFunc) {
 	}
 }
 
-// computeMaxCharge returns the pay for the epoch's observed time and the reported service, rounded up.
+// computeMaxCharge returns the pay for the epoch's observed time and the service of earlier epochs, rounded up.
 func (h *History) computeMaxCharge(settlement *apiv1.Settlement, charge *apiv1.StreamCharge) uint64 {
 	terms, epochMs := h.Streams[charge.GetStreamId()], h.Epoch.Milliseconds()
 	fullMs := uint64(int64(max(1, terms.RelayCount)) * epochMs)
-	servedMs := uint64(int64(terms.RelayCount)*(epochMs-settlement.GetUnobservedMs()) + charge.GetReportedServiceMs())
+	servedMs := uint64(int64(terms.RelayCount)*(epochMs-settlement.GetUnobservedMs()) + charge.GetReportedServiceMs() + charge.GetCarriedServiceMs())
 	return (terms.PayPerEpoch*servedMs + fullMs - 1) / fullMs
 }
 
@@ -143,15 +143,20 @@ func (h *History) computeMaxCharge(settlement *apiv1.Settlement, charge *apiv1.S
 func checkUnobservedTime(h *History, report reportFunc) {
 	var unobservedMs, outageMs int64
 	reportedMs := map[uint32]int64{}
+	var previous *apiv1.Settlement
 	for _, settlement := range h.ListSettlements() {
 		unobservedMs += settlement.GetUnobservedMs()
 		for _, charge := range settlement.GetCharges() {
 			id := charge.GetStreamId()
 			reportedMs[id] += charge.GetReportedServiceMs()
+			if carriedMs := charge.GetCarriedServiceMs(); carriedMs > 0 && (unobservedMs == 0 || carriedMs > h.computeUnchargedMs(previous, id)) {
+				report("epoch %d has the charge {%v}, but the previous epoch left no such time open", settlement.GetEpoch(), charge)
+			}
 			if terms := h.Streams[id]; reportedMs[id] > int64(terms.RelayCount)*unobservedMs || (reportedMs[id] > 0 && !terms.HasPublisher) {
 				report("until epoch %d, stream %+v has reported_service_ms %d for unobserved_ms %d", settlement.GetEpoch(), terms, reportedMs[id], unobservedMs)
 			}
 		}
+		previous = settlement
 		epochEnd := h.convertLedgerTime(settlement.GetEpochEndMs())
 		for _, outage := range slices.Concat(h.LedgerOutages, h.RestoreOutages) {
 			if outage.End-outage.Start <= h.getGrace()+h.Epoch/10 {
@@ -164,6 +169,20 @@ func checkUnobservedTime(h *History, report reportFunc) {
 			report("until epoch %d, unobserved_ms is %d, but the ledger was down for %d ms", settlement.GetEpoch(), unobservedMs, outageMs)
 		}
 	}
+}
+
+// computeUnchargedMs bounds the stream's observed time, summed over its positions, that settlement did not charge.
+func (h *History) computeUnchargedMs(settlement *apiv1.Settlement, streamID uint32) int64 {
+	terms := h.Streams[streamID]
+	fullMs := int64(terms.RelayCount) * h.Epoch.Milliseconds()
+	unchargedMs := fullMs - int64(terms.RelayCount)*settlement.GetUnobservedMs()
+	for _, charge := range settlement.GetCharges() {
+		if charge.GetStreamId() == streamID { // Rounding may have added one unit.
+			chargedMs := (int64(charge.GetAmount()+charge.GetShortfall()) - 1) * fullMs / int64(terms.PayPerEpoch)
+			unchargedMs -= chargedMs - charge.GetReportedServiceMs() - charge.GetCarriedServiceMs()
+		}
+	}
+	return unchargedMs
 }
 
 // checkServedTime requires that a relay earns nothing in an epoch throughout which its process was stopped, once the

@@ -129,6 +129,7 @@ var version2Changes = []struct {
 	}},
 	{"deposits", "unobserved time is charged without a report", reportService, func(h *History) { h.ListSettlements()[1].Charges[0].ReportedServiceMs = 2_000 }},
 	{"deposits", "full charge for a partly observed epoch", nil, func(h *History) { h.ListSettlements()[0].UnobservedMs = 1_000 }},
+	{"unobserved_time", "charged time is carried over", reportService, func(h *History) { h.ListSettlements()[1].Charges[0].CarriedServiceMs = h.Epoch.Milliseconds() * 64 }},
 	{"unobserved_time", "time is reported twice", reportService, func(h *History) { h.ListSettlements()[1].Charges[0].ReportedServiceMs++ }},
 	{"unobserved_time", "report without a publisher", reportService, func(h *History) {
 		editTerms(h, func(terms *StreamTerms) { terms.HasPublisher = false })

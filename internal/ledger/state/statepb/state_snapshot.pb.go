@@ -643,8 +643,12 @@ type RelayState struct {
 	AwaitsContact bool `protobuf:"varint,18,opt,name=awaits_contact,json=awaitsContact,proto3" json:"awaits_contact,omitempty"`
 	// The last time at which the relay was down in a shared outage; 0 if it never was.
 	SharedOutageAtMs int64 `protobuf:"varint,19,opt,name=shared_outage_at_ms,json=sharedOutageAtMs,proto3" json:"shared_outage_at_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Rules 3.
+	Undecided *UndecidedTime `protobuf:"bytes,20,opt,name=undecided,proto3" json:"undecided,omitempty"`
+	// Rules 3. The keys that ReplaceNodeKey has replaced.
+	RetiredNodeKeys [][]byte `protobuf:"bytes,21,rep,name=retired_node_keys,json=retiredNodeKeys,proto3" json:"retired_node_keys,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RelayState) Reset() {
@@ -810,6 +814,73 @@ func (x *RelayState) GetSharedOutageAtMs() int64 {
 	return 0
 }
 
+func (x *RelayState) GetUndecided() *UndecidedTime {
+	if x != nil {
+		return x.Undecided
+	}
+	return nil
+}
+
+func (x *RelayState) GetRetiredNodeKeys() [][]byte {
+	if x != nil {
+		return x.RetiredNodeKeys
+	}
+	return nil
+}
+
+// UndecidedTime reaches from the end of a ledger outage to the last settlement. The relay's next keepalive pays it.
+type UndecidedTime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DurationMs    int64                  `protobuf:"varint,1,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	StreamIds     []uint32               `protobuf:"varint,2,rep,packed,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndecidedTime) Reset() {
+	*x = UndecidedTime{}
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndecidedTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndecidedTime) ProtoMessage() {}
+
+func (x *UndecidedTime) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndecidedTime.ProtoReflect.Descriptor instead.
+func (*UndecidedTime) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *UndecidedTime) GetDurationMs() int64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *UndecidedTime) GetStreamIds() []uint32 {
+	if x != nil {
+		return x.StreamIds
+	}
+	return nil
+}
+
 type Outage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StartRound    uint64                 `protobuf:"varint,1,opt,name=start_round,json=startRound,proto3" json:"start_round,omitempty"`
@@ -821,7 +892,7 @@ type Outage struct {
 
 func (x *Outage) Reset() {
 	*x = Outage{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +904,7 @@ func (x *Outage) String() string {
 func (*Outage) ProtoMessage() {}
 
 func (x *Outage) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +917,7 @@ func (x *Outage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outage.ProtoReflect.Descriptor instead.
 func (*Outage) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Outage) GetStartRound() uint64 {
@@ -880,7 +951,7 @@ type StreamPosition struct {
 
 func (x *StreamPosition) Reset() {
 	*x = StreamPosition{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +963,7 @@ func (x *StreamPosition) String() string {
 func (*StreamPosition) ProtoMessage() {}
 
 func (x *StreamPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +976,7 @@ func (x *StreamPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPosition.ProtoReflect.Descriptor instead.
 func (*StreamPosition) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StreamPosition) GetStreamId() uint32 {
@@ -942,14 +1013,21 @@ type StreamState struct {
 	// The part of ended_periods that ReportService added.
 	ReportedServiceMs int64 `protobuf:"varint,10,opt,name=reported_service_ms,json=reportedServiceMs,proto3" json:"reported_service_ms,omitempty"`
 	// See StreamRoute.
-	KeyChange     *v1.KeyChange `protobuf:"bytes,11,opt,name=key_change,json=keyChange,proto3" json:"key_change,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeyChange *v1.KeyChange `protobuf:"bytes,11,opt,name=key_change,json=keyChange,proto3" json:"key_change,omitempty"`
+	// The remaining fields belong to rules 3. Oldest first.
+	UnreportedService []*UnreportedService `protobuf:"bytes,12,rep,name=unreported_service,json=unreportedService,proto3" json:"unreported_service,omitempty"`
+	// Set when the last settlement had another price than the current one.
+	PreviousPrice *Price `protobuf:"bytes,13,opt,name=previous_price,json=previousPrice,proto3" json:"previous_price,omitempty"`
+	// The part of ended_periods that was undecided at the last settlement.
+	CarriedServiceMs    int64    `protobuf:"varint,14,opt,name=carried_service_ms,json=carriedServiceMs,proto3" json:"carried_service_ms,omitempty"`
+	FormerPublisherKeys [][]byte `protobuf:"bytes,15,rep,name=former_publisher_keys,json=formerPublisherKeys,proto3" json:"former_publisher_keys,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StreamState) Reset() {
 	*x = StreamState{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1039,7 @@ func (x *StreamState) String() string {
 func (*StreamState) ProtoMessage() {}
 
 func (x *StreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1052,7 @@ func (x *StreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamState.ProtoReflect.Descriptor instead.
 func (*StreamState) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StreamState) GetRecord() *v1.Stream {
@@ -1054,6 +1132,149 @@ func (x *StreamState) GetKeyChange() *v1.KeyChange {
 	return nil
 }
 
+func (x *StreamState) GetUnreportedService() []*UnreportedService {
+	if x != nil {
+		return x.UnreportedService
+	}
+	return nil
+}
+
+func (x *StreamState) GetPreviousPrice() *Price {
+	if x != nil {
+		return x.PreviousPrice
+	}
+	return nil
+}
+
+func (x *StreamState) GetCarriedServiceMs() int64 {
+	if x != nil {
+		return x.CarriedServiceMs
+	}
+	return 0
+}
+
+func (x *StreamState) GetFormerPublisherKeys() [][]byte {
+	if x != nil {
+		return x.FormerPublisherKeys
+	}
+	return nil
+}
+
+// Price pays pay_per_epoch / relay_count for one position and epoch.
+type Price struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PayPerEpoch   uint64                 `protobuf:"varint,1,opt,name=pay_per_epoch,json=payPerEpoch,proto3" json:"pay_per_epoch,omitempty"`
+	RelayCount    uint32                 `protobuf:"varint,2,opt,name=relay_count,json=relayCount,proto3" json:"relay_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Price) Reset() {
+	*x = Price{}
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Price) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Price) ProtoMessage() {}
+
+func (x *Price) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Price.ProtoReflect.Descriptor instead.
+func (*Price) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Price) GetPayPerEpoch() uint64 {
+	if x != nil {
+		return x.PayPerEpoch
+	}
+	return 0
+}
+
+func (x *Price) GetRelayCount() uint32 {
+	if x != nil {
+		return x.RelayCount
+	}
+	return 0
+}
+
+// UnreportedService is a period with unobserved time, at the end of which the relay's position or its price ended.
+// ReportService may still add that time.
+type UnreportedService struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RelayId       uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	Period        *v1.Period             `protobuf:"bytes,2,opt,name=period,proto3" json:"period,omitempty"`
+	Price         *Price                 `protobuf:"bytes,3,opt,name=price,proto3" json:"price,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnreportedService) Reset() {
+	*x = UnreportedService{}
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnreportedService) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnreportedService) ProtoMessage() {}
+
+func (x *UnreportedService) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnreportedService.ProtoReflect.Descriptor instead.
+func (*UnreportedService) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *UnreportedService) GetRelayId() uint32 {
+	if x != nil {
+		return x.RelayId
+	}
+	return 0
+}
+
+func (x *UnreportedService) GetPeriod() *v1.Period {
+	if x != nil {
+		return x.Period
+	}
+	return nil
+}
+
+func (x *UnreportedService) GetPrice() *Price {
+	if x != nil {
+		return x.Price
+	}
+	return nil
+}
+
 // Reservation lets a relay take a position back when its suspension or maintenance ends.
 type Reservation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1065,7 +1286,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1298,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1311,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Reservation) GetRelayId() uint32 {
@@ -1109,16 +1330,18 @@ func (x *Reservation) GetPosition() uint32 {
 
 // EndedPeriod is the paid time of a relay that left a stream during this epoch.
 type EndedPeriod struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RelayId       uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
-	PaidMs        int64                  `protobuf:"varint,2,opt,name=paid_ms,json=paidMs,proto3" json:"paid_ms,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RelayId uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	PaidMs  int64                  `protobuf:"varint,2,opt,name=paid_ms,json=paidMs,proto3" json:"paid_ms,omitempty"`
+	// Rules 3. Set when the time belongs to an earlier epoch that had another price.
+	Price         *Price `protobuf:"bytes,3,opt,name=price,proto3" json:"price,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EndedPeriod) Reset() {
 	*x = EndedPeriod{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1353,7 @@ func (x *EndedPeriod) String() string {
 func (*EndedPeriod) ProtoMessage() {}
 
 func (x *EndedPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1366,7 @@ func (x *EndedPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedPeriod.ProtoReflect.Descriptor instead.
 func (*EndedPeriod) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EndedPeriod) GetRelayId() uint32 {
@@ -1158,6 +1381,13 @@ func (x *EndedPeriod) GetPaidMs() int64 {
 		return x.PaidMs
 	}
 	return 0
+}
+
+func (x *EndedPeriod) GetPrice() *Price {
+	if x != nil {
+		return x.Price
+	}
+	return nil
 }
 
 // RequestRecord is the remembered outcome of one transaction.
@@ -1176,7 +1406,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1418,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1431,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RequestRecord) GetKey() []byte {
@@ -1252,7 +1482,7 @@ type PublisherRecord struct {
 
 func (x *PublisherRecord) Reset() {
 	*x = PublisherRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1494,7 @@ func (x *PublisherRecord) String() string {
 func (*PublisherRecord) ProtoMessage() {}
 
 func (x *PublisherRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1507,7 @@ func (x *PublisherRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublisherRecord.ProtoReflect.Descriptor instead.
 func (*PublisherRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PublisherRecord) GetKey() []byte {
@@ -1312,7 +1542,7 @@ type UsedAllowance struct {
 
 func (x *UsedAllowance) Reset() {
 	*x = UsedAllowance{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1554,7 @@ func (x *UsedAllowance) String() string {
 func (*UsedAllowance) ProtoMessage() {}
 
 func (x *UsedAllowance) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1567,7 @@ func (x *UsedAllowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedAllowance.ProtoReflect.Descriptor instead.
 func (*UsedAllowance) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UsedAllowance) GetKey() []byte {
@@ -1376,7 +1606,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1618,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1631,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotRecord) GetKind() isSnapshotRecord_Kind {
@@ -1578,7 +1808,7 @@ type SnapshotPreamble struct {
 
 func (x *SnapshotPreamble) Reset() {
 	*x = SnapshotPreamble{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1820,7 @@ func (x *SnapshotPreamble) String() string {
 func (*SnapshotPreamble) ProtoMessage() {}
 
 func (x *SnapshotPreamble) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1833,7 @@ func (x *SnapshotPreamble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPreamble.ProtoReflect.Descriptor instead.
 func (*SnapshotPreamble) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotPreamble) GetFormatVersion() uint32 {
@@ -1637,7 +1867,7 @@ type DeferredFees struct {
 
 func (x *DeferredFees) Reset() {
 	*x = DeferredFees{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1879,7 @@ func (x *DeferredFees) String() string {
 func (*DeferredFees) ProtoMessage() {}
 
 func (x *DeferredFees) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1892,7 @@ func (x *DeferredFees) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeferredFees.ProtoReflect.Descriptor instead.
 func (*DeferredFees) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeferredFees) GetMovements() []*v1.Movement {
@@ -1738,7 +1968,7 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x0eopen_positions\x18\x04 \x01(\x04R\ropenPositions\x12\x10\n" +
 	"\x03pay\x18\x05 \x01(\x04R\x03pay\x12-\n" +
 	"\x12subscription_count\x18\x06 \x01(\x04R\x11subscriptionCount\x12>\n" +
-	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\xf0\x05\n" +
+	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\xd8\x06\n" +
 	"\n" +
 	"RelayState\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.streamjury.v1.RelayR\x06record\x12\x1d\n" +
@@ -1763,7 +1993,14 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\rrounding_loss\x18\x10 \x01(\x12R\froundingLoss\x124\n" +
 	"\x05court\x18\x11 \x01(\v2\x1e.streamjury.v1.RelayCourtStateR\x05court\x12%\n" +
 	"\x0eawaits_contact\x18\x12 \x01(\bR\rawaitsContact\x12-\n" +
-	"\x13shared_outage_at_ms\x18\x13 \x01(\x03R\x10sharedOutageAtMs\"j\n" +
+	"\x13shared_outage_at_ms\x18\x13 \x01(\x03R\x10sharedOutageAtMs\x12:\n" +
+	"\tundecided\x18\x14 \x01(\v2\x1c.streamjury.v1.UndecidedTimeR\tundecided\x12*\n" +
+	"\x11retired_node_keys\x18\x15 \x03(\fR\x0fretiredNodeKeys\"O\n" +
+	"\rUndecidedTime\x12\x1f\n" +
+	"\vduration_ms\x18\x01 \x01(\x03R\n" +
+	"durationMs\x12\x1d\n" +
+	"\n" +
+	"stream_ids\x18\x02 \x03(\rR\tstreamIds\"j\n" +
 	"\x06Outage\x12\x1f\n" +
 	"\vstart_round\x18\x01 \x01(\x04R\n" +
 	"startRound\x12\x1b\n" +
@@ -1771,7 +2008,7 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\rstarted_at_ms\x18\x03 \x01(\x03R\vstartedAtMs\"I\n" +
 	"\x0eStreamPosition\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\rR\bposition\"\xf3\x03\n" +
+	"\bposition\x18\x02 \x01(\rR\bposition\"\xe3\x05\n" +
 	"\vStreamState\x12-\n" +
 	"\x06record\x18\x01 \x01(\v2\x15.streamjury.v1.StreamR\x06record\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12#\n" +
@@ -1785,13 +2022,26 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x13reported_service_ms\x18\n" +
 	" \x01(\x03R\x11reportedServiceMs\x127\n" +
 	"\n" +
-	"key_change\x18\v \x01(\v2\x18.streamjury.v1.KeyChangeR\tkeyChange\"D\n" +
+	"key_change\x18\v \x01(\v2\x18.streamjury.v1.KeyChangeR\tkeyChange\x12O\n" +
+	"\x12unreported_service\x18\f \x03(\v2 .streamjury.v1.UnreportedServiceR\x11unreportedService\x12;\n" +
+	"\x0eprevious_price\x18\r \x01(\v2\x14.streamjury.v1.PriceR\rpreviousPrice\x12,\n" +
+	"\x12carried_service_ms\x18\x0e \x01(\x03R\x10carriedServiceMs\x122\n" +
+	"\x15former_publisher_keys\x18\x0f \x03(\fR\x13formerPublisherKeys\"L\n" +
+	"\x05Price\x12\"\n" +
+	"\rpay_per_epoch\x18\x01 \x01(\x04R\vpayPerEpoch\x12\x1f\n" +
+	"\vrelay_count\x18\x02 \x01(\rR\n" +
+	"relayCount\"\x89\x01\n" +
+	"\x11UnreportedService\x12\x19\n" +
+	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12-\n" +
+	"\x06period\x18\x02 \x01(\v2\x15.streamjury.v1.PeriodR\x06period\x12*\n" +
+	"\x05price\x18\x03 \x01(\v2\x14.streamjury.v1.PriceR\x05price\"D\n" +
 	"\vReservation\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\rR\bposition\"A\n" +
+	"\bposition\x18\x02 \x01(\rR\bposition\"m\n" +
 	"\vEndedPeriod\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x17\n" +
-	"\apaid_ms\x18\x02 \x01(\x03R\x06paidMs\"\xd1\x01\n" +
+	"\apaid_ms\x18\x02 \x01(\x03R\x06paidMs\x12*\n" +
+	"\x05price\x18\x03 \x01(\v2\x14.streamjury.v1.PriceR\x05price\"\xd1\x01\n" +
 	"\rRequestRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1f\n" +
 	"\vaction_hash\x18\x02 \x01(\x06R\n" +
@@ -1841,7 +2091,7 @@ func file_streamjury_v1_state_snapshot_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_state_snapshot_proto_rawDescData
 }
 
-var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_streamjury_v1_state_snapshot_proto_goTypes = []any{
 	(*StateHeader)(nil),          // 0: streamjury.v1.StateHeader
 	(*JoinedEpochs)(nil),         // 1: streamjury.v1.JoinedEpochs
@@ -1850,65 +2100,74 @@ var file_streamjury_v1_state_snapshot_proto_goTypes = []any{
 	(*DrawCandidate)(nil),        // 4: streamjury.v1.DrawCandidate
 	(*DrawStream)(nil),           // 5: streamjury.v1.DrawStream
 	(*RelayState)(nil),           // 6: streamjury.v1.RelayState
-	(*Outage)(nil),               // 7: streamjury.v1.Outage
-	(*StreamPosition)(nil),       // 8: streamjury.v1.StreamPosition
-	(*StreamState)(nil),          // 9: streamjury.v1.StreamState
-	(*Reservation)(nil),          // 10: streamjury.v1.Reservation
-	(*EndedPeriod)(nil),          // 11: streamjury.v1.EndedPeriod
-	(*RequestRecord)(nil),        // 12: streamjury.v1.RequestRecord
-	(*PublisherRecord)(nil),      // 13: streamjury.v1.PublisherRecord
-	(*UsedAllowance)(nil),        // 14: streamjury.v1.UsedAllowance
-	(*SnapshotRecord)(nil),       // 15: streamjury.v1.SnapshotRecord
-	(*SnapshotPreamble)(nil),     // 16: streamjury.v1.SnapshotPreamble
-	(*DeferredFees)(nil),         // 17: streamjury.v1.DeferredFees
-	(*v1.LedgerMember)(nil),      // 18: streamjury.v1.LedgerMember
-	(*v1.Membership)(nil),        // 19: streamjury.v1.Membership
-	(*v1.Period)(nil),            // 20: streamjury.v1.Period
-	(*v1.Relay)(nil),             // 21: streamjury.v1.Relay
-	(*v1.RelayCourtState)(nil),   // 22: streamjury.v1.RelayCourtState
-	(*v1.Stream)(nil),            // 23: streamjury.v1.Stream
-	(*v1.KeyChange)(nil),         // 24: streamjury.v1.KeyChange
-	(*v1.TransactionResult)(nil), // 25: streamjury.v1.TransactionResult
-	(*v1.Account)(nil),           // 26: streamjury.v1.Account
-	(*v1.Sponsor)(nil),           // 27: streamjury.v1.Sponsor
-	(*v1.CourtSnapshot)(nil),     // 28: streamjury.v1.CourtSnapshot
-	(*v1.Movement)(nil),          // 29: streamjury.v1.Movement
+	(*UndecidedTime)(nil),        // 7: streamjury.v1.UndecidedTime
+	(*Outage)(nil),               // 8: streamjury.v1.Outage
+	(*StreamPosition)(nil),       // 9: streamjury.v1.StreamPosition
+	(*StreamState)(nil),          // 10: streamjury.v1.StreamState
+	(*Price)(nil),                // 11: streamjury.v1.Price
+	(*UnreportedService)(nil),    // 12: streamjury.v1.UnreportedService
+	(*Reservation)(nil),          // 13: streamjury.v1.Reservation
+	(*EndedPeriod)(nil),          // 14: streamjury.v1.EndedPeriod
+	(*RequestRecord)(nil),        // 15: streamjury.v1.RequestRecord
+	(*PublisherRecord)(nil),      // 16: streamjury.v1.PublisherRecord
+	(*UsedAllowance)(nil),        // 17: streamjury.v1.UsedAllowance
+	(*SnapshotRecord)(nil),       // 18: streamjury.v1.SnapshotRecord
+	(*SnapshotPreamble)(nil),     // 19: streamjury.v1.SnapshotPreamble
+	(*DeferredFees)(nil),         // 20: streamjury.v1.DeferredFees
+	(*v1.LedgerMember)(nil),      // 21: streamjury.v1.LedgerMember
+	(*v1.Membership)(nil),        // 22: streamjury.v1.Membership
+	(*v1.Period)(nil),            // 23: streamjury.v1.Period
+	(*v1.Relay)(nil),             // 24: streamjury.v1.Relay
+	(*v1.RelayCourtState)(nil),   // 25: streamjury.v1.RelayCourtState
+	(*v1.Stream)(nil),            // 26: streamjury.v1.Stream
+	(*v1.KeyChange)(nil),         // 27: streamjury.v1.KeyChange
+	(*v1.TransactionResult)(nil), // 28: streamjury.v1.TransactionResult
+	(*v1.Account)(nil),           // 29: streamjury.v1.Account
+	(*v1.Sponsor)(nil),           // 30: streamjury.v1.Sponsor
+	(*v1.CourtSnapshot)(nil),     // 31: streamjury.v1.CourtSnapshot
+	(*v1.Movement)(nil),          // 32: streamjury.v1.Movement
 }
 var file_streamjury_v1_state_snapshot_proto_depIdxs = []int32{
-	18, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
-	19, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
+	21, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
+	22, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
 	2,  // 2: streamjury.v1.StateHeader.unobserved_periods:type_name -> streamjury.v1.UnobservedPeriod
 	3,  // 3: streamjury.v1.StateHeader.pending_draw:type_name -> streamjury.v1.PendingDraw
 	1,  // 4: streamjury.v1.StateHeader.joined_epochs:type_name -> streamjury.v1.JoinedEpochs
-	20, // 5: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
+	23, // 5: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
 	4,  // 6: streamjury.v1.PendingDraw.candidates:type_name -> streamjury.v1.DrawCandidate
 	5,  // 7: streamjury.v1.PendingDraw.streams:type_name -> streamjury.v1.DrawStream
-	21, // 8: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
-	8,  // 9: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
-	7,  // 10: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
-	22, // 11: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
-	23, // 12: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
-	11, // 13: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
-	10, // 14: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
-	24, // 15: streamjury.v1.StreamState.key_change:type_name -> streamjury.v1.KeyChange
-	25, // 16: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
-	16, // 17: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
-	0,  // 18: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
-	26, // 19: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
-	14, // 20: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
-	13, // 21: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
-	27, // 22: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
-	6,  // 23: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
-	9,  // 24: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
-	12, // 25: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
-	28, // 26: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
-	17, // 27: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
-	29, // 28: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	24, // 8: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
+	9,  // 9: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
+	8,  // 10: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
+	25, // 11: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
+	7,  // 12: streamjury.v1.RelayState.undecided:type_name -> streamjury.v1.UndecidedTime
+	26, // 13: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
+	14, // 14: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
+	13, // 15: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
+	27, // 16: streamjury.v1.StreamState.key_change:type_name -> streamjury.v1.KeyChange
+	12, // 17: streamjury.v1.StreamState.unreported_service:type_name -> streamjury.v1.UnreportedService
+	11, // 18: streamjury.v1.StreamState.previous_price:type_name -> streamjury.v1.Price
+	23, // 19: streamjury.v1.UnreportedService.period:type_name -> streamjury.v1.Period
+	11, // 20: streamjury.v1.UnreportedService.price:type_name -> streamjury.v1.Price
+	11, // 21: streamjury.v1.EndedPeriod.price:type_name -> streamjury.v1.Price
+	28, // 22: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
+	19, // 23: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
+	0,  // 24: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
+	29, // 25: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
+	17, // 26: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
+	16, // 27: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
+	30, // 28: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
+	6,  // 29: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
+	10, // 30: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
+	15, // 31: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
+	31, // 32: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
+	20, // 33: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
+	32, // 34: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_state_snapshot_proto_init() }
@@ -1916,7 +2175,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 	if File_streamjury_v1_state_snapshot_proto != nil {
 		return
 	}
-	file_streamjury_v1_state_snapshot_proto_msgTypes[15].OneofWrappers = []any{
+	file_streamjury_v1_state_snapshot_proto_msgTypes[18].OneofWrappers = []any{
 		(*SnapshotRecord_Preamble)(nil),
 		(*SnapshotRecord_Header)(nil),
 		(*SnapshotRecord_Account)(nil),
@@ -1934,7 +2193,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_state_snapshot_proto_rawDesc), len(file_streamjury_v1_state_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

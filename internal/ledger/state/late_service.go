@@ -1,0 +1,109 @@
+package state
+
+import (
+	"slices"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
+)
+
+// Evidence of service during and just after a ledger outage may arrive after the position, or its price, has ended.
+// Rules 3 pay such time to the relay that held the position, at the price of its own epoch.
+
+func (t *stream) getPrice() *statepb.Price {
+	return &statepb.Price{PayPerEpoch: t.Record.Settings.PayPerEpoch, RelayCount: t.Record.Settings.RelayCount}
+}
+
+// keepUnreportedService precedes each change of the position's holder or price.
+func (s *State) keepUnreportedService(served *stream, position int) {
+	relayID, startMs := served.Record.RelayIds[position], served.getCreditedUntil(position)
+	if !s.rules.pricesServiceByEpoch || relayID == 0 || s.countUnobservedMs(startMs, s.header.TimeMs) == 0 {
+		return
+	}
+	served.UnreportedService = append(served.UnreportedService,
+		&statepb.UnreportedService{RelayId: relayID, Period: &apiv1.Period{StartMs: startMs, EndMs: s.header.TimeMs}, Price: served.getPrice()})
+	served.setCreditedUntil(position, s.header.TimeMs)
+}
+
+// keepPrice precedes a change of the stream's price at the end of an epoch.
+func (s *State) keepPrice(changed *stream) {
+	if !s.rules.pricesServiceByEpoch || len(s.header.UnobservedPeriods) == 0 {
+		return
+	}
+	changed.PreviousPrice = changed.getPrice()
+	for position := range changed.Record.RelayIds {
+		s.keepUnreportedService(changed, position)
+	}
+}
+
+// creditEndedService pays the part of record that precedes the relay's present position or price.
+func (s *State) creditEndedService(served *stream, record *apiv1.ServiceRecord) {
+	for _, unreported := range served.UnreportedService {
+		if unreported.RelayId != record.RelayId {
+			continue
+		}
+		startMs := max(record.Period.GetStartMs(), unreported.Period.StartMs)
+		endMs := min(record.Period.GetEndMs(), unreported.Period.EndMs, s.getUnobservedEndMs())
+		if s.creditUnobservedTime(served, record.RelayId, startMs, endMs, unreported.Price) {
+			unreported.Period.StartMs = endMs
+		}
+	}
+}
+
+// expireUnreportedService forgets the periods that no report can add to.
+func (s *State) expireUnreportedService(served *stream) {
+	served.UnreportedService = slices.DeleteFunc(served.UnreportedService, func(unreported *statepb.UnreportedService) bool {
+		return s.countUnobservedMs(unreported.Period.StartMs, unreported.Period.EndMs) == 0
+	})
+}
+
+// awaitsReportOf reports whether a closed stream keeps its deposit for one more settlement.
+func (s *State) awaitsReportOf(closed *stream) bool {
+	s.expireUnreportedService(closed)
+	return len(closed.UnreportedService) > 0 && s.awaitsServiceReports()
+}
+
+// leaveTimeUndecided runs at the end of an epoch, for a relay whose first keepalive after an outage may still come.
+func (s *State) leaveTimeUndecided(r *relay) {
+	r.Undecided = &statepb.UndecidedTime{DurationMs: r.Undecided.GetDurationMs() + s.header.TimeMs - r.ClockAtMs}
+	for _, assigned := range r.assignments {
+		r.Undecided.StreamIds = append(r.Undecided.StreamIds, uint32(assigned.streamID))
+	}
+	s.skipClock(r)
+}
+
+// creditUndecidedTime pays the time that the last settlement left open, now that the relay has outlived the outage.
+func (s *State) creditUndecidedTime(r *relay) {
+	durationMs := r.Undecided.DurationMs
+	for _, streamID := range r.Undecided.StreamIds {
+		if served := lookUp(s.streams, streamID); served.isLive() {
+			served.addEndedPeriod(r.Record.Id, durationMs, served.PreviousPrice)
+			served.CarriedServiceMs += durationMs
+		}
+	}
+	earned := s.ensureEpochPay(r)
+	earned.PaidMs, earned.UnpaidMs = earned.PaidMs+durationMs, earned.UnpaidMs-durationMs
+}
+
+// postponeUnobservedReductions runs at the end of an epoch. One that was mostly unobserved gave auditors no time, so it does not
+// count toward the delay of a lower stake or capacity.
+func (s *State) postponeUnobservedReductions() {
+	if !s.isEpochMostlyUnobserved() {
+		return
+	}
+	for _, r := range s.relays {
+		if record := r.Record; record.UnbondingStake > 0 && record.UnbondingStakeEpoch >= s.header.Epoch {
+			record.UnbondingStakeEpoch++
+			s.markRelayChanged(r)
+		}
+		if r.Record.NextCapacity != 0 {
+			r.Record.NextCapacityEpoch++
+			s.markRelayChanged(r)
+		}
+	}
+}
+
+// isEpochMostlyUnobserved judges the epoch that ends at the ledger time.
+func (s *State) isEpochMostlyUnobserved() bool {
+	return 2*s.countUnobservedMs(s.header.TimeMs-s.parameters.EpochMs, s.header.TimeMs) > s.parameters.EpochMs
+}

@@ -1,0 +1,183 @@
+package state_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+func updateMeteredStream(network *statetest.Network, payPerEpoch uint64, relayCount uint32) {
+	network.MustSubmit(sponsor, &apiv1.UpdateStreams{Updates: []*apiv1.StreamUpdate{{StreamId: 1, PayPerEpoch: &payPerEpoch, RelayCount: &relayCount}}})
+}
+
+// reportAllService reports twice, with a restore between, that relays 1 to 5 served throughout every outage.
+func reportAllService(t *testing.T, network *statetest.Network) {
+	for range 2 {
+		network.State = forkNetwork(t, network).State
+		for relayID := protocol.RelayID(1); relayID <= 5; relayID++ {
+			network.Submit(publisher, newServiceReport(relayID, 0, math.MaxInt64))
+		}
+	}
+}
+
+func listTotalPaid(network *statetest.Network) (amounts []uint64) {
+	for id := range network.GetRelayCount() {
+		amounts = append(amounts, network.GetRelay(protocol.RelayID(id+1)).TotalPaid)
+	}
+	return amounts
+}
+
+func TestReportedServiceKeepsThePriceOfItsEpoch(t *testing.T) {
+	requireFixedByRules(t, 3, func(t *testing.T, network *statetest.Network) bool {
+		updateMeteredStream(launchMeteredStream(network, 5), 100*5*600, 5)
+		runLedgerOutage(network, 200*time.Second)
+		network.AdvanceEpochs(1)
+		reportAllService(t, network)
+		network.AdvanceEpochs(1)
+		return network.GetStream(1).TotalPaid == 5*600+100*5*600
+	})
+}
+
+func TestOutageAcrossAnEpochsEndDelaysNoUpdate(t *testing.T) {
+	requireFixedByRules(t, 3, func(t *testing.T, network *statetest.Network) bool {
+		updateMeteredStream(launchMeteredStream(network, 5), 10*3*600, 3)
+		network.AdvanceTime(epochLength - 100*time.Second)
+		removedID, keptID := getHolder(network, 1, 4), getHolder(network, 1, 0)
+		runLedgerOutage(network, 150*time.Second)
+		reportAllService(t, network)
+		network.AdvanceEpochs(1)
+		return network.GetRelay(removedID).TotalPaid == 600 && network.GetRelay(keptID).TotalPaid == 600+10*600 &&
+			network.GetStream(1).TotalPaid == 5*600+10*3*600
+	})
+}
+
+func TestReportedServiceOutlastsItsPosition(t *testing.T) {
+	for name, endPosition := range map[string]func(*statetest.Network){
+		"maintenance": func(network *statetest.Network) {
+			network.MustSubmit(owner, &apiv1.SetMaintenance{RelayId: 1, Enabled: true})
+		},
+		"closed stream": func(network *statetest.Network) { network.MustSubmit(sponsor, &apiv1.CloseStream{StreamId: 1}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			requireFixedByRules(t, 3, func(t *testing.T, network *statetest.Network) bool {
+				runLedgerOutage(launchMeteredStream(network, 5), epochLength-10*time.Second)
+				endPosition(network)
+				network.AdvanceEpochs(1)
+				reportAllService(t, network)
+				network.AdvanceEpochs(1)
+				require.NotEqual(t, apiv1.StreamStatus_STREAM_STATUS_CLOSING, network.GetStream(1).Status)
+				return network.GetRelay(1).TotalPaid == 590
+			})
+		})
+	}
+}
+
+func TestDepositCoversEarlierServiceFirst(t *testing.T) {
+	network := populateAndLaunch(statetest.NewNetwork(t, epochLength), 5, newOrder("quotes", 5, 5*600, 5*600+10))
+	updateMeteredStream(network, 2*5*600, 5)
+	runLedgerOutage(network, 200*time.Second)
+	network.AdvanceEpochs(1)
+	reportAllService(t, network)
+	network.AdvanceEpochs(1)
+	charge := getLastSettlement(network).Charges[0]
+	require.Equal(t, []uint64{202, 202, 202, 202, 202}, charge.RelayAmounts)
+	require.EqualValues(t, 2*5*600-10, charge.Shortfall)
+	require.NoError(t, network.CheckInvariants())
+}
+
+func TestReductionsApplyInTheEpochThatTheRelayShows(t *testing.T) {
+	requireFixedByRules(t, 3, func(_ *testing.T, network *statetest.Network) bool {
+		launchMeteredStream(network, 5).MustSubmit(owner, &apiv1.ReduceStake{RelayId: 1, Amount: 4000})
+		network.AdvanceEpochs(3)
+		network.MustSubmit(owner, &apiv1.UpdateRelay{RelayId: 1, Address: "127.0.0.1:7004", Capacity: 500})
+		network.AdvanceTime(2*epochLength - 50*time.Second)
+		runLedgerOutage(network, 100*time.Second)
+		return network.GetRelay(1).Stake == largeStake-4000 && network.GetRelay(1).Capacity == 500
+	})
+}
+
+func TestUnobservedEpochsDoNotCountTowardAReduction(t *testing.T) {
+	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	network.MustSubmit(owner, &apiv1.ReduceStake{RelayId: 1, Amount: 4000})
+	network.MustSubmit(owner, &apiv1.UpdateRelay{RelayId: 1, Address: "127.0.0.1:7004", Capacity: 500})
+	before := network.GetRelay(1)
+	runLedgerOutage(network, 10*epochLength)
+	after := network.GetRelay(1)
+	require.Equal(t, []uint64{largeStake, before.UnbondingStakeEpoch + 10, before.NextCapacityEpoch + 10},
+		[]uint64{after.Stake, after.UnbondingStakeEpoch, after.NextCapacityEpoch})
+}
+
+func TestEpochThatEndsBeforeTheFirstKeepaliveCostsNoPay(t *testing.T) {
+	requireFixedByRules(t, 3, func(t *testing.T, network *statetest.Network) bool {
+		updateMeteredStream(launchMeteredStream(network, 5), 2*5*600, 5)
+		runLedgerOutage(network, epochLength-10*time.Second)
+		// Relay 1 reconnects after the epoch's end, and relay 2 never does.
+		runOutage(network, 16*time.Second, 1, 2)
+		reportAllService(t, network)
+		runOutage(network, epochLength-6*time.Second, 2)
+		return slices.Equal(listTotalPaid(network)[:3], []uint64{600 + 2*600, 590, 600 + 2*600}) && getPayment(network.ListSettlements()[0], 1).GetUnpaidMs() == 0
+	})
+}
+
+func TestElectionsKeepNoDeadRelayPaidUntilItsReturn(t *testing.T) {
+	for _, interruptionCount := range []int{1, 5} {
+		requireFixedByRules(t, 3, func(_ *testing.T, network *statetest.Network) bool {
+			launchMeteredStream(network, 5).AdvanceTime(time.Minute)
+			for range interruptionCount {
+				runOutage(network, 30*time.Second, 1)
+				network.RecordInterruption()
+			}
+			runOutage(network, 30*time.Second, 1)
+			network.AdvanceEpochs(1)
+			// An absence is unpaid from one interval and one round after the last keepalive to one interval before the next.
+			amounts := listTotalPaid(network)
+			return int(amounts[1]-amounts[0]) == 30*interruptionCount+32-22 && amounts[1] == 600
+		})
+	}
+}
+
+func TestSilenceWithinTheGraceIsPaidDespiteElections(t *testing.T) {
+	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	for range 3 {
+		runOutage(network, 10*time.Second, 1)
+		network.RecordInterruption()
+	}
+	network.AdvanceRound()
+	runOutage(network, 20*time.Second, 1)
+	runLedgerOutage(network, time.Minute)
+	runOutage(network, 30*time.Second, 1)
+	network.AdvanceEpochs(1)
+	require.Equal(t, network.GetRelay(2).TotalPaid, network.GetRelay(1).TotalPaid)
+}
+
+func TestOutageLeavesTheEpochBeforeItOpenToClaims(t *testing.T) {
+	requireFixedByRules(t, 3, func(t *testing.T, network *statetest.Network) bool {
+		launchMeteredStream(network, 5).AdvanceTime(epochLength + time.Minute)
+		runLedgerOutage(network, 5*epochLength)
+		epochMs := uint64(epochLength.Milliseconds())
+		batch := &apiv1.WithholdPay{
+			Epoch: 1, BatchId: 1, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS,
+			Claims: []*apiv1.WithholdingClaim{{RelayId: 1, LossMs: 2 * epochMs, DeliveryLossMs: epochMs}},
+		}
+		network.Submit(service, batch)
+		network.AdvanceEpochs(2)
+		require.NotZero(t, network.Submit(service, batch).RejectionCode, "the outage and one later epoch have ended")
+		return network.GetRelay(1).Penalties.GetDeductedPay() == 600
+	})
+}
+
+func TestChargeListsTheRelaysThatAnEmptyDepositDidNotPay(t *testing.T) {
+	requireFixedByRules(t, 3, func(t *testing.T, network *statetest.Network) bool {
+		populateAndLaunch(network, 5, newOrder("quotes", 5, 500, 500)).AdvanceEpochs(2)
+		charge := getLastSettlement(network).Charges[0]
+		require.EqualValues(t, 500, charge.Shortfall)
+		return len(charge.UnpaidRelayIds) == 5
+	})
+}

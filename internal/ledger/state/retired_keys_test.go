@@ -1,0 +1,53 @@
+package state_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
+)
+
+func submitNodeKey(network *statetest.Network, key identity.PrivateKey) apiv1.RejectionCode {
+	proof := transaction.SignJoinProof(key, network.GetNetworkID(), owner.Public())
+	return network.Submit(owner, &apiv1.ReplaceNodeKey{RelayId: 1, NodeKey: key.Public().Bytes(), NodeSignature: proof}).RejectionCode
+}
+
+func submitPublisherKey(network *statetest.Network, key identity.PrivateKey) apiv1.RejectionCode {
+	return network.Submit(sponsor, &apiv1.UpdateStreams{Updates: []*apiv1.StreamUpdate{{StreamId: 1, PublisherKey: key.Public().Bytes()}}}).RejectionCode
+}
+
+func TestReplacedNodeKeyCannotReturn(t *testing.T) {
+	requireFixedByRules(t, 3, func(t *testing.T, network *statetest.Network) bool {
+		join := network.NewJoin(largeStake)
+		network.MustSubmit(owner, join)
+		for _, label := range []string{"second", "third", "third"} {
+			require.Zero(t, submitNodeKey(network, statetest.DeriveKey(label)))
+		}
+		network = forkNetwork(t, network)
+		return network.Submit(owner, join).RejectionCode == transaction.Conflict && submitNodeKey(network, statetest.DeriveKey("second")) == transaction.Conflict
+	})
+}
+
+func TestStreamCannotReturnToAFormerPublisherKey(t *testing.T) {
+	requireFixedByRules(t, 3, func(t *testing.T, network *statetest.Network) bool {
+		network.CreateStreams(newOrder("quotes", 5, 500, 5000))
+		for _, label := range []string{"second", "third", "third"} {
+			require.Zero(t, submitPublisherKey(network, statetest.DeriveKey(label)))
+		}
+		return submitPublisherKey(forkNetwork(t, network), publisher) == transaction.Conflict
+	})
+}
+
+func TestRules3RetireTheKeysThatRules2ReplacedLast(t *testing.T) {
+	network := launchNetworkWithRules(t, 2, 5, largeStake, newOrder("quotes", 5, 500, 5000))
+	require.Zero(t, submitNodeKey(network, unknownSigner))
+	require.Zero(t, submitPublisherKey(network, statetest.DeriveKey("second")))
+	network.MustSubmit(admin, &apiv1.ActivateRules{Version: 3})
+	network.AdvanceEpochs(1)
+	require.Equal(t, transaction.Conflict, submitNodeKey(network, statetest.DeriveNodeKey(1)))
+	require.Equal(t, transaction.Conflict, submitPublisherKey(network, publisher))
+}
