@@ -75,10 +75,10 @@ class Network:
     def run_owner_command(self, relay_id: int, *arguments: object) -> Any:
         return self.query_json("relay", *arguments, "--owner-key", "owner.key", "--relay-id", relay_id)
 
-    def start_process(self, name: str, *arguments: object, binary: str = BINARY) -> subprocess.Popen[bytes]:
+    def start_process(self, name: str, *arguments: object, binary: str = BINARY, group_id: int | None = None) -> subprocess.Popen[bytes]:
         with open(self.get_path(f"{name}.log"), "ab") as log:
             self.daemons[name] = subprocess.Popen([binary, *map(str, arguments)], cwd=self.directory, env=self.environment,
-                                                  stdin=subprocess.PIPE, stdout=log, stderr=log, bufsize=0)
+                                                  stdin=subprocess.PIPE, stdout=log, stderr=log, bufsize=0, group=group_id)
         self.processes.append(self.daemons[name])
         return self.daemons[name]
 
