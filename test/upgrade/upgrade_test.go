@@ -1,5 +1,5 @@
-// Package upgrade_test runs ledger nodes of the first release beside those of this checkout, as real processes, and
-// continues the networks that the first release stored in testdata.
+// Package upgrade_test runs ledger nodes of the earlier releases beside those of this checkout, as real processes, and
+// continues the networks that those releases stored in testdata.
 package upgrade_test
 
 import (
@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -25,9 +26,10 @@ import (
 )
 
 const (
-	firstReleaseCommit = "07b094b"
-	waitTimeout        = time.Minute
-	nodeCount          = 3
+	firstReleaseCommit  = "07b094b"
+	secondReleaseCommit = "a889453"
+	waitTimeout         = time.Minute
+	nodeCount           = 3
 )
 
 func buildBinary(t *testing.T, sourceDirectory string, flags ...string) (path string) {
@@ -39,11 +41,11 @@ func buildBinary(t *testing.T, sourceDirectory string, flags ...string) (path st
 	return path
 }
 
-func buildFirstRelease(t *testing.T) (path string) {
+func buildRelease(t *testing.T, commit string) (path string) {
 	source := t.TempDir()
 	archive := filepath.Join(source, "source.tar")
-	if output, err := exec.Command("git", "-C", "../..", "archive", "-o", archive, firstReleaseCommit).CombinedOutput(); err != nil {
-		t.Skipf("the checkout lacks commit %s: %s", firstReleaseCommit, output)
+	if output, err := exec.Command("git", "-C", "../..", "archive", "-o", archive, commit).CombinedOutput(); err != nil {
+		t.Skipf("the checkout lacks commit %s: %s", commit, output)
 	}
 	require.NoError(t, exec.Command("tar", "-xf", archive, "-C", source).Run())
 	return buildBinary(t, source)
@@ -182,9 +184,77 @@ func (l *ledger) activateNewestRules() {
 	})
 }
 
+// requireRefusal requires that an older release has not opened the directory of node id.
+func (l *ledger) requireRefusal(id int) {
+	l.waitUntil("the older release refuses the directory", func() bool { return strings.Contains(l.readLog(id), "format_version is 3") })
+	require.ErrorContains(l.t, l.nodes[id].GetExitError(), "exit status 1")
+}
+
+// waitForSnapshot returns once the snapshot of node id is none of previousPaths.
+func (l *ledger) waitForSnapshot(id int, previousPaths []string) {
+	l.waitUntil("the node has stored a snapshot", func() bool {
+		paths := l.listSnapshots(id)
+		return len(paths) == 1 && !slices.Equal(paths, previousPaths)
+	})
+}
+
+func (l *ledger) listSnapshots(id int) []string {
+	paths, err := filepath.Glob(l.getPath("data%d/replica/snapshot-[0-9]*[0-9]", id))
+	require.NoError(l.t, err)
+	return paths
+}
+
+func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
+	t.Parallel()
+	second, current := buildRelease(t, secondReleaseCommit), buildBinary(t, "../..")
+	l := createLedger(t, second)
+	l.mustRun("ledger init --data-directory data1")
+	l.restartNodes(second, 1, 2, 3)
+	l.mustRun("admin launch")
+	l.requireAgreement()
+	l.mustRun("export --out second.export")
+
+	l.binary = current
+	for _, step := range []struct {
+		id      int
+		binary  string
+		isWiped bool
+	}{{1, current, false}, {1, second, false}, {1, current, true}, {2, current, false}, {3, second, true}} {
+		if step.isWiped {
+			l.wipeNode(step.id)
+		}
+		l.restartNodes(step.binary, step.id)
+		l.requireAgreement()
+	}
+	_, err := l.runCommand("admin activate-rules 3 --members 1.json")
+	require.ErrorContains(t, err, "ledger member 3")
+	l.mustRun("export --out mixed.export")
+	require.NoError(t, l.newCommand(second, "verify mixed.export --extends second.export").Run())
+
+	l.restartNodes(current, 3)
+	l.requireAgreement()
+	var snapshotPaths [nodeCount + 1][]string
+	for id := 1; id <= nodeCount; id++ {
+		snapshotPaths[id] = l.listSnapshots(id)
+	}
+	l.activateNewestRules()
+	for id := 1; id <= nodeCount; id++ {
+		l.waitForSnapshot(id, snapshotPaths[id])
+	}
+	for id := 1; id <= nodeCount; id++ {
+		l.restartNodes(second, id)
+		l.requireRefusal(id)
+	}
+	l.restartNodes(current, 1, 2, 3)
+	l.requireAgreement()
+	l.mustRun("export --out upgraded.export")
+	require.Regexp(t, `authenticated +true\nrules_version +3`, l.mustRun("verify upgraded.export --extends mixed.export"))
+	require.Error(t, l.newCommand(second, "verify upgraded.export").Run())
+}
+
 func TestRollingUpgradeFromTheFirstRelease(t *testing.T) {
 	t.Parallel()
-	first, current := buildFirstRelease(t), buildBinary(t, "../..")
+	first, current := buildRelease(t, firstReleaseCommit), buildBinary(t, "../..")
 	l := createLedger(t, first)
 	l.restartNodes(first, 1, 2, 3)
 	l.mustRun("admin launch")
@@ -211,10 +281,12 @@ func TestRollingUpgradeFromTheFirstRelease(t *testing.T) {
 	require.NoError(t, l.newCommand(first, "verify mixed.export").Run())
 
 	l.restartNodes(current, 3)
+	l.requireAgreement()
+	snapshotPaths := l.listSnapshots(3)
 	l.activateNewestRules()
+	l.waitForSnapshot(3, snapshotPaths)
 	l.restartNodes(first, 3)
-	l.waitUntil("the first release waits for its peers", func() bool { return strings.Contains(l.readLog(3), "awaited_voters") })
-	require.NotContains(t, l.readLog(3), "replica admitted")
+	l.requireRefusal(3)
 	l.restartNodes(current, 3)
 	l.requireAgreement()
 	l.mustRun("export --out upgraded.export --members 3.json")
@@ -232,7 +304,7 @@ func TestRollingUpgradeFromTheFirstRelease(t *testing.T) {
 
 func TestReleaseThatComputesOtherRecordsExitsAndChangesNothing(t *testing.T) {
 	t.Parallel()
-	first, current := buildFirstRelease(t), buildBinary(t, "../..")
+	first, current := buildRelease(t, firstReleaseCommit), buildBinary(t, "../..")
 	diverging := buildBinary(t, "../..", "-overlay", overlaytest.WriteOverlay(t, overlaytest.Patch{
 		Path:        "../../internal/ledger/machine/machine.go",
 		Original:    "\tstored := ",

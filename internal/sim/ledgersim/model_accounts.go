@@ -19,7 +19,7 @@ type accountModel struct {
 	settledEpoch uint64
 }
 
-type streamAccount struct{ payPerEpoch, funded, charged uint64 }
+type streamAccount struct{ payPerEpoch, offered, funded, charged uint64 }
 
 func newAccountModel(w *world) accountModel {
 	a := accountModel{
@@ -87,6 +87,9 @@ func (m *model) checkSettlement(settlement *apiv1.Settlement) {
 	if a.settledEpoch++; settlement.Epoch != a.settledEpoch {
 		w.fail("payment", "epoch %d is settled, expected %d", settlement.Epoch, a.settledEpoch)
 	}
+	for _, stream := range a.streams {
+		stream.offered += stream.payPerEpoch
+	}
 	earned, chargedStreams := map[uint32]uint64{}, map[uint32]bool{}
 	for _, charge := range settlement.Charges {
 		var amount uint64
@@ -96,7 +99,9 @@ func (m *model) checkSettlement(settlement *apiv1.Settlement) {
 		}
 		stream := a.streams[charge.StreamId]
 		stream.charged += amount
-		if chargedStreams[charge.StreamId] || amount != charge.Amount || amount > stream.payPerEpoch || stream.charged > stream.funded {
+		// Carried service is part of an earlier epoch, which did not charge it.
+		isOvercharged := amount > stream.payPerEpoch && charge.CarriedServiceMs == 0 || stream.charged > stream.offered
+		if chargedStreams[charge.StreamId] || amount != charge.Amount || isOvercharged || stream.charged > stream.funded {
 			w.fail("payment", "epoch %d charges stream %+v with %v", settlement.Epoch, *stream, charge)
 		}
 		chargedStreams[charge.StreamId] = true

@@ -196,3 +196,17 @@ func FuzzDecodeCommands(f *testing.F) {
 		require.Equal(t, commands, decoded)
 	})
 }
+
+func TestHigherRequiredVersionIsStoredInASnapshotAtOnce(t *testing.T) {
+	h := newHarness(t, 3)
+	h.propose(1, "a")
+	h.requireAppliedEverywhere("a")
+	require.Empty(t, h.replicas[2].snapshotIndexes)
+
+	h.requiredVersion = 2
+	h.propose(1, "activate")
+	h.requireAppliedEverywhere("a", "activate")
+	for _, r := range h.replicas {
+		require.Equal(t, []uint64{r.log.applied.Position.Index}, r.snapshotIndexes)
+	}
+}

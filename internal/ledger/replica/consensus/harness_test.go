@@ -32,6 +32,7 @@ type harness struct {
 }
 
 type testReplica struct {
+	snapshotIndexes []uint64
 	// Core is nil while the replica is down.
 	*Core
 	disk          StoredState
@@ -150,6 +151,9 @@ func (h *harness) flush(id uint64) {
 					r.applied = append(r.applied, string(command))
 				}
 				failProposals(batch.Proposals, nil)
+			}
+			if task.TakeSnapshot {
+				r.snapshotIndexes = append(r.snapshotIndexes, task.After.Position.Index)
 			}
 			r.ReportApplied(Requirements{Members: h.desired, MachineVersion: h.requiredVersion})
 		}

@@ -18,6 +18,9 @@ type snapshotState struct {
 	bytesSinceLast int
 	lastSizeBytes  int
 	isSaving       bool
+	// isRequired is true from a rise of Requirements.MachineVersion until a snapshot starts. Only a snapshot carries that
+	// version, and without one an older release would replay the log by its own rules instead of refusing the directory.
+	isRequired bool
 	// offered is the peer's snapshot that the Raft node is considering.
 	offered *StagedSnapshot
 	// isInstalling is true from the acceptance of a peer's snapshot until the state machine has loaded it.
@@ -28,11 +31,18 @@ type snapshotState struct {
 // so that snapshots never cost more writing than the log does.
 func (c *Core) startLocalSnapshot() bool {
 	state := &c.snapshots
-	if state.isSaving || state.bytesSinceLast < max(c.config.SnapshotIntervalBytes, state.lastSizeBytes) {
+	if state.isSaving || !state.isRequired && state.bytesSinceLast < max(c.config.SnapshotIntervalBytes, state.lastSizeBytes) {
 		return false
 	}
-	state.isSaving, state.bytesSinceLast = true, 0
+	state.isSaving, state.isRequired, state.bytesSinceLast = true, false, 0
 	return true
+}
+
+// queueRequiredSnapshot does not wait for another entry, because a leader may commit none.
+func (c *Core) queueRequiredSnapshot() {
+	if c.snapshots.isRequired && len(c.tasks.pending) == 0 && c.startLocalSnapshot() {
+		c.queueTask(Task{After: c.log.applied, TakeSnapshot: true}, nil)
+	}
 }
 
 // ReportLocalSnapshot delivers the snapshot that a Task asked for. If it returns false the snapshot is

@@ -25,6 +25,9 @@ func (c *Core) ReportApplied(requirements Requirements) {
 	task := c.tasks.pending[0]
 	c.tasks.pending = c.tasks.pending[1:]
 	c.log.applied = task.after
+	if !task.isRestore && requirements.MachineVersion > max(c.membership.requirements.MachineVersion, 1) {
+		c.snapshots.isRequired = true
+	}
 	c.membership.requirements = requirements
 	if task.isRestore {
 		c.snapshots.isInstalling = false
@@ -32,6 +35,7 @@ func (c *Core) ReportApplied(requirements Requirements) {
 	for _, response := range task.responses {
 		c.stepLocal(response)
 	}
+	c.queueRequiredSnapshot()
 }
 
 // queueApply handles a MsgStorageApply. Its entries are committed, and synced on this replica.
