@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # One stored byte of a follower's log changes on Btrfs. CONTROL=1 changes it on ext4. Needs the package btrfs-progs.
-source "$(dirname "$0")/volume.sh"
+source "$(dirname "$0")/lib.sh"
 if is_control; then create_volume ext4; else create_volume btrfs; fi
 create_network 3
 send_transfers 60 || fail_setup "transfer"

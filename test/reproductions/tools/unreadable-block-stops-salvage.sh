@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # One stored byte of history/hashes, which a node recomputes, changes on Btrfs. The snapshot, the log and the records are
 # intact. CONTROL=1 changes it on ext4. Needs the package btrfs-progs.
-source "$(dirname "$0")/volume.sh"
+source "$(dirname "$0")/lib.sh"
 if is_control; then create_volume ext4; else create_volume btrfs; fi
 create_network 3
 send_transfers 150 || fail_setup "transfer"
