@@ -82,6 +82,7 @@ func newSubscription(client *Client, request Request, mode subscribercore.Mode, 
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	s.issuer = client.issuers.NewSession(request.Source.IssuerAddress, request.Source.ServiceKey, request.Source.StreamName, s.key)
+	s.issuer.SetSource(request.Source.listFallbackAddresses(), request.Source.MinSerial)
 	s.issuer.UsesWebSocket = request.UseWebSocket
 	s.receipts = newReceiptSender(s.submitReceipt)
 	s.queue.wake, s.queue.resumed.L = make(signal, 1), &s.mutex

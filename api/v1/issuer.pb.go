@@ -34,9 +34,15 @@ type IssueTicketRequest struct {
 	// In a renewal, a ticket of the previous grant.
 	PreviousTicket *Ticket `protobuf:"bytes,6,opt,name=previous_ticket,json=previousTicket,proto3" json:"previous_ticket,omitempty"`
 	// True when the subscriber connects to relays by WebSocket. Auditors use each transport as often as subscribers do.
-	Websocket     bool `protobuf:"varint,7,opt,name=websocket,proto3" json:"websocket,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Websocket bool `protobuf:"varint,7,opt,name=websocket,proto3" json:"websocket,omitempty"`
+	// When set, an issuer whose route has no greater stream ID, or the same one and no greater version, answers
+	// `failed_precondition`. The holder of a stale grant uses this to find a newer route.
+	KnownStreamId     uint32 `protobuf:"varint,8,opt,name=known_stream_id,json=knownStreamId,proto3" json:"known_stream_id,omitempty"`
+	KnownRouteVersion uint64 `protobuf:"varint,9,opt,name=known_route_version,json=knownRouteVersion,proto3" json:"known_route_version,omitempty"`
+	// The signature of a ReleaseTicketRequest for previous_ticket. With it the token may belong to another account.
+	ReleaseSignature []byte `protobuf:"bytes,10,opt,name=release_signature,json=releaseSignature,proto3" json:"release_signature,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *IssueTicketRequest) Reset() {
@@ -118,6 +124,27 @@ func (x *IssueTicketRequest) GetWebsocket() bool {
 	return false
 }
 
+func (x *IssueTicketRequest) GetKnownStreamId() uint32 {
+	if x != nil {
+		return x.KnownStreamId
+	}
+	return 0
+}
+
+func (x *IssueTicketRequest) GetKnownRouteVersion() uint64 {
+	if x != nil {
+		return x.KnownRouteVersion
+	}
+	return 0
+}
+
+func (x *IssueTicketRequest) GetReleaseSignature() []byte {
+	if x != nil {
+		return x.ReleaseSignature
+	}
+	return nil
+}
+
 type IssueTicketResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Outcome:
@@ -193,7 +220,7 @@ type IssueTicketResponse_Grant struct {
 }
 
 type IssueTicketResponse_RedirectAddress struct {
-	// The address of the stream's home issuer, which counts its audience.
+	// The address of the stream's home issuer, which counts its audience; or, if that one is full, of another issuer.
 	RedirectAddress string `protobuf:"bytes,2,opt,name=redirect_address,json=redirectAddress,proto3,oneof"`
 }
 
@@ -231,8 +258,12 @@ type Grant struct {
 	// In a first grant: what a subscription of new messages shows its primary relay before ticket, as an auditor does. It
 	// shows the next one when the stream has advanced by half of the batch_limit.
 	LimitedTickets []*Ticket `protobuf:"bytes,14,rep,name=limited_tickets,json=limitedTickets,proto3" json:"limited_tickets,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The ledger's time in the view that the route comes from. It orders two routes even across a restore of the ledger.
+	LedgerTimeMs int64 `protobuf:"varint,15,opt,name=ledger_time_ms,json=ledgerTimeMs,proto3" json:"ledger_time_ms,omitempty"`
+	// True when the issuer has no contact with the ledger, so that another one may have a newer route.
+	Stale         bool `protobuf:"varint,16,opt,name=stale,proto3" json:"stale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -354,6 +385,20 @@ func (x *Grant) GetLimitedTickets() []*Ticket {
 		return x.LimitedTickets
 	}
 	return nil
+}
+
+func (x *Grant) GetLedgerTimeMs() int64 {
+	if x != nil {
+		return x.LedgerTimeMs
+	}
+	return 0
+}
+
+func (x *Grant) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
 }
 
 type PayloadKey struct {
@@ -1114,7 +1159,7 @@ var File_streamjury_v1_issuer_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\n" +
-	"\x1astreamjury/v1/issuer.proto\x12\rstreamjury.v1\x1a\x1bstreamjury/v1/records.proto\x1a\x1astreamjury/v1/ticket.proto\"\x9e\x02\n" +
+	"\x1astreamjury/v1/issuer.proto\x12\rstreamjury.v1\x1a\x1bstreamjury/v1/records.proto\x1a\x1astreamjury/v1/ticket.proto\"\xa3\x03\n" +
 	"\x12IssueTicketRequest\x12\x1f\n" +
 	"\vstream_name\x18\x01 \x01(\tR\n" +
 	"streamName\x12%\n" +
@@ -1123,11 +1168,15 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\fwire_version\x18\x04 \x01(\rR\vwireVersion\x12)\n" +
 	"\x10refuses_redirect\x18\x05 \x01(\bR\x0frefusesRedirect\x12>\n" +
 	"\x0fprevious_ticket\x18\x06 \x01(\v2\x15.streamjury.v1.TicketR\x0epreviousTicket\x12\x1c\n" +
-	"\twebsocket\x18\a \x01(\bR\twebsocket\"{\n" +
+	"\twebsocket\x18\a \x01(\bR\twebsocket\x12&\n" +
+	"\x0fknown_stream_id\x18\b \x01(\rR\rknownStreamId\x12.\n" +
+	"\x13known_route_version\x18\t \x01(\x04R\x11knownRouteVersion\x12+\n" +
+	"\x11release_signature\x18\n" +
+	" \x01(\fR\x10releaseSignature\"{\n" +
 	"\x13IssueTicketResponse\x12,\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.streamjury.v1.GrantH\x00R\x05grant\x12+\n" +
 	"\x10redirect_address\x18\x02 \x01(\tH\x00R\x0fredirectAddressB\t\n" +
-	"\aoutcome\"\xdf\x04\n" +
+	"\aoutcome\"\x9b\x05\n" +
 	"\x05Grant\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\fR\tnetworkId\x12\x19\n" +
@@ -1143,7 +1192,9 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\freport_right\x18\v \x01(\v2\x1a.streamjury.v1.ReportRightR\vreportRight\x124\n" +
 	"\x16min_receipt_millionths\x18\f \x01(\rR\x14minReceiptMillionths\x12%\n" +
 	"\x0ekeys_signature\x18\r \x01(\fR\rkeysSignature\x12>\n" +
-	"\x0flimited_tickets\x18\x0e \x03(\v2\x15.streamjury.v1.TicketR\x0elimitedTicketsJ\x04\b\x05\x10\x06\".\n" +
+	"\x0flimited_tickets\x18\x0e \x03(\v2\x15.streamjury.v1.TicketR\x0elimitedTickets\x12$\n" +
+	"\x0eledger_time_ms\x18\x0f \x01(\x03R\fledgerTimeMs\x12\x14\n" +
+	"\x05stale\x18\x10 \x01(\bR\x05staleJ\x04\b\x05\x10\x06\".\n" +
 	"\n" +
 	"PayloadKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +

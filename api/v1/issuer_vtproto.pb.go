@@ -32,10 +32,17 @@ func (m *IssueTicketRequest) CloneVT() *IssueTicketRequest {
 	r.RefusesRedirect = m.RefusesRedirect
 	r.PreviousTicket = m.PreviousTicket.CloneVT()
 	r.Websocket = m.Websocket
+	r.KnownStreamId = m.KnownStreamId
+	r.KnownRouteVersion = m.KnownRouteVersion
 	if rhs := m.SubscriberKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.SubscriberKey = tmpBytes
+	}
+	if rhs := m.ReleaseSignature; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ReleaseSignature = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -101,6 +108,8 @@ func (m *Grant) CloneVT() *Grant {
 	r.LaunchTimeMs = m.LaunchTimeMs
 	r.ReportRight = m.ReportRight.CloneVT()
 	r.MinReceiptMillionths = m.MinReceiptMillionths
+	r.LedgerTimeMs = m.LedgerTimeMs
+	r.Stale = m.Stale
 	if rhs := m.NetworkId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -468,6 +477,15 @@ func (this *IssueTicketRequest) EqualVT(that *IssueTicketRequest) bool {
 	if this.Websocket != that.Websocket {
 		return false
 	}
+	if this.KnownStreamId != that.KnownStreamId {
+		return false
+	}
+	if this.KnownRouteVersion != that.KnownRouteVersion {
+		return false
+	}
+	if string(this.ReleaseSignature) != string(that.ReleaseSignature) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -620,6 +638,12 @@ func (this *Grant) EqualVT(that *Grant) bool {
 				return false
 			}
 		}
+	}
+	if this.LedgerTimeMs != that.LedgerTimeMs {
+		return false
+	}
+	if this.Stale != that.Stale {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1034,6 +1058,23 @@ func (m *IssueTicketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ReleaseSignature) > 0 {
+		i -= len(m.ReleaseSignature)
+		copy(dAtA[i:], m.ReleaseSignature)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReleaseSignature)))
+		i--
+		dAtA[i] = 0x52
+	}
+	if m.KnownRouteVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownRouteVersion))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.KnownStreamId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownStreamId))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Websocket {
 		i--
 		if m.Websocket {
@@ -1197,6 +1238,23 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stale {
+		i--
+		if m.Stale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.LedgerTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LedgerTimeMs))
+		i--
+		dAtA[i] = 0x78
 	}
 	if len(m.LimitedTickets) > 0 {
 		for iNdEx := len(m.LimitedTickets) - 1; iNdEx >= 0; iNdEx-- {
@@ -2012,6 +2070,16 @@ func (m *IssueTicketRequest) SizeVT() (n int) {
 	if m.Websocket {
 		n += 2
 	}
+	if m.KnownStreamId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownStreamId))
+	}
+	if m.KnownRouteVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownRouteVersion))
+	}
+	l = len(m.ReleaseSignature)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2107,6 +2175,12 @@ func (m *Grant) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LedgerTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LedgerTimeMs))
+	}
+	if m.Stale {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2584,6 +2658,78 @@ func (m *IssueTicketRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Websocket = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownStreamId", wireType)
+			}
+			m.KnownStreamId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownStreamId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownRouteVersion", wireType)
+			}
+			m.KnownRouteVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownRouteVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseSignature", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReleaseSignature = append(m.ReleaseSignature[:0], dAtA[iNdEx:postIndex]...)
+			if m.ReleaseSignature == nil {
+				m.ReleaseSignature = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3134,6 +3280,45 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LedgerTimeMs", wireType)
+			}
+			m.LedgerTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LedgerTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -46,11 +45,7 @@ func (f sponsorSelector) findSource(s *session, name string) (subscriber.Source,
 	if err != nil {
 		return subscriber.Source{}, err
 	}
-	serviceKey, err := identity.NewPublicKey(route.ServiceKey)
-	if err != nil {
-		return subscriber.Source{}, fmt.Errorf("the sponsor of stream %q has no ticket issuer; it must run `streamjury sponsor register`", name)
-	}
-	return subscriber.Source{IssuerAddress: route.IssuerAddress, ServiceKey: serviceKey, StreamName: route.Name}, nil
+	return newSource(route)
 }
 
 func describeStream(stream *apiv1.Stream, network *apiv1.Network) output.Record {

@@ -2,6 +2,7 @@ package issuer
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -26,6 +27,9 @@ const (
 	freeCapacityShare       = 0.5
 	auditCapacityShare      = 1 - subscriberCapacityShare
 )
+
+// errNoCapacity concerns only this issuer's share.
+var errNoCapacity = errors.New("at their declared capacity")
 
 // audienceTable holds the leases of one issuer. It is safe for concurrent use, and reads no clock.
 type audienceTable struct {
@@ -59,7 +63,9 @@ type leaseRequest struct {
 	// keyedSlot orders the positions for an account's first subscription.
 	keyedSlot protocol.Slot
 	// previous is a genuine ticket of the subscriber, or nil.
-	previous       *apiv1.Ticket
+	previous *apiv1.Ticket
+	// isKeyHolder verifies that the request comes from the holder of the subscriber key. It is nil without previous.
+	isKeyHolder    func() bool
 	now, expiresAt protocol.Timestamp
 }
 
@@ -93,13 +99,20 @@ func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
 	if held == nil && t.leaseCount >= t.maxLeases {
 		return leaseTerms{}, fmt.Errorf("the issuer holds its limit of %d tickets", t.maxLeases)
 	}
-	if held != nil && held.account != request.account {
+	changesAccount := held != nil && held.account != request.account
+	if changesAccount && held.expiresAt > request.now && (request.isKeyHolder == nil || !request.isKeyHolder()) {
 		// A relay sees its subscribers' keys, and could otherwise void their right to withhold with a free account.
 		return leaseTerms{}, fmt.Errorf("subscriber key %s belongs to another account", request.subscriber)
 	}
 	if a.accounts[request.account] == nil {
 		burst := newLeasesPerLease * t.maxAccountLeases
 		a.accounts[request.account] = &account{newLeases: rate.NewLimiter(rate.Limit(float64(burst)/t.leaseDuration.Seconds()), burst)}
+	}
+	if changesAccount {
+		if err := t.admitNewLeaseLocked(a, request); err != nil {
+			return leaseTerms{}, err
+		}
+		held.receiptRightProbability = 0 // The right was drawn for the other account.
 	}
 	renewed := &lease{
 		account: request.account, withholdingLimit: request.withholdingLimit, usesWebSocket: request.usesWebSocket,
@@ -123,11 +136,18 @@ func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
 	return t.drawTermsLocked(a, request, renewed), nil
 }
 
-func (t *audienceTable) assignSlotLocked(a *audience, request leaseRequest, assigned *lease) error {
-	holder := a.accounts[request.account]
-	if !holder.newLeases.AllowN(request.now.Time(), 1) {
+func (t *audienceTable) admitNewLeaseLocked(a *audience, request leaseRequest) error {
+	if holder := a.accounts[request.account]; !holder.newLeases.AllowN(request.now.Time(), 1) {
 		return fmt.Errorf("the account has started %d subscriptions of stream %q within %s", holder.newLeases.Burst(), request.route.GetName(), t.leaseDuration)
 	}
+	return nil
+}
+
+func (t *audienceTable) assignSlotLocked(a *audience, request leaseRequest, assigned *lease) error {
+	if err := t.admitNewLeaseLocked(a, request); err != nil {
+		return err
+	}
+	holder := a.accounts[request.account]
 	// An account's concurrent subscriptions take the positions in turn, so that a real audience is equal over them.
 	if len(holder.leases) == 0 {
 		holder.startedCount = 0
@@ -176,7 +196,7 @@ func (t *audienceTable) choosePositionLocked(route *apiv1.StreamRoute, keyedSlot
 	if ticket.GetPrimaryRelay(route, keyedSlot) == nil {
 		return protocol.GetPrimaryPosition(keyedSlot, len(route.GetRelays())), nil
 	}
-	return 0, fmt.Errorf("all %d relays of stream %q are at their declared capacity", len(route.GetRelays()), route.GetName())
+	return 0, fmt.Errorf("all %d relays of stream %q are %w", len(route.GetRelays()), route.GetName(), errNoCapacity)
 }
 
 // releaseLease stops counting the holder of a genuine ticket.

@@ -2,6 +2,7 @@ package issuer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -56,21 +57,32 @@ func (i *Issuer) IssueTicket(ctx context.Context, request *apiv1.IssueTicketRequ
 	if err != nil {
 		return nil, err
 	}
+	if ticket.CompareRoute(route, request.GetKnownStreamId(), request.GetKnownRouteVersion()) <= 0 {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("this issuer has no route newer than version %d of stream %d", request.GetKnownRouteVersion(), request.GetKnownStreamId()))
+	}
 	isHome := routes.isHome(protocol.StreamID(route.GetStreamId()))
 	if !isHome && !request.GetRefusesRedirect() {
-		return &apiv1.IssueTicketResponse{Outcome: &apiv1.IssueTicketResponse_RedirectAddress{RedirectAddress: route.GetIssuerAddress()}}, nil
+		return newRedirect(route.GetIssuerAddress()), nil
 	}
 	grant, err := i.issueGrant(request, claims, route, now)
+	if addresses := routes.getIssuerAddresses(); errors.Is(err, errNoCapacity) && !request.GetRefusesRedirect() && len(addresses) > 1 {
+		// Each of the other issuers has its own share of the relays' capacity.
+		return newRedirect(addresses[(routes.issuerIndex+1+rand.N(len(addresses)-1))%len(addresses)]), nil
+	}
 	if err != nil {
 		return nil, err
 	}
-	grant.LaunchTimeMs = routes.Status.GetLaunchTimeMs()
+	grant.LaunchTimeMs, grant.LedgerTimeMs, grant.Stale = routes.Status.GetLaunchTimeMs(), routes.Status.GetTimeMs(), !i.config.View.IsConnected()
 	if !isHome || (grant.MinReceiptMillionths > 0 && grant.LaunchTimeMs == 0) {
 		// Only the home issuer counts the subscriber, and receipts need the epochs.
 		grant.RenewAtMs = min(grant.RenewAtMs, int64(now.Add(drawLeaseDuration(i.epochLength)/10)))
 	}
 	i.tickets.WithLabelValues("issued").Inc()
 	return &apiv1.IssueTicketResponse{Outcome: &apiv1.IssueTicketResponse_Grant{Grant: grant}}, nil
+}
+
+func newRedirect(address string) *apiv1.IssueTicketResponse {
+	return &apiv1.IssueTicketResponse{Outcome: &apiv1.IssueTicketResponse_RedirectAddress{RedirectAddress: address}}
 }
 
 func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, route *apiv1.StreamRoute, now protocol.Timestamp) (*apiv1.Grant, error) {
@@ -89,6 +101,9 @@ func (i *Issuer) issueGrant(request *apiv1.IssueTicketRequest, claims Claims, ro
 	if previous := request.GetPreviousTicket(); previous != nil {
 		if holder, err := i.withPreviousKey(stream, route).Authenticate(previous); err == nil && holder == subscriber {
 			renewal.previous = previous
+			renewal.isKeyHolder = func() bool {
+				return ticket.VerifyRelease(request.GetReleaseSignature(), subscriber, i.network, previous) == nil
+			}
 		}
 	}
 	terms, err := i.audiences.renewLease(renewal)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -29,11 +30,12 @@ type Session struct {
 	// UsesWebSocket states the subscription's transport. Set it before the first RequestGrant.
 	UsesWebSocket bool
 
-	pool          *Pool
-	firstAddress  string
-	streamName    string
-	subscriberKey identity.PrivateKey
-	state         atomic.Pointer[sessionState]
+	pool              *Pool
+	firstAddress      string
+	fallbackAddresses []string
+	streamName        string
+	subscriberKey     identity.PrivateKey
+	state             atomic.Pointer[sessionState]
 }
 
 // sessionState is what the latest grant established.
@@ -44,11 +46,15 @@ type sessionState struct {
 	ticket      *apiv1.Ticket
 	homeAddress string
 	addresses   []string
+	// encodedRoute was the stream's route at ledgerTimeMs. Decoded, it would take three times the memory.
+	encodedRoute []byte
+	ledgerTimeMs int64
 }
 
 type validGrant struct {
 	sessionState
-	grant *apiv1.Grant
+	grant      *apiv1.Grant
+	receivedAt time.Time
 }
 
 // NewSession opens no connection. pinnedKey is the sponsor key or the service key.
@@ -58,64 +64,37 @@ func (p *Pool) NewSession(address string, pinnedKey identity.PublicKey, streamNa
 	return session
 }
 
-// RequestGrant tries each known issuer once, and returns a grant whose network ID, keys and ticket are well formed.
-// An error that matches ErrDenied or ErrUnknownStream is final for this token, and so is ErrUntrusted before the first
-// grant. After any other the caller may retry.
+// SetSource adds the addresses to try after the first, and the least serial of an endorsement by the pinned key. Call it
+// before the first RequestGrant.
+func (s *Session) SetSource(fallbackAddresses []string, minSerial uint64) {
+	state := s.state.Load()
+	s.fallbackAddresses, state.issuer.Trust.MinSerial = fallbackAddresses, minSerial
+}
+
+// RequestGrant tries each known issuer once, and returns a grant whose network ID, keys and ticket are well formed, and
+// whose route is no older than the last. An error that matches ErrDenied or ErrUnknownStream is final for this token, and
+// so is ErrUntrusted before the first grant. After any other the caller may retry.
 func (s *Session) RequestGrant(ctx context.Context, token string) (*apiv1.Grant, error) {
 	state := s.state.Load()
-	addresses := slices.Concat([]string{state.homeAddress, s.firstAddress}, state.addresses)
-	exchange := grantExchange{pool: s.pool, trust: state.issuer.Trust, isTried: map[string]bool{"": true}, request: &apiv1.IssueTicketRequest{
+	exchange := grantExchange{pool: s.pool, held: state, isTried: map[string]bool{"": true}, hasFailed: map[string]bool{}, request: &apiv1.IssueTicketRequest{
 		StreamName: s.streamName, SubscriberKey: s.subscriberKey.Public().Bytes(), Token: token,
 		WireVersion: ticket.WireVersion, PreviousTicket: state.ticket, Websocket: s.UsesWebSocket,
 	}}
-	var failures []error
-	for _, address := range addresses {
-		if exchange.isTried[address] {
-			continue
-		}
-		next, err := exchange.requestFrom(ctx, address, false)
-		if err == nil {
-			if state.ticket != nil && next.stream.Scope != state.stream.Scope {
-				return nil, fmt.Errorf("%w: stream %d was closed, and name %q now belongs to stream %d", ErrUnknownStream, state.stream.ID, s.streamName, next.stream.ID)
-			}
-			s.state.Store(new(next.sessionState))
-			return next.grant, nil
-		}
-		if isRefusal(err) {
-			return nil, err
-		}
-		failures = append(failures, fmt.Errorf("issuer %s: %w", address, err))
+	if state.ticket != nil {
+		exchange.request.ReleaseSignature = ticket.SignRelease(s.subscriberKey, state.stream.Network, state.ticket)
 	}
-	return nil, errors.Join(failures...)
-}
-
-func isRefusal(err error) bool { return errors.Is(err, ErrDenied) || errors.Is(err, ErrUnknownStream) }
-
-// grantExchange is one pass over a sponsor's issuers.
-type grantExchange struct {
-	pool    *Pool
-	trust   Trust
-	request *apiv1.IssueTicketRequest
-	isTried map[string]bool
-}
-
-// requestFrom follows one redirect, and returns to address when the home issuer fails.
-func (e grantExchange) requestFrom(ctx context.Context, address string, refusesRedirect bool) (*validGrant, error) {
-	e.isTried[address], e.request.RefusesRedirect = true, refusesRedirect
-	response, err := Call(ctx, e.pool, Issuer{Address: address, Trust: e.trust}, apiv1connect.IssuerServiceClient.IssueTicket, e.request)
+	next, err := exchange.requestFromAny(ctx, slices.Concat([]string{state.homeAddress, s.firstAddress}, state.addresses, s.fallbackAddresses))
+	if err == nil && next.grant.GetStale() {
+		next, err = exchange.findNewerGrant(ctx, next, s.fallbackAddresses)
+	}
 	if err != nil {
-		return nil, classifyError(err)
+		return nil, err
 	}
-	homeAddress := response.GetRedirectAddress()
-	if homeAddress == "" || refusesRedirect {
-		return validateGrant(address, response.GetGrant())
+	if state.ticket != nil && next.stream.Scope != state.stream.Scope {
+		return nil, fmt.Errorf("%w: stream %d was closed, and name %q now belongs to stream %d", ErrUnknownStream, state.stream.ID, s.streamName, next.stream.ID)
 	}
-	if !e.isTried[homeAddress] {
-		if state, err := e.requestFrom(ctx, homeAddress, true); err == nil || isRefusal(err) {
-			return state, err
-		}
-	}
-	return e.requestFrom(ctx, address, true)
+	s.state.Store(new(next.sessionState))
+	return next.grant, nil
 }
 
 func classifyError(err error) error {
@@ -148,9 +127,10 @@ func validateGrant(address string, grant *apiv1.Grant) (*validGrant, error) {
 	sponsorKey, _ := identity.NewPublicKey(route.GetSponsorKey())
 	serial, _ := ticket.VerifyEndorsement(route.GetServiceKeyEndorsement(), sponsorKey, serviceKey)
 	trust := Trust{ServiceKey: serviceKey, SponsorKey: sponsorKey, MinSerial: serial}
-	return &validGrant{grant: grant, sessionState: sessionState{
+	encodedRoute, _ := route.MarshalVT() // Decoded fields always marshal.
+	return &validGrant{grant: grant, receivedAt: time.Now(), sessionState: sessionState{
 		issuer: Issuer{Address: address, Trust: trust}, stream: stream, ticket: grant.GetTicket(),
-		homeAddress: route.GetIssuerAddress(), addresses: route.GetIssuerAddresses(),
+		homeAddress: route.GetIssuerAddress(), addresses: route.GetIssuerAddresses(), encodedRoute: encodedRoute, ledgerTimeMs: grant.GetLedgerTimeMs(),
 	}}, nil
 }
 

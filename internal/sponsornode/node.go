@@ -91,7 +91,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	ledger, err := client.New(client.Config{
-		Genesis: config.Genesis, Members: config.LedgerMembers, Key: config.ServiceKey, Dial: config.Dial, Now: config.Now,
+		Genesis: config.Genesis, Members: config.LedgerMembers, Key: config.ServiceKey, Dial: config.Dial, Now: config.Now, Logger: config.Logger,
 	})
 	if err != nil {
 		return err

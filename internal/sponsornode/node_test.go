@@ -46,6 +46,8 @@ type sponsorNetwork struct {
 	relays     []ledgertest.Relay
 	stream     protocol.StreamID
 	pool       *issuerclient.Pool
+	// adjustConfig, when set, changes each issuer that starts.
+	adjustConfig func(*sponsornode.Config)
 }
 
 func startSponsorNetwork(t *testing.T) *sponsorNetwork {
@@ -104,6 +106,9 @@ func (n *sponsorNetwork) startIssuer(index int, dataDirectory string) (stop func
 	config := sponsornode.Config{
 		Genesis: n.Genesis, ServiceKey: n.sponsor.ServiceKey, DataDirectory: dataDirectory, IssuerListener: listener, IssuerIndex: index,
 		Access: issuer.Access{TokenSecrets: [][]byte{tokenSecret}}, Logger: slog.New(slog.DiscardHandler), OnReady: func() { isReady.Store(true) },
+	}
+	if n.adjustConfig != nil {
+		n.adjustConfig(&config)
 	}
 	running.Go(func() { assert.NoError(n.t, sponsornode.Run(ctx, config)) })
 	stop = func() { cancel(); running.Wait() }

@@ -1,6 +1,7 @@
 package ticket
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -17,4 +18,10 @@ func (s Stream) SignGrantKeys(serviceKey identity.PrivateKey, grant *apiv1.Grant
 		payload = append(binary.BigEndian.AppendUint32(payload, uint32(len(field))), field...)
 	}
 	grant.KeysSignature = serviceKey.Sign(grantKeysDomain, s.Network, payload)
+}
+
+// CompareRoute returns a positive number if route is newer than the given version of a stream of the same name, and a
+// negative one if it is older. A stream that reuses a name has a greater ID.
+func CompareRoute(route *apiv1.StreamRoute, streamID uint32, routeVersion uint64) int {
+	return cmp.Or(cmp.Compare(route.GetStreamId(), streamID), cmp.Compare(route.GetRouteVersion(), routeVersion))
 }

@@ -1,19 +1,21 @@
 # A stale second issuer stops a subscription that would survive an outage of all issuers
 
-Status: open
+Status: fixed
 
-Found by an independent test of the clients.
+**Found by** an independent test of the clients.
 
-**Promise:** a subscription continues when an issuer is down or a key is replaced (docs/subscriber.md, What to expect), and survives an
-outage of all issuers (docs/sponsor.md, Admit subscribers).
+**How it showed.** The home issuer stopped, and a routine renewal at an issuer that had missed a key change returned the
+subscriber to the replaced publisher key. It got no message and no gap.
 
-**How it showed:** the second of two issuers is cut off from the ledger, and misses a change of the publisher key. A subscriber has the
-new key and receives the stream. Its home issuer stops. After the next routine renewal the subscriber gets no confirmed line and no gap,
-and its status is "the stream has no publisher". 2 of 2 runs. If the second issuer stops too, the subscriber gets every line. In another
-run delivery resumed when the home issuer returned.
+**Cause.** A renewal accepted a route older than the one that it replaced.
 
-**Cause:** `RequestGrant` (internal/issuerclient/session.go) and `replaceGrantLocked` (subscriber/grant_keeper.go) accept a grant whose
-`route_version` is below that of the present one. The subscription returns to the replaced publisher key, and rejects every frame of the
-current one. It would also accept that key's frames again. The browser's `replaceGrant` has no such check either.
+**Fix.** With other keys, an older route is a failure of that issuer, and the present tickets serve on. With the same keys,
+the subscription takes the new ticket and keeps its route.
 
-**Script:** `test/reproductions/clients/stale-issuer-replaces-current-grant.sh`
+**Wrong guesses and rejected options.** Refusing every older route would end a subscription with short tokens, although the
+stale issuer's tickets are valid.
+
+**Cost.** A Go subscription keeps one more encoded copy of its route.
+
+**Test.** `TestSessionFollowsTheCurrentIssuerBesideAStaleHome` in internal/sponsornode, and
+web/subscriber/test/issuer.test.ts.

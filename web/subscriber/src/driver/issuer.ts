@@ -1,8 +1,9 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import { type Client, Code, ConnectError, createClient } from "@connectrpc/connect";
+import { codeFromString } from "@connectrpc/connect/protocol-connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { AccessError } from "../api.js";
-import { type Grant as GrantMessage, IssuerService, type ReleaseTicketRequestSchema } from "../generated/streamjury/v1/issuer_pb.js";
+import { type Grant as GrantMessage, IssuerService, type IssueTicketRequest, type IssueTicketRequestSchema, type ReleaseTicketRequestSchema } from "../generated/streamjury/v1/issuer_pb.js";
 import type { WithholdingReceipt } from "../generated/streamjury/v1/ticket_pb.js";
 import { second } from "../time.js";
 import { areBytesEqual } from "../wire/bytes.js";
@@ -12,11 +13,16 @@ import { applyTimeout, getTime } from "./clock.js";
 import { joinErrors, wrapError } from "./errors.js";
 import { Grant } from "./grant.js";
 import type { Settings } from "./options.js";
+import { isOlderRoute, replaceOutdatedRoute } from "./route_age.js";
 import { authenticateGrant, createTrust, type Trust } from "./trust.js";
 
 const wireVersion = 2;
 /** Covers a handshake and a request on a slow path. */
 const requestTimeoutMs = 5000;
+/** Bounds the other issuers that are asked after a denial or a stale grant. An expired token, or an outage of the ledger, gives the same answer at all of them. */
+const maxComparedIssuers = 3;
+/** Bounds the time for which a silent issuer delays a stale grant. */
+const comparisonTimeoutMs = requestTimeoutMs / 2;
 const tokenTimeout = 15 * second;
 
 interface Issuer {
@@ -24,10 +30,36 @@ interface Issuer {
   client: Client<typeof IssuerService>;
 }
 
-function createIssuer(url: string): Issuer {
+type Request = Exclude<MessageInitShape<typeof IssueTicketRequestSchema>, IssueTicketRequest>;
+
+/** A verified grant that the session has yet to accept. */
+interface Offer {
+  issuer: Issuer;
+  grant: Grant;
+  trust: Trust | undefined;
+}
+
+function hasReason(failure: Error, reason: AccessError["reason"]): boolean {
+  return failure instanceof AccessError && failure.reason === reason;
+}
+
+/** The ledger has confirmed a closure, so no other issuer can contradict it. */
+function isClosure(failure: Error): boolean {
+  return hasReason(failure, "unknown-stream");
+}
+
+/** Connect derives a code from the status of any error page, so a proxy's 403 or 404 would pass for an issuer's refusal. */
+async function fetchFromIssuer(input: RequestInfo | URL, init?: RequestInit): Promise<Response> {
   // With keepalive, the release of a ticket outlives the page.
-  const fetchWithKeepalive: typeof fetch = (input, init) => fetch(input, { ...init, keepalive: String(input).endsWith(IssuerService.method.releaseTicket.name) });
-  const transport = createConnectTransport({ baseUrl: url, useBinaryFormat: true, defaultTimeoutMs: requestTimeoutMs, fetch: fetchWithKeepalive });
+  const response = await fetch(input, { ...init, keepalive: String(input).endsWith(IssuerService.method.releaseTicket.name) });
+  if (response.ok) return response;
+  const body: { code?: unknown } | null = await response.clone().json().catch(() => null);
+  if (typeof body?.code === "string" && codeFromString(body.code) !== undefined) return response;
+  throw new ConnectError(`HTTP ${response.status} that is no answer of an issuer`, Code.Unavailable);
+}
+
+function createIssuer(url: string): Issuer {
+  const transport = createConnectTransport({ baseUrl: url, useBinaryFormat: true, defaultTimeoutMs: requestTimeoutMs, fetch: fetchFromIssuer });
   return { url, client: createClient(IssuerService, transport) };
 }
 
@@ -46,27 +78,59 @@ export class IssuerSession {
     this.trust = settings.pinnedKey && createTrust(settings.pinnedKey);
   }
 
-  /** A redirect names an address that a page cannot use, so this tries each URL, and then those that redirected with refusesRedirect. */
+  /** Tries each issuer, and returns a grant whose route is no older than the last. */
   async requestGrant(signal: AbortSignal): Promise<Grant> {
     const { streamName } = this.settings;
     const token = await this.getToken();
-    const request = { streamName, token, wireVersion, subscriberKey: this.key.publicKey, previousTicket: this.latest?.grant.ticket, websocket: true };
+    const { ticket: previousTicket, signature: releaseSignature } = this.latest?.release ?? {};
+    const request = { streamName, token, wireVersion, subscriberKey: this.key.publicKey, previousTicket, releaseSignature, websocket: true };
+    const failures = new Map<Issuer, Error>();
+    const offer = await this.requestFromAny(request, failures, signal);
+    const others = this.issuers.filter((issuer) => issuer !== offer.issuer && !failures.has(issuer));
+    return this.acceptGrant(offer.grant.message.stale ? await this.findNewerGrant(offer, request, others, signal) : offer);
+  }
+
+  /** A redirect names an address that a page cannot use, so this tries each URL, and then those that redirected with refusesRedirect. */
+  private async requestFromAny(request: Request, failures: Map<Issuer, Error>, signal: AbortSignal): Promise<Offer> {
     const issuers = new Set(this.latest ? [this.latest.issuer, ...this.issuers] : this.issuers);
     const attempts = [...issuers].map((issuer) => ({ issuer, refusesRedirect: false }));
-    const failures: Error[] = [];
+    const listFailures = (reason: AccessError["reason"]) => [...failures.values()].filter((failure) => hasReason(failure, reason));
     for (const { issuer, refusesRedirect } of attempts) {
-      try {
-        const { outcome } = await issuer.client.issueTicket({ ...request, refusesRedirect }, { signal });
-        if (outcome.case === "grant") return await this.acceptGrant(issuer, outcome.value);
-        if (refusesRedirect) throw new Error("the response has no grant");
-        attempts.push({ issuer, refusesRedirect: true });
-      } catch (cause) {
-        const failure = this.classifyFailure(issuer, cause);
-        if (failure instanceof AccessError && failure.reason !== "untrusted") throw failure;
-        failures.push(failure);
-      }
+      const answer = await this.callIssuer(issuer, { ...request, refusesRedirect }, signal);
+      if (answer === "redirect") attempts.push({ issuer, refusesRedirect: true });
+      else if (!(answer instanceof Error)) return answer;
+      else if (isClosure(answer)) throw answer;
+      else failures.set(issuer, answer); // Even after a denial: this issuer may lack a new token secret.
+      if (listFailures("denied").length > maxComparedIssuers) break;
     }
-    throw failures.find((failure) => failure instanceof AccessError) ?? joinErrors(failures);
+    const untrusted = listFailures("untrusted");
+    // An issuer that has not answered may prove its key at the next attempt.
+    throw listFailures("denied")[0] ?? (untrusted.length === failures.size ? untrusted[0] : joinErrors([...failures.values()]));
+  }
+
+  /** Asks some of others at once, and returns the offer with the newest route, which may be stale itself. */
+  private async findNewerGrant(stale: Offer, request: Request, others: Issuer[], signal: AbortSignal): Promise<Offer> {
+    const { streamId: knownStreamId, routeVersion: knownRouteVersion } = stale.grant.route;
+    const start = Math.floor(Math.random() * others.length);
+    const asked = [...others.slice(start), ...others.slice(0, start)].slice(0, maxComparedIssuers);
+    const comparison = { ...request, refusesRedirect: true, knownStreamId, knownRouteVersion };
+    let newest = stale;
+    for (const answer of await Promise.all(asked.map((issuer) => this.callIssuer(issuer, comparison, signal, comparisonTimeoutMs)))) {
+      if (answer instanceof Error && isClosure(answer)) throw answer;
+      if (answer !== "redirect" && !(answer instanceof Error) && isOlderRoute(newest.grant.route, answer.grant.route)) newest = answer;
+    }
+    return newest;
+  }
+
+  private async callIssuer(issuer: Issuer, request: Request, signal: AbortSignal, timeoutMs = requestTimeoutMs): Promise<Offer | Error | "redirect"> {
+    try {
+      const { outcome } = await issuer.client.issueTicket(request, { signal, timeoutMs });
+      if (outcome.case === "grant") return await this.verifyGrant(issuer, outcome.value);
+      if (request.refusesRedirect) throw new Error("the response has no grant");
+      return "redirect";
+    } catch (cause) {
+      return this.classifyFailure(issuer, cause);
+    }
   }
 
   /** Adds the ticket and the signature to receipt, and sends it to the issuer of the latest grant. */
@@ -92,14 +156,20 @@ export class IssuerSession {
     }
   }
 
-  private async acceptGrant(issuer: Issuer, message: GrantMessage): Promise<Grant> {
+  private async verifyGrant(issuer: Issuer, message: GrantMessage): Promise<Offer> {
     const previous = this.latest?.grant;
     const grant = await Grant.decode(message, getTime(), previous);
-    const { route, stream, ticket } = grant;
-    if (route.name !== this.settings.streamName || !areBytesEqual(ticket.subscriberKey, this.key.publicKey)) {
-      throw new AccessError("untrusted", `the grant for stream ${JSON.stringify(route.name)} answers another request`);
+    if (grant.route.name !== this.settings.streamName || !areBytesEqual(grant.ticket.subscriberKey, this.key.publicKey)) {
+      throw new AccessError("untrusted", `the grant for stream ${JSON.stringify(grant.route.name)} answers another request`);
     }
-    this.trust &&= await authenticateGrant(this.trust, grant);
+    const trust = this.trust && (await authenticateGrant(this.trust, grant));
+    return { issuer, trust, grant: previous ? await replaceOutdatedRoute(grant, previous) : grant };
+  }
+
+  private async acceptGrant({ issuer, grant, trust }: Offer): Promise<Grant> {
+    const previous = this.latest?.grant;
+    const { route, stream, ticket } = grant;
+    this.trust = trust;
     if (previous && !areBytesEqual(stream.scope, previous.stream.scope)) {
       throw new AccessError("unknown-stream", `stream ${previous.stream.id} was closed, and name ${JSON.stringify(route.name)} now belongs to stream ${stream.id}`);
     }

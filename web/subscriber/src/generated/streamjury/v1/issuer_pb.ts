@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file streamjury/v1/issuer.proto.
  */
 export const file_streamjury_v1_issuer: GenFile = /*@__PURE__*/
-  fileDesc("ChpzdHJlYW1qdXJ5L3YxL2lzc3Vlci5wcm90bxINc3RyZWFtanVyeS52MSLDAQoSSXNzdWVUaWNrZXRSZXF1ZXN0EhMKC3N0cmVhbV9uYW1lGAEgASgJEhYKDnN1YnNjcmliZXJfa2V5GAIgASgMEg0KBXRva2VuGAMgASgJEhQKDHdpcmVfdmVyc2lvbhgEIAEoDRIYChByZWZ1c2VzX3JlZGlyZWN0GAUgASgIEi4KD3ByZXZpb3VzX3RpY2tldBgGIAEoCzIVLnN0cmVhbWp1cnkudjEuVGlja2V0EhEKCXdlYnNvY2tldBgHIAEoCCJjChNJc3N1ZVRpY2tldFJlc3BvbnNlEiUKBWdyYW50GAEgASgLMhQuc3RyZWFtanVyeS52MS5HcmFudEgAEhoKEHJlZGlyZWN0X2FkZHJlc3MYAiABKAlIAEIJCgdvdXRjb21lIr0DCgVHcmFudBISCgpuZXR3b3JrX2lkGAEgASgMEhAKCGVwb2NoX21zGAIgASgDEiUKBnRpY2tldBgDIAEoCzIVLnN0cmVhbWp1cnkudjEuVGlja2V0EikKBXJvdXRlGAQgASgLMhouc3RyZWFtanVyeS52MS5TdHJlYW1Sb3V0ZRItCg5yZXNlcnZlX3RpY2tldBgGIAEoCzIVLnN0cmVhbWp1cnkudjEuVGlja2V0Eg8KB3RpbWVfbXMYByABKAMSEwoLcmVuZXdfYXRfbXMYCCABKAMSLwoMcGF5bG9hZF9rZXlzGAkgAygLMhkuc3RyZWFtanVyeS52MS5QYXlsb2FkS2V5EhYKDmxhdW5jaF90aW1lX21zGAogASgDEjAKDHJlcG9ydF9yaWdodBgLIAEoCzIaLnN0cmVhbWp1cnkudjEuUmVwb3J0UmlnaHQSHgoWbWluX3JlY2VpcHRfbWlsbGlvbnRocxgMIAEoDRIWCg5rZXlzX3NpZ25hdHVyZRgNIAEoDBIuCg9saW1pdGVkX3RpY2tldHMYDiADKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldEoECAUQBiIlCgpQYXlsb2FkS2V5EgoKAmlkGAEgASgGEgsKA2tleRgCIAEoDCJQChRSZWxlYXNlVGlja2V0UmVxdWVzdBIlCgZ0aWNrZXQYASABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldBIRCglzaWduYXR1cmUYAiABKAwiFwoVUmVsZWFzZVRpY2tldFJlc3BvbnNlIkoKFFN1Ym1pdFJlY2VpcHRSZXF1ZXN0EjIKB3JlY2VpcHQYASABKAsyIS5zdHJlYW1qdXJ5LnYxLldpdGhob2xkaW5nUmVjZWlwdCIXChVTdWJtaXRSZWNlaXB0UmVzcG9uc2UynQIKDUlzc3VlclNlcnZpY2USVAoLSXNzdWVUaWNrZXQSIS5zdHJlYW1qdXJ5LnYxLklzc3VlVGlja2V0UmVxdWVzdBoiLnN0cmVhbWp1cnkudjEuSXNzdWVUaWNrZXRSZXNwb25zZRJaCg1SZWxlYXNlVGlja2V0EiMuc3RyZWFtanVyeS52MS5SZWxlYXNlVGlja2V0UmVxdWVzdBokLnN0cmVhbWp1cnkudjEuUmVsZWFzZVRpY2tldFJlc3BvbnNlEloKDVN1Ym1pdFJlY2VpcHQSIy5zdHJlYW1qdXJ5LnYxLlN1Ym1pdFJlY2VpcHRSZXF1ZXN0GiQuc3RyZWFtanVyeS52MS5TdWJtaXRSZWNlaXB0UmVzcG9uc2VCL1otZ2l0aHViLmNvbS9zdHJlYW1qdXJ5L3N0cmVhbWp1cnkvYXBpL3YxO2FwaXYxYgZwcm90bzM", [file_streamjury_v1_records, file_streamjury_v1_ticket]);
+  fileDesc("ChpzdHJlYW1qdXJ5L3YxL2lzc3Vlci5wcm90bxINc3RyZWFtanVyeS52MSKUAgoSSXNzdWVUaWNrZXRSZXF1ZXN0EhMKC3N0cmVhbV9uYW1lGAEgASgJEhYKDnN1YnNjcmliZXJfa2V5GAIgASgMEg0KBXRva2VuGAMgASgJEhQKDHdpcmVfdmVyc2lvbhgEIAEoDRIYChByZWZ1c2VzX3JlZGlyZWN0GAUgASgIEi4KD3ByZXZpb3VzX3RpY2tldBgGIAEoCzIVLnN0cmVhbWp1cnkudjEuVGlja2V0EhEKCXdlYnNvY2tldBgHIAEoCBIXCg9rbm93bl9zdHJlYW1faWQYCCABKA0SGwoTa25vd25fcm91dGVfdmVyc2lvbhgJIAEoBBIZChFyZWxlYXNlX3NpZ25hdHVyZRgKIAEoDCJjChNJc3N1ZVRpY2tldFJlc3BvbnNlEiUKBWdyYW50GAEgASgLMhQuc3RyZWFtanVyeS52MS5HcmFudEgAEhoKEHJlZGlyZWN0X2FkZHJlc3MYAiABKAlIAEIJCgdvdXRjb21lIuQDCgVHcmFudBISCgpuZXR3b3JrX2lkGAEgASgMEhAKCGVwb2NoX21zGAIgASgDEiUKBnRpY2tldBgDIAEoCzIVLnN0cmVhbWp1cnkudjEuVGlja2V0EikKBXJvdXRlGAQgASgLMhouc3RyZWFtanVyeS52MS5TdHJlYW1Sb3V0ZRItCg5yZXNlcnZlX3RpY2tldBgGIAEoCzIVLnN0cmVhbWp1cnkudjEuVGlja2V0Eg8KB3RpbWVfbXMYByABKAMSEwoLcmVuZXdfYXRfbXMYCCABKAMSLwoMcGF5bG9hZF9rZXlzGAkgAygLMhkuc3RyZWFtanVyeS52MS5QYXlsb2FkS2V5EhYKDmxhdW5jaF90aW1lX21zGAogASgDEjAKDHJlcG9ydF9yaWdodBgLIAEoCzIaLnN0cmVhbWp1cnkudjEuUmVwb3J0UmlnaHQSHgoWbWluX3JlY2VpcHRfbWlsbGlvbnRocxgMIAEoDRIWCg5rZXlzX3NpZ25hdHVyZRgNIAEoDBIuCg9saW1pdGVkX3RpY2tldHMYDiADKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldBIWCg5sZWRnZXJfdGltZV9tcxgPIAEoAxINCgVzdGFsZRgQIAEoCEoECAUQBiIlCgpQYXlsb2FkS2V5EgoKAmlkGAEgASgGEgsKA2tleRgCIAEoDCJQChRSZWxlYXNlVGlja2V0UmVxdWVzdBIlCgZ0aWNrZXQYASABKAsyFS5zdHJlYW1qdXJ5LnYxLlRpY2tldBIRCglzaWduYXR1cmUYAiABKAwiFwoVUmVsZWFzZVRpY2tldFJlc3BvbnNlIkoKFFN1Ym1pdFJlY2VpcHRSZXF1ZXN0EjIKB3JlY2VpcHQYASABKAsyIS5zdHJlYW1qdXJ5LnYxLldpdGhob2xkaW5nUmVjZWlwdCIXChVTdWJtaXRSZWNlaXB0UmVzcG9uc2UynQIKDUlzc3VlclNlcnZpY2USVAoLSXNzdWVUaWNrZXQSIS5zdHJlYW1qdXJ5LnYxLklzc3VlVGlja2V0UmVxdWVzdBoiLnN0cmVhbWp1cnkudjEuSXNzdWVUaWNrZXRSZXNwb25zZRJaCg1SZWxlYXNlVGlja2V0EiMuc3RyZWFtanVyeS52MS5SZWxlYXNlVGlja2V0UmVxdWVzdBokLnN0cmVhbWp1cnkudjEuUmVsZWFzZVRpY2tldFJlc3BvbnNlEloKDVN1Ym1pdFJlY2VpcHQSIy5zdHJlYW1qdXJ5LnYxLlN1Ym1pdFJlY2VpcHRSZXF1ZXN0GiQuc3RyZWFtanVyeS52MS5TdWJtaXRSZWNlaXB0UmVzcG9uc2VCL1otZ2l0aHViLmNvbS9zdHJlYW1qdXJ5L3N0cmVhbWp1cnkvYXBpL3YxO2FwaXYxYgZwcm90bzM", [file_streamjury_v1_records, file_streamjury_v1_ticket]);
 
 /**
  * @generated from message streamjury.v1.IssueTicketRequest
@@ -64,6 +64,26 @@ export type IssueTicketRequest = Message<"streamjury.v1.IssueTicketRequest"> & {
    * @generated from field: bool websocket = 7;
    */
   websocket: boolean;
+
+  /**
+   * When set, an issuer whose route has no greater stream ID, or the same one and no greater version, answers
+   * `failed_precondition`. The holder of a stale grant uses this to find a newer route.
+   *
+   * @generated from field: uint32 known_stream_id = 8;
+   */
+  knownStreamId: number;
+
+  /**
+   * @generated from field: uint64 known_route_version = 9;
+   */
+  knownRouteVersion: bigint;
+
+  /**
+   * The signature of a ReleaseTicketRequest for previous_ticket. With it the token may belong to another account.
+   *
+   * @generated from field: bytes release_signature = 10;
+   */
+  releaseSignature: Uint8Array;
 };
 
 /**
@@ -88,7 +108,7 @@ export type IssueTicketResponse = Message<"streamjury.v1.IssueTicketResponse"> &
     case: "grant";
   } | {
     /**
-     * The address of the stream's home issuer, which counts its audience.
+     * The address of the stream's home issuer, which counts its audience; or, if that one is full, of another issuer.
      *
      * @generated from field: string redirect_address = 2;
      */
@@ -198,6 +218,20 @@ export type Grant = Message<"streamjury.v1.Grant"> & {
    * @generated from field: repeated streamjury.v1.Ticket limited_tickets = 14;
    */
   limitedTickets: Ticket[];
+
+  /**
+   * The ledger's time in the view that the route comes from. It orders two routes even across a restore of the ledger.
+   *
+   * @generated from field: int64 ledger_time_ms = 15;
+   */
+  ledgerTimeMs: bigint;
+
+  /**
+   * True when the issuer has no contact with the ledger, so that another one may have a newer route.
+   *
+   * @generated from field: bool stale = 16;
+   */
+  stale: boolean;
 };
 
 /**

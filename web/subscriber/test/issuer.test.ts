@@ -1,0 +1,87 @@
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { AccessError } from "../src/api.js";
+import { IssuerSession } from "../src/driver/issuer.js";
+import { parseOptions } from "../src/driver/options.js";
+import { type IssueTicketRequest, IssueTicketRequestSchema, IssueTicketResponseSchema } from "../src/generated/streamjury/v1/issuer_pb.js";
+import { StreamRouteSchema } from "../src/generated/streamjury/v1/records_pb.js";
+import { TicketSchema } from "../src/generated/streamjury/v1/ticket_pb.js";
+import { PublicKey, SubscriberKey } from "../src/wire/identity.js";
+import { createStream, encodeRelease, encodeTicket } from "../src/wire/ticket.js";
+
+const networkId = new Uint8Array(32);
+const [serviceKey, subscriberKey] = await Promise.all([SubscriberKey.generate(), SubscriberKey.generate()]);
+
+type Handler = (request: IssueTicketRequest) => Promise<Response>;
+
+/** The ledger time is the route version, unless view states it. */
+function grantRoute(view: { routeVersion: bigint; streamId?: number; publisher?: number; stale?: boolean; ledgerTimeMs?: bigint }): Handler {
+  const { routeVersion, streamId = 1, publisher = 1, stale = false, ledgerTimeMs = routeVersion } = view;
+  return async (request) => {
+    const route = create(StreamRouteSchema, { name: "quotes", streamId, routeVersion, serviceKey: serviceKey.publicKey, publisherKey: new Uint8Array(32).fill(publisher), relays: [{}] });
+    const ticket = create(TicketSchema, { streamId, subscriberKey: request.subscriberKey });
+    ticket.signature = await serviceKey.signBytes(encodeTicket(await createStream(networkId, route), ticket));
+    const response = create(IssueTicketResponseSchema, { outcome: { case: "grant", value: { networkId, epochMs: 1n, route, ticket, stale, ledgerTimeMs } } });
+    return new Response(toBinary(IssueTicketResponseSchema, response), { headers: { "Content-Type": "application/proto" } });
+  };
+}
+
+function answerWith(status: number, body: string): Handler {
+  return async () => new Response(body, { status, headers: { "Content-Type": body.startsWith("{") ? "application/json" : "text/html" } });
+}
+
+const down: Handler = () => Promise.reject(new TypeError("Failed to fetch"));
+const denying = answerWith(401, `{"code": "unauthenticated", "message": "bad token"}`);
+
+/** Returns a function that requests one session's next grant from two issuers. */
+function openSession(context: TestContext) {
+  let handlers: Record<string, Handler> = {};
+  context.mock.method(globalThis, "fetch", (url: string, init: RequestInit) => handlers[new URL(url).host]!(fromBinary(IssueTicketRequestSchema, init.body as Uint8Array)));
+  const session = new IssuerSession(parseOptions({ issuerUrl: ["https://first", "https://second"], streamName: "quotes" }), subscriberKey);
+  return (first: Handler, second: Handler) => {
+    handlers = { first, second };
+    return session.requestGrant(new AbortController().signal);
+  };
+}
+
+test("a proxy's error page is no refusal", async (context) => {
+  const requestGrant = openSession(context);
+  for (const proxy of [answerWith(403, "<h1>Forbidden</h1>"), answerWith(404, "<h1>Not found</h1>"), answerWith(401, `{"code": 401}`)]) {
+    await assert.rejects(requestGrant(proxy, down), (error) => !(error instanceof AccessError));
+  }
+  await requestGrant(answerWith(404, "<h1>Not found</h1>"), grantRoute({ routeVersion: 1n }));
+});
+
+test("one issuer's denial is final only if no other grants", async (context) => {
+  const requestGrant = openSession(context);
+  await assert.rejects(requestGrant(denying, down), { reason: "denied" });
+  await requestGrant(denying, grantRoute({ routeVersion: 1n }));
+});
+
+test("a stale grant yields to a newer route, and the route never moves back", async (context) => {
+  const requestGrant = openSession(context);
+  const stale = grantRoute({ routeVersion: 1n, stale: true });
+  assert.equal((await requestGrant(stale, down)).route.routeVersion, 1n);
+  assert.equal((await requestGrant(stale, grantRoute({ routeVersion: 2n }))).route.routeVersion, 2n);
+  assert.equal((await requestGrant(stale, down)).route.routeVersion, 2n);
+  assert.equal((await requestGrant(stale, grantRoute({ routeVersion: 3n, publisher: 2 }))).route.routeVersion, 3n);
+  await assert.rejects(requestGrant(stale, down), /outdated/);
+  const restored = grantRoute({ routeVersion: 1n, ledgerTimeMs: 4n });
+  assert.equal((await requestGrant(restored, down)).route.routeVersion, 1n);
+});
+
+test("a stale issuer ends no subscription to a reopened name", async (context) => {
+  const requestGrant = openSession(context);
+  const stale = grantRoute({ routeVersion: 5n, stale: true });
+  assert.equal((await requestGrant(stale, grantRoute({ routeVersion: 1n, streamId: 2, ledgerTimeMs: 9n }))).route.streamId, 2);
+  await assert.rejects(requestGrant(stale, down), (error) => !(error instanceof AccessError));
+});
+
+test("a renewal proves that it comes from the holder of the key", async (context) => {
+  const requestGrant = openSession(context);
+  const { stream, ticket } = await requestGrant(grantRoute({ routeVersion: 1n }), down);
+  let signature: Uint8Array = new Uint8Array();
+  await requestGrant((request) => ((signature = request.releaseSignature), grantRoute({ routeVersion: 1n })(request)), down);
+  assert.ok(await new PublicKey(subscriberKey.publicKey).verifySignature(encodeRelease(stream, ticket), signature));
+});
