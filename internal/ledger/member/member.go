@@ -47,6 +47,8 @@ type Status struct {
 	// MedianClock is that of the running members, and ClockOffset the node's wall clock minus it.
 	MedianClock protocol.Timestamp
 	ClockOffset time.Duration
+	// AwaitsClocks is true while the node, as a leader, would seal no round because a large step of the time is in dispute.
+	AwaitsClocks bool
 	// AgreeingPeerIDs lists, in ascending order, the running peers that are known to hold the same history.
 	AgreeingPeerIDs []protocol.ReplicaID
 
@@ -68,11 +70,12 @@ func (s Status) CheckRulesSupport(version uint32) error {
 
 // Core is not safe for concurrent use.
 type Core struct {
-	config Config
-	driver *machine.Driver
-	clock  limitedClock
-	peers  map[protocol.ReplicaID]*peer
-	status Status
+	config  Config
+	driver  *machine.Driver
+	clock   limitedClock
+	dispute clockDispute
+	peers   map[protocol.ReplicaID]*peer
+	status  Status
 
 	// startHead is the history at the first Step. It includes everything that the node's own disk supplied.
 	startHead *apiv1.HistoryHead
@@ -126,7 +129,7 @@ func (c *Core) Step(input Input) (actions machine.Actions, err error) {
 		return actions, err
 	}
 	if isConfirmed {
-		if actions, err = c.driver.Step(now, input.View, input.IsLeader); actions.Broadcast != nil {
+		if actions, err = c.driver.Step(now, input.View, input.IsLeader && !c.status.AwaitsClocks); actions.Broadcast != nil {
 			c.driverReport, c.isReportDue = actions.Broadcast, true
 		}
 	} else {
@@ -169,6 +172,7 @@ func (c *Core) newStatus(input Input, now protocol.Timestamp, running []protocol
 	}
 	slices.Sort(clocks)
 	status.MedianClock = clocks[len(clocks)/2]
+	status.AwaitsClocks = c.dispute.update(input.View.Time, clocks, len(input.VoterIDs), input.Uptime, c.driver.GetMaxClockLead())
 	status.ClockOffset = input.WallClock.Sub(status.MedianClock)
 	return status
 }

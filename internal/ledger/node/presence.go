@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -19,15 +20,22 @@ const (
 
 // presenceReport holds the relays that sent this node a keepalive since its last report.
 type presenceReport struct {
-	relayIDs map[protocol.RelayID]struct{}
+	heardAt map[protocol.RelayID]time.Time
 	// done is closed once the report is applied, or has failed with err.
 	done chan struct{}
 	err  error
 }
 
 func newPresenceReport() *presenceReport {
-	return &presenceReport{relayIDs: map[protocol.RelayID]struct{}{}, done: make(chan struct{})}
+	return &presenceReport{heardAt: map[protocol.RelayID]time.Time{}, done: make(chan struct{})}
 }
+
+func (r *presenceReport) finish(err error) {
+	r.err = err
+	close(r.done)
+}
+
+var errStaleKeepalive = errors.New("the keepalive is too old to be reported")
 
 // presenceCollector turns keepalives into reports.
 type presenceCollector struct {
@@ -45,7 +53,7 @@ func newPresenceCollector() *presenceCollector {
 func (p *presenceCollector) record(ctx context.Context, id protocol.RelayID, isOverdue bool) error {
 	p.mutex.Lock()
 	report := p.next
-	report.relayIDs[id] = struct{}{}
+	report.heardAt[id] = time.Now()
 	p.mutex.Unlock()
 	if !isOverdue {
 		return nil
@@ -80,12 +88,14 @@ func (p *presenceCollector) run(ctx context.Context, interval time.Duration, sub
 		case <-ticker.C:
 		}
 		urgentTimer = nil
-		if report := p.takeReport(); len(report.relayIDs) > 0 {
-			submit(slices.Collect(maps.Keys(report.relayIDs)), func(err error) {
-				report.err = err
-				close(report.done)
-			})
+		report := p.takeReport()
+		// The ledger dates a keepalive by its report, so one that waited through a pause of this node would pay a dead relay.
+		maps.DeleteFunc(report.heardAt, func(_ protocol.RelayID, heardAt time.Time) bool { return time.Since(heardAt) > 2*interval })
+		if len(report.heardAt) == 0 {
+			report.finish(errStaleKeepalive)
+			continue
 		}
+		submit(slices.Collect(maps.Keys(report.heardAt)), report.finish)
 	}
 }
 

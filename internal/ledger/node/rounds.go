@@ -40,9 +40,9 @@ type roundRunner struct {
 	reports       chan peerReport
 	statusChanged chan struct{}
 	// repairs passes the peers' repair messages to the scrubRunner.
-	repairs      chan peerRepair
-	status       atomic.Pointer[member.Status]
-	clockWarning rate.Sometimes
+	repairs                      chan peerRepair
+	status                       atomic.Pointer[member.Status]
+	clockWarning, disputeWarning rate.Sometimes
 }
 
 func newRoundRunner(config *Config, id protocol.ReplicaID, ledger *sharedLedger) *roundRunner {
@@ -51,14 +51,15 @@ func newRoundRunner(config *Config, id protocol.ReplicaID, ledger *sharedLedger)
 			DriverConfig:    machine.DriverConfig{Genesis: config.Genesis, ID: id, NodeKey: config.Key, Random: rand.Reader},
 			MaxRulesVersion: state.MaxRulesVersion, GetRootHash: ledger.GetHistory().GetRootHash,
 		}),
-		ledger:        ledger,
-		now:           config.Now,
-		startTime:     time.Now(),
-		logger:        config.Logger,
-		reports:       make(chan peerReport, reportQueueLength),
-		statusChanged: make(chan struct{}, 1),
-		repairs:       make(chan peerRepair, repairQueueLength),
-		clockWarning:  rate.Sometimes{Interval: time.Minute},
+		ledger:         ledger,
+		now:            config.Now,
+		startTime:      time.Now(),
+		logger:         config.Logger,
+		reports:        make(chan peerReport, reportQueueLength),
+		statusChanged:  make(chan struct{}, 1),
+		repairs:        make(chan peerRepair, repairQueueLength),
+		clockWarning:   rate.Sometimes{Interval: time.Minute},
+		disputeWarning: rate.Sometimes{Interval: time.Minute},
 	}
 	r.status.Store(&member.Status{})
 	return r
@@ -132,6 +133,12 @@ func (r *roundRunner) step(log *replica.Replica, view machine.View, isLeader boo
 	if status.ClockOffset.Abs() > clockWarningOffset {
 		r.clockWarning.Do(func() {
 			r.logger.Warn("this host's clock differs from the ledger's", "clock_offset", status.ClockOffset)
+		})
+	}
+	if status.AwaitsClocks {
+		r.disputeWarning.Do(func() {
+			r.logger.Warn("rounds wait until every member's clock confirms a large step of the ledger's time; check the hosts' clocks",
+				"ledger_time", view.Time.Time(), "median_clock", status.MedianClock.Time())
 		})
 	}
 	for _, proposal := range actions.Proposals {

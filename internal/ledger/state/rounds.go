@@ -15,6 +15,10 @@ const maxEpochsPerSeal = 8
 // each epoch that ends by now, in order. When more than maxEpochsPerSeal have ended, the time stops at the end of
 // the last one settled and the following seals continue from there.
 func (s *State) SealRound(now protocol.Timestamp) Outcome {
+	// Until the first record with a time, the ledger's time is only the clock of the host that wrote the genesis.
+	if s.rules.correctsGenesisTime && s.header.SealedRound == 0 && len(s.requests.locations) == 0 {
+		s.header.TimeMs = max(0, min(s.header.TimeMs, int64(now)))
+	}
 	s.header.SealedRound++
 	if s.header.Epoch == 0 {
 		s.activateScheduledRules()

@@ -64,6 +64,8 @@ type ruleSet struct {
 	decidesSilenceOnContact bool
 	// countsJoinedEpochsOnce keeps the epochs before a ledger outage open to claims and verdicts, however long it lasts.
 	countsJoinedEpochsOnce bool
+	// correctsGenesisTime lets the first seal precede created_at_ms.
+	correctsGenesisTime bool
 }
 
 // getRuleSet returns nil for a version that this release does not implement.
@@ -121,6 +123,7 @@ func getRuleSet(version uint32) *ruleSet {
 		rules.pricesServiceByEpoch = true
 		rules.decidesSilenceOnContact = true
 		rules.countsJoinedEpochsOnce = true
+		rules.correctsGenesisTime = true
 		return rules
 	}
 	return nil

@@ -194,3 +194,13 @@ func TestRules3KeepOpenCases(t *testing.T) {
 	require.Equal(t, []uint32{3}, listActivatedVersions(network))
 	require.EqualValues(t, 1, network.GetRelay(accusedID).OpenCaseId)
 }
+
+func TestFirstSealCorrectsAGenesisFromTheFuture(t *testing.T) {
+	for version, isCorrected := range map[uint32]bool{2: false, 3: true} {
+		created := newWorkloadState(t, version)
+		now := created.GetTime().Add(-2 * time.Hour)
+		created.SealRound(now)
+		created.SealRound(now.Add(-time.Hour))
+		require.Equal(t, isCorrected, created.GetTime() == now, "rules %d", version)
+	}
+}
