@@ -161,6 +161,34 @@ func TestFilesOfAnotherLaunchCloseNoEpoch(t *testing.T) {
 	require.InDelta(t, 60_000, f.sumOutageMs(), 1)
 }
 
+func TestCachedViewFromBeforeTheLaunchDiscardsNoReceipt(t *testing.T) {
+	f := newClaimFixture(t)
+	f.runTicks(2 * traffic.TicksPerEpoch)
+	require.NoError(t, f.submitOutage(testEpochLength, time.Minute))
+	f.crashIssuer()
+	f.launchTime = 0
+	f.runTicks(1)
+	f.launchTime = 1
+	f.runTicks(traffic.TicksPerEpoch)
+	require.InDelta(t, 60_000, f.sumOutageMs(), 1)
+}
+
+func FuzzLoadReceiptLog(f *testing.F) {
+	content, err := os.ReadFile("testdata/receipt-logs-v1/receipts-v1-2.jsonl")
+	require.NoError(f, err)
+	f.Add(content)
+	f.Fuzz(func(t *testing.T, content []byte) {
+		fixture := newClaimFixture(t)
+		table := fixture.issuer.receipts
+		require.NoError(t, os.WriteFile(table.files.getLogPath(2), content, 0o600))
+		_ = table.loadClaims() // A damaged line is reported, and the table serves on.
+		require.NoError(t, table.checkLoaded())
+		table.weighReceipts(2)
+		table.limitClaimsLocked(2, 0)
+		require.Empty(t, table.claims)
+	})
+}
+
 func TestVersion1ReceiptLogOpens(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/receipt-logs-v1")))

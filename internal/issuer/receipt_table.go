@@ -91,7 +91,7 @@ func newReceiptState(parameters *apiv1.Parameters) receiptState {
 
 func (t *receiptTable) recordTick(epoch protocol.Epoch, tick withholding.Tick, routes map[protocol.StreamID]*apiv1.StreamRoute, loads []withholding.StreamLoad) {
 	t.mutex.Lock()
-	if launchTime := protocol.Timestamp(tick.Status.GetLaunchTimeMs()); launchTime != t.launchTime {
+	if launchTime := protocol.Timestamp(tick.Status.GetLaunchTimeMs()); launchTime != 0 && launchTime != t.launchTime {
 		if t.launchTime != 0 { // Another network, or a restore to before the launch, numbers its epochs anew.
 			t.receiptState = newReceiptState(t.parameters)
 			t.files.removeLogs(maxEpoch)

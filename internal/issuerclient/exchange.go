@@ -102,7 +102,11 @@ func (e grantExchange) replaceOutdatedRoute(next *validGrant) (*validGrant, erro
 	if ticket.CompareRoute(route, held.GetStreamId(), held.GetRouteVersion()) >= 0 {
 		return next, nil
 	}
-	if next.stream.Scope != e.held.stream.Scope || !bytes.Equal(route.GetPublisherKey(), held.GetPublisherKey()) || !bytes.Equal(route.GetServiceKey(), held.GetServiceKey()) {
+	hasSamePublisher := next.stream.Scope == e.held.stream.Scope && bytes.Equal(route.GetPublisherKey(), held.GetPublisherKey())
+	if hasSamePublisher && bytes.Equal(route.GetPreviousServiceKey(), held.GetServiceKey()) {
+		return next, nil // The issuer has started from a cache with the next service key, which the relays require.
+	}
+	if !hasSamePublisher || !bytes.Equal(route.GetServiceKey(), held.GetServiceKey()) {
 		return nil, fmt.Errorf("its view of the ledger is outdated: it has route version %d of stream %d, and the subscription has version %d of stream %d",
 			route.GetRouteVersion(), route.GetStreamId(), held.GetRouteVersion(), held.GetStreamId())
 	}

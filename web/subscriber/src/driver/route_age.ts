@@ -15,7 +15,10 @@ export async function replaceOutdatedRoute(grant: Grant, held: Grant): Promise<G
   const { route, message, stream } = grant;
   const { ledgerTimeMs } = held.message;
   if (message.ledgerTimeMs === 0n || message.ledgerTimeMs > ledgerTimeMs || !isOlderRoute(route, held.route)) return grant;
-  if (!areBytesEqual(stream.scope, held.stream.scope) || !areBytesEqual(route.publisherKey, held.route.publisherKey) || !areBytesEqual(route.serviceKey, held.route.serviceKey)) {
+  const hasSamePublisher = areBytesEqual(stream.scope, held.stream.scope) && areBytesEqual(route.publisherKey, held.route.publisherKey);
+  // The issuer has started from a cache with the next service key, which the relays require.
+  if (hasSamePublisher && areBytesEqual(route.previousServiceKey, held.route.serviceKey)) return grant;
+  if (!hasSamePublisher || !areBytesEqual(route.serviceKey, held.route.serviceKey)) {
     throw new Error(
       `its view of the ledger is outdated: it has route version ${route.routeVersion} of stream ${route.streamId}, ` +
         `and the subscription has version ${held.route.routeVersion} of stream ${held.route.streamId}`,
