@@ -108,6 +108,7 @@ func newParser(root *rootCommand, streams Streams) *kong.Kong {
 		kong.Vars{"version": "streamjury " + version},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.KindMapper(reflect.Uint32, decimalMapper), kong.KindMapper(reflect.Uint64, decimalMapper),
+		kong.PostBuild(config.KeepEmptyPaths),
 		kong.Writers(streams.Output, streams.Error),
 		kong.Exit(func(code int) { panic(parserExit{code}) }))
 }

@@ -97,3 +97,10 @@ func TestExitCodeNamesTheCause(t *testing.T) {
 	}
 	require.EqualValues(t, 1, f.queryObject("stream", "show", "s0")["pay_per_epoch"])
 }
+
+func TestEmptyPathSettingIsUnset(t *testing.T) {
+	t.Setenv("STREAMJURY_GENESIS", "")
+	outcome := runCommand(t, "", "status")
+	require.Equal(t, 2, outcome.exitCode)
+	require.Contains(t, outcome.error, "genesis is not set")
+}

@@ -1,17 +1,19 @@
 # An empty path setting means the working directory
 
-Status: open
+Status: fixed
 
-Found by an independent test of the operator's tools.
+Found by: independent test of the operator's tools.
 
-**Promise:** a missing or invalid setting is an error with exit code 2 that names it, and an optional one may be left unset.
+**How it showed.** With `STREAMJURY_DATA_DIRECTORY=`, as a template leaves an undefined variable, `ledger run` stored the ledger
+in its working directory. With `previous_token_secret = ""`, `sponsor run` failed to read that directory.
 
-**How it showed:** with `STREAMJURY_DATA_DIRECTORY=` in the environment, as a template leaves an undefined variable,
-`ledger run -c ledger.toml` ignored the configured directory without a warning, and stored the ledger in its working
-directory. In a container that is not the persistent volume. With `previous_token_secret = ""` in the file, `sponsor run`
-exits with `read <working directory>: is a directory`.
+**Cause.** The flag parser expands an empty path unless the flag has a default, so no check for an unset value saw it.
 
-**Cause:** the `path` mapper of kong expands the empty string to the working directory, so the checks for `""` in
-internal/cli/settings.go and internal/cli/sponsor_token.go never see it.
+**Fix.** Every path flag has the empty default. An empty value is unset, and a command that needs it exits with 2.
 
-**Script:** `test/reproductions/tools/empty-path-selects-working-directory.sh`. `CONTROL=1` leaves both settings out.
+**Rejected and failed attempts.** Letting the file apply in place of an empty variable would keep a previous token secret in force
+that an operator meant to clear.
+
+**Cost.** None.
+
+**Test.** [`TestEmptyPathSettingIsUnset`](../../internal/cli/outcome_test.go).
