@@ -1051,6 +1051,104 @@ func (*RestorePayloadSecretResponse) Descriptor() ([]byte, []int) {
 	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{15}
 }
 
+type GetPayloadSecretsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A replaced service key.
+	ServiceKey    []byte   `protobuf:"bytes,1,opt,name=service_key,json=serviceKey,proto3" json:"service_key,omitempty"`
+	PublisherKeys [][]byte `protobuf:"bytes,2,rep,name=publisher_keys,json=publisherKeys,proto3" json:"publisher_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetPayloadSecretsRequest) Reset() {
+	*x = GetPayloadSecretsRequest{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPayloadSecretsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPayloadSecretsRequest) ProtoMessage() {}
+
+func (x *GetPayloadSecretsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPayloadSecretsRequest.ProtoReflect.Descriptor instead.
+func (*GetPayloadSecretsRequest) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GetPayloadSecretsRequest) GetServiceKey() []byte {
+	if x != nil {
+		return x.ServiceKey
+	}
+	return nil
+}
+
+func (x *GetPayloadSecretsRequest) GetPublisherKeys() [][]byte {
+	if x != nil {
+		return x.PublisherKeys
+	}
+	return nil
+}
+
+type GetPayloadSecretsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The X25519 result of service_key and each publisher key; empty where the issuer lacks it too.
+	SharedKeys    [][]byte `protobuf:"bytes,1,rep,name=shared_keys,json=sharedKeys,proto3" json:"shared_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetPayloadSecretsResponse) Reset() {
+	*x = GetPayloadSecretsResponse{}
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPayloadSecretsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPayloadSecretsResponse) ProtoMessage() {}
+
+func (x *GetPayloadSecretsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPayloadSecretsResponse.ProtoReflect.Descriptor instead.
+func (*GetPayloadSecretsResponse) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *GetPayloadSecretsResponse) GetSharedKeys() [][]byte {
+	if x != nil {
+		return x.SharedKeys
+	}
+	return nil
+}
+
 // AccountClaim is one receipt's part of a WithholdingClaim, before its account's limit applies.
 type AccountClaim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1071,7 +1169,7 @@ type AccountClaim struct {
 
 func (x *AccountClaim) Reset() {
 	*x = AccountClaim{}
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[16]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1181,7 @@ func (x *AccountClaim) String() string {
 func (*AccountClaim) ProtoMessage() {}
 
 func (x *AccountClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_issuer_proto_msgTypes[16]
+	mi := &file_streamjury_v1_issuer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1194,7 @@ func (x *AccountClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountClaim.ProtoReflect.Descriptor instead.
 func (*AccountClaim) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_issuer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AccountClaim) GetAccount() uint64 {
@@ -1233,7 +1331,14 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"serviceKey\x12\x1d\n" +
 	"\n" +
 	"shared_key\x18\x02 \x01(\fR\tsharedKey\"\x1e\n" +
-	"\x1cRestorePayloadSecretResponse\"\x93\x02\n" +
+	"\x1cRestorePayloadSecretResponse\"b\n" +
+	"\x18GetPayloadSecretsRequest\x12\x1f\n" +
+	"\vservice_key\x18\x01 \x01(\fR\n" +
+	"serviceKey\x12%\n" +
+	"\x0epublisher_keys\x18\x02 \x03(\fR\rpublisherKeys\"<\n" +
+	"\x19GetPayloadSecretsResponse\x12\x1f\n" +
+	"\vshared_keys\x18\x01 \x03(\fR\n" +
+	"sharedKeys\"\x93\x02\n" +
 	"\fAccountClaim\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x06R\aaccount\x12#\n" +
 	"\raccount_limit\x18\x02 \x01(\x01R\faccountLimit\x12\x19\n" +
@@ -1243,14 +1348,15 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x10delivery_loss_ms\x18\x06 \x01(\x01R\x0edeliveryLossMs\x12\x1c\n" +
 	"\n" +
 	"pay_per_ms\x18\a \x01(\x01R\bpayPerMs\x12+\n" +
-	"\x11relative_variance\x18\b \x01(\x01R\x10relativeVariance2\xd2\x04\n" +
+	"\x11relative_variance\x18\b \x01(\x01R\x10relativeVariance2\xba\x05\n" +
 	"\rIssuerService\x12T\n" +
 	"\vIssueTicket\x12!.streamjury.v1.IssueTicketRequest\x1a\".streamjury.v1.IssueTicketResponse\x12Z\n" +
 	"\rReleaseTicket\x12#.streamjury.v1.ReleaseTicketRequest\x1a$.streamjury.v1.ReleaseTicketResponse\x12Z\n" +
 	"\rSubmitReceipt\x12#.streamjury.v1.SubmitReceiptRequest\x1a$.streamjury.v1.SubmitReceiptResponse\x12f\n" +
 	"\x11IssueAuditTickets\x12'.streamjury.v1.IssueAuditTicketsRequest\x1a(.streamjury.v1.IssueAuditTicketsResponse\x12Z\n" +
 	"\rForwardClaims\x12#.streamjury.v1.ForwardClaimsRequest\x1a$.streamjury.v1.ForwardClaimsResponse\x12o\n" +
-	"\x14RestorePayloadSecret\x12*.streamjury.v1.RestorePayloadSecretRequest\x1a+.streamjury.v1.RestorePayloadSecretResponseB/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
+	"\x14RestorePayloadSecret\x12*.streamjury.v1.RestorePayloadSecretRequest\x1a+.streamjury.v1.RestorePayloadSecretResponse\x12f\n" +
+	"\x11GetPayloadSecrets\x12'.streamjury.v1.GetPayloadSecretsRequest\x1a(.streamjury.v1.GetPayloadSecretsResponseB/Z-github.com/streamjury/streamjury/api/v1;apiv1b\x06proto3"
 
 var (
 	file_streamjury_v1_issuer_proto_rawDescOnce sync.Once
@@ -1264,7 +1370,7 @@ func file_streamjury_v1_issuer_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_issuer_proto_rawDescData
 }
 
-var file_streamjury_v1_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_streamjury_v1_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_streamjury_v1_issuer_proto_goTypes = []any{
 	(*IssueTicketRequest)(nil),           // 0: streamjury.v1.IssueTicketRequest
 	(*IssueTicketResponse)(nil),          // 1: streamjury.v1.IssueTicketResponse
@@ -1282,42 +1388,46 @@ var file_streamjury_v1_issuer_proto_goTypes = []any{
 	(*ForwardClaimsResponse)(nil),        // 13: streamjury.v1.ForwardClaimsResponse
 	(*RestorePayloadSecretRequest)(nil),  // 14: streamjury.v1.RestorePayloadSecretRequest
 	(*RestorePayloadSecretResponse)(nil), // 15: streamjury.v1.RestorePayloadSecretResponse
-	(*AccountClaim)(nil),                 // 16: streamjury.v1.AccountClaim
-	(*Ticket)(nil),                       // 17: streamjury.v1.Ticket
-	(*StreamRoute)(nil),                  // 18: streamjury.v1.StreamRoute
-	(*ReportRight)(nil),                  // 19: streamjury.v1.ReportRight
-	(*WithholdingReceipt)(nil),           // 20: streamjury.v1.WithholdingReceipt
+	(*GetPayloadSecretsRequest)(nil),     // 16: streamjury.v1.GetPayloadSecretsRequest
+	(*GetPayloadSecretsResponse)(nil),    // 17: streamjury.v1.GetPayloadSecretsResponse
+	(*AccountClaim)(nil),                 // 18: streamjury.v1.AccountClaim
+	(*Ticket)(nil),                       // 19: streamjury.v1.Ticket
+	(*StreamRoute)(nil),                  // 20: streamjury.v1.StreamRoute
+	(*ReportRight)(nil),                  // 21: streamjury.v1.ReportRight
+	(*WithholdingReceipt)(nil),           // 22: streamjury.v1.WithholdingReceipt
 }
 var file_streamjury_v1_issuer_proto_depIdxs = []int32{
-	17, // 0: streamjury.v1.IssueTicketRequest.previous_ticket:type_name -> streamjury.v1.Ticket
+	19, // 0: streamjury.v1.IssueTicketRequest.previous_ticket:type_name -> streamjury.v1.Ticket
 	2,  // 1: streamjury.v1.IssueTicketResponse.grant:type_name -> streamjury.v1.Grant
-	17, // 2: streamjury.v1.Grant.ticket:type_name -> streamjury.v1.Ticket
-	18, // 3: streamjury.v1.Grant.route:type_name -> streamjury.v1.StreamRoute
-	17, // 4: streamjury.v1.Grant.reserve_ticket:type_name -> streamjury.v1.Ticket
+	19, // 2: streamjury.v1.Grant.ticket:type_name -> streamjury.v1.Ticket
+	20, // 3: streamjury.v1.Grant.route:type_name -> streamjury.v1.StreamRoute
+	19, // 4: streamjury.v1.Grant.reserve_ticket:type_name -> streamjury.v1.Ticket
 	3,  // 5: streamjury.v1.Grant.payload_keys:type_name -> streamjury.v1.PayloadKey
-	19, // 6: streamjury.v1.Grant.report_right:type_name -> streamjury.v1.ReportRight
-	17, // 7: streamjury.v1.Grant.limited_tickets:type_name -> streamjury.v1.Ticket
-	17, // 8: streamjury.v1.ReleaseTicketRequest.ticket:type_name -> streamjury.v1.Ticket
-	20, // 9: streamjury.v1.SubmitReceiptRequest.receipt:type_name -> streamjury.v1.WithholdingReceipt
+	21, // 6: streamjury.v1.Grant.report_right:type_name -> streamjury.v1.ReportRight
+	19, // 7: streamjury.v1.Grant.limited_tickets:type_name -> streamjury.v1.Ticket
+	19, // 8: streamjury.v1.ReleaseTicketRequest.ticket:type_name -> streamjury.v1.Ticket
+	22, // 9: streamjury.v1.SubmitReceiptRequest.receipt:type_name -> streamjury.v1.WithholdingReceipt
 	9,  // 10: streamjury.v1.IssueAuditTicketsRequest.orders:type_name -> streamjury.v1.AuditTicketOrder
 	11, // 11: streamjury.v1.IssueAuditTicketsResponse.batches:type_name -> streamjury.v1.AuditTicketBatch
-	18, // 12: streamjury.v1.AuditTicketBatch.route:type_name -> streamjury.v1.StreamRoute
-	17, // 13: streamjury.v1.AuditTicketBatch.tickets:type_name -> streamjury.v1.Ticket
-	16, // 14: streamjury.v1.ForwardClaimsRequest.claims:type_name -> streamjury.v1.AccountClaim
+	20, // 12: streamjury.v1.AuditTicketBatch.route:type_name -> streamjury.v1.StreamRoute
+	19, // 13: streamjury.v1.AuditTicketBatch.tickets:type_name -> streamjury.v1.Ticket
+	18, // 14: streamjury.v1.ForwardClaimsRequest.claims:type_name -> streamjury.v1.AccountClaim
 	0,  // 15: streamjury.v1.IssuerService.IssueTicket:input_type -> streamjury.v1.IssueTicketRequest
 	4,  // 16: streamjury.v1.IssuerService.ReleaseTicket:input_type -> streamjury.v1.ReleaseTicketRequest
 	6,  // 17: streamjury.v1.IssuerService.SubmitReceipt:input_type -> streamjury.v1.SubmitReceiptRequest
 	8,  // 18: streamjury.v1.IssuerService.IssueAuditTickets:input_type -> streamjury.v1.IssueAuditTicketsRequest
 	12, // 19: streamjury.v1.IssuerService.ForwardClaims:input_type -> streamjury.v1.ForwardClaimsRequest
 	14, // 20: streamjury.v1.IssuerService.RestorePayloadSecret:input_type -> streamjury.v1.RestorePayloadSecretRequest
-	1,  // 21: streamjury.v1.IssuerService.IssueTicket:output_type -> streamjury.v1.IssueTicketResponse
-	5,  // 22: streamjury.v1.IssuerService.ReleaseTicket:output_type -> streamjury.v1.ReleaseTicketResponse
-	7,  // 23: streamjury.v1.IssuerService.SubmitReceipt:output_type -> streamjury.v1.SubmitReceiptResponse
-	10, // 24: streamjury.v1.IssuerService.IssueAuditTickets:output_type -> streamjury.v1.IssueAuditTicketsResponse
-	13, // 25: streamjury.v1.IssuerService.ForwardClaims:output_type -> streamjury.v1.ForwardClaimsResponse
-	15, // 26: streamjury.v1.IssuerService.RestorePayloadSecret:output_type -> streamjury.v1.RestorePayloadSecretResponse
-	21, // [21:27] is the sub-list for method output_type
-	15, // [15:21] is the sub-list for method input_type
+	16, // 21: streamjury.v1.IssuerService.GetPayloadSecrets:input_type -> streamjury.v1.GetPayloadSecretsRequest
+	1,  // 22: streamjury.v1.IssuerService.IssueTicket:output_type -> streamjury.v1.IssueTicketResponse
+	5,  // 23: streamjury.v1.IssuerService.ReleaseTicket:output_type -> streamjury.v1.ReleaseTicketResponse
+	7,  // 24: streamjury.v1.IssuerService.SubmitReceipt:output_type -> streamjury.v1.SubmitReceiptResponse
+	10, // 25: streamjury.v1.IssuerService.IssueAuditTickets:output_type -> streamjury.v1.IssueAuditTicketsResponse
+	13, // 26: streamjury.v1.IssuerService.ForwardClaims:output_type -> streamjury.v1.ForwardClaimsResponse
+	15, // 27: streamjury.v1.IssuerService.RestorePayloadSecret:output_type -> streamjury.v1.RestorePayloadSecretResponse
+	17, // 28: streamjury.v1.IssuerService.GetPayloadSecrets:output_type -> streamjury.v1.GetPayloadSecretsResponse
+	22, // [22:29] is the sub-list for method output_type
+	15, // [15:22] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -1340,7 +1450,7 @@ func file_streamjury_v1_issuer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_issuer_proto_rawDesc), len(file_streamjury_v1_issuer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

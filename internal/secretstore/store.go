@@ -101,14 +101,31 @@ func (s *Store) ListReplacedSecrets(publisherKey identity.PublicKey) (replaced [
 	return replaced
 }
 
-// AddSecret saves the secret of publisherKey and serviceKey, unless the store has one.
-func (s *Store) AddSecret(publisherKey, serviceKey identity.PublicKey, sharedKey payloadkey.Key) error {
-	s.updateMutex.Lock()
-	if secrets := s.secretsByPublisher[publisherKey]; !hasSecret(secrets, serviceKey) {
-		s.mutex.Lock()
-		s.secretsByPublisher[publisherKey], s.isUnsaved = append(secrets, storedSecret{publisherKey, serviceKey, sharedKey[:]}), true
-		s.mutex.Unlock()
+// FindSharedKey returns the shared key of the secret of publisherKey and serviceKey, or nil. Do not modify it.
+func (s *Store) FindSharedKey(publisherKey, serviceKey identity.PublicKey) []byte {
+	if s == nil {
+		return nil
 	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, secret := range s.secretsByPublisher[publisherKey] {
+		if secret.ServiceKey == serviceKey {
+			return secret.SharedKey
+		}
+	}
+	return nil
+}
+
+// AddSecrets saves the secret of serviceKey and each publisher key in sharedKeys, unless the store has one.
+func (s *Store) AddSecrets(serviceKey identity.PublicKey, sharedKeys map[identity.PublicKey]payloadkey.Key) error {
+	s.updateMutex.Lock()
+	s.mutex.Lock()
+	for publisherKey, sharedKey := range sharedKeys {
+		if secrets := s.secretsByPublisher[publisherKey]; !hasSecret(secrets, serviceKey) {
+			s.secretsByPublisher[publisherKey], s.isUnsaved = append(secrets, storedSecret{publisherKey, serviceKey, sharedKey[:]}), true
+		}
+	}
+	s.mutex.Unlock()
 	s.updateMutex.Unlock()
 	return s.saveChanges()
 }

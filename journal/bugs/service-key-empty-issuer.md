@@ -11,13 +11,15 @@ subscriber that resumed got none of them, and a gap that said `cannot decrypt`.
 
 **Fix.** The publisher key derives the same secret, and the route names the previous service key. For the retention time
 after a replacement, each publisher sends that secret to every issuer (`RestorePayloadSecret`), every 3 s, because an issuer
-can start at any time. What remains is inherent: with the directories, the old key and all publishers gone, nobody holds a
-key that decrypts.
+can start at any time. An issuer also asks the others for the secrets that it lacks (`GetPayloadSecrets`), which covers a
+publisher that has finished. What remains is inherent: with all directories, the old key and the publisher gone, nobody holds
+a key that decrypts.
 
 **Wrong guesses and rejected options.** A `previous_service_key` setting loses the messages whenever it is forgotten.
-Fetching from another issuer does nothing for a sponsor with one.
+Only fetching from another issuer does nothing for a sponsor with one.
 
-**Cost.** One new call. A publisher now dials the issuers, but only in that window, and publishes whether or not they answer;
+**Cost.** Two new calls. A publisher now dials the issuers, but only in that window, and publishes whether or not they answer;
 its `Close` can then wait 5 s for an issuer that hangs. Older issuers answer `unimplemented`.
 
-**Test.** `TestRetainedMessagesStayReadableWhenIssuersOfANewServiceKeyStartEmpty` in test/datapath.
+**Test.** `TestRetainedMessagesStayReadableWhenIssuersOfANewServiceKeyStartEmpty` and
+`TestRetainedMessagesStayReadableWithoutAPublisherWhenOneIssuerKeepsItsDirectory` in test/datapath.

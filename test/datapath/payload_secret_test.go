@@ -42,14 +42,41 @@ func TestRetainedMessagesStayReadableWhenIssuersOfANewServiceKeyStartEmpty(t *te
 	}
 }
 
-func TestRetainedMessagesStayReadableWhenBothKeysAreReplacedWhileIssuersAreDown(t *testing.T) {
-	n := startNetwork(t, networkOptions{epochLength: 10 * time.Minute})
+func (n *testNetwork) waitForSavedSecrets() {
 	for _, running := range n.issuers {
 		n.ledger.WaitUntil("the issuer has saved its secrets", func() bool {
 			_, err := os.Stat(filepath.Join(running.dataDirectory, "payload-secrets.json"))
 			return err == nil
 		})
 	}
+}
+
+func TestRetainedMessagesStayReadableWithoutAPublisherWhenOneIssuerKeepsItsDirectory(t *testing.T) {
+	n := startNetwork(t, networkOptions{epochLength: 10 * time.Minute})
+	n.waitForSavedSecrets()
+	n.publishToAllRelays(1, 8)
+	request := n.newRequest()
+	request.AfterSequence, request.Source.ServiceKey = n.lastSequence, n.sponsor.Key.Public()
+	payloads := n.publishBatches(3)
+	require.NoError(t, n.publisher.Close())
+	n.stopIssuers()
+	n.sponsor.ServiceKey, n.issuers[int(n.stream)%issuerCount].dataDirectory = identity.GenerateKey(), ""
+	n.startIssuers(2)
+	n.setRoutes(n.getRoute())
+	n.requireMessages(n.subscribeWith(request), payloads)
+
+	certificate, err := transport.NewCertificate(n.publisherConfig.Key)
+	require.NoError(t, err)
+	pool := issuerclient.NewPool(nil, certificate)
+	defer pool.Close()
+	home := issuerclient.Issuer{Address: n.getRoute().GetIssuerAddress(), Trust: issuerclient.Trust{SponsorKey: n.sponsor.Key.Public()}}
+	_, err = issuerclient.Call(n.ctx, pool, home, apiv1connect.IssuerServiceClient.GetPayloadSecrets, new(apiv1.GetPayloadSecretsRequest))
+	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
+}
+
+func TestRetainedMessagesStayReadableWhenBothKeysAreReplacedWhileIssuersAreDown(t *testing.T) {
+	n := startNetwork(t, networkOptions{epochLength: 10 * time.Minute})
+	n.waitForSavedSecrets()
 	n.stopIssuers()
 	n.setNewPublisherKey()
 	n.setRoutes(n.getRoute())

@@ -51,6 +51,9 @@ const (
 	// IssuerServiceRestorePayloadSecretProcedure is the fully-qualified name of the IssuerService's
 	// RestorePayloadSecret RPC.
 	IssuerServiceRestorePayloadSecretProcedure = "/streamjury.v1.IssuerService/RestorePayloadSecret"
+	// IssuerServiceGetPayloadSecretsProcedure is the fully-qualified name of the IssuerService's
+	// GetPayloadSecrets RPC.
+	IssuerServiceGetPayloadSecretsProcedure = "/streamjury.v1.IssuerService/GetPayloadSecrets"
 )
 
 // IssuerServiceClient is a client for the streamjury.v1.IssuerService service.
@@ -71,6 +74,9 @@ type IssuerServiceClient interface {
 	// RestorePayloadSecret gives the issuer a secret that it cannot derive after a replacement of the service key. The
 	// client certificate must be the publisher key of one of the sponsor's streams.
 	RestorePayloadSecret(context.Context, *v1.RestorePayloadSecretRequest) (*v1.RestorePayloadSecretResponse, error)
+	// GetPayloadSecrets gives another issuer the secrets that it lacks. The client certificate must be the sponsor's
+	// service key.
+	GetPayloadSecrets(context.Context, *v1.GetPayloadSecretsRequest) (*v1.GetPayloadSecretsResponse, error)
 }
 
 // NewIssuerServiceClient constructs a client for the streamjury.v1.IssuerService service. By
@@ -120,6 +126,12 @@ func NewIssuerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(issuerServiceMethods.ByName("RestorePayloadSecret")),
 			connect.WithClientOptions(opts...),
 		),
+		getPayloadSecrets: connect.NewClient[v1.GetPayloadSecretsRequest, v1.GetPayloadSecretsResponse](
+			httpClient,
+			baseURL+IssuerServiceGetPayloadSecretsProcedure,
+			connect.WithSchema(issuerServiceMethods.ByName("GetPayloadSecrets")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -131,6 +143,7 @@ type issuerServiceClient struct {
 	issueAuditTickets    *connect.Client[v1.IssueAuditTicketsRequest, v1.IssueAuditTicketsResponse]
 	forwardClaims        *connect.Client[v1.ForwardClaimsRequest, v1.ForwardClaimsResponse]
 	restorePayloadSecret *connect.Client[v1.RestorePayloadSecretRequest, v1.RestorePayloadSecretResponse]
+	getPayloadSecrets    *connect.Client[v1.GetPayloadSecretsRequest, v1.GetPayloadSecretsResponse]
 }
 
 // IssueTicket calls streamjury.v1.IssuerService.IssueTicket.
@@ -187,6 +200,15 @@ func (c *issuerServiceClient) RestorePayloadSecret(ctx context.Context, req *v1.
 	return nil, err
 }
 
+// GetPayloadSecrets calls streamjury.v1.IssuerService.GetPayloadSecrets.
+func (c *issuerServiceClient) GetPayloadSecrets(ctx context.Context, req *v1.GetPayloadSecretsRequest) (*v1.GetPayloadSecretsResponse, error) {
+	response, err := c.getPayloadSecrets.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // IssuerServiceHandler is an implementation of the streamjury.v1.IssuerService service.
 type IssuerServiceHandler interface {
 	// IssueTicket issues or renews the tickets of one subscriber key. A renewal keeps the slot.
@@ -205,6 +227,9 @@ type IssuerServiceHandler interface {
 	// RestorePayloadSecret gives the issuer a secret that it cannot derive after a replacement of the service key. The
 	// client certificate must be the publisher key of one of the sponsor's streams.
 	RestorePayloadSecret(context.Context, *v1.RestorePayloadSecretRequest) (*v1.RestorePayloadSecretResponse, error)
+	// GetPayloadSecrets gives another issuer the secrets that it lacks. The client certificate must be the sponsor's
+	// service key.
+	GetPayloadSecrets(context.Context, *v1.GetPayloadSecretsRequest) (*v1.GetPayloadSecretsResponse, error)
 }
 
 // NewIssuerServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -250,6 +275,12 @@ func NewIssuerServiceHandler(svc IssuerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(issuerServiceMethods.ByName("RestorePayloadSecret")),
 		connect.WithHandlerOptions(opts...),
 	)
+	issuerServiceGetPayloadSecretsHandler := connect.NewUnaryHandlerSimple(
+		IssuerServiceGetPayloadSecretsProcedure,
+		svc.GetPayloadSecrets,
+		connect.WithSchema(issuerServiceMethods.ByName("GetPayloadSecrets")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/streamjury.v1.IssuerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case IssuerServiceIssueTicketProcedure:
@@ -264,6 +295,8 @@ func NewIssuerServiceHandler(svc IssuerServiceHandler, opts ...connect.HandlerOp
 			issuerServiceForwardClaimsHandler.ServeHTTP(w, r)
 		case IssuerServiceRestorePayloadSecretProcedure:
 			issuerServiceRestorePayloadSecretHandler.ServeHTTP(w, r)
+		case IssuerServiceGetPayloadSecretsProcedure:
+			issuerServiceGetPayloadSecretsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -295,4 +328,8 @@ func (UnimplementedIssuerServiceHandler) ForwardClaims(context.Context, *v1.Forw
 
 func (UnimplementedIssuerServiceHandler) RestorePayloadSecret(context.Context, *v1.RestorePayloadSecretRequest) (*v1.RestorePayloadSecretResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.IssuerService.RestorePayloadSecret is not implemented"))
+}
+
+func (UnimplementedIssuerServiceHandler) GetPayloadSecrets(context.Context, *v1.GetPayloadSecretsRequest) (*v1.GetPayloadSecretsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.IssuerService.GetPayloadSecrets is not implemented"))
 }
