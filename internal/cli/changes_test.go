@@ -65,6 +65,8 @@ func TestRelayChangesItsKeyStakeAndCapacity(t *testing.T) {
 	require.EqualValues(t, 2000, runAsOwner("reduce-stake", "3000")["stake"])
 	proof := createProof("second.key")
 	require.Equal(t, proof[:64], runAsOwner("replace-key", "--proof", proof)["node_key"])
+	proof = createProof("third.key")
+	require.Equal(t, proof[:64], runAsOwner("replace-key", "--proof", proof, "--node-key", f.getPath("third.key"))["node_key"])
 }
 
 func TestAdminKeyIsReplaced(t *testing.T) {

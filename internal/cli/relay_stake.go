@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/hex"
+	"errors"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
@@ -146,6 +148,12 @@ func (c *relayReplaceKeyCommand) Run(s *session) error {
 	nodeKey, signature, err := c.parseProof()
 	if err != nil {
 		return err
+	}
+	// The configured node key may be the new one already, which selects the relay only after the replacement.
+	if configured, err := c.loadNodeKey(); err == nil && bytes.Equal(configured.Public().Bytes(), nodeKey) {
+		if _, err := c.findRelay(s); errors.Is(err, client.ErrNotFound) {
+			c.NodeKey = ""
+		}
 	}
 	return c.changeRelay(s, func(current *apiv1.Relay) transaction.Action {
 		return &apiv1.ReplaceNodeKey{RelayId: current.Id, NodeKey: nodeKey, NodeSignature: signature}

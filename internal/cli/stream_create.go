@@ -179,18 +179,22 @@ func planImport(s *session, sponsorKey identity.PublicKey, orders []*apiv1.Strea
 	if err != nil {
 		return nil, err
 	}
+	network, err := s.getNetwork()
+	if err != nil {
+		return nil, err
+	}
 	plan := new(importPlan)
 	for _, order := range orders {
 		stream := existing[order.Settings.Name]
-		if stream.GetStatus() != apiv1.StreamStatus_STREAM_STATUS_OPEN {
+		if isRepeat, err := state.CheckOrderAgainstNewest(network.Status.GetRulesVersion(), stream, order); err != nil {
+			return nil, err
+		} else if !isRepeat {
 			if printed := output.EscapeFormulas(order.Settings.Name); existing[printed].GetStatus() == apiv1.StreamStatus_STREAM_STATUS_OPEN {
 				return nil, newUsageError("the row for the new stream %q may mean the open stream %q: write that name as %q, or use `stream create`",
 					order.Settings.Name, printed, output.EscapeFormulas(printed))
 			}
 			stream = nil
 			plan.createdCount++
-		} else if err := state.CheckRepeatedOrder(stream, order); err != nil {
-			return nil, err
 		} else if stream.TotalFunded >= order.TotalFunding {
 			continue
 		}

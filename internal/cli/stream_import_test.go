@@ -91,3 +91,12 @@ func TestPartialChangeExitsWith1(t *testing.T) {
 		f.mustRun(strings.Fields(command)...)
 	}
 }
+
+func TestDryRunRefusesAClosedNameUnderRules1(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, ledgertest.Config{AdjustGenesis: func(initial *apiv1.Genesis) { initial.FormatVersion = 1 }})
+	path := f.writeStreamList(1, "")
+	f.mustRun("stream", "import", path)
+	f.mustRun("stream", "close", "s0")
+	require.Contains(t, f.run("stream", "import", path, "--dry-run").error, "its name cannot be reused")
+}

@@ -30,3 +30,13 @@ func (s *State) QuoteStreams(request *apiv1.QuoteStreamsRequest) (registrationFe
 	}
 	return s.getRegistrationFee(s.rules.streamIDPrice, len(owner.streamIDs), int(request.AddedCount)), nil
 }
+
+// CheckOrderAgainstNewest returns the rejection, if any, of an order whose name was last given to newest, which may be nil.
+// Unless isRepeat, the order creates a stream.
+func CheckOrderAgainstNewest(rulesVersion uint32, newest *apiv1.Stream, order *apiv1.StreamOrder) (isRepeat bool, err error) {
+	rules := getRuleSet(min(max(rulesVersion, 1), MaxRulesVersion))
+	if newest == nil || newest.Status != apiv1.StreamStatus_STREAM_STATUS_OPEN && rules.releasesClosedStreams {
+		return false, nil
+	}
+	return true, rules.checkRepeatedOrder(newest, order)
+}
