@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -19,21 +18,16 @@ func (c *Client) Submit(ctx context.Context, signer PrivateKey, body *apiv1.Tran
 		return nil, err
 	}
 	acknowledgement, err := c.SubmitSigned(ctx, signed)
-	if len(body.RequestId) == 0 || !hasRejectionCode(err, transaction.FeeUnpaid) {
+	if len(body.RequestId) == 0 || GetRejectionCode(err) != transaction.FeeUnpaid {
 		return acknowledgement, err
 	}
 	// A copy that has already expired is never applied and needs no fee, so it only reads the first result.
 	expired := &apiv1.TransactionBody{RequestId: body.RequestId, ExpiresAtMs: 1, Action: body.Action}
 	acknowledgement, readErr := c.SubmitSigned(ctx, transaction.Sign(signer, c.networkID, expired))
-	if hasRejectionCode(readErr, transaction.Expired) {
+	if GetRejectionCode(readErr) == transaction.Expired {
 		return nil, err
 	}
 	return acknowledgement, readErr
-}
-
-func hasRejectionCode(err error, code apiv1.RejectionCode) bool {
-	rejection, isRejection := errors.AsType[*RejectionError](err)
-	return isRejection && rejection.Code == code
 }
 
 // Sign signs body without modifying it. An empty RequestId becomes a random one, and an ExpiresAtMs of 0 becomes

@@ -2154,8 +2154,10 @@ type EpochSummary struct {
 	// See Settlement. For an epoch of rules 1 it is status.deliveries_per_epoch, whose age is unknown.
 	DeliveriesPerEpoch uint64 `protobuf:"varint,12,opt,name=deliveries_per_epoch,json=deliveriesPerEpoch,proto3" json:"deliveries_per_epoch,omitempty"`
 	UnobservedMs       int64  `protobuf:"varint,13,opt,name=unobserved_ms,json=unobservedMs,proto3" json:"unobserved_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// See Settlement. When charged_stream_count is 0 too, total_shortfall is unknown.
+	Abridged      bool `protobuf:"varint,14,opt,name=abridged,proto3" json:"abridged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EpochSummary) Reset() {
@@ -2277,6 +2279,13 @@ func (x *EpochSummary) GetUnobservedMs() int64 {
 		return x.UnobservedMs
 	}
 	return 0
+}
+
+func (x *EpochSummary) GetAbridged() bool {
+	if x != nil {
+		return x.Abridged
+	}
+	return false
 }
 
 type ListEpochSummariesResponse struct {
@@ -2436,8 +2445,10 @@ type Earning struct {
 	EjectionVerdict Verdict `protobuf:"varint,15,opt,name=ejection_verdict,json=ejectionVerdict,proto3,enum=streamjury.v1.Verdict" json:"ejection_verdict,omitempty"`
 	// True in every later epoch.
 	IsAfterEjection bool `protobuf:"varint,16,opt,name=is_after_ejection,json=isAfterEjection,proto3" json:"is_after_ejection,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// True when the settlement names no relay's streams, so that their lists and counts are empty.
+	Abridged      bool `protobuf:"varint,17,opt,name=abridged,proto3" json:"abridged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Earning) Reset() {
@@ -2578,6 +2589,13 @@ func (x *Earning) GetEjectionVerdict() Verdict {
 func (x *Earning) GetIsAfterEjection() bool {
 	if x != nil {
 		return x.IsAfterEjection
+	}
+	return false
+}
+
+func (x *Earning) GetAbridged() bool {
+	if x != nil {
+		return x.Abridged
 	}
 	return false
 }
@@ -4123,7 +4141,7 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"last_epoch\x18\x02 \x01(\x04R\tlastEpoch\"w\n" +
 	"\x19ListEpochSummariesRequest\x12'\n" +
 	"\x04page\x18\x01 \x01(\v2\x13.streamjury.v1.PageR\x04page\x121\n" +
-	"\x06epochs\x18\x02 \x01(\v2\x19.streamjury.v1.EpochRangeR\x06epochs\"\x95\x04\n" +
+	"\x06epochs\x18\x02 \x01(\v2\x19.streamjury.v1.EpochRangeR\x06epochs\"\xb1\x04\n" +
 	"\fEpochSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
 	"\fepoch_end_ms\x18\x02 \x01(\x03R\n" +
@@ -4140,7 +4158,8 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	" \x01(\rR\rejectionCount\x12%\n" +
 	"\x0eslashed_amount\x18\v \x01(\x04R\rslashedAmount\x120\n" +
 	"\x14deliveries_per_epoch\x18\f \x01(\x04R\x12deliveriesPerEpoch\x12#\n" +
-	"\runobserved_ms\x18\r \x01(\x03R\funobservedMs\"\x7f\n" +
+	"\runobserved_ms\x18\r \x01(\x03R\funobservedMs\x12\x1a\n" +
+	"\babridged\x18\x0e \x01(\bR\babridged\"\x7f\n" +
 	"\x1aListEpochSummariesResponse\x129\n" +
 	"\tsummaries\x18\x01 \x03(\v2\x1b.streamjury.v1.EpochSummaryR\tsummaries\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xdc\x01\n" +
@@ -4149,7 +4168,7 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\brelay_id\x18\x02 \x01(\rR\arelayId\x121\n" +
 	"\x06epochs\x18\x03 \x01(\v2\x19.streamjury.v1.EpochRangeR\x06epochs\x12'\n" +
 	"\x0finclude_streams\x18\x04 \x01(\bR\x0eincludeStreams\x12%\n" +
-	"\x0einclude_unpaid\x18\x05 \x01(\bR\rincludeUnpaid\"\xae\x05\n" +
+	"\x0einclude_unpaid\x18\x05 \x01(\bR\rincludeUnpaid\"\xca\x05\n" +
 	"\aEarning\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\apayment\x18\x02 \x01(\v2\x16.streamjury.v1.PaymentR\apayment\x12\x1d\n" +
@@ -4171,7 +4190,8 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x18underfunded_stream_count\x18\r \x01(\rR\x16underfundedStreamCount\x12#\n" +
 	"\runobserved_ms\x18\x0e \x01(\x03R\funobservedMs\x12A\n" +
 	"\x10ejection_verdict\x18\x0f \x01(\x0e2\x16.streamjury.v1.VerdictR\x0fejectionVerdict\x12*\n" +
-	"\x11is_after_ejection\x18\x10 \x01(\bR\x0fisAfterEjection\"r\n" +
+	"\x11is_after_ejection\x18\x10 \x01(\bR\x0fisAfterEjection\x12\x1a\n" +
+	"\babridged\x18\x11 \x01(\bR\babridged\"r\n" +
 	"\x14ListEarningsResponse\x122\n" +
 	"\bearnings\x18\x01 \x03(\v2\x16.streamjury.v1.EarningR\bearnings\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb3\x01\n" +

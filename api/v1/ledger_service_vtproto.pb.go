@@ -801,6 +801,7 @@ func (m *EpochSummary) CloneVT() *EpochSummary {
 	r.SlashedAmount = m.SlashedAmount
 	r.DeliveriesPerEpoch = m.DeliveriesPerEpoch
 	r.UnobservedMs = m.UnobservedMs
+	r.Abridged = m.Abridged
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -875,6 +876,7 @@ func (m *Earning) CloneVT() *Earning {
 	r.UnobservedMs = m.UnobservedMs
 	r.EjectionVerdict = m.EjectionVerdict
 	r.IsAfterEjection = m.IsAfterEjection
+	r.Abridged = m.Abridged
 	if rhs := m.StreamIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2580,6 +2582,9 @@ func (this *EpochSummary) EqualVT(that *EpochSummary) bool {
 	if this.UnobservedMs != that.UnobservedMs {
 		return false
 	}
+	if this.Abridged != that.Abridged {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2735,6 +2740,9 @@ func (this *Earning) EqualVT(that *Earning) bool {
 		return false
 	}
 	if this.IsAfterEjection != that.IsAfterEjection {
+		return false
+	}
+	if this.Abridged != that.Abridged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5378,6 +5386,16 @@ func (m *EpochSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Abridged {
+		i--
+		if m.Abridged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.UnobservedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnobservedMs))
 		i--
@@ -5610,6 +5628,18 @@ func (m *Earning) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Abridged {
+		i--
+		if m.Abridged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.IsAfterEjection {
 		i--
@@ -7916,6 +7946,9 @@ func (m *EpochSummary) SizeVT() (n int) {
 	if m.UnobservedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnobservedMs))
 	}
+	if m.Abridged {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8031,6 +8064,9 @@ func (m *Earning) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EjectionVerdict))
 	}
 	if m.IsAfterEjection {
+		n += 3
+	}
+	if m.Abridged {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -12878,6 +12914,26 @@ func (m *EpochSummary) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Abridged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Abridged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13679,6 +13735,26 @@ func (m *Earning) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAfterEjection = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Abridged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Abridged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

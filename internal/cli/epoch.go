@@ -29,12 +29,16 @@ func (c *epochListCommand) Run(s *session) error {
 	}
 	return c.printList(s, listRecords(s, (*client.Client).ListEpochSummaries, &apiv1.ListEpochSummariesRequest{Epochs: epochs},
 		(*apiv1.ListEpochSummariesResponse).GetSummaries, func(summary *apiv1.EpochSummary) output.Record {
+			var shortfall, streamCount any // A settlement that is abridged to no charges states neither.
+			if !summary.Abridged || summary.ChargedStreamCount > 0 {
+				shortfall, streamCount = summary.TotalShortfall, summary.ChargedStreamCount
+			}
 			return output.NewRecord("epoch", summary.Epoch).
 				Add("end", output.ConvertExactTime(summary.EpochEndMs)).
 				Add("total_paid", summary.TotalPaid).
-				Add("total_shortfall", summary.TotalShortfall).
+				Add("total_shortfall", shortfall).
 				Add("paid_relay_count", summary.PaidRelayCount).
-				Add("charged_stream_count", summary.ChargedStreamCount).
+				Add("charged_stream_count", streamCount).
 				Add("closed_case_count", summary.ClosedCaseCount).
 				Add("ejection_count", summary.EjectionCount).
 				Add("deliveries", summary.DeliveriesPerEpoch).

@@ -97,13 +97,17 @@ func describeStatementLines(pages iter.Seq2[*apiv1.StatementColumns, error]) ite
 				return
 			}
 			for index, epoch := range page.Epochs {
+				var paidRelayCount any // An abridged settlement names no relay.
+				if page.PaidRelayCounts[index] > 0 || page.Amounts[index] == 0 {
+					paidRelayCount = page.PaidRelayCounts[index]
+				}
 				record = record[:0].Add("epoch", epoch).
 					Add("stream_id", page.StreamIds[index]).
 					Add("stream_name", page.StreamNames[index]).
 					Add("amount", page.Amounts[index]).
 					Add("shortfall", page.Shortfalls[index]).
 					Add("deposit_after", page.DepositsAfter[index]).
-					Add("paid_relay_count", page.PaidRelayCounts[index])
+					Add("paid_relay_count", paidRelayCount)
 				if !yield(record, nil) {
 					return
 				}

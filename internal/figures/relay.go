@@ -67,6 +67,7 @@ func ExplainEarning(earning *apiv1.Earning) (reasons []string) {
 	addReason(unpaidMs > 0, "without keepalives, suspended or in maintenance for %v", convertMs(unpaidMs))
 	addReason(earning.UnobservedMs > 0, "ledger down for %v", convertMs(earning.UnobservedMs))
 	addReason(earning.UnderfundedStreamCount > 0, "%d of %d streams underfunded", earning.UnderfundedStreamCount, earning.PayingStreamCount)
+	addReason(earning.Abridged, "settlement too large to list the relay's streams")
 	addReason(earning.Payment.GetAmount() == 0 && len(reasons) == 0, "no paid position")
 	for _, deduction := range earning.Deductions {
 		amount, count := deduction.Amount, deduction.Claim.GetReceiptCount()

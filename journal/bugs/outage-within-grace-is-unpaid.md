@@ -1,6 +1,6 @@
 # An outage that is shorter than the grace is often unpaid
 
-Status: open
+Status: fixed
 
 Found by an independent check of the promises.
 
@@ -11,6 +11,10 @@ lost 5 to 6.5 s of pay. No pause of 5 s was unpaid.
 
 **Cause.** `markAbsentRelays` (internal/ledger/state/presence.go) measures the grace from the last recorded keepalive, which can
 precede the outage by one interval. Only an outage of about the grace less one interval and one round is certain to be
-paid: about 21 s by default, not 33 s. The unpaid time stays below the real downtime, so correcting docs/ledger-rules.md may be enough.
+paid: about 21 s by default, not 33 s. The unpaid time stays below the real downtime.
 
-**Script.** [outage-within-grace-is-unpaid.sh](../../test/reproductions/core/outage-within-grace-is-unpaid.sh)
+**Fix.** The sentence was wrong, and the rule is unchanged. The ledger sees silence, not outages: to pay every outage below the grace, it
+would have to pay some that are two intervals longer, for service that nobody gave. docs/ledger-rules.md now says that a silence shorter than
+the grace is paid, and which outage is certain to be.
+
+**Test.** `TestOutageCostsAtMostThePayForItsDuration` and `TestSilenceWithinTheGraceIsPaidDespiteElections` cover the rule.

@@ -219,3 +219,28 @@ func TestSummariesCountEachEpochsOwnCases(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, reversed)
 }
+
+func TestAbridgedSettlementGivesNoIncompleteStatement(t *testing.T) {
+	history := newHistory()
+	for _, event := range history.events {
+		if settlement := event.GetEpochSettled(); settlement.GetEpoch() == 3 {
+			settlement.Abridged, settlement.Charges = true, nil
+		}
+	}
+	books, closeBooks := openArchive(t, vfs.NewMem(), history)
+	defer closeBooks()
+	books.Enqueue(0, history.getRecordCount())
+	require.NoError(t, books.WaitUntilCurrent(t.Context()))
+	visitEpochs := func(first, last uint64) error {
+		_, err := books.VisitCharges(1, 0, &apiv1.EpochRange{FirstEpoch: first, LastEpoch: last}, archive.Page{Size: 10}, func(uint64, *apiv1.StreamCharge) {})
+		return err
+	}
+	require.ErrorIs(t, visitEpochs(0, 0), archive.ErrChargesOmitted)
+	require.ErrorContains(t, visitEpochs(2, 3), "epoch 3")
+	require.NoError(t, visitEpochs(1, 2))
+	require.NoError(t, visitEpochs(4, 0))
+
+	earnings, _, err := books.ListEarnings(&apiv1.Relay{Id: 1}, &apiv1.EpochRange{FirstEpoch: 2, LastEpoch: 3}, archive.Page{Size: 10})
+	require.NoError(t, err)
+	require.Equal(t, []bool{false, true}, []bool{earnings[0].Abridged, earnings[1].Abridged})
+}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"math"
 
@@ -10,7 +11,13 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
+// ErrChargesOmitted reports a range of epochs for which a list of charges would be incomplete.
+var ErrChargesOmitted = errors.New("its settlement was too large to list the charge of each stream; select other epochs, and see the account statement for its total")
+
 func (w *recordWriter) addCharges(settlement *apiv1.Settlement) {
+	if settlement.Abridged && len(settlement.Charges) == 0 {
+		w.set(encodeKey(omittedChargesTable, settlement.Epoch), nil)
+	}
 	type groupKey struct{ sponsorID, groupIndex uint32 }
 	groups := map[groupKey]*apiv1.Settlement{}
 	for _, charge := range settlement.Charges {
@@ -39,6 +46,12 @@ func (a *Archive) VisitCharges(
 	sponsorID protocol.SponsorID, streamID protocol.StreamID, epochs *apiv1.EpochRange, page Page, visit func(epoch uint64, charge *apiv1.StreamCharge),
 ) (nextCursor uint64, err error) {
 	first, last := resolveEpochs(epochs, page.Cursor>>32)
+	err = a.scan(encodeKey(omittedChargesTable, first), encodeKey(omittedChargesTable, last), ascending, func(key, _ []byte) (bool, error) {
+		return false, fmt.Errorf("epoch %d: %w", decodeNumber(key, 0), ErrChargesOmitted)
+	})
+	if err != nil {
+		return 0, err
+	}
 	charge, visitedCount := new(apiv1.StreamCharge), 0
 	visitGroup := func(epoch uint64, group []byte) (continues bool, err error) {
 		for len(group) > 0 {

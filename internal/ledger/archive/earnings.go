@@ -142,7 +142,7 @@ func (a *Archive) readEarnings(relayID uint32, first, last uint64) ([]*apiv1.Ear
 		}
 	})
 	summaryErr := scanEpochs(a, encodeKey(summaryTable), first, last, func(epoch uint64, summary *apiv1.EpochSummary) {
-		earnings[epoch-first].UnobservedMs = summary.UnobservedMs
+		earnings[epoch-first].UnobservedMs, earnings[epoch-first].Abridged = summary.UnobservedMs, summary.Abridged
 	})
 	deductionErr := scanEpochs(a, encodeKey(courtEventTable, groupIndex), first, last, func(epoch uint64, event *apiv1.CourtEvent) {
 		for _, deduction := range event.Deductions {

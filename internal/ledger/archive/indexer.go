@@ -264,6 +264,7 @@ func (w *recordWriter) addSummary(settlement *apiv1.Settlement) {
 		SlashedAmount:      w.progress.SlashedAmount,
 		DeliveriesPerEpoch: settlement.DeliveriesPerEpoch,
 		UnobservedMs:       settlement.UnobservedMs,
+		Abridged:           settlement.Abridged,
 	}
 	if settlement.Status.GetRulesVersion() < 2 {
 		summary.DeliveriesPerEpoch = settlement.Status.GetDeliveriesPerEpoch()

@@ -17,21 +17,22 @@ const formatVersion = 3
 type table byte
 
 const (
-	progressTable      table = iota + 1 // () -> progress
-	eventTable                          // (sequence) -> Event, a settlement without its charges; (last sequence, span) -> nothing, for small records
-	settlementTable                     // (epoch) -> sequence, record index
-	summaryTable                        // (epoch) -> EpochSummary
-	membershipTable                     // (epoch) -> sequence
-	caseTable                           // (case ID) -> sequence, verdict
-	caseByAccusedTable                  // (relay ID, case ID) -> sequence, verdict
-	caseByVerdictTable                  // (verdict, case ID) -> sequence, verdict
-	earningTable                        // (relay ID / relaysPerValue, epoch) -> ListEarningsResponse
-	chargeTable                         // (sponsor ID, epoch, stream ID / streamsPerValue) -> Settlement with charges only
-	bookTable                           // (book, time, line count after the value) -> chunk
-	courtEventTable                     // (relay ID / relaysPerValue, epoch, sequence) -> CourtEvent with those relays only
-	courtIncomeTable                    // (relay ID, epoch, sequence, index) -> movement kind, amount
-	forfeitTable                        // (relay ID, epoch of a forfeit) -> nothing
-	caseDeductionTable                  // (case ID, sequence, index) -> amount
+	progressTable       table = iota + 1 // () -> progress
+	eventTable                           // (sequence) -> Event, a settlement without its charges; (last sequence, span) -> nothing, for small records
+	settlementTable                      // (epoch) -> sequence, record index
+	summaryTable                         // (epoch) -> EpochSummary
+	membershipTable                      // (epoch) -> sequence
+	caseTable                            // (case ID) -> sequence, verdict
+	caseByAccusedTable                   // (relay ID, case ID) -> sequence, verdict
+	caseByVerdictTable                   // (verdict, case ID) -> sequence, verdict
+	earningTable                         // (relay ID / relaysPerValue, epoch) -> ListEarningsResponse
+	chargeTable                          // (sponsor ID, epoch, stream ID / streamsPerValue) -> Settlement with charges only
+	bookTable                            // (book, time, line count after the value) -> chunk
+	courtEventTable                      // (relay ID / relaysPerValue, epoch, sequence) -> CourtEvent with those relays only
+	courtIncomeTable                     // (relay ID, epoch, sequence, index) -> movement kind, amount
+	forfeitTable                         // (relay ID, epoch of a forfeit) -> nothing
+	caseDeductionTable                   // (case ID, sequence, index) -> amount
+	omittedChargesTable                  // (epoch of a settlement that was abridged to no charges) -> nothing
 )
 
 // Grouping makes a full-scale settlement about 400 writes instead of 46,000, at a few tens of microseconds to

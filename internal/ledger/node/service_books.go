@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -212,6 +213,9 @@ func (s *service) visitCharges(
 	_, nextToken, err = listArchive(ctx, s, request.Page, func(events *archive.Archive, page archive.Page) ([]struct{}, uint64, error) {
 		page.Size = cmp.Or(pageSize, page.Size)
 		nextCursor, err := events.VisitCharges(protocol.SponsorID(sponsor.Id), protocol.StreamID(request.StreamId), request.Epochs, page, visit)
+		if errors.Is(err, archive.ErrChargesOmitted) {
+			err = connect.NewError(connect.CodeFailedPrecondition, err)
+		}
 		return nil, nextCursor, err
 	})
 	return nextToken, err

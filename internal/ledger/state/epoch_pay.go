@@ -79,8 +79,7 @@ func (s *State) settleEpochPay(r *relay) {
 }
 
 // recordReportedService counts the time once for each sponsor, however many of its streams the relay served.
-func (s *State) recordReportedService(r *relay, sponsorID uint32, startMs, endMs int64) {
-	pay := s.ensureSponsorPay(r, sponsorID)
+func (s *State) recordReportedService(pay *apiv1.SponsorPay, startMs, endMs int64) {
 	pay.ReportedMs += s.countUnobservedMs(max(startMs, pay.ReportedUntilMs), endMs)
 	pay.ReportedUntilMs = max(pay.ReportedUntilMs, endMs)
 }

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"testing"
@@ -180,4 +181,32 @@ func TestChargeListsTheRelaysThatAnEmptyDepositDidNotPay(t *testing.T) {
 		require.EqualValues(t, 500, charge.Shortfall)
 		return len(charge.UnpaidRelayIds) == 5
 	})
+}
+
+func TestClaimsReachThePayForALateReport(t *testing.T) {
+	for _, claimsFirst := range []bool{true, false} {
+		requireFixedByRules(t, 3, func(t *testing.T, network *statetest.Network) bool {
+			runLedgerOutage(launchMeteredStream(network, 5), 200*time.Second)
+			network.AdvanceEpochs(1)
+			epochMs := uint64(epochLength.Milliseconds())
+			batch := &apiv1.WithholdPay{
+				Epoch: 1, BatchId: 1, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS,
+				Claims: []*apiv1.WithholdingClaim{{RelayId: 1, LossMs: 2 * epochMs, DeliveryLossMs: epochMs}},
+			}
+			if claimsFirst {
+				network.MustSubmit(service, batch)
+			}
+			reportAllService(t, network)
+			network.AdvanceEpochs(1)
+			network.MustSubmit(service, batch)
+
+			relay := network.GetRelay(1)
+			require.EqualValues(t, 2*600, relay.TotalPaid)
+			amountsByEpoch := map[uint64]uint64{}
+			for _, deduction := range relay.Penalties.Deductions {
+				amountsByEpoch[deduction.Epoch] += deduction.Amount
+			}
+			return maps.Equal(amountsByEpoch, map[uint64]uint64{1: 400, 2: 200})
+		})
+	}
 }

@@ -25,6 +25,7 @@ type settlementBuilder struct {
 	charges      []apiv1.StreamCharge
 	relayIDs     []uint32
 	relayAmounts []uint64
+	latePays     []latePay
 	// These belong to the stream that is being charged.
 	servicePeriods []servicePeriod
 	unpaidRelayIDs []uint32
@@ -67,6 +68,9 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 	}
 	s.recordCharges(builder.charges)
 	s.getCourtRules().recordSponsorPay(builder.charges)
+	for _, late := range builder.latePays {
+		s.moveLatePay(late)
+	}
 	for _, charged := range s.liveStreams {
 		if charged.Record.Status == apiv1.StreamStatus_STREAM_STATUS_CLOSING && !s.awaitsReportOf(charged) {
 			s.refundDeposit(charged)
@@ -98,6 +102,7 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 				&apiv1.Payment{RelayId: r.Record.Id, Amount: amount, Held: r.Record.OpenCaseId != 0, UnpaidMs: r.UnpaidMs})
 		}
 	}
+	s.deductFromLatePay(builder.latePays)
 	return settlement
 }
 
@@ -197,6 +202,7 @@ func (b *settlementBuilder) chargeStream(charged *stream, epoch uint64, epochMs 
 		if totalMs := uint64(b.collectServicePeriods(charged, price)); totalMs > 0 {
 			earned := b.roundEarnedPay(charged, price, totalMs, epochMs)
 			shortfall, hasService = addSaturating(shortfall, b.payShares(record, earned, totalMs, epoch, first)), true
+			b.noteLatePay(record.SponsorId, price.GetServiceEpoch())
 		}
 	}
 	for index, ended := range charged.EndedPeriods {
@@ -224,6 +230,15 @@ func (b *settlementBuilder) chargeStream(charged *stream, epoch uint64, epochMs 
 		CarriedServiceMs:  charged.CarriedServiceMs,
 		UnpaidRelayIds:    b.unpaidRelayIDs,
 	})
+}
+
+// noteLatePay follows payShares. A serviceEpoch of 0 is the current one.
+func (b *settlementBuilder) noteLatePay(sponsorID uint32, serviceEpoch uint64) {
+	for index := 0; serviceEpoch != 0 && index < len(b.servicePeriods); index++ {
+		if served := b.servicePeriods[index]; served.share > 0 && !b.isSlashed[served.relayID] {
+			b.latePays = append(b.latePays, latePay{served.relayID, sponsorID, serviceEpoch, uint64(served.share)})
+		}
+	}
 }
 
 // payShares splits earned among b.servicePeriods, takes it from the deposit, and lists each relay once from index first on.

@@ -134,13 +134,23 @@ func (s *State) creditService(served *stream, record *apiv1.ServiceRecord) {
 
 // creditUnobservedTime reports whether there is any from startMs up to endMs. A nil price is the current one.
 func (s *State) creditUnobservedTime(served *stream, relayID uint32, startMs, endMs int64, price *statepb.Price) bool {
-	servedMs := s.countUnobservedMs(startMs, endMs)
-	if servedMs > 0 {
-		served.addEndedPeriod(relayID, servedMs, price)
-		served.ReportedServiceMs += servedMs
-		s.recordReportedService(lookUp(s.relays, relayID), served.Record.SponsorId, startMs, endMs)
+	if s.countUnobservedMs(startMs, endMs) == 0 {
+		return false
 	}
-	return servedMs > 0
+	r := lookUp(s.relays, relayID)
+	if s.rules.pricesServiceByEpoch {
+		startMs = s.creditSettledEpochs(served, r, startMs, endMs, price)
+	}
+	s.creditCurrentEpoch(served, r, startMs, endMs, price)
+	return true
+}
+
+func (s *State) creditCurrentEpoch(served *stream, r *relay, startMs, endMs int64, price *statepb.Price) {
+	if servedMs := s.countUnobservedMs(startMs, endMs); servedMs > 0 {
+		served.addEndedPeriod(r.Record.Id, servedMs, price)
+		served.ReportedServiceMs += servedMs
+		s.recordReportedService(s.ensureSponsorPay(r, served.Record.SponsorId), startMs, endMs)
+	}
 }
 
 func (t *stream) getCreditedUntil(position int) int64 {

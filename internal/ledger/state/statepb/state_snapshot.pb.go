@@ -1162,9 +1162,11 @@ func (x *StreamState) GetFormerPublisherKeys() [][]byte {
 
 // Price pays pay_per_epoch / relay_count for one position and epoch.
 type Price struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PayPerEpoch   uint64                 `protobuf:"varint,1,opt,name=pay_per_epoch,json=payPerEpoch,proto3" json:"pay_per_epoch,omitempty"`
-	RelayCount    uint32                 `protobuf:"varint,2,opt,name=relay_count,json=relayCount,proto3" json:"relay_count,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PayPerEpoch uint64                 `protobuf:"varint,1,opt,name=pay_per_epoch,json=payPerEpoch,proto3" json:"pay_per_epoch,omitempty"`
+	RelayCount  uint32                 `protobuf:"varint,2,opt,name=relay_count,json=relayCount,proto3" json:"relay_count,omitempty"`
+	// In an EndedPeriod of service that was reported after its epoch's deductions: the EpochPay that the pay joins.
+	ServiceEpoch  uint64 `protobuf:"varint,3,opt,name=service_epoch,json=serviceEpoch,proto3" json:"service_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1209,6 +1211,13 @@ func (x *Price) GetPayPerEpoch() uint64 {
 func (x *Price) GetRelayCount() uint32 {
 	if x != nil {
 		return x.RelayCount
+	}
+	return 0
+}
+
+func (x *Price) GetServiceEpoch() uint64 {
+	if x != nil {
+		return x.ServiceEpoch
 	}
 	return 0
 }
@@ -2026,11 +2035,12 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x12unreported_service\x18\f \x03(\v2 .streamjury.v1.UnreportedServiceR\x11unreportedService\x12;\n" +
 	"\x0eprevious_price\x18\r \x01(\v2\x14.streamjury.v1.PriceR\rpreviousPrice\x12,\n" +
 	"\x12carried_service_ms\x18\x0e \x01(\x03R\x10carriedServiceMs\x122\n" +
-	"\x15former_publisher_keys\x18\x0f \x03(\fR\x13formerPublisherKeys\"L\n" +
+	"\x15former_publisher_keys\x18\x0f \x03(\fR\x13formerPublisherKeys\"q\n" +
 	"\x05Price\x12\"\n" +
 	"\rpay_per_epoch\x18\x01 \x01(\x04R\vpayPerEpoch\x12\x1f\n" +
 	"\vrelay_count\x18\x02 \x01(\rR\n" +
-	"relayCount\"\x89\x01\n" +
+	"relayCount\x12#\n" +
+	"\rservice_epoch\x18\x03 \x01(\x04R\fserviceEpoch\"\x89\x01\n" +
 	"\x11UnreportedService\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12-\n" +
 	"\x06period\x18\x02 \x01(\v2\x15.streamjury.v1.PeriodR\x06period\x12*\n" +

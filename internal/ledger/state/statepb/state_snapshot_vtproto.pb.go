@@ -391,6 +391,7 @@ func (m *Price) CloneVT() *Price {
 	r := new(Price)
 	r.PayPerEpoch = m.PayPerEpoch
 	r.RelayCount = m.RelayCount
+	r.ServiceEpoch = m.ServiceEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1312,6 +1313,9 @@ func (this *Price) EqualVT(that *Price) bool {
 		return false
 	}
 	if this.RelayCount != that.RelayCount {
+		return false
+	}
+	if this.ServiceEpoch != that.ServiceEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2897,6 +2901,11 @@ func (m *Price) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ServiceEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServiceEpoch))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.RelayCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayCount))
 		i--
@@ -4010,6 +4019,9 @@ func (m *Price) SizeVT() (n int) {
 	}
 	if m.RelayCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayCount))
+	}
+	if m.ServiceEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ServiceEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7223,6 +7235,25 @@ func (m *Price) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RelayCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceEpoch", wireType)
+			}
+			m.ServiceEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServiceEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
