@@ -24,7 +24,7 @@ func (r *replay) listCaveats() (caveats []string) {
 		}
 	}
 	for _, omission := range r.omissions {
-		caveats = append(caveats, fmt.Sprintf("Record %d lacks the movements of %d fees of repeated requests. Balances include those fees; account statements do not list them.",
+		caveats = append(caveats, fmt.Sprintf("Record %d does not list the fees of %d repeated request(s). Balances include them, and account statements show them as unexplained.",
 			omission.recordIndex, omission.feeCount))
 	}
 	return caveats

@@ -43,6 +43,13 @@ func TestVersion2FixtureVerifies(t *testing.T) {
 	requireCompleteReport(t, verifyFixture(t, readFixture(t, "v2.export", nil)), 2)
 }
 
+// The second release restored a backup that directly followed a repeated transfer, and then wrote this export.
+func TestVersion2FixtureWithoutARepeatsFeeVerifiesWithACaveat(t *testing.T) {
+	report := verifyFixture(t, readFixture(t, "omitted-fee-v2.export", nil))
+	require.True(t, report.IsAuthenticated)
+	require.Contains(t, report.Caveats[len(report.Caveats)-1], "does not list the fees of 1 repeated")
+}
+
 func TestVersion3FixtureVerifies(t *testing.T) {
 	requireCompleteReport(t, verifyFixture(t, readFixture(t, "v3.export", func() []byte {
 		encoded, _ := parseExport(t, runSmallLedger(t)).encode()

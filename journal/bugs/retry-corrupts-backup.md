@@ -14,9 +14,10 @@ continued without it, so the ledger signed a record that no replay reproduced.
 history that is already signed without them, `verify` and `salvage` accept a record of rules 2 that lacks its first movements, if
 these are deferred fees, and `verify` names the record in a caveat. Every balance is the same either way.
 
-**What remains.** A signed history cannot gain the movement, so that account's statements open too low by that fee.
+**What remains.** A signed history cannot gain the movement, so that account's statements show the fee as `unexplained_amount`.
 
 **Cost.** Under rules 2 a majority could leave a repeat's fee out of the movements, though not out of the balances, and not
 without the caveat.
 
-**Tests.** `TestHistoryThatWasSignedWithoutItsDeferredFeesOpensAndVerifies`, `TestOnlyDeferredFeesMayBeMissingFromARecord`.
+**Tests.** `TestHistoryThatWasSignedWithoutItsDeferredFeesOpensAndVerifies`, `TestOnlyDeferredFeesMayBeMissingFromARecord`,
+`TestVersion2FixtureWithoutARepeatsFeeVerifiesWithACaveat`.

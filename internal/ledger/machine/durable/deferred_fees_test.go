@@ -137,7 +137,7 @@ func TestHistoryThatWasSignedWithoutItsDeferredFeesOpensAndVerifies(t *testing.T
 			require.NoError(t, replayLog(t, restoreMachine(t, ledger.Genesis, fileSystem, snapshot), entries))
 			report, err := verifier.Verify(t.Context(), bytes.NewReader(export), verifier.Options{})
 			require.NoError(t, err)
-			require.Contains(t, report.Caveats[len(report.Caveats)-1], "lacks the movements of 2 fees")
+			require.Contains(t, report.Caveats[len(report.Caveats)-1], "does not list the fees of 2 repeated")
 		})
 	}
 }
