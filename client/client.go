@@ -8,6 +8,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -15,6 +16,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -29,7 +31,8 @@ const defaultAttemptTimeout = 3 * time.Second
 // Config configures a Client. Only Genesis is required.
 type Config struct {
 	Genesis *apiv1.Genesis
-	// Members replaces the genesis members as the first nodes to contact.
+	// Members replaces the genesis members as the first nodes to contact. Its addresses take precedence over those that
+	// the ledger has recorded for the same members.
 	Members []*apiv1.LedgerMember
 	// Key is presented as the TLS client certificate. Backup needs it. A funded key, or a sponsor's, also
 	// has watch slots, export slots and room for large requests that anonymous callers cannot take.
@@ -65,9 +68,6 @@ func New(config Config) (*Client, error) {
 	if len(config.Genesis.GetMembers()) == 0 {
 		return nil, errors.New("Config.Genesis is missing or lists no ledger member")
 	}
-	if len(config.Members) == 0 {
-		config.Members = config.Genesis.Members
-	}
 	if config.AttemptTimeout <= 0 {
 		config.AttemptTimeout = defaultAttemptTimeout
 	}
@@ -86,7 +86,11 @@ func New(config Config) (*Client, error) {
 	client.daemonCalls = daemoncalls.New(config.Genesis.Parameters, client.callWithin)
 	client.lifetime, client.cancel = context.WithCancel(context.Background())
 	client.nodes = newNodePool(client.lifetime, config.Dial, certificates, newSeenHistory(cmp.Or(config.Logger, slog.Default())))
-	if err := client.SetMembers(config.Members); err != nil {
+	members := config.Members
+	if len(members) == 0 {
+		members = config.Genesis.Members
+	}
+	if err := client.SetMembers(members); err != nil {
 		client.cancel()
 		return nil, err
 	}
@@ -114,7 +118,16 @@ func (c *Client) Genesis() *apiv1.Genesis { return c.config.Genesis }
 func (c *Client) Members() []*apiv1.LedgerMember { return c.nodes.getMembers() }
 
 // SetMembers replaces the ledger nodes that the client contacts, for example with a list saved by an earlier run.
+// A member that Config.Members lists keeps its configured addresses.
 func (c *Client) SetMembers(members []*apiv1.LedgerMember) error {
+	members = slices.Clone(members)
+	for index, member := range members {
+		for _, configured := range c.config.Members {
+			if configured.GetId() == member.GetId() && bytes.Equal(configured.GetNodeKey(), member.GetNodeKey()) {
+				members[index] = configured
+			}
+		}
+	}
 	if err := c.nodes.setMembers(members); err != nil {
 		return fmt.Errorf("set ledger members: %w", err)
 	}

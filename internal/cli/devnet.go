@@ -36,6 +36,9 @@ func (c *devnetCommand) Run(s *session) error {
 	return devnet.Run(s.ctx, devnet.Config{
 		Directory: c.Directory,
 		Layout:    devnet.Layout{RelayCount: c.DevnetRelays, EpochMs: c.DevnetEpoch.Milliseconds(), Host: c.DevnetHost, FirstPort: c.DevnetPort},
+		OnCatchUp: func(remainingEpochCount int64) {
+			fmt.Fprintf(s.streams.Error, "Settling the %d epochs that remain of the time for which this devnet was stopped.\n", remainingEpochCount)
+		},
 		OnReady: func(summary devnet.Summary) {
 			fmt.Fprintf(s.streams.Output, devnetInstructions,
 				devnet.LedgerNodeCount, summary.RelayCount,

@@ -40,7 +40,8 @@ func (s *session) queryLedgerNodes() ([]*nodeAnswer, error) {
 		queries.Go(func() { answer.status = s.queryLedgerNode(member, 0) })
 	}
 	queries.Wait()
-	return answers, nil
+	// After an interrupt every node would appear to be stopped.
+	return answers, s.ctx.Err()
 }
 
 // queryLedgerNode returns nil when the node does not answer.

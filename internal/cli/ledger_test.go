@@ -1,10 +1,13 @@
 package cli_test
 
 import (
+	"context"
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/streamjury/streamjury/internal/cli"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 )
 
@@ -55,4 +58,14 @@ func TestRepeatedInitOutranksTheLedgerNeitherInStatusNorInRestore(t *testing.T) 
 	require.Regexp(t, `(?m)^1 .* forked .*\n2 .* recovering `, f.run("ledger", "status").output)
 	restored := f.queryObject("ledger", "restore", "--data-directory", f.getPath("new"), f.getPath("empty.backup"), f.getPath("ledger.backup"))
 	require.Equal(t, f.getPath("ledger.backup"), restored["file"])
+}
+
+func TestInterruptedInitDoesNotTakeRunningNodesForStopped(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, ledgertest.Config{})
+	ctx, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	arguments := []string{"ledger", "init", "--data-directory", f.getPath("new"), "--config", f.getPath("config.toml")}
+	require.NotZero(t, cli.Run(ctx, arguments, cli.Streams{Output: io.Discard, Error: io.Discard}))
+	require.NoDirExists(t, f.getPath("new"))
 }

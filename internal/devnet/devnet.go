@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/gofrs/flock"
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,11 +27,13 @@ import (
 // LedgerNodeCount is the size of a devnet's ledger.
 const LedgerNodeCount = 3
 
-// Config configures a devnet. Every field is required.
+// Config configures a devnet. Every field but OnCatchUp is required.
 type Config struct {
 	Directory string
 	// Layout applies only when Directory holds no devnet yet.
 	Layout Layout
+	// OnCatchUp is called once if the start is delayed by the epochs for which the devnet was stopped.
+	OnCatchUp func(remainingEpochCount int64)
 	// OnReady is called once the network is launched and every daemon serves.
 	OnReady func(Summary)
 }
@@ -81,7 +84,7 @@ func Run(ctx context.Context, config Config) error {
 		files: opened, group: group, logger: slog.New(slog.NewTextHandler(logFile, nil)), ready: make(chan struct{}, opened.RelayCount+1),
 	}
 	group.Go(func() error {
-		err := r.startNetwork(groupContext)
+		err := r.startNetwork(groupContext, config.OnCatchUp)
 		if err == nil {
 			config.OnReady(Summary{
 				RelayCount: opened.RelayCount, ConfigPath: opened.getPath(configName), LogPath: logFile.Name(),
@@ -95,7 +98,7 @@ func Run(ctx context.Context, config Config) error {
 	return group.Wait()
 }
 
-func (r *runner) startNetwork(ctx context.Context) error {
+func (r *runner) startNetwork(ctx context.Context, onCatchUp func(int64)) error {
 	for index, key := range r.ledgerKeys {
 		name := getLedgerName(index)
 		r.group.Go(func() error {
@@ -106,7 +109,10 @@ func (r *runner) startNetwork(ctx context.Context) error {
 		})
 	}
 	r.group.Go(func() error { return r.runDashboard(ctx) })
-	if err := r.populateLedger(ctx); err != nil {
+	if err := r.populateLedger(ctx, time.Now); err != nil {
+		return err
+	}
+	if err := r.waitForCatchUp(ctx, onCatchUp); err != nil {
 		return err
 	}
 	r.group.Go(func() error { return r.runSponsor(ctx) })

@@ -4,17 +4,23 @@ package devnet
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
+	"github.com/streamjury/streamjury/internal/ledger/node"
 )
 
 func newLayout() Layout {
@@ -53,6 +59,33 @@ func TestSecondStartResumesTheNetwork(t *testing.T) {
 	second := runOnce(t, directory, Layout{RelayCount: 9})
 	require.Equal(t, first.LaunchTimeMs, second.LaunchTimeMs)
 	require.EqualValues(t, 2, second.ActiveRelayCount)
+}
+
+func TestResumedNetworkIsReadyOnlyAfterItsCatchUp(t *testing.T) {
+	directory, layout := t.TempDir(), newLayout()
+	opened, err := openFiles(directory, layout)
+	require.NoError(t, err)
+	// The first run is 1,600 epochs ago.
+	getPastTime := func() time.Time { return time.Now().Add(-1600 * time.Duration(layout.EpochMs) * time.Millisecond) }
+	initial, firstDirectory := opened.genesis, opened.getPath(getLedgerName(0))
+	initial.CreatedAtMs = getPastTime().UnixMilli()
+	encoded, err := genesis.Encode(initial)
+	require.NoError(t, errors.Join(err, os.WriteFile(opened.getPath("genesis.json"), encoded, 0o600), os.RemoveAll(firstDirectory)))
+	_, err = node.InitializeHistory(initial, firstDirectory)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	var nodes errgroup.Group
+	for index, key := range opened.ledgerKeys {
+		nodes.Go(func() error {
+			return node.Run(ctx, node.Config{
+				Genesis: initial, Key: key, DataDirectory: opened.getPath(getLedgerName(index)), Now: getPastTime, Logger: slog.New(slog.DiscardHandler),
+			})
+		})
+	}
+	require.NoError(t, opened.populateLedger(ctx, getPastTime))
+	cancel()
+	require.NoError(t, nodes.Wait())
+	require.GreaterOrEqual(t, runOnce(t, directory, layout).Epoch, uint64(1599))
 }
 
 func TestPortConflictLeavesNoNetwork(t *testing.T) {

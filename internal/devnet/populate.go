@@ -23,10 +23,10 @@ const (
 
 // populateLedger admits the sponsor, bonds the relays, launches the network and waits for its first beacon round
 // in epoch 1. Every step is harmless to repeat, and a launched network gets none.
-func (f *files) populateLedger(ctx context.Context) error {
+func (f *files) populateLedger(ctx context.Context, getTime func() time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, populateTimeout)
 	defer cancel()
-	ledger, err := client.New(client.Config{Genesis: f.genesis})
+	ledger, err := client.New(client.Config{Genesis: f.genesis, Now: getTime})
 	if err != nil {
 		return err
 	}
@@ -42,14 +42,39 @@ func (f *files) populateLedger(ctx context.Context) error {
 		case status.LaunchTimeMs != 0:
 			_ = retry.Sleep(ctx, pollInterval) // The next query reports the end of ctx.
 		default:
-			if err := f.launchNetwork(ctx, ledger); err != nil {
+			if err := f.launchNetwork(ctx, ledger, getTime); err != nil {
 				return fmt.Errorf("launch the network: %w", err)
 			}
 		}
 	}
 }
 
-func (f *files) launchNetwork(ctx context.Context, ledger *client.Client) error {
+// waitForCatchUp returns once the ledger has settled the epochs for which the devnet was stopped. Until then its time is
+// in the past, daemons follow that time, and every ticket expires at once.
+func (f *files) waitForCatchUp(ctx context.Context, onDelay func(epochCount int64)) error {
+	ledger, err := client.New(client.Config{Genesis: f.genesis})
+	if err != nil {
+		return err
+	}
+	defer ledger.Close()
+	for startedAt, isReported := time.Now(), false; ; {
+		network, err := ledger.GetNetwork(ctx)
+		if err != nil {
+			return fmt.Errorf("wait for the ledger: %w", err)
+		}
+		epochCount := (time.Now().UnixMilli() - network.Status.TimeMs) / f.genesis.Parameters.EpochMs
+		if epochCount <= 0 {
+			return nil
+		}
+		if !isReported && time.Since(startedAt) > time.Second && onDelay != nil {
+			isReported = true
+			onDelay(epochCount)
+		}
+		_ = retry.Sleep(ctx, pollInterval) // The next query reports the end of ctx.
+	}
+}
+
+func (f *files) launchNetwork(ctx context.Context, ledger *client.Client, getTime func() time.Time) error {
 	submit := func(signer identity.PrivateKey, action transaction.Action) error {
 		_, err := ledger.Submit(ctx, signer, transaction.NewBody(action))
 		return err
@@ -78,7 +103,7 @@ func (f *files) launchNetwork(ctx context.Context, ledger *client.Client) error 
 		}
 	}
 	// On a slow machine the ledger time can pass the launch time first; the caller then tries again.
-	err := submit(f.admin, &apiv1.LaunchNetwork{LaunchTimeMs: time.Now().Add(launchDelay).UnixMilli()})
+	err := submit(f.admin, &apiv1.LaunchNetwork{LaunchTimeMs: getTime().Add(launchDelay).UnixMilli()})
 	if client.GetRejectionCode(err) == transaction.Malformed {
 		return nil
 	}

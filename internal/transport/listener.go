@@ -20,6 +20,8 @@ type ListenerLimits struct {
 	MaxConnections int
 	// MaxConnectionsPerAddress does not apply to loopback addresses. 0 disables it.
 	MaxConnectionsPerAddress int
+	// Displace, if set, is called for a connection past MaxConnections, which is accepted if it closes another.
+	Displace func()
 	// OnRefuse, if set, is called for each refused connection.
 	OnRefuse func()
 }
@@ -50,6 +52,9 @@ func (l *LimitedListener) Accept() (net.Conn, error) {
 		if remote, isTCP := connection.RemoteAddr().(*net.TCPAddr); isTCP {
 			address = remote.AddrPort().Addr().Unmap()
 		}
+		if l.limits.Displace != nil && l.isOnlyTotalExceeded(address) {
+			l.limits.Displace()
+		}
 		if l.acquire(address) {
 			return &countedConnection{Conn: connection, release: sync.OnceFunc(func() { l.release(address) })}, nil
 		}
@@ -60,11 +65,20 @@ func (l *LimitedListener) Accept() (net.Conn, error) {
 	}
 }
 
+func (l *LimitedListener) isAddressFullLocked(address netip.Addr) bool {
+	return l.limits.MaxConnectionsPerAddress > 0 && !address.IsLoopback() && l.countByAddress[address] >= l.limits.MaxConnectionsPerAddress
+}
+
+func (l *LimitedListener) isOnlyTotalExceeded(address netip.Addr) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.count >= l.limits.MaxConnections && !l.isAddressFullLocked(address)
+}
+
 func (l *LimitedListener) acquire(address netip.Addr) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	isAddressLimited := l.limits.MaxConnectionsPerAddress > 0 && !address.IsLoopback()
-	if l.count >= l.limits.MaxConnections || isAddressLimited && l.countByAddress[address] >= l.limits.MaxConnectionsPerAddress {
+	if l.count >= l.limits.MaxConnections || l.isAddressFullLocked(address) {
 		return false
 	}
 	l.count++

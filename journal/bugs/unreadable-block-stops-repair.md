@@ -1,16 +1,18 @@
 # `ledger repair` cannot rewrite a record in an unreadable block
 
-Status: open
+Status: fixed
 
-Found by an independent test of the operator's tools.
+**Found by.** An independent test of the operator's tools, on real processes.
 
-**Promise:** `ledger repair` rewrites a stopped node's damaged records from a backup.
+**Symptom.** One block of `history/records` read as `EIO` on Btrfs. A repair from a complete backup failed with the same
+error on its first write.
 
-**How it showed:** one stored byte of `history/records` changed on Btrfs, which reports it as `EIO`, as ZFS and a bad sector
-do. With a complete backup, `ledger repair` exited with `write .../history/records: input/output error`. A running node
-repairs the same damage from a peer, but the guide prescribes this command for the case that no peer has the record.
+**Cause.** The kernel reads a block before it changes a part of it. The repair wrote one frame at a time. The scrub's
+writes of offsets and hashes, and the appends after a restart, had the same fault.
 
-**Cause:** `RepairFromCopy` in internal/ledger/historystore/repair_offline.go writes one frame at a time. The kernel must read a
-page before it changes a part of it, and that read fails. A peer's answer is long enough to cover the whole page.
+**Fix.** Every write of the history store that fails with `EIO` replaces the unreadable blocks at its two ends with
+zeros, and is repeated once. Whatever else those blocks held was lost already, and is repaired like any damage.
 
-**Script:** `test/reproductions/tools/unreadable-block-stops-repair.sh`. `CONTROL=1` changes the byte on ext4, and the repair succeeds.
+**Cost.** None.
+
+**Test.** `TestUnreadableBlockIsRepaired` in internal/ledger/historystore.

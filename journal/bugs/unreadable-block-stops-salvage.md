@@ -1,18 +1,20 @@
 # One unreadable block makes `ledger salvage` recover nothing
 
-Status: open
+Status: fixed
 
-Found by an independent test of the operator's tools.
+**Found by.** An independent test of the operator's tools, on real processes. The fix of
+[salvage-needs-writable-disk](salvage-needs-writable-disk.md) had caused it.
 
-**Promise:** `ledger salvage` makes a backup from a stopped node's surviving directory.
+**Symptom.** One block of `history/hashes` in the only surviving directory read as `EIO`. The salvage wrote no file,
+although the snapshot, the log and the records were intact.
 
-**How it showed:** two of three directories were lost. In the third, one stored byte of `history/hashes` changed on Btrfs,
-which reports it as `EIO`, as ZFS and a bad sector do. The snapshot, the log and the records were intact, and held 150
-acknowledged transfers. `ledger salvage` exited with `copy .../history/hashes: input/output error` and wrote no file. An
-unreadable block of the log or the snapshot did the same, although the history held their records. Commit a889453 passes
-the script.
+**Cause.** The temporary copy was made with `os.CopyFS`, which stops at the first read error.
 
-**Cause:** `SalvageDirectory` in internal/ledger/node/offline.go copies every file with `os.CopyFS`, which stops at the first
-read error. That includes files that salvage recomputes or never reads, such as those in `replica/quarantine/`.
+**Fix.** The copy has zeros for each unreadable block, and omits `quarantine/`. Salvage then rebuilds the copy's offsets
+and hashes before it loads the snapshot; damage to those used to make it drop the log. If a record under the snapshot is
+damaged or missing, it fails and names both ways on, where a missing end used to give a shorter history and exit code 0.
 
-**Script:** `test/reproductions/tools/unreadable-block-stops-salvage.sh`. `CONTROL=1` changes the byte on ext4, and nothing is lost.
+**Cost.** Three more passes over the history.
+
+**Test.** `TestCopyLosesOnlyTheUnreadableBlock` and `TestSalvageNeedsNoIndexOfTheHistoryToReachTheLog` in
+internal/ledger/node.

@@ -24,6 +24,8 @@ const (
 	// memTableBytes holds the index of two full-scale settlements, so that writing one never stalls.
 	memTableBytes = 16 << 20
 	cacheBytes    = 32 << 20
+	// MaxOpenFiles bounds the file descriptors of an Archive.
+	MaxOpenFiles = 256
 	// maxPendingSpans bounds the queue. Further spans extend the last one, which only costs a longer scan.
 	maxPendingSpans = 1024
 )
@@ -122,10 +124,11 @@ func (a *Archive) openDatabase() (err error) {
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatNewest,
 		MemTableSize:       memTableBytes,
+		MaxOpenFiles:       MaxOpenFiles,
 		CacheSize:          cacheBytes,
 		Logger:             pebbleLogger{a.config.Logger, a.reportFatal},
 		EventListener: &pebble.EventListener{
-			BackgroundError: a.reportFailure,
+			BackgroundError: a.reportBackgroundError,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { a.reportDamage(info.Details) },
 		},
 	})
@@ -151,6 +154,16 @@ func (a *Archive) reportFailure(err error) {
 	select {
 	case a.failures <- fmt.Errorf("archive in %s: %w", a.config.Directory, err):
 	default:
+	}
+}
+
+// reportBackgroundError ends every waiting call, because Pebble repeats a failed flush and stalls writes meanwhile.
+// Corruption is left to reportDamage, after which the archive closes and is rebuilt.
+func (a *Archive) reportBackgroundError(err error) {
+	if pebble.IsCorruptionError(err) {
+		a.reportFailure(err)
+	} else {
+		a.reportFatal(fmt.Errorf("archive in %s: %w", a.config.Directory, err))
 	}
 }
 

@@ -1,6 +1,14 @@
 package historystore
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"errors"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// DiskBlockBytes is the unit in which a disk or a file system loses data.
+const DiskBlockBytes = 4096
 
 // appendFile buffers writes at a logical end. Bytes beyond that end are left in the file and later overwritten.
 type appendFile struct {
@@ -17,10 +25,32 @@ func (f *appendFile) flush() error {
 	if len(f.buffer) == 0 {
 		return nil
 	}
-	if _, err := f.file.WriteAt(f.buffer, f.flushedSize); err != nil {
+	if err := f.writeAt(f.buffer, f.flushedSize); err != nil {
 		return err
 	}
 	f.flushedSize += int64(len(f.buffer))
 	f.buffer = f.buffer[:0]
 	return nil
+}
+
+// writeAt also replaces unreadable blocks. A write of a part of such a block fails, because the kernel reads the rest
+// first, so that rest becomes zeros, which a Scrubber repairs like any damage.
+func (f *appendFile) writeAt(data []byte, offset int64) error {
+	_, err := f.file.WriteAt(data, offset)
+	if !errors.Is(err, syscall.EIO) {
+		return err
+	}
+	for _, position := range []int64{offset, offset + int64(len(data)) - 1} {
+		block, blockOffset := make([]byte, DiskBlockBytes), position-position%DiskBlockBytes
+		if _, readErr := f.file.ReadAt(block, blockOffset); errors.Is(readErr, syscall.EIO) {
+			clear(block)
+			if _, err = f.file.WriteAt(block, blockOffset); err != nil {
+				return err
+			}
+		}
+	}
+	if err == nil {
+		_, err = f.file.WriteAt(data, offset)
+	}
+	return err
 }

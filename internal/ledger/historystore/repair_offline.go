@@ -17,8 +17,7 @@ func (s *Store) RepairFromCopy(expected *history.Tree, openCopy func() (io.Reade
 	}
 	endOffset, err := s.mergeCopy(expected, openCopy, func(offset int64, frame []byte) error {
 		repairCount++
-		_, err := s.records.file.WriteAt(frame, offset)
-		return err
+		return s.records.writeAt(frame, offset)
 	})
 	if err != nil {
 		return repairCount, err
@@ -55,7 +54,7 @@ func (s *Store) mergeCopy(expected *history.Tree, openCopy func() (io.Reader, er
 		if err != nil {
 			_, _ = io.CopyN(io.Discard, frames, offset-copyOffset) // history.ReadFrame reports a copy that is too short.
 			if record, err = history.ReadFrame(frames, index); err != nil {
-				return 0, fmt.Errorf("the copy lacks record %d too: %w", index, err)
+				return 0, fmt.Errorf("found no intact copy of record %d: %w", index, err)
 			}
 			frame := history.AppendFrame(nil, index, record)
 			if err := replace(offset, frame); err != nil {

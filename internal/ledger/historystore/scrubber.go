@@ -157,7 +157,7 @@ func (s *Scrubber) restoreBytes(file *appendFile, offset int64, expected []byte)
 	s.store.mutex.Lock()
 	if s.pass.generation == s.store.generation {
 		s.RepairCount++
-		_, err = file.file.WriteAt(expected, offset)
+		err = file.writeAt(expected, offset)
 	}
 	s.store.mutex.Unlock()
 	if err = errors.Join(err, file.file.Sync()); err != nil {

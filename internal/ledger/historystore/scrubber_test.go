@@ -131,7 +131,7 @@ func TestRepairFromACopyTakesOnlyTheDamagedRecords(t *testing.T) {
 	otherHistory := bytes.Clone(frames)
 	copy(otherHistory, history.AppendFrame(nil, 0, bytes.ToUpper(createRecord(0))))
 	require.ErrorContains(t, repair(otherHistory), "another history")
-	require.ErrorContains(t, repair(frames[:1500]), "the copy lacks record")
+	require.ErrorContains(t, repair(frames[:1500]), "no intact copy of record")
 	require.Equal(t, damaged, readStoreFile(t, fileSystem, "records"), "a failed repair writes nothing")
 	require.NoError(t, repair(frames))
 	requireRecords(t, store, 100)

@@ -69,10 +69,13 @@ func OpenStore(fileSystem vfs.FS, directory string) (*Store, error) {
 	return s, nil
 }
 
-// Close closes the files without syncing them.
+// Close writes the buffered records, which a salvage may need, and closes the files without syncing them.
 func (s *Store) Close() (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.failure == nil {
+		err = s.flushLocked()
+	}
 	s.failure = fs.ErrClosed
 	for _, file := range s.listFiles() {
 		if file.file != nil {

@@ -42,6 +42,8 @@ type Config struct {
 	PeerListener net.Listener
 
 	Limits Limits
+	// DescriptorLimit is the number of file descriptors that the node may use. The default is the process's limit.
+	DescriptorLimit int
 	// SnapshotIntervalBytes is the log growth between snapshots. 0 selects the replica's default.
 	SnapshotIntervalBytes int
 	// ScrubInterval is the pause between two checks of the whole history. The default is 10 minutes.
@@ -80,6 +82,9 @@ func (c *Config) prepare() (id protocol.ReplicaID, err error) {
 		return 0, fmt.Errorf("keygen_key of member %d is %x, but its node key derives %x", member.Id, member.KeygenKey, beacon.DeriveKeygenKey(c.Key))
 	}
 	c.applyDefaults()
+	if err := c.fitDescriptorLimit(cmp.Or(c.DescriptorLimit, getDescriptorLimit())); err != nil {
+		return 0, err
+	}
 	if c.APIListener == nil {
 		if c.APIListener, err = net.Listen("tcp", cmp.Or(c.APIAddress, member.ApiAddress)); err != nil {
 			return 0, fmt.Errorf("bind API address: %w", err)

@@ -2,12 +2,20 @@ package node
 
 import (
 	"cmp"
+	"fmt"
 	"runtime"
+
+	"github.com/streamjury/streamjury/internal/ledger/archive"
 )
+
+// reservedDescriptorCount covers the archive, the monitor's 64 connections, 64 handshakes with peers, and the members'
+// connections and other files.
+const reservedDescriptorCount = archive.MaxOpenFiles + 256
 
 // Limits bound what clients can make a node do. A field of 0 selects its default.
 type Limits struct {
-	// MaxConnections defaults to 16,384: every relay, publisher and issuer of the full scale on one node.
+	// MaxConnections defaults to 16,384: every relay, publisher and issuer of the full scale on one node. It is lowered
+	// to fit the process's limit of file descriptors.
 	MaxConnections int
 	// MaxConnectionsPerAddress defaults to 256. Loopback addresses are exempt.
 	MaxConnectionsPerAddress int
@@ -33,4 +41,17 @@ func (l Limits) applyDefaults() Limits {
 		RequestsPerSecond:         cmp.Or(l.RequestsPerSecond, 10_000),
 		TransactionsPerSecond:     cmp.Or(l.TransactionsPerSecond, 5_000),
 	}
+}
+
+// fitDescriptorLimit keeps connections from taking the file descriptors that storage needs.
+func (c *Config) fitDescriptorLimit(descriptorLimit int) error {
+	available := descriptorLimit - reservedDescriptorCount
+	if available <= 0 {
+		return fmt.Errorf("the limit of open files is %d, expected more than %d; raise it with 'ulimit -n'", descriptorLimit, reservedDescriptorCount)
+	}
+	if c.Limits.MaxConnections > available {
+		c.Logger.Warn("the limit of open files lowers max_connections", "open_files", descriptorLimit, "max_connections", available)
+		c.Limits.MaxConnections = available
+	}
+	return nil
 }

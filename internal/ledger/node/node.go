@@ -121,6 +121,7 @@ func serve(ctx context.Context, api *service) error {
 	cancel()
 	server.close()
 	tasks.Wait()
+	config.OnServing(false)
 	return failing.Wait()
 }
 

@@ -2,10 +2,10 @@ package node
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -89,15 +89,17 @@ func SalvageDirectory(
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(copyDirectory)) }()
 	for _, name := range []string{replicaDirectoryName, historyDirectoryName} {
-		source := filepath.Join(dataDirectory, name)
-		if _, err := os.Stat(source); errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		if err := os.CopyFS(filepath.Join(copyDirectory, name), os.DirFS(source)); err != nil {
-			return summary, fmt.Errorf("copy %s: %w", source, err)
+		if err := copyReadableFiles(filepath.Join(copyDirectory, name), filepath.Join(dataDirectory, name), logger); err != nil {
+			return summary, err
 		}
 	}
 	return useStoppedNode(initial, copyDirectory, func(ledger *durable.Machine, log *replicastorage.Store) error {
+		if expected, err := readSnapshotTree(initial, log, logger); err != nil {
+			logger.Warn("only the history's records can be salvaged, without later entries of the log", "cause", err)
+		} else if _, err := ledger.GetHistory().RepairFromCopy(expected, func() (io.Reader, error) { return bytes.NewReader(nil), nil }); err != nil {
+			return fmt.Errorf("the history is damaged: %w; run 'ledger repair' first, or move %s away to salvage only the records before the damage",
+				err, filepath.Join(dataDirectory, replicaDirectoryName))
+		}
 		return ledger.Salvage(log, logger, backup)
 	})
 }

@@ -39,9 +39,9 @@ func TestOfflineCommandsKeepTheLogOfADamagedDirectory(t *testing.T) {
 	damaged, scratchDirectory := readDirectory(t, directory), t.TempDir()
 
 	_, err := node.SalvageDirectory(l.Genesis, directory, scratchDirectory, logger, io.Discard)
-	require.Error(t, err)
+	require.ErrorContains(t, err, "run 'ledger repair' first")
 	_, err = node.RepairDirectory(l.Genesis, directory, logger, bytes.NewReader(nil))
-	require.ErrorContains(t, err, "the copy lacks record 0")
+	require.ErrorContains(t, err, "no intact copy of record 0")
 	require.Equal(t, damaged, readDirectory(t, directory))
 	require.Empty(t, readDirectory(t, scratchDirectory))
 
@@ -49,6 +49,17 @@ func TestOfflineCommandsKeepTheLogOfADamagedDirectory(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, repairCount)
 	l.StartNode(1)
+	l.requireBalance(70, 1)
+}
+
+func TestSalvageNeedsNoIndexOfTheHistoryToReachTheLog(t *testing.T) {
+	l := startAdministeredLedger(t, ledgertest.Config{EpochLength: time.Minute})
+	l.Fund(l.account, 70)
+	l.StopNode(1)
+	historyDirectory := filepath.Join(l.GetDirectory(1), "history")
+	l.damageRecord(1, 1) // Only the log now holds the records after the snapshot's one.
+	require.NoError(t, os.Remove(filepath.Join(historyDirectory, "hashes")))
+	l.restoreBackup(l.salvageNode(1), nil, 1)
 	l.requireBalance(70, 1)
 }
 

@@ -28,6 +28,9 @@ func getWatcherLimits(limits Limits) quotaLimits {
 	return quotaLimits{shared: limits.MaxWatchers, perFundedKey: 4, allFundedKeys: math.MaxInt, perTrustedKey: 4096}
 }
 
+// getConnectionLimits gives each key as many connections that no other displaces as it has watches.
+func getConnectionLimits() quotaLimits { return getWatcherLimits(Limits{}) }
+
 // getDownloadLimits bounds the disk bandwidth that exports and backups take from the log.
 func getDownloadLimits() quotaLimits {
 	return quotaLimits{shared: 4, perFundedKey: 1, allFundedKeys: 4, perTrustedKey: 2}

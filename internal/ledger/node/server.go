@@ -41,8 +41,9 @@ type caller struct {
 }
 
 type (
-	callerContextKey  struct{}
-	limiterContextKey struct{}
+	callerContextKey     struct{}
+	limiterContextKey    struct{}
+	connectionContextKey struct{}
 )
 
 func getCaller(ctx context.Context) caller { return ctx.Value(callerContextKey{}).(caller) }
@@ -85,9 +86,10 @@ func newServer(config *Config, listener net.Listener, service *service, metrics 
 
 	handler = limitRequestBodies(service.exchangeHistoryMarks(handler), service.identifyCaller, metrics.refusals.WithLabelValues("request_bytes").Inc)
 
+	connections := newConnectionTable()
 	s := &server{listener: transport.NewLimitedListener(listener, transport.ListenerLimits{
 		MaxConnections: limits.MaxConnections, MaxConnectionsPerAddress: limits.MaxConnectionsPerAddress,
-		OnRefuse: metrics.refusals.WithLabelValues("connections").Inc,
+		Displace: connections.displaceConnection, OnRefuse: metrics.refusals.WithLabelValues("connections").Inc,
 	})}
 	s.http = &http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -103,10 +105,19 @@ func newServer(config *Config, listener net.Listener, service *service, metrics 
 				return
 			}
 			origin := caller{tlsState: request.TLS, response: http.NewResponseController(writer)}
-			handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), callerContextKey{}, origin)))
+			ctx := context.WithValue(request.Context(), callerContextKey{}, origin)
+			connections.recordRequest(ctx.Value(connectionContextKey{}).(net.Conn), func() quotaHolder { return service.identifyCaller(ctx) })
+			handler.ServeHTTP(writer, request.WithContext(ctx))
 		}),
-		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			connections.addConnection(connection)
+			ctx = context.WithValue(ctx, connectionContextKey{}, connection)
 			return context.WithValue(ctx, limiterContextKey{}, rate.NewLimiter(rate.Limit(limits.RequestsPerSecond), limits.RequestsPerSecond))
+		},
+		ConnState: func(connection net.Conn, state http.ConnState) {
+			if state == http.StateClosed {
+				connections.removeConnection(connection)
+			}
 		},
 		TLSConfig:         transport.NewServerConfig(certificate),
 		ReadHeaderTimeout: handshakeTimeout,

@@ -20,6 +20,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/ledger/node"
@@ -99,25 +100,41 @@ func TestWatcherAndRequestLimits(t *testing.T) {
 	})
 }
 
-func TestConnectionLimitClosesAtOnceAndRecovers(t *testing.T) {
-	t.Parallel()
+func TestAnonymousConnectionsStayWithinTheLimitAndExcludeNoFundedCaller(t *testing.T) {
 	const limit = 4
-	cluster := startWithLimits(t, node.Limits{MaxConnections: limit})
-	var connections []net.Conn
-	dial := func() bool {
-		connection, err := transport.DialTLS(cluster.NewContext(), nil, cluster.GetMember(1).ApiAddress, newTLSConfig(cluster, 1))
-		if err == nil {
-			connections = append(connections, connection)
-			t.Cleanup(func() { _ = connection.Close() })
-		}
-		return err == nil
+	for name, adjustConfig := range map[string]func(*node.Config){
+		"connection limit": func(config *node.Config) { config.Limits.MaxConnections = limit },
+		"descriptor limit": func(config *node.Config) { config.DescriptorLimit = 512 + limit },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := ledgertest.Start(t, ledgertest.Config{AdjustNode: func(_ protocol.ReplicaID, config *node.Config) { adjustConfig(config) }})
+			var dialCount, closedCount atomic.Int32
+			funded := cluster.NewClientWith(client.Config{
+				Key: cluster.AdminKey, AttemptTimeout: ledgertest.Timeout,
+				Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+					dialCount.Add(1)
+					return new(net.Dialer).DialContext(ctx, network, address)
+				},
+			})
+			for round := range int32(2) {
+				for range 2 * limit {
+					connection, err := transport.DialTLS(cluster.NewContext(), nil, cluster.GetMember(1).ApiAddress, newTLSConfig(cluster, 1))
+					require.NoError(t, err)
+					t.Cleanup(func() { _ = connection.Close() })
+					_, err = io.WriteString(connection, "GET / HTTP/1.1\r\nHost: ledger\r\n\r\n")
+					require.NoError(t, err)
+					go func() {
+						_, _ = io.Copy(io.Discard, connection)
+						closedCount.Add(1)
+					}()
+				}
+				require.NoError(t, funded.Backup(cluster.NewContext(), io.Discard))
+				cluster.WaitUntil("the surplus connections are closed", func() bool { return (round+1)*2*limit-closedCount.Load() < limit })
+			}
+			require.EqualValues(t, 1, dialCount.Load(), "the funded caller keeps its connection")
+		})
 	}
-	cluster.WaitUntil("one connection is accepted", dial)
-	for dial() {
-		require.LessOrEqual(t, len(connections), limit)
-	}
-	require.NoError(t, connections[0].Close())
-	cluster.WaitUntil("the closed connection frees its slot", dial)
 }
 
 func TestFailedSyncStopsTheNodeAndAcknowledgesNothing(t *testing.T) {

@@ -5,9 +5,12 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
@@ -78,5 +81,21 @@ func TestLogThatLostEveryEntryIsNotTakenForANewLineage(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, logName), log[:size], 0o600))
 		_, err := store.Read(slog.New(slog.DiscardHandler))
 		require.ErrorIs(t, err, ErrCorrupt, "log of %d bytes", size)
+	}
+}
+
+func TestUnreadableFileIsDamageAndNoFailure(t *testing.T) {
+	for name, expectedIndex := range map[string]uint64{logName: testMetadata.Position.Index, snapshotPrefix: 0} {
+		fileSystem := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileRead && strings.HasPrefix(filepath.Base(operation.Path), name) {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		store, err := Open(fileSystem, copyLineageFixture(t), testNetwork)
+		require.NoError(t, err)
+		stored, err := store.Load(slog.New(slog.DiscardHandler))
+		require.NoError(t, errors.Join(err, store.Close()))
+		require.Equal(t, expectedIndex, stored.Snapshot.Position.Index)
 	}
 }

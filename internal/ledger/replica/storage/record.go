@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"syscall"
 
 	"github.com/streamjury/streamjury/internal/ledger/replica/consensus"
 	"github.com/streamjury/streamjury/internal/ledger/replica/replicapb"
@@ -31,7 +32,7 @@ const (
 	snapshotChecksumSeed = 0x736a736e // "sjsn"
 )
 
-// ErrCorrupt reports a file or stream that is truncated or fails its checksum.
+// ErrCorrupt reports a file or stream that is truncated, is unreadable or fails its checksum.
 var ErrCorrupt = errors.New("data is truncated or corrupt")
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -99,6 +100,10 @@ func (d *recordDecoder) readRecord() ([]byte, error) {
 func (d *recordDecoder) wrapReadError(err error) error {
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return fmt.Errorf("%w: record at offset %d is incomplete", ErrCorrupt, d.offset)
+	}
+	// A bad sector, or a file system that has its own checksums.
+	if errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: record at offset %d is unreadable: %w", ErrCorrupt, d.offset, err)
 	}
 	return fmt.Errorf("read record at offset %d: %w", d.offset, err)
 }
