@@ -70,6 +70,6 @@ func (s *session) connectAs(key identity.PrivateKey) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.ledger, err = client.New(client.Config{Genesis: initial, Members: members, Key: key})
+	s.ledger, err = client.New(client.Config{Genesis: initial, Members: members, Key: key, Logger: s.newLogger()})
 	return s.ledger, err
 }

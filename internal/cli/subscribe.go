@@ -92,7 +92,7 @@ func (c *subscribeCommand) newRequest(s *session) (request subscriber.Request, e
 		}
 		// A pipe can be read only once.
 		if info, err := os.Stat(c.TokenFile); err == nil && info.Mode().IsRegular() {
-			request.RefreshToken = func(context.Context) (string, error) { return readTokenFile(c.TokenFile) }
+			request.RefreshToken = followTokenFile(c.TokenFile, request.Token, s.newLogger)
 		}
 	}
 	if !strings.HasPrefix(c.Stream, "streamjury://") {
@@ -105,6 +105,18 @@ func (c *subscribeCommand) newRequest(s *session) (request subscriber.Request, e
 		err = usageError{err}
 	}
 	return request, err
+}
+
+// followTokenFile returns the last token while path is unreadable, so that the subscription is renewed, and ends with that token.
+func followTokenFile(path, lastToken string, newLogger func() *slog.Logger) func(context.Context) (string, error) {
+	return func(context.Context) (string, error) {
+		if token, err := readTokenFile(path); err == nil {
+			lastToken = token
+		} else {
+			newLogger().Warn("cannot read --token-file; the last token applies until it expires", "error", err)
+		}
+		return lastToken, nil
+	}
 }
 
 func readTokenFile(path string) (string, error) {

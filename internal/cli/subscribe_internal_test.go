@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,4 +21,19 @@ func TestTokenFileIsReadAsEditorsSaveItAndIsBounded(t *testing.T) {
 	require.NoError(t, os.Truncate(path, 8<<30))
 	_, err := readTokenFile(path)
 	require.ErrorContains(t, err, "limit of 65536 bytes")
+}
+
+func TestDeletedTokenFileLeavesTheLastToken(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "token")
+	require.NoError(t, os.WriteFile(path, []byte("first"), 0o600))
+	command := subscribeCommand{Stream: "streamjury://" + strings.Repeat("0", 64) + "@issuer.example:1/quotes", TokenFile: path}
+	request, err := command.newRequest(&session{globalFlags: &globalFlags{}, streams: Streams{Error: io.Discard}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, []byte("second"), 0o600))
+	for range 2 {
+		token, err := request.RefreshToken(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, "second", token)
+		require.NoError(t, os.RemoveAll(path))
+	}
 }

@@ -76,7 +76,7 @@ func (n *Node) connectLedger(ctx context.Context, config Config) error {
 	var err error
 	n.Client, err = client.New(client.Config{
 		Genesis: config.Genesis, Members: config.LedgerMembers, Key: config.Key, PreferredNode: config.PreferredLedgerNode,
-		Dial: config.Dial, Now: config.Now,
+		Dial: config.Dial, Now: config.Now, Logger: config.Logger,
 	})
 	if err != nil {
 		return err

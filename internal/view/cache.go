@@ -107,7 +107,15 @@ func (v *View) loadCache() error {
 	if slices.EqualFunc(client.Members(), client.Genesis().Members, (*apiv1.LedgerMember).EqualVT) {
 		return client.SetMembers(update.Members)
 	}
-	return nil
+	// Configured members may have been replaced since, or may be those of a restore. A new member has a greater ID.
+	members := client.Members()
+	lastID := members[len(members)-1].GetId()
+	for _, cached := range update.Members {
+		if cached.GetId() > lastID {
+			members = append(members, cached)
+		}
+	}
+	return client.SetMembers(members)
 }
 
 func (v *View) saveCache() {

@@ -80,6 +80,26 @@ func TestNewUsesOnlyAnIntactCacheOfItsOwnFilter(t *testing.T) {
 	}
 }
 
+func TestConfiguredMembersHideNoNewerCachedOne(t *testing.T) {
+	initial, path := statetest.NewGenesis(time.Minute), filepath.Join(t.TempDir(), "view")
+	content, err := encodeCache(genesis.GetNetworkID(initial), fixtureFilter, newSampleSnapshot())
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	for configuredID, expectedIDs := range map[protocol.ReplicaID][]uint64{8: {8, 9}, 9: {9}, 10: {10}} {
+		configured := genesis.NewMember(configuredID, statetest.DeriveKey("configured"), "127.0.0.1:3", "127.0.0.1:4")
+		ledger, err := client.New(client.Config{Genesis: initial, Members: []*apiv1.LedgerMember{configured}})
+		require.NoError(t, err)
+		New(Config{Client: ledger, Filter: fixtureFilter, CachePath: path})
+		var ids []uint64
+		for _, member := range ledger.Members() {
+			ids = append(ids, member.Id)
+		}
+		require.Equal(t, expectedIDs, ids)
+		require.Equal(t, configured.ApiAddress, ledger.Members()[0].ApiAddress)
+		ledger.Close()
+	}
+}
+
 func TestReplacedServiceKeyLeavesItsCacheToTheNext(t *testing.T) {
 	ledger, err := client.New(client.Config{Genesis: statetest.NewGenesis(time.Minute)})
 	require.NoError(t, err)

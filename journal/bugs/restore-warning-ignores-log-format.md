@@ -1,6 +1,6 @@
 # The warning of a restore or fork is plain text in a JSON log
 
-Status: open
+Status: fixed
 
 Found by an independent test of the operator's tools.
 
@@ -13,4 +13,6 @@ A collector that parses the log drops this line, or stops at it. `sponsor run` a
 unset, so the client uses `slog.Default`. By reading, that also bypasses `log_level` and the daemons' log queue, and applies
 to the warning of a forked node too.
 
-**Script:** `test/reproductions/tools/restore-warning-ignores-log-format.sh`. `CONTROL=1` only restarts the ledger.
+**Fix:** all three pass their logger to the client. It has no cost.
+
+**Test:** `TestRestoreWarningHasTheLogFormat` in internal/cli.
