@@ -71,6 +71,20 @@ func TestRacingRelayUpdatesBothTakeEffect(t *testing.T) {
 	require.Equal(t, []any{"127.0.0.1:2", "wss://relay.invalid", uint32(20_000)}, []any{updated.Address, updated.WebsocketUrl, updated.Capacity})
 }
 
+func TestRelayAddressCannotBeAWildcard(t *testing.T) {
+	f := newFixture(t, ledgertest.Config{})
+	f.Submit(f.sponsor, f.Client.NewJoinRelay(f.sponsor.Public(), identity.GenerateKey(), "127.0.0.1:1", 10_000))
+	proof := strings.TrimSpace(f.mustRun("relay", "proof", "--node-key", f.getPath("sponsor.key"), "--owner", f.sponsor.Public().String()))
+	for _, arguments := range [][]string{
+		{"relay", "join", "--proof", proof, "--stake", "1000", "--address", "0.0.0.0:7200"},
+		{"relay", "update", "--relay-id", "1", "--address", "[::]:7200"},
+	} {
+		outcome := f.run(append(arguments, "--owner-key", f.getPath("sponsor.key"))...)
+		require.Equal(t, 2, outcome.exitCode)
+		require.Contains(t, outcome.error, "other hosts reach the relay")
+	}
+}
+
 func TestOversizedInputFilesAreRefused(t *testing.T) {
 	f := newFixture(t, ledgertest.Config{})
 	path := f.writeFile("huge", "")

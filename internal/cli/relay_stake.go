@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"errors"
+	"net/netip"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/client"
@@ -55,9 +56,20 @@ type relayJoinCommand struct {
 	Capacity     uint32 `placeholder:"COUNT" help:"Subscriptions that the relay can serve. The default is 16,000; less earns less in proportion."`
 }
 
+// checkPublicAddress refuses a wildcard listen address, at which no other host can reach the relay.
+func checkPublicAddress(address string) error {
+	if parsed, err := netip.ParseAddrPort(address); err == nil && parsed.Addr().IsUnspecified() {
+		return newUsageError("--address is %s, expected the address at which other hosts reach the relay", address)
+	}
+	return nil
+}
+
 func (c *relayJoinCommand) Run(s *session) error {
 	nodeKey, signature, err := c.parseProof()
 	if err != nil {
+		return err
+	}
+	if err := checkPublicAddress(c.Address); err != nil {
 		return err
 	}
 	if err := s.checkRules2Flag("--capacity", c.Capacity != 0); err != nil {
@@ -170,6 +182,11 @@ type relayUpdateCommand struct {
 func (c *relayUpdateCommand) Run(s *session) error {
 	if c.Address == nil && c.WebsocketURL == nil && c.Capacity == nil {
 		return newUsageError("expected at least one of --address, --websocket-url and --capacity")
+	}
+	if c.Address != nil {
+		if err := checkPublicAddress(*c.Address); err != nil {
+			return err
+		}
 	}
 	if err := s.checkRules2Flag("--capacity", c.Capacity != nil); err != nil {
 		return err

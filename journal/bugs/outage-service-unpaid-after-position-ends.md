@@ -4,7 +4,7 @@ Status: fixed
 
 Found by reading the pay rules.
 
-**How it showed.** A relay served throughout an outage, and then began maintenance, or its stream was closed, before the publisher's
+**How it showed.** A relay served throughout an outage, and then began maintenance, ended its notice or saw its stream closed before the publisher's
 report arrived. It got nothing for the outage.
 
 **Cause.** A report counted only for a position's present holder, and a closed stream was refunded at the next settlement.
@@ -16,4 +16,4 @@ its deposit while publishers may still be reconnecting.
 
 **Cost.** A stream that is closed just after an outage can be refunded one epoch later.
 
-**Test.** `TestReportedServiceOutlastsItsPosition`.
+**Tests.** `TestReportedServiceOutlastsItsPosition`, `TestServiceIsPaidWhenTheNoticeEndsBeforeTheReport`.

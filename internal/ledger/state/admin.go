@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -86,6 +87,9 @@ func (s *State) changeLedgerMembers(signer identity.PublicKey, change *apiv1.Cha
 		if err := checkNoUnknownFields(added); err != nil {
 			return err
 		}
+		if err := s.checkMemberKey(added); err != nil {
+			return err
+		}
 		members = append(members, added.CloneVT())
 	}
 	if err := genesis.ValidateMembers(members); err != nil {
@@ -99,6 +103,20 @@ func (s *State) changeLedgerMembers(signer identity.PublicKey, change *apiv1.Cha
 	s.header.Members = members
 	s.header.LastMemberId = max(s.header.LastMemberId, added.GetId())
 	s.pending.Changes.LedgerMembers = true
+	return nil
+}
+
+// checkMemberKey includes a removed member, which runs beside its successor until the beacon has a new key. Peers identify a
+// node by its key.
+func (s *State) checkMemberKey(added *apiv1.LedgerMember) error {
+	if !s.rules.retiresKeys {
+		return nil
+	}
+	for _, member := range slices.Concat(s.header.Members, beacon.ListParticipants(s.beaconState)) {
+		if bytes.Equal(member.NodeKey, added.NodeKey) {
+			return transaction.Reject(transaction.Conflict, "add.node_key belongs to ledger member %d; generate a new key for member %d", member.Id, added.Id)
+		}
+	}
 	return nil
 }
 

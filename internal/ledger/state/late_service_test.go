@@ -210,3 +210,27 @@ func TestClaimsReachThePayForALateReport(t *testing.T) {
 		})
 	}
 }
+
+func TestServiceIsPaidWhenTheNoticeEndsBeforeTheReport(t *testing.T) {
+	requireFixedByRules(t, 3, func(t *testing.T, network *statetest.Network) bool {
+		launchMeteredStream(network, 5).MustSubmit(owner, &apiv1.LeaveRelay{RelayId: 1})
+		network.AdvanceTime(200 * time.Second)
+		runLedgerOutage(network, 200*time.Second)
+		require.Zero(t, network.GetRelay(1).StreamCount)
+		reportAllService(t, network)
+		network.AdvanceEpochs(1)
+		return network.GetRelay(1).TotalPaid == 400
+	})
+}
+
+func TestLongRoundsLeaveNoServedTimeUnpaid(t *testing.T) {
+	for version, isCorrect := range map[uint32]bool{2: false, 3: true} {
+		initial := statetest.NewGenesis(epochLength)
+		initial.FormatVersion, initial.Parameters.RoundMs = version, 60_000
+		network := launchMeteredStream(statetest.NewNetworkWithGenesis(t, initial), 5)
+		// The last keepalive has the ledger time 60 s, so the relay may have run until the next round.
+		network.AdvanceRound()
+		runOutage(network, epochLength-time.Minute, 1)
+		require.Equal(t, isCorrect, network.GetRelay(1).TotalPaid >= 120, "rules %d", version)
+	}
+}

@@ -25,7 +25,11 @@ func (s *State) advanceConfirmedClock(r *relay, timeMs int64) {
 
 // getPaidSilenceEndMs returns one grace after the earliest time at which the relay's last keepalive can have arrived.
 func (s *State) getPaidSilenceEndMs(r *relay) int64 {
-	return r.HeardAtMs - s.getPresenceIntervalMs() + s.getGraceMs()
+	endMs := r.HeardAtMs - s.getPresenceIntervalMs() + s.getGraceMs()
+	if s.rules.decidesSilenceOnContact { // A long round can date that keepalive earlier by more than the grace.
+		return max(endMs, s.getMissedKeepaliveMs(r))
+	}
+	return endMs
 }
 
 // endPaidTime pays a silent relay up to timeMs at most, and returns that end, which no interruption of the ledger delays.

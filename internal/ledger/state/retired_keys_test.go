@@ -7,6 +7,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 )
@@ -50,4 +51,13 @@ func TestRules3RetireTheKeysThatRules2ReplacedLast(t *testing.T) {
 	network.AdvanceEpochs(1)
 	require.Equal(t, transaction.Conflict, submitNodeKey(network, statetest.DeriveNodeKey(1)))
 	require.Equal(t, transaction.Conflict, submitPublisherKey(network, publisher))
+}
+
+func TestLedgerMemberCannotBeReplacedUnderItsOwnKey(t *testing.T) {
+	requireFixedByRules(t, 3, func(_ *testing.T, network *statetest.Network) bool {
+		memberKey := statetest.DeriveKey("ledger 1")
+		change := &apiv1.ChangeLedgerMembers{Add: genesis.NewMember(2, memberKey, "a:1", "a:2"), RemoveId: 1}
+		transaction.ApproveMemberChange(change, network.GetNetworkID(), memberKey)
+		return network.Submit(admin, change).RejectionCode == transaction.Conflict
+	})
 }

@@ -54,7 +54,7 @@ type ruleSet struct {
 	defersRepeatFees bool
 	// extendsUnpaidRequests remembers a request for one later copy that cannot pay its fee.
 	extendsUnpaidRequests bool
-	// retiresKeys rejects a node key that was replaced, and a stream's former publisher key.
+	// retiresKeys rejects a node key that was replaced, a stream's former publisher key, and the key of a ledger member that is leaving.
 	retiresKeys bool
 	// listsUnpaidRelays names, in a charge, the relays that an empty deposit paid nothing.
 	listsUnpaidRelays bool

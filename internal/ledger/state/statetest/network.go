@@ -78,6 +78,11 @@ func NewNetwork(t require.TestingT, epochLength time.Duration) *Network {
 func NewNetworkWithRules(t require.TestingT, epochLength time.Duration, version uint32) *Network {
 	initial := NewGenesis(epochLength)
 	initial.FormatVersion = version
+	return NewNetworkWithGenesis(t, initial)
+}
+
+// NewNetworkWithGenesis is NewNetwork for a modified result of NewGenesis.
+func NewNetworkWithGenesis(t require.TestingT, initial *apiv1.Genesis) *Network {
 	created, err := state.New(initial)
 	require.NoError(t, err)
 	n := &Network{State: created, Silent: map[protocol.RelayID]bool{}, t: t}
