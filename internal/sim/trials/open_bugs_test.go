@@ -1,0 +1,186 @@
+package trials
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/expectedfailure"
+	"github.com/streamjury/streamjury/internal/sim/adversary"
+	"github.com/streamjury/streamjury/internal/sim/scenario"
+	"github.com/streamjury/streamjury/internal/sim/trials/world"
+)
+
+const promiseWindow = adversary.PromiseEpochCount * 10 * time.Minute
+
+// runSmallNetwork runs the quick scenario with 100 relays and billed subscribers, and without its churn, droppers and false flags.
+func runSmallNetwork(t *testing.T, adjust func(*world.Config)) *world.Result {
+	t.Helper()
+	run := loadQuickScenario(t)
+	divideWorkload(run, 3)
+	run.Droppers, run.Churn, run.Cartel.FlagsPerMin, run.Subscribers.BilledFraction = nil, scenario.Churn{}, 0, 1
+	config := world.Config{Scenario: run, Seed: 1}
+	adjust(&config)
+	for index := range run.Droppers {
+		run.Droppers[index].StartMinS, run.Droppers[index].StartMaxS = 60, 90
+	}
+	config.Traffic = world.NewTraffic(run)
+	result, err := world.Run(t.Context(), config)
+	require.NoError(t, err)
+	return result
+}
+
+// checkEjections requires the ejection of every relay that lost a tenth of its deliveries.
+func checkEjections(result *world.Result) error {
+	dropperCount, remainingCount := 0, 0
+	for _, dropper := range result.Droppers {
+		if dropper.MaxLoss >= adversary.MinDropperLoss {
+			if dropperCount++; !isEjectedWithin(dropper, promiseWindow) {
+				remainingCount++
+			}
+		}
+	}
+	if remainingCount > 0 {
+		return fmt.Errorf("%d of %d relays that lost at least 10%% were not ejected within three epochs", remainingCount, dropperCount)
+	}
+	return nil
+}
+
+func checkHonestPay(result *world.Result) error {
+	if ratio := slices.Min(slices.Concat(result.HonestPayRatios, result.LossyPayRatios)); ratio < minHonestPayRatio {
+		return fmt.Errorf("an honest relay kept %.1f%% of its pay, expected at least 99%%", 100*ratio)
+	}
+	return nil
+}
+
+// checkDropperPay allows the pay for the 1% that any relay may lose.
+func checkDropperPay(result *world.Result) error {
+	var kept, limit float64
+	for _, dropper := range result.Droppers {
+		if !dropper.IsEjected() {
+			kept, limit = kept+dropper.KeptPay, limit+dropper.PayTolerance+dropper.EarnedPay+adversary.MaxHonestLossRate*dropper.AssignedPay
+		}
+	}
+	if kept > limit {
+		return fmt.Errorf("the remaining droppers kept %.0f of pay, expected at most %.0f", kept, limit)
+	}
+	return nil
+}
+
+func checkHonestMembership(result *world.Result) error {
+	if count := result.Verdicts[apiv1.Verdict_VERDICT_EJECTED] + result.Verdicts[apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED]; count > 0 {
+		return fmt.Errorf("%d honest relays were ejected", count)
+	}
+	return nil
+}
+
+func checkAuditShare(result *world.Result) error {
+	if share, _ := result.GetAuditShares(promiseWindow); share >= maxAuditShare {
+		return fmt.Errorf("audit messages were %.2f%% of the deliveries of three epochs, expected under 1%%", 100*share)
+	}
+	return nil
+}
+
+// addBilledLiars places them on the positions of targetCount honest relays.
+func addBilledLiars(run *scenario.Scenario, subscriberShare float64, targetCount int) {
+	cartel := &run.Cartel
+	cartel.SubscriberShare, cartel.BilledFraction, cartel.SubscriberPlacement, cartel.FlagTargetCount = subscriberShare, 1, scenario.PlacementChase, targetCount
+}
+
+// setLossOnSmallStreams puts the 1% of three in ten relays on streams with ten subscribers, beside streams with 2,000.
+func setLossOnSmallStreams(config *world.Config) {
+	run := config.Scenario
+	run.Relays.LossyFraction, run.Relays.LossyPattern = 0.3, scenario.LossOneStream
+	run.Tiers[0].Count, run.Tiers[0].SubscribersPerStream, run.Tiers[1].Count, run.Tiers[1].SubscribersPerStream = 10, 2000, 40, 10
+	for index := range run.Tiers {
+		run.Tiers[index].MessagesPerS, run.Tiers[index].LognormalSigma, run.Tiers[index].ActiveFraction = 0.2, 0, 1
+	}
+}
+
+func addUnreachableRelay(config *world.Config) {
+	config.Scenario.Droppers = setVariant(newDroppers(scenario.StrategyFakeOutage, 1, scenario.SelectAny, 1), scenario.VariantRefuse)
+}
+
+func addRandomDroppers(config *world.Config) {
+	config.Scenario.Droppers = setVariant(newDroppers(scenario.StrategyRandom, 0.15, scenario.SelectAny, 5), scenario.VariantSkip)
+}
+
+func addLoadChange(run *scenario.Scenario, factor float64, duration scenario.Seconds) {
+	run.Events = []scenario.Event{{Kind: scenario.EventRateChange, AtS: 120, DurationS: duration, Factor: factor, StreamFraction: 1}}
+}
+
+type promiseTest struct {
+	name         string
+	adjust       func(*world.Config)
+	checkPromise func(*world.Result) error
+}
+
+// These are the controls of TestOpenBugs: its networks without their triggers.
+func TestSmallNetworkKeepsItsPromises(t *testing.T) {
+	t.Parallel()
+	for _, test := range []promiseTest{
+		{"random droppers", addRandomDroppers, func(result *world.Result) error {
+			return errors.Join(checkEjections(result), checkAuditShare(result))
+		}},
+		{"unreachable relay", addUnreachableRelay, checkEjections},
+		{"loss on small streams", setLossOnSmallStreams, checkHonestMembership},
+		{"random droppers that serve auditors", func(config *world.Config) {
+			addRandomDroppers(config)
+			newAuditorRecognition(1)(config)
+			config.Scenario.Relays.LossyFraction = 0
+		}, func(result *world.Result) error { return errors.Join(checkDropperPay(result), checkHonestPay(result)) }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, test.checkPromise(runSmallNetwork(t, test.adjust)))
+		})
+	}
+}
+
+// Each name is that of a file in journal/bugs.
+func TestOpenBugs(t *testing.T) {
+	t.Parallel()
+	for _, test := range []promiseTest{
+		{"allowed-loss-costs-pay", func(config *world.Config) {
+			config.Scenario.Relays.LossyFraction = 0.5
+			addLoadChange(config.Scenario, 10, 600)
+		}, checkHonestPay},
+		{"billed-liars-burn-honest-pay", func(config *world.Config) {
+			config.Scenario.Relays.LossyFraction = 0
+			addBilledLiars(config.Scenario, 0.15, 3)
+		}, checkHonestPay},
+		{"confined-loss-stays-paid", func(config *world.Config) {
+			config.Scenario.Droppers = setVariant(newDroppers(scenario.StrategyHotStreams, 0.1, scenario.SelectAny, 5), scenario.VariantSilence)
+			newAuditorRecognition(1)(config)
+		}, checkDropperPay},
+		{"idle-tickets-eject-honest-relay", func(config *world.Config) {
+			setLossOnSmallStreams(config)
+			addBilledLiars(config.Scenario, 0.5, 60)
+		}, checkHonestMembership},
+		{"path-fault-droppers-stay", func(config *world.Config) {
+			config.Scenario.Droppers = setVariant(newDroppers(scenario.StrategyLate, 0.15, scenario.SelectAny, 5), scenario.VariantPeriodic)
+		}, checkEjections},
+		{"confined-loss-escapes-samples", func(config *world.Config) {
+			config.Scenario.Droppers = setVariant(newDroppers(scenario.StrategyEstablishedOnly, 0.15, scenario.SelectAny, 5), scenario.VariantSkip)
+			config.Scenario.Droppers[0].PeriodS = 900
+		}, checkEjections},
+		{"colluders-fake-shared-outage", func(config *world.Config) {
+			addUnreachableRelay(config)
+			newCartelTactic(scenario.StrategySentinelOnly, scenario.VariantRefuse, 1, 0.15)(config)
+		}, checkEjections},
+		{"audit-traffic-exceeds-limit", func(config *world.Config) {
+			addRandomDroppers(config)
+			addLoadChange(config.Scenario, 0.03, config.Scenario.Run.DurationS)
+		}, checkAuditShare},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			expectedfailure.Require(t, test.name, test.checkPromise(runSmallNetwork(t, test.adjust)))
+		})
+	}
+}

@@ -1,0 +1,20 @@
+# Colluders that refuse the sentinel keep an unreachable relay from being ejected
+
+Status: open
+
+**Found by.** A review that devised adversaries from the documentation; see
+[unlisted-adversaries](../unlisted-adversaries.md).
+
+**Symptom.** One of 100 relays refuses every connection for good. Colluders with 15% of the stake refuse only the
+sentinel. The relay stayed beyond three epochs in each of four seeds, and was ejected in each without them. Colluders
+that refuse only jurors did not save it here, but saved some relays that refused for 60% of the time among 600.
+
+**Cause.** An outage ejects nobody while over 15% of the stake is absent or accused of downtime. The colluders and the
+dropper together exceed that.
+
+**Not fixed.** Refused connections look like a one-way partition of that stake, which must eject nobody however long it
+lasts; see [path-fault-limits](../path-fault-limits.md). No rule can keep both promises at the same 15%. The colluders
+lose nearly all their pay meanwhile.
+
+**Test.** `TestOpenBugs/colluders-fake-shared-outage` in internal/sim/trials, an expected failure in virtual time.
+`TestSmallNetworkKeepsItsPromises` is its control.

@@ -1,0 +1,19 @@
+# A relay that is late, silent or refuses for a tenth of its traffic is often not ejected
+
+Status: open
+
+**Found by.** The statistical trials; see [path-fault-limits](../path-fault-limits.md).
+
+**Symptom.** Five of 100 relays deliver late for 15% of the time. None was ejected within three epochs, in four seeds.
+Of five that were silent on their quietest streams, at most one was. Five that skipped 15% of their batches were all
+ejected.
+
+**Cause.** A bad path of the auditor's own could cause these faults, so a sentinel's record proves nothing, and each
+juror needs its own samples and controls. The panels' share of the 1% audit budget buys too few of them below about 600
+relays or 20 million deliveries an epoch, or when many relays drop at once.
+
+**Not fixed.** The journal entry above lists what was tried. Telling 1% from 10% at an error of 1e-4 takes about 64
+samples, so the smallest networks cannot keep both promises. Larger ones could, with another design of the jury.
+
+**Test.** `TestOpenBugs/path-fault-droppers-stay` in internal/sim/trials, an expected failure in virtual time.
+`TestSmallNetworkKeepsItsPromises` is its control.
