@@ -92,6 +92,8 @@ the proofs and the claim; as in Paxos, only the answer to the claim itself can b
 Subscribers show each relay a proof of the highest run that they have seen, so restarted relays do not confirm a superseded
 publisher. Such a proof makes no relay a witness.
 
+Relays have since come to store their highest run; see [delivery-evidence](delivery-evidence.md).
+
 ## Runs of a replaced key
 
 The thief of a replaced key can give a run to any receiver that has not yet learned of the replacement. If that run is above

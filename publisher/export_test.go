@@ -16,3 +16,10 @@ func (p *Publisher) RemoveStream(id StreamID) {
 	defer p.mutex.Unlock()
 	p.removeStreamLocked(id)
 }
+
+// HasRoute reports whether the publisher has applied a snapshot with the stream's route.
+func (p *Publisher) HasRoute(id StreamID) bool {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.snapshot.Routes[id] != nil
+}

@@ -123,7 +123,9 @@ type Publisher struct {
 	scopes map[StreamID]protocol.StreamScope
 	// removalError reports the first stream that left the ledger with unconfirmed messages.
 	removalError error
-	isClosed     bool
+	// snapshot has the routes that were last applied.
+	snapshot *view.Snapshot
+	isClosed bool
 
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -189,9 +191,17 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 	return p, nil
 }
 
-// FindStream returns the ID of the published stream called name.
+// FindStream returns the ID of the published stream called name. If a stream of Config.StreamNames has been closed, it
+// takes over the one that has the name now.
 func (p *Publisher) FindStream(name string) (StreamID, error) {
-	streams := slices.DeleteFunc(p.listStreams(), func(stream *stream) bool { return stream.name != name })
+	listNamed := func() []*stream {
+		return slices.DeleteFunc(p.listStreams(), func(stream *stream) bool { return stream.name != name })
+	}
+	streams := listNamed()
+	if len(streams) == 0 {
+		p.selectStreams(name)
+		streams = listNamed()
+	}
 	if len(streams) != 1 {
 		return 0, fmt.Errorf("%w: key %s publishes %d open streams called %q, expected 1", ErrUnknownStream, p.config.Key.Public(), len(streams), name)
 	}

@@ -246,3 +246,22 @@ func requirePaidOutage(t *testing.T, n *testNetwork, beforeRecovery func()) {
 		return false
 	})
 }
+
+func TestPublisherOfAClosedStreamLeavesItsNameToTheNextPublisher(t *testing.T) {
+	n := startNetwork(t)
+	earlier, closedID := n.openPublisher(), n.stream
+	require.NoError(t, n.publishConfirmed(earlier, "a"))
+	n.ledger.Submit(n.sponsor.Key, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_CloseStream{CloseStream: &apiv1.CloseStream{StreamId: uint32(closedID)}}})
+	n.stream = n.ledger.AddStream(n.sponsor, &apiv1.StreamSettings{Name: streamName, PublisherKey: n.config.Key.Public().Bytes(), RelayCount: relayCount, PayPerEpoch: 1000, DeadlineMs: 2000})
+	n.distributeRoute()
+	later := n.openPublisher()
+	require.NoError(t, n.publishConfirmed(later, "b"))
+	n.ledger.WaitUntil("the earlier publisher has the new route", func() bool { return earlier.HasRoute(n.stream) })
+	require.ErrorIs(t, n.publishConfirmed(earlier, "c"), publisher.ErrUnknownStream)
+	require.NoError(t, n.publishConfirmed(later, "d"))
+
+	found, err := earlier.FindStream(streamName)
+	require.NoError(t, err)
+	require.Equal(t, n.stream, found)
+	require.NoError(t, n.publishConfirmed(earlier, "e"))
+}

@@ -70,12 +70,30 @@ func (p *Publisher) applyRoutes(snapshot, previous *view.Snapshot) {
 	if len(changed)+len(removed) == 0 {
 		return
 	}
-	selected := make(map[string]bool, len(p.config.StreamNames))
-	for _, name := range p.config.StreamNames {
-		selected[name] = true
+	// A name selects a stream only in Open and FindStream. A later stream of that name may have its own publisher.
+	selected := map[string]bool{}
+	if previous == nil {
+		for _, name := range p.config.StreamNames {
+			selected[name] = true
+		}
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.snapshot = snapshot
+	p.applyChangesLocked(changed, removed, selected)
+}
+
+// selectStreams starts to publish the streams called name, if that is one of Config.StreamNames.
+func (p *Publisher) selectStreams(name string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if slices.Contains(p.config.StreamNames, name) {
+		routes := slices.DeleteFunc(slices.Collect(maps.Values(p.snapshot.Routes)), func(route *apiv1.StreamRoute) bool { return route.GetName() != name })
+		p.applyChangesLocked(routes, nil, map[string]bool{name: true})
+	}
+}
+
+func (p *Publisher) applyChangesLocked(changed []*apiv1.StreamRoute, removed []StreamID, selected map[string]bool) {
 	if p.isClosed {
 		return
 	}
@@ -89,7 +107,7 @@ func (p *Publisher) applyRoutes(snapshot, previous *view.Snapshot) {
 			// The caller may still publish the first stream's messages under this ID.
 			p.config.Logger.Error("a restored ledger reuses a stream ID; restart the publisher to publish the new stream", "stream_id", id, "stream", route.GetName())
 			p.removeStreamLocked(id)
-		} else if len(selected) == 0 || selected[route.GetName()] {
+		} else if isKnown || len(p.config.StreamNames) == 0 || selected[route.GetName()] {
 			p.scopes[id] = scope
 			p.applyRouteLocked(id, route)
 		}
@@ -136,7 +154,7 @@ func (p *Publisher) newStreamLocked(id StreamID, route *apiv1.StreamRoute) *stre
 	created := &stream{publisher: p, id: id, name: route.GetName()}
 	created.core = publishercore.NewStream(time.Now(), publishercore.Config{
 		Key: p.config.Key, PreviousKey: previousKey, Network: p.config.Ledger.NetworkID(), Scope: p.scopes[id], Stream: id,
-		RunID: max(1, wire.RunID(binary.BigEndian.Uint64(runID[:]))), MinGeneration: p.getMinGeneration(), LastGeneration: p.state.getLastGeneration(id),
+		RunID: max(1, wire.RunID(binary.BigEndian.Uint64(runID[:])>>1)), MinGeneration: p.getMinGeneration(), LastGeneration: p.state.getLastGeneration(id),
 		EpochLength: p.epochLength, Budget: p.budget,
 		GetNetworkTime: p.getNetworkTime, GetSharedTime: p.getSharedTime, IsTimeCorroborated: p.isTimeCorroborated,
 	}, publishercore.Route{})

@@ -181,7 +181,11 @@ func (s *Subscription) awaitKeyLocked(id payloadkey.ID) bool {
 	if queue.missingKey != id {
 		queue.missingKey, queue.missingKeySince = id, s.getTime()
 	}
-	queue.isAwaitingKey = !s.hasEnded && s.grant.receivedAt.Sub(queue.missingKeySince) < payloadKeyTimeout
+	answeredAt := s.grant.receivedAt
+	if errors.Is(s.renewal.err, ErrUnknownStream) { // A closed stream may get no further grant.
+		answeredAt = s.renewal.requestedAt
+	}
+	queue.isAwaitingKey = !s.hasEnded && answeredAt.Sub(queue.missingKeySince) < payloadKeyTimeout
 	s.refreshGrantLocked(true)
 	s.watchStateLocked()
 	return queue.isAwaitingKey

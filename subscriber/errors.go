@@ -3,6 +3,7 @@ package subscriber
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/streamjury/streamjury/internal/issuerclient"
 )
@@ -41,6 +42,8 @@ func (e *GapError) Error() string {
 		return fmt.Sprintf("cannot decrypt the messages after sequence %d through %d: %v", e.After, e.Through, e.cause)
 	case e.IsRewind:
 		return fmt.Sprintf("the messages received above sequence %d were signed by a replaced publisher key, and earlier ones may be lost", e.Through)
+	case e.IsUncertain && e.Through == math.MaxInt64:
+		return fmt.Sprintf("messages after sequence %d through %d may be lost: the end of the closed stream is unknown", e.After, e.Through)
 	case e.IsUncertain:
 		return fmt.Sprintf("messages after sequence %d through %d may be lost: the end of a publisher's run is unknown", e.After, e.Through)
 	}

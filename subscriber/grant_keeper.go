@@ -8,6 +8,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/issuerclient"
 	"github.com/streamjury/streamjury/internal/retry"
 	"github.com/streamjury/streamjury/internal/subscribercore"
 	"github.com/streamjury/streamjury/internal/wire"
@@ -113,9 +114,12 @@ func (s *Subscription) applyGrant(message *apiv1.Grant, err error) {
 	s.renewal.requestedAt, s.renewal.err = now, err
 	s.renewal.attemptCount++
 	s.queue.wake.notify()
+	closed, hasFinalGrant := errors.AsType[*issuerclient.ClosedStreamError](err)
 	switch {
 	case err == nil:
-		s.replaceGrantLocked(newGrant(message, now))
+		s.replaceGrantLocked(newGrant(message, now), nil)
+	case hasFinalGrant:
+		s.replaceGrantLocked(newGrant(closed.Grant, now), err)
 	case errors.Is(err, ErrUnknownStream):
 		s.endErr = cmp.Or(s.endErr, err)
 		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventStreamClosed})
@@ -127,7 +131,8 @@ func (s *Subscription) applyGrant(message *apiv1.Grant, err error) {
 	}
 }
 
-func (s *Subscription) replaceGrantLocked(next *grant) {
+// replaceGrantLocked takes the refusal that came with the grant of a closed stream, or nil.
+func (s *Subscription) replaceGrantLocked(next *grant, closure error) {
 	previous, renewal := s.grant, &s.renewal
 	if previous != nil {
 		next.inheritPayloadKeys(previous)
@@ -135,7 +140,7 @@ func (s *Subscription) replaceGrantLocked(next *grant) {
 	if !renewal.isRefreshDue || next.GetRoute().GetRouteVersion() != previous.GetRoute().GetRouteVersion() {
 		renewal.attemptCount = 0
 	}
-	s.grant, s.endErr, renewal.isRefreshDue, renewal.isUrgent = next, nil, false, false
+	s.grant, s.endErr, renewal.isRefreshDue, renewal.isUrgent = next, closure, false, false
 	s.stats.Grants++
 	if previous == nil || !next.inheritTicket(previous) {
 		s.showTicketLocked(next.GetTicket())
@@ -146,7 +151,7 @@ func (s *Subscription) replaceGrantLocked(next *grant) {
 	}
 	renewal.reserveTimer.Reset(next.getReserveTime().Sub(next.receivedAt))
 	route := next.newCoreRoute(previous, s.request)
-	if route.HasNewPublisherKey {
+	if route.IsFinal = closure != nil; route.HasNewPublisherKey {
 		s.highestRun = provenRun{}
 	}
 	if s.stats.PrimaryRelay = 0; len(route.Relays) > 0 {

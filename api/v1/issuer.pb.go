@@ -31,7 +31,8 @@ type IssueTicketRequest struct {
 	WireVersion uint32 `protobuf:"varint,4,opt,name=wire_version,json=wireVersion,proto3" json:"wire_version,omitempty"`
 	// True when the stream's home issuer is unreachable: this issuer then answers with a grant, not a redirect.
 	RefusesRedirect bool `protobuf:"varint,5,opt,name=refuses_redirect,json=refusesRedirect,proto3" json:"refuses_redirect,omitempty"`
-	// In a renewal, a ticket of the previous grant.
+	// In a renewal, a ticket of the previous grant. If its stream has closed within the retention time, the error NOT_FOUND
+	// may have a Grant as its detail, whose route is the stream's last.
 	PreviousTicket *Ticket `protobuf:"bytes,6,opt,name=previous_ticket,json=previousTicket,proto3" json:"previous_ticket,omitempty"`
 	// True when the subscriber connects to relays by WebSocket. Auditors use each transport as often as subscribers do.
 	Websocket bool `protobuf:"varint,7,opt,name=websocket,proto3" json:"websocket,omitempty"`

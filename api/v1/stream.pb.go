@@ -850,7 +850,9 @@ type Close struct {
 	Code   CloseCode              `protobuf:"varint,1,opt,name=code,proto3,enum=streamjury.v1.CloseCode" json:"code,omitempty"`
 	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// With NOT_ASSIGNED, for a stream that the relay carried: the head proof of its latest signed frame.
-	HeadProof     []byte `protobuf:"bytes,3,opt,name=head_proof,json=headProof,proto3" json:"head_proof,omitempty"`
+	HeadProof []byte `protobuf:"bytes,3,opt,name=head_proof,json=headProof,proto3" json:"head_proof,omitempty"`
+	// With NOT_ASSIGNED: the relay is no witness, or may have acknowledged messages above head_proof.
+	HeadUncertain bool `protobuf:"varint,4,opt,name=head_uncertain,json=headUncertain,proto3" json:"head_uncertain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -906,6 +908,13 @@ func (x *Close) GetHeadProof() []byte {
 	return nil
 }
 
+func (x *Close) GetHeadUncertain() bool {
+	if x != nil {
+		return x.HeadUncertain
+	}
+	return false
+}
+
 // Attach asks for the state of streams. The relay answers with an Ack that lists each of them, with head_proof.
 // It may repeat, and changes no stream, so a standby can poll with it. When the first Attach names no stream of the
 // client's key, Close(NOT_ASSIGNED) follows the Ack.
@@ -959,7 +968,8 @@ func (x *Attach) GetStreamIds() []uint32 {
 }
 
 // Ack acknowledges a publisher's frames cumulatively. The relay sends it at most 250 ms after a frame, before each Pong,
-// and at once after 256 KiB, a RunEnd, a change of run or a change of backpressure.
+// and at once after 256 KiB, a RunEnd, a change of run or a change of backpressure. A stream's entry waits until the
+// relay has stored its run and RunEnd on disk.
 type Ack struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Streams []*StreamAck           `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
@@ -1031,8 +1041,9 @@ type StreamAck struct {
 	// True while a subscriber that keeps reading is far behind. The publisher then accepts new messages no faster than
 	// the stream's declared rate. It goes on sending those that it has accepted, and the relay goes on reading.
 	Backpressure bool `protobuf:"varint,7,opt,name=backpressure,proto3" json:"backpressure,omitempty"`
-	// True when, since the relay last took a frame from a publisher, it has not restarted and neither it nor a peer has
-	// left the stream. A head_proof from a peer or subscriber does not show that no later run was forgotten.
+	// True when, since the stream was new or the relay last took a frame from a publisher, it has forgotten nothing and
+	// neither it nor a peer has left the stream. A restart after a RunEnd forgets nothing, because the relay stores it. A
+	// head_proof from a peer or subscriber does not show that no later run was forgotten.
 	Witness       bool `protobuf:"varint,8,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1299,12 +1310,13 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\x04Pong\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x18\n" +
-	"\astalled\x18\x03 \x01(\bR\astalled\"l\n" +
+	"\astalled\x18\x03 \x01(\bR\astalled\"\x93\x01\n" +
 	"\x05Close\x12,\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x18.streamjury.v1.CloseCodeR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
-	"head_proof\x18\x03 \x01(\fR\theadProof\"'\n" +
+	"head_proof\x18\x03 \x01(\fR\theadProof\x12%\n" +
+	"\x0ehead_uncertain\x18\x04 \x01(\bR\rheadUncertain\"'\n" +
 	"\x06Attach\x12\x1d\n" +
 	"\n" +
 	"stream_ids\x18\x01 \x03(\rR\tstreamIds\"R\n" +

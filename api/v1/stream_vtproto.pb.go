@@ -270,6 +270,7 @@ func (m *Close) CloneVT() *Close {
 	r := new(Close)
 	r.Code = m.Code
 	r.Reason = m.Reason
+	r.HeadUncertain = m.HeadUncertain
 	if rhs := m.HeadProof; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -687,6 +688,9 @@ func (this *Close) EqualVT(that *Close) bool {
 		return false
 	}
 	if string(this.HeadProof) != string(that.HeadProof) {
+		return false
+	}
+	if this.HeadUncertain != that.HeadUncertain {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1453,6 +1457,16 @@ func (m *Close) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeadUncertain {
+		i--
+		if m.HeadUncertain {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.HeadProof) > 0 {
 		i -= len(m.HeadProof)
 		copy(dAtA[i:], m.HeadProof)
@@ -1993,6 +2007,9 @@ func (m *Close) SizeVT() (n int) {
 	l = len(m.HeadProof)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HeadUncertain {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3491,6 +3508,26 @@ func (m *Close) UnmarshalVT(dAtA []byte) error {
 				m.HeadProof = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeadUncertain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HeadUncertain = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

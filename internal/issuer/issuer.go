@@ -82,6 +82,8 @@ type Issuer struct {
 
 	routesMutex sync.Mutex
 	routes      atomic.Pointer[routeTable]
+	// closedStreams maps a protocol.StreamID to a *closedStream.
+	closedStreams sync.Map
 }
 
 // New validates config. The caller runs config.View and Run.
@@ -124,6 +126,7 @@ func (i *Issuer) Run(ctx context.Context) {
 	tasks.Go(func() { i.submitClaims(ctx, submissionTicks) })
 	tasks.Go(func() { i.deliverClaims(ctx, deliveryTicks) })
 	tasks.Go(func() { i.reportAudiences(ctx) })
+	tasks.Go(func() { i.followRoutes(ctx) })
 	tasks.Go(func() { i.auditors.followRelays(ctx) })
 	if keys := i.config.Access.TokenKeys; keys != nil {
 		tasks.Go(func() { keys.followKeys(ctx, i.config.Logger) })

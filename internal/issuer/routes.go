@@ -48,6 +48,7 @@ func (i *Issuer) getRoutes() *routeTable {
 		routes.streamsByName = maps.Clone(previous.streamsByName)
 		for _, stream := range removed {
 			delete(routes.streamsByName, previous.Routes[stream].GetName())
+			i.recordClosure(previous.Routes[stream])
 		}
 		for _, route := range changed {
 			routes.streamsByName[route.GetName()] = protocol.StreamID(route.GetStreamId())

@@ -53,6 +53,9 @@ func (i *Issuer) IssueTicket(ctx context.Context, request *apiv1.IssueTicketRequ
 	if err != nil {
 		return nil, err
 	}
+	if err := i.checkClosure(ctx, routes, request, claims, now); err != nil {
+		return nil, err
+	}
 	route, err := i.findRoute(ctx, routes, request.GetStreamName())
 	if err != nil {
 		return nil, err

@@ -24,6 +24,16 @@ var (
 	ErrUnknownStream = errors.New("unknown stream")
 )
 
+// ClosedStreamError is ErrUnknownStream from an issuer that knows the last route of the session's stream.
+type ClosedStreamError struct {
+	// Grant is well formed, and gives access to the messages that the relays still retain.
+	Grant *apiv1.Grant
+	cause error
+}
+
+func (e *ClosedStreamError) Error() string { return e.cause.Error() }
+func (e *ClosedStreamError) Unwrap() error { return e.cause }
+
 // Session is one subscription's side of the exchange with its sponsor's issuers. It fails over among them, and follows
 // a replaced service key. It is safe for concurrent use.
 type Session struct {
@@ -105,9 +115,22 @@ func classifyError(err error) error {
 	case code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied:
 		return fmt.Errorf("%w: %s", ErrDenied, refusal.Message())
 	case code == connect.CodeNotFound:
-		return fmt.Errorf("%w: %s", ErrUnknownStream, refusal.Message())
+		return attachFinalGrant(fmt.Errorf("%w: %s", ErrUnknownStream, refusal.Message()), refusal)
 	}
 	return err
+}
+
+// attachFinalGrant returns cause, as a *ClosedStreamError if refusal has a valid grant as a detail.
+func attachFinalGrant(cause error, refusal *connect.Error) error {
+	for _, detail := range refusal.Details() {
+		value, _ := detail.Value() // A detail of an unknown type is no grant.
+		if grant, isGrant := value.(*apiv1.Grant); isGrant {
+			if _, err := validateGrant("", grant); err == nil {
+				return &ClosedStreamError{Grant: grant, cause: cause}
+			}
+		}
+	}
+	return cause
 }
 
 func validateGrant(address string, grant *apiv1.Grant) (*validGrant, error) {

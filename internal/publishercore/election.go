@@ -49,6 +49,11 @@ type election struct {
 	head   wire.Position
 
 	claimCount int
+	claimedAt  time.Time
+	// claimMicros is the publish time of the last claim. A relay replaces it only by a heartbeat of a later time.
+	claimMicros int64
+	// isMinority means that the run has the minority ID, because no majority follows this publisher yet.
+	isMinority bool
 	// claimed is the generation of the last claim. isCertain means that it names the exact end of the run before, which
 	// is provisional until the run starts. No subscriber passes that end before the first batch.
 	claimed   wire.Generation
@@ -63,7 +68,7 @@ func (s *Stream) handleProof(now time.Time, feed *feed, state *apiv1.StreamAck) 
 		return err
 	}
 	generation := header.GetRun().Generation
-	if header.RunID == s.config.RunID {
+	if header.RunID == s.config.RunID || header.RunID == s.config.RunID.GetMinorityID() {
 		// A forgery gains nothing here, because a relay can acknowledge what it discards anyway.
 		feed.followsRun, feed.hasRunEnd = generation >= e.claimed, header.Type == wire.TypeRunEnd
 		// Another run may have reached the relay between its proof and the claim.
@@ -85,17 +90,27 @@ func (s *Stream) handleProof(now time.Time, feed *feed, state *apiv1.StreamAck) 
 	if isNewHead {
 		e.head = header.GetHead()
 	}
+	isNewRun := generation > e.latest.GetRun().Generation
 	if header.IsAfter(e.latest) {
 		e.latest = header
 	}
+	if s.phase == phaseReading {
+		return nil
+	}
+	if generation >= e.claimed { // The relay's head covers sequence numbers of this publisher, with other messages.
+		feed.discardedUntil = s.confirmation.published
+	}
+	// Runs of one generation are ordered by their IDs, so that of two publishers only one stops.
+	winsTie := generation == s.getGeneration() && header.RunID < s.signer.GetNextHeader().RunID
 	switch {
-	case s.phase == phaseReading:
-	case generation >= s.getGeneration() && s.phase == phaseClaiming && e.claimCount < maxClaimCount:
-		s.claimRun(now)
+	case generation >= s.getGeneration() && s.phase == phaseClaiming && (e.claimCount < maxClaimCount || winsTie):
+		s.claimRun(now, !s.isMajorityAttached())
+	case winsTie && s.phase == phaseRunning:
+		s.retractCertainty(now)
 	case generation >= s.getGeneration():
 		s.Stop(fmt.Errorf("%w: relay %d follows generation %d, and this publisher has %d", ErrSuperseded, feed.relay, generation, s.getGeneration()))
 		s.addWarning("%w", s.stopCause)
-	case isNewHead && e.isCertain && s.phase != phaseEnding:
+	case (isNewHead || isNewRun) && e.isCertain && s.phase != phaseEnding:
 		s.retractCertainty(now)
 	}
 	return nil
@@ -113,8 +128,16 @@ func (s *Stream) handleRevokedProof(feed *feed, proof wire.HeadProof, cause erro
 
 func (s *Stream) getGeneration() wire.Generation { return s.signer.GetNextHeader().GetRun().Generation }
 
-// advanceElection starts without a majority after ProgressTimeout, so that a stream flows through any relay that is
-// reachable. Nothing is confirmed then.
+func (s *Stream) isMajorityAttached() bool {
+	return s.countFeeds((*feed).isAttached) >= s.getMajority()
+}
+
+func (s *Stream) isMajorityFollowing() bool {
+	return s.countFeeds((*feed).isFollowing) >= s.getMajority()
+}
+
+// advanceElection starts a minority run after ProgressTimeout, so that a stream flows through any relay that is
+// reachable. The other relays may go on confirming an earlier run, which its ID tells every subscriber.
 func (s *Stream) advanceElection(now time.Time) {
 	e, requiredCount := &s.election, s.getMajority()
 	if now.Sub(e.startedAt) >= ProgressTimeout {
@@ -122,15 +145,14 @@ func (s *Stream) advanceElection(now time.Time) {
 	}
 	switch s.phase {
 	case phaseReading:
-		pendingCount := s.countFeeds(func(feed *feed) bool { return feed.state == feedConnecting || feed.state == feedAttaching })
 		if s.countFeeds((*feed).isAttached) < requiredCount || !s.config.IsTimeCorroborated() {
 			return
 		}
 		if e.answeredAt.IsZero() {
 			e.answeredAt = now
 		}
-		if pendingCount == 0 || now.Sub(e.answeredAt) >= minorityTimeout {
-			s.claimRun(now)
+		if s.countFeeds((*feed).isPending) == 0 || now.Sub(e.answeredAt) >= minorityTimeout {
+			s.claimRun(now, !s.isMajorityAttached())
 		}
 	case phaseClaiming:
 		if now.Before(e.runAt) {
@@ -147,18 +169,33 @@ func (s *Stream) advanceElection(now time.Time) {
 		if s.countFeeds((*feed).isAwaitingAttach) > 0 && now.Sub(e.answeredAt) < minorityTimeout {
 			return
 		}
-		if s.countFeeds(func(feed *feed) bool { return feed.followsRun }) >= requiredCount {
-			s.phase, s.actions.HasProgress = phaseRunning, true
-			// From here on the verifier refuses higher generations under the replaced key.
-			_, _ = s.election.verifier.VerifyFrame(s.ensureStatement())
+		switch {
+		case s.countFeeds((*feed).isFollowing) < requiredCount:
+		case e.isMinority || s.isMajorityFollowing():
+			s.startPublishing(now)
+		case now.Sub(e.claimedAt) >= minorityTimeout:
+			s.claimRun(now, true)
 		}
+	}
+	if s.phase == phaseRunning && e.isMinority && s.isMajorityFollowing() {
+		e.isMinority = false
+		s.startNextRun(now, s.getGeneration()+1, false)
 	}
 }
 
-func (s *Stream) claimRun(now time.Time) {
+func (s *Stream) startPublishing(now time.Time) {
+	s.phase, s.actions.HasProgress = phaseRunning, true
+	if !s.election.isCertain {
+		s.broadcastStatement(now, nil) // A subscriber that starts at the claim reports a possible gap.
+	}
+	// From here on the verifier refuses higher generations under the replaced key.
+	_, _ = s.election.verifier.VerifyFrame(s.ensureStatement())
+}
+
+func (s *Stream) claimRun(now time.Time, isMinority bool) {
 	e := &s.election
-	e.claimCount++
-	e.claimed = max(s.config.MinGeneration, wire.MinGeneration, e.latest.GetRun().Generation+1)
+	e.claimCount, e.claimedAt, e.isMinority = e.claimCount+1, now, isMinority
+	e.claimed = max(s.config.MinGeneration, wire.MinGeneration, e.latest.GetRun().Generation+1, e.claimed+1)
 	if networkTime, isKnown := s.config.GetSharedTime(); isKnown {
 		e.claimed = max(e.claimed, wire.GetMinGeneration(networkTime))
 		// Only a stolen key or a ledger clock that was set back gives a longer lead, which must not block a takeover.
@@ -167,13 +204,19 @@ func (s *Stream) claimRun(now time.Time) {
 		}
 	}
 	// The majority that confirmed a later run may have only one honest relay, so every relay must be a witness.
-	e.isCertain = e.latest.Type == wire.TypeRunEnd && !e.latest.IsPreviousUncertain && e.latest.GetHead() == e.head &&
-		e.latest.GetRun().Generation >= s.config.LastGeneration && s.countFeeds((*feed).mayBeWitness) == len(s.feeds)
+	e.isCertain = !isMinority && e.hasExactHead() && e.latest.GetRun().Generation >= s.config.LastGeneration &&
+		s.countFeeds((*feed).mayBeWitness) == len(s.feeds)
 	for _, feed := range s.feeds {
 		feed.followsRun = false
 	}
 	s.phase = phaseClaiming
 	s.startRun(now, e.claimed, e.head, !e.isCertain)
+}
+
+// hasExactHead reports whether the proofs show no earlier run, or a clean end of the last one.
+func (e *election) hasExactHead() bool {
+	latest := e.latest
+	return latest.RunID == 0 || latest.Type == wire.TypeRunEnd && !latest.IsPreviousUncertain && !latest.RunID.IsMinority() && latest.GetHead() == e.head
 }
 
 // retractCertainty tells subscribers of a possible gap before the next batch.
@@ -193,9 +236,13 @@ func (s *Stream) startNextRun(now time.Time, generation wire.Generation, isPrevi
 }
 
 func (s *Stream) startRun(now time.Time, generation wire.Generation, previous wire.Position, isPreviousUncertain bool) {
+	run := wire.Run{Generation: generation, ID: s.config.RunID}
+	if s.election.isMinority {
+		run.ID = run.ID.GetMinorityID()
+	}
 	s.signer = wire.NewSigner(wire.SignerConfig{
 		Key: s.config.Key, Network: s.config.Network, Scope: s.config.Scope, Stream: s.config.Stream,
-		Run: wire.Run{Generation: generation, ID: s.config.RunID}, Previous: previous, IsPreviousUncertain: isPreviousUncertain,
+		Run: run, Previous: previous, IsPreviousUncertain: isPreviousUncertain,
 	})
 	s.actions.StartedGeneration = generation
 	s.broadcastStatement(now, nil)

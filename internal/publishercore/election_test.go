@@ -203,6 +203,84 @@ func TestSimultaneousStartsNeverShareAGeneration(t *testing.T) {
 	require.ErrorIs(t, left.flushMessages(), ErrSuperseded)
 }
 
+// showTie makes relay 1 answer p with a claim of p's generation by the run with the given ID.
+func showTie(p *testPublisher, id wire.RunID) {
+	claim := wiretest.Stream{Key: publisherKey}.StartRun(wire.Run{Generation: p.getGeneration(), ID: id}, wire.Position{}, true).SignClaim(p.world.now)
+	require.NoError(p.world.t, p.HandleAck(p.world.now, 1, &apiv1.StreamAck{HeadProof: wire.NewHeadProof(claim)}))
+}
+
+func TestOfTwoPublishersThatKeepTyingOnlyTheLowerRunIDStops(t *testing.T) {
+	for otherID, isStopped := range map[wire.RunID]bool{4: false, 6: true} {
+		for _, phase := range []phase{phaseClaiming, phaseRunning} {
+			w := newWorld(t)
+			p := w.addPublisher(func(config *Config, _ *Route) { config.RunID = 5 }, 0, 1, 2, 3, 4)
+			w.waitUntil(func() bool { return p.phase == phase })
+			for range maxClaimCount {
+				showTie(p, otherID)
+			}
+			if require.Equal(t, isStopped, p.phase == phaseStopped); !isStopped {
+				p.publishConfirmed("a")
+			}
+		}
+	}
+}
+
+func TestFirstRunIsCertainOnlyIfEveryRelayIsAWitness(t *testing.T) {
+	for witnessCount := relayCount - 1; witnessCount <= relayCount; witnessCount++ {
+		w := newWorld(t)
+		for index := range witnessCount {
+			w.relays[index].isWitness = true
+		}
+		w.relays[0].isRefusing = true
+		p := w.addPublisher(nil, 0, 1, 2, 3, 4)
+		w.advanceTime(stepDuration)
+		p.disconnectRelays(0) // A relay closes the link of a publisher whose streams it does not know yet.
+		w.advanceTime(2 * minorityTimeout)
+		w.relays[0].isRefusing = false
+		p.connectRelays(0)
+		p.publishConfirmed("a")
+		require.Equal(t, witnessCount < relayCount, w.relays[1].latest.IsPreviousUncertain)
+	}
+}
+
+func TestRunHasTheMinorityIDUntilAMajorityFollowsIt(t *testing.T) {
+	for name, hideRelay := range map[string]func(*testPublisher, int){
+		"unreachable": func(p *testPublisher, index int) { p.disconnectRelays(index) },
+		"lost claim":  func(p *testPublisher, index int) { p.links[index].isSilent = true },
+	} {
+		w := newWorld(t)
+		first := w.startPublisher()
+		standby := w.addPublisher(nil, 0, 1, 2, 3, 4)
+		w.waitUntil(func() bool { return standby.phase == phaseClaiming || name == "unreachable" })
+		for index := range 3 {
+			hideRelay(standby, index)
+		}
+		first.disconnectRelays(3, 4)
+		standby.publishAll("b")
+		first.publishConfirmed("a")
+		require.True(t, w.relays[4].latest.RunID.IsMinority(), name)
+
+		standby.connectRelays(0)
+		require.NoError(t, standby.flushMessages())
+		standby.publishConfirmed("c")
+		require.False(t, w.relays[4].latest.RunID.IsMinority(), name)
+		require.Equal(t, []string{"b", "c"}, w.readStream(4, wire.Position{}))
+	}
+}
+
+func TestUncertainClaimIsReplacedOnceAMajorityFollowsIt(t *testing.T) {
+	w := newWorld(t)
+	w.startPublisher()
+	w.advanceTime(stepDuration)
+	var isClaim []bool
+	for _, frame := range w.relays[0].frames {
+		header, err := frame.DecodeHeader()
+		require.NoError(t, err)
+		isClaim = append(isClaim, header.IsClaim())
+	}
+	require.Equal(t, []bool{true, false}, isClaim)
+}
+
 func TestTieAtOneRelayDoesNotStopTheRunThatHasTheMajority(t *testing.T) {
 	w := newWorld(t)
 	ended := w.addPublisher(nil, 0, 1, 2)

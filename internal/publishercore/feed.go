@@ -52,6 +52,8 @@ type feed struct {
 
 	// isWitness means that the relay has forgotten no run, and has no message above election.head.
 	isWitness bool
+	// isUnassigned means that the relay's last answer was NOT_ASSIGNED.
+	isUnassigned bool
 
 	followsRun, hasRunEnd, hasBackpressure   bool
 	needsAttach, needsStatement, isScheduled bool
@@ -59,10 +61,14 @@ type feed struct {
 
 func (f *feed) isAttached() bool { return f.state == feedAttached }
 
-// mayBeWitness includes a relay that has yet to answer.
-func (f *feed) mayBeWitness() bool {
-	return f.isWitness || f.state == feedConnecting || f.state == feedAttaching
+func (f *feed) isFollowing() bool { return f.followsRun }
+
+// isPending reports whether the relay has yet to answer, or to learn of its assignment.
+func (f *feed) isPending() bool {
+	return f.state == feedConnecting || f.state == feedAttaching || f.isUnassigned
 }
+
+func (f *feed) mayBeWitness() bool { return f.isWitness || f.isPending() }
 
 // isAwaitingAttach includes a relay that has accepted the stream and not yet the run.
 func (f *feed) isAwaitingAttach() bool {
@@ -131,12 +137,13 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 	}
 	defer s.reviewFeeds(now)
 	var err error
+	feed.isUnassigned = state.GetRefusal() == apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED
 	if state.GetRefusal() != apiv1.CloseCode_CLOSE_CODE_UNSPECIFIED {
 		err = fmt.Errorf("refused with %s", state.GetRefusal())
 	} else if len(state.GetHeadProof()) > 0 {
 		err = s.handleProof(now, feed, state)
 	} else if feed.state == feedAttaching {
-		feed.followsRun = false
+		feed.followsRun, feed.isWitness = false, state.GetWitness()
 	}
 	if err != nil {
 		feed.state = feedAttaching

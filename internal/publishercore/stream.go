@@ -46,7 +46,7 @@ type Config struct {
 	Network     protocol.NetworkID
 	Scope       protocol.StreamScope
 	Stream      protocol.StreamID
-	// RunID is random and not 0. Every run of this Stream has it, each with a higher generation.
+	// RunID is random, not 0 and no minority ID. Every run of this Stream has it or its minority ID, and a higher generation.
 	RunID wire.RunID
 	// MinGeneration is a lower bound from the ledger's time and the publisher's disk.
 	MinGeneration wire.Generation
@@ -221,8 +221,15 @@ func (s *Stream) SealBatch(now time.Time) {
 
 // ensureStatement signs once for all relays.
 func (s *Stream) ensureStatement() wire.Frame {
-	if s.statement == nil {
-		s.statement = s.signer.SignHeartbeat(s.config.GetNetworkTime())
+	if s.statement != nil {
+		return s.statement
+	}
+	publishTime := s.config.GetNetworkTime()
+	if s.phase == phaseClaiming {
+		s.election.claimMicros = max(publishTime.UnixMicro(), s.election.claimMicros+1)
+		s.statement = s.signer.SignClaim(time.UnixMicro(s.election.claimMicros))
+	} else {
+		s.statement = s.signer.SignHeartbeat(time.UnixMicro(max(publishTime.UnixMicro(), s.election.claimMicros+1)))
 	}
 	return s.statement
 }

@@ -70,6 +70,9 @@ func TestBatchesGrowOnlyWhileNoRelayKeepsUp(t *testing.T) {
 
 func TestHeartbeatsFollowSilenceAndTheEndOfABurst(t *testing.T) {
 	w := newWorld(t)
+	for index := range w.relays {
+		w.relays[index].isWitness = true
+	}
 	p := w.startPublisher()
 	w.advanceTime(2*wire.GetHeartbeatInterval(epochLength) + time.Second)
 	require.Len(t, w.listFrames(0, wire.TypeHeartbeat), 3)

@@ -62,18 +62,24 @@ func (l *publisherLink) sendAck() {
 	for ids := range slices.Chunk(slices.Sorted(maps.Keys(l.pendingAcks)), maxStreamsPerAck) {
 		ack := apiv1.Ack{TimeMs: l.shard.server.config.Now().UnixMilli()}
 		for _, id := range ids {
-			ack.Streams = append(ack.Streams, l.newStreamAck(id, l.pendingAcks[id]))
+			if streamAck := l.newStreamAck(id, l.pendingAcks[id]); streamAck != nil {
+				ack.Streams = append(ack.Streams, streamAck)
+				delete(l.pendingAcks, id)
+			}
 		}
-		output = append(output, wire.EncodeControl(wire.TypeAck, &ack)...)
+		if len(ack.Streams) > 0 {
+			output = append(output, wire.EncodeControl(wire.TypeAck, &ack)...)
+		}
 	}
 	for _, nonce := range l.pendingPongs {
 		output = append(output, wire.EncodeControl(wire.TypePong, &apiv1.Pong{Nonce: nonce})...)
 	}
-	clear(l.pendingAcks)
-	l.pendingPongs, l.unacknowledgedBytes = l.pendingPongs[:0], 0
-	l.sendFrames(output)
+	if l.pendingPongs, l.unacknowledgedBytes = l.pendingPongs[:0], 0; len(output) > 0 {
+		l.sendFrames(output)
+	}
 }
 
+// newStreamAck returns nil until the run file has the stream's run.
 func (l *publisherLink) newStreamAck(id protocol.StreamID, detail ackDetail) *apiv1.StreamAck {
 	ack := &apiv1.StreamAck{StreamId: uint32(id)}
 	st, err := l.shard.server.getStream(id)
@@ -86,6 +92,9 @@ func (l *publisherLink) newStreamAck(id protocol.StreamID, detail ackDetail) *ap
 		ack.Refusal = apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED
 	case st.route.Load().publisherKey != l.key || detail&ackInvalidSignature != 0:
 		ack.Refusal = apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED
+	case !st.isRunStoredLocked():
+		l.shard.server.runFile.requestWrite()
+		return nil
 	default:
 		ack.Head, ack.GapEnd = uint64(st.log.GetHead()), uint64(st.log.GetGapEnd())
 		ack.Stalled, ack.Backpressure, ack.Witness = st.isStalled, st.laggingCount > 0, st.isWitness

@@ -30,6 +30,9 @@ type Config struct {
 	// Listener supplies the clients. The Server closes it, as does a failed Start.
 	Listener Listener
 	Limits   Limits
+	// RunFile stores each stream's highest run, so that a restarted relay confirms no superseded publisher. Empty stores
+	// nothing.
+	RunFile string
 
 	// OnLossReport receives each verified loss report, from one goroutine. Reports that arrive while it is
 	// blocked are queued up to a limit and then discarded.

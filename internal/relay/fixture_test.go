@@ -40,6 +40,7 @@ type fixture struct {
 	relayKeys                []identity.PrivateKey
 	endpoints                []*relay.Endpoints
 	servers                  []*relay.Server
+	configs                  []fixtureConfig
 	route                    *apiv1.StreamRoute
 	startedAt                time.Time
 	clockOffset              atomic.Int64
@@ -75,6 +76,7 @@ func newFixture(t testing.TB, relayCount int, options ...func(*fixtureConfig)) *
 		server, err := relay.Start(config.Config)
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, server.Close()) })
+		f.configs = append(f.configs, config)
 		f.servers, f.endpoints, f.relayKeys = append(f.servers, server), append(f.endpoints, endpoints), append(f.relayKeys, key)
 		f.route.Relays = append(f.route.Relays, &apiv1.RelayEndpoint{
 			RelayId: uint32(index + 1), NodeKey: key.Public().Bytes(), Address: endpoints.Addr().String(), WebsocketUrl: "ws://" + endpoints.WebSocketAddr().String(),

@@ -73,7 +73,7 @@ func (st *stream) listPeers() []*apiv1.RelayEndpoint {
 func (st *stream) checkFollowerLocked(now time.Time) {
 	f, attempts := &st.follower, &st.follower.attempts
 	// After a change of the route, the publisher may not know of this relay yet.
-	isUrgent := !st.isWitness && f.currentCount == 0 && f.dialCount < followedPeerCount
+	isUrgent := !st.hasHeardPublisher && f.currentCount == 0 && f.dialCount < followedPeerCount
 	switch {
 	case st.hasPublisher || st.isClosed:
 		f.cancelAll()

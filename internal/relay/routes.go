@@ -132,15 +132,18 @@ func (s *Server) SetRoutes(routes []*apiv1.StreamRoute) {
 	for id, st := range s.streams {
 		if r := assigned[id]; r != nil && !st.canContinue(r) {
 			s.removeStreamLocked(st, now)
+			s.streams[id] = newStream(s, r)
 		} else {
 			st.setRoute(r, now)
 		}
 	}
 	for id, r := range assigned {
 		if s.streams[id] == nil {
-			s.streams[id] = newStream(s, r)
+			s.streams[id] = s.restoreStreamLocked(r, now)
 		}
 	}
+	s.hasRoutes = true
+	s.runFile.requestWrite()
 }
 
 // setRoute starts to drain the stream when updated is nil. Subscriptions and history outlast a change of keys.
@@ -161,8 +164,11 @@ func (st *stream) setRoute(updated *route, now time.Time) {
 	}
 	for _, peer := range current.GetRelays() { // A peer that has left cannot show what it confirmed.
 		if key, err := identity.NewPublicKey(peer.GetNodeKey()); err == nil && updated.findRelay(key) == nil {
-			st.isWitness = false
+			st.hasHeardPublisher, st.isWitness = false, false
 		}
+	}
+	if st.isClosed {
+		st.hasHeardPublisher, st.isWitness = false, false
 	}
 	st.route.Store(updated)
 	st.unassignedAt, st.isClosed = time.Time{}, false
@@ -198,7 +204,7 @@ func (s *Server) getStream(id protocol.StreamID) (*stream, error) {
 	defer s.mutex.Unlock()
 	st := s.streams[id]
 	if st == nil {
-		return nil, newRefusal(apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, "relay does not carry stream %d", id)
+		return nil, &refusal{code: apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, reason: fmt.Sprintf("relay does not carry stream %d", id), isHeadUncertain: true}
 	}
 	return st, nil
 }
@@ -206,5 +212,8 @@ func (s *Server) getStream(id protocol.StreamID) (*stream, error) {
 func (st *stream) newClosedRefusal() error {
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
-	return &refusal{code: apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, reason: fmt.Sprintf("relay no longer carries stream %d", st.id), headProof: st.log.ProveHead()}
+	return &refusal{
+		code: apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, reason: fmt.Sprintf("relay no longer carries stream %d", st.id),
+		headProof: st.log.ProveHead(), isHeadUncertain: !st.isWitness || st.hasLostBatches || !st.log.IsHeadProven(),
+	}
 }

@@ -39,6 +39,7 @@ type Server struct {
 	shards      []*shard
 	collector   prometheus.Collector
 	lossReports chan LossReport
+	runFile     runFile
 	ctx         context.Context
 	cancel      context.CancelFunc
 	workers     sync.WaitGroup
@@ -57,7 +58,9 @@ type Server struct {
 	streams          map[protocol.StreamID]*stream
 	subscribers      *admission.Capacity[*subscriber]
 	declaredCapacity int
-	probes           admission.Pool[identity.PublicKey]
+	// hasRoutes is set by the first SetRoutes.
+	hasRoutes bool
+	probes    admission.Pool[identity.PublicKey]
 }
 
 // Start returns a Server that carries no stream until SetRoutes.
@@ -81,6 +84,7 @@ func Start(config Config) (*Server, error) {
 	}
 	s.limitedHolders, _ = lru.New[limitedHolder, *atomic.Uint32](maxLimitedHolders) // It fails only for a size below 1.
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.runFile = openRunFile(config)
 	if err := s.startWorkers(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -107,6 +111,7 @@ func (s *Server) startWorkers() (err error) {
 	}
 	s.workers.Go(s.runMaintenance)
 	s.workers.Go(s.deliverLossReports)
+	s.workers.Go(s.maintainRunFile)
 	return nil
 }
 

@@ -57,8 +57,12 @@ type stream struct {
 	acceptedAt time.Time
 	follower   followerState
 	filler     fillerState
-	// isWitness means that a publisher link has delivered a frame since the stream was assigned or last lost a relay.
-	isWitness bool
+	// hasHeardPublisher means that a publisher link has delivered a frame since the stream was assigned or last lost a relay.
+	hasHeardPublisher bool
+	// isWitness is StreamAck.witness. hasLostBatches lasts from a loss of the log until a publisher has resent its batches.
+	isWitness, hasLostBatches bool
+	// stored is what the run file says of the stream.
+	stored runState
 	// hasPublisher and isStalled are what the feeds were last told.
 	hasPublisher, isStalled bool
 
@@ -71,7 +75,7 @@ type stream struct {
 
 func newStream(server *Server, assigned *route) *stream {
 	st := &stream{
-		server: server, id: protocol.StreamID(assigned.GetStreamId()), fanOuts: make([]*fanOut, len(server.shards)), isStalled: true,
+		server: server, id: protocol.StreamID(assigned.GetStreamId()), fanOuts: make([]*fanOut, len(server.shards)), isStalled: true, hasLostBatches: true,
 		subscribers: make(map[identity.PublicKey]*subscriber), fetches: make(map[fetchID]*fetch),
 	}
 	st.follower.peerIndex = rand.IntN(math.MaxInt32)
@@ -94,7 +98,8 @@ func (st *stream) appendFrameLocked(header wire.Header, frame wire.Frame, source
 		st.dismissPublisherLocked()
 	}
 	if source != nil && header.GetRun() == st.log.GetRun() {
-		st.publisher, st.publisherSeenAt, st.isWitness = source, now, true
+		st.publisher, st.publisherSeenAt, st.hasHeardPublisher, st.isWitness = source, now, true, true
+		st.hasLostBatches = st.hasLostBatches && header.Type == wire.TypeBatch
 	}
 	if outcome != streamlog.Duplicate {
 		st.acceptedAt = now
@@ -224,9 +229,12 @@ func (st *stream) checkTimeouts(now time.Time) (isExpired bool) {
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
 	if !st.isClosed && st.isUnassignedForLocked(drainDelay, now) {
-		st.isClosed, st.isWitness = true, false
+		st.isClosed = true
 		st.dismissPublisherLocked()
 		st.scheduleFanOutsLocked()
+	}
+	if st.getRunStateLocked() != st.stored {
+		st.server.runFile.requestWrite()
 	}
 	st.trimLogLocked(now)
 	st.updateStatusLocked(now)

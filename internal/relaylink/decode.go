@@ -60,8 +60,9 @@ func (l *Link) emitClosed(ctx context.Context, cause error) {
 	l.cancel(cause)
 	event := subscribercore.LinkEvent{Kind: subscribercore.LinkClosed, Err: context.Cause(ctx)}
 	if closeError, isCloseFrame := errors.AsType[*relayclient.CloseError](event.Err); isCloseFrame {
-		event.Header, _ = l.config.Verifier.VerifyProof(closeError.HeadProof) // An invalid proof shows nothing.
-		event.IsDrained = l.connection != nil && closeError.Code == apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED
+		header, err := l.config.Verifier.VerifyProof(closeError.HeadProof)
+		event.Header, event.IsUnassigned = header, closeError.Code == apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED
+		event.IsFinal = event.IsUnassigned && err == nil && !closeError.IsHeadUncertain
 	}
 	l.config.HandleEvent(event)
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"path/filepath"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,8 +25,8 @@ type Config struct {
 	Genesis *apiv1.Genesis
 	// Key is the node key.
 	Key identity.PrivateKey
-	// DataDirectory holds the cached ledger view, with which a restart works while the ledger is down. It holds
-	// nothing that cannot be rebuilt. Empty disables the cache.
+	// DataDirectory holds the cached ledger view, with which a restart works while the ledger is down, and each
+	// stream's highest run. Empty stores neither.
 	DataDirectory string
 	// Listener supplies the clients. Run closes it.
 	Listener relay.Listener
@@ -66,4 +67,12 @@ func (c *Config) applyDefaults() error {
 
 func (c *Config) getEpochLength() time.Duration {
 	return protocol.GetEpochLength(c.Genesis.GetParameters())
+}
+
+// getDataPath returns the path of a file in DataDirectory, or "" if that is empty.
+func (c *Config) getDataPath(name string) string {
+	if c.DataDirectory == "" {
+		return ""
+	}
+	return filepath.Join(c.DataDirectory, name)
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -16,7 +15,10 @@ import (
 	"github.com/streamjury/streamjury/internal/view"
 )
 
-const viewCacheName = "ledger-view"
+const (
+	viewCacheName = "ledger-view"
+	runFileName   = "runs.json"
+)
 
 // Node is a running daemon's parts. They are valid until Run returns.
 type Node struct {
@@ -49,6 +51,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	node.Server, err = relay.Start(relay.Config{
 		Network: node.Client.NetworkID(), Key: config.Key, EpochLength: config.getEpochLength(), Listener: node.address, Limits: config.Limits,
+		RunFile:      config.getDataPath(runFileName),
 		OnLossReport: func(report relay.LossReport) { auditor.AddReport(report.Route, report.Receipt) },
 		Dial:         config.Dial, Now: node.View.Now, Logger: config.Logger, Metrics: config.Metrics,
 	})
@@ -66,12 +69,10 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (n *Node) connectLedger(ctx context.Context, config Config) error {
-	var cachePath string
 	if config.DataDirectory != "" {
 		if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 			return fmt.Errorf("create DataDirectory: %w", err)
 		}
-		cachePath = filepath.Join(config.DataDirectory, viewCacheName)
 	}
 	var err error
 	n.Client, err = client.New(client.Config{
@@ -82,7 +83,7 @@ func (n *Node) connectLedger(ctx context.Context, config Config) error {
 		return err
 	}
 	n.View = view.New(view.Config{
-		Client: n.Client, Filter: view.NewRelayFilter(config.Key.Public()), CachePath: cachePath,
+		Client: n.Client, Filter: view.NewRelayFilter(config.Key.Public()), CachePath: config.getDataPath(viewCacheName),
 		IsAvailable: func() bool { return n.address.confirmAddress(ctx) }, Now: config.Now, Logger: config.Logger,
 	})
 	n.address.view = n.View
@@ -95,7 +96,7 @@ func (n *Node) followLedger(ctx context.Context, config Config) {
 	standing := standingLog{logger: config.Logger, getStatistics: n.Server.GetStatistics, getCase: n.Client.GetCase}
 	defer standing.queries.Wait()
 	for snapshot := range n.View.Follow(ctx) {
-		if changed, removed := snapshot.DiffRoutes(previous); len(changed)+len(removed) > 0 {
+		if changed, removed := snapshot.DiffRoutes(previous); previous == nil || len(changed)+len(removed) > 0 {
 			n.Server.SetRoutes(slices.Collect(maps.Values(snapshot.Routes)))
 		}
 		standing.logChanges(ctx, snapshot)

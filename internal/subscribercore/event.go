@@ -20,6 +20,8 @@ type Route struct {
 	HasNewKeys bool
 	// HasNewPublisherKey is true when the key of every earlier frame has been replaced.
 	HasNewPublisherKey bool
+	// IsFinal is true when the stream has closed, and had this route last. It implies EventStreamClosed.
+	IsFinal bool
 }
 
 // EventKind selects the fields of an Event that are set.

@@ -47,7 +47,7 @@ const (
 	LinkRepairData
 	// LinkRepairEnd ends the answer to the oldest unanswered Repair: Head.
 	LinkRepairEnd
-	// LinkClosed is a failed dial, a refusal or the connection's end: Err, IsDrained, Header (as in LinkAck).
+	// LinkClosed is a failed dial, a refusal or the connection's end: Err, IsUnassigned, IsFinal, Header (as in LinkAck).
 	LinkClosed
 	// LinkQueued means that the dial waits behind others of the same host.
 	LinkQueued
@@ -61,8 +61,9 @@ type LinkEvent struct {
 	IsStalled bool
 	// IsUnauthenticated is true when others than the relay can alter the connection's frames.
 	IsUnauthenticated bool
-	// IsDrained is true when the relay ended an open connection because it no longer carries the stream.
-	IsDrained bool
+	// IsUnassigned is true when the relay does not carry the stream. IsFinal adds its claim that it has acknowledged no
+	// message above the head of Header.
+	IsUnassigned, IsFinal bool
 	// Header has a verified signature.
 	Header wire.Header
 	// After, Until and Head are the relay's unsigned claims.

@@ -30,6 +30,8 @@ type modelRelay struct {
 	// retainedAfter is the last message that has left the relay's history.
 	retainedAfter protocol.Sequence
 	connection    *modelConnection
+	// closure, when set, follows the backlog of each live feed, because the relay no longer carries the stream.
+	closure *LinkEvent
 }
 
 type modelConnection struct {
@@ -156,6 +158,8 @@ func (r *modelRelay) handleRequest(connection *modelConnection, action Action) {
 	switch {
 	case r.isDown:
 		r.sendEvent(connection, LinkEvent{Kind: LinkClosed}, 0)
+	case r.closure != nil && r.closure.Header.RunID == 0 && len(r.model.batches) > 0: // It has forgotten the stream.
+		r.sendEvent(connection, *r.closure, 0)
 	case action.Kind == ActionDial && r.closeAfter > 0:
 		r.model.schedule(r.model.now.Add(r.closeAfter), func() { r.sendEvent(connection, LinkEvent{Kind: LinkClosed}, 0) })
 		fallthrough
@@ -181,6 +185,16 @@ func (r *modelRelay) startFeed(connection *modelConnection, mode Mode) {
 	for _, header := range m.listBatches(connection.position, math.MaxInt64) {
 		r.forwardFrame(header)
 	}
+	if r.closure != nil {
+		r.sendLive(*r.closure)
+	}
+}
+
+// leaveStream ends the present and future live feeds with closure.
+func (r *modelRelay) leaveStream(closure LinkEvent) {
+	closure.Kind, closure.IsUnassigned = LinkClosed, true
+	r.closure = &closure
+	r.sendLive(closure)
 }
 
 func (r *modelRelay) answerRepair(connection *modelConnection, request Action) {

@@ -40,6 +40,10 @@ type orderState struct {
 	isLatestPending bool
 	// The application knows that messages between uncertainAfter and uncertainBefore may be lost.
 	uncertainAfter, uncertainBefore protocol.Sequence
+	// A run that began at or below runStart did so before the subscription, and is no gap.
+	runStart protocol.Sequence
+	// optional is the message that StartLatest selects, if the first relay lacks it. It is no gap if all do.
+	optional protocol.Sequence
 }
 
 // acceptEvent takes what a link event proves or carries. It returns true for the first copy of a batch.
@@ -49,9 +53,6 @@ func (s *Subscription) acceptEvent(relay *relayState, event LinkEvent) (isFirstC
 		return false
 	}
 	passed := header.GetHead().Sequence
-	if passed > order.latest.GetHead().Sequence {
-		s.hasFinalHead = false
-	}
 	if header.IsAfter(order.latest) {
 		order.latest, order.isLatestPending = header, true
 	}
@@ -124,7 +125,11 @@ func (s *Subscription) deliverBatches() {
 func (s *Subscription) checkContinuity(header wire.Header) wire.Continuity {
 	order := &s.order
 	continuity := header.Classify(order.head)
-	if continuity == wire.Uncertain && (order.head.Sequence != order.uncertainAfter || header.FirstSequence > order.uncertainBefore) {
+	if continuity == wire.Contiguous && order.head.Sequence == 0 && header.IsPreviousUncertain {
+		continuity = wire.Uncertain // A relay takes such a frame as its first, but the subscription may precede that earlier run.
+	}
+	isReported := order.head.Sequence == order.uncertainAfter && header.FirstSequence <= order.uncertainBefore
+	if continuity == wire.Uncertain && !isReported && header.FirstSequence > order.runStart {
 		order.uncertainAfter, order.uncertainBefore = order.head.Sequence, header.FirstSequence
 		s.emitAction(Action{Kind: ActionGap, After: order.head.Sequence, Until: max(header.FirstSequence-1, order.head.Sequence), IsUncertain: true})
 	}
@@ -174,7 +179,9 @@ func (s *Subscription) skipMissing(limit protocol.Sequence) {
 			until = min(until, order.buffer[0].header.Previous.Sequence)
 		}
 		// At head 0 no relay knew the stream when the subscription started, so the range may precede it.
-		s.emitAction(Action{Kind: ActionGap, After: order.head.Sequence, Until: until, IsUncertain: order.head.Sequence == 0})
+		if after := max(order.head.Sequence, order.optional); until > after {
+			s.emitAction(Action{Kind: ActionGap, After: after, Until: until, IsUncertain: after == 0})
+		}
 		order.head = wire.Position{Sequence: until}
 		s.deliverBatches()
 	}

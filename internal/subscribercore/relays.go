@@ -32,6 +32,8 @@ type relayState struct {
 	neededAt       time.Time
 	idleCloseCount int
 	repair         repairState
+	end            relayEnd
+	isDeparted     bool
 }
 
 func (r *relayState) isOpen() bool { return r.link != nil && r.link.IsOpen() }
@@ -76,17 +78,24 @@ func (s *Subscription) setRoute(route Route) {
 	}
 	var relays []*relayState
 	for _, relay := range s.relays {
-		if route.HasNewKeys || !slices.Contains(route.Relays, relay.id) {
-			s.closeLink(relay)
-			continue
-		}
-		if relays = append(relays, relay); relay.link != nil {
+		if relay.link != nil {
 			relay.link.config.Timing = route.Timing
 		}
+		switch {
+		case route.HasNewKeys:
+			s.closeLink(relay)
+		case slices.Contains(route.Relays, relay.id):
+			relays = append(relays, relay)
+		default:
+			s.departRelay(relay)
+		}
+	}
+	if route.HasNewKeys {
+		s.closeDepartedLinks()
 	}
 	for _, id := range route.Relays {
 		if findRelay(relays, id) == nil {
-			relays = append(relays, &relayState{id: id})
+			relays = append(relays, s.takeRelay(id))
 		}
 	}
 	var primaryID protocol.RelayID
@@ -95,7 +104,12 @@ func (s *Subscription) setRoute(route Route) {
 		primary := findRelay(relays, primaryID)
 		relays = slices.Insert(removeRelay(relays, primary), 0, primary)
 	}
-	s.route, s.relays, s.drainingSince = route, relays, time.Time{} // A stream that has a route is open.
+	if !route.IsFinal || !s.route.IsFinal {
+		s.end = endState{}
+	}
+	if s.route, s.relays = route, relays; route.IsFinal {
+		s.startDrain()
+	}
 	if s.loss.policy == nil || primaryID != s.loss.relay {
 		s.startLossRecord(primaryID)
 	}
@@ -108,7 +122,7 @@ func removeRelay(relays []*relayState, removed *relayState) []*relayState {
 // ensureLink dials relay in mode unless it has a link. It returns false while the relay may not be dialed.
 func (s *Subscription) ensureLink(relay *relayState, mode Mode) bool {
 	if relay.link == nil {
-		if !s.pollDeadline(relay.redialAt) || relay != s.relays[0] && !s.reserveBackupLink(mode) {
+		if !s.pollDeadline(relay.redialAt) || relay != s.relays[0] && !s.isClosed() && !s.reserveBackupLink(mode) {
 			return false
 		}
 		if s.now.Sub(relay.neededAt) > rules.WindowEpochs*s.route.EpochLength {

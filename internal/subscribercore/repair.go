@@ -61,6 +61,8 @@ func (s *Subscription) recordRepairProgress(relay *relayState, event LinkEvent, 
 	case event.Kind == LinkDequeued, event.Kind == LinkAck && relay.link.fault != FaultInvalid,
 		event.Kind == LinkFrame && isFirstCopy && event.Header.FirstSequence <= relay.link.backlogUntil:
 		repair.restartTimers(s.now) // A relay sends its feed's backlog before any answer.
+	case event.Kind == LinkFrame && isFirstCopy && event.Header.FirstSequence <= s.GetHead():
+		repair.readyAt = s.now // The feed supplies the missing range itself. The other relays are still asked.
 	case event.Kind == LinkRepairData && isFirstCopy && event.Header.FirstSequence <= s.GetHead():
 		repair.progressAt = s.now
 		repair.clearFailure()
@@ -125,7 +127,9 @@ func (s *Subscription) maintainRepairs() {
 	for _, relay := range s.relays {
 		exhaustedUntil = min(exhaustedUntil, relay.repair.exhaustedUntil)
 	}
-	s.skipMissing(exhaustedUntil)
+	if len(s.departed) == 0 {
+		s.skipMissing(exhaustedUntil)
+	}
 	for index := 1; index <= len(s.relays) && s.order.hasMissing(); index++ {
 		if relay := s.relays[index%len(s.relays)]; relay.repair.exhaustedUntil <= s.GetHead() && s.requestRepairs(relay) {
 			return

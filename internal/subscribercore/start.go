@@ -3,7 +3,6 @@ package subscribercore
 import (
 	"time"
 
-	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
@@ -17,14 +16,15 @@ type startState struct {
 	// best is the acknowledgement with the latest head proof, and firstAckAt the arrival of the first.
 	best       LinkEvent
 	firstAckAt time.Time
+	fixedAt    time.Time
 }
 
 func (s *Subscription) considerStart(link *Link, event LinkEvent) {
 	switch {
 	case event.Kind == LinkAck && s.config.Mode.Start == StartAfter:
-		s.fixStart(wire.Position{Sequence: s.config.Mode.After}, 0)
+		s.fixStart(wire.Position{Sequence: s.config.Mode.After}, wire.Header{})
 	case event.Kind == LinkFrame && link.IsCurrent() && s.config.Mode.Start == StartNew:
-		s.fixStart(event.Header.Previous, event.Header.FirstSequence)
+		s.fixStart(event.Header.Previous, event.Header)
 	case event.Kind == LinkAck:
 		if event.Header.IsAfter(s.start.best.Header) {
 			s.start.best = event
@@ -40,6 +40,10 @@ func (s *Subscription) considerStart(link *Link, event LinkEvent) {
 func (s *Subscription) needsSecondAck() bool { return !s.start.isFixed && !s.start.firstAckAt.IsZero() }
 
 func (s *Subscription) maintainStart() {
+	// An unreachable relay that may retain the latest message must not hold back newer ones.
+	if order := &s.order; order.optional > s.GetHead() && len(order.buffer) > 0 && s.pollDeadline(s.start.fixedAt.Add(secondAckTimeout)) {
+		s.skipMissing(order.optional)
+	}
 	if !s.needsSecondAck() {
 		return
 	}
@@ -57,18 +61,26 @@ func (s *Subscription) maintainStart() {
 func (s *Subscription) startAtBestProof() {
 	ack := s.start.best
 	head := ack.Header.GetHead()
-	if s.config.Mode.Start == StartLatest && ack.After < head.Sequence {
+	if s.config.Mode.Start == StartLatest && head.Sequence > 0 {
+		if ack.After >= head.Sequence {
+			s.order.optional = head.Sequence
+		}
 		head.Sequence--
 	}
-	s.fixStart(head, ack.Header.FirstSequence)
+	s.fixStart(head, ack.Header)
 }
 
-// fixStart starts above head. A run that began at or below runStart did so before the subscription, and is no gap.
-func (s *Subscription) fixStart(head wire.Position, runStart protocol.Sequence) {
-	s.start.isFixed = true
+// fixStart starts above head, which proof shows. Once a majority follows the run of proof, the earlier runs precede the
+// subscription and are no gap.
+func (s *Subscription) fixStart(head wire.Position, proof wire.Header) {
+	s.start.isFixed, s.start.fixedAt = true, s.now
 	s.order.head, s.order.knownHead = head, max(s.order.knownHead, head.Sequence)
-	s.order.uncertainAfter, s.order.uncertainBefore = head.Sequence, runStart
 	s.emitAction(Action{Kind: ActionStart, After: head.Sequence})
+	if s.order.runStart = proof.FirstSequence; proof.RunID.IsMinority() {
+		s.emitAction(Action{Kind: ActionGap, Until: proof.GetRun().Generation.GetFirstSequence() - 1, IsUncertain: true})
+	} else if proof.IsClaim() {
+		s.order.runStart--
+	}
 }
 
 // rewindToRun forgets a revoked run, and dials every relay again from below the run that has revoked it.

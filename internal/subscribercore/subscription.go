@@ -1,15 +1,11 @@
 package subscribercore
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol"
 )
-
-// drainTimeout is the time without a new batch after which a closed stream ends. It covers two attempts at a relay.
-const drainTimeout = 2 * DefaultConnectTimeout
 
 // maxReusedLength keeps the arrays that a backlog has grown from staying allocated.
 const maxReusedLength = 16
@@ -35,18 +31,16 @@ type Subscription struct {
 	// relays has the primary first. A backup that fails moves to the end.
 	relays    []*relayState
 	linkCount int
+	departed  []*relayState
 	start     startState
 	order     orderState
 	feeds     feedState
 	loss      lossState
+	end       endState
 
 	now, wakeAt time.Time
 	// heardAt is the arrival of the last frame on any link.
-	heardAt time.Time
-	// drainingSince is zero until the stream is closed, and then the time of the last progress.
-	drainingSince time.Time
-	// hasFinalHead is true when a relay has stated where the stream ended for it, and no later frame is known.
-	hasFinalHead       bool
+	heardAt            time.Time
 	isPaused, hasEnded bool
 	counters           Counters
 	actions            []Action
@@ -83,13 +77,15 @@ func (s *Subscription) Step(now time.Time, event Event) []Action {
 			s.rewindToRun(event.Link.Header.GetRun())
 		} else if relay != nil && relay.link != nil {
 			s.handleLinkEvent(relay, event.Link)
+		} else if departed := findRelay(s.departed, event.Relay); departed != nil {
+			s.handleDepartedEvent(departed, event.Link)
 		}
 	case EventPause:
 		s.isPaused, s.loss.pending, s.loss.currentAt = true, nil, time.Time{}
 	case EventResume:
 		s.resumeReading()
 	case EventStreamClosed:
-		s.drainingSince = GetEarliest(s.drainingSince, now)
+		s.startDrain()
 	case EventClose:
 		s.endSubscription()
 	case EventTick:
@@ -102,10 +98,15 @@ func (s *Subscription) Step(now time.Time, event Event) []Action {
 }
 
 func (s *Subscription) reconcile() {
+	s.maintainDeparted()
 	if len(s.relays) > 0 {
 		s.maintainStart()
 		s.expireRepairs()
-		s.maintainFeeds()
+		if s.isClosed() {
+			s.requestEnds()
+		} else {
+			s.maintainFeeds()
+		}
 		s.maintainRepairs()
 		s.closeIdleBackups()
 		s.settleLoss()
@@ -162,8 +163,12 @@ func (s *Subscription) handleLinkEvent(relay *relayState, event LinkEvent) {
 	if isPrimary {
 		s.updatePrimaryHealth(relay.link, isFirstCopy && event.Kind == LinkFrame)
 	}
-	if observation.Fault == FaultDisconnected {
-		s.hasFinalHead = s.hasFinalHead || event.IsDrained || event.Header.RunID != 0 && event.Header.GetHead().Sequence >= s.GetHead()
+	if observation.Fault != FaultDisconnected {
+		return
+	}
+	if s.recordEnd(relay, event) {
+		s.closeLink(relay)
+	} else {
 		s.failLink(relay)
 	}
 }
@@ -171,7 +176,7 @@ func (s *Subscription) handleLinkEvent(relay *relayState, event LinkEvent) {
 func (s *Subscription) resumeReading() {
 	s.isPaused = false
 	s.extendDrain()
-	for _, relay := range s.relays {
+	for _, relay := range slices.Concat(s.relays, s.departed) {
 		if relay.link != nil {
 			relay.link.RestartTimers(s.now)
 			relay.repair.restartTimers(s.now)
@@ -179,36 +184,11 @@ func (s *Subscription) resumeReading() {
 	}
 }
 
-func (s *Subscription) extendDrain() {
-	if !s.drainingSince.IsZero() {
-		s.drainingSince = s.now
-	}
-}
-
-// maintainDrain ends a closed stream once no relay has more to give, and reports what may be missing.
-func (s *Subscription) maintainDrain() {
-	if s.drainingSince.IsZero() {
-		return
-	}
-	finalHead := max(s.order.knownHead, s.order.latest.GetHead().Sequence)
-	mayHaveMore := slices.ContainsFunc(s.relays, func(relay *relayState) bool { return relay.failureCount == 0 || relay.isOpen() })
-	isComplete := s.hasFinalHead && !mayHaveMore && s.GetHead() >= finalHead
-	if !isComplete && !s.pollDeadline(s.drainingSince.Add(drainTimeout)) {
-		return
-	}
-	if s.start.isFixed {
-		s.skipMissing(finalHead)
-		if !s.hasFinalHead {
-			s.emitAction(Action{Kind: ActionGap, After: s.GetHead(), Until: math.MaxInt64, IsUncertain: true})
-		}
-	}
-	s.endSubscription()
-}
-
 func (s *Subscription) endSubscription() {
 	for _, relay := range s.relays {
 		s.closeLink(relay)
 	}
+	s.closeDepartedLinks()
 	s.emitClaim()
 	s.emitAction(Action{Kind: ActionEnd})
 	s.hasEnded, s.wakeAt, s.order.buffer = true, time.Time{}, nil

@@ -91,7 +91,7 @@ var scenarios = map[string]func(*testing.T, *model){
 		m.latest, m.isPublishing = wire.Header{}, false
 		m.relays[0].setBehavior(behavior{dropRate: 1})
 		m.subscribe(Config{})
-		m.startPublisher(true)
+		m.startPublisher(false)
 		m.publishBatches(2, time.Second)
 		m.advance(time.Minute)
 		m.requireNoGap()
@@ -283,40 +283,11 @@ var scenarios = map[string]func(*testing.T, *model){
 		require.Equal(t, 4, m.countDials())
 		require.EqualValues(t, 1, m.listActions(ActionClaim)[0].Relay)
 	},
-	"closed_stream_drains": func(t *testing.T, m *model) {
-		m.closeStream(behavior{})
-		m.advance(time.Second)
-		m.requireNoGap()
-		require.Len(t, m.listActions(ActionEnd), 1)
-	},
-	"closed_stream_reports_withheld_tail": func(t *testing.T, m *model) {
-		m.closeStream(behavior{dropRate: 1})
-		m.advance(drainTimeout)
-		require.Equal(t, 9, m.requireDelivery())
-		require.Len(t, m.listActions(ActionEnd), 1)
-	},
-	"closed_stream_with_unknown_end": func(t *testing.T, m *model) {
-		m.closeStream(behavior{isFrozen: true})
-		m.advance(drainTimeout)
-		require.Equal(t, 9, m.requireDelivery())
-		require.True(t, m.listActions(ActionGap)[0].IsUncertain)
-	},
 }
 
-// closeStream publishes three batches and closes the stream, while the application does not read.
-func (m *model) closeStream(primaryBehavior behavior) {
-	m.subscribe(Config{})
-	m.relays[0].setBehavior(primaryBehavior)
-	m.setPaused(true)
-	m.publishBatches(3, time.Second)
-	m.relays[0].sendLive(LinkEvent{Kind: LinkClosed, IsDrained: true, Header: m.latest})
-	m.setBehaviors(m.relays, behavior{isDown: true})
-	m.step(Event{Kind: EventStreamClosed})
-	m.advance(2 * drainTimeout)
-	m.setPaused(false)
-}
+func TestScenarios(t *testing.T) { runScenarios(t, scenarios) }
 
-func TestScenarios(t *testing.T) {
+func runScenarios(t *testing.T, scenarios map[string]func(*testing.T, *model)) {
 	for name, runScenario := range scenarios {
 		t.Run(name, func(t *testing.T) {
 			m := newModel(t, 1, 4)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/streamjury/streamjury/internal/payloadkey"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/wire"
 )
@@ -75,7 +76,7 @@ func encodeValue(value any) any {
 		return max(typed.UnixMicro(), 0)
 	case time.Duration:
 		return typed.Microseconds()
-	case protocol.Sequence, wire.RunID:
+	case protocol.Sequence, wire.RunID, payloadkey.ID:
 		return strconv.FormatUint(reflect.ValueOf(value).Uint(), 10)
 	case wire.Frame:
 		return len(typed)

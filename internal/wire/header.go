@@ -26,7 +26,11 @@ const (
 	ciphertextOffset    = keyIDOffset + 8
 )
 
-const previousUncertainFlag = 1
+const (
+	previousUncertainFlag = 1
+	// claimKeyID marks a Heartbeat as a claim. Receivers of wire version 2 accept any key ID in a frame without messages.
+	claimKeyID payloadkey.ID = 1
+)
 
 // Header is the clear, signed part of a Batch, Heartbeat or RunEnd frame. A Heartbeat or RunEnd is a batch without
 // messages: its BatchNumber and FirstSequence are those that the run's next batch would have.
@@ -47,12 +51,15 @@ type Header struct {
 	Previous Position
 	// PublishedAtMicros is network time in Unix microseconds.
 	PublishedAtMicros int64
-	// KeyID is 0 unless the frame is a Batch.
+	// KeyID names a payload key only in a Batch.
 	KeyID payloadkey.ID
 }
 
 // GetRun returns the run that signed the frame.
 func (h Header) GetRun() Run { return Run{Generation: GetGeneration(h.FirstSequence), ID: h.RunID} }
+
+// IsClaim reports whether the frame was signed before a majority of the relays had left every earlier run.
+func (h Header) IsClaim() bool { return h.Type == TypeHeartbeat && h.KeyID == claimKeyID }
 
 // GetHead returns the stream's last message as of this frame.
 func (h Header) GetHead() Position {

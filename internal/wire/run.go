@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -29,6 +30,15 @@ type Generation uint64
 
 // RunID is a random number that tells apart two runs that chose the same Generation. No run has ID 0.
 type RunID uint64
+
+// minorityPrefix fills the upper half of the ID of a minority run.
+const minorityPrefix RunID = math.MaxUint32 << 32
+
+// IsMinority reports whether the run started without a majority of the relays, which may still confirm an earlier run.
+func (id RunID) IsMinority() bool { return id&minorityPrefix == minorityPrefix }
+
+// GetMinorityID returns the ID under which the publisher of id runs without a majority.
+func (id RunID) GetMinorityID() RunID { return id | minorityPrefix }
 
 // Run identifies one publisher's uninterrupted numbering of a stream.
 type Run struct {

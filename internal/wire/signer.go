@@ -57,6 +57,13 @@ func (s *Signer) SignHeartbeat(publishTime time.Time) Frame {
 	return s.signFrame(newFrame(TypeHeartbeat, ciphertextOffset), s.next, publishTime)
 }
 
+// SignClaim is SignHeartbeat for a run that awaits its majority.
+func (s *Signer) SignClaim(publishTime time.Time) Frame {
+	header := s.next
+	header.KeyID = claimKeyID
+	return s.signFrame(newFrame(TypeHeartbeat, ciphertextOffset), header, publishTime)
+}
+
 // SignRunEnd states that the run has no further message. The caller signs nothing after it.
 func (s *Signer) SignRunEnd(publishTime time.Time) Frame {
 	return s.signFrame(newFrame(TypeRunEnd, ciphertextOffset), s.next, publishTime)

@@ -51,6 +51,13 @@ func (p HeadProof) DecodeHeader() (Header, error) {
 	}
 }
 
+// RestoreFrame returns the Heartbeat or RunEnd of which p is a valid proof.
+func (p HeadProof) RestoreFrame() Frame {
+	frame := newFrame(Frame(p).Type(), ciphertextOffset)
+	copy(frame.Body(), p[HeaderSize:])
+	return frame
+}
+
 func hashCiphertext(frame Frame) [sha256.Size]byte {
 	return sha256.Sum256(frame.Body()[ciphertextOffset:])
 }

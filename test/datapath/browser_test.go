@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/issuer"
 	"github.com/streamjury/streamjury/internal/relay"
 	"github.com/streamjury/streamjury/publisher"
@@ -150,8 +149,7 @@ func TestBrowserDeliversClosedStreamToItsEnd(t *testing.T) {
 	p := openBrowserPage(startNetwork(t, networkOptions{}))
 	require.Empty(t, p.tryOpen(nil))
 	payloads := p.publishMessages(7000, 1000)
-	p.ledger.Submit(p.sponsor.Key, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_CloseStream{CloseStream: &apiv1.CloseStream{StreamId: uint32(p.stream)}}})
-	p.setRoutes()
+	p.closeStream()
 	p.runScript("readSubscription()")
 	p.requirePayloads(payloads)
 	p.waitUntil("window.endReason?.startsWith('unknown-stream')")

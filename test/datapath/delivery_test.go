@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/relay"
 	"github.com/streamjury/streamjury/publisher"
@@ -86,8 +85,7 @@ func TestBurstReachesReaderThatPauses(t *testing.T) {
 
 func requireDeliveryAcrossClose(t *testing.T, n *testNetwork, subscription *subscriber.Subscription, payloads [][]byte) {
 	t.Helper()
-	n.ledger.Submit(n.sponsor.Key, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_CloseStream{CloseStream: &apiv1.CloseStream{StreamId: uint32(n.stream)}}})
-	n.setRoutes()
+	n.closeStream()
 	n.requireMessages(subscription, payloads)
 	_, err := subscription.Next(n.ctx)
 	require.ErrorIs(t, err, subscriber.ErrUnknownStream)

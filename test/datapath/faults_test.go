@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -83,6 +84,7 @@ type testRelay struct {
 	id             protocol.RelayID
 	listenerConfig relay.ListenerConfig
 	server         *relay.Server
+	runFile        string
 	filter         atomic.Pointer[frameFilter]
 	lastSubscribe  atomic.Pointer[apiv1.Subscribe]
 }
@@ -98,6 +100,9 @@ func (n *testNetwork) setFilters(filter frameFilter) {
 
 func (n *testNetwork) addRelay() {
 	added := &testRelay{listenerConfig: relay.ListenerConfig{Key: identity.GenerateKey(), Address: "127.0.0.1:0", WebSocketAddress: "127.0.0.1:0", Logger: n.logger}}
+	if n.storesRuns {
+		added.runFile = filepath.Join(n.t.TempDir(), "runs.json")
+	}
 	added.setFilter(nil)
 	n.startRelay(added)
 	stake := protocol.Amount(n.ledger.Genesis.GetParameters().GetMinStake())
@@ -117,6 +122,7 @@ func (n *testNetwork) startRelay(started *testRelay) {
 	started.listenerConfig.Address, started.listenerConfig.WebSocketAddress = endpoints.Addr().String(), endpoints.WebSocketAddr().String()
 	server, err := relay.Start(relay.Config{
 		Network: n.ledger.Client.NetworkID(), Key: started.listenerConfig.Key, EpochLength: n.epochLength, Limits: n.relayLimits, Logger: n.logger,
+		RunFile: started.runFile, Dial: n.partition.newDialer(started.listenerConfig.Address),
 		Listener: filteringListener{Listener: endpoints, relay: started}, OnLossReport: func(report relay.LossReport) { n.lossReports <- report },
 	})
 	require.NoError(n.t, err)

@@ -45,6 +45,8 @@ type networkOptions struct {
 	epochLength, deadline, ticketLifetime time.Duration
 	relayCount, maxTicketsPerAccount      int
 	relayLimits                           relay.Limits
+	// storesRuns gives each relay a disk that outlasts its restarts.
+	storesRuns bool
 }
 
 type testIssuer struct {
@@ -67,6 +69,7 @@ type testNetwork struct {
 	publishedCount  int
 	lastSequence    protocol.Sequence
 	lossReports     chan relay.LossReport
+	partition       partition
 }
 
 func startNetwork(t *testing.T, options networkOptions) *testNetwork {
@@ -75,6 +78,13 @@ func startNetwork(t *testing.T, options networkOptions) *testNetwork {
 }
 
 func newNetwork(t testing.TB, options networkOptions) *testNetwork {
+	n := newIdleNetwork(t, options)
+	n.openPublisher()
+	return n
+}
+
+// newIdleNetwork has a stream that has had no publisher.
+func newIdleNetwork(t testing.TB, options networkOptions) *testNetwork {
 	options.epochLength, options.deadline = cmp.Or(options.epochLength, 20*time.Second), cmp.Or(options.deadline, 5*time.Second)
 	options.relayCount = cmp.Or(options.relayCount, relayCount)
 	ledger := ledgertest.Start(t, ledgertest.Config{
@@ -89,6 +99,7 @@ func newNetwork(t testing.TB, options networkOptions) *testNetwork {
 	for range options.relayCount {
 		n.addRelay()
 	}
+	n.setRoutes() // The relays see the stream open.
 	n.sponsor = ledger.AddSponsor("sponsor", "127.0.0.1:1")
 	n.startIssuers(1)
 	n.publisherConfig = publisher.Config{Ledger: ledger.Client, Key: identity.GenerateKey(), StateDirectory: t.TempDir(), StreamNames: []string{streamName}, Logger: n.logger}
@@ -99,7 +110,6 @@ func newNetwork(t testing.TB, options networkOptions) *testNetwork {
 		return !slices.ContainsFunc(n.getRoute().GetRelays(), func(endpoint *apiv1.RelayEndpoint) bool { return endpoint.GetRelayId() == 0 })
 	})
 	n.setRoutes(n.getRoute())
-	n.openPublisher()
 	return n
 }
 
@@ -129,15 +139,12 @@ func (n *testNetwork) listen(address string) (listener net.Listener) {
 // addresses across restarts.
 func (n *testNetwork) startIssuers(serial uint64) {
 	serviceKey := n.sponsor.ServiceKey
-	services := &apiv1.SponsorServices{
-		ServiceKey: serviceKey.Public().Bytes(), Endorsement: ticket.EndorseServiceKey(n.sponsor.Key, n.ledger.Client.NetworkID(), serviceKey.Public(), serial),
-	}
 	var listeners [issuerCount]net.Listener
 	for index := range listeners {
 		listeners[index] = n.listen(n.issuers[index].address)
-		services.IssuerAddresses = append(services.IssuerAddresses, listeners[index].Addr().String())
+		n.issuers[index].address = listeners[index].Addr().String()
 	}
-	n.ledger.Submit(n.sponsor.Key, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_SetSponsorServices{SetSponsorServices: services}})
+	n.registerServiceKey(serial)
 	for index, listener := range listeners {
 		config := sponsornode.Config{
 			Genesis: n.ledger.Genesis, ServiceKey: serviceKey, DataDirectory: cmp.Or(n.issuers[index].dataDirectory, n.t.TempDir()), Logger: n.logger,
@@ -158,6 +165,15 @@ func (n *testNetwork) startIssuers(serial uint64) {
 		}
 		n.t.Cleanup(n.issuers[index].stop)
 	}
+}
+
+func (n *testNetwork) registerServiceKey(serial uint64) {
+	serviceKey := n.sponsor.ServiceKey.Public()
+	services := &apiv1.SponsorServices{ServiceKey: serviceKey.Bytes(), Endorsement: ticket.EndorseServiceKey(n.sponsor.Key, n.ledger.Client.NetworkID(), serviceKey, serial)}
+	for _, registered := range n.issuers {
+		services.IssuerAddresses = append(services.IssuerAddresses, registered.address)
+	}
+	n.ledger.Submit(n.sponsor.Key, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_SetSponsorServices{SetSponsorServices: services}})
 }
 
 func (n *testNetwork) stopIssuers() {

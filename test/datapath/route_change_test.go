@@ -94,6 +94,10 @@ func TestStreamFlowsWhileOnlyThePublisherMissesRouteChanges(t *testing.T) {
 
 func (n *testNetwork) setNewPublisherKey() {
 	require.NoError(n.t, n.publisher.Close())
+	n.replacePublisherKey()
+}
+
+func (n *testNetwork) replacePublisherKey() {
 	n.publisherConfig.Key, n.publisherConfig.StateDirectory = identity.GenerateKey(), n.t.TempDir()
 	update := &apiv1.StreamUpdate{StreamId: uint32(n.stream), PublisherKey: n.publisherConfig.Key.Public().Bytes()}
 	n.ledger.Submit(n.sponsor.Key, transaction.NewBody(&apiv1.UpdateStreams{Updates: []*apiv1.StreamUpdate{update}}))

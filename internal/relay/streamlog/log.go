@@ -112,6 +112,9 @@ func (l *Log) GetRun() wire.Run { return l.run }
 // HasRunEnded reports whether the highest run has signed its end.
 func (l *Log) HasRunEnded() bool { return l.latest.Type == wire.TypeRunEnd && l.runProof == nil }
 
+// IsHeadProven reports whether ProveHead shows the highest run and the head.
+func (l *Log) IsHeadProven() bool { return l.runProof == nil && l.latest.GetHead().Sequence == l.head }
+
 // GetEmptyFrame returns the last accepted frame if that is a Heartbeat or RunEnd, and the number of accepted frames.
 func (l *Log) GetEmptyFrame() (frame wire.Frame, frameCount uint64) {
 	if l.latest.Type == wire.TypeBatch {

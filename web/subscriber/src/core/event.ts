@@ -21,6 +21,8 @@ export interface Route {
   hasNewKeys: boolean;
   /** The key of every earlier frame has been replaced. */
   hasNewPublisherKey?: boolean;
+  /** The stream has closed, and had this route last. It implies StreamClosed. */
+  isFinal?: boolean;
 }
 
 export enum EventKind {

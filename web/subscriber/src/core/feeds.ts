@@ -113,7 +113,7 @@ function redialUnresponsivePrimary(core: Core): void {
 }
 
 /** Returns false when the relay may not be dialed, or is slow to start the feed. */
-function ensureFeed(core: Core, relay: RelayState): boolean {
+export function ensureFeed(core: Core, relay: RelayState): boolean {
   const mode: Mode = core.start.isFixed ? { start: Start.AFTER, after: getResumePosition(core, relay) } : core.config.mode;
   if (!ensureLink(core, relay, mode)) return false;
   if (!relay.link.isLive) setMode(core, relay, mode);

@@ -19,7 +19,7 @@ export enum LinkEventKind {
   RepairData,
   /** Ends the answer to the oldest unanswered Repair. */
   RepairEnd,
-  /** A failed dial, a refusal or the connection's end. With isDrained the relay no longer carries the stream. */
+  /** A failed dial, a refusal or the connection's end. With isUnassigned the relay does not carry the stream, and with isFinal it has acknowledged no message above header. */
   Closed,
 }
 
@@ -32,7 +32,7 @@ export type LinkEvent =
   | { kind: LinkEventKind.Gap; after: Sequence; until: Sequence }
   | { kind: LinkEventKind.Status; isStalled: boolean }
   | { kind: LinkEventKind.Pong | LinkEventKind.RepairEnd; head: Sequence }
-  | { kind: LinkEventKind.Closed; header: Header; isDrained: boolean; error?: Error };
+  | { kind: LinkEventKind.Closed; header: Header; isUnassigned: boolean; isFinal: boolean; error?: Error };
 
 export interface AckEvent {
   kind: LinkEventKind.Ack;

@@ -1,7 +1,7 @@
 import { ejectedLossPercent } from "../rules.js";
 import { millisecond, type Time } from "../time.js";
 import { getHead, type Header } from "../wire/header.js";
-import type { Sequence } from "../wire/sequence.js";
+import { getHigher, type Sequence } from "../wire/sequence.js";
 import { ActionKind, type RelayId } from "./event.js";
 import { Fault } from "./fault.js";
 import { findLiveBackup, keepBackupLive } from "./feeds.js";
@@ -85,7 +85,7 @@ export function recordPrimaryFault({ loss, now, primary }: Core, event: LinkEven
 export function attributeBatch(core: Core, relay: LinkedRelay, header: Header, isFirstCopy: boolean): void {
   const { loss, now, primary } = core;
   const { index, exists: isPending } = searchBatches(loss.pending, header.firstSequence);
-  const isNew = isFirstCopy && header.firstSequence > core.order.evictedUntil;
+  const isNew = isFirstCopy && header.firstSequence > getHigher(core.order.evictedUntil, core.order.optional);
   if (relay === primary) {
     if (isPending) loss.pending.splice(index, 1);
     if (isPending || isNew) loss.policy.recordDelivery(now);

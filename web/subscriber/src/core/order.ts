@@ -39,6 +39,10 @@ export class OrderState {
   /** The application knows that messages between uncertainAfter and uncertainBefore may be lost. */
   uncertainAfter: Sequence = 0n;
   uncertainBefore: Sequence = 0n;
+  /** A run that began at or below runStart did so before the subscription, and is no gap. */
+  runStart: Sequence = 0n;
+  /** The message that Start.LATEST selects, if the first relay lacks it. It is no gap if all do. */
+  optional: Sequence = 0n;
 
   get hasMissing(): boolean {
     return this.knownHead > this.head.sequence;
@@ -70,7 +74,6 @@ export function acceptEvent(core: Core, relay: LinkedRelay, event: LinkEvent): b
   if (!("header" in event) || event.header.runId === 0n) return false;
   const { order } = core;
   let passed = getHead(event.header).sequence;
-  if (passed > getHead(order.latest).sequence) core.hasFinalHead = false;
   if (isAfter(event.header, order.latest)) {
     order.latest = event.header;
     order.isLatestPending = true;
@@ -90,7 +93,7 @@ function acceptBatch(core: Core, relay: LinkedRelay, { kind, header, frame }: Fr
   const isFirstCopy = core.order.insertBatch({ header, frame, relay: relay.id });
   if (!isFirstCopy) core.counters.duplicateMessageCount += header.messageCount;
   else if (kind === LinkEventKind.RepairData) core.counters.repairedMessageCount += header.messageCount;
-  attributeBatch(core, relay, header, isFirstCopy);
+  if (!core.departed.has(relay.id)) attributeBatch(core, relay, header, isFirstCopy);
   return isFirstCopy;
 }
 
@@ -115,8 +118,11 @@ function deliverBatches(core: Core): void {
 /** Compares header with the head, and reports a possible gap between them once. */
 function checkContinuity(core: Core, header: Header): Continuity {
   const { order, head } = core;
-  const continuity = classifyHeader(header, order.head);
-  if (continuity === "uncertain" && (head !== order.uncertainAfter || header.firstSequence > order.uncertainBefore)) {
+  let continuity = classifyHeader(header, order.head);
+  // A relay takes such a frame as its first, but the subscription may precede that earlier run.
+  if (continuity === "contiguous" && head === 0n && header.isPreviousUncertain) continuity = "uncertain";
+  const isReported = head === order.uncertainAfter && header.firstSequence <= order.uncertainBefore;
+  if (continuity === "uncertain" && !isReported && header.firstSequence > order.runStart) {
     order.uncertainAfter = head;
     order.uncertainBefore = header.firstSequence;
     core.emitAction({ kind: ActionKind.Gap, after: head, until: getHigher(header.firstSequence - 1n, head), isUncertain: true });
@@ -143,7 +149,8 @@ export function skipMissing(core: Core, limit: Sequence): void {
   while (core.head < limit) {
     const until = getLower(limit, core.order.buffer[0]?.header.previous.sequence ?? limit);
     // At head 0 no relay knew the stream when the subscription started, so the range may precede it.
-    core.emitAction({ kind: ActionKind.Gap, after: core.head, until, isUncertain: core.head === 0n });
+    const after = getHigher(core.head, core.order.optional);
+    if (until > after) core.emitAction({ kind: ActionKind.Gap, after, until, isUncertain: after === 0n });
     core.order.head = createPosition(until);
     deliverBatches(core);
   }

@@ -1,6 +1,8 @@
 import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { windowEpochs } from "../rules.js";
 import { distantPast, getBackoff, getHeartbeatInterval, millisecond, second, type Time } from "../time.js";
+import { closeDepartedLinks, departRelay, takeRelay } from "./departure.js";
+import { RelayEnd, startDrain } from "./end.js";
 import { ActionKind, type RelayId, type Route } from "./event.js";
 import { defaultConnectTimeout, Link } from "./link.js";
 import type { Mode } from "./link_event.js";
@@ -29,6 +31,7 @@ export class RelayState {
   /** The number of recent clean periods. */
   idleCloseCount = 0;
   readonly repair = new RepairState();
+  end = new RelayEnd();
 
   constructor(readonly id: RelayId) {}
 
@@ -48,24 +51,27 @@ export function setRoute(core: Core, route: Route): void {
   if (route.hasNewPublisherKey && core.order.latest.runId !== 0n) core.order.latest = { ...core.order.latest, hasReplacedKey: true };
   const relays: RelayState[] = [];
   for (const relay of core.relays) {
-    if (route.hasNewKeys || !route.relays.includes(relay.id)) closeLink(core, relay);
-    else relays.push(relay);
     if (relay.link) relay.link.timing = route.timing;
+    if (route.hasNewKeys) closeLink(core, relay);
+    else if (route.relays.includes(relay.id)) relays.push(relay);
+    else departRelay(core, relay);
   }
+  if (route.hasNewKeys) closeDepartedLinks(core);
   for (const id of route.relays) {
-    if (!relays.some((relay) => relay.id === id)) relays.push(new RelayState(id));
+    if (!relays.some((relay) => relay.id === id)) relays.push(takeRelay(core, id));
   }
   const primaryId = route.relays[0] ?? 0;
   core.relays = [...relays.filter(({ id }) => id === primaryId), ...relays.filter(({ id }) => id !== primaryId)];
+  if (!route.isFinal || !core.route.isFinal) core.end = undefined;
   core.route = route;
-  core.drainingSince = undefined; // A stream that has a route is open.
+  if (route.isFinal) startDrain(core);
   if (core.loss.relay === 0 || primaryId !== core.loss.relay) startLossRecord(core, primaryId);
 }
 
 /** Dials relay in mode unless it has a link. Returns false while the relay may not be dialed. */
 export function ensureLink(core: Core, relay: RelayState, mode: Mode): relay is LinkedRelay {
   if (!relay.link) {
-    if (!core.pollDeadline(relay.redialAt) || (relay !== core.primary && !reserveBackupLink(core, mode))) return false;
+    if (!core.pollDeadline(relay.redialAt) || (relay !== core.primary && !core.end && !reserveBackupLink(core, mode))) return false;
     if (core.now - relay.neededAt > windowEpochs * core.timing.epochLength) relay.idleCloseCount = 0;
     const timeout = defaultConnectTimeout * Math.min(1 + Math.trunc(relay.failureCount / 2), maxTimeoutFactor);
     relay.link = new Link(core.now, core.timing, mode, timeout);

@@ -11,7 +11,7 @@ import { ensureLink, failLink, isOverdue, type LinkedRelay, type RelayState } fr
 import type { Core } from "./state.js";
 
 /** Bounds one request, however much it has delivered, so that a relay cannot hold the stream back by answering slowly. */
-const repairTimeout = defaultConnectTimeout;
+export const repairTimeout = defaultConnectTimeout;
 /** Separates the starts of the two failed attempts after which a relay counts as unreachable. */
 const confirmationDelay = defaultConnectTimeout;
 
@@ -60,6 +60,8 @@ export function recordRepairProgress(core: Core, relay: LinkedRelay, event: Link
       return;
     case LinkEventKind.Frame: // A relay sends its feed's backlog before any answer.
       if (isFirstCopy && event.header.firstSequence <= link.backlogUntil) repair.restartTimers(core.now);
+      // The feed supplies the missing range itself. The other relays are still asked.
+      else if (isFirstCopy && event.header.firstSequence <= core.head) repair.readyAt = core.now;
       return;
     case LinkEventKind.RepairData:
       if (isFirstCopy && event.header.firstSequence <= core.head) repair.progressAt = core.now;
@@ -117,7 +119,7 @@ export function expireRepairs(core: Core): void {
 /** Reports the ranges that no relay can supply. For the others it asks the backups in order, then the primary, going on while one is slow. */
 export function maintainRepairs(core: Core): void {
   if (!core.start.isFixed || !core.order.hasMissing) return;
-  skipMissing(core, core.relays.map(({ repair }) => repair.exhaustedUntil).reduce(getLower, core.order.knownHead));
+  if (core.departed.size === 0) skipMissing(core, core.relays.map(({ repair }) => repair.exhaustedUntil).reduce(getLower, core.order.knownHead));
   for (const relay of [...core.backups, core.primary]) {
     if (!core.order.hasMissing || (relay.repair.exhaustedUntil <= core.head && requestRepairs(core, relay))) return;
   }

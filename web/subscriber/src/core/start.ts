@@ -1,12 +1,12 @@
 import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { distantFuture, getHeartbeatInterval } from "../time.js";
-import { emptyHeader, getHead, type Header, isAfter } from "../wire/header.js";
-import { createPosition, getHigher, getIndexInRun, type Position, type Sequence } from "../wire/sequence.js";
+import { emptyHeader, getHead, type Header, isAfter, isClaim, isMinorityRun } from "../wire/header.js";
+import { createPosition, getHigher, getIndexInRun, type Position } from "../wire/sequence.js";
 import { ActionKind } from "./event.js";
 import { Fault } from "./fault.js";
 import { type Link, minResponseTimeout } from "./link.js";
 import { type LinkEvent, LinkEventKind } from "./link_event.js";
-import { OrderState } from "./order.js";
+import { OrderState, skipMissing } from "./order.js";
 import { setRoute } from "./relays.js";
 import type { Core } from "./state.js";
 
@@ -19,6 +19,7 @@ export class StartState {
   /** The acknowledgement with the latest head proof. */
   best = { header: emptyHeader, after: 0n };
   firstAckAt = distantFuture;
+  fixedAt = distantFuture;
 
   get needsSecondAck(): boolean {
     return !this.isFixed && this.firstAckAt !== distantFuture;
@@ -28,9 +29,9 @@ export class StartState {
 export function considerStart(core: Core, link: Link, event: LinkEvent): void {
   const { mode } = core.config;
   if (event.kind === LinkEventKind.Ack && mode.start === Start.AFTER) {
-    fixStart(core, createPosition(mode.after), 0n);
+    fixStart(core, createPosition(mode.after), emptyHeader);
   } else if (event.kind === LinkEventKind.Frame && link.isCurrent && mode.start === Start.NEW) {
-    fixStart(core, event.header.previous, event.header.firstSequence);
+    fixStart(core, event.header.previous, event.header);
   } else if (event.kind === LinkEventKind.Ack) {
     if (isAfter(event.header, core.start.best.header)) core.start.best = event;
     const maxAge = getHeartbeatInterval(core.timing.epochLength) + core.timing.deadline;
@@ -40,6 +41,9 @@ export function considerStart(core: Core, link: Link, event: LinkEvent): void {
 }
 
 export function maintainStart(core: Core): void {
+  // An unreachable relay that may retain the latest message must not hold back newer ones.
+  const { optional, buffer } = core.order;
+  if (optional > core.head && buffer.length > 0 && core.pollDeadline(core.start.fixedAt + secondAckTimeout)) skipMissing(core, optional);
   if (!core.start.needsSecondAck) return;
   const openCount = core.relays.filter((relay) => relay.isOpen).length;
   if (openCount >= Math.min(2, core.relays.length) || core.pollDeadline(core.start.firstAckAt + secondAckTimeout)) startAtBestProof(core);
@@ -48,19 +52,22 @@ export function maintainStart(core: Core): void {
 function startAtBestProof(core: Core): void {
   const { header, after } = core.start.best;
   const head = getHead(header);
-  const includesLatest = core.config.mode.start === Start.LATEST && after < head.sequence;
-  fixStart(core, includesLatest ? { ...head, sequence: head.sequence - 1n } : head, header.firstSequence);
+  const includesLatest = core.config.mode.start === Start.LATEST && head.sequence > 0n;
+  if (includesLatest && after >= head.sequence) core.order.optional = head.sequence;
+  fixStart(core, includesLatest ? { ...head, sequence: head.sequence - 1n } : head, header);
 }
 
-/** Starts above head. A run that began at or below runStart did so before the subscription, and is no gap. */
-function fixStart(core: Core, head: Position, runStart: Sequence): void {
+/** Starts above head, which proof shows. Once a majority follows the run of proof, the earlier runs precede the subscription and are no gap. */
+function fixStart(core: Core, head: Position, proof: Header): void {
   const { order } = core;
   core.start.isFixed = true;
+  core.start.fixedAt = core.now;
   order.head = head;
   order.knownHead = getHigher(order.knownHead, head.sequence);
-  order.uncertainAfter = head.sequence;
-  order.uncertainBefore = runStart;
   core.emitAction({ kind: ActionKind.Start, after: head.sequence });
+  order.runStart = proof.firstSequence;
+  if (isMinorityRun(proof)) core.emitAction({ kind: ActionKind.Gap, after: 0n, until: proof.firstSequence - getIndexInRun(proof.firstSequence), isUncertain: true });
+  else if (isClaim(proof)) order.runStart--;
 }
 
 /** Forgets a revoked run, and dials every relay again from below the run of header, which has revoked it. */

@@ -1,12 +1,12 @@
 import { distantFuture, distantPast, type Duration, type Time } from "../time.js";
 import type { Sequence } from "../wire/sequence.js";
-import type { Action, Route } from "./event.js";
+import type { Action, RelayId, Route } from "./event.js";
 import { FeedState } from "./feeds.js";
 import type { Timing } from "./link.js";
 import type { Mode } from "./link_event.js";
 import { LossState } from "./loss.js";
 import { OrderState } from "./order.js";
-import type { RelayState } from "./relays.js";
+import type { LinkedRelay, RelayState } from "./relays.js";
 import { StartState } from "./start.js";
 
 export interface CoreConfig {
@@ -22,6 +22,7 @@ export class Core {
   route: Route = { timing: { epochLength: 0, deadline: 0, declaredRate: 0, clockOffset: 0 }, relays: [], launchTimeMs: 0, mayReport: false, hasNewKeys: false };
   /** The primary is first. A backup that fails moves to the end. */
   relays: RelayState[] = [];
+  readonly departed = new Map<RelayId, LinkedRelay>();
   readonly start = new StartState();
   order = new OrderState();
   readonly feeds = new FeedState();
@@ -32,10 +33,8 @@ export class Core {
   wakeAt = distantFuture;
   /** The arrival of the last frame on any link. */
   heardAt = distantPast;
-  /** Once the stream is closed, the time of the last progress. */
-  drainingSince: Time | undefined;
-  /** A relay has stated where the stream ended for it, and no later frame is known. */
-  hasFinalHead = false;
+  /** Undefined until the stream is closed. */
+  end: { closedAt: Time; progressAt: Time } | undefined;
   isPaused = false;
   hasEnded = false;
   readonly counters = { repairedMessageCount: 0, duplicateMessageCount: 0, failoverCount: 0 };
@@ -82,6 +81,6 @@ export class Core {
   }
 
   extendDrain(): void {
-    if (this.drainingSince !== undefined) this.drainingSince = this.now;
+    if (this.end) this.end.progressAt = this.now;
   }
 }

@@ -2,22 +2,19 @@
 // It reads no clock and opens no socket.
 
 import { distantFuture, type Time } from "../time.js";
-import { getHead, isRevokedBy } from "../wire/header.js";
-import { getHigher, maxSequence } from "../wire/sequence.js";
+import { isRevokedBy } from "../wire/header.js";
+import { closeDepartedLinks, handleDepartedEvent, maintainDeparted } from "./departure.js";
+import { maintainDrain, recordEnd, requestEnds, startDrain } from "./end.js";
 import { type Action, ActionKind, type Event, EventKind } from "./event.js";
 import { Fault } from "./fault.js";
 import { maintainFeeds, updatePrimaryHealth } from "./feeds.js";
-import { defaultConnectTimeout } from "./link.js";
 import { isFromRelay, type LinkEvent, LinkEventKind } from "./link_event.js";
 import { emitClaim, recordPrimaryFault, settleLoss } from "./loss.js";
-import { acceptEvent, skipMissing } from "./order.js";
+import { acceptEvent } from "./order.js";
 import { closeIdleBackups, closeLink, failLink, type RelayState, setRoute } from "./relays.js";
 import { expireRepairs, maintainRepairs, recordRepairProgress } from "./repair.js";
 import { considerStart, maintainStart, rewindToRun } from "./start.js";
 import type { Core } from "./state.js";
-
-/** The time without a new batch after which a closed stream ends. It covers two attempts at a relay. */
-const drainTimeout = 2 * defaultConnectTimeout;
 
 /** Handles one event. Events only update state; reconcileLinks then derives the links, modes and requests that it calls for. */
 export function stepCore(core: Core, now: Time, event: Event): Action[] {
@@ -35,9 +32,12 @@ function handleEvent(core: Core, event: Event): void {
   switch (event.kind) {
     case EventKind.Route:
       return setRoute(core, event.route);
-    case EventKind.Link:
+    case EventKind.Link: {
       if ("header" in event.link && isRevokedBy(core.order.latest, event.link.header)) return rewindToRun(core, event.link.header);
+      const departed = core.departed.get(event.relay);
+      if (departed) return handleDepartedEvent(core, departed, event.link);
       return handleLinkEvent(core, core.relays.find(({ id }) => id === event.relay), event.link);
+    }
     case EventKind.Pause:
       core.isPaused = true;
       core.loss.pending = [];
@@ -46,8 +46,7 @@ function handleEvent(core: Core, event: Event): void {
     case EventKind.Resume:
       return resumeReading(core);
     case EventKind.StreamClosed:
-      core.drainingSince ??= core.now;
-      return;
+      return startDrain(core);
     case EventKind.Close:
       return endSubscription(core);
     case EventKind.Tick:
@@ -57,10 +56,12 @@ function handleEvent(core: Core, event: Event): void {
 }
 
 function reconcileLinks(core: Core): void {
+  maintainDeparted(core);
   if (core.relays.length > 0) {
     maintainStart(core);
     expireRepairs(core);
-    maintainFeeds(core);
+    if (core.end) requestEnds(core);
+    else maintainFeeds(core);
     maintainRepairs(core);
     closeIdleBackups(core);
     settleLoss(core);
@@ -68,7 +69,7 @@ function reconcileLinks(core: Core): void {
   for (const { link } of core.relays) {
     if (link) core.wakeAt = Math.min(core.wakeAt, link.getWakeTime());
   }
-  maintainDrain(core);
+  if (maintainDrain(core)) endSubscription(core);
 }
 
 function handleLinkEvent(core: Core, relay: RelayState | undefined, event: LinkEvent): void {
@@ -84,38 +85,24 @@ function handleLinkEvent(core: Core, relay: RelayState | undefined, event: LinkE
   const isFirstCopy = acceptEvent(core, relay, event);
   recordRepairProgress(core, relay, event, isFirstCopy);
   if (isPrimary) updatePrimaryHealth(core, relay.link, isFirstCopy && event.kind === LinkEventKind.Frame);
-  if (event.kind === LinkEventKind.Closed) {
-    core.hasFinalHead ||= event.isDrained || (event.header.runId !== 0n && getHead(event.header).sequence >= core.head);
-  }
-  if (fault === Fault.Disconnected) failLink(core, relay);
+  if (fault !== Fault.Disconnected) return;
+  if (recordEnd(core, relay, event)) closeLink(core, relay);
+  else failLink(core, relay);
 }
 
 function resumeReading(core: Core): void {
   core.isPaused = false;
   core.extendDrain();
-  for (const { link, repair } of core.relays) {
+  for (const { link, repair } of [...core.relays, ...core.departed.values()]) {
     if (!link) continue;
     link.restartTimers(core.now);
     repair.restartTimers(core.now);
   }
 }
 
-/** Ends a closed stream once no relay has more to give, and reports what may be missing. */
-function maintainDrain(core: Core): void {
-  if (core.drainingSince === undefined) return;
-  const finalHead = getHigher(core.order.knownHead, getHead(core.order.latest).sequence);
-  const mayHaveMore = core.relays.some((relay) => relay.failureCount === 0 || relay.isOpen);
-  const isComplete = core.hasFinalHead && !mayHaveMore && core.head >= finalHead;
-  if (!isComplete && !core.pollDeadline(core.drainingSince + drainTimeout)) return;
-  if (core.start.isFixed) {
-    skipMissing(core, finalHead);
-    if (!core.hasFinalHead) core.emitAction({ kind: ActionKind.Gap, after: core.head, until: maxSequence, isUncertain: true });
-  }
-  endSubscription(core);
-}
-
 function endSubscription(core: Core): void {
   for (const relay of core.relays) closeLink(core, relay);
+  closeDepartedLinks(core);
   emitClaim(core);
   core.emitAction({ kind: ActionKind.End });
   core.hasEnded = true;

@@ -1,7 +1,7 @@
 import type { Gap, Message } from "../api.js";
 import type { DeliverAction } from "../core/event.js";
 import { batchOverhead, getQueuedSize } from "../core/order.js";
-import { distantPast, millisecond, second } from "../time.js";
+import { distantPast, millisecond, second, type Time } from "../time.js";
 import type { BatchMessage, Decrypter } from "../wire/batch.js";
 import { getHead } from "../wire/header.js";
 import { getHigher } from "../wire/sequence.js";
@@ -42,12 +42,12 @@ export class DeliveryQueue {
   }
 
   /** Removes the first entries, and starts to decrypt them. With mayAwaitKey it stops at a batch whose key a later grant may have. */
-  takeDeliveries(grant: Grant, mayAwaitKey: boolean): Promise<(Message | Gap)[]>[] {
+  takeDeliveries(grant: Grant, answeredAt: Time, mayAwaitKey: boolean): Promise<(Message | Gap)[]>[] {
     const taken: Promise<(Message | Gap)[]>[] = [];
     const targetSize = this.size - maxTakenBytes;
     for (const entry of this.entries) {
       if (entry.kind !== "gap") entry.decrypter ??= grant.decrypters.get(entry.header.keyId);
-      this.isAwaitingKey = mayAwaitKey && entry.kind !== "gap" && !entry.decrypter && this.shouldAwaitKey(grant, entry.header.keyId);
+      this.isAwaitingKey = mayAwaitKey && entry.kind !== "gap" && !entry.decrypter && this.shouldAwaitKey(answeredAt, entry.header.keyId);
       if (this.isAwaitingKey || this.size <= targetSize) break;
       taken.push(entry.kind === "gap" ? Promise.resolve([entry]) : this.openBatch(entry));
       this.size -= getEntrySize(entry);
@@ -57,9 +57,9 @@ export class DeliveryQueue {
     return taken;
   }
 
-  private shouldAwaitKey(grant: Grant, id: bigint): boolean {
+  private shouldAwaitKey(answeredAt: Time, id: bigint): boolean {
     if (this.missingKey.id !== id) this.missingKey = { id, since: getTime() };
-    return grant.receivedAt - this.missingKey.since < payloadKeyTimeout;
+    return answeredAt - this.missingKey.since < payloadKeyTimeout;
   }
 
   private async openBatch({ header, frame, after, relay, decrypter }: QueuedBatch): Promise<(Message | Gap)[]> {

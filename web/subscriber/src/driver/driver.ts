@@ -52,7 +52,7 @@ export class Driver {
     this.core = new Core({ mode: settings.mode, hasLiveBackup: settings.liveBackup ?? false, random: Math.random });
     this.issuer = new IssuerSession(settings, key);
     this.keeper = new GrantKeeper(this.issuer, settings.mode.after !== undefined, {
-      handleGrant: (grant) => this.handleGrant(grant),
+      handleGrant: (grant, closure) => this.handleGrant(grant, closure),
       handleTicket: (ticket, relayId) => this.links.forEach((link, id) => id === (relayId ?? id) && link.renewTicket(ticket)),
       handleRefusal: (refusal) => this.handleRefusal(refusal),
     });
@@ -84,7 +84,7 @@ export class Driver {
   async *readDeliveries(): AsyncGenerator<Message | Gap, void> {
     try {
       while (!this.closed) {
-        const batches = this.queue.takeDeliveries(this.keeper.credentials.grant, !this.core.hasEnded || this.refusal?.reason === "denied" || this.refusal?.reason === "untrusted");
+        const batches = this.queue.takeDeliveries(this.keeper.credentials.grant, this.keeper.keysAnsweredAt, !this.core.hasEnded || this.refusal?.reason === "denied" || this.refusal?.reason === "untrusted");
         if (this.core.isPaused && !this.queue.isFull) this.handleEvent({ kind: EventKind.Resume });
         if (this.queue.isAwaitingKey) this.keeper.refreshGrant("urgent");
         this.observeState();
@@ -142,10 +142,10 @@ export class Driver {
     }
   }
 
-  private handleGrant(grant: Grant): void {
+  private handleGrant(grant: Grant, closure: AccessError | undefined): void {
     this.counters.grantCount++;
-    this.refusal = undefined;
-    const route = grant.createCoreRoute(this.settings.disableReceipts ?? false);
+    this.refusal = closure;
+    const route = { ...grant.createCoreRoute(this.settings.disableReceipts ?? false), isFinal: closure !== undefined };
     if (route.hasNewPublisherKey) this.highestRun = undefined;
     if (route.relays.length === 0) {
       this.linkError = new Error("no relay is assigned to the stream");

@@ -1,11 +1,11 @@
 import { AccessError } from "../api.js";
 import type { Ticket } from "../generated/streamjury/v1/ticket_pb.js";
-import { distantPast, getBackoff, millisecond, second } from "../time.js";
+import { distantPast, getBackoff, millisecond, second, type Time } from "../time.js";
 import type { Header } from "../wire/header.js";
 import { getTime, Timer } from "./clock.js";
 import { convertToError } from "./errors.js";
 import type { Grant } from "./grant.js";
-import type { IssuerSession } from "./issuer.js";
+import { ClosedStreamError, type IssuerSession } from "./issuer.js";
 import { TicketSeries } from "./ticket_series.js";
 
 /** The first delay between two ticket requests. It doubles while they change nothing. */
@@ -14,7 +14,8 @@ const minGrantInterval = 250 * millisecond;
 const maxUrgentGrantInterval = 5 * second;
 
 export interface GrantListener {
-  handleGrant(grant: Grant): void;
+  /** closure is the refusal that came with the grant of a closed stream. */
+  handleGrant(grant: Grant, closure?: AccessError): void;
   /** Receives the ticket that the link to relayId, or else every link, must show from now on. */
   handleTicket(ticket: Ticket, relayId?: number): void;
   /** Receives a refusal after which no ticket gives access to new messages. */
@@ -46,6 +47,11 @@ export class GrantKeeper {
 
   get hasGrant(): boolean {
     return this.current !== undefined;
+  }
+
+  /** When an issuer last had the chance to grant a payload key. A closed stream may get no further grant. */
+  get keysAnsweredAt(): Time {
+    return this.error instanceof AccessError && this.error.reason === "unknown-stream" ? this.answeredAt : this.credentials.grant.receivedAt;
   }
 
   /** The latest grant, and the one of its tickets to show the primary relay. */
@@ -106,7 +112,8 @@ export class GrantKeeper {
     this.answeredAt = getTime();
     if (this.error && !(result instanceof Error)) this.attemptCount = 0; // Routes change again when a partition ends.
     this.attemptCount++;
-    if (result instanceof Error) this.handleFailure(result);
+    if (result instanceof ClosedStreamError) this.replaceGrant(result.grant, new AccessError("unknown-stream", result.message));
+    else if (result instanceof Error) this.handleFailure(result);
     else this.replaceGrant(result);
     this.scheduleRenewal();
   }
@@ -121,7 +128,7 @@ export class GrantKeeper {
     }
   }
 
-  private replaceGrant(received: Grant): void {
+  private replaceGrant(received: Grant, closure?: AccessError): void {
     const continued = this.current && received.inheritTicket(this.current.grant);
     const grant = continued ?? received;
     if (!this.refresh || grant.route.routeVersion !== this.current?.grant.route.routeVersion) this.attemptCount = 0;
@@ -134,7 +141,7 @@ export class GrantKeeper {
     this.error = this.refresh = undefined;
     this.reserveTimer.schedule(grant.reserveAt);
     if (!continued) this.listener.handleTicket(grant.ticket);
-    this.listener.handleGrant(grant);
+    this.listener.handleGrant(grant, closure);
   }
 
   private scheduleRenewal(): void {

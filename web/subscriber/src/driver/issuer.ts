@@ -3,7 +3,7 @@ import { type Client, Code, ConnectError, createClient } from "@connectrpc/conne
 import { codeFromString } from "@connectrpc/connect/protocol-connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { AccessError } from "../api.js";
-import { type Grant as GrantMessage, IssuerService, type IssueTicketRequest, type IssueTicketRequestSchema, type ReleaseTicketRequestSchema } from "../generated/streamjury/v1/issuer_pb.js";
+import { type Grant as GrantMessage, GrantSchema, IssuerService, type IssueTicketRequest, type IssueTicketRequestSchema, type ReleaseTicketRequestSchema } from "../generated/streamjury/v1/issuer_pb.js";
 import type { WithholdingReceipt } from "../generated/streamjury/v1/ticket_pb.js";
 import { second } from "../time.js";
 import { areBytesEqual } from "../wire/bytes.js";
@@ -39,13 +39,23 @@ interface Offer {
   trust: Trust | undefined;
 }
 
+/** The refusal of an issuer that knows the closed stream's last route. grant gives access to the messages that the relays still retain. */
+export class ClosedStreamError extends Error {
+  constructor(
+    message: string,
+    readonly grant: Grant,
+  ) {
+    super(message);
+  }
+}
+
 function hasReason(failure: Error, reason: AccessError["reason"]): boolean {
   return failure instanceof AccessError && failure.reason === reason;
 }
 
 /** The ledger has confirmed a closure, so no other issuer can contradict it. */
 function isClosure(failure: Error): boolean {
-  return hasReason(failure, "unknown-stream");
+  return failure instanceof ClosedStreamError || hasReason(failure, "unknown-stream");
 }
 
 /** Connect derives a code from the status of any error page, so a proxy's 403 or 404 would pass for an issuer's refusal. */
@@ -129,7 +139,7 @@ export class IssuerSession {
       if (request.refusesRedirect) throw new Error("the response has no grant");
       return "redirect";
     } catch (cause) {
-      return this.classifyFailure(issuer, cause);
+      return this.attachFinalGrant(issuer, cause, this.classifyFailure(issuer, cause));
     }
   }
 
@@ -175,6 +185,13 @@ export class IssuerSession {
     }
     this.latest = { issuer, grant, release: { ticket, signature: await this.key.signBytes(encodeRelease(stream, ticket)) } };
     return grant;
+  }
+
+  /** Returns failure, as a ClosedStreamError if the issuer's refusal has a valid grant as a detail. */
+  private async attachFinalGrant(issuer: Issuer, cause: unknown, failure: Error): Promise<Error> {
+    const [message] = cause instanceof ConnectError && cause.code === Code.NotFound ? cause.findDetails(GrantSchema) : [];
+    if (!message || !this.latest) return failure;
+    return this.verifyGrant(issuer, message).then(({ grant }) => new ClosedStreamError(failure.message, grant), () => failure);
   }
 
   private classifyFailure(issuer: Issuer, cause: unknown): Error {

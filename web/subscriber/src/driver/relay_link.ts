@@ -153,8 +153,10 @@ export class RelayLink {
   private async describeFailure(error: Error): Promise<LinkEvent[]> {
     this.close();
     const close = error instanceof CloseError ? error.close : undefined;
-    const header = close ? await this.config.grant.verifier.verifyProof(close.headProof).catch(() => emptyHeader) : emptyHeader;
-    const closed: LinkEvent = { kind: LinkEventKind.Closed, error, header, isDrained: this.isAccepted && close?.code === control.CloseCode.NOT_ASSIGNED };
+    const header = close && (await this.config.grant.verifier.verifyProof(close.headProof).catch(() => undefined));
+    const isUnassigned = close?.code === control.CloseCode.NOT_ASSIGNED;
+    const isFinal = isUnassigned && header !== undefined && !close.headUncertain;
+    const closed: LinkEvent = { kind: LinkEventKind.Closed, error, header: header ?? emptyHeader, isUnassigned, isFinal };
     return this.isAccepted && error instanceof InvalidFrameError ? [createInvalidEvent(error), closed] : [closed];
   }
 

@@ -18,6 +18,9 @@ export const ciphertextOffset = keyIdOffset + 8;
 export const messageOverhead = 3;
 const tagSize = 16;
 const previousUncertainFlag = 1;
+const claimKeyId = 1n;
+/** The upper half of the ID of a minority run. */
+const minorityPrefix = 0xffff_ffffn;
 
 /** The clear, signed part of a Batch, Heartbeat or RunEnd. The last two are batches without messages. */
 export interface Header {
@@ -59,6 +62,16 @@ export function getNextSequence(header: Header): Sequence {
 /** Returns the stream's last message as of the frame. */
 export function getHead(header: Header): Position {
   return header.messageCount === 0 ? header.previous : { sequence: getNextSequence(header) - 1n, runId: header.runId };
+}
+
+/** Reports whether the frame was signed before a majority of the relays had left every earlier run. */
+export function isClaim(header: Header): boolean {
+  return header.type === FrameType.Heartbeat && header.keyId === claimKeyId;
+}
+
+/** Reports whether the frame's run started without a majority of the relays, which may still confirm an earlier run. */
+export function isMinorityRun(header: Header): boolean {
+  return header.runId >> 32n === minorityPrefix;
 }
 
 export function isSameRun(first: Header, second: Header): boolean {

@@ -52,7 +52,8 @@ export type IssueTicketRequest = Message<"streamjury.v1.IssueTicketRequest"> & {
   refusesRedirect: boolean;
 
   /**
-   * In a renewal, a ticket of the previous grant.
+   * In a renewal, a ticket of the previous grant. If its stream has closed within the retention time, the error NOT_FOUND
+   * may have a Grant as its detail, whose route is the stream's last.
    *
    * @generated from field: streamjury.v1.Ticket previous_ticket = 6;
    */

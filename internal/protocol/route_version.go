@@ -1,0 +1,22 @@
+package protocol
+
+import apiv1 "github.com/streamjury/streamjury/api/v1"
+
+// The ledger raises a stream's route version by 1 when it opens or closes the stream, when it fills or vacates a
+// position, and for each other change of the route. Closing vacates every position.
+
+// HasOriginalMajority reports whether the route has changed too rarely to have lost a majority of its first relays.
+func HasOriginalMajority(route *apiv1.StreamRoute) bool {
+	var relayCount uint64
+	for _, relay := range route.GetRelays() {
+		if relay.GetRelayId() != 0 {
+			relayCount++
+		}
+	}
+	return route.GetRouteVersion() <= 1+relayCount+relayCount/2
+}
+
+// IsFinalRoute reports whether route did not change again before its stream closed, with the record closed.
+func IsFinalRoute(route *apiv1.StreamRoute, closed *apiv1.Stream) bool {
+	return closed.GetRouteVersion() == route.GetRouteVersion()+uint64(len(route.GetRelays()))+1
+}

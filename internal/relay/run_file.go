@@ -1,0 +1,159 @@
+package relay
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/streamjury/streamjury/internal/durable"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+const runFormatVersion = 1
+
+type runFileContent struct {
+	FormatVersion int                             `json:"format_version"`
+	Streams       map[protocol.StreamID]runRecord `json:"streams"`
+}
+
+// runRecord is what a restart keeps of one stream.
+type runRecord struct {
+	// Proof is of the highest run, and empty before the first.
+	Proof wire.HeadProof `json:"proof,omitempty"`
+	// IsWitness holds under RouteVersion, for a stream that has no run or whose run has ended.
+	IsWitness    bool   `json:"witness,omitempty"`
+	RouteVersion uint64 `json:"route_version"`
+}
+
+// runState changes whenever a stream's runRecord must be written again.
+type runState struct {
+	run                 wire.Run
+	hasEnded, isWitness bool
+	routeVersion        uint64
+}
+
+// runFile is the state of Config.RunFile.
+type runFile struct {
+	// loaded has the records of the last process whose streams have not been assigned again. It is nil if there was no
+	// valid file. Server.mutex guards it.
+	loaded map[protocol.StreamID]runRecord
+	// isStale holds a token while a write is due.
+	isStale chan struct{}
+}
+
+func openRunFile(config Config) runFile {
+	records, err := readRunFile(config.RunFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		config.Logger.Warn("continuing without the stored runs; subscribers may report a possible gap", "error", err)
+	}
+	return runFile{loaded: records, isStale: make(chan struct{}, 1)}
+}
+
+func readRunFile(path string) (map[protocol.StreamID]runRecord, error) {
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var content runFileContent
+	if err := json.Unmarshal(encoded, &content); err != nil {
+		return nil, fmt.Errorf("run file %s: %w", path, err)
+	}
+	if content.FormatVersion != runFormatVersion {
+		return nil, fmt.Errorf("run file %s has format_version %d, expected %d", path, content.FormatVersion, runFormatVersion)
+	}
+	return content.Streams, nil
+}
+
+func (f *runFile) requestWrite() {
+	select {
+	case f.isStale <- struct{}{}:
+	default:
+	}
+}
+
+// restoreStreamLocked returns the stream of a new assignment, with what the last process stored of it.
+func (s *Server) restoreStreamLocked(assigned *route, now time.Time) *stream {
+	st := newStream(s, assigned)
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	record, isStored := s.runFile.loaded[st.id]
+	if !isStored {
+		// Without a file, the last process may have carried any stream of the first routes.
+		st.isWitness = (s.hasRoutes || s.runFile.loaded != nil) && protocol.HasOriginalMajority(assigned.StreamRoute)
+		st.hasLostBatches = !st.isWitness
+		return st
+	}
+	delete(s.runFile.loaded, st.id)
+	header, err := assigned.backlogVerifier.VerifyProof(record.Proof)
+	if err != nil { // The publisher key was replaced twice, or a restored ledger reuses the stream ID.
+		return st
+	}
+	if header.Type == wire.TypeRunEnd {
+		st.appendFrameLocked(header, record.Proof.RestoreFrame(), nil, now)
+	} else { // The run may have continued, so its proof is no head.
+		st.log.RaiseRun(header.GetRun(), record.Proof, protocol.NewTimestamp(now))
+	}
+	if header.HasReplacedKey {
+		st.replacePublisherKeyLocked()
+	}
+	st.isWitness, st.hasLostBatches = record.IsWitness && assigned.GetRouteVersion() <= record.RouteVersion, !record.IsWitness
+	st.stored = st.getRunStateLocked()
+	return st
+}
+
+func (st *stream) getRunStateLocked() runState {
+	state := runState{run: st.log.GetRun(), hasEnded: st.log.HasRunEnded(), routeVersion: st.route.Load().GetRouteVersion()}
+	state.isWitness = st.isWitness && !st.isClosed && st.log.IsHeadProven() && (state.hasEnded || state.run == wire.Run{})
+	return state
+}
+
+func (st *stream) isRunStoredLocked() bool {
+	return st.server.config.RunFile == "" || st.stored.run == st.log.GetRun() && st.stored.hasEnded == st.log.HasRunEnded()
+}
+
+// maintainRunFile writes the changes of all streams together, and then sends the acknowledgements that awaited them.
+func (s *Server) maintainRunFile() {
+	for hasFailed := false; s.config.RunFile != ""; {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-s.runFile.isStale:
+		}
+		content, states := s.collectRuns()
+		encoded, _ := json.Marshal(content) // Integers and bytes always marshal.
+		err := durable.WriteFile(s.config.RunFile, encoded)
+		if err != nil {
+			// The streams keep flowing. After a restart no file is safer than an outdated one.
+			if err = errors.Join(err, os.Remove(s.config.RunFile)); !hasFailed {
+				s.config.Logger.Error("cannot store the streams' runs; a restart will forget them", "path", s.config.RunFile, "error", err)
+			}
+		}
+		hasFailed = err != nil
+		for st, state := range states {
+			st.mutex.Lock()
+			st.stored = state
+			st.mutex.Unlock()
+		}
+		for _, sh := range s.shards {
+			sh.Post(sh.checkPublishers)
+		}
+	}
+}
+
+func (s *Server) collectRuns() (runFileContent, map[*stream]runState) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	content := runFileContent{FormatVersion: runFormatVersion, Streams: make(map[protocol.StreamID]runRecord, len(s.streams))}
+	states := make(map[*stream]runState, len(s.streams))
+	for id, st := range s.streams {
+		st.mutex.Lock()
+		state := st.getRunStateLocked()
+		states[st], content.Streams[id] = state, runRecord{Proof: st.log.ProveRun(), IsWitness: state.isWitness, RouteVersion: state.routeVersion}
+		st.mutex.Unlock()
+	}
+	return content, states
+}

@@ -1,0 +1,152 @@
+package relay_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/relay"
+	"github.com/streamjury/streamjury/internal/relayclient"
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+func newStoringFixture(t *testing.T) *fixture {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "runs.json")
+	return newFixture(t, 1, func(config *fixtureConfig) { config.RunFile = path })
+}
+
+// restartRelay replaces the only relay by one that has runFile, and no stream yet.
+func (f *fixture) restartRelay(runFile []byte) {
+	require.NoError(f, f.servers[0].Close())
+	config := f.configs[0]
+	require.NoError(f, os.WriteFile(config.RunFile, runFile, 0o600))
+	endpoints, err := relay.Listen(config.listener)
+	require.NoError(f, err)
+	config.Listener = endpoints
+	server, err := relay.Start(config.Config)
+	require.NoError(f, err)
+	f.Cleanup(func() { require.NoError(f, server.Close()) })
+	f.servers[0], f.route = server, f.route.CloneVT()
+	f.route.Relays[0].Address = endpoints.Addr().String()
+}
+
+// crashRelay restarts the only relay with what its disk has now.
+func (f *fixture) crashRelay() {
+	stored, err := os.ReadFile(f.configs[0].RunFile)
+	require.NoError(f, err)
+	f.restartRelay(stored)
+	f.updateRoute(func(*apiv1.StreamRoute) {})
+}
+
+// publishStored returns once the relay has acknowledged frame.
+func (p *publisherClient) publishStored(frame wire.Frame) {
+	p.publishFrames(frame)
+	p.waitForAck(func(ack *apiv1.StreamAck) bool { return string(ack.GetHeadProof()) == string(wire.NewHeadProof(frame)) })
+}
+
+func (f *fixture) readState() *apiv1.StreamAck {
+	publisher, _ := f.attachRun(0, nil)
+	publisher.waitForAck(func(ack *apiv1.StreamAck) bool { return ack != nil })
+	return publisher.lastAck
+}
+
+func (f *fixture) closeStream() relayclient.CloseError {
+	subscriber := f.subscribeAt(0, nil)
+	f.servers[0].SetRoutes(nil)
+	f.advanceClock(time.Minute)
+	for {
+		if _, err := subscriber.ReadFrame(); err != nil {
+			return requireCloseCode(f, apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, err)
+		}
+	}
+}
+
+func TestRestartedRelayConfirmsNoSupersededRun(t *testing.T) {
+	f := newStoringFixture(t)
+	superseded := f.getStream().StartFirstRun()
+	standby, _ := f.attachRun(0, f.getStream().StartRun(wire.Run{Generation: wire.MinGeneration + 1, ID: 2}, wire.Position{}, true))
+	claim := standby.run.SignClaim(time.Now())
+	standby.publishStored(claim)
+	f.crashRelay()
+
+	publisher, _ := f.attachRun(0, superseded)
+	ack := publisher.publishFrames(signBatches(superseded, 1, 20)...)
+	require.Zero(t, ack.GetHead())
+	require.EqualValues(t, wire.NewHeadProof(claim), ack.GetHeadProof())
+	require.False(t, ack.GetWitness(), "the standby's batches are forgotten")
+	require.True(t, f.closeStream().IsHeadUncertain)
+}
+
+func TestRestartAfterARunEndForgetsNothing(t *testing.T) {
+	f := newStoringFixture(t)
+	publisher := f.startPublisher(0)
+	publisher.publishBatches(2)
+	end := publisher.run.SignRunEnd(time.Now())
+	publisher.publishStored(end)
+	f.crashRelay()
+
+	require.True(t, f.readState().GetWitness())
+	closed := f.closeStream()
+	require.Equal(t, wire.NewHeadProof(end), closed.HeadProof)
+	require.False(t, closed.IsHeadUncertain)
+}
+
+func TestHeadIsUncertainUntilThePublisherHasResentItsBatches(t *testing.T) {
+	for _, isResent := range []bool{false, true} {
+		f := newFixture(t, 1)
+		publisher, _ := f.attachRun(0, f.getStream().StartFirstRun())
+		if publisher.publishBatches(1); isResent {
+			publisher.publishFrames(publisher.run.SignHeartbeat(time.Now()))
+		}
+		require.Equal(t, !isResent, f.closeStream().IsHeadUncertain)
+	}
+}
+
+func TestOnlyARelayWithARunFileIsAWitnessOfANewStream(t *testing.T) {
+	const emptyFile = `{"format_version": 1, "streams": {}}`
+	for name, test := range map[string]struct {
+		runFile      string
+		routeVersion uint64
+		isWitness    bool
+	}{
+		"new stream":                  {emptyFile, 2, true},
+		"replaced relays":             {emptyFile, 3, false},
+		"damaged file":                {"{", 2, false},
+		"later format":                {`{"format_version": 2, "streams": {}}`, 2, false},
+		"stored without a run":        {`{"format_version": 1, "streams": {"7": {"witness": true, "route_version": 9}}}`, 9, true},
+		"route changed while stopped": {`{"format_version": 1, "streams": {"7": {"witness": true, "route_version": 9}}}`, 10, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newStoringFixture(t)
+			f.restartRelay([]byte(test.runFile))
+			f.updateRoute(func(route *apiv1.StreamRoute) { route.RouteVersion = test.routeVersion })
+			require.Equal(t, test.isWitness, f.readState().GetWitness())
+			require.Equal(t, !test.isWitness, f.closeStream().IsHeadUncertain)
+		})
+	}
+}
+
+func TestVersion1RunFileOpens(t *testing.T) {
+	f := newStoringFixture(t)
+	stored, err := os.ReadFile("testdata/runs-v1.json")
+	require.NoError(t, err)
+	f.restartRelay(stored)
+	f.publisherKey = identity.NewKeyFromSeed([32]byte{1})
+	f.updateRoute(func(route *apiv1.StreamRoute) { route.PublisherKey = f.publisherKey.Public().Bytes() })
+	state := f.readState()
+	require.EqualValues(t, base+2, state.GetHead())
+	require.True(t, state.GetWitness())
+}
+
+func TestRelayAcknowledgesWhenItsRunFileIsUnwritable(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, func(config *fixtureConfig) { config.RunFile = filepath.Join(t.TempDir(), "absent", "runs.json") })
+	publisher, _ := f.attachRun(0, f.getStream().StartFirstRun())
+	publisher.publishStored(publisher.run.SignClaim(time.Now()))
+}

@@ -1,0 +1,91 @@
+package subscribercore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/internal/wire/wiretest"
+)
+
+// hideBatches publishes two batches of source that reach none of the model's relays, and returns the last.
+func (m *model) hideBatches(source *run) wire.Header {
+	source.newHeader(m.now, wire.TypeBatch, 3)
+	return source.newHeader(m.now, wire.TypeBatch, 3)
+}
+
+func (m *model) requireOneGapAround(hidden wire.Header) {
+	m.t.Helper()
+	gaps := m.listActions(ActionGap)
+	require.Len(m.t, gaps, 1)
+	require.True(m.t, gaps[0].IsUncertain)
+	require.Less(m.t, gaps[0].After, hidden.FirstSequence)
+	require.GreaterOrEqual(m.t, gaps[0].Until, hidden.GetHead().Sequence)
+}
+
+func TestStartScenarios(t *testing.T) {
+	runScenarios(t, map[string]func(*testing.T, *model){
+		"first_run_is_hidden": func(_ *testing.T, m *model) {
+			m.latest, m.isPublishing = wire.Header{}, false
+			m.subscribe(Config{})
+			hidden := m.hideBatches(new(*m.run))
+			m.startPublisher(true)
+			m.publishBatches(2, time.Second)
+			m.requireDelivery()
+			m.requireOneGapAround(hidden)
+		},
+		"start_in_minority_run": func(_ *testing.T, m *model) {
+			majorityRun := new(*m.run)
+			m.run = startRun(2, wire.Position{}, true)
+			m.run.next.RunID = m.run.next.RunID.GetMinorityID()
+			m.publishBatches(2, time.Second)
+			m.subscribe(Config{})
+			hidden := m.hideBatches(majorityRun)
+			m.publishBatches(2, time.Second)
+			m.requireDelivery()
+			m.requireOneGapAround(hidden)
+		},
+		"start_at_claim": func(t *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			superseded := new(*m.run)
+			m.startPublisher(true)
+			claim, err := wiretest.Stream{Key: identity.GenerateKey()}.StartRun(m.latest.GetRun(), m.latest.Previous, true).SignClaim(m.now).DecodeHeader()
+			require.NoError(t, err)
+			m.latest = claim
+			m.subscribe(Config{})
+			hidden := m.hideBatches(superseded)
+			m.publishBatches(2, time.Second)
+			m.requireDelivery()
+			m.requireOneGapAround(hidden)
+		},
+		"latest_before_a_crash_is_no_gap": func(t *testing.T, m *model) {
+			m.publishBatches(2, time.Second)
+			m.startPublisher(true)
+			m.subscribe(Config{Mode: Mode{Start: StartLatest}})
+			m.publishBatches(1, time.Second)
+			m.requireNoGap()
+			require.Len(t, m.listActions(ActionDeliver), 2)
+		},
+		"latest_is_only_on_a_backup": func(t *testing.T, m *model) {
+			m.publishBatches(2, time.Second)
+			m.relays[0].retainedAfter, m.relays[1].retainedAfter = m.getHead(), m.getHead()
+			m.subscribe(Config{Mode: Mode{Start: StartLatest}})
+			m.advance(2 * deadline)
+			m.requireNoGap()
+			require.Len(t, m.listActions(ActionDeliver), 1)
+			require.Zero(t, m.getLostCount())
+		},
+		"latest_is_on_no_relay": func(t *testing.T, m *model) {
+			m.publishBatches(2, time.Second)
+			m.discardHistory()
+			m.relays[2].setBehavior(behavior{isFrozen: true})
+			m.subscribe(Config{Mode: Mode{Start: StartLatest}})
+			m.publishBatches(1, secondAckTimeout)
+			require.Empty(t, m.listActions(ActionGap))
+			require.Len(t, m.listActions(ActionDeliver), 1)
+		},
+	})
+}

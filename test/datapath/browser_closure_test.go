@@ -1,0 +1,76 @@
+//go:build browser
+
+package datapath_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// blockPage stops the page's event loop while action runs, as a browser freezes a background tab.
+func (p *browserPage) blockPage(action func()) {
+	isBlocked, isReleased := make(chan struct{}), make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		close(isBlocked)
+		<-isReleased
+		response.Header().Set("Access-Control-Allow-Origin", "*")
+	}))
+	defer server.Close()
+	defer close(isReleased)
+	p.runScript(fmt.Sprintf("setTimeout(() => { const request = new XMLHttpRequest(); request.open('GET', %q, false); request.send(); }, 100)", server.URL))
+	<-isBlocked
+	action()
+}
+
+func (p *browserPage) requireStreamEnd() {
+	p.t.Helper()
+	p.waitUntil("window.endReason?.startsWith('unknown-stream')")
+	require.Zero(p.t, evaluateScript[int](p, "deliveries.length"))
+}
+
+func startReadingPage(t *testing.T) *browserPage {
+	p := openBrowserPage(startNetwork(t, networkOptions{}))
+	p.publishToAllRelays(1, 8)
+	p.startReading(nil)
+	p.exchangeBatches(1)
+	return p
+}
+
+func TestBrowserGetsWhatFollowedAnUnseenChangeOfAClosedStream(t *testing.T) {
+	for name, applyChange := range unseenChanges {
+		t.Run(name, func(t *testing.T) {
+			p := startReadingPage(t)
+			var payloads [][]byte
+			p.blockPage(func() {
+				payloads = applyChange(p.testNetwork)
+				p.closeStream()
+			})
+			p.waitUntil("window.endReason?.startsWith('unknown-stream')")
+			// The publisher that follows a move has no witness, so its first run is a possible gap.
+			p.runScript(fmt.Sprintf("window.deliveries = deliveries.filter(({ kind }) => kind === 'message' || %t)", name != "every relay is replaced"))
+			p.requirePayloads(payloads)
+			p.requireStreamEnd()
+		})
+	}
+}
+
+func TestBrowserEndsAClosedStreamThatItsRelaysForgotWithAGap(t *testing.T) {
+	p := startReadingPage(t)
+	p.setFilters(dropFrame)
+	p.forgetLastMessages()
+	p.setFilters(nil)
+	p.closeStream()
+	require.GreaterOrEqual(t, p.takeDeliveries(1)[0].Through, p.lastSequence)
+	p.requireStreamEnd()
+}
+
+func TestBrowserThatAwaitsAKeyEndsWithItsStream(t *testing.T) {
+	p := startReadingPage(t)
+	p.closeBeforeTheIssuersHaveTheKey()
+	p.waitUntil("window.endReason?.startsWith('unknown-stream')")
+	require.True(t, evaluateScript[bool](p, "deliveries.length > 0 && deliveries.every(({ kind }) => kind === 'gap')"))
+}

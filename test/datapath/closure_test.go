@@ -1,0 +1,161 @@
+package datapath_test
+
+import (
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/issuer"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/ticket"
+	"github.com/streamjury/streamjury/subscriber"
+)
+
+// waitForIssuers returns once every issuer grants the ledger's present route.
+func (n *testNetwork) waitForIssuers() {
+	expected := n.getRoute().GetRouteVersion()
+	for _, running := range n.issuers {
+		client := apiv1connect.NewIssuerServiceClient(http.DefaultClient, running.browserURL)
+		request := &apiv1.IssueTicketRequest{
+			StreamName: streamName, SubscriberKey: identity.GenerateKey().Public().Bytes(), Token: n.newToken(issuer.Claims{Subject: "observer"}),
+			WireVersion: ticket.WireVersion, RefusesRedirect: true,
+		}
+		n.ledger.WaitUntil("the issuer has the route", func() bool {
+			response, _ := client.IssueTicket(n.ctx, request) // An issuer that is starting refuses.
+			return response.GetGrant().GetRoute().GetRouteVersion() >= expected
+		})
+	}
+}
+
+func (n *testNetwork) submitClosure() {
+	n.ledger.Submit(n.sponsor.Key, transaction.NewBody(&apiv1.CloseStream{StreamId: uint32(n.stream)}))
+	n.setRoutes()
+}
+
+func (n *testNetwork) closeStream() {
+	n.waitForIssuers()
+	n.submitClosure()
+}
+
+// unseenChanges each confirm messages, and return them, while the subscribers see nothing of the stream.
+var unseenChanges = map[string]func(*testNetwork) [][]byte{
+	"one relay restarts": func(n *testNetwork) [][]byte {
+		payloads := n.publishToAllRelays(3, 8)
+		require.NoError(n.t, n.publisher.Close())
+		n.restartRelays(n.relays[1])
+		return payloads
+	},
+	"publisher key is replaced": func(n *testNetwork) [][]byte {
+		n.setNewPublisherKey()
+		n.setRoutes(n.getRoute())
+		n.openPublisher()
+		return n.publishBatches(3)
+	},
+	"every relay is replaced": func(n *testNetwork) [][]byte {
+		for id := range protocol.RelayID(relayCount) {
+			n.replaceRelay(id + 1)
+		}
+		n.restartPublisher()
+		return n.publishBatches(3)
+	},
+}
+
+// forgetLastMessages confirms messages, and then restarts every relay without its disk.
+func (n *testNetwork) forgetLastMessages() {
+	n.publishBatches(3)
+	require.NoError(n.t, n.publisher.Close())
+	n.restartRelays(slices.Collect(maps.Values(n.relays))...)
+}
+
+// subscribeAndDisconnect returns a subscription that reaches no relay or issuer until reconnect is called.
+func (n *testNetwork) subscribeAndDisconnect() (subscription *subscriber.Subscription, reconnect func()) {
+	n.publishToAllRelays(1, 8)
+	subscription, err := n.trySubscribe(n.ctx, subscriber.Config{Dial: n.partition.newDialer("subscriber")}, n.newRequest())
+	require.NoError(n.t, err)
+	sides := map[string]int{"subscriber": 1}
+	for _, running := range n.issuers {
+		sides[running.address] = 0
+	}
+	for _, running := range n.relays {
+		sides[running.listenerConfig.Address] = 0
+	}
+	n.partition.setSides(sides)
+	return subscription, func() { n.partition.setSides(nil) }
+}
+
+func (n *testNetwork) requireEnd(subscription *subscriber.Subscription) {
+	n.t.Helper()
+	_, err := subscription.Next(n.ledger.NewContext())
+	require.ErrorIs(n.t, err, subscriber.ErrUnknownStream)
+}
+
+func TestClosedStreamDeliversWhatFollowedAnUnseenChange(t *testing.T) {
+	for name, applyChange := range unseenChanges {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, networkOptions{})
+			subscription, reconnect := n.subscribeAndDisconnect()
+			payloads := applyChange(n)
+			n.closeStream()
+			reconnect()
+			if name == "every relay is replaced" {
+				require.True(t, n.requireGap(subscription).IsUncertain, "the second publisher has no witness")
+			}
+			n.requireMessages(subscription, payloads)
+			n.requireEnd(subscription)
+		})
+	}
+}
+
+func TestClosedStreamThatItsRelaysForgotEndsWithAGap(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	subscription, reconnect := n.subscribeAndDisconnect()
+	n.forgetLastMessages()
+	n.closeStream()
+	reconnect()
+	require.GreaterOrEqual(t, n.requireGap(subscription).Through, n.lastSequence)
+	n.requireEnd(subscription)
+}
+
+func TestRestartsBetweenRunsAndBeforeTheClosureAreNoGap(t *testing.T) {
+	n := startNetwork(t, networkOptions{storesRuns: true})
+	subscription, _ := n.subscribe()
+	for range 2 {
+		n.restartPublisher()
+		n.requireMessages(subscription, n.publishMessages(1, 8))
+		require.NoError(t, n.publisher.Close())
+		n.restartRelays(slices.Collect(maps.Values(n.relays))...)
+	}
+	n.closeStream()
+	n.requireEnd(subscription)
+}
+
+// closeBeforeTheIssuersHaveTheKey confirms more than a subscription queues, under a service key that no issuer has yet.
+func (n *testNetwork) closeBeforeTheIssuersHaveTheKey() {
+	n.stopIssuers()
+	n.sponsor.ServiceKey = identity.GenerateKey()
+	n.registerServiceKey(2)
+	n.setRoutes(n.getRoute())
+	n.publisherConfig.StateDirectory = n.t.TempDir() // A cached route has the old key.
+	n.restartPublisher()
+	n.publishMessages(600, 10_000)
+	n.submitClosure()
+	n.startIssuers(3)
+}
+
+func TestSubscriptionThatAwaitsAKeyEndsWithItsStream(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	subscription, _ := n.subscribe()
+	n.closeBeforeTheIssuersHaveTheKey()
+	for covered := subscriber.Sequence(0); covered < math.MaxInt64; {
+		covered = n.requireGap(subscription).Through
+	}
+	n.requireEnd(subscription)
+}

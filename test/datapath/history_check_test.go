@@ -1,0 +1,64 @@
+package datapath_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/subscriber"
+)
+
+// sentMessage has its index among all sent messages as its payload.
+type sentMessage struct {
+	sequence    subscriber.Sequence
+	isConfirmed bool
+}
+
+// receivedEvent is a gap, or else a message.
+type receivedEvent struct {
+	gap      *subscriber.GapError
+	sequence subscriber.Sequence
+	payload  string
+}
+
+// checkHistory verifies that each confirmed message from firstIndex on was received once and in order, or lies in a gap.
+func checkHistory(sent []sentMessage, firstIndex int, events []receivedEvent) error {
+	var head subscriber.Sequence
+	isReceived := map[string]bool{}
+	for _, event := range events {
+		switch {
+		case event.gap != nil && event.gap.IsRewind:
+			head = event.gap.Through
+		case event.gap != nil:
+		case event.sequence <= head || isReceived[event.payload]:
+			return fmt.Errorf("message %s with sequence %d is repeated or out of order", event.payload, event.sequence)
+		default:
+			head, isReceived[event.payload] = event.sequence, true
+		}
+	}
+	for index := firstIndex; index < len(sent); index++ {
+		message := sent[index]
+		isInGap := slices.ContainsFunc(events, func(event receivedEvent) bool {
+			return event.gap != nil && event.gap.After < message.sequence && message.sequence <= event.gap.Through
+		})
+		if message.isConfirmed && !isReceived[fmt.Sprint(index)] && !isInGap {
+			return fmt.Errorf("confirmed message %d with sequence %d was neither received nor in a gap", index, message.sequence)
+		}
+	}
+	return nil
+}
+
+func TestHistoryCheckFindsEachViolation(t *testing.T) {
+	sent := []sentMessage{{10, true}, {11, true}, {12, false}, {13, true}}
+	second, last := receivedEvent{sequence: 11, payload: "1"}, receivedEvent{sequence: 13, payload: "3"}
+	require.NoError(t, checkHistory(sent, 1, []receivedEvent{second, last}))
+	require.NoError(t, checkHistory(sent, 1, []receivedEvent{{gap: &subscriber.GapError{After: 10, Through: 11}}, last}))
+	for name, events := range map[string][]receivedEvent{
+		"silent loss": {last}, "lost tail": {second}, "duplicate": {second, second, last}, "order": {last, second},
+		"other gap": {second, {gap: &subscriber.GapError{After: 11, Through: 12}}},
+	} {
+		require.Error(t, checkHistory(sent, 1, events), name)
+	}
+}
