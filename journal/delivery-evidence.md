@@ -12,7 +12,7 @@ message that it lacks. The evidence had to fit wire version 2.
 | Start in a run | A majority already follows that run. A claim and a minority run carry a signed mark that says otherwise. |
 | Start before the first run | The run is certain: every relay is a witness, and has no run. |
 | Change of run | As before, in [sequence-numbers](sequence-numbers.md). Relays now store their highest run, so a restart does not hide one. |
-| End | The issuer shows the last route, and a majority of its relays, each a witness, proves the head after the closure. |
+| End | The issuer shows the last route, and a majority of its relays, none of which has forgotten a message, proves the head after the closure. |
 
 A relay is a witness of a stream without a run only if its run file, or its own uptime, shows that it has forgotten nothing,
 and the route's version shows that most of the first relays are still there.
@@ -33,6 +33,9 @@ These were compared on paper.
 The route version was first taken to rise by 2 for each replaced relay. A rebalancing move raises it by 1.
 
 The first heartbeat after a claim could have the same microsecond as the claim, and relays discarded it as a duplicate.
+
+A relay first withheld its proof of the end whenever a peer had left, as it does for a restart. The robustness test then reported a
+gap for a stream whose dead relay was replaced between the publisher's end and the closure. A majority of the earlier relays is enough.
 
 ## Cost
 No batch waits for anything new. A run's start and end each wait for one sync at the relays.

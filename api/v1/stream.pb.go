@@ -851,7 +851,8 @@ type Close struct {
 	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// With NOT_ASSIGNED, for a stream that the relay carried: the head proof of its latest signed frame.
 	HeadProof []byte `protobuf:"bytes,3,opt,name=head_proof,json=headProof,proto3" json:"head_proof,omitempty"`
-	// With NOT_ASSIGNED: the relay is no witness, or may have acknowledged messages above head_proof.
+	// With NOT_ASSIGNED: the relay may have acknowledged messages above head_proof. It is also true if, since the last
+	// publisher, the relay has joined, or the route has shrunk so far that its majority could miss an earlier majority.
 	HeadUncertain bool `protobuf:"varint,4,opt,name=head_uncertain,json=headUncertain,proto3" json:"head_uncertain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -5,14 +5,19 @@ import apiv1 "github.com/streamjury/streamjury/api/v1"
 // The ledger raises a stream's route version by 1 when it opens or closes the stream, when it fills or vacates a
 // position, and for each other change of the route. Closing vacates every position.
 
-// HasOriginalMajority reports whether the route has changed too rarely to have lost a majority of its first relays.
-func HasOriginalMajority(route *apiv1.StreamRoute) bool {
-	var relayCount uint64
+// CountRelays returns the number of positions of route that are not vacant.
+func CountRelays(route *apiv1.StreamRoute) (count int) {
 	for _, relay := range route.GetRelays() {
 		if relay.GetRelayId() != 0 {
-			relayCount++
+			count++
 		}
 	}
+	return count
+}
+
+// HasOriginalMajority reports whether the route has changed too rarely to have lost a majority of its first relays.
+func HasOriginalMajority(route *apiv1.StreamRoute) bool {
+	relayCount := uint64(CountRelays(route))
 	return route.GetRouteVersion() <= 1+relayCount+relayCount/2
 }
 

@@ -168,7 +168,9 @@ func (st *stream) setRoute(updated *route, now time.Time) {
 		}
 	}
 	if st.isClosed {
-		st.hasHeardPublisher, st.isWitness = false, false
+		st.hasHeardPublisher, st.isWitness, st.maxRelayCount = false, false, 0
+	} else if st.maxRelayCount > 0 {
+		st.maxRelayCount = max(st.maxRelayCount, protocol.CountRelays(updated.StreamRoute))
 	}
 	st.route.Store(updated)
 	st.unassignedAt, st.isClosed = time.Time{}, false
@@ -214,6 +216,13 @@ func (st *stream) newClosedRefusal() error {
 	defer st.mutex.Unlock()
 	return &refusal{
 		code: apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, reason: fmt.Sprintf("relay no longer carries stream %d", st.id),
-		headProof: st.log.ProveHead(), isHeadUncertain: !st.isWitness || st.hasLostBatches || !st.log.IsHeadProven(),
+		headProof: st.log.ProveHead(), isHeadUncertain: !st.isHeadFinalLocked(),
 	}
+}
+
+// isHeadFinalLocked reports whether the relay's head counts toward the proof of the stream's end. A majority of the route
+// must then share a relay with every majority that may have confirmed a later message.
+func (st *stream) isHeadFinalLocked() bool {
+	majority := protocol.CountRelays(st.route.Load().StreamRoute)/2 + 1
+	return st.maxRelayCount > 0 && st.log.IsHeadProven() && majority+st.maxRelayCount/2+1 > st.maxRelayCount
 }

@@ -24,9 +24,10 @@ type runFileContent struct {
 type runRecord struct {
 	// Proof is of the highest run, and empty before the first.
 	Proof wire.HeadProof `json:"proof,omitempty"`
-	// IsWitness holds under RouteVersion, for a stream that has no run or whose run has ended.
-	IsWitness    bool   `json:"witness,omitempty"`
-	RouteVersion uint64 `json:"route_version"`
+	// The next two are zero during a run, whose batches a restart forgets. IsWitness holds only under RouteVersion.
+	MaxRelayCount int    `json:"max_relay_count,omitempty"`
+	IsWitness     bool   `json:"witness,omitempty"`
+	RouteVersion  uint64 `json:"route_version"`
 }
 
 // runState changes whenever a stream's runRecord must be written again.
@@ -34,6 +35,7 @@ type runState struct {
 	run                 wire.Run
 	hasEnded, isWitness bool
 	routeVersion        uint64
+	maxRelayCount       int
 }
 
 // runFile is the state of Config.RunFile.
@@ -83,8 +85,9 @@ func (s *Server) restoreStreamLocked(assigned *route, now time.Time) *stream {
 	record, isStored := s.runFile.loaded[st.id]
 	if !isStored {
 		// Without a file, the last process may have carried any stream of the first routes.
-		st.isWitness = (s.hasRoutes || s.runFile.loaded != nil) && protocol.HasOriginalMajority(assigned.StreamRoute)
-		st.hasLostBatches = !st.isWitness
+		if (s.hasRoutes || s.runFile.loaded != nil) && protocol.HasOriginalMajority(assigned.StreamRoute) {
+			st.isWitness, st.maxRelayCount = true, protocol.CountRelays(assigned.StreamRoute)
+		}
 		return st
 	}
 	delete(s.runFile.loaded, st.id)
@@ -100,14 +103,16 @@ func (s *Server) restoreStreamLocked(assigned *route, now time.Time) *stream {
 	if header.HasReplacedKey {
 		st.replacePublisherKeyLocked()
 	}
-	st.isWitness, st.hasLostBatches = record.IsWitness && assigned.GetRouteVersion() <= record.RouteVersion, !record.IsWitness
+	st.isWitness, st.maxRelayCount = record.IsWitness && assigned.GetRouteVersion() <= record.RouteVersion, record.MaxRelayCount
 	st.stored = st.getRunStateLocked()
 	return st
 }
 
 func (st *stream) getRunStateLocked() runState {
 	state := runState{run: st.log.GetRun(), hasEnded: st.log.HasRunEnded(), routeVersion: st.route.Load().GetRouteVersion()}
-	state.isWitness = st.isWitness && !st.isClosed && st.log.IsHeadProven() && (state.hasEnded || state.run == wire.Run{})
+	if !st.isClosed && st.log.IsHeadProven() && (state.hasEnded || state.run == wire.Run{}) {
+		state.isWitness, state.maxRelayCount = st.isWitness, st.maxRelayCount
+	}
 	return state
 }
 
@@ -152,7 +157,9 @@ func (s *Server) collectRuns() (runFileContent, map[*stream]runState) {
 	for id, st := range s.streams {
 		st.mutex.Lock()
 		state := st.getRunStateLocked()
-		states[st], content.Streams[id] = state, runRecord{Proof: st.log.ProveRun(), IsWitness: state.isWitness, RouteVersion: state.routeVersion}
+		states[st], content.Streams[id] = state, runRecord{
+			Proof: st.log.ProveRun(), MaxRelayCount: state.maxRelayCount, IsWitness: state.isWitness, RouteVersion: state.routeVersion,
+		}
 		st.mutex.Unlock()
 	}
 	return content, states

@@ -108,6 +108,20 @@ func TestHeadIsUncertainUntilThePublisherHasResentItsBatches(t *testing.T) {
 	}
 }
 
+func TestHeadStaysFinalUntilTheRouteHasTooFewRelays(t *testing.T) {
+	for vacancyCount, isUncertain := range []bool{false, false, true} {
+		f := newFixture(t, 5)
+		f.startPublisher(0)
+		f.updateRoute(func(route *apiv1.StreamRoute) {
+			route.Relays[4].NodeKey = identity.GenerateKey().Public().Bytes()
+			for index := range vacancyCount {
+				route.Relays[index+1] = new(apiv1.RelayEndpoint)
+			}
+		})
+		require.Equal(t, isUncertain, f.closeStream().IsHeadUncertain)
+	}
+}
+
 func TestOnlyARelayWithARunFileIsAWitnessOfANewStream(t *testing.T) {
 	const emptyFile = `{"format_version": 1, "streams": {}}`
 	for name, test := range map[string]struct {
@@ -119,15 +133,14 @@ func TestOnlyARelayWithARunFileIsAWitnessOfANewStream(t *testing.T) {
 		"replaced relays":             {emptyFile, 3, false},
 		"damaged file":                {"{", 2, false},
 		"later format":                {`{"format_version": 2, "streams": {}}`, 2, false},
-		"stored without a run":        {`{"format_version": 1, "streams": {"7": {"witness": true, "route_version": 9}}}`, 9, true},
-		"route changed while stopped": {`{"format_version": 1, "streams": {"7": {"witness": true, "route_version": 9}}}`, 10, false},
+		"stored without a run":        {`{"format_version": 1, "streams": {"7": {"max_relay_count": 1, "witness": true, "route_version": 9}}}`, 9, true},
+		"route changed while stopped": {`{"format_version": 1, "streams": {"7": {"max_relay_count": 1, "witness": true, "route_version": 9}}}`, 10, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newStoringFixture(t)
 			f.restartRelay([]byte(test.runFile))
 			f.updateRoute(func(route *apiv1.StreamRoute) { route.RouteVersion = test.routeVersion })
 			require.Equal(t, test.isWitness, f.readState().GetWitness())
-			require.Equal(t, !test.isWitness, f.closeStream().IsHeadUncertain)
 		})
 	}
 }
@@ -142,6 +155,7 @@ func TestVersion1RunFileOpens(t *testing.T) {
 	state := f.readState()
 	require.EqualValues(t, base+2, state.GetHead())
 	require.True(t, state.GetWitness())
+	require.False(t, f.closeStream().IsHeadUncertain)
 }
 
 func TestRelayAcknowledgesWhenItsRunFileIsUnwritable(t *testing.T) {

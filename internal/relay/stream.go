@@ -59,8 +59,11 @@ type stream struct {
 	filler     fillerState
 	// hasHeardPublisher means that a publisher link has delivered a frame since the stream was assigned or last lost a relay.
 	hasHeardPublisher bool
-	// isWitness is StreamAck.witness. hasLostBatches lasts from a loss of the log until a publisher has resent its batches.
-	isWitness, hasLostBatches bool
+	// isWitness is StreamAck.witness.
+	isWitness bool
+	// maxRelayCount is the route's greatest size since the stream was new, or a publisher last showed that the log has all
+	// of its batches. It is 0 if the relay has joined or lost its log since.
+	maxRelayCount int
 	// stored is what the run file says of the stream.
 	stored runState
 	// hasPublisher and isStalled are what the feeds were last told.
@@ -75,7 +78,7 @@ type stream struct {
 
 func newStream(server *Server, assigned *route) *stream {
 	st := &stream{
-		server: server, id: protocol.StreamID(assigned.GetStreamId()), fanOuts: make([]*fanOut, len(server.shards)), isStalled: true, hasLostBatches: true,
+		server: server, id: protocol.StreamID(assigned.GetStreamId()), fanOuts: make([]*fanOut, len(server.shards)), isStalled: true,
 		subscribers: make(map[identity.PublicKey]*subscriber), fetches: make(map[fetchID]*fetch),
 	}
 	st.follower.peerIndex = rand.IntN(math.MaxInt32)
@@ -99,7 +102,11 @@ func (st *stream) appendFrameLocked(header wire.Header, frame wire.Frame, source
 	}
 	if source != nil && header.GetRun() == st.log.GetRun() {
 		st.publisher, st.publisherSeenAt, st.hasHeardPublisher, st.isWitness = source, now, true, true
-		st.hasLostBatches = st.hasLostBatches && header.Type == wire.TypeBatch
+		if header.Type != wire.TypeBatch { // It follows every batch that the publisher resends.
+			st.maxRelayCount = protocol.CountRelays(st.route.Load().StreamRoute)
+		}
+	} else if source == nil && previousFrameCount == 0 { // The relay may have joined after that run.
+		st.isWitness, st.maxRelayCount = false, 0
 	}
 	if outcome != streamlog.Duplicate {
 		st.acceptedAt = now

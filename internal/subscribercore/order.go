@@ -42,6 +42,8 @@ type orderState struct {
 	uncertainAfter, uncertainBefore protocol.Sequence
 	// A run that began at or below runStart did so before the subscription, and is no gap.
 	runStart protocol.Sequence
+	// minorityRun is the last one that has been reported.
+	minorityRun wire.Run
 	// optional is the message that StartLatest selects, if the first relay lacks it. It is no gap if all do.
 	optional protocol.Sequence
 }
@@ -129,11 +131,21 @@ func (s *Subscription) checkContinuity(header wire.Header) wire.Continuity {
 		continuity = wire.Uncertain // A relay takes such a frame as its first, but the subscription may precede that earlier run.
 	}
 	isReported := order.head.Sequence == order.uncertainAfter && header.FirstSequence <= order.uncertainBefore
-	if continuity == wire.Uncertain && !isReported && header.FirstSequence > order.runStart {
+	if continuity != wire.Missing && continuity != wire.Stale && header.RunID.IsMinority() && header.GetRun() != order.minorityRun {
+		s.reportMinorityRun(order.head.Sequence, header.GetRun())
+	} else if continuity == wire.Uncertain && !isReported && header.FirstSequence > order.runStart {
 		order.uncertainAfter, order.uncertainBefore = order.head.Sequence, header.FirstSequence
 		s.emitAction(Action{Kind: ActionGap, After: order.head.Sequence, Until: max(header.FirstSequence-1, order.head.Sequence), IsUncertain: true})
 	}
 	return continuity
+}
+
+// reportMinorityRun reports a possible gap through the end of the run's generation. The other relays may confirm an earlier
+// run, or another one with the same sequence numbers.
+func (s *Subscription) reportMinorityRun(after protocol.Sequence, run wire.Run) {
+	order, until := &s.order, (run.Generation+1).GetFirstSequence()-1
+	order.minorityRun, order.uncertainAfter, order.uncertainBefore = run, order.head.Sequence, until
+	s.emitAction(Action{Kind: ActionGap, After: after, Until: until, IsUncertain: true})
 }
 
 // evictBatches discards the highest batches, so that those which can be delivered first always fit.

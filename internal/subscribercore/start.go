@@ -77,7 +77,7 @@ func (s *Subscription) fixStart(head wire.Position, proof wire.Header) {
 	s.order.head, s.order.knownHead = head, max(s.order.knownHead, head.Sequence)
 	s.emitAction(Action{Kind: ActionStart, After: head.Sequence})
 	if s.order.runStart = proof.FirstSequence; proof.RunID.IsMinority() {
-		s.emitAction(Action{Kind: ActionGap, Until: proof.GetRun().Generation.GetFirstSequence() - 1, IsUncertain: true})
+		s.reportMinorityRun(0, proof.GetRun())
 	} else if proof.IsClaim() {
 		s.order.runStart--
 	}

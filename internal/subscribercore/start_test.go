@@ -45,7 +45,18 @@ func TestStartScenarios(t *testing.T) {
 			m.subscribe(Config{})
 			hidden := m.hideBatches(majorityRun)
 			m.publishBatches(2, time.Second)
-			m.requireDelivery()
+			require.Len(m.t, m.listActions(ActionDeliver), 2)
+			m.requireOneGapAround(hidden)
+		},
+		"minority_run_shares_its_generation": func(_ *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			m.subscribe(Config{})
+			m.run = startRun(2, m.latest.GetHead(), true)
+			hidden := m.hideBatches(new(*m.run))
+			m.run.next.RunID = m.run.next.RunID.GetMinorityID()
+			m.signFrame(wire.TypeHeartbeat, 0)
+			m.publishBatches(3, time.Second)
+			require.Len(m.t, m.listActions(ActionDeliver), 3)
 			m.requireOneGapAround(hidden)
 		},
 		"start_at_claim": func(t *testing.T, m *model) {

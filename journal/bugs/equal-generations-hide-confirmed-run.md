@@ -1,6 +1,6 @@
 # Two publishers in a partition use the same sequence numbers, and a subscriber misses confirmed messages with no gap for them
 
-Status: open
+Status: fixed
 
 Found by an independent check of the promises.
 
@@ -19,4 +19,9 @@ the other run. The next publisher takes the highest head as its predecessor, whi
 frames at or below its head as stale (`insertBatch`, internal/subscribercore/order.go). The gap that `checkContinuity` reports before an uncertain
 run ends at that run's first number.
 
-**Script.** [equal-generations-hide-confirmed-run.sh](../../test/reproductions/core/equal-generations-hide-confirmed-run.sh)
+**Fix:** A run without a majority has a minority ID. A subscriber that enters it reports a possible gap through the end of
+its generation. Separate generations for such runs would not do: two of them can tie as well, and one is confirmed later.
+
+**Cost:** That gap also covers messages that are then delivered.
+
+**Test:** `minority_run_shares_its_generation` of `TestStartScenarios` in internal/subscribercore.

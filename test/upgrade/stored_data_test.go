@@ -132,6 +132,10 @@ func checkStoredDevnet(t *testing.T, version int, host string) {
 	l.environment = append(l.environment, "STREAMJURY_CONFIG=streamjury.toml")
 	l.requireRecordedOutputs()
 
+	// The stored relays recorded no run, so the first run after them is a possible gap for an earlier subscriber.
+	firstRun := l.newCommand(l.binary, "publish clock")
+	firstRun.Stdin = strings.NewReader("first run\n")
+	require.NoError(t, firstRun.Run())
 	l.startProcess(2, l.newCommand(l.binary, "publish clock"))
 	input := l.nodes[2].GetInput()
 	go func() {

@@ -123,7 +123,8 @@ func checkLedgerOutages(h *History, report reportFunc) {
 }
 
 // checkGaps relies on the workload: every relay is honest and every subscriber keeps up. So the only permitted gap is
-// an uncertain one between two runs, and only where the later publisher could not learn the earlier one's end.
+// an uncertain one between two runs, and only where the later publisher could not learn the earlier one's end, or
+// at the end of a closed stream that nobody could prove.
 func checkGaps(h *History, report reportFunc) {
 	// Every relay must answer: one that does not may be the only honest one of a majority that confirmed another run.
 	canProveEnd := map[*PublisherRun]bool{}
@@ -149,7 +150,7 @@ func checkGaps(h *History, report reportFunc) {
 				isPermitted = isPermitted || (isCrossed && (!wasFlushed || !canProveEnd[run]))
 				wasFlushed = run.Flushed
 			}
-			if !gap.IsUncertain || !isPermitted {
+			if (!gap.IsUncertain || !isPermitted) && !h.isUnprovableEnd(subscription.Stream, gap) {
 				report("subscription %d of %s got the gap %+v after %+v", index, subscription.Stream, gap, previous)
 			}
 		}

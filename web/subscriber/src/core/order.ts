@@ -1,6 +1,6 @@
 import type { Frame } from "../wire/frame.js";
-import { classifyHeader, type Continuity, emptyHeader, getHead, type Header, isAfter } from "../wire/header.js";
-import { createPosition, getHigher, getLower, type Sequence } from "../wire/sequence.js";
+import { classifyHeader, type Continuity, emptyHeader, getHead, type Header, isAfter, isMinorityRun, isSameRun } from "../wire/header.js";
+import { createPosition, getHigher, getIndexInRun, getLower, maxRunLength, type Sequence } from "../wire/sequence.js";
 import { ActionKind, type RelayId } from "./event.js";
 import { type FrameEvent, type LinkEvent, LinkEventKind } from "./link_event.js";
 import { attributeBatch } from "./loss.js";
@@ -41,6 +41,8 @@ export class OrderState {
   uncertainBefore: Sequence = 0n;
   /** A run that began at or below runStart did so before the subscription, and is no gap. */
   runStart: Sequence = 0n;
+  /** A frame of the last one that has been reported. */
+  minorityRun = emptyHeader;
   /** The message that Start.LATEST selects, if the first relay lacks it. It is no gap if all do. */
   optional: Sequence = 0n;
 
@@ -122,12 +124,23 @@ function checkContinuity(core: Core, header: Header): Continuity {
   // A relay takes such a frame as its first, but the subscription may precede that earlier run.
   if (continuity === "contiguous" && head === 0n && header.isPreviousUncertain) continuity = "uncertain";
   const isReported = head === order.uncertainAfter && header.firstSequence <= order.uncertainBefore;
-  if (continuity === "uncertain" && !isReported && header.firstSequence > order.runStart) {
+  if (continuity !== "missing" && continuity !== "stale" && isMinorityRun(header) && !isSameRun(header, order.minorityRun)) {
+    reportMinorityRun(core, head, header);
+  } else if (continuity === "uncertain" && !isReported && header.firstSequence > order.runStart) {
     order.uncertainAfter = head;
     order.uncertainBefore = header.firstSequence;
     core.emitAction({ kind: ActionKind.Gap, after: head, until: getHigher(header.firstSequence - 1n, head), isUncertain: true });
   }
   return continuity;
+}
+
+/** Reports a possible gap through the end of the run's generation. The other relays may confirm an earlier run, or another one with the same sequence numbers. */
+export function reportMinorityRun(core: Core, after: Sequence, header: Header): void {
+  const until = header.firstSequence - getIndexInRun(header.firstSequence) + maxRunLength + 2n;
+  core.order.minorityRun = header;
+  core.order.uncertainAfter = core.head;
+  core.order.uncertainBefore = until;
+  core.emitAction({ kind: ActionKind.Gap, after, until, isUncertain: true });
 }
 
 /** Discards the highest batches, so that those which can be delivered first always fit. */

@@ -6,7 +6,7 @@ import { ActionKind } from "./event.js";
 import { Fault } from "./fault.js";
 import { type Link, minResponseTimeout } from "./link.js";
 import { type LinkEvent, LinkEventKind } from "./link_event.js";
-import { OrderState, skipMissing } from "./order.js";
+import { OrderState, reportMinorityRun, skipMissing } from "./order.js";
 import { setRoute } from "./relays.js";
 import type { Core } from "./state.js";
 
@@ -66,7 +66,7 @@ function fixStart(core: Core, head: Position, proof: Header): void {
   order.knownHead = getHigher(order.knownHead, head.sequence);
   core.emitAction({ kind: ActionKind.Start, after: head.sequence });
   order.runStart = proof.firstSequence;
-  if (isMinorityRun(proof)) core.emitAction({ kind: ActionKind.Gap, after: 0n, until: proof.firstSequence - getIndexInRun(proof.firstSequence), isUncertain: true });
+  if (isMinorityRun(proof)) reportMinorityRun(core, 0n, proof);
   else if (isClaim(proof)) order.runStart--;
 }
 

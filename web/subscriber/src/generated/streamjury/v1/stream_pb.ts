@@ -372,7 +372,8 @@ export type Close = Message<"streamjury.v1.Close"> & {
   headProof: Uint8Array;
 
   /**
-   * With NOT_ASSIGNED: the relay is no witness, or may have acknowledged messages above head_proof.
+   * With NOT_ASSIGNED: the relay may have acknowledged messages above head_proof. It is also true if, since the last
+   * publisher, the relay has joined, or the route has shrunk so far that its majority could miss an earlier majority.
    *
    * @generated from field: bool head_uncertain = 4;
    */

@@ -1,0 +1,39 @@
+package history
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestGapAtAClosureNeedsACause(t *testing.T) {
+	const closedAt = time.Minute
+	aroundClosure := Interval{closedAt, closedAt + time.Second}
+	for name, test := range map[string]struct {
+		alter       func(*History)
+		isPermitted bool
+	}{
+		"no fault":        {func(*History) {}, false},
+		"open stream":     {func(h *History) { h.Routes = h.Routes[:1] }, false},
+		"minority outage": {func(h *History) { h.RelayOutages = []RelayOutage{{Interval: aroundClosure, RelayID: 1}} }, false},
+		"earlier restart": {func(h *History) {
+			h.Faults = []Fault{{Interval: Interval{0, time.Second}, Kind: "sponsor daemon kill"}}
+		}, false},
+		"issuer restart": {func(h *History) { h.Faults = []Fault{{Interval: aroundClosure, Kind: "sponsor daemon kill"}} }, true},
+		"late move":      {func(h *History) { h.Routes = append(h.Routes, &Route{aroundClosure, "s", []uint32{1, 2, 4}}) }, true},
+		"majority outage": {func(h *History) {
+			h.RelayOutages = []RelayOutage{{Interval: aroundClosure, RelayID: 1}, {Interval: aroundClosure, RelayID: 2}}
+		}, true},
+	} {
+		h := &History{
+			Routes:        []*Route{{Interval{0, closedAt}, "s", []uint32{1, 2, 3}}, {Interval{closedAt, math.MaxInt64}, "s", nil}},
+			Subscriptions: []*Subscription{{Stream: "s", Gaps: []Gap{{At: 2 * closedAt, Through: math.MaxInt64, IsUncertain: true}}}},
+		}
+		test.alter(h)
+		isPermitted := true
+		checkGaps(h, func(string, ...any) { isPermitted = false })
+		require.Equal(t, test.isPermitted, isPermitted, name)
+	}
+}
