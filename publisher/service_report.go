@@ -37,16 +37,47 @@ func (r serviceRecords) addOverlaps(served serviceKey, outages []*apiv1.Period, 
 	}
 }
 
-// saveService stores the service in the ledger's recent outages, and in one that may be in progress.
-func (p *Publisher) saveService() {
-	if p.state.servicePath == "" {
-		return
+// serviceMemory keeps the service of relays and streams that have left the routes, which a stream's core forgets.
+type serviceMemory struct{ routed, ended serviceRecords }
+
+// update takes the present routes' service, and forgets whatever lies outside outages.
+func (m *serviceMemory) update(routed serviceRecords, outages []*apiv1.Period) {
+	type position struct {
+		relay    protocol.RelayID
+		streamID uint32
 	}
+	isRouted := map[position]bool{}
+	for served, streamIDs := range routed {
+		for _, streamID := range streamIDs {
+			isRouted[position{served.relay, streamID}] = true
+		}
+	}
+	ended := serviceRecords{}
+	for served, streamIDs := range m.ended {
+		ended.addOverlaps(served, outages, streamIDs...)
+	}
+	for served, streamIDs := range m.routed {
+		for _, streamID := range streamIDs {
+			if !isRouted[position{served.relay, streamID}] {
+				ended.addOverlaps(served, outages, streamID)
+			}
+		}
+	}
+	m.routed, m.ended = routed, ended
+}
+
+// saveService keeps the service in the ledger's recent outages, and in one that may be in progress.
+func (p *Publisher) saveService() {
 	isCurrent := p.view.IsConnected() && p.getNetworkTime().Sub(p.getCachedTime()) < maxStatusAge
 	status := p.view.GetSnapshot().Status
-	outages := slices.Clone(status.GetUnobservedPeriods())
+	outages := status.GetUnobservedPeriods()
+	possibleOutages := append(slices.Clone(outages), &apiv1.Period{StartMs: status.GetTimeMs(), EndMs: math.MaxInt64})
 	if !isCurrent {
-		outages = append(outages, &apiv1.Period{StartMs: status.GetTimeMs(), EndMs: math.MaxInt64})
+		outages = possibleOutages
+	}
+	p.state.serviceMemory.update(p.collectRoutedService(outages), possibleOutages)
+	if p.state.servicePath == "" {
+		return
 	}
 	records := p.collectService(outages)
 	if isCurrent {
@@ -83,7 +114,7 @@ func (p *Publisher) reportService() {
 	}
 }
 
-func (p *Publisher) collectService(outages []*apiv1.Period) serviceRecords {
+func (p *Publisher) collectRoutedService(outages []*apiv1.Period) serviceRecords {
 	records := serviceRecords{}
 	if len(outages) == 0 {
 		return records
@@ -97,8 +128,16 @@ func (p *Publisher) collectService(outages []*apiv1.Period) serviceRecords {
 			records.addOverlaps(serviceKey{period.Relay, start.UnixMilli(), end.UnixMilli()}, outages, uint32(stream.id))
 		}
 	}
-	for served, streamIDs := range p.state.storedService {
-		records.addOverlaps(served, outages, streamIDs...)
+	return records
+}
+
+// collectService returns the evidence as of the last saveService.
+func (p *Publisher) collectService(outages []*apiv1.Period) serviceRecords {
+	records := serviceRecords{}
+	for _, source := range []serviceRecords{p.state.serviceMemory.routed, p.state.serviceMemory.ended, p.state.storedService} {
+		for served, streamIDs := range source {
+			records.addOverlaps(served, outages, streamIDs...)
+		}
 	}
 	for _, streamIDs := range records {
 		slices.Sort(streamIDs)
