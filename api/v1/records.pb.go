@@ -1457,8 +1457,10 @@ type AuditStream struct {
 	PayPerEpoch          uint64 `protobuf:"varint,9,opt,name=pay_per_epoch,json=payPerEpoch,proto3" json:"pay_per_epoch,omitempty"`
 	DeclaredMessagesPerS uint32 `protobuf:"varint,10,opt,name=declared_messages_per_s,json=declaredMessagesPerS,proto3" json:"declared_messages_per_s,omitempty"`
 	WebsocketPercent     uint32 `protobuf:"varint,11,opt,name=websocket_percent,json=websocketPercent,proto3" json:"websocket_percent,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The publisher no longer confirms messages_per_epoch. It has stopped, or cannot reach the ledger.
+	IsRateExpired bool `protobuf:"varint,12,opt,name=is_rate_expired,json=isRateExpired,proto3" json:"is_rate_expired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditStream) Reset() {
@@ -1566,6 +1568,13 @@ func (x *AuditStream) GetWebsocketPercent() uint32 {
 		return x.WebsocketPercent
 	}
 	return 0
+}
+
+func (x *AuditStream) GetIsRateExpired() bool {
+	if x != nil {
+		return x.IsRateExpired
+	}
+	return false
 }
 
 // NetworkStatus summarizes the ledger state.
@@ -2306,7 +2315,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\"w\n" +
 	"\vAuditTarget\x122\n" +
 	"\x05relay\x18\x01 \x01(\v2\x1c.streamjury.v1.RelayEndpointR\x05relay\x124\n" +
-	"\astreams\x18\x02 \x03(\v2\x1a.streamjury.v1.AuditStreamR\astreams\"\xaf\x03\n" +
+	"\astreams\x18\x02 \x03(\v2\x1a.streamjury.v1.AuditStreamR\astreams\"\xd7\x03\n" +
 	"\vAuditStream\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1d\n" +
 	"\n" +
@@ -2322,7 +2331,8 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\rpay_per_epoch\x18\t \x01(\x04R\vpayPerEpoch\x125\n" +
 	"\x17declared_messages_per_s\x18\n" +
 	" \x01(\rR\x14declaredMessagesPerS\x12+\n" +
-	"\x11websocket_percent\x18\v \x01(\rR\x10websocketPercent\"\xc4\a\n" +
+	"\x11websocket_percent\x18\v \x01(\rR\x10websocketPercent\x12&\n" +
+	"\x0fis_rate_expired\x18\f \x01(\bR\risRateExpired\"\xc4\a\n" +
 	"\rNetworkStatus\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12$\n" +

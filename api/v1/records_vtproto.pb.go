@@ -403,6 +403,7 @@ func (m *AuditStream) CloneVT() *AuditStream {
 	r.PayPerEpoch = m.PayPerEpoch
 	r.DeclaredMessagesPerS = m.DeclaredMessagesPerS
 	r.WebsocketPercent = m.WebsocketPercent
+	r.IsRateExpired = m.IsRateExpired
 	if rhs := m.ServiceKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1158,6 +1159,9 @@ func (this *AuditStream) EqualVT(that *AuditStream) bool {
 		return false
 	}
 	if this.WebsocketPercent != that.WebsocketPercent {
+		return false
+	}
+	if this.IsRateExpired != that.IsRateExpired {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2561,6 +2565,16 @@ func (m *AuditStream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRateExpired {
+		i--
+		if m.IsRateExpired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.WebsocketPercent != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WebsocketPercent))
 		i--
@@ -3645,6 +3659,9 @@ func (m *AuditStream) SizeVT() (n int) {
 	}
 	if m.WebsocketPercent != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WebsocketPercent))
+	}
+	if m.IsRateExpired {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7362,6 +7379,26 @@ func (m *AuditStream) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRateExpired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRateExpired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

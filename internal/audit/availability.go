@@ -60,7 +60,7 @@ func (h *availabilityHistory) addSample(sample *Sample, epochLength time.Duratio
 		if sample.getLoss(classPath) > 0 {
 			observed.class = classPath
 		}
-		observed.isRefusal = !sample.outage.referenceAt.IsZero() && sample.outage.fault != subscribercore.FaultSilence
+		observed.isRefusal = !sample.outage.referenceAt.IsZero() && sample.outage.fault != subscribercore.FaultSilence || sample.isSilent
 	} else if sample.delivered.frames == 0 && !slices.ContainsFunc(*h, func(a availability) bool { return a.isRefusal }) {
 		return // A sample without a message could not have failed as the others did.
 	}

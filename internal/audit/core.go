@@ -46,6 +46,8 @@ type NetworkUpdated struct {
 	// WatchedDeliveries and UnwatchedDeliveries are the reported deliveries per epoch on streams with and without a
 	// sentinel. A Peer counts its own. A Sentinel counts its sponsor's as watched.
 	WatchedDeliveries, UnwatchedDeliveries uint64
+	// UnansweredDeliveries is the part of a Peer's unwatched ones whose sentinels are registered, but do not answer it.
+	UnansweredDeliveries uint64
 	// Positions are the candidates for background audits. A Peer lists the other relays of each of its streams. A
 	// Sentinel lists each relay that serves the sponsor, once, with any Stream.
 	Positions []Position
@@ -61,9 +63,13 @@ type Position struct {
 // that it names the primary relay of its ticket. The Core discards duplicates.
 type LossReported struct {
 	Receipt *apiv1.Receipt
-	// HasSentinel tells a Peer that the stream's sponsor runs a sentinel.
+	// HasSentinel tells a Peer that the stream's sponsor has registered a sentinel.
 	HasSentinel bool
 }
+
+// ForwardingFailed tells a Peer that no sentinel has taken the report of a ForwardReport. It follows a NetworkUpdated that
+// counts that sponsor's deliveries as unwatched.
+type ForwardingFailed struct{ Receipt *apiv1.Receipt }
 
 // CaseUpdated gives a Juror the current state of a case. It is due for every change of a case on any of whose panels
 // the relay has a seat, the closing included, and for each such open case after a restart. Repeats are harmless.
@@ -177,7 +183,8 @@ type SurveyRelays struct {
 	Count   int
 }
 
-// ForwardReport sends a loss report to the sentinel of its stream. No event answers it.
+// ForwardReport sends a loss report to the sentinel of its stream, and retries until the subscriber may report again.
+// Only a failure has an answer.
 type ForwardReport struct{ Receipt *apiv1.Receipt }
 
 // Submit signs and submits a transaction, and retries through a ledger outage. No event answers it, and a rejection
@@ -188,6 +195,7 @@ type Submit struct{ Body *apiv1.TransactionBody }
 func (Tick) isEvent()             {}
 func (NetworkUpdated) isEvent()   {}
 func (LossReported) isEvent()     {}
+func (ForwardingFailed) isEvent() {}
 func (CaseUpdated) isEvent()      {}
 func (LedgerStalled) isEvent()    {}
 func (TargetFetched) isEvent()    {}

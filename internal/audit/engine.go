@@ -2,6 +2,7 @@ package audit
 
 import (
 	"container/heap"
+	"math"
 	"slices"
 	"time"
 
@@ -26,6 +27,8 @@ type engine struct {
 	sponsor protocol.SponsorID
 	// judgeSample is called after a conclusive sample has been added to its suspect's evidence.
 	judgeSample func(now time.Time, audited *suspect, sample *Sample)
+	// fitBudget, when set, is called after a suspect's target has changed.
+	fitBudget func(now time.Time, audited *suspect)
 
 	suspects map[protocol.RelayID]*suspect
 	schedule suspectHeap
@@ -108,6 +111,7 @@ func (e *engine) wakeSuspect(now time.Time, audited *suspect) {
 		e.removeSuspect(audited)
 	case audited.opensAtWake:
 		due := audited.drawSampler(e.config.Random)
+		audited.needsSample = audited.needsSample && due.index != freshSampler
 		due.waitingCount, due.waitingRate = min(maxQueuedSamples, due.waitingCount+1), due.samplesPerS
 		e.openSamples(now, due)
 		e.refreshTarget(now, audited, now.Add(-audited.allowances.periodLength))
@@ -142,6 +146,9 @@ func (e *engine) applyTarget(now time.Time, fetched TargetFetched) {
 	audited.targetAt = requestedAt
 	audited.setTarget(fetched, e.sponsor, e.config.EpochLength)
 	audited.allowances.recordDeliveries(now, unreportedGrowth*audited.deliveries)
+	if e.fitBudget != nil {
+		e.fitBudget(now, audited)
+	}
 	for _, sample := range unverified {
 		e.verifySample(now, audited, sample)
 	}
@@ -165,7 +172,8 @@ func (e *engine) openSamples(now time.Time, due *sampler) {
 	count := min(maxQueuedSamples, 1+seatTicketCount*due.omittedCount)
 	due.omittedCount = 0
 	if due == &audited.samplers[freshSampler] || due == audited.focus.sampler {
-		count = max(count, audited.policy.ticketCount)
+		// The issuer charges for tickets that expire unused, and those of a fast stream cost as much more as its samples.
+		count = max(count, int(math.Ceil(float64(audited.policy.ticketCount)/audited.getCostFactor())))
 	}
 	request := FetchTickets{Relay: audited.relay, Case: audited.caseID, Orders: make([]TicketOrder, count), sampler: due}
 	for index := range request.Orders {
@@ -220,6 +228,7 @@ func (e *engine) applySample(now time.Time, sample *Sample) {
 	if audited.runningCount--; !e.isAudited(audited) {
 		return
 	}
+	audited.observeExpiredRate(now, sample, e.config.EpochLength)
 	audited.addSampleScore(sample)
 	audited.focus.addSample(sample)
 	if sample.isConclusive() {

@@ -41,6 +41,13 @@ func (a *allowances) recordDeliveries(now time.Time, deliveries float64) {
 	}
 }
 
+// clearPeriod forgets the deliveries that the current period has recorded so far.
+func (a *allowances) clearPeriod(now time.Time) {
+	if period := a.getPeriod(now); period == a.lastPeriod {
+		a.counts[period%testCount], a.largest[period%testCount] = 0, 0
+	}
+}
+
 // followRates takes a change of the deliveries that message rates explain. A rate counts the last epoch's messages, so
 // its fall lowers the allowance of the window that ends now. A fall of the audience does not.
 func (a *allowances) followRates(change float64) {

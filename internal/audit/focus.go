@@ -19,6 +19,8 @@ type focus struct {
 
 	// Of the failedCount samples with downtime, totalCount did not get their first batch in time, and backupCount aged as a backup link.
 	failedCount, totalCount, backupCount int
+	// silentCount of them got no frame at all.
+	silentCount int
 	// lateCount is the number of samples with a late frame, whether or not a control confirmed it.
 	lateCount int
 }
@@ -36,14 +38,19 @@ func (f *focus) addSample(sample *Sample) {
 	if sample.window.isBackup {
 		f.backupCount++
 	}
+	if sample.isSilent {
+		f.silentCount++
+	}
 }
 
 // describeFailures returns the hint for the sampler's estimate of downtime. A few failures in a row may be chance.
 func (s *sampler) describeFailures(estimate downtime) *apiv1.SamplingHint {
 	f, isAged := &s.suspect.focus, s.index == agedSampler
+	isMostlyDown := estimate.failedCount > minConclusiveCount*(1+estimate.servedCount)
+	isSilent := !isAged && isMostlyDown && estimate.servedCount == 0 && 2*f.silentCount > f.failedCount
 	return &apiv1.SamplingHint{
-		IsTotal: 2*f.totalCount >= f.failedCount, IsLate: s.suspect.showsLateness(), IsAged: isAged, SparesBackups: isAged && f.backupCount == 0,
-		IsMostlyDown: estimate.failedCount > minConclusiveCount*(1+estimate.servedCount),
+		IsTotal: 2*f.totalCount >= f.failedCount, IsLate: s.suspect.showsLateness(), IsAged: isAged, SparesBackups: isAged && f.backupCount == 0 || isSilent,
+		IsMostlyDown: isMostlyDown,
 	}
 }
 

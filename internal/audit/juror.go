@@ -39,6 +39,9 @@ type seat struct {
 
 	watch        downtimeWatch
 	reachability reachability
+	check        recordCheck
+	// silence, when set, replaces the seat's samples.
+	silence *silenceAudit
 	// hasReachedAccused ends a panel whose task is to connect.
 	hasReachedAccused bool
 	hasVoted          bool
@@ -82,6 +85,12 @@ func (j *Juror) Step(now time.Time, event Event) []Action {
 			held.stalledAt = subscribercore.GetEarliest(held.stalledAt, event.Since)
 			j.scheduleSuspect(now, held.suspect)
 		}
+	case SampleEnded:
+		if held := j.findSeat(event.Sample.sampler.suspect.relay); held != nil && held.suspect == event.Sample.sampler.suspect && held.policy == &confirmationPolicy {
+			if held.check.addSample(event.Sample); held.voteAt.IsZero() || held.hasExcessSkips() {
+				held.voteAt = now
+			}
+		}
 	case HandshakeEnded:
 		if held := j.findSeat(event.Relay); held.awaitsHandshakes() {
 			j.applyHandshake(now, held, event)
@@ -95,6 +104,9 @@ func (j *Juror) Step(now time.Time, event Event) []Action {
 	}
 	j.seats = slices.DeleteFunc(j.seats, func(held *seat) bool { return held.hasVoted && now.Sub(held.lastVoteAt) > j.config.EpochLength })
 	for _, held := range j.seats {
+		if held.silence != nil && !held.hasVoted {
+			j.advanceSilenceAudit(now, held)
+		}
 		if held.isExhausted() {
 			held.voteAt = now
 		}
@@ -175,6 +187,9 @@ func (j *Juror) addSeat(now time.Time, update CaseUpdated, panelIndex int) *seat
 	added.voteAt = now.Add(duration)
 	if panel.GetTask() == apiv1.PanelTask_PANEL_TASK_CONNECT {
 		added.rateScale, added.voteAt = 0, time.Time{}
+	} else if court.WatchesSilence(record) {
+		added.rateScale, added.voteAt = 0, time.Time{}
+		added.silence = &silenceAudit{sampler: sampler{suspect: added.suspect}, pendingCount: watchesPerSeat * int(min(seatCount, maxThresholdSeats))}
 	} else if hint := record.GetSamplingHint(); hint != nil && parameters == &jurorPolicy {
 		added.followHint(hint, j.config.EpochLength)
 		added.paceSamples(now, true, j.config.EpochLength)
@@ -185,6 +200,10 @@ func (j *Juror) addSeat(now time.Time, update CaseUpdated, panelIndex int) *seat
 
 func (j *Juror) recordSample(now time.Time, audited *suspect, sample *Sample) {
 	held, hasFailed, epochLength := j.findSeat(audited.relay), sample.getDowntimeLoss() > 0, j.config.EpochLength
+	if sample.window.isWatch {
+		j.recordWatch(now, held, sample)
+		return
+	}
 	watch := &held.watch
 	if watch.addSample(sample); hasFailed && held.panel.GetTask() == apiv1.PanelTask_PANEL_TASK_SAMPLE {
 		if found, isProved := held.findProof(now, classPath, held.logThreshold, epochLength); isProved && watch.provingSampler == nil {
@@ -232,23 +251,11 @@ func (j *Juror) decideVote(now time.Time, held *seat) {
 		// Evidence that would pass a screening is no ground for an acquittal, which costs the flaggers their deposits.
 		finding := apiv1.Finding_FINDING_INNOCENT
 		_, isSuspicious := held.findProof(now, classRelay, screeningPolicy.logThreshold, epochLength)
-		if isSuspicious || len(held.unverified) > 0 || held.sampleCount < minConclusiveCount && !held.hasReachedAccused {
+		if isSuspicious || held.silence != nil || len(held.unverified) > 0 || held.sampleCount < minConclusiveCount && !held.hasReachedAccused {
 			finding = apiv1.Finding_FINDING_ABSTAIN
 		}
 		j.submitBallot(held, finding, held.summarizeSamples(now, proof{}))
 	}
-}
-
-// confirmRecord votes a sentinel's charge. The juror's own samples decide only whether the accused is slashed.
-func (j *Juror) confirmRecord(now time.Time, held *seat, isLastChance bool) {
-	if held.failedCounts[classRelay] == 0 && !isLastChance {
-		return
-	}
-	finding, summary := apiv1.Finding_FINDING_GUILTY, held.summarizeSamples(now, proof{})
-	if record := held.panel.GetRecord().GetRecord(); record.GetCharge() != apiv1.Charge_CHARGE_DROPPING {
-		finding, summary.Downtime = apiv1.Finding_FINDING_UNAVAILABLE, record.GetSamples().GetDowntime()
-	}
-	j.submitBallot(held, finding, summary)
 }
 
 // submitBallot ends the seat's audit.
@@ -257,7 +264,7 @@ func (j *Juror) submitBallot(held *seat, finding apiv1.Finding, summary *apiv1.S
 	held.hasVoted, summary.MessageCount = true, uint32((1-held.budget.fill)*held.budget.capacity.messages)
 	ballot := &apiv1.CastVote{
 		CaseId: uint64(held.caseID), PanelIndex: uint32(held.panelIndex), Finding: finding, Samples: summary,
-		ObservedLoss: finding == apiv1.Finding_FINDING_GUILTY && held.failedCounts[classRelay] > 0,
+		ObservedLoss: finding == apiv1.Finding_FINDING_GUILTY && (held.policy != &confirmationPolicy || held.hasExcessSkips()),
 	}
 	if r := held.reachability; finding == apiv1.Finding_FINDING_UNAVAILABLE {
 		ballot.IsUnreachable = r.outage.failedCount > 0

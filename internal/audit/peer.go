@@ -29,7 +29,7 @@ type Peer struct {
 // NewPeer returns the Core of relay config.Self. It has no budget until the first NetworkUpdated.
 func NewPeer(config Config) *Peer {
 	peer := &Peer{watcher: newWatcher(config, &peerPolicy, probeMessages)}
-	peer.judgeSample = peer.continueCheck
+	peer.judgeSample, peer.fitBudget = peer.continueCheck, peer.scaleCheck
 	return peer
 }
 
@@ -43,7 +43,9 @@ func (p *Peer) Step(now time.Time, event Event) []Action {
 	switch event := event.(type) {
 	case NetworkUpdated:
 		p.applyNetwork(now, event)
-		p.resizeBudget(now, &p.forwarding, event.Status, forwardingShare*float64(event.WatchedDeliveries))
+		p.resizeBudget(now, &p.forwarding, event.Status, forwardingShare*getForwardingDeliveries(event))
+	case ForwardingFailed:
+		p.startCheck(now, protocol.RelayID(event.Receipt.GetRelayId()))
 	case LossReported:
 		p.applyLossReport(now, event)
 	case ProbeEnded:
@@ -55,10 +57,22 @@ func (p *Peer) Step(now time.Time, event Event) []Action {
 	return p.actions
 }
 
+// getForwardingDeliveries counts at least half of the mean relay's deliveries. A peer's own would not pay for one report
+// on quiet streams.
+func getForwardingDeliveries(network NetworkUpdated) float64 {
+	own := float64(network.WatchedDeliveries + network.UnwatchedDeliveries)
+	mean := float64(network.Status.GetDeliveriesPerEpoch()) / float64(max(1, network.Status.GetActiveRelayCount()))
+	return max(own, mean/2) * float64(network.WatchedDeliveries+network.UnansweredDeliveries) / max(1, own)
+}
+
 // applyLossReport checks the reported relay, or forwards the report where a sentinel can check it better.
 func (p *Peer) applyLossReport(now time.Time, report LossReported) {
+	funds := &p.budget
+	if report.HasSentinel {
+		funds = &p.forwarding
+	}
 	switch {
-	case !p.admitReporter(now, report.Receipt):
+	case !p.admitReporter(now, report.Receipt, funds):
 	case !report.HasSentinel:
 		p.budget.spendAvailable(now, 1)
 		p.startCheck(now, protocol.RelayID(report.Receipt.GetRelayId()))
@@ -71,16 +85,32 @@ func (p *Peer) applyLossReport(now time.Time, report LossReported) {
 // startCheck pays what the budget has toward a first stage, and runs the stage with the probability that this part pays
 // for. Peers whose budgets are too small for a check thus take turns, and no number of complaints causes a debt.
 func (p *Peer) startCheck(now time.Time, relay protocol.RelayID) {
-	if relay == p.config.Self || p.config.Random.Float64() >= p.budget.spendAvailable(now, firstStageMessages) {
+	audited, stageMessages := p.suspects[relay], firstStageMessages
+	if audited != nil {
+		stageMessages *= audited.rateScale
+	}
+	if relay == p.config.Self || p.config.Random.Float64() >= p.budget.spendAvailable(now, stageMessages) {
 		return
 	}
-	audited := p.suspects[relay]
 	if audited == nil {
 		audited = p.addSuspect(now, relay, p.policy, &budget{capacity: newCost(laterStageMessages)})
 	}
 	audited.suspectedAt = now
-	audited.budget.spendMessages(now, -firstStageMessages)
+	audited.budget.spendMessages(now, -stageMessages)
 	p.scheduleSuspect(now, audited)
+}
+
+// scaleCheck gives a check as many samples of fast streams as of slow ones. It pays the difference as startCheck does.
+func (p *Peer) scaleCheck(now time.Time, audited *suspect) {
+	factor := audited.getCostFactor()
+	if factor <= audited.rateScale {
+		return
+	}
+	missing := audited.budget.refill(now) * laterStageMessages * (factor - audited.rateScale)
+	if missing > 0 && p.config.Random.Float64() >= p.budget.spendAvailable(now, missing) {
+		audited.budget.fill = 0
+	}
+	audited.rateScale, audited.budget.capacity = factor, newCost(factor*laterStageMessages)
 }
 
 // continueCheck refills a check after a failed sample, or flags the relay and takes back what the check has left.
@@ -95,5 +125,5 @@ func (p *Peer) continueCheck(now time.Time, audited *suspect, sample *Sample) {
 			AccusedId: uint32(audited.relay), Charge: found.getCharge(), Samples: audited.summarizeSamples(now, found),
 		}}})
 	}
-	audited.budget.spendMessages(now, -p.budget.spendMessages(now, share*laterStageMessages))
+	audited.budget.spendMessages(now, -p.budget.spendMessages(now, share*audited.budget.capacity.messages))
 }

@@ -56,7 +56,7 @@ func TestJurorVotesOnceOnWhatItSaw(t *testing.T) {
 		"no samples":  {&apiv1.Panel{Task: apiv1.PanelTask_PANEL_TASK_SAMPLE}, HandshakeEnded{}, apiv1.Finding_FINDING_ABSTAIN},
 		"reachable":   {&apiv1.Panel{Task: connect}, HandshakeEnded{IsReachable: true}, apiv1.Finding_FINDING_INNOCENT},
 		"unreachable": {&apiv1.Panel{Task: connect}, HandshakeEnded{IsControlReachable: true}, apiv1.Finding_FINDING_UNAVAILABLE},
-		"record":      {&apiv1.Panel{Task: apiv1.PanelTask_PANEL_TASK_CONFIRM_RECORD, Record: record}, HandshakeEnded{}, apiv1.Finding_FINDING_GUILTY},
+		"record":      {&apiv1.Panel{Task: apiv1.PanelTask_PANEL_TASK_CONFIRM_RECORD, Record: record}, HandshakeEnded{}, apiv1.Finding_FINDING_ABSTAIN},
 	} {
 		ballots := runSeat(c.panel, c.handshake)
 		require.Len(t, ballots, 1, name)

@@ -71,6 +71,8 @@ type Sample struct {
 	latest           wire.Header
 	servedHead       protocol.Sequence
 	firstPublishedAt time.Time
+	// signedAt is the latest publish time that the relay or a control has shown, and zero until one has answered.
+	signedAt time.Time
 	// queuedUntil is when a relay that works at the stream's declared rate would have sent everything up to latest.
 	queuedUntil time.Time
 	// runStart is the time from which lost messages are not yet counted.
@@ -81,8 +83,11 @@ type Sample struct {
 	// statedCount is the part of the current run of lost messages that Pongs have shown.
 	statedCount uint64
 	outage      outage
-	pairing     pairing
-	gap         declaredGap
+	// isSilent is true once an outage is confirmed in which the relay sent no frame for longer than its heartbeats allow.
+	isSilent bool
+	watch    silenceWatch
+	pairing  pairing
+	gap      declaredGap
 
 	// servedAt is the time of the last frame that was not late.
 	servedAt time.Time
@@ -125,6 +130,7 @@ func (s *Sample) Tick(now time.Time) []LinkAction {
 // Step applies one event of the link with the given ID.
 func (s *Sample) Step(now time.Time, id LinkID, event subscribercore.LinkEvent) []LinkAction {
 	s.actions = s.actions[:0]
+	s.observeHead(event)
 	switch id {
 	case 0:
 	case s.link.id:
@@ -140,6 +146,10 @@ func (s *Sample) Step(now time.Time, id LinkID, event subscribercore.LinkEvent) 
 }
 
 func (s *Sample) observeTarget(now time.Time, event subscribercore.LinkEvent) {
+	if s.window.isWatch {
+		s.observeWatchedTarget(now, event)
+		return
+	}
 	observation := s.classifyEvent(now, &s.link, event)
 	fault, missedCount := observation.Fault, observation.Missed.Messages
 	isSigned := event.Kind == subscribercore.LinkAck || event.Kind == subscribercore.LinkFrame && !s.link.isResumed
@@ -285,6 +295,8 @@ func (s *Sample) advanceState(now time.Time) []LinkAction {
 		return s.actions
 	} else if s.gap.controlCount > 0 {
 		return s.completeSample(now)
+	} else if s.window.isWatch {
+		return s.advanceWatch(now)
 	}
 	if isDue(now, s.switchAt) && s.link.Link != nil {
 		s.switchAt = time.Time{}

@@ -14,8 +14,8 @@ type LinkID int
 type LinkActionKind uint8
 
 const (
-	// OpenLink dials Relay and subscribes in Mode, with the sample's ticket and transport. The driver reports any
-	// failure as subscribercore.LinkClosed, also that of a control without a WebSocket URL.
+	// OpenLink dials Relay and subscribes in Mode, with the sample's ticket and transport, or over TLS for a control
+	// without a WebSocket URL. The driver reports any failure as subscribercore.LinkClosed.
 	OpenLink LinkActionKind = iota
 	// SetLinkMode sends SetMode with Mode.
 	SetLinkMode

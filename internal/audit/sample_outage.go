@@ -152,12 +152,14 @@ func countMessagesAfter(after protocol.Sequence, header wire.Header) float64 {
 // recordOutage counts a confirmed outage.
 func (s *Sample) recordOutage() {
 	class, missingCount := getFaultClass(s.outage.fault), s.countMissing()
+	s.isSilent = s.outage.fault == subscribercore.FaultSilence && !s.runStart.After(s.windowStart) &&
+		s.outage.confirmAt.Sub(s.runStart) >= wire.GetHeartbeatInterval(s.timing.EpochLength)+s.timing.Deadline
 	switch {
 	case s.isAnchored:
 		s.loss[measureAnchored][class] += missingCount
 	case !s.servedAt.IsZero():
-	case s.windowStart.IsZero() || s.outage.fault != subscribercore.FaultSilence:
-		// The relay was down at a random instant, which stands for the whole window.
+	case s.windowStart.IsZero() || s.outage.fault != subscribercore.FaultSilence || s.isSilent:
+		// The relay was down at a random instant, which stands for the whole window. Heartbeats show that on a quiet stream too.
 		s.loss[measureOpening][class] = max(s.loss[measureOpening][class], s.window.meanMessages)
 	default:
 		s.recordOpeningLoss(s.outage.referenceAt, class, missingCount)

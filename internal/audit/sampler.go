@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -15,6 +16,8 @@ const (
 	minWindow = 20 * time.Millisecond
 	// maxBurstFactor ends a window at this multiple of its class's mean, in batches. It bounds a sample's cost at any rate.
 	maxBurstFactor = 8
+	// ageSpread is the most by which a sample is older than its class, so that no exact age reveals it.
+	ageSpread = 0.2
 	// typicalRoundTrip and maxBatchesPerS only estimate costs. A publisher sends at most about one batch a millisecond.
 	typicalRoundTrip = 70 * time.Millisecond
 	maxBatchesPerS   = 1000
@@ -29,6 +32,8 @@ type window struct {
 	isRapid, ignoresSilence bool
 	// isBrief ends the window at its first batch that is in time. isPaired dates late frames with a concurrent control.
 	isBrief, isPaired bool
+	// isWatch marks the subscription of sample_silence.go.
+	isWatch bool
 	// extension is the part by which a brief window was lengthened. Its stream is drawn as often, and so is exposed more.
 	extension float64
 	// meanMessages is the window's content at the reported rate, and maxBatches ends it early.
@@ -111,10 +116,15 @@ type plannedSample struct {
 
 func (s *sampler) getWindow(stream *apiv1.AuditStream, epochLength time.Duration) window {
 	class, messagesPerEpoch := windowClasses[s.index], float64(stream.GetMessagesPerEpoch())
-	duration := max(minWindow, scaleDuration(epochLength, min(class.maxEpochs, class.meanMessages/messagesPerEpoch)))
+	// No window outlasts a seat.
+	duration := scaleDuration(epochLength, min(class.maxEpochs, cmp.Or(s.suspect.policy.durationEpochs, 1), class.meanMessages/messagesPerEpoch))
+	if duration < minWindow { // The messages in flight at the close would be most of the cost, or one batch all of it.
+		duration = typicalRoundTrip
+	}
+	meanMessages := messagesPerEpoch * duration.Seconds() / epochLength.Seconds()
 	return s.adaptWindow(window{
-		age: scaleDuration(epochLength, class.ageEpochs), duration: duration, meanMessages: messagesPerEpoch * duration.Seconds() / epochLength.Seconds(),
-		maxBatches: maxBurstFactor * class.meanMessages, isRapid: s.index == rapidSampler, reportedExposure: s.getReportedExposure(stream, duration),
+		age: scaleDuration(epochLength, class.ageEpochs), duration: duration, meanMessages: meanMessages,
+		maxBatches: max(maxBurstFactor*class.meanMessages, min(meanMessages, maxBatchesPerS*duration.Seconds())), isRapid: s.index == rapidSampler, reportedExposure: s.getReportedExposure(stream, duration),
 	}, epochLength)
 }
 
@@ -154,7 +164,7 @@ func (s *sampler) drawOrder(epochLength time.Duration, random *rand.Rand) Ticket
 	weightSum := s.cumulativeWeights[len(s.cumulativeWeights)-1]
 	index, _ := slices.BinarySearch(s.cumulativeWeights, random.Float64()*weightSum)
 	order := TicketOrder{Stream: s.suspect.streams[index], window: s.getWindow(s.suspect.streams[index], epochLength)}
-	order.window.weightSum = weightSum
+	order.window.weightSum, order.window.age = weightSum, scaleDuration(order.window.age, 1+ageSpread*random.Float64())
 	order.IsBackup = random.Float64() < s.getBackupProbability(order.window)
 	order.window.isBackup = order.IsBackup
 	return order

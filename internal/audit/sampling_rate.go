@@ -12,10 +12,15 @@ const (
 	maxRapidMessages = 35_000.0
 	rapidEpochs      = 0.3
 
+	// budgetedSampleMessages is the cost of a sample up to which the rates and budgets need no scaling.
+	budgetedSampleMessages = firstStageMessages / 2
+
 	// provedRateFactor slows the samples of downtime that is already proved.
 	provedRateFactor = 0.15
 	// lowFill is the part of the budget that speed may not spend.
 	lowFill = 0.25
+	// surplusFill is the level above which the budget would soon discard its refill.
+	surplusFill = 0.9
 	// The search slows down when the budget has less than searchMessages for each relay.
 	searchMessages = 50
 )
@@ -34,6 +39,11 @@ func (s *suspect) getRate(now time.Time, index int, epochLength time.Duration) (
 	return rate
 }
 
+// getCostFactor returns how many times as much a fresh sample costs as the one for which rates and budgets were chosen.
+func (s *suspect) getCostFactor() float64 {
+	return max(1, s.samplers[freshSampler].meanCost.messages/budgetedSampleMessages)
+}
+
 func (s *suspect) getScoreRate(now time.Time, index int, epochLength time.Duration) float64 {
 	fill, freshScore := s.budget.refill(now), s.getScore(now, freshSampler, epochLength)
 	switch rapidRate := s.getRapidRate(now, epochLength); {
@@ -50,7 +60,7 @@ func (s *suspect) getScoreRate(now time.Time, index int, epochLength time.Durati
 		price /= 4 * s.reportConcentration * s.reportConcentration
 	}
 	// Samples prove little until the loss is well above an allowance, so no audit spends the savings in under half an epoch.
-	return min(convictionRate*math.Sqrt(min(1, fill/lowFill/2)), 2*savings) * min(1, math.Expm1(s.getScore(now, index, epochLength))/price)
+	return min(s.getCostFactor()*convictionRate*math.Sqrt(min(1, fill/lowFill/2)), 2*savings) * min(1, math.Expm1(s.getScore(now, index, epochLength))/price)
 }
 
 func (s *suspect) getScore(now time.Time, index int, epochLength time.Duration) float64 {

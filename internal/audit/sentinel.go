@@ -15,6 +15,7 @@ import (
 // for path faults, which eject nobody on its word, and publishes each epoch's delivery quality.
 type Sentinel struct {
 	watcher
+	sweep        sweep
 	launchedAt   time.Time
 	settledEpoch protocol.Epoch
 	epochs       map[protocol.Epoch]*epochRecord
@@ -50,11 +51,12 @@ func (s *Sentinel) Step(now time.Time, event Event) []Action {
 		s.applySettlement(now, event.Status)
 	case LossReported:
 		s.budget.spendMessages(now, forwardedReportMessages)
-		if s.admitReporter(now, event.Receipt) {
+		if s.admitReporter(now, event.Receipt, &s.budget) {
 			s.addReport(now, event.Receipt)
 			s.ensureEpochRecord(now).ensureQuality(protocol.RelayID(event.Receipt.GetRelayId())).ComplaintCount++
 		}
 	}
+	s.advanceSweep(now)
 	return s.actions
 }
 
@@ -97,7 +99,7 @@ func (s *Sentinel) recordSample(now time.Time, audited *suspect, sample *Sample)
 	}
 	if isDue {
 		summary := audited.summarizeSamples(now, found)
-		if summary.GetHint() != nil && !isRepeat {
+		if summary.GetHint().GetIsAged() && !isRepeat {
 			summary.Hint.SparesBackups = false // Few samples aged that way, and it costs the first jury far less.
 		}
 		s.submitBody(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_SubmitSentinelRecord{SubmitSentinelRecord: &apiv1.SentinelRecord{

@@ -17,7 +17,7 @@ const (
 	modelDeadline  = 2 * time.Second
 	modelRoundTrip = 20 * time.Millisecond
 	// modelHistory is the time for which a stream has published before scriptStart.
-	modelHistory = 2 * testEpochLength
+	modelHistory = 2*testEpochLength + time.Minute
 	// never is later than every test ends.
 	never = 1000 * time.Hour
 )
@@ -78,6 +78,8 @@ type modelRelay struct {
 	skips []timeRange
 	// getUpstreamDelay, when set, returns the time in which a frame reaches the relay. It must keep the frames in order.
 	getUpstreamDelay func(publishedAt time.Duration) time.Duration
+	// isSilent makes it answer requests, and send no frame.
+	isSilent, ignoresPings bool
 	// The probabilities that it skips a delivery, sends one after lateDelay, and refuses a subscription.
 	skipRate, lateRate, refusalRate float64
 	lateDelay                       time.Duration
@@ -153,10 +155,13 @@ type modelFeed struct {
 
 // runWindow runs a fresh sample of 8 s on a stream that declares declaredRate.
 func (m sampleModel) runWindow(declaredRate uint32, isPaired bool) *Sample {
+	return m.runCustomWindow(window{duration: 8 * time.Second, meanMessages: 8, maxBatches: 64, isPaired: isPaired}, declaredRate)
+}
+
+func (m sampleModel) runCustomWindow(planned window, declaredRate uint32) *Sample {
 	m.random = rand.New(rand.NewPCG(1, 2))
 	return m.runSample(&Sample{
-		Target: &apiv1.RelayEndpoint{RelayId: uint32(scriptedTarget)}, Ticket: Ticket{Controls: modelControls},
-		window: window{duration: 8 * time.Second, meanMessages: 8, maxBatches: 64, isPaired: isPaired},
+		Target: &apiv1.RelayEndpoint{RelayId: uint32(scriptedTarget)}, Ticket: Ticket{Controls: modelControls}, window: planned,
 		timing: subscribercore.Timing{EpochLength: testEpochLength, Deadline: modelDeadline, DeclaredRate: declaredRate},
 	})
 }
@@ -234,6 +239,9 @@ func (m *sampleModel) answerRequest(feed *modelFeed, request LinkAction) {
 	requested := sort.Search(latest+1, func(index int) bool { return m.stream.getHeader(index).GetHead().Sequence > request.Mode.After })
 	switch request.Kind {
 	case PingLink:
+		if feed.relay.ignoresPings {
+			return
+		}
 		m.sendEvent(feed, subscribercore.LinkEvent{Kind: subscribercore.LinkPong, Head: m.stream.getHeader(feed.frameIndex).GetHead().Sequence})
 	case RepairLink:
 		m.sendEvent(feed, subscribercore.LinkEvent{Kind: subscribercore.LinkRepairData, Header: m.stream.getHeader(requested)})
@@ -245,7 +253,7 @@ func (m *sampleModel) answerRequest(feed *modelFeed, request LinkAction) {
 		m.sendEvent(feed, subscribercore.LinkEvent{
 			Kind: subscribercore.LinkAck, Header: m.stream.getHeader(latest), After: m.stream.getHeader(feed.frameIndex).GetHead().Sequence, IsStalled: isStalled,
 		})
-		if request.Mode.Start != subscribercore.StartRepairOnly {
+		if request.Mode.Start != subscribercore.StartRepairOnly && !feed.relay.isSilent {
 			m.scheduleFrame(feed)
 		}
 	}

@@ -36,6 +36,8 @@ type suspect struct {
 	suspicion
 	population *population
 	focus      focus
+	// needsSample asks for one fresh sample soon, whatever the score, unless the budget has no surplus.
+	needsSample bool
 	// suspectedAt is the time of the last complaint or failed sample.
 	suspectedAt time.Time
 	// pausedUntil stops new samples, provedUntil slows them, and accusedAt spaces the accusations of each class.
@@ -52,6 +54,9 @@ type suspect struct {
 
 	target   *apiv1.AuditTarget
 	endpoint *apiv1.RelayEndpoint
+	// sponsor is the engine's. stoppedStreams are the IDs of those whose expired rate a sample has refuted.
+	sponsor        protocol.SponsorID
+	stoppedStreams []uint32
 	// streams are those that this auditor can sample. deliveries counts all, per epoch.
 	streams     []*apiv1.AuditStream
 	deliveries  float64
@@ -76,12 +81,17 @@ type suspect struct {
 
 func (s *suspect) setTarget(fetched TargetFetched, sponsor protocol.SponsorID, epochLength time.Duration) {
 	s.allowances.followRates(unreportedGrowth * sumRateChanges(s.target, fetched.Target))
-	s.target = fetched.Target
-	s.endpoint, s.isAbsent, s.deliveries, s.payPerEpoch = fetched.Target.GetRelay(), fetched.IsAbsent, 0, 0
-	s.streams = slices.Grow(s.streams[:0], len(fetched.Target.GetStreams()))
-	for _, stream := range fetched.Target.GetStreams() {
+	s.target, s.sponsor, s.endpoint, s.isAbsent = fetched.Target, sponsor, fetched.Target.GetRelay(), fetched.IsAbsent
+	s.planTarget(epochLength)
+}
+
+// planTarget derives the streams to sample, and their weights, from the target.
+func (s *suspect) planTarget(epochLength time.Duration) {
+	s.streams, s.deliveries, s.payPerEpoch = slices.Grow(s.streams[:0], len(s.target.GetStreams())), 0, 0
+	for _, stream := range s.target.GetStreams() {
+		stream = s.correctRate(stream)
 		s.deliveries += float64(stream.GetMessagesPerEpoch()) * float64(stream.GetSubscriberCount())
-		if sponsor != 0 && protocol.SponsorID(stream.GetSponsorId()) != sponsor {
+		if s.sponsor != 0 && protocol.SponsorID(stream.GetSponsorId()) != s.sponsor {
 			continue
 		}
 		if s.payPerEpoch += stream.GetPayPerEpoch(); stream.GetSubscriberCount() > 0 {
@@ -141,6 +151,9 @@ func (s *suspect) updateRates(now time.Time, epochLength time.Duration) (sum flo
 			continue
 		}
 		current.samplesPerS = s.focus.getRate(current, s.getRate(now, index, epochLength)*s.rateScale) / max(1, s.budget.capacity.frames) / s.budget.getShare(current.meanCost) / epochLength.Seconds()
+		if index == freshSampler && s.needsSample && s.budget.fill > surplusFill {
+			current.samplesPerS = max(current.samplesPerS, 1/getRefreshInterval(epochLength).Seconds())
+		}
 		sum += current.samplesPerS
 	}
 	return sum

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"hash/maphash"
+	"slices"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -11,8 +12,14 @@ import (
 )
 
 const (
-	// maxReporters bounds the memory for duplicate reports. It exceeds the reports of one epoch at 6,000 relays.
-	maxReporters = 1 << 20
+	// maxReporters bounds the memory for duplicate reports. It exceeds the reports of one step at 6,000 relays.
+	maxReporters = 1 << 17
+	// A reporter is a duplicate for duplicateSetCount steps, just under a subscriber's interval between reports, and a
+	// repeater for as many more.
+	duplicateSetCount = 8
+	reporterSetCount  = 2 * duplicateSetCount
+	// repeaterFill is the part of a budget that only new reporters get. Liars repeat their reports at every chance.
+	repeaterFill = 0.5
 	// accusationEpochs is the least time between two accusations of one class: the voting period of a jury on a record.
 	accusationEpochs = 0.25
 )
@@ -31,8 +38,8 @@ type watcher struct {
 	// backgroundMessages is the expected cost of one background audit.
 	backgroundMessages float64
 
-	// reporters holds the hashed keys that reported in this epoch length and in those before.
-	reporters    [subscribercore.ReportIntervalEpochs + 1]map[uint64]struct{}
+	// reporters holds the hashed reporters of the step that began at reportersAt, and of those before.
+	reporters    [reporterSetCount]map[uint64]struct{}
 	reportersAt  time.Time
 	reporterSeed maphash.Seed
 }
@@ -93,38 +100,52 @@ func (w *watcher) drawBackground(now time.Time) (Position, bool) {
 	return w.positions[w.config.Random.IntN(len(w.positions))], true
 }
 
-// admitReporter reports whether receipt is the first of its kind and subscriber key in two to three epochs.
-func (w *watcher) admitReporter(now time.Time, receipt *apiv1.Receipt) bool {
+// admitReporter reports whether receipt is the first of its kind, subscriber key and relay in a subscriber's interval
+// between reports. funds is the budget that would pay for it.
+func (w *watcher) admitReporter(now time.Time, receipt *apiv1.Receipt, funds *budget) bool {
 	if w.budget.capacity.messages == 0 {
 		return false
 	}
-	if now.Sub(w.reportersAt) >= w.config.EpochLength || len(w.reporters[0]) >= maxReporters {
-		w.reporters, w.reportersAt = [...]map[uint64]struct{}{{}, w.reporters[0], w.reporters[1]}, now
+	// The last set is only partly expired, and a report takes time to arrive.
+	step := subscribercore.ReportIntervalEpochs * w.config.EpochLength / (duplicateSetCount + 1)
+	if now.Sub(w.reportersAt) >= reporterSetCount*step {
+		w.reporters, w.reportersAt = [reporterSetCount]map[uint64]struct{}{{}}, now
 	}
-	reporter := maphash.Bytes(w.reporterSeed, receipt.GetTicket().GetSubscriberKey())
+	for now.Sub(w.reportersAt) >= step || len(w.reporters[0]) >= maxReporters {
+		copy(w.reporters[1:], w.reporters[:])
+		w.reporters[0], w.reportersAt = map[uint64]struct{}{}, subscribercore.GetEarliest(now, w.reportersAt.Add(step))
+	}
+	reporter := maphash.Bytes(w.reporterSeed, receipt.GetTicket().GetSubscriberKey()) + 2*uint64(receipt.GetRelayId())
 	if receipt.GetUnavailable() {
 		reporter++
 	}
-	for _, reporters := range w.reporters {
-		if _, isDuplicate := reporters[reporter]; isDuplicate {
-			return false
-		}
-	}
+	age := slices.IndexFunc(w.reporters[:], func(reporters map[uint64]struct{}) bool {
+		_, isKnown := reporters[reporter]
+		return isKnown
+	})
+	// A duplicate starts the interval again, because an honest subscriber sends none.
 	w.reporters[0][reporter] = struct{}{}
-	return true
+	return age < 0 || age >= duplicateSetCount && funds.refill(now) >= repeaterFill
 }
 
 func (w *watcher) addComplaint(now time.Time, relay protocol.RelayID, isOutage bool) {
 	if relay == w.config.Self {
 		return
 	}
+	audited := w.ensureSuspect(now, relay)
+	audited.addComplaint(now, isOutage, w.config.EpochLength)
+	w.scheduleSuspect(now, audited)
+}
+
+// ensureSuspect gives a new suspect one sample. The score of a few reports may buy none on a fast stream.
+func (w *watcher) ensureSuspect(now time.Time, relay protocol.RelayID) *suspect {
 	audited := w.suspects[relay]
 	if audited == nil {
 		audited = w.addSuspect(now, relay, w.policy, &w.budget)
+		audited.needsSample = true
 	}
 	audited.population, w.population.relayCount = &w.population, len(w.positions)
-	audited.addComplaint(now, isOutage, w.config.EpochLength)
-	w.scheduleSuspect(now, audited)
+	return audited
 }
 
 // addReport also renews the target, which may lack the reporter's stream.

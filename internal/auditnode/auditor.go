@@ -50,6 +50,8 @@ type auditor struct {
 	sentinels   sentinelClients
 	forwarder   *reportForwarder
 	delays      delayMonitor
+	// updateRequests takes a channel that followNetwork closes after its next update.
+	updateRequests chan chan struct{}
 	// sendProbe is set for a relay.
 	sendProbe ProbeSender
 }
@@ -63,6 +65,7 @@ func newAuditor(config Config) (*auditor, error) {
 		config.AuditDial = config.Dial
 	}
 	a := &auditor{Config: config, epochLength: protocol.GetEpochLength(config.Client.Genesis().GetParameters()), certificate: certificate, meter: newMeter(config.Metrics)}
+	a.updateRequests = make(chan chan struct{})
 	a.AuditDial = a.meter.newCountingDial(config.AuditDial, kindSubscription)
 	a.tickets, a.sentinels = newTicketSource(a), newSentinelClients(a)
 	a.forwarder = newReportForwarder(a.epochLength, a.sentinels.callSentinel)
@@ -110,7 +113,10 @@ func (a *auditor) executeAction(ctx context.Context, now time.Time, action audit
 	case audit.SurveyRelays:
 		return a.surveyRelays(ctx, action)
 	case audit.ForwardReport:
-		a.forwarder.forwardReport(ctx, a.View.GetSnapshot(), action.Receipt)
+		a.forwarder.deliverReport(ctx, a.View.GetSnapshot, action.Receipt, func() {
+			a.requestNetworkUpdate(ctx)
+			sendEvent(ctx, audit.ForwardingFailed(action))
+		})
 	case audit.Submit:
 		a.submitTransaction(ctx, action.Body)
 	}

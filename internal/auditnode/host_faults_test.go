@@ -125,6 +125,16 @@ func confirmOutage(sample *audit.Sample) {
 	}
 }
 
+// addLedger gives tested a client that never connects.
+func addLedger(t *testing.T, tested *auditor) {
+	member := genesis.NewMember(1, identity.GenerateKey(), "127.0.0.1:3", "127.0.0.1:4")
+	ledger, err := client.New(client.Config{Genesis: &apiv1.Genesis{Parameters: genesis.NewParameters(testEpochLength), Members: []*apiv1.LedgerMember{member}}})
+	require.NoError(t, err)
+	t.Cleanup(ledger.Close)
+	tested.Client, tested.View = ledger, view.New(view.Config{Client: ledger})
+	tested.tickets = newTicketSource(tested)
+}
+
 func TestSampleFailureOfTheAuditorsHostDoesNotCount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var errno syscall.Errno
@@ -133,14 +143,7 @@ func TestSampleFailureOfTheAuditorsHostDoesNotCount(t *testing.T) {
 			hasDialedControl.CompareAndSwap(false, address == "127.0.0.1:2")
 			return nil, newDialError(errno)
 		})
-		member := genesis.NewMember(1, identity.GenerateKey(), "127.0.0.1:3", "127.0.0.1:4")
-		ledger, err := client.New(client.Config{Genesis: &apiv1.Genesis{Parameters: genesis.NewParameters(testEpochLength), Members: []*apiv1.LedgerMember{member}}})
-		require.NoError(t, err)
-		defer ledger.Close()
-		tested.Client, tested.View = ledger, view.New(view.Config{Client: ledger})
-		tested.tickets = newTicketSource(tested)
-		defer tested.tickets.issuers.Close()
-
+		addLedger(t, tested)
 		for _, errno = range []syscall.Errno{syscall.EADDRNOTAVAIL, syscall.ECONNREFUSED} {
 			tested.runSample(t.Context(), time.Now(), newPeerSample(), nil)
 			require.Equal(t, errno == syscall.ECONNREFUSED, hasDialedControl.Load(), "only a refusal is compared with a control")

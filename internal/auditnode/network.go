@@ -7,36 +7,54 @@ import (
 
 	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/retry"
 	"github.com/streamjury/streamjury/internal/traffic"
 	"github.com/streamjury/streamjury/internal/view"
 )
 
-// deliveriesReader reads from the ledger the deliveries per epoch of audit.NetworkUpdated.
-type deliveriesReader func(context.Context, *view.Snapshot) (watched, unwatched uint64, err error)
+// deliveriesReader reads from the ledger the deliveries per epoch of audit.NetworkUpdated, and sets no other field.
+type deliveriesReader func(context.Context, *view.Snapshot) (audit.NetworkUpdated, error)
 
 // followNetwork sends NetworkUpdated at each traffic tick until ctx ends. It reads the deliveries again when the
-// network's total or the number of its own routes has changed by a tenth, while there are none and a report waits, and
-// otherwise four times an epoch.
+// network's total or the number of its own routes has changed by a tenth, while there are none and a report waits, on
+// request, and otherwise four times an epoch.
 func (a *auditor) followNetwork(ctx context.Context, loop *coreLoop, readDeliveries deliveriesReader, listCandidates func(*view.Snapshot) []audit.Position) {
 	var update audit.NetworkUpdated
 	var readAt time.Time
 	var totalAtRead, routeCountAtRead float64
 	tickInterval := traffic.GetTickInterval(a.epochLength)
-	for delay := time.Duration(0); retry.Sleep(ctx, delay) == nil; delay = tickInterval {
+	for delay := time.Duration(0); ; delay = tickInterval {
+		var request chan struct{}
+		select {
+		case <-time.After(delay):
+		case request = <-a.updateRequests:
+		case <-ctx.Done():
+			return
+		}
 		snapshot := a.View.GetSnapshot()
 		total, routeCount := float64(snapshot.Status.GetDeliveriesPerEpoch()), float64(len(snapshot.Routes))
 		hasChanged := math.Abs(total-totalAtRead) > totalAtRead/10 || math.Abs(routeCount-routeCountAtRead) > routeCountAtRead/10
-		if hasChanged || !hasDeliveries(update) && len(loop.reports) > 0 || time.Since(readAt) > a.epochLength/4 {
+		if request != nil || hasChanged || !hasDeliveries(update) && len(loop.reports) > 0 || time.Since(readAt) > a.epochLength/4 {
 			readContext, cancel := context.WithTimeout(ctx, max(tickInterval, requestTimeout))
-			if watched, unwatched, err := readDeliveries(readContext, snapshot); err == nil {
-				update.WatchedDeliveries, update.UnwatchedDeliveries = watched, unwatched
+			if deliveries, err := readDeliveries(readContext, snapshot); err == nil {
+				update = deliveries
 				readAt, totalAtRead, routeCountAtRead = time.Now(), total, routeCount
 			}
 			cancel()
 		}
 		update.Status, update.Positions = snapshot.Status, listCandidates(snapshot)
-		loop.sendEvent(ctx, update)
+		if loop.sendEvent(ctx, update); request != nil {
+			close(request)
+		}
+	}
+}
+
+// requestNetworkUpdate returns when the core has taken a new NetworkUpdated, or ctx ends.
+func (a *auditor) requestNetworkUpdate(ctx context.Context) {
+	request := make(chan struct{})
+	select {
+	case a.updateRequests <- request:
+		<-request
+	case <-ctx.Done():
 	}
 }
 

@@ -83,20 +83,28 @@ func (r *Relay) Run(ctx context.Context, sendProbe ProbeSender) {
 }
 
 func (r *Relay) followPeers(ctx context.Context, self protocol.RelayID) {
-	readDeliveries := func(ctx context.Context, snapshot *view.Snapshot) (watched, unwatched uint64, err error) {
+	readDeliveries := func(ctx context.Context, snapshot *view.Snapshot) (audit.NetworkUpdated, error) {
 		own, err := r.auditor.Client.GetAuditTarget(ctx, self)
-		for _, stream := range own.GetStreams() {
-			if deliveries := stream.GetMessagesPerEpoch() * uint64(stream.GetSubscriberCount()); hasSentinel(snapshot, stream.GetSponsorId()) {
-				watched += deliveries
-			} else {
-				unwatched += deliveries
-			}
-		}
-		return watched, unwatched, err
+		return sumDeliveries(snapshot, own, r.auditor.forwarder), err
 	}
 	r.auditor.followNetwork(ctx, r.peer, readDeliveries, func(snapshot *view.Snapshot) []audit.Position {
 		return listPositions(snapshot, func(relay protocol.RelayID) bool { return relay != self })
 	})
+}
+
+// sumDeliveries counts a sentinel that does not answer as absent.
+func sumDeliveries(snapshot *view.Snapshot, own *apiv1.AuditTarget, forwarder *reportForwarder) (sum audit.NetworkUpdated) {
+	for _, stream := range own.GetStreams() {
+		switch deliveries := stream.GetMessagesPerEpoch() * uint64(stream.GetSubscriberCount()); {
+		case !hasSentinel(snapshot, stream.GetSponsorId()):
+			sum.UnwatchedDeliveries += deliveries
+		case forwarder.isUnanswered(stream.GetSponsorId()):
+			sum.UnwatchedDeliveries, sum.UnansweredDeliveries = sum.UnwatchedDeliveries+deliveries, sum.UnansweredDeliveries+deliveries
+		default:
+			sum.WatchedDeliveries += deliveries
+		}
+	}
+	return sum
 }
 
 // followRounds yields the view's snapshots. Once no round has been sealed for a while it tells the juror, and yields

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -14,6 +15,8 @@ import (
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/retry"
+	"github.com/streamjury/streamjury/internal/subscribercore"
 	"github.com/streamjury/streamjury/internal/traffic"
 	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/view"
@@ -25,12 +28,16 @@ const maxSentinelCount = 256
 // sentinelCall makes one ForwardReport call.
 type sentinelCall func(ctx context.Context, serviceKey identity.PublicKey, address string, report *apiv1.Receipt) error
 
-// reportForwarder is the client of sponsors' sentinels. Delivery is best effort: a report only directs samples.
+// reportForwarder is the client of sponsors' sentinels.
 type reportForwarder struct {
 	callSentinel sentinelCall
 	// An address is skipped for retryInterval after its time in failedAt.
 	retryInterval time.Duration
 	failedAt      *lru.Cache[sentinelEndpoint, time.Time]
+
+	mutex sync.Mutex
+	// retryCounts holds, by sponsor ID, the reports that wait for a sentinel.
+	retryCounts map[uint32]int
 }
 
 // sentinelEndpoint includes the key, because any sponsor may list another's address.
@@ -41,27 +48,72 @@ type sentinelEndpoint struct {
 
 func newReportForwarder(epochLength time.Duration, callSentinel sentinelCall) *reportForwarder {
 	failedAt, _ := lru.New[sentinelEndpoint, time.Time](maxSentinelCount) // It fails only for a size below 1.
-	return &reportForwarder{callSentinel: callSentinel, retryInterval: traffic.GetTickInterval(epochLength), failedAt: failedAt}
+	return &reportForwarder{callSentinel: callSentinel, retryInterval: traffic.GetTickInterval(epochLength), failedAt: failedAt, retryCounts: map[uint32]int{}}
+}
+
+// deliverReport forwards report until a sentinel answers, or its subscriber may report again. It calls handleFailure after
+// the first attempt that fails, once isUnanswered is true for the report's sponsor.
+func (f *reportForwarder) deliverReport(ctx context.Context, getSnapshot func() *view.Snapshot, report *apiv1.Receipt, handleFailure func()) {
+	snapshot := getSnapshot()
+	if f.forwardReport(ctx, snapshot, report) {
+		return
+	}
+	sponsorID := snapshot.Routes[protocol.StreamID(report.GetTicket().GetStreamId())].GetSponsorId()
+	f.addRetries(sponsorID, 1)
+	defer f.addRetries(sponsorID, -1)
+	handleFailure()
+	ctx, cancel := context.WithTimeout(ctx, getRetryPeriod(snapshot))
+	defer cancel()
+	for retry.Sleep(ctx, f.retryInterval) == nil {
+		// The waiting reports share one attempt in each interval.
+		if serviceKey, ranked := rankRecipients(getSnapshot(), report); len(ranked) == 0 || f.offerReport(ctx, serviceKey, f.removeFailed(serviceKey, ranked), requestTimeout, report) {
+			return
+		}
+	}
+}
+
+func getRetryPeriod(snapshot *view.Snapshot) time.Duration {
+	return subscribercore.ReportIntervalEpochs * protocol.GetEpochLength(snapshot.Parameters)
+}
+
+func (f *reportForwarder) addRetries(sponsorID uint32, count int) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.retryCounts[sponsorID] += count; f.retryCounts[sponsorID] == 0 {
+		delete(f.retryCounts, sponsorID)
+	}
+}
+
+// isUnanswered reports whether a report waits for one of the sponsor's sentinels.
+func (f *reportForwarder) isUnanswered(sponsorID uint32) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.retryCounts[sponsorID] > 0
 }
 
 // forwardReport sends a relay's report to the first by rank of its stream's sentinels that answers.
-func (f *reportForwarder) forwardReport(ctx context.Context, snapshot *view.Snapshot, report *apiv1.Receipt) {
-	route := snapshot.Routes[protocol.StreamID(report.GetTicket().GetStreamId())]
-	services := snapshot.Sponsors[protocol.SponsorID(route.GetSponsorId())].GetServices()
-	serviceKey, err := identity.NewPublicKey(services.GetServiceKey())
-	if err != nil {
-		return
-	}
-	shardCount := CountShards(int(snapshot.Status.GetActiveRelayCount()), len(services.GetSentinelAddresses()))
-	ranked := rankSentinels(services.GetSentinelAddresses(), shardCount, int(report.GetRelayId())%shardCount)
+func (f *reportForwarder) forwardReport(ctx context.Context, snapshot *view.Snapshot, report *apiv1.Receipt) (isAnswered bool) {
+	serviceKey, ranked := rankRecipients(snapshot, report)
 	addresses := f.removeFailed(serviceKey, ranked)
 	if len(addresses) == 0 {
 		addresses = ranked
 	}
-	// A sentinel would refuse the report as too old after this time.
+	// A running sentinel would refuse the report as too old after this time.
 	ctx, cancel := context.WithTimeout(ctx, getMaxReportAge(snapshot))
 	defer cancel()
-	f.offerReport(ctx, serviceKey, addresses, requestTimeout, report)
+	return f.offerReport(ctx, serviceKey, addresses, requestTimeout, report)
+}
+
+// rankRecipients returns no address for a stream that is unknown or has no sentinel.
+func rankRecipients(snapshot *view.Snapshot, report *apiv1.Receipt) (serviceKey identity.PublicKey, addresses []string) {
+	route := snapshot.Routes[protocol.StreamID(report.GetTicket().GetStreamId())]
+	services := snapshot.Sponsors[protocol.SponsorID(route.GetSponsorId())].GetServices()
+	serviceKey, err := identity.NewPublicKey(services.GetServiceKey())
+	if err != nil {
+		return serviceKey, nil
+	}
+	shardCount := CountShards(int(snapshot.Status.GetActiveRelayCount()), len(services.GetSentinelAddresses()))
+	return serviceKey, rankSentinels(services.GetSentinelAddresses(), shardCount, int(report.GetRelayId())%shardCount)
 }
 
 func (f *reportForwarder) removeFailed(serviceKey identity.PublicKey, addresses []string) []string {

@@ -37,11 +37,13 @@ type reportService struct {
 	standby     *standby
 	addReport   func(*apiv1.Receipt)
 	limiters    *lru.Cache[identity.PublicKey, *rate.Limiter]
+	// startedAt is on the local clock.
+	startedAt time.Time
 }
 
 func newReportService(network protocol.NetworkID, getSnapshot func() *view.Snapshot, advanceTime func() time.Time, standby *standby, addReport func(*apiv1.Receipt)) *reportService {
 	limiters, _ := lru.New[identity.PublicKey, *rate.Limiter](MaxSentinelConnections) // It fails only for a size below 1.
-	return &reportService{network: network, getSnapshot: getSnapshot, advanceTime: advanceTime, standby: standby, addReport: addReport, limiters: limiters}
+	return &reportService{network: network, getSnapshot: getSnapshot, advanceTime: advanceTime, standby: standby, addReport: addReport, limiters: limiters, startedAt: time.Now()}
 }
 
 func (s *reportService) ForwardReport(ctx context.Context, request *apiv1.ForwardReportRequest) (*apiv1.ForwardReportResponse, error) {
@@ -63,6 +65,8 @@ func (s *reportService) acceptReport(ctx context.Context, caller identity.Public
 		if !s.standby.isLedgerConnected() {
 			return connect.NewError(connect.CodeUnavailable, errors.New("sentinel has no connection to the ledger"))
 		}
+	} else if len(snapshot.Routes) == 0 {
+		return connect.NewError(connect.CodeUnavailable, errors.New("sentinel has not read its streams from the ledger"))
 	} else if err := s.verifyReport(caller, report); err != nil {
 		return connect.NewError(connect.CodePermissionDenied, err)
 	} else if s.standby.forwardToActiveShard(context.WithoutCancel(ctx), snapshot, protocol.RelayID(report.GetRelayId()), report) {
@@ -84,6 +88,9 @@ func (s *reportService) verifyReport(caller identity.PublicKey, report *apiv1.Re
 	stream := protocol.StreamID(report.GetTicket().GetStreamId())
 	route := snapshot.Routes[stream]
 	maxAge := getMaxReportAge(snapshot)
+	if time.Since(s.startedAt) < maxAge && int64(now) > report.GetSignedAtMs() { // Relays have kept the reports of its downtime.
+		maxAge += getRetryPeriod(snapshot)
+	}
 	switch age := now.Sub(protocol.Timestamp(report.GetSignedAtMs())); {
 	case !slices.ContainsFunc(route.GetRelays(), func(relay *apiv1.RelayEndpoint) bool { return bytes.Equal(relay.GetNodeKey(), caller[:]) }):
 		return fmt.Errorf("caller %s is not a relay of stream %d", caller, stream)

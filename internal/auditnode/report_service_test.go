@@ -20,6 +20,7 @@ func TestSentinelTakesOnlyGenuineReportsFromTheStreamsRelays(t *testing.T) {
 	snapshot := &view.Snapshot{Parameters: &apiv1.Parameters{EpochMs: 600_000}, Routes: map[protocol.StreamID]*apiv1.StreamRoute{5: route}}
 	acceptedCount := 0
 	service := newReportService(protocol.NetworkID{}, func() *view.Snapshot { return snapshot }, func() time.Time { return now }, new(standby), func(*apiv1.Receipt) { acceptedCount++ })
+	service.startedAt = time.Time{}
 	stream := ticket.NewStream(protocol.NetworkID{}, route)
 	newReport := func(alter func(*apiv1.Receipt)) *apiv1.Receipt {
 		report := &apiv1.Receipt{

@@ -2,6 +2,7 @@ package auditnode
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -26,6 +27,8 @@ type sampleRun struct {
 	links      map[audit.LinkID]*relaylink.Link
 	events     chan linkEvent
 	sendEvent  eventSender
+	// runProof is what a subscriber shows on each link that it opens after its first frame.
+	runProof atomic.Pointer[wire.HeadProof]
 }
 
 type linkEvent struct {
@@ -129,18 +132,25 @@ func (r *sampleRun) openLink(ctx context.Context, action audit.LinkAction) *rela
 			relay, verifier = control, newVerifier(network, r.credential.route, true)
 		}
 	}
-	isTarget := relay == r.sample.Target
+	isTarget, useWebSocket := relay == r.sample.Target, r.sample.UseWebSocket && relay.GetWebsocketUrl() != ""
 	// Only the link's goroutine uses receipt. An auditor that left probes unanswered would reveal itself.
-	receipt, openedAt := &apiv1.Receipt{RelayId: relay.GetRelayId(), Websocket: r.sample.UseWebSocket}, time.Now()
+	receipt, openedAt := &apiv1.Receipt{RelayId: relay.GetRelayId(), Websocket: useWebSocket}, time.Now()
 	limiter := newFrameLimiter(r.clock.latest.Add(-max(r.auditor.epochLength/4, time.Minute)))
+	var runProof wire.HeadProof
+	if shown := r.runProof.Load(); shown != nil {
+		runProof = *shown
+	}
 	return relaylink.Open(ctx, relaylink.Config{
-		Dial: r.auditor.AuditDial, Relay: relay, UseWebSocket: r.sample.UseWebSocket, Network: network,
-		Key: r.credential.key, Ticket: r.tickets.getTicket(isTarget), Mode: action.Mode, Verifier: verifier,
+		Dial: r.auditor.AuditDial, Relay: relay, UseWebSocket: useWebSocket, Network: network,
+		Key: r.credential.key, Ticket: r.tickets.getTicket(isTarget), Mode: action.Mode, Verifier: verifier, RunProof: runProof,
 		HandleEvent: func(event subscribercore.LinkEvent) {
 			receipt.Head = max(receipt.Head, uint64(event.Header.GetHead().Sequence))
 			if event.Kind == subscribercore.LinkFrame && event.Header.MessageCount > 0 {
 				receipt.ReceivedCount++
 				r.auditor.meter.addMessages(kindDelivery, event.Header.MessageCount)
+			}
+			if event.Kind == subscribercore.LinkFrame && !event.Header.HasReplacedKey && r.runProof.Load() == nil {
+				r.runProof.Store(new(wire.NewHeadProof(event.Frame)))
 			}
 			event.Frame = nil
 			select {

@@ -69,18 +69,19 @@ func (s *Sentinel) Run(ctx context.Context) {
 	tasks.Wait()
 }
 
-func (s *Sentinel) readDeliveries(ctx context.Context, snapshot *view.Snapshot) (watched, unwatched uint64, err error) {
+func (s *Sentinel) readDeliveries(ctx context.Context, snapshot *view.Snapshot) (sum audit.NetworkUpdated, err error) {
 	if snapshot.GetOwnSponsor() == nil { // The service key has been replaced.
-		return 0, 0, nil
+		return sum, nil
 	}
 	list, err := s.auditor.View.ListOwnStreams(ctx, 0)
 	if err != nil {
-		return 0, 0, err
+		return sum, err
 	}
 	for _, stream := range list.Streams {
 		for _, subscriberCount := range stream.GetSubscriberCounts() {
-			watched += stream.GetMessagesPerEpoch() * uint64(subscriberCount)
+			sum.WatchedDeliveries += stream.GetMessagesPerEpoch() * uint64(subscriberCount)
 		}
 	}
-	return watched / uint64(countOwnShards(snapshot)), 0, nil
+	sum.WatchedDeliveries /= uint64(countOwnShards(snapshot))
+	return sum, nil
 }

@@ -76,19 +76,21 @@ type auditEgressFlags struct {
 	AuditProxy    string `env:"STREAMJURY_AUDIT_PROXY" placeholder:"URL" help:"socks5:// proxy for covert subscriptions."`
 }
 
-// sourceDialer uses the default local address for a destination that has no address in the family of LocalAddr.
-type sourceDialer struct{ *net.Dialer }
-
-func (d sourceDialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	socket, err := d.Dialer.DialContext(ctx, network, address)
-	if _, isAddressError := errors.AsType[*net.AddrError](err); isAddressError && d.LocalAddr != nil {
-		return transport.NewDialer().DialContext(ctx, network, address)
+// newSourceDial uses the default local address for a destination that has no address in the family of dialer.LocalAddr.
+func newSourceDial(dialer *net.Dialer) transport.DialFunc {
+	boundDial := transport.DialAllAddresses(transport.OverlapDials(dialer.DialContext))
+	defaultDial := transport.DialAllAddresses(transport.OverlapDials(transport.NewDialer().DialContext))
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		socket, err := boundDial(ctx, network, address)
+		if _, isAddressError := errors.AsType[*net.AddrError](err); isAddressError {
+			return defaultDial(ctx, network, address)
+		}
+		return socket, err
 	}
-	return socket, err
 }
 
 func (f auditEgressFlags) newAuditDial() (transport.DialFunc, error) {
-	dialer := sourceDialer{transport.NewDialer()}
+	dialer := transport.NewDialer()
 	if f.AuditSourceIP != "" {
 		sourceIP := net.ParseIP(f.AuditSourceIP)
 		if sourceIP == nil {
@@ -97,7 +99,7 @@ func (f auditEgressFlags) newAuditDial() (transport.DialFunc, error) {
 		dialer.LocalAddr = &net.TCPAddr{IP: sourceIP}
 	}
 	if f.AuditProxy == "" {
-		return transport.OverlapDials(dialer.DialContext), nil
+		return newSourceDial(dialer), nil
 	}
 	// The URL may hold a password, so no error quotes it.
 	proxyURL, err := url.Parse(f.AuditProxy)

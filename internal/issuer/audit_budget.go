@@ -1,6 +1,7 @@
 package issuer
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/traffic"
 )
 
 const (
@@ -41,6 +43,8 @@ type budgetUsage struct {
 type budgetTable struct {
 	mutex  sync.Mutex
 	usages *simplelru.LRU[budgetID, budgetUsage]
+	// sentinels selects the size of a peer's budget.
+	sentinels sentinelCheck
 }
 
 func newBudgetTable() *budgetTable {
@@ -68,10 +72,15 @@ func (i *Issuer) getTicketPrice(stream protocol.StreamID, batchLimit uint32) flo
 	return messagesPerBatch * float64(batchLimit) / batchesPerChargedBatch
 }
 
-// getPeerBudget returns what the sponsor's deliveries at relay let it spend as a stream peer.
+// getPeerBudget returns what the sponsor's deliveries at relay let it spend as a stream peer. A sentinel that
+// does not run counts as absent.
 func (i *Issuer) getPeerBudget(routes *routeTable, relay protocol.RelayID) auditBudget {
 	sponsor := routes.GetOwnSponsor()
-	capacity, refillPerEpoch := audit.GetPeerBudget(i.audiences.getDeliveries(relay), len(sponsor.GetServices().GetSentinelAddresses()) > 0 && !sponsor.GetRestricted())
+	isWatched := !sponsor.GetRestricted() && i.budgets.sentinels.hasRunningSentinel(sponsor.GetServices().GetSentinelAddresses(), traffic.GetTickInterval(i.epochLength),
+		func(ctx context.Context, address string) bool {
+			return i.config.Peers.CheckHandshake(ctx, i.config.ServiceKey.Public(), address)
+		})
+	capacity, refillPerEpoch := audit.GetPeerBudget(i.audiences.getDeliveries(relay), isWatched)
 	return auditBudget{budgetID{relay: relay}, capacity, refillPerEpoch / i.epochLength.Seconds()}
 }
 

@@ -12,6 +12,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/rpc"
 	"github.com/streamjury/streamjury/internal/transport"
 )
@@ -106,6 +107,15 @@ func (p *Pool) getConnection(issuer Issuer) *issuerConnection {
 		return existing
 	}
 	return connection
+}
+
+// CheckHandshake reports whether a process with serviceKey listens at address.
+func (p *Pool) CheckHandshake(ctx context.Context, serviceKey identity.PublicKey, address string) bool {
+	secured, err := transport.DialTLS(ctx, p.dial, address, transport.NewClientConfig(serviceKey, p.certificates...))
+	if err == nil {
+		_ = secured.Close()
+	}
+	return err == nil
 }
 
 // Close closes the idle connections.

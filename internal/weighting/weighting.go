@@ -94,6 +94,8 @@ func (s *Stream) UpdateWeights(limit FreeLimit) {
 	for index := range s.Positions {
 		position := &s.Positions[index]
 		position.billedWeight = getCountedShare(billedCounts[index], position.BilledCount)
+		// A relay is audited on a stream only if some subscription counts there.
+		maxFreeCount := max(maxFreeCount, float64(1-position.BilledCount))
 		position.freeWeight = min(getCountedShare(freeCounts[index], position.FreeCount), maxFreeCount/float64(max(1, position.FreeCount)))
 		// The square bounds the sum of the rights over any number of released subscriptions.
 		releaseFactor := getCountedShare(maxFreeCount, position.ReleasedCount)
@@ -152,7 +154,7 @@ func (l FreeLimit) IsBilling() bool { return l.medianBilledCount > 0 }
 
 // getMaxCount returns one position's equal share of twice the free subscriptions that the stream's billedCount predicts,
 // with the median billed audience added for chance. It is 0 where the median stream has only billed subscriptions, except
-// on a stream that has none, which would otherwise never be audited.
+// on a stream that has none, which counts like the median one.
 func (l FreeLimit) getMaxCount(billedCount, positionCount int) float64 {
 	if !l.IsBilling() {
 		return math.Inf(1)

@@ -37,7 +37,7 @@ func TestRealAudiencesAreRarelyCapped(t *testing.T) {
 	}
 }
 
-func TestFreeAccountsOnWholeStreamsChangeNoWeightWhereAllAreBilled(t *testing.T) {
+func TestFreeAccountsOnWholeStreamsChangeNoBilledPositionWhereAllAreBilled(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	streams := make([]*Stream, 9)
 	for index := range streams {
@@ -52,8 +52,9 @@ func TestFreeAccountsOnWholeStreamsChangeNoWeightWhereAllAreBilled(t *testing.T)
 	for _, stream := range flooded {
 		stream.UpdateWeights(NewFreeLimit(streams))
 		for _, position := range stream.Positions {
-			require.Equal(t, position.BilledCount, position.GetWeightedCount())
-			require.Equal(t, [2]float64{1, 0}, [2]float64{position.GetReportWeight(true), position.GetReportWeight(false)})
+			require.Equal(t, max(1, position.BilledCount), position.GetWeightedCount())
+			require.InDelta(t, 1, position.GetReportWeight(true), 0)
+			require.InDelta(t, max(0, 1-position.BilledCount), position.GetReportWeight(false)*float64(position.FreeCount), 1e-9)
 		}
 	}
 }
@@ -64,5 +65,15 @@ func TestStreamWithoutBilledSubscriptionsIsStillAudited(t *testing.T) {
 	free.UpdateWeights(NewFreeLimit([]*Stream{free, drawStream(random, 70, true)}))
 	for _, position := range free.Positions {
 		require.Equal(t, 10, position.GetWeightedCount())
+	}
+}
+
+func TestOneBilledSubscriptionLeavesEveryPositionAudited(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	mixed := drawStream(random, 200, false)
+	mixed.AddSubscriptions(Placement{IsBilled: true}, 1)
+	mixed.UpdateWeights(NewFreeLimit([]*Stream{mixed, drawStream(random, 80, true)}))
+	for _, position := range mixed.Positions {
+		require.Positive(t, position.GetWeightedCount())
 	}
 }

@@ -1,6 +1,6 @@
 # A sponsor's false record takes half of the stake of a relay that delivers over 99%
 
-Status: open
+Status: fixed
 
 Found by an independent check of the promises.
 
@@ -15,5 +15,11 @@ did. Jurors with several seats sample more, so the rate should be lower in a lar
 test against the allowed loss. A seat's budget of 60 messages finds a loss of 0.9% about one time in three. `selectEjection`
 (internal/ledger/court/verdict.go) takes 11 such seats as first-hand proof of dropping.
 
-**Script.** [false-record-slashes-allowed-loss.sh](../../test/reproductions/core/false-record-slashes-allowed-loss.sh). It depends on chance:
-with up to ten records it showed the fault in three of three runs.
+**Fix.** A seat on a record observes loss only if a relay that spends its whole allowance at random on the sampled stream would
+show as many skips with a probability of at most 1/250.
+
+**Cost.** A dropper near 10% that is ejected on a record is now rarely slashed; it still loses its held pay and bond. The seats
+sample within the same `T/120`, so a false record that meets an honest relay's one burst of skips can still slash it. Ruling
+that out takes a full proof from each seat, which costs about twenty times as much.
+
+**Test.** `TestAllowedLossIsNoGroundForASlash` in internal/audit.

@@ -9,7 +9,6 @@ All five were accused and one was ejected, while no subscriber had a gap.
 
 **Cause.** A sample left a relay whose head was older than one silence timeout without recording that head, and accepted a
 control's frame up to two timeouts old. Between the two limits the relay appeared to lack a frame that it had just shown.
-A dead publisher passed through the same interval.
 
 **Fix.** The sample records the old head. A control's live frame counts only if it arrives within the deadline, and its
 head only if that is no older than the limit for the sampled relay.
@@ -19,4 +18,4 @@ behind another late one, and that is still the publisher's fault.
 
 **Cost.** While every control is late too, a relay that delays batches is not accused. Its skips still count.
 
-**Tests.** `TestPublishersDelayIsNoFaultOfARelay` and `TestDeadPublisherIsNoFaultOfARelay` in internal/audit.
+**Test.** `TestPublishersDelayIsNoFaultOfARelay` in internal/audit.

@@ -84,6 +84,8 @@ func (c *rules2) requestPanel(waiting *apiv1.Case) (panelRequest, bool) {
 		request.task, request.class = taskConfirmRecord, classEvidence
 		if record.Record.Charge != apiv1.Charge_CHARGE_DROPPING {
 			request.seatMessages = voteMessages // More samples could only decide a slash.
+		} else {
+			request.seatMessages = c.scaleSeatMessages(waiting, request.seatMessages)
 		}
 	case service == ServiceActive:
 		return c.requestSampling(waiting), !c.delaysSampling(waiting)
@@ -107,6 +109,10 @@ func (c *rules2) requestSampling(waiting *apiv1.Case) panelRequest {
 	}
 	if isRepeat {
 		request.seatMessages *= 2
+	}
+	request.seatMessages = c.scaleSeatMessages(waiting, request.seatMessages)
+	if request.kind != apiv1.PanelKind_PANEL_KIND_SCREENING && c.needsSilenceWatch(waiting) {
+		request.seatMessages = leastSeatMessages
 	}
 	switch {
 	case waiting.IsConfirmed:
@@ -224,7 +230,7 @@ func (c *rules2) admitFlaggedCases() {
 // admitPanel orders the panel if the bucket, less reserve, covers half of its seat budget. In a network whose bucket is too
 // small for that, it waits for three quarters of what the class can have. A panel of the least seat budget costs at most
 // half of the bucket, so that even a network without traffic hears its cases. A jury on a record never waits: it needs
-// no samples to convict, and the sentinel's own budget bounds the rate of records.
+// at most one sample from each seat, and the sentinel's own budget bounds the rate of records.
 func (c *rules2) admitPanel(request panelRequest, reserve uint64) bool {
 	seatCount, available := uint64(c.getSeatCount(request.kind)), c.getAvailable(reserve)
 	getSeatBudget := func(billionths uint64) uint64 {
@@ -235,7 +241,7 @@ func (c *rules2) admitPanel(request panelRequest, reserve uint64) bool {
 		if c.convertToBillionths(request.seatMessages*seatCount) == wholeBucket {
 			seatMessages = 0 // A slash is not worth a whole bucket.
 		}
-		seatMessages = max(seatMessages, voteMessages)
+		seatMessages = max(seatMessages, voteMessages, c.getSampleMessages(request.waiting))
 	} else {
 		neededMessages := request.seatMessages / 2
 		if hint := request.waiting.SamplingHint; hint != nil && !hint.IsMostlyDown {

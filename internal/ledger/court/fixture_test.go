@@ -38,6 +38,8 @@ type fixture struct {
 	balances           map[protocol.RelayID]protocol.Amount
 	sentinelDeliveries uint64
 	deliveries         uint64
+	fastestRate        uint64
+	rulesVersion       uint32
 	outageAt           protocol.Timestamp
 	isolatedID         protocol.RelayID
 	closedCases        map[protocol.CaseID]*apiv1.Case
@@ -101,6 +103,10 @@ func (f *fixture) ServesSponsor(relayID protocol.RelayID, _ protocol.SponsorID) 
 func (f *fixture) GetDeliveriesPerEpoch() uint64 { return f.deliveries }
 
 func (f *fixture) GetSentinelDeliveriesPerEpoch() uint64 { return f.sentinelDeliveries }
+
+func (f *fixture) GetFastestRate(protocol.RelayID) uint64 { return f.fastestRate }
+
+func (f *fixture) GetRulesVersion() uint32 { return f.rulesVersion }
 
 func (f *fixture) GetLastSharedOutageTime(protocol.RelayID) protocol.Timestamp { return f.outageAt }
 

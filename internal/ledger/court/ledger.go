@@ -19,6 +19,10 @@ type Ledger interface {
 	GetDeliveriesPerEpoch() uint64
 	// GetSentinelDeliveriesPerEpoch returns the part of them whose sponsors run a sentinel.
 	GetSentinelDeliveriesPerEpoch() uint64
+	// GetFastestRate returns the highest reported messages per epoch among the relay's streams on which it has subscribers.
+	GetFastestRate(relayID protocol.RelayID) uint64
+	// GetRulesVersion returns the version in force.
+	GetRulesVersion() uint32
 	// GetLastSharedOutageTime returns the last time at which an outage of over 15% of stake excused the relay, or 0.
 	GetLastSharedOutageTime(relayID protocol.RelayID) protocol.Timestamp
 }

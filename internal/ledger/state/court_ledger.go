@@ -47,6 +47,17 @@ func (l courtLedger) GetDeliveriesPerEpoch() uint64 { return l.state.totals.deli
 
 func (l courtLedger) GetSentinelDeliveriesPerEpoch() uint64 { return l.state.totals.sentinelDeliveries }
 
+func (l courtLedger) GetFastestRate(relayID protocol.RelayID) (messagesPerEpoch uint64) {
+	for _, assigned := range l.getRelay(relayID).assignments {
+		if served := lookUp(l.state.streams, assigned.streamID); served.getSubscriberCount(int(assigned.position)) > 0 {
+			messagesPerEpoch = max(messagesPerEpoch, served.Record.MessagesPerEpoch)
+		}
+	}
+	return messagesPerEpoch
+}
+
+func (l courtLedger) GetRulesVersion() uint32 { return l.state.GetRulesVersion() }
+
 func (l courtLedger) GetLastSharedOutageTime(relayID protocol.RelayID) protocol.Timestamp {
 	return protocol.Timestamp(max(l.state.header.LastOutageAtMs, l.getRelay(relayID).SharedOutageAtMs))
 }

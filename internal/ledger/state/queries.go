@@ -242,6 +242,7 @@ func (s *State) GetAuditTarget(id protocol.RelayID) *apiv1.AuditTarget {
 	for index, assigned := range found.assignments {
 		audited := lookUp(s.streams, assigned.streamID)
 		record, owner := audited.Record, lookUp(s.sponsors, audited.Record.SponsorId)
+		rateConfirmedAtMs, _ := s.getConfirmationTimesMs(record)
 		target.Streams[index] = &apiv1.AuditStream{
 			StreamId:         record.Id,
 			SponsorId:        record.SponsorId,
@@ -255,6 +256,7 @@ func (s *State) GetAuditTarget(id protocol.RelayID) *apiv1.AuditTarget {
 			PayPerEpoch:          (record.Settings.PayPerEpoch-1)/uint64(record.Settings.RelayCount) + 1,
 			DeclaredMessagesPerS: record.Settings.DeclaredMessagesPerS,
 			WebsocketPercent:     record.WebsocketPercent,
+			IsRateExpired:        s.rules.recordsReportTimes && !s.isReportCurrent(rateConfirmedAtMs),
 		}
 	}
 	return target

@@ -1,0 +1,166 @@
+package audit
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/court"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+// modelPosition is one stream of the accused.
+type modelPosition struct {
+	stream          modelStream
+	relay           modelRelay
+	subscriberCount uint32
+	// isRateExpired is true for a publisher that runs without the ledger.
+	isRateExpired bool
+}
+
+// newPositions returns streamCount streams of a message every 2 s, with 100 subscribers in all, or one each.
+func newPositions(streamCount int, relay modelRelay) []modelPosition {
+	return slices.Repeat([]modelPosition{{stream: modelStream{frameInterval: 2 * time.Second}, relay: relay, subscriberCount: uint32(max(1, 100/streamCount))}}, streamCount)
+}
+
+// auditModel runs one Core against scriptedTarget, with the production Sample.
+type auditModel struct {
+	eventQueue
+	positions []modelPosition
+	random    *rand.Rand
+	core      Core
+	// otherRelayCount relays without streams share a watcher's attention. lacksTickets makes the issuer refuse.
+	otherRelayCount int
+	lacksTickets    bool
+	// observeStep, when set, is called after each step.
+	observeStep func()
+
+	bodies []*apiv1.TransactionBody
+	// target is the ledger's answer from reportedAt on.
+	target     *apiv1.AuditTarget
+	reportedAt time.Duration
+}
+
+func newAuditModel(positions []modelPosition, seed int) *auditModel {
+	return &auditModel{positions: positions, random: rand.New(rand.NewPCG(uint64(seed), 1))}
+}
+
+func (m *auditModel) newConfig() Config {
+	return Config{EpochLength: testEpochLength, Self: 2, Random: rand.New(rand.NewPCG(m.random.Uint64(), 2))}
+}
+
+// getTarget has the messages of the epoch before the publisher's last report.
+func (m *auditModel) getTarget() *apiv1.AuditTarget {
+	reportedAt := m.now.Truncate(getRefreshInterval(testEpochLength))
+	if m.target != nil && reportedAt == m.reportedAt {
+		return m.target
+	}
+	m.target, m.reportedAt = &apiv1.AuditTarget{Relay: &apiv1.RelayEndpoint{RelayId: uint32(scriptedTarget)}}, reportedAt
+	for index, position := range m.positions {
+		getHead := func(at time.Duration) uint64 {
+			return uint64(position.stream.getHeader(modelRelay{}.findLatestFrame(position.stream, at)).GetHead().Sequence)
+		}
+		end := min(reportedAt, cmp.Or(position.stream.stoppedAt, never))
+		m.target.Streams = append(m.target.Streams, &apiv1.AuditStream{
+			StreamId: uint32(index + 1), SponsorId: 1, SubscriberCount: position.subscriberCount, DeadlineMs: modelDeadline.Milliseconds(),
+			MessagesPerEpoch: getHead(end) - getHead(end-testEpochLength), IsRateExpired: end < reportedAt || position.isRateExpired,
+		})
+	}
+	return m.target
+}
+
+func (m *auditModel) sendEventAt(at time.Duration, event Event) {
+	m.scheduleAt(at, func() { m.stepCore(event) })
+}
+
+func (m *auditModel) stepCore(event Event) {
+	for _, action := range m.core.Step(m.getTime(), event) {
+		answeredAt := m.now + modelRoundTrip
+		switch action := action.(type) {
+		case FetchTarget:
+			fetched := TargetFetched{Relay: action.Relay, Target: new(apiv1.AuditTarget)}
+			if action.Relay == scriptedTarget {
+				fetched.Target = m.getTarget()
+			}
+			m.sendEventAt(answeredAt, fetched)
+		case FetchTickets:
+			fetched := TicketsFetched{Request: action}
+			if !m.lacksTickets {
+				fetched.Tickets = slices.Repeat([]Ticket{{Credential: true, Controls: modelControls}}, len(action.Orders))
+			}
+			m.sendEventAt(answeredAt, fetched)
+		case RunSample:
+			position := m.positions[action.Sample.Stream.GetStreamId()-1]
+			run := sampleModel{stream: position.stream, target: position.relay, random: m.random}
+			run.now, run.handleProgress = m.now, func(at time.Duration, progress SampleProgressed) { m.sendEventAt(at, progress) }
+			run.runSample(action.Sample)
+			m.sendEventAt(run.now, SampleEnded(action))
+		case AttemptHandshake:
+			_, isDown := findRange(m.positions[0].relay.outages, m.now)
+			m.sendEventAt(answeredAt, HandshakeEnded{Relay: action.Relay, IsReachable: !isDown, IsControlReachable: isDown && len(action.Controls) > 0})
+		case SurveyRelays:
+			m.sendEventAt(answeredAt, SurveyEnded{Accused: action.Accused, AttemptCount: action.Count})
+		case Submit:
+			m.bodies = append(m.bodies, action.Body)
+		}
+	}
+	if m.observeStep != nil {
+		m.observeStep()
+	}
+}
+
+// runUntil stops at end, or at the first transaction for which isFinal is true, which it returns.
+func (m *auditModel) runUntil(end time.Duration, isFinal func(*apiv1.TransactionBody) bool) *apiv1.TransactionBody {
+	m.scheduleAt(end, func() {})
+	for m.bodies = nil; m.now < end; m.bodies = nil {
+		m.runNextEvent(m.core.GetWakeTime(), func() { m.stepCore(Tick{}) })
+		if index := slices.IndexFunc(m.bodies, isFinal); index >= 0 {
+			return m.bodies[index]
+		}
+	}
+	return nil
+}
+
+// startWatcher gives core a budget for deliveries on each tick, and a report in each of reportTimes.
+func (m *auditModel) startWatcher(core Core, network NetworkUpdated, reportTimes []time.Duration) {
+	m.core, network.Positions = core, []Position{{Relay: scriptedTarget}}
+	for index := range m.otherRelayCount {
+		network.Positions = append(network.Positions, Position{Relay: protocol.RelayID(10 + index)})
+	}
+	for at := time.Duration(0); at < testWindow; at += getRefreshInterval(testEpochLength) {
+		m.sendEventAt(at, network)
+	}
+	for index, at := range reportTimes {
+		report := newTestReport(uint32(scriptedTarget), index)
+		report.Ticket.StreamId, report.Unavailable = uint32(1+index%len(m.positions)), index%2 == 1
+		m.sendEventAt(at+time.Millisecond, LossReported{Receipt: report})
+	}
+}
+
+// listTimes returns the multiples of interval from start to end.
+func listTimes(start, end, interval time.Duration) (times []time.Duration) {
+	for ; start < end; start += interval {
+		times = append(times, start)
+	}
+	return times
+}
+
+// newJuryCase returns a case whose first jury has just been drawn, with seatMessages for the modelled juror.
+func newJuryCase(hint *apiv1.SamplingHint, seatMessages uint32) *apiv1.Case {
+	return &apiv1.Case{
+		Id: 1, AccusedId: uint32(scriptedTarget), Status: apiv1.CaseStatus_CASE_STATUS_VOTING, SamplingHint: hint, SuspectedSinceMs: scriptStart.UnixMilli(),
+		Panels: []*apiv1.Panel{{Kind: apiv1.PanelKind_PANEL_KIND_FIRST_JURY, Task: apiv1.PanelTask_PANEL_TASK_SAMPLE, Seats: []uint32{2, 3}, SeatMessageBudget: seatMessages}},
+	}
+}
+
+// runSeat returns the ballot of a new juror on the last panel of record, and whether it votes for an ejection.
+func (m *auditModel) runSeat(record *apiv1.Case) (ballot *apiv1.CastVote, isEjecting bool) {
+	end := m.now + court.GetVotingPeriod(record, apiv1.PanelKind_PANEL_KIND_FIRST_JURY, testEpochLength)
+	m.core, m.pending = NewJuror(m.newConfig()), nil
+	m.sendEventAt(m.now, CaseUpdated{Case: record, Deadline: scriptStart.Add(end)})
+	ballot = m.runUntil(end, func(*apiv1.TransactionBody) bool { return true }).GetCastVote()
+	return ballot, ballot.GetFinding() == apiv1.Finding_FINDING_GUILTY ||
+		ballot.GetFinding() == apiv1.Finding_FINDING_UNAVAILABLE && court.ExceedsExcuse(record, record.GetPriorDowntime(), ballot.GetSamples(), testEpochLength)
+}

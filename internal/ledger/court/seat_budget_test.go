@@ -1,0 +1,65 @@
+package court_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/court"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
+)
+
+func newWatchedFixture(t *testing.T, rulesVersion uint32, deliveries uint64) *fixture {
+	f := newRules2Fixture(t)
+	f.rulesVersion, f.deliveries, f.sentinelDeliveries = rulesVersion, deliveries, deliveries
+	return f
+}
+
+func TestSmallNetworkHearsSeveralSilentRelaysAtOnce(t *testing.T) {
+	const silentCount = 4
+	for rulesVersion, expectedCount := range map[uint32]int{2: 1, 3: silentCount} {
+		f := newWatchedFixture(t, rulesVersion, 1_600_000)
+		for index := range protocol.RelayID(silentCount) {
+			record := newSentinelRecord(100 + index)
+			record.Charge, record.HasPathFaults = apiv1.Charge_CHARGE_UNAVAILABLE, true
+			record.Samples.Hint = &apiv1.SamplingHint{IsTotal: true, IsMostlyDown: true, SparesBackups: true}
+			_, err := f.SubmitSentinelRecord(1, record)
+			require.NoError(t, err)
+		}
+		f.advanceRounds(3)
+		var heard []*apiv1.Case
+		for _, record := range f.ListCases() {
+			if court.WatchesSilence(record) {
+				heard = append(heard, record)
+			}
+		}
+		if require.Len(t, heard, expectedCount, "rules %d", rulesVersion); rulesVersion == 2 {
+			continue
+		}
+		f.spendSeatBudgets(abstain)
+		f.countRoundsToPanel(protocol.CaseID(heard[0].Id))
+		require.False(t, court.WatchesSilence(f.GetCase(protocol.CaseID(heard[0].Id))), "the next jury samples as usual")
+	}
+}
+
+func TestSeatsCanAffordSamplesOfTheAccused(t *testing.T) {
+	const fastSampleMessages = 143
+	getSeatBudget := func(f *fixture, messagesPerS uint64, isRecord bool) uint32 {
+		f.fastestRate = messagesPerS * uint64(epochLength.Seconds())
+		record := newSentinelRecord(100)
+		if !isRecord {
+			record.Charge, record.HasPathFaults = apiv1.Charge_CHARGE_UNAVAILABLE, true
+		}
+		caseID, err := f.SubmitSentinelRecord(1, record)
+		require.NoError(t, err)
+		f.countRoundsToPanel(caseID)
+		return court.GetCurrentPanel(f.GetCase(caseID)).SeatMessageBudget
+	}
+	require.EqualValues(t, rules.JurySeatMessages, getSeatBudget(newWatchedFixture(t, 2, 1e8), 1000, false))
+	require.EqualValues(t, rules.JurySeatMessages, getSeatBudget(newWatchedFixture(t, 3, 1e8), 10, false))
+	require.EqualValues(t, 7*rules.JurySeatMessages, getSeatBudget(newWatchedFixture(t, 3, 1e8), 1000, false))
+	require.EqualValues(t, 2, getSeatBudget(newWatchedFixture(t, 2, 200_000), 1000, true))
+	require.Greater(t, getSeatBudget(newWatchedFixture(t, 3, 200_000), 1000, true), uint32(fastSampleMessages+2))
+}
