@@ -27,8 +27,23 @@ func StreamNewFile(path string, mode fs.FileMode, write func(io.Writer) error) e
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("refusing to replace %s: %w", path, fs.ErrExist)
 	}
-	// Unlike a rename, a link fails when another process has created path meanwhile.
-	return installFile(path, mode, write, os.Link)
+	return installFile(path, mode, write, func(temporaryPath, path string) error { return installExclusively(temporaryPath, path, os.Link) })
+}
+
+// installExclusively fails when another process has created path meanwhile, which a rename alone would replace. On a file
+// system without hard links, such as exFAT, it reserves path first, so a crash may leave an empty file there.
+func installExclusively(temporaryPath, path string, link func(oldPath, newPath string) error) error {
+	if err := link(temporaryPath, path); !errors.Is(err, fs.ErrPermission) && !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	reservation, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(reservation.Close(), os.Rename(temporaryPath, path)); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
 }
 
 func newContentWriter(content []byte) func(io.Writer) error {

@@ -1,15 +1,18 @@
 # A backup cannot be written to a USB disk
 
-Status: open
+Status: fixed
 
-Found by an independent test of the operator's tools.
+**Found by.** An independent test of the operator's tools, on real processes.
 
-**Promise:** `ledger backup`, `export` and `ledger salvage` create the file that `--out` names.
+**Symptom.** On an exFAT volume, `ledger backup`, `export` and `ledger salvage` wrote their whole output, deleted it,
+and failed with `link ...: operation not permitted`.
 
-**How it showed:** on a writable exFAT volume each command wrote its whole output, deleted it, and exited with 1:
-`link volume/.ledger.backup.6NZITEEHDCWC volume/ledger.backup: operation not permitted`.
+**Cause.** A finished file got its name through a hard link, which never replaces another file, and which such a file
+system lacks.
 
-**Cause:** `StreamNewFile` in internal/durable/file.go names the finished file with `os.Link`, and has no alternative for a
-file system without hard links. By reading, `key generate` and `genesis create` fail in the same way.
+**Fix.** If the link is not permitted or not supported, the name is created exclusively and the finished file is renamed
+over it.
 
-**Script:** `test/reproductions/tools/backup-needs-hard-links.sh`. `CONTROL=1` writes to the local disk.
+**Cost.** On such a file system, a crash between those two calls leaves an empty file.
+
+**Test.** `TestNewFileNeedsNoHardLinkAndReplacesNothing` in internal/durable.

@@ -67,7 +67,7 @@ func RestoreBackup(initial *apiv1.Genesis, dataDirectory string, options durable
 			err = errors.Join(err, vfs.Default.RemoveAll(vfs.Default.PathJoin(dataDirectory, name)))
 		}
 	}
-	return started, err
+	return started, errors.Join(err, transferToDirectoryOwner(dataDirectory))
 }
 
 // SalvageDirectory writes a backup of everything that a stopped node's dataDirectory holds. The directory may be the only
@@ -151,7 +151,7 @@ func RepairDirectory(initial *apiv1.Genesis, dataDirectory string, logger *slog.
 		repairCount, err = ledger.GetHistory().RepairFromCopy(expected, func() (io.Reader, error) { return openFrames(initial, source) })
 		return err
 	})
-	return repairCount, err
+	return repairCount, errors.Join(err, transferToDirectoryOwner(dataDirectory))
 }
 
 // readSnapshotTree returns the tree of the records that the node does not recompute from its log at each start.
