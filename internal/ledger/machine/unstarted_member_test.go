@@ -1,13 +1,17 @@
 package machine_test
 
 import (
+	"bufio"
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/beacon"
 	"github.com/streamjury/streamjury/internal/beacon/beacontest"
+	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/machine/machinetest"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 )
@@ -25,4 +29,50 @@ func TestMemberThatNeverStartsCostsNoFaultTolerance(t *testing.T) {
 	c.startDriver(4)
 	require.Positive(t, c.countRevealsDuring(testEpochLength))
 	require.Len(t, c.machine.GetBeaconState().Active.Holders, 4)
+}
+
+func TestRemovalUndoesAReplacementOnlyIfTheNewMemberNeverStarted(t *testing.T) {
+	for name, test := range map[string]struct {
+		// addedIDs each replace the member before them. The last one is then removed.
+		addedIDs    []int
+		isStarted   bool
+		expectedIDs []uint64
+	}{
+		"never started":      {[]int{4}, false, []uint64{1, 2, 3}},
+		"two never started":  {[]int{4, 5}, false, []uint64{1, 2, 3}},
+		"started, then lost": {[]int{4}, true, []uint64{1, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3, beacontest.InsecureCurve{})
+			c.advanceTime(time.Second)
+			var lastID int
+			for _, lastID = range test.addedIDs {
+				c.submitAsAdmin(transaction.NewBody(&apiv1.ChangeLedgerMembers{Add: machinetest.NewMember(lastID), RemoveId: uint64(lastID - 1)}))
+				c.advanceTime(2 * time.Second)
+			}
+			if test.isStarted {
+				c.startDriver(lastID)
+				c.advanceTime(2 * time.Second)
+				c.drivers[lastID] = nil
+				// A restore that discards the key also discards its approvals.
+				c.applyEntry(machine.EncodeLineage(&apiv1.Lineage{
+					Id: 1, Name: "restored", FirstRecordIndex: c.machine.GetRecordCount(), StartedAtMs: 1, NewKeyHolderIds: []uint64{1, 2},
+				}))
+				c.advanceTime(2 * time.Second)
+			}
+			var snapshot bytes.Buffer
+			require.NoError(t, c.machine.CaptureSnapshot().Write(&snapshot))
+			var err error
+			c.machine, err = machine.ReadSnapshot(c.genesis, c.curve, bufio.NewReader(&snapshot))
+			require.NoError(t, err)
+
+			c.submitAsAdmin(transaction.NewBody(&apiv1.ChangeLedgerMembers{RemoveId: uint64(lastID)}))
+			require.Positive(t, c.countRevealsDuring(2*time.Second))
+			var actualIDs []uint64
+			for _, member := range beacon.ListParticipants(c.machine.GetBeaconState()) {
+				actualIDs = append(actualIDs, member.Id)
+			}
+			require.Equal(t, test.expectedIDs, actualIDs)
+		})
+	}
 }

@@ -92,6 +92,7 @@ func (s *State) changeLedgerMembers(signer identity.PublicKey, change *apiv1.Cha
 		}
 		members = append(members, added.CloneVT())
 	}
+	members, replacement := s.applyReplacement(members, change)
 	if err := genesis.ValidateMembers(members); err != nil {
 		return err
 	}
@@ -100,7 +101,7 @@ func (s *State) changeLedgerMembers(signer identity.PublicKey, change *apiv1.Cha
 			return err
 		}
 	}
-	s.header.Members = members
+	s.header.Members, s.header.PendingReplacement = members, replacement
 	s.header.LastMemberId = max(s.header.LastMemberId, added.GetId())
 	s.pending.Changes.LedgerMembers = true
 	return nil

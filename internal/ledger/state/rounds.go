@@ -20,6 +20,7 @@ func (s *State) SealRound(now protocol.Timestamp) Outcome {
 		s.header.TimeMs = max(0, min(s.header.TimeMs, int64(now)))
 	}
 	s.header.SealedRound++
+	s.header.PendingReplacement = s.getPendingReplacement()
 	if s.header.Epoch == 0 {
 		s.activateScheduledRules()
 	}

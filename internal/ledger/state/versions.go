@@ -66,6 +66,8 @@ type ruleSet struct {
 	countsJoinedEpochsOnce bool
 	// correctsGenesisTime lets the first seal precede created_at_ms.
 	correctsGenesisTime bool
+	// undoesReplacements lets the removal of a ledger member that never started bring back the one that it replaced.
+	undoesReplacements bool
 }
 
 // getRuleSet returns nil for a version that this release does not implement.
@@ -124,6 +126,7 @@ func getRuleSet(version uint32) *ruleSet {
 		rules.decidesSilenceOnContact = true
 		rules.countsJoinedEpochsOnce = true
 		rules.correctsGenesisTime = true
+		rules.undoesReplacements = true
 		return rules
 	}
 	return nil

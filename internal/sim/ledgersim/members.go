@@ -56,6 +56,12 @@ func (f *faultInjector) changeMembers() {
 // retireRemovedNodes switches off a removed node once every member has applied a membership without it.
 func (f *faultInjector) retireRemovedNodes() {
 	members := f.world.listMembers()
+	for _, member := range members {
+		if member.isRetired { // Its replacement was undone.
+			member.isRetired = false
+			member.start()
+		}
+	}
 	for _, candidate := range f.listNodes() {
 		isStillKnown := slices.ContainsFunc(members, func(n *node) bool {
 			return n == candidate || n.process == nil || !n.process.hasFinalMembership() || len(n.process.writes) > 0 || n.process.isWriting

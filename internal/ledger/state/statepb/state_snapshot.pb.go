@@ -51,9 +51,10 @@ type StateHeader struct {
 	// The first round whose draw also replaces absent relays and rebalances.
 	NextReviewRound uint64 `protobuf:"varint,19,opt,name=next_review_round,json=nextReviewRound,proto3" json:"next_review_round,omitempty"`
 	// Oldest first.
-	JoinedEpochs  []*JoinedEpochs `protobuf:"bytes,20,rep,name=joined_epochs,json=joinedEpochs,proto3" json:"joined_epochs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	JoinedEpochs       []*JoinedEpochs     `protobuf:"bytes,20,rep,name=joined_epochs,json=joinedEpochs,proto3" json:"joined_epochs,omitempty"`
+	PendingReplacement *PendingReplacement `protobuf:"bytes,21,opt,name=pending_replacement,json=pendingReplacement,proto3" json:"pending_replacement,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StateHeader) Reset() {
@@ -226,6 +227,66 @@ func (x *StateHeader) GetJoinedEpochs() []*JoinedEpochs {
 	return nil
 }
 
+func (x *StateHeader) GetPendingReplacement() *PendingReplacement {
+	if x != nil {
+		return x.PendingReplacement
+	}
+	return nil
+}
+
+// PendingReplacement is the last change of ledger members, while it is a replacement whose new member has approved no key.
+type PendingReplacement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AddedId       uint64                 `protobuf:"varint,1,opt,name=added_id,json=addedId,proto3" json:"added_id,omitempty"`
+	Replaced      *v1.LedgerMember       `protobuf:"bytes,2,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingReplacement) Reset() {
+	*x = PendingReplacement{}
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingReplacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingReplacement) ProtoMessage() {}
+
+func (x *PendingReplacement) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingReplacement.ProtoReflect.Descriptor instead.
+func (*PendingReplacement) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PendingReplacement) GetAddedId() uint64 {
+	if x != nil {
+		return x.AddedId
+	}
+	return 0
+}
+
+func (x *PendingReplacement) GetReplaced() *v1.LedgerMember {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
+}
+
 // JoinedEpochs reach from the start of a ledger outage to the settlement that pays its reported service. They are one
 // epoch for every deduction.
 type JoinedEpochs struct {
@@ -238,7 +299,7 @@ type JoinedEpochs struct {
 
 func (x *JoinedEpochs) Reset() {
 	*x = JoinedEpochs{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[1]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +311,7 @@ func (x *JoinedEpochs) String() string {
 func (*JoinedEpochs) ProtoMessage() {}
 
 func (x *JoinedEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[1]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +324,7 @@ func (x *JoinedEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinedEpochs.ProtoReflect.Descriptor instead.
 func (*JoinedEpochs) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{1}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *JoinedEpochs) GetFirstEpoch() uint64 {
@@ -291,7 +352,7 @@ type UnobservedPeriod struct {
 
 func (x *UnobservedPeriod) Reset() {
 	*x = UnobservedPeriod{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[2]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +364,7 @@ func (x *UnobservedPeriod) String() string {
 func (*UnobservedPeriod) ProtoMessage() {}
 
 func (x *UnobservedPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[2]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +377,7 @@ func (x *UnobservedPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnobservedPeriod.ProtoReflect.Descriptor instead.
 func (*UnobservedPeriod) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *UnobservedPeriod) GetPeriod() *v1.Period {
@@ -351,7 +412,7 @@ type PendingDraw struct {
 
 func (x *PendingDraw) Reset() {
 	*x = PendingDraw{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[3]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +424,7 @@ func (x *PendingDraw) String() string {
 func (*PendingDraw) ProtoMessage() {}
 
 func (x *PendingDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[3]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +437,7 @@ func (x *PendingDraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingDraw.ProtoReflect.Descriptor instead.
 func (*PendingDraw) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PendingDraw) GetRound() uint64 {
@@ -431,7 +492,7 @@ type DrawCandidate struct {
 
 func (x *DrawCandidate) Reset() {
 	*x = DrawCandidate{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[4]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +504,7 @@ func (x *DrawCandidate) String() string {
 func (*DrawCandidate) ProtoMessage() {}
 
 func (x *DrawCandidate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[4]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +517,7 @@ func (x *DrawCandidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawCandidate.ProtoReflect.Descriptor instead.
 func (*DrawCandidate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DrawCandidate) GetRelayId() uint32 {
@@ -532,7 +593,7 @@ type DrawStream struct {
 
 func (x *DrawStream) Reset() {
 	*x = DrawStream{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[5]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +605,7 @@ func (x *DrawStream) String() string {
 func (*DrawStream) ProtoMessage() {}
 
 func (x *DrawStream) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[5]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +618,7 @@ func (x *DrawStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawStream.ProtoReflect.Descriptor instead.
 func (*DrawStream) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DrawStream) GetStreamId() uint32 {
@@ -653,7 +714,7 @@ type RelayState struct {
 
 func (x *RelayState) Reset() {
 	*x = RelayState{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[6]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +726,7 @@ func (x *RelayState) String() string {
 func (*RelayState) ProtoMessage() {}
 
 func (x *RelayState) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[6]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +739,7 @@ func (x *RelayState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayState.ProtoReflect.Descriptor instead.
 func (*RelayState) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RelayState) GetRecord() *v1.Relay {
@@ -839,7 +900,7 @@ type UndecidedTime struct {
 
 func (x *UndecidedTime) Reset() {
 	*x = UndecidedTime{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +912,7 @@ func (x *UndecidedTime) String() string {
 func (*UndecidedTime) ProtoMessage() {}
 
 func (x *UndecidedTime) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[7]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +925,7 @@ func (x *UndecidedTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndecidedTime.ProtoReflect.Descriptor instead.
 func (*UndecidedTime) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UndecidedTime) GetDurationMs() int64 {
@@ -892,7 +953,7 @@ type Outage struct {
 
 func (x *Outage) Reset() {
 	*x = Outage{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +965,7 @@ func (x *Outage) String() string {
 func (*Outage) ProtoMessage() {}
 
 func (x *Outage) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +978,7 @@ func (x *Outage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outage.ProtoReflect.Descriptor instead.
 func (*Outage) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Outage) GetStartRound() uint64 {
@@ -951,7 +1012,7 @@ type StreamPosition struct {
 
 func (x *StreamPosition) Reset() {
 	*x = StreamPosition{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1024,7 @@ func (x *StreamPosition) String() string {
 func (*StreamPosition) ProtoMessage() {}
 
 func (x *StreamPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1037,7 @@ func (x *StreamPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPosition.ProtoReflect.Descriptor instead.
 func (*StreamPosition) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StreamPosition) GetStreamId() uint32 {
@@ -1027,7 +1088,7 @@ type StreamState struct {
 
 func (x *StreamState) Reset() {
 	*x = StreamState{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1100,7 @@ func (x *StreamState) String() string {
 func (*StreamState) ProtoMessage() {}
 
 func (x *StreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1113,7 @@ func (x *StreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamState.ProtoReflect.Descriptor instead.
 func (*StreamState) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StreamState) GetRecord() *v1.Stream {
@@ -1173,7 +1234,7 @@ type Price struct {
 
 func (x *Price) Reset() {
 	*x = Price{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1246,7 @@ func (x *Price) String() string {
 func (*Price) ProtoMessage() {}
 
 func (x *Price) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1259,7 @@ func (x *Price) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Price.ProtoReflect.Descriptor instead.
 func (*Price) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Price) GetPayPerEpoch() uint64 {
@@ -1235,7 +1296,7 @@ type UnreportedService struct {
 
 func (x *UnreportedService) Reset() {
 	*x = UnreportedService{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1308,7 @@ func (x *UnreportedService) String() string {
 func (*UnreportedService) ProtoMessage() {}
 
 func (x *UnreportedService) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1321,7 @@ func (x *UnreportedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreportedService.ProtoReflect.Descriptor instead.
 func (*UnreportedService) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UnreportedService) GetRelayId() uint32 {
@@ -1295,7 +1356,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1368,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1381,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Reservation) GetRelayId() uint32 {
@@ -1350,7 +1411,7 @@ type EndedPeriod struct {
 
 func (x *EndedPeriod) Reset() {
 	*x = EndedPeriod{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1423,7 @@ func (x *EndedPeriod) String() string {
 func (*EndedPeriod) ProtoMessage() {}
 
 func (x *EndedPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1436,7 @@ func (x *EndedPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedPeriod.ProtoReflect.Descriptor instead.
 func (*EndedPeriod) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EndedPeriod) GetRelayId() uint32 {
@@ -1415,7 +1476,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1488,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1501,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RequestRecord) GetKey() []byte {
@@ -1491,7 +1552,7 @@ type PublisherRecord struct {
 
 func (x *PublisherRecord) Reset() {
 	*x = PublisherRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1564,7 @@ func (x *PublisherRecord) String() string {
 func (*PublisherRecord) ProtoMessage() {}
 
 func (x *PublisherRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1577,7 @@ func (x *PublisherRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublisherRecord.ProtoReflect.Descriptor instead.
 func (*PublisherRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PublisherRecord) GetKey() []byte {
@@ -1551,7 +1612,7 @@ type UsedAllowance struct {
 
 func (x *UsedAllowance) Reset() {
 	*x = UsedAllowance{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1624,7 @@ func (x *UsedAllowance) String() string {
 func (*UsedAllowance) ProtoMessage() {}
 
 func (x *UsedAllowance) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1637,7 @@ func (x *UsedAllowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedAllowance.ProtoReflect.Descriptor instead.
 func (*UsedAllowance) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UsedAllowance) GetKey() []byte {
@@ -1615,7 +1676,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1688,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1701,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotRecord) GetKind() isSnapshotRecord_Kind {
@@ -1817,7 +1878,7 @@ type SnapshotPreamble struct {
 
 func (x *SnapshotPreamble) Reset() {
 	*x = SnapshotPreamble{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1890,7 @@ func (x *SnapshotPreamble) String() string {
 func (*SnapshotPreamble) ProtoMessage() {}
 
 func (x *SnapshotPreamble) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1903,7 @@ func (x *SnapshotPreamble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPreamble.ProtoReflect.Descriptor instead.
 func (*SnapshotPreamble) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotPreamble) GetFormatVersion() uint32 {
@@ -1876,7 +1937,7 @@ type DeferredFees struct {
 
 func (x *DeferredFees) Reset() {
 	*x = DeferredFees{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1949,7 @@ func (x *DeferredFees) String() string {
 func (*DeferredFees) ProtoMessage() {}
 
 func (x *DeferredFees) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1962,7 @@ func (x *DeferredFees) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeferredFees.ProtoReflect.Descriptor instead.
 func (*DeferredFees) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{20}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeferredFees) GetMovements() []*v1.Movement {
@@ -1915,7 +1976,7 @@ var File_streamjury_v1_state_snapshot_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xdc\x06\n" +
+	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xb0\a\n" +
 	"\vStateHeader\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12$\n" +
 	"\x0elaunch_time_ms\x18\x02 \x01(\x03R\flaunchTimeMs\x12\x14\n" +
@@ -1940,7 +2001,11 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x12unobserved_periods\x18\x11 \x03(\v2\x1f.streamjury.v1.UnobservedPeriodR\x11unobservedPeriods\x12=\n" +
 	"\fpending_draw\x18\x12 \x01(\v2\x1a.streamjury.v1.PendingDrawR\vpendingDraw\x12*\n" +
 	"\x11next_review_round\x18\x13 \x01(\x04R\x0fnextReviewRound\x12@\n" +
-	"\rjoined_epochs\x18\x14 \x03(\v2\x1b.streamjury.v1.JoinedEpochsR\fjoinedEpochs\"N\n" +
+	"\rjoined_epochs\x18\x14 \x03(\v2\x1b.streamjury.v1.JoinedEpochsR\fjoinedEpochs\x12R\n" +
+	"\x13pending_replacement\x18\x15 \x01(\v2!.streamjury.v1.PendingReplacementR\x12pendingReplacement\"h\n" +
+	"\x12PendingReplacement\x12\x19\n" +
+	"\badded_id\x18\x01 \x01(\x04R\aaddedId\x127\n" +
+	"\breplaced\x18\x02 \x01(\v2\x1b.streamjury.v1.LedgerMemberR\breplaced\"N\n" +
 	"\fJoinedEpochs\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\x04R\n" +
 	"firstEpoch\x12\x1d\n" +
@@ -2101,83 +2166,86 @@ func file_streamjury_v1_state_snapshot_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_state_snapshot_proto_rawDescData
 }
 
-var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_streamjury_v1_state_snapshot_proto_goTypes = []any{
 	(*StateHeader)(nil),          // 0: streamjury.v1.StateHeader
-	(*JoinedEpochs)(nil),         // 1: streamjury.v1.JoinedEpochs
-	(*UnobservedPeriod)(nil),     // 2: streamjury.v1.UnobservedPeriod
-	(*PendingDraw)(nil),          // 3: streamjury.v1.PendingDraw
-	(*DrawCandidate)(nil),        // 4: streamjury.v1.DrawCandidate
-	(*DrawStream)(nil),           // 5: streamjury.v1.DrawStream
-	(*RelayState)(nil),           // 6: streamjury.v1.RelayState
-	(*UndecidedTime)(nil),        // 7: streamjury.v1.UndecidedTime
-	(*Outage)(nil),               // 8: streamjury.v1.Outage
-	(*StreamPosition)(nil),       // 9: streamjury.v1.StreamPosition
-	(*StreamState)(nil),          // 10: streamjury.v1.StreamState
-	(*Price)(nil),                // 11: streamjury.v1.Price
-	(*UnreportedService)(nil),    // 12: streamjury.v1.UnreportedService
-	(*Reservation)(nil),          // 13: streamjury.v1.Reservation
-	(*EndedPeriod)(nil),          // 14: streamjury.v1.EndedPeriod
-	(*RequestRecord)(nil),        // 15: streamjury.v1.RequestRecord
-	(*PublisherRecord)(nil),      // 16: streamjury.v1.PublisherRecord
-	(*UsedAllowance)(nil),        // 17: streamjury.v1.UsedAllowance
-	(*SnapshotRecord)(nil),       // 18: streamjury.v1.SnapshotRecord
-	(*SnapshotPreamble)(nil),     // 19: streamjury.v1.SnapshotPreamble
-	(*DeferredFees)(nil),         // 20: streamjury.v1.DeferredFees
-	(*v1.LedgerMember)(nil),      // 21: streamjury.v1.LedgerMember
-	(*v1.Membership)(nil),        // 22: streamjury.v1.Membership
-	(*v1.Period)(nil),            // 23: streamjury.v1.Period
-	(*v1.Relay)(nil),             // 24: streamjury.v1.Relay
-	(*v1.RelayCourtState)(nil),   // 25: streamjury.v1.RelayCourtState
-	(*v1.Stream)(nil),            // 26: streamjury.v1.Stream
-	(*v1.KeyChange)(nil),         // 27: streamjury.v1.KeyChange
-	(*v1.TransactionResult)(nil), // 28: streamjury.v1.TransactionResult
-	(*v1.Account)(nil),           // 29: streamjury.v1.Account
-	(*v1.Sponsor)(nil),           // 30: streamjury.v1.Sponsor
-	(*v1.CourtSnapshot)(nil),     // 31: streamjury.v1.CourtSnapshot
-	(*v1.Movement)(nil),          // 32: streamjury.v1.Movement
+	(*PendingReplacement)(nil),   // 1: streamjury.v1.PendingReplacement
+	(*JoinedEpochs)(nil),         // 2: streamjury.v1.JoinedEpochs
+	(*UnobservedPeriod)(nil),     // 3: streamjury.v1.UnobservedPeriod
+	(*PendingDraw)(nil),          // 4: streamjury.v1.PendingDraw
+	(*DrawCandidate)(nil),        // 5: streamjury.v1.DrawCandidate
+	(*DrawStream)(nil),           // 6: streamjury.v1.DrawStream
+	(*RelayState)(nil),           // 7: streamjury.v1.RelayState
+	(*UndecidedTime)(nil),        // 8: streamjury.v1.UndecidedTime
+	(*Outage)(nil),               // 9: streamjury.v1.Outage
+	(*StreamPosition)(nil),       // 10: streamjury.v1.StreamPosition
+	(*StreamState)(nil),          // 11: streamjury.v1.StreamState
+	(*Price)(nil),                // 12: streamjury.v1.Price
+	(*UnreportedService)(nil),    // 13: streamjury.v1.UnreportedService
+	(*Reservation)(nil),          // 14: streamjury.v1.Reservation
+	(*EndedPeriod)(nil),          // 15: streamjury.v1.EndedPeriod
+	(*RequestRecord)(nil),        // 16: streamjury.v1.RequestRecord
+	(*PublisherRecord)(nil),      // 17: streamjury.v1.PublisherRecord
+	(*UsedAllowance)(nil),        // 18: streamjury.v1.UsedAllowance
+	(*SnapshotRecord)(nil),       // 19: streamjury.v1.SnapshotRecord
+	(*SnapshotPreamble)(nil),     // 20: streamjury.v1.SnapshotPreamble
+	(*DeferredFees)(nil),         // 21: streamjury.v1.DeferredFees
+	(*v1.LedgerMember)(nil),      // 22: streamjury.v1.LedgerMember
+	(*v1.Membership)(nil),        // 23: streamjury.v1.Membership
+	(*v1.Period)(nil),            // 24: streamjury.v1.Period
+	(*v1.Relay)(nil),             // 25: streamjury.v1.Relay
+	(*v1.RelayCourtState)(nil),   // 26: streamjury.v1.RelayCourtState
+	(*v1.Stream)(nil),            // 27: streamjury.v1.Stream
+	(*v1.KeyChange)(nil),         // 28: streamjury.v1.KeyChange
+	(*v1.TransactionResult)(nil), // 29: streamjury.v1.TransactionResult
+	(*v1.Account)(nil),           // 30: streamjury.v1.Account
+	(*v1.Sponsor)(nil),           // 31: streamjury.v1.Sponsor
+	(*v1.CourtSnapshot)(nil),     // 32: streamjury.v1.CourtSnapshot
+	(*v1.Movement)(nil),          // 33: streamjury.v1.Movement
 }
 var file_streamjury_v1_state_snapshot_proto_depIdxs = []int32{
-	21, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
-	22, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
-	2,  // 2: streamjury.v1.StateHeader.unobserved_periods:type_name -> streamjury.v1.UnobservedPeriod
-	3,  // 3: streamjury.v1.StateHeader.pending_draw:type_name -> streamjury.v1.PendingDraw
-	1,  // 4: streamjury.v1.StateHeader.joined_epochs:type_name -> streamjury.v1.JoinedEpochs
-	23, // 5: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
-	4,  // 6: streamjury.v1.PendingDraw.candidates:type_name -> streamjury.v1.DrawCandidate
-	5,  // 7: streamjury.v1.PendingDraw.streams:type_name -> streamjury.v1.DrawStream
-	24, // 8: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
-	9,  // 9: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
-	8,  // 10: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
-	25, // 11: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
-	7,  // 12: streamjury.v1.RelayState.undecided:type_name -> streamjury.v1.UndecidedTime
-	26, // 13: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
-	14, // 14: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
-	13, // 15: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
-	27, // 16: streamjury.v1.StreamState.key_change:type_name -> streamjury.v1.KeyChange
-	12, // 17: streamjury.v1.StreamState.unreported_service:type_name -> streamjury.v1.UnreportedService
-	11, // 18: streamjury.v1.StreamState.previous_price:type_name -> streamjury.v1.Price
-	23, // 19: streamjury.v1.UnreportedService.period:type_name -> streamjury.v1.Period
-	11, // 20: streamjury.v1.UnreportedService.price:type_name -> streamjury.v1.Price
-	11, // 21: streamjury.v1.EndedPeriod.price:type_name -> streamjury.v1.Price
-	28, // 22: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
-	19, // 23: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
-	0,  // 24: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
-	29, // 25: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
-	17, // 26: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
-	16, // 27: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
-	30, // 28: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
-	6,  // 29: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
-	10, // 30: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
-	15, // 31: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
-	31, // 32: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
-	20, // 33: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
-	32, // 34: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	22, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
+	23, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
+	3,  // 2: streamjury.v1.StateHeader.unobserved_periods:type_name -> streamjury.v1.UnobservedPeriod
+	4,  // 3: streamjury.v1.StateHeader.pending_draw:type_name -> streamjury.v1.PendingDraw
+	2,  // 4: streamjury.v1.StateHeader.joined_epochs:type_name -> streamjury.v1.JoinedEpochs
+	1,  // 5: streamjury.v1.StateHeader.pending_replacement:type_name -> streamjury.v1.PendingReplacement
+	22, // 6: streamjury.v1.PendingReplacement.replaced:type_name -> streamjury.v1.LedgerMember
+	24, // 7: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
+	5,  // 8: streamjury.v1.PendingDraw.candidates:type_name -> streamjury.v1.DrawCandidate
+	6,  // 9: streamjury.v1.PendingDraw.streams:type_name -> streamjury.v1.DrawStream
+	25, // 10: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
+	10, // 11: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
+	9,  // 12: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
+	26, // 13: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
+	8,  // 14: streamjury.v1.RelayState.undecided:type_name -> streamjury.v1.UndecidedTime
+	27, // 15: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
+	15, // 16: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
+	14, // 17: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
+	28, // 18: streamjury.v1.StreamState.key_change:type_name -> streamjury.v1.KeyChange
+	13, // 19: streamjury.v1.StreamState.unreported_service:type_name -> streamjury.v1.UnreportedService
+	12, // 20: streamjury.v1.StreamState.previous_price:type_name -> streamjury.v1.Price
+	24, // 21: streamjury.v1.UnreportedService.period:type_name -> streamjury.v1.Period
+	12, // 22: streamjury.v1.UnreportedService.price:type_name -> streamjury.v1.Price
+	12, // 23: streamjury.v1.EndedPeriod.price:type_name -> streamjury.v1.Price
+	29, // 24: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
+	20, // 25: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
+	0,  // 26: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
+	30, // 27: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
+	18, // 28: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
+	17, // 29: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
+	31, // 30: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
+	7,  // 31: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
+	11, // 32: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
+	16, // 33: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
+	32, // 34: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
+	21, // 35: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
+	33, // 36: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_state_snapshot_proto_init() }
@@ -2185,7 +2253,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 	if File_streamjury_v1_state_snapshot_proto != nil {
 		return
 	}
-	file_streamjury_v1_state_snapshot_proto_msgTypes[18].OneofWrappers = []any{
+	file_streamjury_v1_state_snapshot_proto_msgTypes[19].OneofWrappers = []any{
 		(*SnapshotRecord_Preamble)(nil),
 		(*SnapshotRecord_Header)(nil),
 		(*SnapshotRecord_Account)(nil),
@@ -2203,7 +2271,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_state_snapshot_proto_rawDesc), len(file_streamjury_v1_state_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
