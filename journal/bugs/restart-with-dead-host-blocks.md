@@ -1,0 +1,27 @@
+# With one of five hosts dead, a restart of two nodes blocks the ledger
+
+Status: open
+
+**Found by.** It was a known price of [replica-recovery](../replica-recovery.md#fault-bound-and-its-price). An
+independent test of the ledger on real processes showed that two restarts suffice.
+
+**Symptom.** Node 5 is killed, and nodes 1 and 2 restart together. Four nodes run on intact disks, but nothing is
+acknowledged until the administrator sets `--lost-members 5`. With three nodes, one dead host and one restart do the
+same.
+
+**Cause.** A node cannot detect a rolled-back disk. Without a leader it therefore needs a report from every voter.
+
+**Failed attempt.** Accepting four reports of five ends the wait, and loses an acknowledged command. The command is
+committed on nodes 1, 2 and 5; nodes 1 and 2 return on old disks, which is within the fault bound; node 5 is cut off.
+Nodes 1 to 4 then have the same disks and receive the same messages as in this bug, so after a crash no rule can serve
+in one run and wait in the other.
+
+**Not built.** A graceful stop could leave more evidence. A mark of a clean shutdown is not enough, because an old image
+holds one too. With three nodes: node 1 stops cleanly, resumes with node 2, commits while node 3 is cut off, is rolled
+back to the mark, and resumes with node 3. The mark would have to name the processes that were reachable at the stop, a
+majority of which must confirm that they have seen no later process of that member. That is a third way to be admitted,
+which has to be safe beside clones and changes of members. It was designed but not built: an error in it loses
+acknowledged commands, while this bug costs time and has a documented way out.
+
+**Test.** `TestFourOfFiveVotersServeAfterTwoRestartOnIntactDisks` in internal/ledger/replica/consensus, as an expected
+failure. `TestSilentVoterMayHoldTheOnlyCopyOfAnAcknowledgedCommand` fails with the attempt.
