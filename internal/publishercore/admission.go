@@ -79,6 +79,16 @@ func (s *Stream) trimHistory(now time.Time) {
 	}
 }
 
+// releaseReserve removes the confirmed batches that every attached relay has, while they use the budget's reserve.
+func (s *Stream) releaseReserve() {
+	for h := &s.history; len(h.batches) > 0 && h.usesReserve(); h.removeOldest() {
+		last := h.batches[0].last
+		if last > s.confirmation.confirmed || s.countFeeds(func(feed *feed) bool { return feed.isAttached() && feed.acknowledged < last }) > 0 {
+			return
+		}
+	}
+}
+
 // discardUnconfirmed keeps the stream flowing through a minority of relays, when the majority is stalled or cannot
 // sustain a declared rate. It removes only batches that some relay has acknowledged.
 func (s *Stream) discardUnconfirmed(now time.Time) {

@@ -12,11 +12,16 @@ import (
 
 // Budget bounds the memory of all streams of a publisher. A stream may hold only as much as remains free, so one busy
 // stream gets half, n get a share of 1/(n+1) each, and the others always find room. It is safe for concurrent use.
-type Budget struct{ freeBytes atomic.Int64 }
+type Budget struct {
+	freeBytes atomic.Int64
+	// reservedBytes is the part that batches which every attached relay has acknowledged leave free. A quiet stream keeps
+	// such batches, and no other stream can evict them.
+	reservedBytes int64
+}
 
 // NewBudget returns a budget of byteCount bytes. Each stream may exceed its share by one batch.
 func NewBudget(byteCount int64) *Budget {
-	budget := new(Budget)
+	budget := &Budget{reservedBytes: byteCount / 2}
 	budget.freeBytes.Store(byteCount)
 	return budget
 }
@@ -77,3 +82,7 @@ func (h *history) measureSuffix(suffix []retainedBatch) int64 {
 }
 
 func (h *history) isFull() bool { return h.getSize() > max(0, h.budget.freeBytes.Load()) }
+
+func (h *history) usesReserve() bool {
+	return h.getSize() > h.budget.freeBytes.Load()-h.budget.reservedBytes
+}

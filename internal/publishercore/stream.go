@@ -290,6 +290,7 @@ func (s *Stream) Tick(now time.Time) {
 func (s *Stream) reviewFeeds(now time.Time) {
 	s.advanceElection(now)
 	s.updateConfirmation(now)
+	s.releaseReserve()
 	s.actions.HasProgress = true
 }
 

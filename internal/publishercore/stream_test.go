@@ -206,6 +206,20 @@ func TestBlockedStreamsLeaveMemoryForOthers(t *testing.T) {
 	newWorld(t).startConfiguredPublisher(shareBudget).publishConfirmed(newPayloads(2*budgetSize/10_000, 10_000)...)
 }
 
+func TestConfirmedHistoryOfQuietStreamsLeavesMemoryForABusyOne(t *testing.T) {
+	const budgetSize = 2 << 20
+	budget := NewBudget(budgetSize)
+	shareBudget := func(config *Config, _ *Route) { config.Budget = budget }
+	for range 60 {
+		newWorld(t).startConfiguredPublisher(shareBudget).publishConfirmed(newPayloads(4, 10_000)...)
+	}
+	busy := newWorld(t).startConfiguredPublisher(shareBudget)
+	busy.disconnectRelays(0, 1, 2, 3, 4)
+	require.GreaterOrEqual(t, busy.publishFor(time.Second, largePayload)*len(largePayload), budgetSize/4-wire.MaxBatchSize)
+	busy.connectRelays(0, 1, 2, 3, 4)
+	require.NoError(t, busy.flushMessages())
+}
+
 func TestBusyStreamYieldsItsTurnAndBoundsItsQueue(t *testing.T) {
 	w := newWorld(t)
 	p := w.startPublisher()

@@ -56,7 +56,8 @@ type LossReport struct {
 type Limits struct {
 	// MaxConnections bounds the subscribers' connections. The default is the capacity that the relay's routes declare.
 	MaxConnections int
-	// StreamHistoryBytes bounds the older batches that one stream retains for repairs. The default is 8 MiB.
+	// StreamHistoryBytes bounds the older batches that one stream retains for repairs, beyond a sixteenth of the free
+	// history. The default is 8 MiB.
 	StreamHistoryBytes int
 	// TotalHistoryBytes bounds the batches of all streams. Of its recent and unread batches, a stream retains as many
 	// bytes as remain free. The default is 256 MiB.

@@ -48,9 +48,9 @@ type Server struct {
 
 	followLimiter, fillLimiter, replayLimiter *rate.Limiter
 	limitedHolders                            *lru.Cache[limitedHolder, *atomic.Uint32]
-	// historyBytes is the sum over all streams.
-	historyBytes            atomic.Int64
-	receivedCount, gapCount atomic.Uint64
+	// historyBytes is the sum over all streams, and unreadBytes the part of it that is due on some feed.
+	historyBytes, unreadBytes atomic.Int64
+	receivedCount, gapCount   atomic.Uint64
 
 	// mutex guards the fields below. Nothing blocks while it is held.
 	mutex sync.Mutex

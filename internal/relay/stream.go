@@ -15,14 +15,6 @@ import (
 
 const (
 	maxSequence protocol.Sequence = math.MaxUint64
-	// minHistoryBytes holds the batches of one read until they are written, however they fall into segments.
-	minHistoryBytes = 4 * streamlog.MaxChunkBytes
-	// repairShareDivisor limits a stream's history for repairs to this fraction of the free memory, which leaves any
-	// stream this many times as much for a burst.
-	repairShareDivisor = 16
-	// backpressureFactor is the least lag that causes backpressure, as a multiple of the history for repairs. It is above 1
-	// so that a backlog of that history alone causes none.
-	backpressureFactor = 2
 	// drainDelay is how long a stream that has left the routes still accepts the batches that were in flight.
 	drainDelay = 2 * time.Second
 )
@@ -49,6 +41,10 @@ type stream struct {
 	links []*publisherLink
 	// laggingCount counts the feeds that cause backpressure.
 	laggingCount int
+	// detachedCursors has the subscribers whose live feed has ended, and that may return for its backlog.
+	detachedCursors map[identity.PublicKey]detachedCursor
+	// unreadBytes is this stream's part of Server.unreadBytes.
+	unreadBytes int
 
 	// publisher is the link that last sent a frame of the highest run, at publisherSeenAt, or nil.
 	publisher       *publisherLink
@@ -187,47 +183,6 @@ func (st *stream) addLaggingFeeds(count int) {
 	hadBackpressure := st.laggingCount > 0
 	if st.laggingCount += count; hadBackpressure != (st.laggingCount > 0) && st.publisher != nil {
 		st.publisher.postAck(st.id)
-	}
-}
-
-// getHistoryLimits returns what one stream may retain now for repairs, and for feeds that are behind. Both shrink with
-// the free memory, so streams that compete for it end with equal shares and never take all of it.
-func (s *Server) getHistoryLimits() (repairBytes, unreadBytes int) {
-	freeBytes := s.config.Limits.TotalHistoryBytes - int(s.historyBytes.Load())
-	return max(min(s.config.Limits.StreamHistoryBytes, freeBytes/repairShareDivisor), minHistoryBytes), max(freeBytes, minHistoryBytes)
-}
-
-// getLagLimits returns the lags at which a feed starts and stops causing backpressure. Backpressure delays every
-// subscriber, so it starts only when the lag approaches half of what the stream can retain.
-func (st *stream) getLagLimits() (startBytes, stopBytes int64) {
-	st.mutex.Lock()
-	defer st.mutex.Unlock()
-	repairBytes, freeBytes := st.server.getHistoryLimits()
-	retainableBytes, minBytes := (st.log.GetByteCount()+freeBytes)/2, backpressureFactor*repairBytes
-	startBytes = int64(max(retainableBytes/2-minBytes, minBytes))
-	return startBytes, startBytes - int64(repairBytes)
-}
-
-func (st *stream) trimLogLocked(now time.Time) {
-	retention := streamlog.Retention{
-		OldestCursor: maxSequence,
-		// The subscribers of another relay may take this long to notice its failure and come here.
-		UnreadSince:       protocol.NewTimestamp(now).Add(-st.server.config.getSilenceTimeout() - handshakeTimeout),
-		OldestReceiveTime: protocol.NewTimestamp(now).Add(-wire.GetRetentionTime(st.server.config.EpochLength)),
-	}
-	if !st.isRemoved.Load() {
-		retention.MaxBytes, retention.MaxUnreadBytes = st.server.getHistoryLimits()
-	}
-	for _, group := range st.fanOuts {
-		if group != nil {
-			retention.OldestCursor = min(retention.OldestCursor, protocol.Sequence(group.oldestCursor.Load()))
-		}
-	}
-	previousBytes := st.log.GetByteCount()
-	st.log.Trim(retention)
-	st.server.historyBytes.Add(int64(st.log.GetByteCount() - previousBytes))
-	if retention.OldestCursor < st.log.GetFloor() {
-		st.scheduleFanOutsLocked()
 	}
 }
 

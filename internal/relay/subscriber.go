@@ -124,6 +124,7 @@ func (sub *subscriber) stop() {
 	defer st.mutex.Unlock()
 	s.subscribers.Remove(sub)
 	st.removeFeedLocked(&sub.feed)
+	st.detachCursorLocked(sub, s.config.Now())
 	if st.subscribers[sub.access.subscriberKey] == sub {
 		delete(st.subscribers, sub.access.subscriberKey)
 	}
@@ -178,6 +179,9 @@ func (sub *subscriber) acknowledgeMode(mode *apiv1.SetMode) error {
 	ack, err := sub.setMode(mode)
 	if err != nil {
 		return err
+	}
+	if sub.isLive {
+		sub.stream.attachCursor(sub.access.subscriberKey)
 	}
 	if r := sub.stream.route.Load(); sub.access.subscriberKey == r.serviceKey {
 		ack.ServiceKeyEndorsement = r.GetServiceKeyEndorsement()

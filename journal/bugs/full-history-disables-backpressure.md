@@ -1,6 +1,6 @@
 # Relays with a full history never slow the publisher, so a slow reader loses messages
 
-Status: open
+Status: fixed
 
 Found by an independent test of the clients.
 
@@ -16,4 +16,12 @@ against a limit of 268 MB). `getHistoryLimits` (internal/relay/stream.go) then l
 `getLagLimits` never starts backpressure below `backpressureFactor` times that, 512 KiB. So the reader is closed as too slow before its
 lag can reach the threshold. A small `history_mib` needs fewer streams.
 
-**Script:** `test/reproductions/clients/full-history-disables-backpressure.sh`
+**Fix:** the batches that a feed has not read share a quarter of `history_mib`, whatever the other streams take (internal/relay/retention.go).
+The lag that starts backpressure is never above half of what the stream can retain.
+
+**Rejected:** a lower minimum for each stream, which the docs promise; and a reserve that recent batches may use too, because the quiet
+streams' batches are recent for a minute, and would take it.
+
+**Cost:** when the streams' minimums alone fill `history_mib`, a relay may exceed it by another quarter.
+
+**Test:** `TestSlowReaderLosesNothingWhileOtherStreamsFillTheHistory` in internal/relay.

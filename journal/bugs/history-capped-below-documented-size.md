@@ -1,6 +1,6 @@
 # Relays retain only 8 MiB of a stream, whatever `history_mib` is
 
-Status: open
+Status: fixed
 
 Found by an independent test of the clients.
 
@@ -14,4 +14,10 @@ Found by an independent test of the clients.
 **Cause:** `getHistoryLimits` (internal/relay/stream.go) takes the minimum of `StreamHistoryBytes` and a sixteenth of the free history,
 not their sum. No setting reaches `StreamHistoryBytes`. Either the code or the document is wrong.
 
-**Script:** `test/reproductions/clients/history-capped-below-documented-size.sh`
+**Fix:** the limit is the documented sum, and at most an eighth of the free history (internal/relay/retention.go). Without that bound, 32
+streams would take the whole default history with their 8 MiB each.
+
+**Cost:** old batches take up to twice the memory, within `history_mib`. `TestBackupRetainsARecentBurstThatNobodyHasRequested` asserted the
+old cap, and now asserts the documented one.
+
+**Test:** `TestStreamRetainsASixteenthOfTheFreeHistoryBeyondItsOwn` in internal/relay.

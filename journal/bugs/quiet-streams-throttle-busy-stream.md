@@ -1,6 +1,6 @@
 # A publisher's quiet streams hold its busy stream far below the declared rate
 
-Status: open
+Status: fixed
 
 Found by an independent test of the clients.
 
@@ -18,4 +18,10 @@ The window is below the 256 KiB after which a relay acknowledges at once, and a 
 for the relay's maintenance interval of 250 ms. By the same code (not run), a short outage of a majority overflows that small share,
 and fails every later `Flush`.
 
-**Script:** `test/reproductions/clients/quiet-streams-throttle-busy-stream.sh`
+**Fix:** batches that every attached relay has acknowledged leave half of the budget free (`releaseReserve`).
+
+**Failed attempt:** applying every limit at each `Ack` evicted a batch as soon as a majority had it, and the slowest relay then had gaps.
+
+**Cost:** one busy stream keeps a quarter of `BufferSize` for a relay that reconnects, not half. Peers fill the rest.
+
+**Test:** `TestConfirmedHistoryOfQuietStreamsLeavesMemoryForABusyOne` in internal/publishercore.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/streamjury/streamjury/internal/payloadkey"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/wire"
 )
@@ -34,13 +35,14 @@ type history struct {
 // Gap is the range (After, Until] of missing messages.
 type Gap struct{ After, Until protocol.Sequence }
 
-// segment holds batches with no gap between them.
+// segment holds batches that were published in one hour, with no gap between them.
 type segment struct {
 	entries []entry
 	frames  []byte
 	// offset is the size of all earlier batches, evicted ones included.
 	offset         int64
 	lastReceivedAt protocol.Timestamp
+	hour           payloadkey.Hour
 }
 
 type entry struct {
@@ -53,6 +55,14 @@ type entry struct {
 func (e entry) getFirst() protocol.Sequence { return e.last - protocol.Sequence(e.messageCount) + 1 }
 
 func (s *segment) getLastEntry() entry { return s.entries[len(s.entries)-1] }
+
+// skipEntries returns the number and the size of the batches that end at or below after.
+func (s *segment) skipEntries(after protocol.Sequence) (count int, size int32) {
+	if count = sort.Search(len(s.entries), func(index int) bool { return s.entries[index].last > after }); count > 0 {
+		size = s.entries[count-1].end
+	}
+	return count, size
+}
 
 // releaseSpareBytes copies a finished segment that large batches have left partly empty, and returns the bytes saved.
 func (s *segment) releaseSpareBytes() int {
@@ -118,7 +128,7 @@ func (h *history) shrinkGap(header wire.Header) {
 
 // insertBatch returns its copy of frame.
 func (h *history) insertBatch(header wire.Header, frame wire.Frame, now protocol.Timestamp) wire.Frame {
-	index := h.prepareSegment(header.FirstSequence, len(frame))
+	index := h.prepareSegment(header.FirstSequence, payloadkey.GetHour(header.GetPublishTime()), len(frame))
 	target := &h.segments[index]
 	target.frames, target.lastReceivedAt = append(target.frames, frame...), now
 	target.entries = append(target.entries, entry{header.GetHead().Sequence, int32(header.MessageCount), int32(len(target.frames))})
@@ -130,12 +140,12 @@ func (h *history) insertBatch(header wire.Header, frame wire.Frame, now protocol
 }
 
 // prepareSegment returns the index of the segment at whose end the batch that starts at first belongs and fits.
-func (h *history) prepareSegment(first protocol.Sequence, frameSize int) int {
+func (h *history) prepareSegment(first protocol.Sequence, hour payloadkey.Hour, frameSize int) int {
 	index := h.searchSegments(first)
 	if index > 0 {
 		previous := &h.segments[index-1]
 		followsGap := h.searchGaps(previous.getLastEntry().last) != h.searchGaps(first)
-		if !followsGap && len(previous.frames)+frameSize <= cap(previous.frames) {
+		if !followsGap && previous.hour == hour && len(previous.frames)+frameSize <= cap(previous.frames) {
 			return index - 1
 		}
 		h.byteCount -= previous.releaseSpareBytes()
@@ -148,31 +158,51 @@ func (h *history) prepareSegment(first protocol.Sequence, frameSize int) int {
 			size = max(size, min(2*len(h.segments[index-1].frames), MaxChunkBytes))
 		}
 	}
-	h.segments = slices.Insert(h.segments, index, segment{entries: make([]entry, 0, size/frameSize), frames: make([]byte, 0, size), offset: offset})
+	h.segments = slices.Insert(h.segments, index, segment{entries: make([]entry, 0, size/frameSize), frames: make([]byte, 0, size), offset: offset, hour: hour})
 	h.byteCount += size
 	return index
 }
 
 // Retention selects the batches that Trim keeps.
 type Retention struct {
-	// MaxUnreadBytes replaces MaxBytes for batches above OldestCursor or received from UnreadSince on.
-	MaxBytes, MaxUnreadBytes       int
-	OldestCursor                   protocol.Sequence
-	UnreadSince, OldestReceiveTime protocol.Timestamp
+	// MaxUnreadBytes bounds the history while its oldest batch is above OldestCursor, and MaxRecentBytes otherwise.
+	// MaxBytes also bounds the batches up to OldestCursor, unless they were received from RecentSince on. They include
+	// those that a closed connection has lost in its buffers.
+	MaxBytes, MaxRecentBytes, MaxUnreadBytes int
+	OldestCursor                             protocol.Sequence
+	RecentSince, OldestReceiveTime           protocol.Timestamp
 }
 
 // Trim evicts the oldest segments that retention does not keep.
 func (h *history) Trim(retention Retention) {
-	for len(h.segments) > 0 {
-		oldest, maxBytes := &h.segments[0], retention.MaxBytes
-		if oldest.lastReceivedAt >= retention.UnreadSince || oldest.getLastEntry().last > retention.OldestCursor {
-			maxBytes = retention.MaxUnreadBytes
-		}
-		if h.byteCount <= maxBytes && oldest.lastReceivedAt >= retention.OldestReceiveTime {
-			return
-		}
-		h.EvictThrough(oldest.getLastEntry().last)
+	for len(h.segments) > 0 && !h.keepsOldestSegment(retention) {
+		h.EvictThrough(h.segments[0].getLastEntry().last)
 	}
+}
+
+func (h *history) keepsOldestSegment(retention Retention) bool {
+	switch oldest := &h.segments[0]; {
+	case oldest.lastReceivedAt < retention.OldestReceiveTime:
+		return false
+	case oldest.getLastEntry().last > retention.OldestCursor:
+		return h.byteCount <= retention.MaxUnreadBytes
+	case oldest.lastReceivedAt >= retention.RecentSince:
+		return h.byteCount <= retention.MaxRecentBytes
+	case oldest.hour < payloadkey.GetHour(retention.OldestReceiveTime.Time()): // No grant has its payload key.
+		return false
+	default:
+		return h.byteCount <= min(retention.MaxRecentBytes, retention.MaxBytes+h.GetBytesAfter(retention.OldestCursor))
+	}
+}
+
+// GetBytesAfter returns the size of the retained batches above cursor.
+func (h *history) GetBytesAfter(cursor protocol.Sequence) int {
+	index := h.searchSegments(cursor)
+	if index == len(h.segments) {
+		return 0
+	}
+	_, start := h.segments[index].skipEntries(cursor)
+	return int(h.appendedBytes-h.segments[index].offset) - int(start)
 }
 
 // EvictThrough raises the floor to last, which ends a batch.
@@ -236,11 +266,7 @@ func (h *history) ReadChunk(after, until protocol.Sequence) Chunk {
 		return Chunk{}
 	}
 	found := &h.segments[index]
-	skippedCount := sort.Search(len(found.entries), func(index int) bool { return found.entries[index].last > after })
-	var start int32
-	if skippedCount > 0 {
-		start = found.entries[skippedCount-1].end
-	}
+	skippedCount, start := found.skipEntries(after)
 	chunk := Chunk{ReceivedAt: found.lastReceivedAt}
 	for _, batch := range found.entries[skippedCount:] {
 		if batch.getFirst() > until {

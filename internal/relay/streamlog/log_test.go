@@ -92,7 +92,7 @@ func checkAgainstList(t *rapid.T) {
 		},
 		"trim": func(t *rapid.T) {
 			floor, cursor := log.GetFloor(), rapid.SampledFrom(positions).Draw(t, "cursor")
-			log.Trim(streamlog.Retention{MaxBytes: 30_000, MaxUnreadBytes: math.MaxInt, OldestCursor: cursor, UnreadSince: 1})
+			log.Trim(streamlog.Retention{MaxBytes: 30_000, MaxRecentBytes: math.MaxInt, MaxUnreadBytes: math.MaxInt, OldestCursor: cursor, RecentSince: 1})
 			require.LessOrEqual(t, log.GetFloor(), max(floor, cursor))
 			require.True(t, cursor < log.GetHead() || log.GetByteCount() <= 30_000)
 		},
