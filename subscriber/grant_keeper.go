@@ -113,6 +113,9 @@ func (s *Subscription) applyGrant(message *apiv1.Grant, err error) {
 	}
 	s.renewal.requestedAt, s.renewal.err = now, err
 	s.renewal.attemptCount++
+	if err != nil && !errors.Is(err, ErrUnknownStream) {
+		s.queue.missingKeySince = now // An issuer that returns needs time to obtain the secret of a replaced service key.
+	}
 	s.queue.wake.notify()
 	closed, hasFinalGrant := errors.AsType[*issuerclient.ClosedStreamError](err)
 	switch {

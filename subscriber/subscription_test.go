@@ -110,9 +110,18 @@ func TestBatchWaitsForItsKeyUntilTheIssuerHasRefusedItForLong(t *testing.T) {
 	_, err = f.Next(nonBlocking)
 	require.ErrorIs(t, err, context.Canceled)
 
-	f.mutex.Lock()
-	f.queue.missingKeySince = f.queue.missingKeySince.Add(-payloadKeyTimeout)
-	f.mutex.Unlock()
+	passKeyTimeout := func() {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.queue.missingKeySince = f.queue.missingKeySince.Add(-payloadKeyTimeout)
+	}
+	passKeyTimeout()
+	f.applyGrant(nil, context.DeadlineExceeded)
+	f.applyGrant(renewed.CloneVT(), nil)
+	_, err = f.Next(nonBlocking)
+	require.ErrorIs(t, err, context.Canceled, "an outage of the issuers does not count toward the timeout")
+
+	passKeyTimeout()
 	f.applyGrant(renewed.CloneVT(), nil)
 	_, err = f.Next(nonBlocking)
 	var gap *GapError

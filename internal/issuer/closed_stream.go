@@ -22,6 +22,8 @@ type closedStream struct {
 	route *apiv1.StreamRoute
 	// record is nil until the ledger has confirmed the closure.
 	record atomic.Pointer[apiv1.Stream]
+	// isQueried belongs to confirmClosures.
+	isQueried bool
 }
 
 func (i *Issuer) recordClosure(route *apiv1.StreamRoute) {
@@ -34,6 +36,22 @@ func (i *Issuer) recordClosure(route *apiv1.StreamRoute) {
 func (i *Issuer) followRoutes(ctx context.Context) {
 	for range i.config.View.Follow(ctx) {
 		i.getRoutes()
+	}
+}
+
+// confirmClosures queries each stream that leaves the view, one at a time, so that a later outage of the ledger does not
+// keep its subscriptions from ending.
+func (i *Issuer) confirmClosures(ctx context.Context) {
+	for range i.config.View.Follow(ctx) {
+		i.getRoutes()
+		for _, value := range i.closedStreams.Range {
+			if closed := value.(*closedStream); !closed.isQueried && closed.record.Load() == nil {
+				if _, err := i.queryClosedRecord(ctx, closed); err != nil {
+					break // The next snapshot repeats it.
+				}
+				closed.isQueried = true
+			}
+		}
 	}
 }
 
@@ -73,6 +91,10 @@ func (i *Issuer) getClosedRecord(ctx context.Context, closed *closedStream) (*ap
 	if !i.auditors.ledgerQueries.Allow() {
 		return nil, fmt.Errorf("more than %d ledger queries a second", maxLedgerQueryRate)
 	}
+	return i.queryClosedRecord(ctx, closed)
+}
+
+func (i *Issuer) queryClosedRecord(ctx context.Context, closed *closedStream) (*apiv1.Stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
 	record, err := i.config.Ledger.GetStream(ctx, protocol.StreamID(closed.route.GetStreamId()))

@@ -127,6 +127,7 @@ func (i *Issuer) Run(ctx context.Context) {
 	tasks.Go(func() { i.deliverClaims(ctx, deliveryTicks) })
 	tasks.Go(func() { i.reportAudiences(ctx) })
 	tasks.Go(func() { i.followRoutes(ctx) })
+	tasks.Go(func() { i.confirmClosures(ctx) })
 	tasks.Go(func() { i.auditors.followRelays(ctx) })
 	if keys := i.config.Access.TokenKeys; keys != nil {
 		tasks.Go(func() { keys.followKeys(ctx, i.config.Logger) })

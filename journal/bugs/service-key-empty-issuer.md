@@ -13,7 +13,8 @@ subscriber that resumed got none of them, and a gap that said `cannot decrypt`.
 after a replacement, each publisher sends that secret to every issuer (`RestorePayloadSecret`), every 3 s, because an issuer
 can start at any time. An issuer also asks the others for the secrets that it lacks (`GetPayloadSecrets`), which covers a
 publisher that has finished. What remains is inherent: with all directories, the old key and the publisher gone, nobody holds
-a key that decrypts.
+a key that decrypts. A subscriber's 15 s wait for a key restarts at each failed request; otherwise the first grant after a long
+outage of the issuers ended it before the secret had arrived.
 
 **Wrong guesses and rejected options.** A `previous_service_key` setting loses the messages whenever it is forgotten.
 Only fetching from another issuer does nothing for a sponsor with one.

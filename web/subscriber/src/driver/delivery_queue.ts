@@ -57,6 +57,11 @@ export class DeliveryQueue {
     return taken;
   }
 
+  /** An issuer that returns after a failure needs time to obtain the secret of a replaced service key. */
+  restartKeyTimeout(): void {
+    this.missingKey.since = getTime();
+  }
+
   private shouldAwaitKey(answeredAt: Time, id: bigint): boolean {
     if (this.missingKey.id !== id) this.missingKey = { id, since: getTime() };
     return answeredAt - this.missingKey.since < payloadKeyTimeout;

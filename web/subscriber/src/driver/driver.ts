@@ -54,6 +54,7 @@ export class Driver {
     this.keeper = new GrantKeeper(this.issuer, settings.mode.after !== undefined, {
       handleGrant: (grant, closure) => this.handleGrant(grant, closure),
       handleTicket: (ticket, relayId) => this.links.forEach((link, id) => id === (relayId ?? id) && link.renewTicket(ticket)),
+      handleIssuerFailure: () => this.queue.restartKeyTimeout(),
       handleRefusal: (refusal) => this.handleRefusal(refusal),
     });
     this.receipts = new Receipts(key, this.keeper, this.issuer);

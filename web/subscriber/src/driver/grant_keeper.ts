@@ -18,6 +18,8 @@ export interface GrantListener {
   handleGrant(grant: Grant, closure?: AccessError): void;
   /** Receives the ticket that the link to relayId, or else every link, must show from now on. */
   handleTicket(ticket: Ticket, relayId?: number): void;
+  /** Follows each request that got neither a grant nor the stream's closure. */
+  handleIssuerFailure(): void;
   /** Receives a refusal after which no ticket gives access to new messages. */
   handleRefusal(refusal: AccessError): void;
 }
@@ -121,6 +123,7 @@ export class GrantKeeper {
   /** After a refusal of the token the present tickets serve until they expire. */
   private handleFailure(error: Error): void {
     this.error = error;
+    if (!(error instanceof AccessError) || error.reason !== "unknown-stream") this.listener.handleIssuerFailure();
     if (!(error instanceof AccessError)) return;
     const endsAtExpiry = error.reason === "denied" || error.reason === "untrusted";
     if (!this.current || error.reason === "unknown-stream" || (endsAtExpiry && this.answeredAt > this.current.grant.expiresAt)) {

@@ -1,0 +1,43 @@
+package issuer
+
+import (
+	"log/slog"
+	"sync"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/ticket"
+	"github.com/streamjury/streamjury/internal/view"
+)
+
+func TestClosureThatTheIssuerSawOutlastsTheLedger(t *testing.T) {
+	t.Parallel()
+	cluster, logger := ledgertest.Start(t, ledgertest.Config{}), slog.New(slog.DiscardHandler)
+	sponsor := cluster.AddSponsor("sponsor", "127.0.0.1:9")
+	stream := cluster.AddStream(sponsor, &apiv1.StreamSettings{Name: "quotes", PublisherKey: identity.GenerateKey().Public().Bytes(), RelayCount: 3, PayPerEpoch: 900, DeadlineMs: 5000})
+	ledger := cluster.NewClient(sponsor.ServiceKey)
+	routes := view.New(view.Config{Client: ledger, Filter: view.NewSponsorFilter(sponsor.ServiceKey.Public()), Logger: logger})
+	issuer, err := New(Config{Ledger: ledger, View: routes, ServiceKey: sponsor.ServiceKey, Access: Access{IsPublic: true}, Logger: logger})
+	require.NoError(t, err)
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { assert.NoError(t, routes.Run(t.Context())) })
+	running.Go(func() { issuer.Run(t.Context()) })
+	cluster.WaitUntil("the issuer has the route", func() bool { return issuer.getRoutes().Routes[stream] != nil })
+
+	cluster.Submit(sponsor.Key, transaction.NewBody(&apiv1.CloseStream{StreamId: uint32(stream)}))
+	cluster.WaitUntil("the issuer has confirmed the closure", func() bool {
+		closed, exists := issuer.closedStreams.Load(stream)
+		return exists && closed.(*closedStream).record.Load() != nil
+	})
+	cluster.StopNode(1)
+	_, err = issuer.IssueTicket(t.Context(), &apiv1.IssueTicketRequest{StreamName: "quotes", WireVersion: ticket.WireVersion, PreviousTicket: &apiv1.Ticket{StreamId: uint32(stream)}})
+	require.Equal(t, connect.CodeNotFound, connect.CodeOf(err))
+}
