@@ -170,7 +170,7 @@ func readSnapshotTree(initial *apiv1.Genesis, log *replicastorage.Store, logger 
 			return err
 		})
 	} else if len(stored.Entries) == 0 {
-		err = errors.New("the data directory holds no snapshot and no log")
+		err = errors.New("the data directory holds no snapshot and no log; if they are in replica/quarantine, move them back to replica")
 	}
 	return tree, err
 }
