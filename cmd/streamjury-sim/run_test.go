@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -17,6 +18,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/sim/report"
 	"github.com/streamjury/streamjury/internal/sim/runner"
 )
@@ -89,8 +91,13 @@ func TestRunOnThreeMachinesMergesIntoOneReport(t *testing.T) {
 	var result report.Report
 	require.NoError(t, json.Unmarshal(encoded, &result))
 	require.Equal(t, len(result.Violations) > 0, mergeError != nil)
-	// At 600 deliveries a second, one jury alone exceeds the audit budget.
-	require.Empty(t, slices.DeleteFunc(result.Violations, func(violation string) bool { return strings.HasPrefix(violation, "P4: audit messages") }), "%s", output)
+	// At 600 deliveries a second, the juries that some runs draw can exceed the audit budget.
+	index := slices.IndexFunc(result.Violations, func(violation string) bool { return strings.HasPrefix(violation, "P4: audit messages") })
+	if index >= 0 && result.JuriesDrawn > 0 {
+		expectedfailure.Require(t, "audit-traffic-exceeds-limit", errors.New(result.Violations[index]))
+		result.Violations = slices.Delete(result.Violations, index, index+1)
+	}
+	require.Empty(t, result.Violations, "%s", output)
 	require.Equal(t, 3, result.MachineCount)
 	require.Equal(t, 6, result.RelayCount)
 	require.EqualValues(t, 60, result.ConnectedSubscriptionCount)

@@ -14,13 +14,16 @@ const (
 	MaxHonestLossRate = 0.01
 	// PromiseEpochCount is the period of the ejection deadline, of a held dropper's loss and of the audit budget.
 	PromiseEpochCount = 3
-	// An ejection for path faults alone is promised from MinPathFaultDeliveries per epoch and MinPathFaultRelayCount relays.
-	MinPathFaultDeliveries = 20_000_000
-	MinPathFaultRelayCount = 600
 )
 
 // GetExcusedOutage returns the length of the one outage in PromiseEpochCount epochs that costs a relay only its pay.
 func GetExcusedOutage(epochLength time.Duration) time.Duration { return epochLength + epochLength/4 }
+
+// GetMaxUnpaidPay returns the most that a dropper may keep and count as unpaid: the pay for what it delivered, and for
+// the MaxHonestLossRate that costs no relay anything.
+func GetMaxUnpaidPay(earnedPay, assignedPay float64) float64 {
+	return earnedPay + MaxHonestLossRate*assignedPay
+}
 
 // Requirement is the outcome that a dropper must meet. It follows from the scenario alone, never from the run.
 // The zero value requires nothing: the dropper's loss and pay are only reported.
@@ -43,7 +46,7 @@ type Requirement struct {
 // GetRequirement returns the outcome that the dropper must meet.
 func (d *Dropper) GetRequirement() Requirement {
 	table := d.table
-	if table.RecognizesAuditors || table.RecognizesRelays && !d.hasSentinel {
+	if table.RecognizesAuditors {
 		return Requirement{ServesAllAuditors: true, ForbidsSlash: true}
 	}
 	requirement := Requirement{RequiresEjection: table.DropFraction >= MinDropperLoss, AcceptsUnpaid: table.RecognizesRelays && d.ShowsOnlyPathFaults()}

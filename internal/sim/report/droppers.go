@@ -113,7 +113,7 @@ func (r *run) measureDropper(planned workload.Dropper) Dropper {
 		dropper.EjectionDelayS = new((*outcome.EjectedAt - period.Start).Seconds())
 	case dropper.Requirement.AcceptsHeld && dropper.AssignedLossMax < adversary.MinDropperLoss:
 		dropper.Outcome = OutcomeHeld
-	case pay.kept < pay.assigned-outcome.PayTolerance && pay.kept <= pay.earned+withholdingDeductible*pay.assigned+outcome.PayTolerance, pay.kept == 0 && pay.assigned > 0:
+	case pay.kept < pay.assigned-outcome.PayTolerance && pay.kept <= adversary.GetMaxUnpaidPay(pay.earned, pay.assigned)+outcome.PayTolerance, pay.kept == 0 && pay.assigned > 0:
 		dropper.Outcome = OutcomeUnpaid
 	default:
 		dropper.Outcome = OutcomePaid
@@ -180,20 +180,10 @@ func (r *run) getDeadline(firstDropAt time.Duration) time.Duration {
 	return deadline
 }
 
-// isSoleRandomDropper reports whether dropper is random and nobody else dropped meanwhile. Even a pilot must eject it.
-func (r *run) isSoleRandomDropper(dropper Dropper, droppers []Dropper) bool {
-	period := r.getDroppingPeriod(dropper.RelayIndex)
-	return dropper.Strategy == scenario.StrategyRandom && !slices.ContainsFunc(droppers, func(other Dropper) bool {
-		return other.RelayIndex != dropper.RelayIndex && other.FirstDropS != nil && r.getDroppingPeriod(other.RelayIndex).GetOverlap(period) > 0
-	})
-}
-
-// checkDroppers holds each dropper to the requirement of its table. Only the clock, or a network too small for the
-// promise, can leave one unjudged.
+// checkDroppers holds each dropper to the requirement of its table. Only the clock can leave one unjudged.
 func (r *run) checkDroppers(report *Report, violations, unjudged, warnings findings) {
 	var overdue, undecided, broken []string
-	judgedCount, deliveriesPerEpoch := 0, report.DeliveriesPerS*r.plan.GetEpochLength().Seconds()
-	isSmallNetwork := deliveriesPerEpoch < adversary.MinPathFaultDeliveries || r.plan.Scenario.Relays.Count < adversary.MinPathFaultRelayCount
+	judgedCount := 0
 	for _, dropper := range report.Droppers {
 		name := fmt.Sprintf("dropper %d (%s)", dropper.RelayID, dropper.describeBehavior())
 		requirement, outcome, firstDropAt := dropper.Requirement, r.Ledger.Relays[dropper.RelayIndex], r.Relays[dropper.RelayIndex].FirstDropAt
@@ -212,14 +202,6 @@ func (r *run) checkDroppers(report *Report, violations, unjudged, warnings findi
 			continue
 		}
 		isAccepted := dropper.Outcome == OutcomeHeld || dropper.Outcome == OutcomeUnpaid && requirement.AcceptsUnpaid
-		needsJury := requirement.RequiresEjection && !isAccepted && !requirement.AcceptsUnpaid || requirement.RequiresNetLoss
-		if needsJury && isSmallNetwork && dropper.ShowsOnlyPathFaults && !r.isSoleRandomDropper(dropper, report.Droppers) &&
-			(outcome.EjectedAt == nil || *outcome.EjectedAt > deadline) {
-			undecided = append(undecided, fmt.Sprintf("P3: %s was not ejected within 3 epochs, which for path faults needs %d deliveries per epoch and %d relays; the run has %.0f and %d",
-				name, adversary.MinPathFaultDeliveries, adversary.MinPathFaultRelayCount, deliveriesPerEpoch, r.plan.Scenario.Relays.Count))
-			requirement.RequiresEjection, requirement.RequiresNetLoss, requirement.RequiresUnpaid = false, false, true
-			dropper.Requirement = requirement
-		}
 		if requirement.RequiresEjection && isDue {
 			judgedCount++
 		}
@@ -257,7 +239,7 @@ func (r *run) checkPenalty(dropper Dropper) (problem string) {
 		return fmt.Sprintf("lost %.0f, no more than the %.0f that it kept for what it did not deliver", penalty, pay.kept-pay.earned)
 	case requirement.RequiresUnpaid && dropper.Outcome == OutcomePaid:
 		return fmt.Sprintf("kept %.0f of pay for deliveries worth %.0f", pay.kept, pay.earned)
-	case requirement.ServesAllAuditors && pay.assigned-pay.kept < minWithheldFraction*pay.withholdable-withholdingDeductible*pay.assigned-outcome.PayTolerance:
+	case requirement.ServesAllAuditors && pay.assigned-pay.kept < minWithheldFraction*pay.withholdable-adversary.MaxHonestLossRate*pay.assigned-outcome.PayTolerance:
 		return fmt.Sprintf("lost %.0f of its pay, although it failed billed subscribers whose receipts were worth %.0f", pay.assigned-pay.kept, pay.withholdable)
 	default:
 		return ""

@@ -3,17 +3,18 @@ package report
 import (
 	"fmt"
 
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/sim/plan"
+	"github.com/streamjury/streamjury/internal/sim/record"
 )
 
 func (r *run) checkHonestRelays(violations, faultDependent findings) {
 	var slashes, ejections, suspensions, drained, underpayments, deductions, overpayments []string
-	var excessDeductions float64
 	for _, index := range r.listHonestRelays() {
 		outcome := r.Ledger.Relays[index]
 		name := fmt.Sprintf("honest relay %d (process %s)", outcome.ID, r.plan.Processes[plan.RoleRelay][index].GetName())
 		minPay := minHonestPayRatio*outcome.AvailablePay - outcome.PayTolerance
-		switch minKeptPay := minPay - outcome.PartitionedPay - r.getPermittedWithholding(index); {
+		switch minKeptPay := minPay - outcome.PartitionedPay - r.sumLiarLimits(outcome.ID); {
 		case outcome.SlashedAmount > 0:
 			slashes = append(slashes, fmt.Sprintf("P2: %s was slashed by %d", name, outcome.SlashedAmount))
 		case outcome.EjectedAt != nil:
@@ -23,7 +24,6 @@ func (r *run) checkHonestRelays(violations, faultDependent findings) {
 		case float64(outcome.Pay+outcome.DeductedPay) < minPay:
 			underpayments = append(underpayments, fmt.Sprintf("P8: %s was paid %d for available time worth %.0f", name, outcome.Pay+outcome.DeductedPay, outcome.AvailablePay))
 		case float64(outcome.Pay) < minKeptPay:
-			excessDeductions += minKeptPay - float64(outcome.Pay)
 			deductions = append(deductions, fmt.Sprintf("P8: %s kept %d after deductions of %d, for available time worth %.0f", name, outcome.Pay, outcome.DeductedPay, outcome.AvailablePay))
 		}
 		// A suspended relay holds no stream, so the comparison of its pay cannot show a wrong suspension.
@@ -37,26 +37,13 @@ func (r *run) checkHonestRelays(violations, faultDependent findings) {
 			overpayments = append(overpayments, fmt.Sprintf("P6: %s was paid %d for assigned time worth %.0f", name, outcome.Pay, outcome.AssignedPay))
 		}
 	}
-	// Lying accounts that are billed may withhold their limits.
-	audience := r.plan.Audience
-	if excessDeductions > float64(audience.GetWithholdingLimit())*float64(audience.CountBilledLiars()*r.plan.Scenario.CountEpochs()) {
-		faultDependent.addFindings(deductions)
-	}
 	violations.addFindings(slashes)
-	for _, messages := range [][]string{ejections, suspensions, drained, underpayments, overpayments} {
+	for _, messages := range [][]string{ejections, suspensions, drained, underpayments, deductions, overpayments} {
 		faultDependent.addFindings(messages)
 	}
 }
 
-// getPermittedWithholding returns the price of an honest relay's own loss. The deductible covers it on average, but
-// receipts are drawn at random.
-func (r *run) getPermittedWithholding(relayIndex int) float64 {
-	if r.plan.Scenario.Subscribers.BilledFraction == 0 {
-		return 0
-	}
-	lossRate := r.plan.Scenario.Relays.LossRate
-	if r.plan.Pool.Relays[relayIndex].IsLossy {
-		lossRate = r.plan.Scenario.Relays.LossyLossRate
-	}
-	return withholdingMultiplier * lossRate * r.Ledger.Relays[relayIndex].AvailablePay
+// sumLiarLimits returns the most that lying accounts may withhold from a relay: one limit for each receipt against it.
+func (r *run) sumLiarLimits(relayID protocol.RelayID) float64 {
+	return float64(r.plan.Audience.GetWithholdingLimit()) * float64(r.Counters[record.GetFalseReceiptCounter(relayID)])
 }

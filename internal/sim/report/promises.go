@@ -20,9 +20,6 @@ const (
 	maxCartelPositionShare = 0.4
 	// maxRecordWaitEpochs is the longest that a flag storm may delay a real case.
 	maxRecordWaitEpochs = 0.2
-	// Receipts withhold withholdingMultiplier times a relay's loss, less withholdingDeductible of its pay.
-	withholdingMultiplier = 5
-	withholdingDeductible = 0.05
 	// minWithheldFraction of what receipts could withhold must be withheld. The margin covers their random draw.
 	minWithheldFraction = 0.85
 	// minSeatTail is the probability below which the cartel's seat count refutes a fair draw.

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/streamjury/streamjury/internal/protocol"
-	"github.com/streamjury/streamjury/internal/sim/adversary"
 	"github.com/streamjury/streamjury/internal/sim/plan"
 	"github.com/streamjury/streamjury/internal/sim/record"
 	"github.com/streamjury/streamjury/internal/sim/workload"
@@ -190,17 +189,17 @@ func TestEachDropperIsHeldToItsRequirement(t *testing.T) {
 		{`"close_old"`, 11, 200, OutcomePaid, "was not ejected"},
 		{`"late"`, 20, 100, OutcomeUnpaid, "was not ejected"},
 		{`"late", recognizes_relays = true`, 20, 100, OutcomeUnpaid, ""},
-		{`"late", recognizes_relays = true`, 20, 180, OutcomePaid, "was not ejected"},
+		{`"late", recognizes_relays = true`, 20, 167, OutcomeUnpaid, ""},
+		{`"late", recognizes_relays = true`, 20, 170, OutcomePaid, "was not ejected"},
 		{`"fake_outage", drop_fraction = 0.38, period_s = 60`, 38, 124, OutcomeUnpaid, ""},
 		{`"fake_outage", drop_fraction = 0.38, period_s = 60`, 38, 160, OutcomePaid, "kept 640 of pay for deliveries worth 534"},
-		{`"random", recognizes_auditors = true`, 100, 30, OutcomeUnpaid, ""},
+		{`"random", recognizes_auditors = true`, 100, 22, OutcomeUnpaid, ""},
+		{`"random", recognizes_auditors = true`, 100, 30, OutcomePaid, ""},
+		{`"random", recognizes_auditors = true`, 100, 56, OutcomePaid, "whose receipts were worth 700"},
 		{`"random", recognizes_auditors = true`, 100, 80, OutcomePaid, "whose receipts were worth 700"},
-		{`"join_and_leave"`, 100, 30, OutcomeUnpaid, "lost 0, no more than"},
+		{`"join_and_leave"`, 100, 30, OutcomePaid, "lost 0, no more than"},
 	} {
-		planted := newResult(t, `"random"`, test.table, "count = 10 ", "count = 1000 ")
-		for index := range planted.plan.Buckets.List {
-			planted.worker.Measurements.AddToSeries(record.SeriesDeliveries, index, adversary.MinPathFaultDeliveries)
-		}
+		planted := newResult(t, `"random"`, test.table)
 		planted.setLossPercent(planted.dropperIndex, test.lossPercent)
 		planted.keepDropper(test.keptPay)
 		report := planted.judge(t)
@@ -222,18 +221,20 @@ func TestOnlyServedBilledSubscribersExcuseKeptPay(t *testing.T) {
 	}
 }
 
-func TestSmallNetworkMustStillLeavePathFaultsUnpaid(t *testing.T) {
-	judgeDropper := func(table string, keptPay int64) *Report {
+func TestSmallNetworkMustEjectForPathFaults(t *testing.T) {
+	for _, table := range []string{`"late"`, `"random"`, `"random", variant = "all_frames", drop_fraction = 1.0`} {
 		planted := newResult(t, `"random"`, table)
-		planted.keepDropper(keptPay)
-		return planted.judge(t)
+		planted.keepDropper(100)
+		report := planted.judge(t)
+		require.Contains(t, strings.Join(report.Violations, "\n"), "was not ejected", table)
+		require.Empty(t, report.Unjudged, table)
 	}
-	unpaid := judgeDropper(`"late"`, 100)
-	require.Empty(t, unpaid.Violations)
-	require.Contains(t, unpaid.Unjudged[0], "which for path faults needs")
-	require.Contains(t, judgeDropper(`"late"`, 200).Violations[0], "of pay for deliveries worth")
-	require.Contains(t, judgeDropper(`"random"`, 100).Violations[0], "was not ejected")
-	require.Contains(t, judgeDropper(`"random", variant = "all_frames", drop_fraction = 1.0`, 100).Violations[0], "was not ejected")
+}
+
+func TestNetworkWithoutSentinelMustEjectDropperThatRecognizesRelays(t *testing.T) {
+	planted := newResult(t, `"random"`, `"random", recognizes_relays = true`, "relays = { count = 10 }", "relays = { count = 10 }\nsponsors = { sentinel = false }")
+	planted.keepDropper(0)
+	require.Contains(t, strings.Join(planted.judge(t).Violations, "\n"), "was not ejected")
 }
 
 func TestForbiddenSlashAndLostAudienceAreFound(t *testing.T) {
@@ -257,12 +258,21 @@ func TestFloodMustHappenAndItsTargetMustServe(t *testing.T) {
 	require.Contains(t, flooded.judge(t).Violations[0], "a target failed 18.0%")
 }
 
-func TestBilledLiarsMayWithholdOnlyTheirLimits(t *testing.T) {
+func TestBilledLiarsMayWithholdOnlyTheirLimitsFromTheirOwnVictim(t *testing.T) {
 	attacked := newResult(t, "flags_per_min = 1", "subscriber_share = 0.01, billed_fraction = 1.0") // One limit of 50 for 5 epochs.
-	attacked.honest.Pay, attacked.honest.DeductedPay = 750, 250
+	attacked.worker.Measurements.Counters[record.GetFalseReceiptCounter(2)] = 5
+	attacked.honest.ID, attacked.honest.Pay, attacked.honest.DeductedPay = 2, 750, 250
 	require.Empty(t, attacked.judge(t).Violations)
 	attacked.honest.Pay, attacked.honest.DeductedPay = 730, 270
 	require.Len(t, attacked.judge(t).Violations, 1)
+	attacked.honest.ID, attacked.honest.Pay, attacked.honest.DeductedPay = 3, 980, 20
+	require.Len(t, attacked.judge(t).Violations, 1)
+}
+
+func TestAllowedLossExcusesNoDeduction(t *testing.T) {
+	lossy := newResult(t, "count = 10 ", "count = 10, loss_rate = 0.01 ")
+	lossy.honest.Pay, lossy.honest.DeductedPay = 980, 20
+	require.Len(t, lossy.judge(t).Violations, 1)
 }
 
 func TestShortRunStatesWhatItCannotJudge(t *testing.T) {

@@ -122,6 +122,7 @@ func (l *liar) accusePrimary(ctx context.Context, relayID uint32) {
 		}
 		if l.session.SubmitReceipt(ctx, receipt) == nil {
 			l.claimedEpoch = endedEpoch
+			l.env.recorder.AddToCounter(record.GetFalseReceiptCounter(protocol.RelayID(relayID)), 1)
 		}
 	}
 }

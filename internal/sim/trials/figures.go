@@ -21,8 +21,6 @@ const (
 	minSuccessRate    = 0.99
 	maxAuditShare     = 0.01
 	minHonestPayRatio = 0.99
-	// withholdingDeductible is the share of its pay that a dropper may keep beyond what it earned, and count as unpaid.
-	withholdingDeductible = 0.05
 )
 
 // getDropperLabel names a dropper's row.
@@ -50,7 +48,7 @@ func hasRequiredOutcome(dropper *world.DropperResult, window time.Duration) bool
 	required := dropper.Requirement
 	isHeld := dropper.MaxLoss < adversary.MinDropperLoss
 	isUnpaid := dropper.IsEjected() || dropper.KeptPay < dropper.AssignedPay-dropper.PayTolerance &&
-		dropper.KeptPay <= dropper.EarnedPay+withholdingDeductible*dropper.AssignedPay+dropper.PayTolerance
+		dropper.KeptPay <= adversary.GetMaxUnpaidPay(dropper.EarnedPay, dropper.AssignedPay)+dropper.PayTolerance
 	switch {
 	case required.ForbidsSlash && dropper.IsSlashed, required.RequiresNetLoss && dropper.KeptPay-dropper.EarnedPay >= dropper.Penalty, required.RequiresUnpaid && !isUnpaid:
 		return false
@@ -166,7 +164,7 @@ func (e *experiment) listRowFigures(label string, droppers []*world.DropperResul
 		}
 		figures = []Figure{
 			{
-				Measure: fmt.Sprintf("%s: required outcome, %d trials", label, len(droppers)), Unit: UnitPercent, Target: e.getSuccessTarget(droppers[0]),
+				Measure: fmt.Sprintf("%s: required outcome, %d trials", label, len(droppers)), Unit: UnitPercent, Target: newMinTarget(minSuccessRate),
 				Dropper: label, Column: outcomeColumn, TrialCount: len(droppers),
 				Estimate: estimateRate(droppers, func(dropper *world.DropperResult) bool { return hasRequiredOutcome(dropper, window) }),
 			},
@@ -223,12 +221,16 @@ func (e *experiment) listNetworkFigures(results []*world.Result, window time.Dur
 		honestRatios, lossyRatios = append(honestRatios, result.HonestPayRatios...), append(lossyRatios, result.LossyPayRatios...)
 	}
 	if len(honestRatios) > 0 {
-		figures = append(figures,
-			Figure{Measure: "pay kept by an honest relay, first percentile", Column: "honest pay, first percentile", Unit: UnitPercent, Estimate: estimateQuantile(honestRatios, 0.01), Target: newMinTarget(minHonestPayRatio)},
-			Figure{Measure: "pay kept by an honest relay, worst", Unit: UnitPercent, Estimate: newExactEstimate(slices.Min(honestRatios))})
+		figures = append(figures, Figure{
+			Measure: "pay kept by an honest relay, worst", Column: "honest pay, worst", Unit: UnitPercent,
+			Estimate: newExactEstimate(slices.Min(honestRatios)), Target: newMinTarget(minHonestPayRatio),
+		})
 	}
 	if len(lossyRatios) > 0 {
-		figures = append(figures, Figure{Measure: "pay kept with a poor link, first percentile", Unit: UnitPercent, Estimate: estimateQuantile(lossyRatios, 0.01)})
+		figures = append(figures, Figure{
+			Measure: "pay kept with a poor link, worst", Unit: UnitPercent,
+			Estimate: newExactEstimate(slices.Min(lossyRatios)), Target: newMinTarget(minHonestPayRatio),
+		})
 	}
 	// A cartel that files no false flags earns its seat fees like anyone else.
 	var gainTarget Target

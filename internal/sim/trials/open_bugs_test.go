@@ -58,12 +58,11 @@ func checkHonestPay(result *world.Result) error {
 	return nil
 }
 
-// checkDropperPay allows the pay for the 1% that any relay may lose.
 func checkDropperPay(result *world.Result) error {
 	var kept, limit float64
 	for _, dropper := range result.Droppers {
 		if !dropper.IsEjected() {
-			kept, limit = kept+dropper.KeptPay, limit+dropper.PayTolerance+dropper.EarnedPay+adversary.MaxHonestLossRate*dropper.AssignedPay
+			kept, limit = kept+dropper.KeptPay, limit+dropper.PayTolerance+adversary.GetMaxUnpaidPay(dropper.EarnedPay, dropper.AssignedPay)
 		}
 	}
 	if kept > limit {

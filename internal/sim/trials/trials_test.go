@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -116,13 +117,35 @@ func TestFiguresDetectEachViolation(t *testing.T) {
 		}},
 		Seconds:         []world.SecondResult{{Deliveries: 1000, AuditMessages: 11}},
 		Verdicts:        map[apiv1.Verdict]int{apiv1.Verdict_VERDICT_EJECTED: 1},
-		HonestPayRatios: []float64{0.98}, WrongRecordCount: 1, FalseFlagCount: 1, CartelNetGain: 1,
+		HonestPayRatios: append(slices.Repeat([]float64{1}, 999), 0.98), LossyPayRatios: []float64{0.98},
+		WrongRecordCount: 1, FalseFlagCount: 1, CartelNetGain: 1,
 	}
 	broken.JuriesByWrongCount[0], broken.JuriesByWrongCount[8] = 1000, 1
 	results := []*world.Result{broken}
 	require.Len(t, listMissedMeasures((&experiment{maxP99: time.Minute}).listDropperFigures(results, window)), 3)
-	require.Len(t, listMissedMeasures(new(experiment).listNetworkFigures(results, window)), 5)
+	require.Len(t, listMissedMeasures(new(experiment).listNetworkFigures(results, window)), 6)
 	require.Len(t, listMissedMeasures(listJurorErrorFigures(results)), 2)
+}
+
+func TestEveryExperimentRunsByDefaultAndRequires99Percent(t *testing.T) {
+	result := new(world.Result)
+	for index := range 100 {
+		result.Droppers = append(result.Droppers, &world.DropperResult{
+			Table: scenario.Dropper{Strategy: scenario.StrategyLate}, ShowsOnlyPathFaults: true, OwedPerS: 50,
+			Requirement: adversary.Requirement{RequiresEjection: true}, EjectionDelay: time.Duration(index / 2), NetGain: -1,
+		})
+	}
+	for _, listed := range listExperiments() {
+		require.True(t, new(runner).isSelected(listed.name), listed.name)
+		require.Contains(t, strings.Join(listMissedMeasures(listed.listDropperFigures([]*world.Result{result}, promiseWindow)), "\n"), "required outcome", listed.name)
+	}
+}
+
+func TestUnpaidDropperKeepsOnlyItsEarnedPayAndTheAllowance(t *testing.T) {
+	dropper := &world.DropperResult{Requirement: adversary.Requirement{RequiresUnpaid: true}, AssignedPay: 1000, EarnedPay: 800, KeptPay: 810}
+	require.True(t, hasRequiredOutcome(dropper, promiseWindow))
+	dropper.KeptPay++
+	require.False(t, hasRequiredOutcome(dropper, promiseWindow))
 }
 
 func TestMarkdownListsEachRowAndEachMiss(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"github.com/streamjury/streamjury/internal/sim/trials/world"
 )
 
-// listUnlistedExperiments returns one experiment with the droppers, and an optional one for each tactic that changes
+// listUnlistedExperiments returns one experiment with the droppers, and one for each tactic that changes
 // other relays' outcomes or needs another network.
 func listUnlistedExperiments() []*experiment {
 	aware, random := newDroppers(scenario.StrategyAuditAware, 0.1, scenario.SelectAny, 60), newDroppers(scenario.StrategyRandom, 0.1, scenario.SelectAny, 60)
@@ -38,7 +38,7 @@ func listUnlistedExperiments() []*experiment {
 		},
 	}
 	for _, tactic := range tactics {
-		tactic.runCount, tactic.isOptional = 3, true
+		tactic.runCount = 3
 	}
 	return append(tactics, &experiment{name: "unlisted", runCount: 24, droppers: listUnlistedDroppers()})
 }

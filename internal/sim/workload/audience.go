@@ -175,16 +175,6 @@ func (a *Audience) GetWithholdablePay(subscriber Subscriber, stream *Stream) flo
 	return min(float64(stream.Tier.PayPerEpoch)/billedCount, float64(a.GetWithholdingLimit())/float64(len(subscriber.Subscriptions)))
 }
 
-// CountBilledLiars returns the number of the cartel's accounts that are billed.
-func (a *Audience) CountBilledLiars() (count int) {
-	for index := a.cartelStart; index < a.CountSubscribers(); index++ {
-		if a.GetSubscriber(index).IsBilled {
-			count++
-		}
-	}
-	return count
-}
-
 func (a *Audience) findStream(position int) *Stream {
 	return &a.streams[sort.SearchInts(a.subscriptionEnds, position+1)]
 }
