@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -204,6 +205,31 @@ func (l *ledger) listSnapshots(id int) []string {
 	return paths
 }
 
+// startTransfers pays 1 at a time from a new account to another, and sends each request twice. requireEachOnce stops that.
+func (l *ledger) startTransfers(binary string) (requireEachOnce func()) {
+	recipient := l.mustRun("key generate recipient.key")
+	l.mustRun("account transfer --from admin.key --to %s --amount 100000", l.mustRun("key generate payer.key"))
+	var isStopped atomic.Bool
+	var transferCount int
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		for ; !isStopped.Load() && l.t.Context().Err() == nil; transferCount++ {
+			arguments := fmt.Sprintf("account transfer --from payer.key --to %s --amount 1 --request-key %d", recipient, transferCount)
+			for successCount := 0; successCount < 2 && l.t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+				if l.newCommand(binary, arguments).Run() == nil {
+					successCount++
+				}
+			}
+		}
+	})
+	return func() {
+		isStopped.Store(true)
+		sender.Wait()
+		require.Positive(l.t, transferCount)
+		require.Equal(l.t, fmt.Sprint(transferCount), l.mustRun("account balance %s", recipient))
+	}
+}
+
 func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
 	t.Parallel()
 	second, current := buildRelease(t, secondReleaseCommit), buildBinary(t, "../..")
@@ -213,6 +239,7 @@ func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
 	l.mustRun("admin launch")
 	l.requireAgreement()
 	l.mustRun("export --out second.export")
+	requireEachTransferOnce := l.startTransfers(second)
 
 	l.binary = current
 	for _, step := range []struct {
@@ -241,6 +268,7 @@ func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
 	for id := 1; id <= nodeCount; id++ {
 		l.waitForSnapshot(id, snapshotPaths[id])
 	}
+	requireEachTransferOnce()
 	for id := 1; id <= nodeCount; id++ {
 		l.restartNodes(second, id)
 		l.requireRefusal(id)
