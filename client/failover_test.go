@@ -141,6 +141,7 @@ func TestCallEndsWithItsContextOrWithClose(t *testing.T) {
 	require.ErrorContains(t, err, "no quorum")
 	ledger.Close()
 	require.ErrorIs(t, getError(submitTransfer(t.Context(), ledger, 1)), client.ErrClosed)
+	require.ErrorIs(t, getError(ledger.GetNodeStatus(t.Context(), 1)), client.ErrClosed)
 }
 
 func TestNodeWithAnotherKeyIsNeverUsed(t *testing.T) {

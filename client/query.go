@@ -26,6 +26,9 @@ func (c *Client) GetNodeStatusAt(ctx context.Context, id ReplicaID, maxRecordCou
 	ctx, cancel := context.WithTimeout(ctx, c.config.AttemptTimeout)
 	defer cancel()
 	status, err := node.getService().GetNodeStatus(ctx, &apiv1.GetNodeStatusRequest{MaxRecordCount: maxRecordCount})
+	if c.lifetime.Err() != nil {
+		return nil, ErrClosed
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: node %d at %s: %w", ErrUnavailable, id, node.member.ApiAddress, err)
 	}

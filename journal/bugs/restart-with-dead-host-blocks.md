@@ -20,8 +20,14 @@ in one run and wait in the other.
 holds one too. With three nodes: node 1 stops cleanly, resumes with node 2, commits while node 3 is cut off, is rolled
 back to the mark, and resumes with node 3. The mark would have to name the processes that were reachable at the stop, a
 majority of which must confirm that they have seen no later process of that member. That is a third way to be admitted,
-which has to be safe beside clones and changes of members. It was designed but not built: an error in it loses
-acknowledged commands, while this bug costs time and has a documented way out.
+which has to be safe beside clones and changes of members.
+
+A second design needs no mark. A stopping process sends its term and floor to its peers, and two of the four that have
+seen no other process of that member since then pass them to the successor. Any process in between needed three
+witnesses, so one of the two would know of it. That failed on paper with two faults, which is within the bound: a clone
+of one of the two serves as that witness, the process in between commits a command, and its disk is rolled back. With
+three nodes it cannot work at all, because the one survivor need not be a witness. Neither design helps after a crash.
+An error in either loses acknowledged commands, while this bug costs time and has a documented way out.
 
 **Test.** `TestFourOfFiveVotersServeAfterTwoRestartOnIntactDisks` in internal/ledger/replica/consensus, as an expected
 failure. `TestSilentVoterMayHoldTheOnlyCopyOfAnAcknowledgedCommand` fails with the attempt.
