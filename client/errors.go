@@ -27,7 +27,7 @@ var (
 	ErrClosed = errors.New("ledger client closed")
 )
 
-// RejectionError reports a transaction that the ledger refused. The transaction changed no balance or record.
+// RejectionError reports a transaction that the ledger refused. It changed nothing, except that it paid its fee.
 type RejectionError = transaction.Rejection
 
 // GetRejectionCode returns the code of the RejectionError in err's chain, or 0 when there is none.

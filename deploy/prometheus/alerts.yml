@@ -78,9 +78,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not active. Run `streamjury relay show`."
       - alert: RelayAccused
-        # A screening panel dismisses most false flags sooner than this.
+        # The screening of a false flag usually lasts half an epoch, which is 5 minutes by default.
         expr: streamjury_relay_open_case_id > 0
-        for: 3m
+        for: 6m
         labels: {severity: warning}
         annotations:
           summary: "Run `streamjury case explain {{ $value | printf \"%.0f\" }}`."

@@ -93,7 +93,7 @@ type streamUpdateCommand struct {
 	RelayCount           *uint32            `placeholder:"COUNT" help:"New number of relays, from the next epoch on."`
 	DeadlineMs           *uint32            `placeholder:"MILLISECONDS" help:"New deadline."`
 	DeclaredMessagesPerS *uint32            `name:"declared-messages-per-s" placeholder:"RATE" help:"New declared rate; 0 declares none."`
-	Publisher            identity.PublicKey `placeholder:"PUBLIC_KEY" help:"New publisher. The old key stops working at once."`
+	Publisher            identity.PublicKey `placeholder:"PUBLIC_KEY" help:"New publisher. Each relay refuses the old key once it learns of the change."`
 }
 
 func (c *streamUpdateCommand) Run(s *session) error {

@@ -29,7 +29,7 @@ type subscribeCommand struct {
 	Count        uint64   `placeholder:"COUNT" help:"Exit after this many messages."`
 	After        uint64   `xor:"start" placeholder:"SEQUENCE" help:"Resume after this sequence number, as far as relays retain messages."`
 	Latest       bool     `xor:"start" help:"Start with the latest message that relays retain."`
-	LiveBackup   bool     `help:"Receive from two relays at all times: no stall when one fails, for twice the traffic."`
+	LiveBackup   bool     `help:"Receive from two relays at all times: no failover to wait for when one fails, for twice the traffic."`
 	WebSocket    bool     `name:"websocket" help:"Connect to the relays' WebSocket endpoints."`
 	sponsorSelector
 }
