@@ -1930,8 +1930,10 @@ type CourtSnapshot struct {
 	PanelBudget *PanelBudget `protobuf:"bytes,9,opt,name=panel_budget,json=panelBudget,proto3" json:"panel_budget,omitempty"`
 	// Rules 2 only. Before this round the relays of two releases may be unable to connect, and no downtime is heard.
 	UpgradeEndRound uint64 `protobuf:"varint,10,opt,name=upgrade_end_round,json=upgradeEndRound,proto3" json:"upgrade_end_round,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// 0 before rules 3.
+	RulesVersion  uint32 `protobuf:"varint,11,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CourtSnapshot) Reset() {
@@ -2030,6 +2032,13 @@ func (x *CourtSnapshot) GetPanelBudget() *PanelBudget {
 func (x *CourtSnapshot) GetUpgradeEndRound() uint64 {
 	if x != nil {
 		return x.UpgradeEndRound
+	}
+	return 0
+}
+
+func (x *CourtSnapshot) GetRulesVersion() uint32 {
+	if x != nil {
+		return x.RulesVersion
 	}
 	return 0
 }
@@ -2263,7 +2272,8 @@ type Membership struct {
 	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	RelayIds []uint32               `protobuf:"varint,2,rep,packed,name=relay_ids,json=relayIds,proto3" json:"relay_ids,omitempty"`
 	Stakes   []uint64               `protobuf:"varint,3,rep,packed,name=stakes,proto3" json:"stakes,omitempty"`
-	// The members that a shared outage has kept absent for over three epochs. Jurors draw no control relay from them.
+	// The members that have been absent for over three epochs, under rules 2 only in a shared outage. Jurors draw no
+	// control relay from them.
 	LongAbsentRelayIds []uint32 `protobuf:"varint,4,rep,packed,name=long_absent_relay_ids,json=longAbsentRelayIds,proto3" json:"long_absent_relay_ids,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -2850,7 +2860,7 @@ func (x *RelayPenalties) GetForfeitedDeposits() uint64 {
 // RelayCourtState is the part of a relay's state that the court maintains under rules 2. It is no API.
 type RelayCourtState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Settled epochs in which the relay served less than half of the time. They do not count toward the age of held pay.
+	// Settled epochs that do not count toward the age of held pay.
 	UnservedEpochCount uint64 `protobuf:"varint,1,opt,name=unserved_epoch_count,json=unservedEpochCount,proto3" json:"unserved_epoch_count,omitempty"`
 	// The service that a leaving relay still owes before its notice can end.
 	NoticeOwedMs int64 `protobuf:"varint,2,opt,name=notice_owed_ms,json=noticeOwedMs,proto3" json:"notice_owed_ms,omitempty"`
@@ -2866,6 +2876,8 @@ type RelayCourtState struct {
 	NoticeEndRound uint64 `protobuf:"varint,7,opt,name=notice_end_round,json=noticeEndRound,proto3" json:"notice_end_round,omitempty"`
 	// The time of the current epoch in which the relay was in maintenance and not absent.
 	MaintenanceMs int64 `protobuf:"varint,8,opt,name=maintenance_ms,json=maintenanceMs,proto3" json:"maintenance_ms,omitempty"`
+	// Rules 3. The recent parts of ended absences that count toward no ejection; oldest first.
+	ExemptPeriods []*DowntimePeriod `protobuf:"bytes,9,rep,name=exempt_periods,json=exemptPeriods,proto3" json:"exempt_periods,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2954,6 +2966,13 @@ func (x *RelayCourtState) GetMaintenanceMs() int64 {
 		return x.MaintenanceMs
 	}
 	return 0
+}
+
+func (x *RelayCourtState) GetExemptPeriods() []*DowntimePeriod {
+	if x != nil {
+		return x.ExemptPeriods
+	}
+	return nil
 }
 
 // EpochPay is what one relay earned in one epoch, and what has been deducted from it. The epochs that a ledger outage
@@ -3361,7 +3380,7 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x0fAbsenceEvidence\x12+\n" +
 	"\x12first_absent_at_ms\x18\x01 \x01(\x03R\x0ffirstAbsentAtMs\x12)\n" +
 	"\x11last_absent_at_ms\x18\x02 \x01(\x03R\x0elastAbsentAtMs\x12\x1b\n" +
-	"\tabsent_ms\x18\x03 \x01(\x03R\babsentMs\"\xd5\x03\n" +
+	"\tabsent_ms\x18\x03 \x01(\x03R\babsentMs\"\xfa\x03\n" +
 	"\rCourtSnapshot\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12!\n" +
 	"\fsealed_round\x18\x02 \x01(\x04R\vsealedRound\x12 \n" +
@@ -3375,7 +3394,8 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\bspending\x18\b \x03(\v2\x1c.streamjury.v1.AuditSpendingR\bspending\x12=\n" +
 	"\fpanel_budget\x18\t \x01(\v2\x1a.streamjury.v1.PanelBudgetR\vpanelBudget\x12*\n" +
 	"\x11upgrade_end_round\x18\n" +
-	" \x01(\x04R\x0fupgradeEndRound\"\x89\x02\n" +
+	" \x01(\x04R\x0fupgradeEndRound\x12#\n" +
+	"\rrules_version\x18\v \x01(\rR\frulesVersion\"\x89\x02\n" +
 	"\vCourtRecord\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12#\n" +
 	"\rpenalty_count\x18\x02 \x01(\rR\fpenaltyCount\x12+\n" +
@@ -3441,7 +3461,7 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"deductions\x18\x01 \x03(\v2\x1b.streamjury.v1.PayDeductionR\n" +
 	"deductions\x12!\n" +
 	"\fdeducted_pay\x18\x02 \x01(\x04R\vdeductedPay\x12-\n" +
-	"\x12forfeited_deposits\x18\x03 \x01(\x04R\x11forfeitedDeposits\"\x85\x03\n" +
+	"\x12forfeited_deposits\x18\x03 \x01(\x04R\x11forfeitedDeposits\"\xcb\x03\n" +
 	"\x0fRelayCourtState\x120\n" +
 	"\x14unserved_epoch_count\x18\x01 \x01(\x04R\x12unservedEpochCount\x12$\n" +
 	"\x0enotice_owed_ms\x18\x02 \x01(\x03R\fnoticeOwedMs\x12/\n" +
@@ -3450,7 +3470,8 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x0funpaid_since_ms\x18\x05 \x01(\x03R\runpaidSinceMs\x12*\n" +
 	"\x11deducted_until_ms\x18\x06 \x01(\x03R\x0fdeductedUntilMs\x12(\n" +
 	"\x10notice_end_round\x18\a \x01(\x04R\x0enoticeEndRound\x12%\n" +
-	"\x0emaintenance_ms\x18\b \x01(\x03R\rmaintenanceMs\"\xbf\x01\n" +
+	"\x0emaintenance_ms\x18\b \x01(\x03R\rmaintenanceMs\x12D\n" +
+	"\x0eexempt_periods\x18\t \x03(\v2\x1d.streamjury.v1.DowntimePeriodR\rexemptPeriods\"\xbf\x01\n" +
 	"\bEpochPay\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\apaid_ms\x18\x02 \x01(\x03R\x06paidMs\x12\x1b\n" +
@@ -3623,15 +3644,16 @@ var file_streamjury_v1_court_proto_depIdxs = []int32{
 	28, // 41: streamjury.v1.RelayPenalties.deductions:type_name -> streamjury.v1.PayDeduction
 	34, // 42: streamjury.v1.RelayCourtState.epochs:type_name -> streamjury.v1.EpochPay
 	13, // 43: streamjury.v1.RelayCourtState.unpaid_periods:type_name -> streamjury.v1.DowntimePeriod
-	35, // 44: streamjury.v1.EpochPay.sponsors:type_name -> streamjury.v1.SponsorPay
-	27, // 45: streamjury.v1.SponsorPay.receipts:type_name -> streamjury.v1.WithholdingClaim
-	27, // 46: streamjury.v1.SponsorPay.path_faults:type_name -> streamjury.v1.WithholdingClaim
-	36, // 47: streamjury.v1.SponsorPay.subtotals:type_name -> streamjury.v1.PaySubtotal
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	13, // 44: streamjury.v1.RelayCourtState.exempt_periods:type_name -> streamjury.v1.DowntimePeriod
+	35, // 45: streamjury.v1.EpochPay.sponsors:type_name -> streamjury.v1.SponsorPay
+	27, // 46: streamjury.v1.SponsorPay.receipts:type_name -> streamjury.v1.WithholdingClaim
+	27, // 47: streamjury.v1.SponsorPay.path_faults:type_name -> streamjury.v1.WithholdingClaim
+	36, // 48: streamjury.v1.SponsorPay.subtotals:type_name -> streamjury.v1.PaySubtotal
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_court_proto_init() }

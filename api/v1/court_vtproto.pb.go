@@ -395,6 +395,7 @@ func (m *CourtSnapshot) CloneVT() *CourtSnapshot {
 	r.Treasury = m.Treasury
 	r.PanelBudget = m.PanelBudget.CloneVT()
 	r.UpgradeEndRound = m.UpgradeEndRound
+	r.RulesVersion = m.RulesVersion
 	if rhs := m.OpenCases; rhs != nil {
 		tmpContainer := make([]*Case, len(rhs))
 		for k, v := range rhs {
@@ -743,6 +744,13 @@ func (m *RelayCourtState) CloneVT() *RelayCourtState {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.UnpaidPeriods = tmpContainer
+	}
+	if rhs := m.ExemptPeriods; rhs != nil {
+		tmpContainer := make([]*DowntimePeriod, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ExemptPeriods = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1542,6 +1550,9 @@ func (this *CourtSnapshot) EqualVT(that *CourtSnapshot) bool {
 	if this.UpgradeEndRound != that.UpgradeEndRound {
 		return false
 	}
+	if this.RulesVersion != that.RulesVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2044,6 +2055,23 @@ func (this *RelayCourtState) EqualVT(that *RelayCourtState) bool {
 	}
 	if this.MaintenanceMs != that.MaintenanceMs {
 		return false
+	}
+	if len(this.ExemptPeriods) != len(that.ExemptPeriods) {
+		return false
+	}
+	for i, vx := range this.ExemptPeriods {
+		vy := that.ExemptPeriods[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &DowntimePeriod{}
+			}
+			if q == nil {
+				q = &DowntimePeriod{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3425,6 +3453,11 @@ func (m *CourtSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RulesVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RulesVersion))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.UpgradeEndRound != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UpgradeEndRound))
 		i--
@@ -4307,6 +4340,18 @@ func (m *RelayCourtState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ExemptPeriods) > 0 {
+		for iNdEx := len(m.ExemptPeriods) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ExemptPeriods[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4a
+		}
+	}
 	if m.MaintenanceMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaintenanceMs))
 		i--
@@ -5119,6 +5164,9 @@ func (m *CourtSnapshot) SizeVT() (n int) {
 	if m.UpgradeEndRound != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UpgradeEndRound))
 	}
+	if m.RulesVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RulesVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5458,6 +5506,12 @@ func (m *RelayCourtState) SizeVT() (n int) {
 	}
 	if m.MaintenanceMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaintenanceMs))
+	}
+	if len(m.ExemptPeriods) > 0 {
+		for _, e := range m.ExemptPeriods {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8996,6 +9050,25 @@ func (m *CourtSnapshot) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulesVersion", wireType)
+			}
+			m.RulesVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RulesVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11239,6 +11312,40 @@ func (m *RelayCourtState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExemptPeriods", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExemptPeriods = append(m.ExemptPeriods, &DowntimePeriod{})
+			if err := m.ExemptPeriods[len(m.ExemptPeriods)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

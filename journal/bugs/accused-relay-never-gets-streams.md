@@ -1,21 +1,18 @@
-# An accused honest relay whose streams close gets no others, and its case and held pay stay as they are
+# An accused honest relay whose streams closed got no others, and its case and held pay stayed
 
-Status: open
+Status: fixed
 
-Found by an independent check of the promises.
+**Found by.** An independent check of the promises.
 
-**Promise.** A partition costs an honest relay at most its pay for that time. Every active, present relay is due an equal share
-of the pay, and a waiting case expires after `3 T`.
+**Symptom.** A relay's port was blocked until the sentinel accused it, and the sponsor then closed its streams. Six epochs later it was active
+and present, with no stream and no income. Its case still waited, and none of its held pay had been released.
 
-**How it showed.** Eight relays served eight streams, with `T` = 20 s. Relay 1's port was blocked for under an epoch, until the
-sentinel accused it, and the sponsor then closed the streams that relay 1 was on. Six epochs later the relay was active and
-present, with no stream and no income, while each other relay had two or three. Its case still waited, and none of its held
-pay had been released. It repeated in two of two runs. Without the partition, rebalancing gave it two streams. The operator
-can only leave; otherwise this lasts until a draw for a vacant position happens to select the relay.
+**Cause.** Two rules waited for each other. The court ordered no panel for a relay without streams, and requeued the case without limit.
+Rebalancing gave no position to a relay under audit.
 
-**Cause.** Two rules wait for each other. `requestPanel` (internal/ledger/court/admission.go) orders no panel for a relay without
-streams, and `expireIfObsolete` (continuation.go) requeues such a case without limit. `hasAudit`
-(internal/ledger/state/court_rules2.go) is true for a waiting supported case, so `rebalancePay` and `movePosition`
-(assignment_rebalance.go) give that relay no position. `holdsAllPay` meanwhile also keeps any reduced stake.
+**Fix.** Under rules 3 an active relay without streams is not under audit, so it gets a position. If there is none, its case expires
+after three epochs. So does a case of downtime against a relay that stays away; a charge of dropping waits for its return.
 
-**Script.** [accused-relay-never-gets-streams.sh](../../test/reproductions/core/accused-relay-never-gets-streams.sh)
+**Cost.** A dropper whose streams all close, in a network that has no other for three epochs, escapes a case that has no record.
+
+**Test.** `TestAccusedRelayWithoutStreamsGetsOthers`, `TestCaseThatNoPanelCanHearExpires`.

@@ -89,7 +89,7 @@ func (c *rules2) requestPanel(waiting *apiv1.Case) (panelRequest, bool) {
 		}
 	case service == ServiceActive:
 		return c.requestSampling(waiting), !c.delaysSampling(waiting)
-	case service == ServiceDown && waiting.NeedsConnectionTest:
+	case service == ServiceDown && waiting.NeedsConnectionTest && !c.isDormant(waiting.AccusedId):
 		request.task, request.seatMessages = taskConnect, rules.ConnectionSeatMessages
 	default:
 		return request, false

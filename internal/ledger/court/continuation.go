@@ -60,20 +60,21 @@ func (c *rules2) endOverdueCases() {
 	}
 }
 
-// expireIfObsolete closes a waiting case that no panel will hear in its present form. An accusation waits for as long as
-// the accused stays away, but in a case without flags: the flaggers get their deposits back, and later flags risk theirs.
+// expireIfObsolete closes a waiting case that no panel will hear in its present form. Without a timeout, an accusation waits
+// for as long as the accused stays away, but in a case without flags: the flaggers get their deposits back, and later flags risk theirs.
 func (c *rules2) expireIfObsolete(waiting *apiv1.Case, service Service, isOverdue bool) {
 	// Flags are safe in a case that was interrupted or has absence evidence, and must not obtain panels for nothing.
 	hasSafeFlags := waiting.IsInterrupted || waiting.AbsenceEvidence != nil
 	awaitsJury := waiting.IsConfirmed || service == ServiceDown && waiting.NeedsConnectionTest
+	hasTimeout := c.hasWaitTimeout(waiting)
 	switch {
 	case selectRecord(waiting) != nil:
-	case isOverdue && service == ServiceActive && !waiting.IsInterrupted, service == ServiceEnded, service != ServiceDown && !hasAccusation(waiting):
+	case isOverdue && (hasTimeout || service == ServiceActive && !waiting.IsInterrupted), service == ServiceEnded, service != ServiceDown && !hasAccusation(waiting):
 		c.closeCase(waiting, apiv1.Verdict_VERDICT_EXPIRED)
 	case hasSafeFlags && !awaitsJury, isOverdue && (len(waiting.Flags) > 0 || service == ServiceActive):
 		c.closeCase(waiting, apiv1.Verdict_VERDICT_EXPIRED)
 		c.continueCase(waiting, waiting.IsConfirmed)
-	case service != ServiceActive && len(waiting.Flags) == 0 && uint64(c.sealedRound) > waiting.QueuedRound+c.countRounds(c.epochLength):
+	case service != ServiceActive && !hasTimeout && len(waiting.Flags) == 0 && uint64(c.sealedRound) > waiting.QueuedRound+c.countRounds(c.epochLength):
 		waiting.QueuedRound = uint64(c.sealedRound)
 		c.markChanged(waiting)
 	}

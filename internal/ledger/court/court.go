@@ -26,6 +26,8 @@ type Court struct {
 	roundLength time.Duration
 	ledger      Ledger
 	policy      policy
+	// rulesVersion is 0 before rules 3.
+	rulesVersion uint32
 
 	now         protocol.Timestamp
 	sealedRound protocol.Round

@@ -80,7 +80,9 @@ func (c *rules2) assessVote(openCase *apiv1.Case, vote *apiv1.Vote) error {
 		if panel.Record != nil {
 			proved.IntermittentUntilMs = panel.Record.Record.Samples.IntermittentUntilMs
 		}
-		vote.ExceedsExcusedDowntime = ExceedsExcuse(openCase, c.listDowntime(protocol.RelayID(openCase.AccusedId)), proved, c.epochLength)
+		accusedID := protocol.RelayID(openCase.AccusedId)
+		proved = subtractExemptPeriods(proved, c.ledger.ListExemptPeriods(accusedID))
+		vote.ExceedsExcusedDowntime = proved != nil && ExceedsExcuse(openCase, c.listDowntime(accusedID), proved, c.epochLength)
 	}
 	return nil
 }
@@ -162,7 +164,9 @@ func (c *rules2) recordDowntime(openCase *apiv1.Case, panel *apiv1.Panel) apiv1.
 	if period := getProvedDowntime(panel, int(c.parameters.SupermajoritySeats)); openCase.SharedOutage {
 		record.Downtime = nil
 	} else if period != nil {
-		record.Downtime = appendDowntime(record.Downtime, period)
+		if counted := subtractExemptPeriods(&apiv1.SampleSummary{Downtime: period}, c.ledger.ListExemptPeriods(proof.RelayID)); counted != nil {
+			record.Downtime = appendDowntime(record.Downtime, counted.Downtime)
+		}
 	}
 	accused, _ := c.ledger.GetRelayStanding(proof.RelayID)
 	if c.isUnreachable(panel) && accused.Service < ServicePaused && accused.Status != apiv1.RelayStatus_RELAY_STATUS_UNBONDING {

@@ -14,8 +14,21 @@ import (
 // A proof of intermittent downtime is enough for the bound of P2. It must also outlast an excused outage, so that an
 // overload or a lossy link costs no more than an outage of the same length.
 func ExceedsExcuse(openCase *apiv1.Case, priorDowntime []*apiv1.DowntimePeriod, samples *apiv1.SampleSummary, epochLength time.Duration) bool {
+	period := samples.GetDowntime()
+	if openCase.GetRulesVersion() >= 3 {
+		period = truncatePeriod(period, rules.WindowEpochs*epochLength.Milliseconds())
+	}
 	return samples.GetIntermittentUntilMs() > openCase.GetSuspectedSinceMs()+rules.GetExcusedOutage(epochLength).Milliseconds() ||
-		!IsExcused(append(slices.Clip(priorDowntime), samples.GetDowntime()), epochLength)
+		!IsExcused(append(slices.Clip(priorDowntime), period), epochLength)
+}
+
+// truncatePeriod returns what period proves of its last maxLengthMs, because IsExcused disregards a longer one.
+func truncatePeriod(period *apiv1.DowntimePeriod, maxLengthMs int64) *apiv1.DowntimePeriod {
+	excessMs := period.EndedAtMs - period.StartedAtMs - maxLengthMs
+	if excessMs <= 0 || period.DownMs <= excessMs {
+		return period
+	}
+	return &apiv1.DowntimePeriod{StartedAtMs: period.StartedAtMs + excessMs, EndedAtMs: period.EndedAtMs, DownMs: period.DownMs - excessMs}
 }
 
 // IsExcused reports whether one outage and one restart, each of which may recur every three epochs, can account for all

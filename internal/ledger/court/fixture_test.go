@@ -110,6 +110,8 @@ func (f *fixture) GetRulesVersion() uint32 { return f.rulesVersion }
 
 func (f *fixture) GetLastSharedOutageTime(protocol.RelayID) protocol.Timestamp { return f.outageAt }
 
+func (*fixture) ListExemptPeriods(protocol.RelayID) []*apiv1.DowntimePeriod { return nil }
+
 func (f *fixture) applyEffects() {
 	for _, effect := range f.TakeEffects() {
 		relay := f.relays[effect.RelayID]

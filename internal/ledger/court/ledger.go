@@ -25,6 +25,8 @@ type Ledger interface {
 	GetRulesVersion() uint32
 	// GetLastSharedOutageTime returns the last time at which an outage of over 15% of stake excused the relay, or 0.
 	GetLastSharedOutageTime(relayID protocol.RelayID) protocol.Timestamp
+	// ListExemptPeriods returns the recent times, oldest first, in which the relay's downtime counts toward no ejection.
+	ListExemptPeriods(relayID protocol.RelayID) []*apiv1.DowntimePeriod
 }
 
 // RelayStanding is the part of a relay's record that the court reads.
@@ -37,6 +39,8 @@ type RelayStanding struct {
 	// DepositLimit is what the relay's flags may lock in all under rules 2.
 	DepositLimit protocol.Amount
 	Service      Service
+	// IsDormant is true, under rules 3, for a suspended or leaving relay whose absence no verdict can add anything to.
+	IsDormant bool
 }
 
 // Service states whether a relay owes deliveries, and whether jurors can sample them.

@@ -58,7 +58,7 @@ func GetFlagGain(parameters *apiv1.CourtParameters, closed *apiv1.Case, flag *ap
 	switch {
 	case isRefuted(closed):
 		return -int64(flag.Deposit)
-	case len(closed.Panels) == 0 && !closed.IsInterrupted:
+	case len(closed.Panels) == 0 && !closed.IsInterrupted && (closed.RulesVersion < 3 || !hasEvidence(closed)):
 		return -int64(flag.Deposit / filingFeeDivisor)
 	}
 	return int64(min(parameters.FlagDeposit, closed.SlashedAmount/2/uint64(len(closed.Flags))))

@@ -11,8 +11,8 @@ import (
 	"github.com/streamjury/streamjury/internal/rules"
 )
 
-// rules2 is the policy of rules version 2. This file has its accusations; admission.go, budget.go, continuation.go and
-// downtime.go have the rest.
+// rules2 is the policy of rules versions 2 and 3. This file has its accusations; admission.go, budget.go, continuation.go
+// and downtime.go have the rest, and rules3.go what version 3 changes.
 type rules2 struct {
 	*Court
 	budget          *apiv1.PanelBudget
@@ -140,7 +140,7 @@ func (c *rules2) supersedesPanel(record *apiv1.SentinelRecord, panel *apiv1.Pane
 
 // noteQueued keeps what the case's last panel established.
 func (c *rules2) noteQueued(waiting *apiv1.Case) {
-	waiting.RulesVersion, waiting.QueuedRound = 2, uint64(c.sealedRound)
+	waiting.RulesVersion, waiting.QueuedRound = max(2, c.rulesVersion), uint64(c.sealedRound)
 	panel := GetCurrentPanel(waiting)
 	if panel == nil {
 		waiting.PriorDowntime = c.listDowntime(protocol.RelayID(waiting.AccusedId))

@@ -13,11 +13,12 @@ import (
 // Snapshot returns a copy of the court's state. Equal states give equal encodings. Pending changes and effects are not included.
 func (c *Court) Snapshot() *apiv1.CourtSnapshot {
 	snapshot := &apiv1.CourtSnapshot{
-		TimeMs:      int64(c.now),
-		SealedRound: uint64(c.sealedRound),
-		LastCaseId:  uint64(c.lastCaseID),
-		Treasury:    uint64(c.treasury),
-		OpenCases:   c.ListCases(),
+		TimeMs:       int64(c.now),
+		SealedRound:  uint64(c.sealedRound),
+		LastCaseId:   uint64(c.lastCaseID),
+		Treasury:     uint64(c.treasury),
+		OpenCases:    c.ListCases(),
+		RulesVersion: c.rulesVersion,
 	}
 	c.policy.saveState(snapshot)
 	for _, pool := range c.pools {
@@ -33,6 +34,7 @@ func (c *Court) Snapshot() *apiv1.CourtSnapshot {
 func Restore(parameters *apiv1.Parameters, ledger Ledger, snapshot *apiv1.CourtSnapshot) (*Court, error) {
 	snapshot = snapshot.CloneVT()
 	c := New(parameters, ledger)
+	c.rulesVersion = snapshot.GetRulesVersion()
 	c.now, c.sealedRound = protocol.Timestamp(snapshot.GetTimeMs()), protocol.Round(snapshot.GetSealedRound())
 	c.lastCaseID, c.treasury = protocol.CaseID(snapshot.GetLastCaseId()), protocol.Amount(snapshot.GetTreasury())
 	for _, membership := range snapshot.GetMemberships() {

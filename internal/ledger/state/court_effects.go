@@ -11,10 +11,16 @@ func newTreasuryHolding() *apiv1.Holding {
 
 // applyCourtEffects follows every call that changes the court.
 func (s *State) applyCourtEffects() {
-	for _, effect := range s.court.TakeEffects() {
+	effects := s.court.TakeEffects()
+	for _, effect := range effects {
 		r := lookUp(s.relays, effect.RelayID)
 		s.applyCourtEffect(r, effect)
 		s.markRelayChanged(r)
+	}
+	for _, effect := range effects {
+		if effect.Kind == court.CaseClosed && s.rules.holdsPayForSuccessors {
+			s.releaseHeldPay(lookUp(s.relays, effect.RelayID))
+		}
 	}
 }
 
@@ -58,7 +64,9 @@ func (s *State) applyCourtEffect(r *relay, effect court.Effect) {
 func (s *State) closeCase(r *relay, caseID uint64, verdict apiv1.Verdict) {
 	r.Record.OpenCaseId = 0
 	if !court.IsEjection(verdict) {
-		s.releaseHeldPay(r)
+		if !s.rules.holdsPayForSuccessors {
+			s.releaseHeldPay(r)
+		}
 		s.getCourtRules().applyVerdict(r, verdict)
 		return
 	}

@@ -17,6 +17,7 @@ const (
 	relayActive    = apiv1.RelayStatus_RELAY_STATUS_ACTIVE
 	relayUnbonding = apiv1.RelayStatus_RELAY_STATUS_UNBONDING
 	relayEjected   = apiv1.RelayStatus_RELAY_STATUS_EJECTED
+	relaySuspended = apiv1.RelayStatus_RELAY_STATUS_SUSPENDED
 
 	findingGuilty = apiv1.Finding_FINDING_GUILTY
 )
@@ -58,7 +59,6 @@ func TestNoExitAvoidsTheNotice(t *testing.T) {
 		"skips batches":       func(n *courtNetwork) { n.startFault(n.accusedID, relayFault{}) },
 		"is silent":           func(n *courtNetwork) { n.startFault(n.accusedID, relayFault{downPercent: 100}) },
 		"refuses connections": func(n *courtNetwork) { n.startFault(n.accusedID, relayFault{downPercent: 100, isUnreachable: true}) },
-		"stops its process":   func(n *courtNetwork) { n.stopProcess(n.accusedID) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, usesMaintenance := range []bool{false, true} {
@@ -100,7 +100,7 @@ func TestFalseFlagCostsALeavingRelayNothing(t *testing.T) {
 			n.runAudits(noticeEnd.Sub(n.GetTime()))
 			require.Zero(t, n.getAccused().NoticeEndsAtMs)
 			n.stopProcess(n.accusedID)
-			n.runAudits(4 * epochLength)
+			n.runAudits(5 * epochLength)
 
 			require.NotZero(t, n.submitFlag(n.flaggerID, n.accusedID, apiv1.Charge_CHARGE_DROPPING).RejectionCode)
 			n.requireStatus(relayUnbonding)
@@ -266,12 +266,12 @@ func TestSentinelAccusationDuringANoticeIsHeard(t *testing.T) {
 	}
 }
 
-func TestMaintenanceBeforeAnyAccusationReleasesNoMoney(t *testing.T) {
+func TestMaintenanceReleasesNoMoneyWhileItCanBeContested(t *testing.T) {
 	n := launchCourtNetwork(t)
 	n.startFault(n.accusedID, relayFault{})
 	n.AdvanceTime(epochLength / 10)
 	require.Zero(t, n.setMaintenance(true).RejectionCode)
-	n.runAudits(12 * epochLength)
+	n.runAudits(4*epochLength + epochLength/2)
 	require.EqualValues(t, positionPay/10, n.getAccused().HeldPay)
 	require.NotZero(t, n.Submit(owner, &apiv1.WithdrawStake{RelayId: uint32(n.accusedID)}).RejectionCode)
 

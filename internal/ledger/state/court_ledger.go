@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -27,6 +28,7 @@ func (l courtLedger) GetRelayStanding(relayID protocol.RelayID) (court.RelayStan
 		Bond:           protocol.Amount(r.Record.Bond),
 		DepositLimit:   protocol.Amount(r.getDepositLimit()),
 		Service:        r.getService(),
+		IsDormant:      l.state.isDormant(r),
 	}, true
 }
 
@@ -60,4 +62,8 @@ func (l courtLedger) GetRulesVersion() uint32 { return l.state.GetRulesVersion()
 
 func (l courtLedger) GetLastSharedOutageTime(relayID protocol.RelayID) protocol.Timestamp {
 	return protocol.Timestamp(max(l.state.header.LastOutageAtMs, l.getRelay(relayID).SharedOutageAtMs))
+}
+
+func (l courtLedger) ListExemptPeriods(relayID protocol.RelayID) []*apiv1.DowntimePeriod {
+	return l.state.listExemptPeriods(l.getRelay(relayID))
 }

@@ -9,6 +9,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/court"
+	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/rules"
@@ -42,7 +43,10 @@ type courtNetwork struct {
 }
 
 func newCourtNetwork(t require.TestingT, rulesVersion uint32) *courtNetwork {
-	network := statetest.NewNetworkWithRules(t, epochLength, rulesVersion)
+	return populateCourtNetwork(t, statetest.NewNetworkWithRules(t, epochLength, rulesVersion))
+}
+
+func populateCourtNetwork(t require.TestingT, network *statetest.Network) *courtNetwork {
 	network.JoinRelays(courtRelayCount, courtStake)
 	network.CreateStreams(newOrder("quotes", courtPositionCount, courtPositionCount*positionPay, 1<<40))
 	network.Launch()
@@ -55,9 +59,17 @@ func newCourtNetwork(t require.TestingT, rulesVersion uint32) *courtNetwork {
 }
 
 func launchCourtNetwork(t *testing.T) *courtNetwork {
-	n := newCourtNetwork(t, 2)
+	n := newCourtNetwork(t, state.MaxRulesVersion)
 	t.Cleanup(func() { require.NoError(t, n.CheckInvariants()) })
 	return n
+}
+
+// requireCourtFixedByRules3 runs one scenario under each version from 2 on, and requires the fault under rules 2 only.
+func requireCourtFixedByRules3(t *testing.T, isCorrect func(t *testing.T, n *courtNetwork) bool) {
+	requireFixedByRules(t, 3, func(t *testing.T, network *statetest.Network) bool {
+		t.Cleanup(func() { require.NoError(t, network.CheckInvariants()) })
+		return isCorrect(t, populateCourtNetwork(t, network))
+	})
 }
 
 func (n *courtNetwork) reportTraffic() {

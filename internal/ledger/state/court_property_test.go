@@ -9,6 +9,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/court"
+	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -44,7 +45,7 @@ func drawPause(t *rapid.T) time.Duration {
 // Colluders hold every screening and up to 10 seats of every jury. The relay stops its process whenever it owes no service.
 func TestHonestRelayLosesNothingToAnyAccusation(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		n := newCourtNetwork(t, 2)
+		n := newCourtNetwork(t, rapid.Uint32Range(2, state.MaxRulesVersion).Draw(t, "rules version"))
 		for range 25 {
 			applyDisturbance(t, n)
 			if voted := n.getOpenCase(); voted.GetStatus() == apiv1.CaseStatus_CASE_STATUS_VOTING && len(court.GetCurrentPanel(voted).Votes) == 0 {
@@ -73,7 +74,7 @@ func TestHonestRelayLosesNothingToAnyAccusation(t *testing.T) {
 // The jurors are slow: they vote only once the disturbances have ended.
 func TestConfirmedDropperOutlastsNoCase(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		n := newCourtNetwork(t, 2)
+		n := newCourtNetwork(t, rapid.Uint32Range(2, state.MaxRulesVersion).Draw(t, "rules version"))
 		n.startJury()
 		for range 6 {
 			applyDisturbance(t, n)

@@ -67,6 +67,25 @@ func (s *State) activateCourtRules() {
 	}
 }
 
+// activateCourtRules3 runs when rules 3 have been selected.
+func (s *State) activateCourtRules3() {
+	s.court.ActivateRules3()
+	s.totals.sentinelDeliveries = 0
+	for _, owner := range s.sponsors {
+		if s.hasSentinel(owner) {
+			s.totals.sentinelDeliveries += owner.deliveriesPerEpoch
+		}
+	}
+	for _, r := range s.relays {
+		if r.Record.Status == statusMaintenance {
+			r.ResumeRound = 0
+		}
+		if r.SharedOutageAtMs != 0 {
+			r.SharedOutageStartRound = s.header.SealedRound
+		}
+	}
+}
+
 // isSharedOutage stays true for a quarter epoch after the absent stake falls, which covers a flapping partition.
 func (s *State) isSharedOutage() bool {
 	lastRound := s.header.LastOutageRound

@@ -8,6 +8,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
 )
 
 // courtRules2 has its absence rules in downtime.go and its pay rules in held_pay.go.
@@ -40,7 +41,11 @@ func (courtRules2) isStreamPeer(flagger, accused *relay) bool {
 	})
 }
 
+// hasAudit is false, under rules 3, for an active relay without streams, whose case waits for rebalancing to give it one.
 func (s courtRules2) hasAudit(r *relay) bool {
+	if s.rules.limitsWaitsForService && r.Record.Status == statusActive && r.getService() == court.ServicePaused {
+		return false
+	}
 	open := s.getOpenCase(r)
 	return court.IsSupported(open) || len(open.GetPanels()) > 0
 }
@@ -83,7 +88,7 @@ func (s courtRules2) checkMaintenance(r *relay, isEnabled bool) error {
 func (s courtRules2) startNotice(r *relay) (int64, error) {
 	hasPayAtRisk := len(r.FormerPositions) > 0 && (r.Record.HeldPay > 0 || s.header.Epoch > 0 && r.PaidMs > 0)
 	if r.Record.Status != statusActive && hasPayAtRisk {
-		if r.Record.Status == statusMaintenance && r.Record.Absent {
+		if r.Record.Status == statusMaintenance && r.Record.Absent && !s.rules.limitsWaitsForService {
 			return 0, transaction.Reject(transaction.WrongState, "relay %d is absent; start it, because it serves a notice before it leaves", r.Record.Id)
 		}
 		s.resumeRelay(r)
@@ -107,6 +112,8 @@ func (s courtRules2) advanceNotice(r *relay) {
 		stored.NoticeOwedMs = max(0, stored.NoticeOwedMs-s.parameters.RoundMs)
 	}
 	switch {
+	case s.cannotServeNotice(r):
+		s.endService(r, statusUnbonding)
 	case s.getUnobservedEndMs() >= s.header.TimeMs && s.header.SealedRound < stored.NoticeEndRound && court.IsSupported(s.getOpenCase(r)):
 		remainingMs := int64(stored.NoticeEndRound-s.header.SealedRound) * s.parameters.RoundMs
 		s.mutateRelay(r, func() { r.Record.NoticeEndsAtMs = s.header.TimeMs + remainingMs })
@@ -116,6 +123,16 @@ func (s courtRules2) advanceNotice(r *relay) {
 	default:
 		s.endService(r, statusUnbonding)
 	}
+}
+
+// cannotServeNotice reports, under rules 3, whether a renewal would wait for service that never comes: the relay has no
+// stream left, or has been absent for longer than any accusation takes. One that is proved to drop must return.
+func (s courtRules2) cannotServeNotice(r *relay) bool {
+	if !s.rules.limitsWaitsForService || s.header.TimeMs < r.Record.NoticeEndsAtMs {
+		return false
+	}
+	return r.getService() == court.ServicePaused ||
+		s.isAbsentFor(r, rules.WindowEpochs*s.parameters.EpochMs) && !court.HasConfirmedDropping(s.getOpenCase(r))
 }
 
 // awaitsSentinelCase gives a sentinel's accusation the time of a jury, also when it follows LeaveRelay. Colluders cannot

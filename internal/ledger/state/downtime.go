@@ -51,11 +51,12 @@ func (s courtRules2) reviewAbsences() {
 		return
 	}
 	s.recordSharedOutage()
+	s.removeDormantMembers()
 	if s.isSharedOutage() || !s.court.AcceptsDowntimeCharges() {
 		return
 	}
 	for _, relayID := range slices.Concat(s.absentRelays.getSorted(), s.leavingRelays.getSorted()) {
-		if r := lookUp(s.relays, relayID); r.Record.Absent && s.header.SealedRound >= r.AbsenceLimitRound && !s.hasSharedOutage(r, s.parameters.EpochMs/4) {
+		if r := lookUp(s.relays, relayID); r.Record.Absent && !s.isDormant(r) && s.header.SealedRound >= r.AbsenceLimitRound && !s.hasSharedOutage(r, s.parameters.EpochMs/4) {
 			r.AbsenceLimitRound = s.header.SealedRound + s.countRounds(s.parameters.EpochMs)
 			s.openAvailabilityCase(r, r.HeardAtMs, s.header.SealedRound-r.ContactRound)
 		}
@@ -74,7 +75,7 @@ func (s courtRules2) recordSharedOutage() {
 	if !s.exceedsColludingStake(downRelays) {
 		return
 	}
-	if s.exceedsColludingStake(slices.DeleteFunc(slices.Clone(downRelays), s.isLongAbsent)) {
+	if s.exceedsColludingStake(slices.DeleteFunc(slices.Clone(downRelays), s.excusesOnlyItsGroup)) {
 		s.header.LastOutageRound, s.header.LastOutageAtMs = s.header.SealedRound, s.header.TimeMs
 	}
 	for _, relayID := range s.leavingRelays.getSorted() {
@@ -83,16 +84,28 @@ func (s courtRules2) recordSharedOutage() {
 		}
 	}
 	for _, r := range downRelays {
-		if s.isSharedOutage() || s.hasSharedOutage(r, rules.WindowEpochs*s.parameters.EpochMs) {
+		if s.hasSharedOutage(r, rules.WindowEpochs*s.parameters.EpochMs) {
 			r.SharedOutageAtMs = s.header.TimeMs
+		} else if s.isSharedOutage() {
+			if r.SharedOutageAtMs = s.header.TimeMs; s.rules.exemptsLongAbsences {
+				r.SharedOutageStartRound = s.header.SealedRound
+			}
 		}
 	}
 }
 
-// isLongAbsent reports whether a shared outage has kept the relay absent for rules.WindowEpochs.
+// excusesOnlyItsGroup reports whether the relay is long absent. Under rules 3 a return shorter than rules.WindowEpochs
+// does not restart that time, or one keepalive in each window would excuse every relay for ever.
+func (s *State) excusesOnlyItsGroup(r *relay) bool {
+	windowMs := rules.WindowEpochs * s.parameters.EpochMs
+	return s.isLongAbsent(r) || s.rules.exemptsLongAbsences && r.Record.Absent && s.hasSharedOutage(r, windowMs) &&
+		s.header.SealedRound-r.SharedOutageStartRound > s.countRounds(windowMs)
+}
+
+// isLongAbsent reports whether the relay has been absent for rules.WindowEpochs, under rules 2 in a shared outage.
 func (s *State) isLongAbsent(r *relay) bool {
 	windowMs := rules.WindowEpochs * s.parameters.EpochMs
-	return r.Record.Absent && s.header.SealedRound-r.ContactRound > s.countRounds(windowMs) && s.hasSharedOutage(r, windowMs)
+	return s.isAbsentFor(r, windowMs) && (s.rules.exemptsLongAbsences || s.hasSharedOutage(r, windowMs))
 }
 
 // hasSharedOutage reports whether the relay was down in a shared outage within maxAgeMs of observed time.

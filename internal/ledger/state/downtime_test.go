@@ -65,6 +65,9 @@ func TestUnexcusedDowntimeEjectsWithoutASlash(t *testing.T) {
 		for _, pattern := range []struct{ downPercent, periodPercent time.Duration }{
 			{300, 300}, {155, 300}, {100, 200}, {38, 100}, {20, 50},
 		} {
+			if name == "stopped" && pattern.downPercent > 100 {
+				continue // TestOneAbsenceCostsOnlyItsPay has these.
+			}
 			t.Run(fmt.Sprintf("%s for %d%% of an epoch in every %d%%", name, pattern.downPercent, pattern.periodPercent), func(t *testing.T) {
 				n := launchCourtNetwork(t)
 				for n.GetEpoch() <= 3 {
@@ -140,14 +143,14 @@ func TestCutFromTheLedgerOrTheSponsorNeverEjects(t *testing.T) {
 	}
 }
 
-func TestDeadRelayIsEjectedInANetworkWithoutTraffic(t *testing.T) {
+func TestDeadRelayIsSuspendedInANetworkWithoutTraffic(t *testing.T) {
 	n := launchCourtNetwork(t)
 	n.stopProcess(n.accusedID)
 	for n.GetEpoch() <= 3 {
 		n.Submit(publisher, &apiv1.ReportPublishRates{StreamIds: []uint32{1}, MessagesPerEpoch: []uint64{0}})
 		n.runAudits(epochLength / 10)
 	}
-	n.requireStatus(relayEjected)
+	n.requireStatus(relaySuspended)
 }
 
 func TestSharedOutageEjectsNobody(t *testing.T) {
@@ -193,8 +196,7 @@ func TestLongAbsentStakeExcusesOnlyItself(t *testing.T) {
 	n.runAudits(5 * epochLength)
 	require.ElementsMatch(t, absentIDs, n.GetMembership().LongAbsentRelayIds)
 	runLedgerOutage(n.Network, 20*epochLength)
-	n.stopProcess(n.accusedID)
-	n.runAudits(3 * epochLength)
+	n.runOutage(outageKinds["refusing"], 3*epochLength)
 	n.requireStatus(relayEjected)
 
 	n.runAudits(4 * epochLength)

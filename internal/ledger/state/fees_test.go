@@ -104,7 +104,7 @@ func TestOwnerWithoutBalanceCanJoinLeaveAndWithdraw(t *testing.T) {
 	network.MustSubmit(admin, &apiv1.Transfer{RecipientKey: unknownSigner.Public().Bytes(), RecipientChecked: true, Amount: 1042})
 	network.MustSubmit(unknownSigner, network.NewJoinFor(unknownSigner.Public(), 1000))
 	network.MustSubmit(unknownSigner, &apiv1.LeaveRelay{RelayId: 6})
-	network.AdvanceEpochs(4)
+	network.AdvanceEpochs(5)
 	network.MustSubmit(unknownSigner, &apiv1.WithdrawStake{RelayId: 6})
 	require.EqualValues(t, 1042, network.GetBalance(unknownSigner.Public()))
 }

@@ -71,8 +71,9 @@ func (s *State) releaseHeldPay(r *relay) {
 	s.markRelayChanged(r)
 }
 
-// recordIncome ages held pay only in epochs of which the relay served half in the ledger's view. Neither maintenance nor
-// a ledger outage then releases money that no auditor had the time to contest.
+// recordIncome ages held pay in epochs of which the relay served half in the ledger's view, and under rules 3 in observed
+// ones that end without a case against it. Neither maintenance nor a ledger outage then releases money that an auditor
+// has contested, or had no time to contest.
 func (s courtRules2) recordIncome(r *relay, amount uint64) {
 	if r.Record.Status == statusWithdrawn {
 		r.Court = nil
@@ -82,12 +83,13 @@ func (s courtRules2) recordIncome(r *relay, amount uint64) {
 		r.Record.WithdrawableEpoch++
 		s.markRelayChanged(r)
 	}
-	stored, isServed := r.ensureCourtState(), 2*r.PaidMs >= s.parameters.EpochMs && !s.awaitsServiceReports()
-	if !isServed {
+	isUncontested := s.rules.limitsWaitsForService && r.Record.OpenCaseId == 0 && !s.isEpochMostlyUnobserved()
+	stored, countsEpoch := r.ensureCourtState(), (2*r.PaidMs >= s.parameters.EpochMs || isUncontested) && !s.awaitsServiceReports()
+	if !countsEpoch {
 		stored.UnservedEpochCount++
 	}
 	newest := &r.RecentPay[(s.header.Epoch-stored.UnservedEpochCount)%collateralEpochs]
-	if isServed {
+	if countsEpoch {
 		*newest = 0
 	}
 	*newest += amount

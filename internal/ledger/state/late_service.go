@@ -96,6 +96,11 @@ func (s *State) postponeUnobservedReductions() {
 			record.UnbondingStakeEpoch++
 			s.markRelayChanged(r)
 		}
+		for _, earlier := range r.EarlierReductions {
+			if earlier.Epoch >= s.header.Epoch {
+				earlier.Epoch++
+			}
+		}
 		if r.Record.NextCapacity != 0 {
 			r.Record.NextCapacityEpoch++
 			s.markRelayChanged(r)

@@ -19,12 +19,24 @@ func (s *State) setMaintenance(signer identity.PublicKey, request *apiv1.SetMain
 	}
 	switch {
 	case request.Enabled == (r.Record.Status == statusMaintenance):
+	case !request.Enabled && s.rules.keepsSuspensions && r.ResumeRound != 0 && r.Record.OpenCaseId != 0:
+		s.restoreSuspension(r)
 	case !request.Enabled:
 		s.resumeRelay(r)
 	default:
+		if s.rules.keepsSuspensions && r.Record.Status != statusSuspended {
+			r.ResumeRound = 0
+		}
 		s.pauseRelay(r, statusMaintenance)
 	}
 	return nil
+}
+
+// restoreSuspension ends a maintenance that interrupted a suspension, and leaves the time to order a jury.
+func (s *State) restoreSuspension(r *relay) {
+	s.mutateRelay(r, func() { r.Record.Status = statusSuspended })
+	r.ResumeRound = max(r.ResumeRound, s.header.SealedRound+courtRules2{s}.getRestartRounds())
+	s.court.RequestConnectionTest(r.getID())
 }
 
 // rejectMaintenance applies during an audit, because jurors can sample only a relay that is on its streams.
@@ -61,7 +73,7 @@ func (s *State) leaveRelay(signer identity.PublicKey, request *apiv1.LeaveRelay)
 	s.mutateRelay(r, func() {
 		r.Record.Status = statusUnbonding
 		r.Record.NoticeEndsAtMs = s.header.TimeMs + noticeMs
-		r.Record.WithdrawableEpoch = s.header.Epoch + uint64(s.parameters.UnbondingEpochs)
+		r.Record.WithdrawableEpoch = s.getWithdrawableEpoch(s.header.Epoch)
 	})
 	if s.header.Epoch == 0 || len(r.assignments) == 0 && r.Court.GetNoticeOwedMs() == 0 {
 		s.endService(r, statusUnbonding)
@@ -77,7 +89,25 @@ func (s *State) endService(r *relay, status apiv1.RelayStatus) {
 	s.stopTrackingPresence(r)
 	r.Record.WithdrawableEpoch, r.Outages = 0, nil
 	if s.header.Epoch > 0 {
-		r.Record.WithdrawableEpoch = s.header.Epoch + uint64(s.parameters.UnbondingEpochs)
+		r.Record.WithdrawableEpoch = s.getWithdrawableEpoch(s.header.Epoch)
 	}
 	s.mutateRelay(r, func() { r.Record.Status, r.Record.NoticeEndsAtMs = status, 0 })
+}
+
+// getWithdrawableEpoch takes the epoch in which a relay's service ends. Rules 1 and 2 count it as a whole one.
+func (s *State) getWithdrawableEpoch(lastServedEpoch uint64) uint64 {
+	if s.rules.countsWholeUnbondingPeriods {
+		lastServedEpoch++
+	}
+	return lastServedEpoch + uint64(s.parameters.UnbondingEpochs)
+}
+
+// addWithdrawableEpoch corrects a copy of a relay's record, whose stored epoch disregards a running notice. That ends
+// in the first seal from notice_ends_at_ms on.
+func (s *State) addWithdrawableEpoch(record *apiv1.Relay) *apiv1.Relay {
+	if record.NoticeEndsAtMs != 0 {
+		lastServedEpoch := uint64((record.NoticeEndsAtMs+s.parameters.RoundMs-s.header.LaunchTimeMs)/s.parameters.EpochMs) + 1
+		record.WithdrawableEpoch = s.getWithdrawableEpoch(lastServedEpoch)
+	}
+	return record
 }

@@ -23,12 +23,14 @@ func (s *State) RecordPresence(relayIDs []protocol.RelayID) Outcome {
 		if !r.isTracked() {
 			continue
 		}
+		s.closeExemptPeriod(r)
 		if r.Record.Absent {
 			s.markPresent(r)
 		} else if s.rules.decidesSilenceOnContact {
 			s.decideSilence(r)
 		}
 		s.recordContact(r)
+		r.AwaitsFirstKeepalive = false
 		if r.Record.Status == statusSuspended && s.header.SealedRound >= r.ResumeRound {
 			s.resumeRelay(r)
 		}
@@ -114,7 +116,7 @@ func (s *State) markAbsentRelays() {
 		// The unpaid time starts when the next keepalive was certainly missed, so it never exceeds the downtime.
 		// The second bound keeps a ledger outage within the silence from counting.
 		missedAtMs := max(s.getMissedKeepaliveMs(r), s.header.TimeMs-graceMs)
-		s.mutateRelayAt(s.endPaidTime(r, min(missedAtMs, s.header.TimeMs)), r, func() { r.Record.Absent = true })
+		s.mutateRelayAt(s.endPaidTime(r, min(missedAtMs, s.header.TimeMs)), r, func() { r.Record.Absent, r.NeverSeen = true, r.AwaitsFirstKeepalive })
 		s.startOutage(r)
 	}
 }

@@ -122,7 +122,7 @@ func (s *State) GetRelayCount() int { return len(s.relays) }
 // GetRelay returns nil for an unknown ID.
 func (s *State) GetRelay(id protocol.RelayID) *apiv1.Relay {
 	if found := lookUp(s.relays, id); found != nil {
-		return found.Record.CloneVT()
+		return s.addWithdrawableEpoch(found.Record.CloneVT())
 	}
 	return nil
 }

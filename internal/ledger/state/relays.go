@@ -36,6 +36,11 @@ func (r *relay) isMember() bool {
 	return !r.NeverSeen && (r.Record.Status == statusActive || r.Record.Status == statusSuspended)
 }
 
+// countsAsAbsent includes a relay that joined before the launch and has never run: it got streams, and needs substitutes.
+func (r *relay) countsAsAbsent() bool {
+	return r.Record.Absent && (r.isMember() || r.AwaitsFirstKeepalive && r.Record.Status == statusActive)
+}
+
 // isBonded reports whether the relay has neither left nor been ejected.
 func (r *relay) isBonded() bool {
 	status := r.Record.Status
@@ -108,7 +113,7 @@ func (s *State) indexRelay(r *relay, poolIndex int) {
 	if r.Record.NoticeEndsAtMs != 0 {
 		s.leavingRelays.add(r.getID())
 	}
-	if r.Record.Absent && r.isMember() {
+	if r.countsAsAbsent() {
 		s.absentRelays.add(r.getID())
 	}
 }
@@ -147,10 +152,12 @@ func (s *State) countRelay(r *relay, sign int) {
 	if r.Record.Status == statusActive {
 		t.activeRelayCount += uint32(sign)
 	}
+	if r.countsAsAbsent() {
+		t.absentRelayCount += uint32(sign)
+	}
 	if r.isMember() {
 		t.memberStake += uint64(sign) * r.Record.Stake
 		if r.Record.Absent {
-			t.absentRelayCount += uint32(sign)
 			t.absentStake += uint64(sign) * r.Record.Stake
 		}
 	}

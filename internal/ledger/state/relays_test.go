@@ -114,7 +114,7 @@ func TestLeavingRelayServesNoticeAndUnbonds(t *testing.T) {
 	network.AdvanceRound()
 	require.NotEqual(t, leaverID, getHolder(network, 1, 0))
 
-	network.AdvanceEpochs(3)
+	network.AdvanceEpochs(4)
 	require.NotContains(t, network.GetMembership().RelayIds, uint32(leaverID))
 	require.Equal(t, transaction.WrongState, network.Submit(owner, withdraw).RejectionCode)
 	network.AdvanceEpochs(1)

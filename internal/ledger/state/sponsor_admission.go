@@ -71,7 +71,10 @@ func (s *State) admitSponsor(signer identity.PublicKey, admission *apiv1.AdmitSp
 	default:
 		return nil, transaction.Reject(transaction.Conflict, "name %q belongs to another sponsor", admission.Name)
 	}
+	deliveries := admitted.deliveriesPerEpoch
+	s.addDeliveries(admitted, -deliveries)
 	admitted.Restricted = admission.Restricted
+	s.addDeliveries(admitted, deliveries)
 	s.markSponsorChanged(admitted)
 	return []uint64{uint64(admitted.Id)}, nil
 }

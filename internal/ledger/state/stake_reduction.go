@@ -5,6 +5,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
 )
 
@@ -19,7 +20,8 @@ func (r *relay) getQualifyingStake() uint64 {
 	return r.Record.Stake + r.Record.Penalties.GetForfeitedDeposits()
 }
 
-// reduceStake restarts the unbonding period of any earlier reduction. Before the launch, stake is at no risk and returns at once.
+// reduceStake restarts, before rules 3, the unbonding period of any earlier reduction. Before the launch, stake is at no
+// risk and returns at once.
 func (s *State) reduceStake(signer identity.PublicKey, request *apiv1.ReduceStake) error {
 	r, err := s.authorizeBondedOwner(signer, request.GetRelayId())
 	if err != nil {
@@ -32,13 +34,20 @@ func (s *State) reduceStake(signer identity.PublicKey, request *apiv1.ReduceStak
 		return transaction.Reject(transaction.InsufficientFunds,
 			"amount is %d, but relay %d has a bonded stake of %d and must keep %d", request.Amount, r.Record.Id, r.getBondedStake(), requiredStake)
 	}
+	// The stake stays in this epoch's jury pool, so the period starts with the next epoch.
+	dueEpoch := s.header.Epoch + 1 + uint64(s.parameters.UnbondingEpochs)
+	if s.rules.countsWholeUnbondingPeriods && r.Record.UnbondingStake > 0 && r.Record.UnbondingStakeEpoch < dueEpoch {
+		latest := &statepb.StakeReduction{Amount: r.Record.UnbondingStake, Epoch: r.Record.UnbondingStakeEpoch}
+		for _, earlier := range r.EarlierReductions {
+			latest.Amount -= earlier.Amount
+		}
+		r.EarlierReductions = append(r.EarlierReductions, latest)
+	}
 	s.mutateRelay(r, func() {
-		r.Record.UnbondingStake += request.Amount
-		// The stake stays in this epoch's jury pool, so the period starts with the next epoch.
-		r.Record.UnbondingStakeEpoch = s.header.Epoch + 1 + uint64(s.parameters.UnbondingEpochs)
+		r.Record.UnbondingStake, r.Record.UnbondingStakeEpoch = r.Record.UnbondingStake+request.Amount, dueEpoch
 	})
 	if s.header.Epoch == 0 {
-		s.returnUnbondingStake(r)
+		s.returnUnbondingStake(r, r.Record.UnbondingStake)
 	}
 	return nil
 }
@@ -46,18 +55,32 @@ func (s *State) reduceStake(signer identity.PublicKey, request *apiv1.ReduceStak
 // returnDueStakes runs at the start of an epoch. A relay that has left or was ejected withdraws its stake as a whole.
 func (s *State) returnDueStakes() {
 	for _, r := range s.relays {
-		if record := r.Record; record.UnbondingStake > 0 && s.header.Epoch >= record.UnbondingStakeEpoch && r.isBonded() && !s.getCourtRules().holdsAllPay(r) {
-			s.returnUnbondingStake(r)
+		if r.Record.UnbondingStake == 0 || !r.isBonded() || s.getCourtRules().holdsAllPay(r) {
+			continue
+		}
+		var dueAmount uint64
+		for ; len(r.EarlierReductions) > 0 && s.header.Epoch >= r.EarlierReductions[0].Epoch; r.EarlierReductions = r.EarlierReductions[1:] {
+			dueAmount += r.EarlierReductions[0].Amount
+		}
+		if s.header.Epoch >= r.Record.UnbondingStakeEpoch {
+			dueAmount = r.Record.UnbondingStake
+		}
+		if dueAmount > 0 {
+			s.returnUnbondingStake(r, dueAmount)
 		}
 	}
 }
 
-// returnUnbondingStake pays less when penalties have taken stake that the relay must keep. The relay then leaves the
-// streams that demand more stake than remains.
-func (s *State) returnUnbondingStake(r *relay) {
+// returnUnbondingStake pays less than dueAmount when penalties have taken stake that the relay must keep. The relay then
+// leaves the streams that demand more stake than remains.
+func (s *State) returnUnbondingStake(r *relay, dueAmount uint64) {
 	record := r.Record
-	amount := min(record.UnbondingStake, record.Stake-min(record.Stake, max(s.parameters.MinStake, record.LockedDeposits)))
-	s.mutateRelay(r, func() { record.Stake, record.UnbondingStake, record.UnbondingStakeEpoch = record.Stake-amount, 0, 0 })
+	amount := min(dueAmount, record.Stake-min(record.Stake, max(s.parameters.MinStake, record.LockedDeposits)))
+	s.mutateRelay(r, func() {
+		if record.Stake, record.UnbondingStake = record.Stake-amount, record.UnbondingStake-dueAmount; record.UnbondingStake == 0 {
+			record.UnbondingStakeEpoch = 0
+		}
+	})
 	s.withdrawHolding(r, amount, newStakeHolding(r))
 	for _, assigned := range slices.Clone(r.assignments) {
 		if held := lookUp(s.streams, assigned.streamID); held.Record.Settings.MinRelayStake > r.getQualifyingStake() {

@@ -72,9 +72,10 @@ func (s *State) joinRelay(signer identity.PublicKey, join *apiv1.JoinRelay) ([]u
 			JoinedAtMs:   s.header.TimeMs,
 			Absent:       neverSeen,
 		},
-		NeverSeen: neverSeen,
-		ClockAtMs: s.header.TimeMs,
-		RecentPay: make([]uint64, collateralEpochs),
+		NeverSeen:            neverSeen,
+		AwaitsFirstKeepalive: !neverSeen && s.rules.needsFirstKeepalive,
+		ClockAtMs:            s.header.TimeMs,
+		RecentPay:            make([]uint64, collateralEpochs),
 	})
 	s.mutateRelay(joined, func() { joined.Record.Status = statusActive })
 	s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_STAKING, join.Stake, newBalanceHolding(signer[:]), newStakeHolding(joined))
@@ -222,6 +223,9 @@ func (s *State) withdrawStake(signer identity.PublicKey, request *apiv1.Withdraw
 	case record.OpenCaseId != 0:
 		return transaction.Reject(transaction.WrongState, "relay %d cannot withdraw until case %d closes", record.Id, record.OpenCaseId)
 	case r.isServing() || s.header.Epoch < record.WithdrawableEpoch:
+		if s.rules.omitsRejectionReasons {
+			record = s.GetRelay(r.getID())
+		}
 		return transaction.Reject(transaction.WrongState,
 			"relay %d is unbonding until epoch %d, current epoch is %d", record.Id, record.WithdrawableEpoch, s.header.Epoch)
 	case record.LockedDeposits != 0:
@@ -230,7 +234,7 @@ func (s *State) withdrawStake(signer identity.PublicKey, request *apiv1.Withdraw
 	s.withdrawHolding(r, r.Record.Stake, newStakeHolding(r))
 	s.withdrawHolding(r, r.Record.Bond, newBondHolding(r))
 	s.withdrawHolding(r, r.Record.HeldPay, newHeldPayHolding(r))
-	r.FormerPositions, r.Record.UnbondingStake, r.Record.UnbondingStakeEpoch = nil, 0, 0
+	r.FormerPositions, r.EarlierReductions, r.Record.UnbondingStake, r.Record.UnbondingStakeEpoch = nil, nil, 0, 0
 	s.mutateRelay(r, func() { r.Record.Status, r.Record.Stake, r.Record.Bond, r.Record.HeldPay = statusWithdrawn, 0, 0, 0 })
 	return nil
 }

@@ -126,9 +126,13 @@ func (s *State) setTraffic(reported *stream, messagesPerEpoch uint64, subscriber
 func (s *State) addDeliveries(owner *sponsor, change uint64) {
 	owner.deliveriesPerEpoch += change
 	s.totals.deliveriesPerEpoch += change
-	if len(owner.Services.GetSentinelAddresses()) > 0 {
+	if s.hasSentinel(owner) {
 		s.totals.sentinelDeliveries += change
 	}
+}
+
+func (s *State) hasSentinel(owner *sponsor) bool {
+	return len(owner.Services.GetSentinelAddresses()) > 0 && (!owner.Restricted || !s.rules.ignoresRestrictedSentinels)
 }
 
 func (t *stream) getSubscriberCount(position int) uint32 {

@@ -68,6 +68,20 @@ type ruleSet struct {
 	correctsGenesisTime bool
 	// undoesReplacements lets the removal of a ledger member that never started bring back the one that it replaced.
 	undoesReplacements bool
+	// exemptsLongAbsences suspends a relay that stays absent, and neither ejects it nor lets it excuse others.
+	exemptsLongAbsences bool
+	// limitsWaitsForService lets no case, notice or held pay wait without limit for service that a relay does not give.
+	limitsWaitsForService bool
+	// keepsSuspensions returns a relay from maintenance to the suspension that it interrupted.
+	keepsSuspensions bool
+	// holdsPayForSuccessors releases no held pay between a case and a supported successor.
+	holdsPayForSuccessors bool
+	// ignoresRestrictedSentinels counts the deliveries of a sponsor that may not accuse as unwatched.
+	ignoresRestrictedSentinels bool
+	// countsWholeUnbondingPeriods gives each reduction of stake, and each exit, its own unbonding_epochs whole epochs.
+	countsWholeUnbondingPeriods bool
+	// needsFirstKeepalive keeps a relay that has never run out of the jury pool, also if it joined before the launch.
+	needsFirstKeepalive bool
 }
 
 // getRuleSet returns nil for a version that this release does not implement.
@@ -127,6 +141,13 @@ func getRuleSet(version uint32) *ruleSet {
 		rules.countsJoinedEpochsOnce = true
 		rules.correctsGenesisTime = true
 		rules.undoesReplacements = true
+		rules.exemptsLongAbsences = true
+		rules.limitsWaitsForService = true
+		rules.keepsSuspensions = true
+		rules.holdsPayForSuccessors = true
+		rules.ignoresRestrictedSentinels = true
+		rules.countsWholeUnbondingPeriods = true
+		rules.needsFirstKeepalive = true
 		return rules
 	}
 	return nil
@@ -202,4 +223,5 @@ func (s *State) activateNextRules() {
 // activateRules3 converts a state of rules 2.
 func (s *State) activateRules3() {
 	s.retirePreviousKeys()
+	s.activateCourtRules3()
 }

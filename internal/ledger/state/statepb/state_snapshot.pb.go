@@ -673,7 +673,8 @@ func (x *DrawStream) GetReservedSubscriptionCount() uint64 {
 type RelayState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record *v1.Relay              `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
-	// True from a join after the launch until the first presence report that names the relay.
+	// True from a join after the launch until the first presence report that names the relay. Rules 3 also set it, until the
+	// next report, for an absent relay that has never run, and for a suspended one that has been absent for three epochs.
 	NeverSeen bool `protobuf:"varint,2,opt,name=never_seen,json=neverSeen,proto3" json:"never_seen,omitempty"`
 	// The round from which silence counts: that of the last contact, or of a later interruption of the ledger.
 	HeardRound   uint64 `protobuf:"varint,3,opt,name=heard_round,json=heardRound,proto3" json:"heard_round,omitempty"`
@@ -687,7 +688,8 @@ type RelayState struct {
 	RecentPay []uint64 `protobuf:"varint,8,rep,packed,name=recent_pay,json=recentPay,proto3" json:"recent_pay,omitempty"`
 	// Positions that the relay held when it was suspended, began maintenance or left. Their sponsors may still accuse it.
 	FormerPositions []*StreamPosition `protobuf:"bytes,9,rep,name=former_positions,json=formerPositions,proto3" json:"former_positions,omitempty"`
-	// A suspended relay returns with the first presence report from this round on.
+	// A suspended relay returns with the first presence report from this round on. Under rules 3 a relay in maintenance has
+	// one only if that interrupts a suspension.
 	ResumeRound uint64 `protobuf:"varint,10,opt,name=resume_round,json=resumeRound,proto3" json:"resume_round,omitempty"`
 	// Round at which the ledger opens an availability case if the relay is still absent; 0 for none.
 	AbsenceLimitRound uint64 `protobuf:"varint,11,opt,name=absence_limit_round,json=absenceLimitRound,proto3" json:"absence_limit_round,omitempty"`
@@ -708,8 +710,14 @@ type RelayState struct {
 	Undecided *UndecidedTime `protobuf:"bytes,20,opt,name=undecided,proto3" json:"undecided,omitempty"`
 	// Rules 3. The keys that ReplaceNodeKey has replaced.
 	RetiredNodeKeys [][]byte `protobuf:"bytes,21,rep,name=retired_node_keys,json=retiredNodeKeys,proto3" json:"retired_node_keys,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Rules 3. True from a join before the launch until the first presence report that names the relay.
+	AwaitsFirstKeepalive bool `protobuf:"varint,30,opt,name=awaits_first_keepalive,json=awaitsFirstKeepalive,proto3" json:"awaits_first_keepalive,omitempty"`
+	// Rules 3. The first round of the latest series of shared outages, under three epochs apart, in which the relay was down.
+	SharedOutageStartRound uint64 `protobuf:"varint,31,opt,name=shared_outage_start_round,json=sharedOutageStartRound,proto3" json:"shared_outage_start_round,omitempty"`
+	// Rules 3. The parts of Relay.unbonding_stake that are due before unbonding_stake_epoch; by ascending epoch.
+	EarlierReductions []*StakeReduction `protobuf:"bytes,32,rep,name=earlier_reductions,json=earlierReductions,proto3" json:"earlier_reductions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RelayState) Reset() {
@@ -889,6 +897,80 @@ func (x *RelayState) GetRetiredNodeKeys() [][]byte {
 	return nil
 }
 
+func (x *RelayState) GetAwaitsFirstKeepalive() bool {
+	if x != nil {
+		return x.AwaitsFirstKeepalive
+	}
+	return false
+}
+
+func (x *RelayState) GetSharedOutageStartRound() uint64 {
+	if x != nil {
+		return x.SharedOutageStartRound
+	}
+	return 0
+}
+
+func (x *RelayState) GetEarlierReductions() []*StakeReduction {
+	if x != nil {
+		return x.EarlierReductions
+	}
+	return nil
+}
+
+// StakeReduction is stake that returns to its owner at the start of epoch.
+type StakeReduction struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Amount        uint64                 `protobuf:"varint,1,opt,name=amount,proto3" json:"amount,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StakeReduction) Reset() {
+	*x = StakeReduction{}
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StakeReduction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StakeReduction) ProtoMessage() {}
+
+func (x *StakeReduction) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StakeReduction.ProtoReflect.Descriptor instead.
+func (*StakeReduction) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StakeReduction) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *StakeReduction) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // UndecidedTime reaches from the end of a ledger outage to the last settlement. The relay's next keepalive pays it.
 type UndecidedTime struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -900,7 +982,7 @@ type UndecidedTime struct {
 
 func (x *UndecidedTime) Reset() {
 	*x = UndecidedTime{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +994,7 @@ func (x *UndecidedTime) String() string {
 func (*UndecidedTime) ProtoMessage() {}
 
 func (x *UndecidedTime) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[8]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1007,7 @@ func (x *UndecidedTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndecidedTime.ProtoReflect.Descriptor instead.
 func (*UndecidedTime) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UndecidedTime) GetDurationMs() int64 {
@@ -953,7 +1035,7 @@ type Outage struct {
 
 func (x *Outage) Reset() {
 	*x = Outage{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1047,7 @@ func (x *Outage) String() string {
 func (*Outage) ProtoMessage() {}
 
 func (x *Outage) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[9]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1060,7 @@ func (x *Outage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outage.ProtoReflect.Descriptor instead.
 func (*Outage) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Outage) GetStartRound() uint64 {
@@ -1012,7 +1094,7 @@ type StreamPosition struct {
 
 func (x *StreamPosition) Reset() {
 	*x = StreamPosition{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1106,7 @@ func (x *StreamPosition) String() string {
 func (*StreamPosition) ProtoMessage() {}
 
 func (x *StreamPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1119,7 @@ func (x *StreamPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPosition.ProtoReflect.Descriptor instead.
 func (*StreamPosition) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StreamPosition) GetStreamId() uint32 {
@@ -1088,7 +1170,7 @@ type StreamState struct {
 
 func (x *StreamState) Reset() {
 	*x = StreamState{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1182,7 @@ func (x *StreamState) String() string {
 func (*StreamState) ProtoMessage() {}
 
 func (x *StreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1195,7 @@ func (x *StreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamState.ProtoReflect.Descriptor instead.
 func (*StreamState) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StreamState) GetRecord() *v1.Stream {
@@ -1234,7 +1316,7 @@ type Price struct {
 
 func (x *Price) Reset() {
 	*x = Price{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1328,7 @@ func (x *Price) String() string {
 func (*Price) ProtoMessage() {}
 
 func (x *Price) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1341,7 @@ func (x *Price) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Price.ProtoReflect.Descriptor instead.
 func (*Price) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Price) GetPayPerEpoch() uint64 {
@@ -1296,7 +1378,7 @@ type UnreportedService struct {
 
 func (x *UnreportedService) Reset() {
 	*x = UnreportedService{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1390,7 @@ func (x *UnreportedService) String() string {
 func (*UnreportedService) ProtoMessage() {}
 
 func (x *UnreportedService) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1403,7 @@ func (x *UnreportedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreportedService.ProtoReflect.Descriptor instead.
 func (*UnreportedService) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UnreportedService) GetRelayId() uint32 {
@@ -1356,7 +1438,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1450,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1463,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reservation) GetRelayId() uint32 {
@@ -1411,7 +1493,7 @@ type EndedPeriod struct {
 
 func (x *EndedPeriod) Reset() {
 	*x = EndedPeriod{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1505,7 @@ func (x *EndedPeriod) String() string {
 func (*EndedPeriod) ProtoMessage() {}
 
 func (x *EndedPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1518,7 @@ func (x *EndedPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedPeriod.ProtoReflect.Descriptor instead.
 func (*EndedPeriod) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EndedPeriod) GetRelayId() uint32 {
@@ -1476,7 +1558,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1570,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1583,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RequestRecord) GetKey() []byte {
@@ -1552,7 +1634,7 @@ type PublisherRecord struct {
 
 func (x *PublisherRecord) Reset() {
 	*x = PublisherRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1646,7 @@ func (x *PublisherRecord) String() string {
 func (*PublisherRecord) ProtoMessage() {}
 
 func (x *PublisherRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1659,7 @@ func (x *PublisherRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublisherRecord.ProtoReflect.Descriptor instead.
 func (*PublisherRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PublisherRecord) GetKey() []byte {
@@ -1612,7 +1694,7 @@ type UsedAllowance struct {
 
 func (x *UsedAllowance) Reset() {
 	*x = UsedAllowance{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1706,7 @@ func (x *UsedAllowance) String() string {
 func (*UsedAllowance) ProtoMessage() {}
 
 func (x *UsedAllowance) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1719,7 @@ func (x *UsedAllowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedAllowance.ProtoReflect.Descriptor instead.
 func (*UsedAllowance) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UsedAllowance) GetKey() []byte {
@@ -1676,7 +1758,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1770,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1783,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotRecord) GetKind() isSnapshotRecord_Kind {
@@ -1878,7 +1960,7 @@ type SnapshotPreamble struct {
 
 func (x *SnapshotPreamble) Reset() {
 	*x = SnapshotPreamble{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +1972,7 @@ func (x *SnapshotPreamble) String() string {
 func (*SnapshotPreamble) ProtoMessage() {}
 
 func (x *SnapshotPreamble) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +1985,7 @@ func (x *SnapshotPreamble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPreamble.ProtoReflect.Descriptor instead.
 func (*SnapshotPreamble) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{20}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotPreamble) GetFormatVersion() uint32 {
@@ -1937,7 +2019,7 @@ type DeferredFees struct {
 
 func (x *DeferredFees) Reset() {
 	*x = DeferredFees{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2031,7 @@ func (x *DeferredFees) String() string {
 func (*DeferredFees) ProtoMessage() {}
 
 func (x *DeferredFees) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2044,7 @@ func (x *DeferredFees) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeferredFees.ProtoReflect.Descriptor instead.
 func (*DeferredFees) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{21}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeferredFees) GetMovements() []*v1.Movement {
@@ -2042,7 +2124,7 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x0eopen_positions\x18\x04 \x01(\x04R\ropenPositions\x12\x10\n" +
 	"\x03pay\x18\x05 \x01(\x04R\x03pay\x12-\n" +
 	"\x12subscription_count\x18\x06 \x01(\x04R\x11subscriptionCount\x12>\n" +
-	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\xd8\x06\n" +
+	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\x97\b\n" +
 	"\n" +
 	"RelayState\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.streamjury.v1.RelayR\x06record\x12\x1d\n" +
@@ -2069,7 +2151,13 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x0eawaits_contact\x18\x12 \x01(\bR\rawaitsContact\x12-\n" +
 	"\x13shared_outage_at_ms\x18\x13 \x01(\x03R\x10sharedOutageAtMs\x12:\n" +
 	"\tundecided\x18\x14 \x01(\v2\x1c.streamjury.v1.UndecidedTimeR\tundecided\x12*\n" +
-	"\x11retired_node_keys\x18\x15 \x03(\fR\x0fretiredNodeKeys\"O\n" +
+	"\x11retired_node_keys\x18\x15 \x03(\fR\x0fretiredNodeKeys\x124\n" +
+	"\x16awaits_first_keepalive\x18\x1e \x01(\bR\x14awaitsFirstKeepalive\x129\n" +
+	"\x19shared_outage_start_round\x18\x1f \x01(\x04R\x16sharedOutageStartRound\x12L\n" +
+	"\x12earlier_reductions\x18  \x03(\v2\x1d.streamjury.v1.StakeReductionR\x11earlierReductions\">\n" +
+	"\x0eStakeReduction\x12\x16\n" +
+	"\x06amount\x18\x01 \x01(\x04R\x06amount\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"O\n" +
 	"\rUndecidedTime\x12\x1f\n" +
 	"\vduration_ms\x18\x01 \x01(\x03R\n" +
 	"durationMs\x12\x1d\n" +
@@ -2166,7 +2254,7 @@ func file_streamjury_v1_state_snapshot_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_state_snapshot_proto_rawDescData
 }
 
-var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_streamjury_v1_state_snapshot_proto_goTypes = []any{
 	(*StateHeader)(nil),          // 0: streamjury.v1.StateHeader
 	(*PendingReplacement)(nil),   // 1: streamjury.v1.PendingReplacement
@@ -2176,76 +2264,78 @@ var file_streamjury_v1_state_snapshot_proto_goTypes = []any{
 	(*DrawCandidate)(nil),        // 5: streamjury.v1.DrawCandidate
 	(*DrawStream)(nil),           // 6: streamjury.v1.DrawStream
 	(*RelayState)(nil),           // 7: streamjury.v1.RelayState
-	(*UndecidedTime)(nil),        // 8: streamjury.v1.UndecidedTime
-	(*Outage)(nil),               // 9: streamjury.v1.Outage
-	(*StreamPosition)(nil),       // 10: streamjury.v1.StreamPosition
-	(*StreamState)(nil),          // 11: streamjury.v1.StreamState
-	(*Price)(nil),                // 12: streamjury.v1.Price
-	(*UnreportedService)(nil),    // 13: streamjury.v1.UnreportedService
-	(*Reservation)(nil),          // 14: streamjury.v1.Reservation
-	(*EndedPeriod)(nil),          // 15: streamjury.v1.EndedPeriod
-	(*RequestRecord)(nil),        // 16: streamjury.v1.RequestRecord
-	(*PublisherRecord)(nil),      // 17: streamjury.v1.PublisherRecord
-	(*UsedAllowance)(nil),        // 18: streamjury.v1.UsedAllowance
-	(*SnapshotRecord)(nil),       // 19: streamjury.v1.SnapshotRecord
-	(*SnapshotPreamble)(nil),     // 20: streamjury.v1.SnapshotPreamble
-	(*DeferredFees)(nil),         // 21: streamjury.v1.DeferredFees
-	(*v1.LedgerMember)(nil),      // 22: streamjury.v1.LedgerMember
-	(*v1.Membership)(nil),        // 23: streamjury.v1.Membership
-	(*v1.Period)(nil),            // 24: streamjury.v1.Period
-	(*v1.Relay)(nil),             // 25: streamjury.v1.Relay
-	(*v1.RelayCourtState)(nil),   // 26: streamjury.v1.RelayCourtState
-	(*v1.Stream)(nil),            // 27: streamjury.v1.Stream
-	(*v1.KeyChange)(nil),         // 28: streamjury.v1.KeyChange
-	(*v1.TransactionResult)(nil), // 29: streamjury.v1.TransactionResult
-	(*v1.Account)(nil),           // 30: streamjury.v1.Account
-	(*v1.Sponsor)(nil),           // 31: streamjury.v1.Sponsor
-	(*v1.CourtSnapshot)(nil),     // 32: streamjury.v1.CourtSnapshot
-	(*v1.Movement)(nil),          // 33: streamjury.v1.Movement
+	(*StakeReduction)(nil),       // 8: streamjury.v1.StakeReduction
+	(*UndecidedTime)(nil),        // 9: streamjury.v1.UndecidedTime
+	(*Outage)(nil),               // 10: streamjury.v1.Outage
+	(*StreamPosition)(nil),       // 11: streamjury.v1.StreamPosition
+	(*StreamState)(nil),          // 12: streamjury.v1.StreamState
+	(*Price)(nil),                // 13: streamjury.v1.Price
+	(*UnreportedService)(nil),    // 14: streamjury.v1.UnreportedService
+	(*Reservation)(nil),          // 15: streamjury.v1.Reservation
+	(*EndedPeriod)(nil),          // 16: streamjury.v1.EndedPeriod
+	(*RequestRecord)(nil),        // 17: streamjury.v1.RequestRecord
+	(*PublisherRecord)(nil),      // 18: streamjury.v1.PublisherRecord
+	(*UsedAllowance)(nil),        // 19: streamjury.v1.UsedAllowance
+	(*SnapshotRecord)(nil),       // 20: streamjury.v1.SnapshotRecord
+	(*SnapshotPreamble)(nil),     // 21: streamjury.v1.SnapshotPreamble
+	(*DeferredFees)(nil),         // 22: streamjury.v1.DeferredFees
+	(*v1.LedgerMember)(nil),      // 23: streamjury.v1.LedgerMember
+	(*v1.Membership)(nil),        // 24: streamjury.v1.Membership
+	(*v1.Period)(nil),            // 25: streamjury.v1.Period
+	(*v1.Relay)(nil),             // 26: streamjury.v1.Relay
+	(*v1.RelayCourtState)(nil),   // 27: streamjury.v1.RelayCourtState
+	(*v1.Stream)(nil),            // 28: streamjury.v1.Stream
+	(*v1.KeyChange)(nil),         // 29: streamjury.v1.KeyChange
+	(*v1.TransactionResult)(nil), // 30: streamjury.v1.TransactionResult
+	(*v1.Account)(nil),           // 31: streamjury.v1.Account
+	(*v1.Sponsor)(nil),           // 32: streamjury.v1.Sponsor
+	(*v1.CourtSnapshot)(nil),     // 33: streamjury.v1.CourtSnapshot
+	(*v1.Movement)(nil),          // 34: streamjury.v1.Movement
 }
 var file_streamjury_v1_state_snapshot_proto_depIdxs = []int32{
-	22, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
-	23, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
+	23, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
+	24, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
 	3,  // 2: streamjury.v1.StateHeader.unobserved_periods:type_name -> streamjury.v1.UnobservedPeriod
 	4,  // 3: streamjury.v1.StateHeader.pending_draw:type_name -> streamjury.v1.PendingDraw
 	2,  // 4: streamjury.v1.StateHeader.joined_epochs:type_name -> streamjury.v1.JoinedEpochs
 	1,  // 5: streamjury.v1.StateHeader.pending_replacement:type_name -> streamjury.v1.PendingReplacement
-	22, // 6: streamjury.v1.PendingReplacement.replaced:type_name -> streamjury.v1.LedgerMember
-	24, // 7: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
+	23, // 6: streamjury.v1.PendingReplacement.replaced:type_name -> streamjury.v1.LedgerMember
+	25, // 7: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
 	5,  // 8: streamjury.v1.PendingDraw.candidates:type_name -> streamjury.v1.DrawCandidate
 	6,  // 9: streamjury.v1.PendingDraw.streams:type_name -> streamjury.v1.DrawStream
-	25, // 10: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
-	10, // 11: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
-	9,  // 12: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
-	26, // 13: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
-	8,  // 14: streamjury.v1.RelayState.undecided:type_name -> streamjury.v1.UndecidedTime
-	27, // 15: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
-	15, // 16: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
-	14, // 17: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
-	28, // 18: streamjury.v1.StreamState.key_change:type_name -> streamjury.v1.KeyChange
-	13, // 19: streamjury.v1.StreamState.unreported_service:type_name -> streamjury.v1.UnreportedService
-	12, // 20: streamjury.v1.StreamState.previous_price:type_name -> streamjury.v1.Price
-	24, // 21: streamjury.v1.UnreportedService.period:type_name -> streamjury.v1.Period
-	12, // 22: streamjury.v1.UnreportedService.price:type_name -> streamjury.v1.Price
-	12, // 23: streamjury.v1.EndedPeriod.price:type_name -> streamjury.v1.Price
-	29, // 24: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
-	20, // 25: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
-	0,  // 26: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
-	30, // 27: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
-	18, // 28: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
-	17, // 29: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
-	31, // 30: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
-	7,  // 31: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
-	11, // 32: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
-	16, // 33: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
-	32, // 34: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
-	21, // 35: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
-	33, // 36: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	26, // 10: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
+	11, // 11: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
+	10, // 12: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
+	27, // 13: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
+	9,  // 14: streamjury.v1.RelayState.undecided:type_name -> streamjury.v1.UndecidedTime
+	8,  // 15: streamjury.v1.RelayState.earlier_reductions:type_name -> streamjury.v1.StakeReduction
+	28, // 16: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
+	16, // 17: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
+	15, // 18: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
+	29, // 19: streamjury.v1.StreamState.key_change:type_name -> streamjury.v1.KeyChange
+	14, // 20: streamjury.v1.StreamState.unreported_service:type_name -> streamjury.v1.UnreportedService
+	13, // 21: streamjury.v1.StreamState.previous_price:type_name -> streamjury.v1.Price
+	25, // 22: streamjury.v1.UnreportedService.period:type_name -> streamjury.v1.Period
+	13, // 23: streamjury.v1.UnreportedService.price:type_name -> streamjury.v1.Price
+	13, // 24: streamjury.v1.EndedPeriod.price:type_name -> streamjury.v1.Price
+	30, // 25: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
+	21, // 26: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
+	0,  // 27: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
+	31, // 28: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
+	19, // 29: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
+	18, // 30: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
+	32, // 31: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
+	7,  // 32: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
+	12, // 33: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
+	17, // 34: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
+	33, // 35: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
+	22, // 36: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
+	34, // 37: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_state_snapshot_proto_init() }
@@ -2253,7 +2343,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 	if File_streamjury_v1_state_snapshot_proto != nil {
 		return
 	}
-	file_streamjury_v1_state_snapshot_proto_msgTypes[19].OneofWrappers = []any{
+	file_streamjury_v1_state_snapshot_proto_msgTypes[20].OneofWrappers = []any{
 		(*SnapshotRecord_Preamble)(nil),
 		(*SnapshotRecord_Header)(nil),
 		(*SnapshotRecord_Account)(nil),
@@ -2271,7 +2361,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_state_snapshot_proto_rawDesc), len(file_streamjury_v1_state_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

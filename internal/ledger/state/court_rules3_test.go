@@ -1,0 +1,244 @@
+package state_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+func (n *courtNetwork) runAuditsUntilVerdict(verdict apiv1.Verdict) {
+	for end := n.GetTime().Add(3 * epochLength); !slices.Contains(n.listVerdicts(), verdict); n.runAudits(time.Second) {
+		require.Less(n.t, n.GetTime(), end)
+	}
+}
+
+func (n *courtNetwork) closeStream() {
+	n.MustSubmit(sponsor, &apiv1.CloseStreams{StreamIds: []uint32{1}})
+}
+
+func TestNoticeEndsWhenNoStreamIsLeft(t *testing.T) {
+	requireCourtFixedByRules3(t, func(_ *testing.T, n *courtNetwork) bool {
+		outageKinds["stalled"](n)
+		n.reportPathFaults(n.accusedID)
+		n.leaveNetwork()
+		n.runAuditsUntilVerdict(apiv1.Verdict_VERDICT_UNPAID)
+		n.closeStream()
+		n.AdvanceEpochs(8)
+		return n.Submit(owner, &apiv1.WithdrawStake{RelayId: uint32(n.accusedID)}).RejectionCode == 0
+	})
+}
+
+func TestAccusedRelayWithoutStreamsGetsOthers(t *testing.T) {
+	requireFixedByRules(t, 3, func(_ *testing.T, network *statetest.Network) bool {
+		var orders []*apiv1.StreamOrder
+		for _, name := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} {
+			orders = append(orders, newOrder(name, 3, 60_000, 1<<30))
+		}
+		n := &courtNetwork{Network: populateAndLaunch(network, 8, orders...), accusedID: 1}
+		n.reportPathFaults(n.accusedID)
+		for streamID := range uint32(len(orders)) {
+			if slices.Contains(n.GetStream(protocol.StreamID(streamID+1)).RelayIds, uint32(n.accusedID)) {
+				n.MustSubmit(sponsor, &apiv1.CloseStreams{StreamIds: []uint32{streamID + 1}})
+			}
+		}
+		n.AdvanceEpochs(1)
+		return n.getAccused().StreamCount > 0
+	})
+}
+
+func TestCaseThatNoPanelCanHearExpires(t *testing.T) {
+	for name, leaveStreams := range map[string]func(*courtNetwork){
+		"the only stream closes": (*courtNetwork).closeStream,
+		"maintenance after a crash": func(n *courtNetwork) {
+			n.Silent[n.accusedID] = true
+			n.AdvanceTime(time.Minute)
+			require.Zero(n.t, n.setMaintenance(true).RejectionCode)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			requireCourtFixedByRules3(t, func(t *testing.T, n *courtNetwork) bool {
+				n.AdvanceEpochs(1)
+				require.Zero(t, n.reportPathFaults(n.accusedID).RejectionCode)
+				leaveStreams(n)
+				n.AdvanceEpochs(2)
+				require.NotZero(t, n.getAccused().OpenCaseId)
+				n.AdvanceEpochs(7)
+				return n.getAccused().OpenCaseId == 0 && n.getAccused().HeldPay == 0
+			})
+		})
+	}
+}
+
+func TestMaintenanceDelaysNoUncontestedPay(t *testing.T) {
+	requireCourtFixedByRules3(t, func(t *testing.T, n *courtNetwork) bool {
+		n.AdvanceEpochs(1)
+		require.Zero(t, n.setMaintenance(true).RejectionCode)
+		n.AdvanceEpochs(3)
+		require.EqualValues(t, positionPay, n.getAccused().HeldPay)
+		n.AdvanceEpochs(1)
+		return n.getAccused().HeldPay == 0
+	})
+}
+
+func TestMaintenanceLiftsNoSuspension(t *testing.T) {
+	for _, length := range []time.Duration{0, time.Minute} {
+		t.Run(length.String(), func(t *testing.T) {
+			requireCourtFixedByRules3(t, func(t *testing.T, n *courtNetwork) bool {
+				outageKinds["refusing"](n)
+				n.reportPathFaults(n.accusedID)
+				n.runAuditsUntilVerdict(apiv1.Verdict_VERDICT_SUSPENDED)
+				require.Zero(t, n.setMaintenance(true).RejectionCode)
+				n.runAudits(length)
+				require.Zero(t, n.setMaintenance(false).RejectionCode)
+				if n.getAccused().Status == relayActive {
+					return false
+				}
+				n.runAudits(epochLength / 4)
+				n.requireStatus(relaySuspended)
+				n.endFault(n.accusedID)
+				n.runAudits(10 * time.Second)
+				return n.getAccused().StreamCount == 1
+			})
+		})
+	}
+}
+
+func TestSuccessorCaseKeepsTheHeldPay(t *testing.T) {
+	requireCourtFixedByRules3(t, func(t *testing.T, n *courtNetwork) bool {
+		n.AdvanceTime(5*epochLength - 10*time.Second)
+		n.reportPathFaults(n.accusedID)
+		n.AdvanceEpochs(1)
+		balance := n.GetBalance(owner.Public())
+		outageKinds["stalled"](n)
+		n.runAuditsUntilVerdict(apiv1.Verdict_VERDICT_UNPAID)
+		require.True(t, n.getOpenCase().IsConfirmed)
+		if n.GetBalance(owner.Public()) != balance {
+			return false
+		}
+		n.AdvanceRound()
+		n.castFinding(21, apiv1.Finding_FINDING_INNOCENT)
+		return n.GetBalance(owner.Public()) == balance+positionPay
+	})
+}
+
+func TestFlaggerLosesNothingWhenASentinelAlsoAccused(t *testing.T) {
+	requireCourtFixedByRules3(t, func(t *testing.T, n *courtNetwork) bool {
+		n.MustSubmit(publisher, &apiv1.ReportPublishRates{StreamIds: []uint32{1}, MessagesPerEpoch: []uint64{0}})
+		holderIDs := n.GetStream(1).RelayIds
+		for index := range 10 {
+			require.Zero(t, n.reportPathFaults(protocol.RelayID(holderIDs[index])).RejectionCode)
+			require.Zero(t, n.submitFlag(protocol.RelayID(holderIDs[10+index]), protocol.RelayID(holderIDs[index]), apiv1.Charge_CHARGE_DROPPING).RejectionCode)
+		}
+		n.AdvanceEpochs(4)
+		require.True(t, slices.ContainsFunc(n.Events, func(event *apiv1.Event) bool {
+			return len(event.GetCaseClosed().GetFlags()) > 0 && len(event.GetCaseClosed().GetPanels()) == 0
+		}))
+		return n.GetCourt().GetTreasury() == 0
+	})
+}
+
+func TestRestrictedSentinelLeavesThePanelsTheirBudget(t *testing.T) {
+	restrictSponsor := func(n *courtNetwork) (unwatchedLimit uint64) {
+		n.AdvanceRound()
+		services := n.GetSponsor(1).Services
+		services.SentinelAddresses = nil
+		n.MustSubmit(sponsor, services.CloneVT())
+		unwatchedLimit = n.GetStatus().AuditBudgetLimit
+		services.SentinelAddresses = []string{"sentinel.example:7400"}
+		n.MustSubmit(sponsor, services)
+		require.Less(n.t, n.GetStatus().AuditBudgetLimit, unwatchedLimit)
+		n.MustSubmit(admin, &apiv1.AdmitSponsor{SponsorKey: sponsor.Public().Bytes(), Name: n.GetSponsor(1).Name, Restricted: true})
+		return unwatchedLimit
+	}
+	requireCourtFixedByRules3(t, func(_ *testing.T, n *courtNetwork) bool {
+		unwatchedLimit := restrictSponsor(n)
+		return n.GetStatus().AuditBudgetLimit == unwatchedLimit
+	})
+	t.Run("activation", func(t *testing.T) {
+		n := newCourtNetwork(t, 2)
+		unwatchedLimit := restrictSponsor(n)
+		n.MustSubmit(admin, &apiv1.ActivateRules{Version: 3})
+		n.AdvanceEpochs(1)
+		require.Equal(t, unwatchedLimit, n.GetStatus().AuditBudgetLimit)
+		require.Equal(t, unwatchedLimit, forkNetwork(t, n.Network).GetStatus().AuditBudgetLimit)
+	})
+}
+
+func TestPeriodLongerThanTheWindowIsNotExcused(t *testing.T) {
+	requireCourtFixedByRules3(t, func(t *testing.T, n *courtNetwork) bool {
+		n.AdvanceEpochs(4)
+		lengthMs, nowMs := (3*epochLength + time.Second).Milliseconds(), int64(n.GetTime())
+		require.Zero(t, n.submitRecord(n.accusedID, &apiv1.DowntimePeriod{StartedAtMs: nowMs - lengthMs, EndedAtMs: nowMs, DownMs: lengthMs}).RejectionCode)
+		n.runAudits(time.Minute)
+		return n.getAccused().Status == relayEjected
+	})
+}
+
+func TestEachReductionReturnsInItsOwnEpoch(t *testing.T) {
+	requireFixedByRules(t, 3, func(_ *testing.T, network *statetest.Network) bool {
+		network.JoinRelays(3, largeStake)
+		network.Launch()
+		var returnedAmounts []uint64
+		for _, amount := range []uint64{500, 0, 30, 1, 0, 0, 0, 0, 0} {
+			if amount > 0 {
+				network.MustSubmit(owner, &apiv1.ReduceStake{RelayId: 1, Amount: amount})
+				network.MustSubmit(owner, &apiv1.ReduceStake{RelayId: 1, Amount: amount})
+			}
+			stake := network.GetRelay(1).Stake
+			network.AdvanceEpochs(1)
+			returnedAmounts = append(returnedAmounts, stake-network.GetRelay(1).Stake)
+		}
+		return slices.Equal(returnedAmounts, []uint64{0, 0, 0, 0, 1000, 0, 60, 2, 0}) && network.GetRelay(1).UnbondingStakeEpoch == 0
+	})
+}
+
+func TestUnbondingLastsWholeEpochs(t *testing.T) {
+	requireFixedByRules(t, 3, func(_ *testing.T, network *statetest.Network) bool {
+		network.JoinRelays(3, largeStake)
+		network.Launch()
+		network.AdvanceTime(epochLength - time.Minute)
+		network.MustSubmit(owner, &apiv1.LeaveRelay{RelayId: 1})
+		network.AdvanceTime(4*epochLength - time.Minute)
+		return network.Submit(owner, &apiv1.WithdrawStake{RelayId: 1}).RejectionCode != 0
+	})
+}
+
+func TestWithdrawableEpochIncludesTheNotice(t *testing.T) {
+	for _, version := range []uint32{1, 2, 3} {
+		for _, delay := range []time.Duration{epochLength / 4, epochLength * 3 / 4} {
+			network := launchNetworkWithRules(t, version, 3, largeStake, newOrder("quotes", 3, 300, 1<<20))
+			network.AdvanceTime(delay)
+			network.MustSubmit(owner, &apiv1.LeaveRelay{RelayId: 1})
+			network.AdvanceEpochs(int(network.GetRelay(1).WithdrawableEpoch - uint64(network.GetEpoch()) - 1))
+			require.NotZero(t, network.Submit(owner, &apiv1.WithdrawStake{RelayId: 1}).RejectionCode)
+			network.AdvanceEpochs(1)
+			network.MustSubmit(owner, &apiv1.WithdrawStake{RelayId: 1})
+		}
+	}
+}
+
+func TestRelayThatNeverRanIsReplacedAndHasNoSeats(t *testing.T) {
+	requireFixedByRules(t, 3, func(t *testing.T, network *statetest.Network) bool {
+		network.Silent[1] = true
+		network.JoinRelays(3, largeStake)
+		network.CreateStreams(newOrder("quotes", 3, 300, 1<<20))
+		network.AdvanceRound()
+		network.JoinRelays(1, largeStake)
+		network.Launch()
+		network.AdvanceEpochs(1)
+		require.NotContains(t, network.GetStream(1).RelayIds, uint32(1))
+		require.EqualValues(t, 1, network.GetStatus().AbsentRelayCount)
+		isExcluded := !slices.Contains(network.GetMembership().RelayIds, 1)
+		clear(network.Silent)
+		network.AdvanceEpochs(1)
+		require.Contains(t, network.GetMembership().RelayIds, uint32(1))
+		require.Zero(t, network.GetStatus().AbsentRelayCount)
+		return isExcluded
+	})
+}

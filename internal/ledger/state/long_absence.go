@@ -1,0 +1,66 @@
+package state
+
+import (
+	"math"
+	"slices"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
+)
+
+// A relay that sends no keepalives claims no pay and is replaced, so after an epoch its absence harms nobody. Under rules 3
+// only that epoch counts toward an ejection, and the excused outage covers it. Shorter and repeated outages count in full.
+
+// getCountedAbsenceMs is at least the grace, because a running relay can be silent for longer than a very short epoch.
+func (s *State) getCountedAbsenceMs() int64 { return max(s.parameters.EpochMs, s.getGraceMs()) }
+
+// isAbsentFor counts rounds, so a ledger outage adds nothing.
+func (s *State) isAbsentFor(r *relay, durationMs int64) bool {
+	return r.Record.Absent && s.header.SealedRound-r.ContactRound > s.countRounds(durationMs)
+}
+
+// isDormant reports whether no jury needs to try the relay: it gets no streams or pay, and its downtime is exempt.
+func (s *State) isDormant(r *relay) bool {
+	status := r.Record.Status
+	return s.rules.exemptsLongAbsences && (status == statusSuspended || status == statusUnbonding) && s.isAbsentFor(r, s.getCountedAbsenceMs())
+}
+
+// getOpenExemptPeriod returns the exempt part of the relay's present silence, or nil.
+func (s *State) getOpenExemptPeriod(r *relay) *apiv1.DowntimePeriod {
+	if !s.rules.exemptsLongAbsences || s.header.TimeMs-r.HeardAtMs <= s.getCountedAbsenceMs() || r.HeardAtMs == 0 {
+		return nil
+	}
+	return &apiv1.DowntimePeriod{StartedAtMs: r.HeardAtMs + s.getCountedAbsenceMs(), EndedAtMs: math.MaxInt64}
+}
+
+func (s *State) listExemptPeriods(r *relay) []*apiv1.DowntimePeriod {
+	periods := r.Court.GetExemptPeriods()
+	if open := s.getOpenExemptPeriod(r); open != nil {
+		return append(slices.Clip(periods), open)
+	}
+	return periods
+}
+
+// closeExemptPeriod precedes the record of a keepalive. The period includes a restart, in which the relay reconnects.
+func (s *State) closeExemptPeriod(r *relay) {
+	closed := s.getOpenExemptPeriod(r)
+	if closed == nil {
+		return
+	}
+	closed.EndedAtMs = s.header.TimeMs + rules.GetExcusedRestart(protocol.GetEpochLength(s.parameters)).Milliseconds()
+	// A jury can report downtime up to a window after it, and its record lasts for another.
+	stored, oldestMs := r.ensureCourtState(), s.header.TimeMs-2*rules.WindowEpochs*s.parameters.EpochMs
+	stored.ExemptPeriods = append(slices.DeleteFunc(stored.ExemptPeriods, func(period *apiv1.DowntimePeriod) bool { return period.EndedAtMs < oldestMs }), closed)
+}
+
+// removeDormantMembers takes relays that stay dormant out of the jury pool until they return, or their seats, which never
+// vote, would accumulate. Those of a shared outage stay, because their removal would raise the colluders' share.
+func (s *State) removeDormantMembers() {
+	windowMs := rules.WindowEpochs * s.parameters.EpochMs
+	for _, relayID := range s.absentRelays.getSorted() {
+		if r := lookUp(s.relays, relayID); s.isDormant(r) && s.isAbsentFor(r, windowMs) && !s.hasSharedOutage(r, windowMs) {
+			s.mutateRelay(r, func() { r.NeverSeen = true })
+		}
+	}
+}
