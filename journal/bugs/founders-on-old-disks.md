@@ -39,3 +39,12 @@ nodes now wait for a restore.
 **Test.** `TestIsolatedFoundersOnOldDirectoriesWaitForTheNewerMembers` in internal/ledger/node,
 `TestOneMembershipFileKeepsIsolatedFoundersOnOldDisksFromContinuing` in internal/ledger/replica/consensus, and a fault
 with a planted bug in the deterministic simulation.
+
+**Independent check.** The argument holds for founders that have no input from after the growth, and no fix for that was
+found. It does not cover all that remains. (1) A node that cannot write its file knows so, and forks after a rollback of the
+data directories alone; see [unwritable-membership-file-permits-fork](unwritable-membership-file-permits-fork.md), on real
+processes. (2) The default path and the one in deploy/ lie beside the data directory, so an image of that *disk* rolls the file
+back too, unless the administrator has moved it. (3) An informed client is used only to refuse that client. It could present a
+signed checkpoint and so stop the fork for the others, which would shorten a fork but not prevent its first acknowledgement.
+By the code, the case is also wider than stated: of three founders, one that was down during the growth, one rebuilt host and
+one rolled-back host suffice. The same argument covers that, with a lost disk in run A.

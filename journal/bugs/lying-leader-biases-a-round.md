@@ -22,3 +22,13 @@ genesis sees two histories with equally valid signatures, so no format separates
 `--extends` supply the missing input.
 
 **Test.** `TestLyingLeaderObtainsOneValueOfARound` in internal/ledger/machine, as an expected failure.
+
+**Independent check.** By reasoning only. The argument is right if only the members take part and the liar can also delay
+messages between the others. It extends to the sizes that it omits: two majorities of five, or of seven, may share only the
+liar too. "None exists" is too strong without those two premises. (1) Today the liar needs no control of the network. If each
+member sent the seal's hash to the others, and signed only after all had echoed it or a timeout had passed, a bias would need a
+lie *and* a partition between honest members. A dead member would cost that timeout in each round. (2) The further parties of
+Byzantine agreement need not be members. If members signed only a seal that over two thirds of the stake, or of a committee
+drawn earlier, had countersigned, three members would tolerate a crash and a liar within the 15% bound. The beacon would then
+stop whenever a third of those relays is unreachable. No fix without a new assumption or such a cost was found. The argument on
+retired keys holds.

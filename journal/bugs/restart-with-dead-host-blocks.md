@@ -31,3 +31,14 @@ An error in either loses acknowledged commands, while this bug costs time and ha
 
 **Test.** `TestFourOfFiveVotersServeAfterTwoRestartOnIntactDisks` in internal/ledger/replica/consensus, as an expected
 failure. `TestSilentVoterMayHoldTheOnlyCopyOfAnAcknowledgedCommand` fails with the attempt.
+
+**Independent check.** The argument holds only if node 5 is lost so shortly before the restarts that the others commit
+nothing in between. It does not cover the usual case, a host that has been dead for a while, and that case has a fix. The leader
+demotes a voter that has been silent for some seconds to a learner, and promotes it once it has caught up. Every later commit
+then needs three of nodes 1 to 4, and so does the promotion. With two old disks among them, one of any three has lost nothing,
+so the existing admission by all voters is safe with four reports, and the counterexample's commit on 1, 2 and 5 cannot
+happen. Three nodes work likewise, with two voters and one old disk. It needs no third way to be admitted, and the demoted member
+keeps its share of the beacon's key. The cost is that a member which returns from a partition votes only after its promotion,
+so 3, 4 and 5 cannot serve if 1 and 2 fail before that. The demotion was not built. With `admin remove-member 5` in its place, on
+real processes, nodes 1 and 2 were killed and restarted together, once on intact disks and once as whole hosts from before the
+removal. Both times the four served without an operator, and with every acknowledged transfer.
