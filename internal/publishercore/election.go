@@ -151,7 +151,12 @@ func (s *Stream) advanceElection(now time.Time) {
 		if e.answeredAt.IsZero() {
 			e.answeredAt = now
 		}
-		if s.countFeeds((*feed).isPending) == 0 || now.Sub(e.answeredAt) >= minorityTimeout {
+		switch {
+		case s.hasLaterPublisher(now):
+			s.Stop(fmt.Errorf("%w: it started while this publisher reached no relay", ErrSuperseded))
+			s.addWarning("%w", s.stopCause)
+		case s.countFeeds((*feed).isPending) == 0 || now.Sub(e.answeredAt) >= minorityTimeout:
+			s.stampRunID(now)
 			s.claimRun(now, !s.isMajorityAttached())
 		}
 	case phaseClaiming:

@@ -225,6 +225,27 @@ func TestOfTwoPublishersThatKeepTyingOnlyTheLowerRunIDStops(t *testing.T) {
 	}
 }
 
+func TestPublisherThatStartedLastKeepsTheStreamAfterAPartition(t *testing.T) {
+	for _, isEarlierHealedFirst := range []bool{false, true} {
+		w := newWorld(t)
+		w.isTimeShared = true
+		earlier := w.addPublisher(nil)
+		w.advanceTime(2 * ProgressTimeout)
+		later := w.addPublisher(nil)
+		w.advanceTime(2 * ProgressTimeout)
+		healed := []*testPublisher{later, earlier}
+		if isEarlierHealedFirst {
+			slices.Reverse(healed)
+		}
+		for _, p := range healed {
+			p.connectRelays(0, 1, 2, 3, 4)
+			w.advanceTime(time.Minute)
+		}
+		later.publishConfirmed("a")
+		require.ErrorIs(t, earlier.tryPublish("b"), ErrSuperseded)
+	}
+}
+
 func TestFirstRunIsCertainOnlyIfEveryRelayIsAWitness(t *testing.T) {
 	for witnessCount := relayCount - 1; witnessCount <= relayCount; witnessCount++ {
 		w := newWorld(t)

@@ -46,7 +46,8 @@ type Config struct {
 	Network     protocol.NetworkID
 	Scope       protocol.StreamScope
 	Stream      protocol.StreamID
-	// RunID is random, not 0 and no minority ID. Every run of this Stream has it or its minority ID, and a higher generation.
+	// RunID is random, not 0 and no minority ID. Once stamped with the start time, it or its minority ID names every run of
+	// this Stream.
 	RunID wire.RunID
 	// MinGeneration is a lower bound from the ledger's time and the publisher's disk.
 	MinGeneration wire.Generation

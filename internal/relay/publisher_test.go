@@ -239,3 +239,17 @@ func TestRelayEvictsBatchesOfAKeyThatWasReplacedTwice(t *testing.T) {
 	subscriber.requestRepair(1, 0, head.Sequence)
 	subscriber.expectRepair(1, batches[1:]...)
 }
+
+func TestResendClosesAGapThatIsAlreadyEvicted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	publisher := f.startPublisher(0)
+	batches := signBatches(publisher.run, 5, 20)
+	require.EqualValues(t, base+4, publisher.publishFrames(batches[4]).GetGapEnd())
+	f.advanceClock(wire.GetRetentionTime(testEpochLength) + time.Second)
+	publisher = f.startRun(0, publisher.run)
+	f.waitUntil(0, func(s relay.Statistics) bool { return s.HistoryBytes == 0 })
+
+	require.EqualValues(t, base+4, publisher.publishFrames(batches[1], batches[2]).GetGapEnd())
+	require.EqualValues(t, base+1, publisher.publishFrames(batches[3]).GetGapEnd())
+}

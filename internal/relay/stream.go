@@ -87,6 +87,9 @@ func (st *stream) appendFrameLocked(header wire.Header, frame wire.Frame, source
 	if st.log.IsRevokedBy(header) {
 		st.discardRevokedLogLocked()
 	}
+	if source != nil {
+		st.log.RecordResend(header)
+	}
 	previousRun, previousBytes := st.log.GetRun(), st.log.GetByteCount()
 	_, previousFrameCount := st.log.GetEmptyFrame()
 	outcome := st.log.Append(header, frame, protocol.NewTimestamp(now))

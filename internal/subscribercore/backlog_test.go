@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 // startBacklog publishes a burst that takes the subscriber 20 s to receive. Only the primary retains it.
@@ -34,6 +36,17 @@ func TestBacklogScenarios(t *testing.T) {
 			m.requireNoGap()
 			require.Nil(t, m.relays[0].connection)
 			require.Zero(t, m.getLostCount(), "the new primary does not owe the backlog")
+		},
+		"former_primary_completes_its_backlog": func(t *testing.T, m *model) {
+			m.startBacklog()
+			m.advance(time.Second)
+			m.relays[0].retainedAfter = m.getHead()
+			m.route.Relays = []protocol.RelayID{3, 4, 1, 2}
+			m.sendRoute()
+			m.advance(2 * time.Minute)
+			m.requireNoGap()
+			require.Nil(t, m.relays[0].connection)
+			require.Zero(t, m.getLostCount())
 		},
 		"frozen_departed_primary_is_a_gap": func(t *testing.T, m *model) {
 			m.subscribe(Config{})

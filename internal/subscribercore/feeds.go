@@ -71,10 +71,23 @@ func (s *Subscription) maintainFeeds() {
 			if needsBackup = !s.ensureFeed(relay); needsBackup {
 				s.loss.currentAt = time.Time{}
 			}
+		} else if s.holdsBacklog(relay) || !s.relays[0].hasFeed() && s.isAdvancingHead(relay) {
+			relay.neededAt = s.now
 		} else if relay.link != nil && relay.link.isLive() {
 			s.stopFeed(relay)
 		}
 	}
+}
+
+// isAdvancingHead reports whether the relay's feed has just supplied the head, or has just started there.
+func (s *Subscription) isAdvancingHead(relay *relayState) bool {
+	return relay.hasFeed() && relay.link.head.Sequence == s.GetHead() && !s.pollDeadline(relay.repair.readyAt.Add(repairTimeout))
+}
+
+// holdsBacklog reports whether the relay's feed is supplying messages that another feed has passed. The relay may retain
+// them only for that feed.
+func (s *Subscription) holdsBacklog(relay *relayState) bool {
+	return s.order.hasMissing() && s.isAdvancingHead(relay)
 }
 
 func (s *Subscription) needsLiveBackup(isPrimaryResponsive bool) bool {
@@ -170,7 +183,7 @@ func (s *Subscription) setMode(relay *relayState, mode Mode) {
 // subscriber's own path, so the delay doubles; it stays short enough to try every relay within their retention time.
 func (s *Subscription) rotateFailingBackup() {
 	feeds, backup := &s.feeds, s.findLiveBackup()
-	if backup == nil || !backup.link.isFailing() {
+	if backup == nil || !backup.link.isFailing() || s.holdsBacklog(backup) {
 		if feeds.backupFailingSince = (time.Time{}); backup != nil && backup.link.IsCurrent() {
 			feeds.rotationCount = 0
 		}

@@ -34,6 +34,8 @@ type lossState struct {
 	policy *LossPolicy
 	// since is the start of the time that the next Claim covers.
 	since time.Time
+	// replacedAt is zero, or when the relay replaced another primary. It owes no batch from before.
+	replacedAt time.Time
 	// claimedEpoch is the epoch of the last Claim. A new grant's clock offset can move since back into it.
 	claimedEpoch protocol.Epoch
 	pending      []pendingBatch
@@ -57,7 +59,11 @@ func (s *Subscription) GetService(relay protocol.RelayID) Service {
 
 func (s *Subscription) startLossRecord(primary protocol.RelayID) {
 	s.emitClaim()
+	hadPrimary := s.loss.relay != 0
 	s.loss = lossState{relay: primary, since: s.now, policy: NewLossPolicy(s.now, s.route.EpochLength, s.config.Random)}
+	if hadPrimary {
+		s.loss.replacedAt = s.now
+	}
 }
 
 // recordPrimaryFault leaves out a declared gap in the feed's backlog, which may precede the relay's assignment.
@@ -91,7 +97,7 @@ func (s *Subscription) attributeBatch(relay *relayState, event LinkEvent, isFirs
 		loss.policy.RecordDelivery(s.now, 1)
 	case header.FirstSequence <= loss.omittedUntil:
 		s.recordLoss(s.now, header.Previous.Sequence, header.FirstSequence, header.GetHead().Sequence, loss.omissionFault)
-	case len(loss.pending) < maxPendingBatches:
+	case len(loss.pending) < maxPendingBatches && !header.GetPublishTime().Add(-s.route.ClockOffset).Before(loss.replacedAt):
 		if batch, isOwed := s.newPendingBatch(relay.link, header); isOwed {
 			loss.pending = slices.Insert(loss.pending, index, batch)
 		}

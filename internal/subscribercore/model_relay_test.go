@@ -32,6 +32,8 @@ type modelRelay struct {
 	connection    *modelConnection
 	// closure, when set, follows the backlog of each live feed, because the relay no longer carries the stream.
 	closure *LinkEvent
+	// isEmpty means that the relay has had no frame since its restart.
+	isEmpty bool
 }
 
 type modelConnection struct {
@@ -114,6 +116,7 @@ func (r *modelRelay) sendLive(event LinkEvent) {
 
 func (r *modelRelay) forwardFrame(header wire.Header) {
 	connection, random := r.connection, r.model.random
+	r.isEmpty = false
 	switch {
 	case connection == nil || !connection.isLive || r.isSilent:
 	case header.MessageCount > 0 && random.Float64() < r.dropRate:
@@ -174,6 +177,11 @@ func (r *modelRelay) handleRequest(connection *modelConnection, action Action) {
 
 func (r *modelRelay) startFeed(connection *modelConnection, mode Mode) {
 	m := r.model
+	if r.isEmpty {
+		connection.isLive = mode.Start != StartRepairOnly
+		r.sendEvent(connection, LinkEvent{Kind: LinkAck, IsStalled: true}, 0)
+		return
+	}
 	after := m.getHead()
 	if mode.Start == StartAfter {
 		after = mode.After

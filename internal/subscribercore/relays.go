@@ -34,9 +34,13 @@ type relayState struct {
 	repair         repairState
 	end            relayEnd
 	isDeparted     bool
+	// hasNoProof means that the relay has acknowledged the subscription without a head proof, before its start.
+	hasNoProof bool
 }
 
 func (r *relayState) isOpen() bool { return r.link != nil && r.link.IsOpen() }
+
+func (r *relayState) hasFeed() bool { return r.link != nil && r.link.hasFeed() }
 
 func findRelay(relays []*relayState, id protocol.RelayID) *relayState {
 	for _, relay := range relays {

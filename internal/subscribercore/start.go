@@ -1,6 +1,7 @@
 package subscribercore
 
 import (
+	"slices"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/wire"
@@ -19,14 +20,14 @@ type startState struct {
 	fixedAt    time.Time
 }
 
-func (s *Subscription) considerStart(link *Link, event LinkEvent) {
-	switch {
+func (s *Subscription) considerStart(relay *relayState, event LinkEvent) {
+	switch link := relay.link; {
 	case event.Kind == LinkAck && s.config.Mode.Start == StartAfter:
 		s.fixStart(wire.Position{Sequence: s.config.Mode.After}, wire.Header{})
 	case event.Kind == LinkFrame && link.IsCurrent() && s.config.Mode.Start == StartNew:
 		s.fixStart(event.Header.Previous, event.Header)
 	case event.Kind == LinkAck:
-		if event.Header.IsAfter(s.start.best.Header) {
+		if relay.hasNoProof = event.Header.RunID == 0; event.Header.IsAfter(s.start.best.Header) {
 			s.start.best = event
 		}
 		maxAge := wire.GetHeartbeatInterval(s.route.EpochLength) + s.route.Deadline
@@ -53,8 +54,16 @@ func (s *Subscription) maintainStart() {
 			openCount++
 		}
 	}
-	if openCount >= min(2, len(s.relays)) || s.pollDeadline(s.start.firstAckAt.Add(secondAckTimeout)) {
+	// Below the stream's head the subscription would deliver old messages, so it starts at 0 only if no relay has a proof.
+	hasAnswer := openCount >= min(2, len(s.relays))
+	if s.start.best.Header.RunID == 0 {
+		hasAnswer = !slices.ContainsFunc(s.relays, func(relay *relayState) bool { return !relay.hasNoProof && relay.failureCount == 0 })
+	}
+	if hasAnswer || s.pollDeadline(s.start.firstAckAt.Add(secondAckTimeout)) {
 		s.startAtBestProof()
+	} else if backup := s.findLiveBackup(); backup != nil && backup.hasNoProof {
+		s.relays = append(removeRelay(s.relays, backup), backup)
+		s.closeLink(backup)
 	}
 }
 

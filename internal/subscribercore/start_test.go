@@ -37,6 +37,19 @@ func TestStartScenarios(t *testing.T) {
 			m.requireDelivery()
 			m.requireOneGapAround(hidden)
 		},
+		"start_beside_empty_relays": func(t *testing.T, m *model) {
+			m.publishBatches(2, time.Second)
+			m.stopPublisher(false)
+			for _, relay := range m.relays[:3] {
+				relay.isEmpty, relay.retainedAfter = true, m.getHead()
+			}
+			m.subscribe(Config{})
+			m.advance(secondAckTimeout)
+			m.startPublisher(false)
+			m.publishBatches(1, deadline)
+			m.requireNoGap()
+			require.Len(t, m.listActions(ActionDeliver), 1)
+		},
 		"start_in_minority_run": func(_ *testing.T, m *model) {
 			majorityRun := new(*m.run)
 			m.run = startRun(2, wire.Position{}, true)

@@ -150,7 +150,7 @@ func (s *Subscription) handleLinkEvent(relay *relayState, event LinkEvent) {
 		s.emitAction(Action{Kind: ActionFault, Relay: relay.id, Fault: observation.Fault})
 	}
 	if !s.start.isFixed {
-		s.considerStart(relay.link, event)
+		s.considerStart(relay, event)
 	}
 	isPrimary := relay == s.relays[0]
 	if isPrimary {

@@ -1,6 +1,6 @@
 # A publisher never confirms again after a partition, although all relays have acknowledged
 
-Status: open
+Status: fixed
 
 Found by an independent test of the clients.
 
@@ -18,4 +18,9 @@ publisher's resend is then a `Duplicate`, and the relay reports the same `gap_en
 `CheckConfirmation` does not call that final, so `Flush` blocks, and `Publish` stays at the rate for a slow majority until the buffer
 overflows.
 
-**Script:** `test/reproductions/clients/confirmation-stuck-after-partition.sh`
+**Fix:** The relay notes which range a publisher has sent again without an omission. Once that range passes the end of an
+evicted gap, `gap_end` falls to its start. The batches are acknowledged and evicted, as those around them were.
+
+**Cost:** None.
+
+**Test:** `TestResendClosesAGapThatIsAlreadyEvicted` in internal/relay.

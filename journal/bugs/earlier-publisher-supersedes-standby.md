@@ -1,6 +1,6 @@
 # A publisher that started earlier stops its standby when a partition ends
 
-Status: open
+Status: fixed
 
 Found by an independent test of the clients.
 
@@ -15,4 +15,11 @@ none of the standby's further lines. 3 of 3 runs. If the first publisher reached
 claims a generation above every run that the relays show. It does not compare the generation of that run, which is a network time,
 with its own start (`Config.MinGeneration`).
 
-**Script:** `test/reproductions/clients/earlier-publisher-supersedes-standby.sh`
+**Fix:** A run ID holds its publisher's start time. A publisher that has not yet claimed stops when the latest open run's
+publisher started over 5 s after it. Comparing with that run's generation would stop the later of two publishers that one
+outage held back. Stopping after a claim could stop both, because the claim may have superseded the other.
+
+**Cost:** A run ID has 32 random bits instead of 64. A publisher that first reaches only relays which never saw the standby
+still takes over.
+
+**Test:** `TestPublisherThatStartedLastKeepsTheStreamAfterAPartition` in internal/publishercore.

@@ -1,6 +1,6 @@
 # A new subscriber gets messages from before its start as if they were new
 
-Status: open
+Status: fixed
 
 Found by an independent test of the clients.
 
@@ -14,4 +14,11 @@ does. Relays that a stream gains while it has no publisher have an empty log too
 proof. The head is then 0. The next run names its predecessor, so `Classify` gives `Missing`, and the subscription repairs everything
 that any relay retains. The relay's `minPublishTime` filters only the live feed.
 
-**Script:** `test/reproductions/clients/new-subscriber-replays-old-messages.sh`
+**Fix:** A subscription starts at 0 only when no relay that answers within 2 s has a proof; it asks them in turn. Relays also
+keep a run's end across a restart. A filter by publish time was rejected, because a publisher whose time is behind would lose
+its first messages silently.
+
+**Cost:** On a stream that has never had a publisher, `Subscribe` dials each relay once, for up to 2 s. If every relay with a
+proof is unreachable then, old messages can still arrive.
+
+**Test:** `start_beside_empty_relays` of `TestStartScenarios` in internal/subscribercore.

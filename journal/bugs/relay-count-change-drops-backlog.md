@@ -1,6 +1,6 @@
 # A slow reader loses its backlog when its stream gets more relays
 
-Status: open
+Status: fixed
 
 Found by an independent test of the clients.
 
@@ -15,4 +15,9 @@ fails or leaves the stream. Six of nine subscribers got 1,666 to 2,002 of 4,500 
 above the subscription's head. `maintainFeeds` (feeds.go) then needs no backup, and `stopFeed` ends the only feed that has the backlog,
 so the old primary evicts it too. A fix that only keeps the links of relays that leave the route does not cover this case.
 
-**Script:** `test/reproductions/clients/relay-count-change-drops-backlog.sh`
+**Fix:** A backup's feed that advances the head is neither stopped nor rotated while another feed has passed messages that
+are missing, or while the primary has no feed yet. The other relays are still asked for that range.
+
+**Cost:** A former primary's feed lasts until the new one has answered.
+
+**Test:** `former_primary_completes_its_backlog` of `TestBacklogScenarios` in internal/subscribercore.

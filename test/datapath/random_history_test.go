@@ -167,7 +167,7 @@ func (h *randomHistory) runFaultStep() {
 		h.replacePublisherKey()
 		h.setRoutes(h.getRoute())
 	case 9:
-		if h.sides == nil {
+		if h.sides == nil { // See journal/bugs/move-during-partition-revives-run.md.
 			h.replaceRelay(h.listRelays()[h.random.IntN(relayCount)].id)
 		}
 	}

@@ -22,6 +22,8 @@ type Log struct {
 	runProof wire.HeadProof
 	// replacedRun is what run was when the publisher key was last replaced.
 	replacedRun wire.Run
+	// resent is the last range that a publisher has sent again without an omission.
+	resent Gap
 }
 
 // Outcome is what Append does with a frame.
@@ -83,6 +85,21 @@ func (l *Log) Append(header wire.Header, frame wire.Frame, now protocol.Timestam
 	l.run, l.runProof = header.GetRun(), nil
 	l.frameCount++
 	return outcome
+}
+
+// RecordResend takes a verified frame from a publisher, before Append. A gap that is already evicted cannot be filled, but
+// no longer counts toward GetGapEnd once its batches have arrived.
+func (l *Log) RecordResend(header wire.Header) {
+	last, run := header.GetHead().Sequence, header.GetRun()
+	if header.Type != wire.TypeBatch || last > l.head || run != l.run && run.Generation >= l.run.Generation {
+		return
+	}
+	if header.Previous.Sequence != l.resent.Until {
+		l.resent.After = header.Previous.Sequence
+	}
+	if l.resent.Until = last; last >= l.evictedGapEnd {
+		l.evictedGapEnd = min(l.evictedGapEnd, l.resent.After)
+	}
 }
 
 // RaiseRun makes the run of a verified proof the highest if it is higher, and reports whether it did. The head stays,

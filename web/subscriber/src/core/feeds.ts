@@ -6,6 +6,7 @@ import { Fault } from "./fault.js";
 import { type Link, minResponseTimeout } from "./link.js";
 import type { Mode } from "./link_event.js";
 import { closeLink, demoteBackup, ensureLink, isOverdue, type LinkedRelay, type RelayState } from "./relays.js";
+import { repairTimeout } from "./repair.js";
 import type { Core } from "./state.js";
 
 /** Keeps a primary that alternates between failing and serving from exceeding a backup's frame limit. */
@@ -58,10 +59,22 @@ export function maintainFeeds(core: Core): void {
     if (needsBackup && (!live || relay === live)) {
       needsBackup = !ensureFeed(core, relay);
       if (needsBackup) core.loss.currentAt = undefined;
+    } else if (holdsBacklog(core, relay) || (!core.primary.link?.hasFeed && isAdvancingHead(core, relay))) {
+      relay.neededAt = core.now;
     } else if (relay.hasLink() && relay.link.isLive) {
       stopFeed(core, relay);
     }
   }
+}
+
+/** Reports whether the relay's feed has just supplied the head, or has just started there. */
+function isAdvancingHead(core: Core, { link, repair }: RelayState): boolean {
+  return link !== undefined && link.hasFeed && link.head.sequence === core.head && !core.pollDeadline(repair.readyAt + repairTimeout);
+}
+
+/** Reports whether the relay's feed is supplying messages that another feed has passed. The relay may retain them only for that feed. */
+function holdsBacklog(core: Core, relay: RelayState): boolean {
+  return core.order.hasMissing && isAdvancingHead(core, relay);
 }
 
 function needsLiveBackup(core: Core, isPrimaryResponsive: boolean): boolean {
@@ -135,7 +148,7 @@ function setMode(core: Core, relay: LinkedRelay, mode: Mode): void {
 function rotateFailingBackup(core: Core): void {
   const { feeds, relays } = core;
   const backup = findLiveBackup(core);
-  if (!backup?.link.isFailing) {
+  if (!backup?.link.isFailing || holdsBacklog(core, backup)) {
     feeds.backupFailingSince = undefined;
     if (backup?.link.isCurrent) feeds.rotationCount = 0;
     return;

@@ -57,7 +57,7 @@ export class Link {
   private isCatchingUp = false;
   private isUnauthenticated = false;
   private pendingAckCount = 1;
-  private head = createPosition(0n);
+  head = createPosition(0n);
   /** The end of the gaps that the relay declared above head. */
   private declaredUntil: Sequence = 0n;
   /** The feed's last signed frame, or the head proof if the feed started there. */

@@ -35,6 +35,8 @@ export class LossState {
   claimedEpoch = 0;
   /** The start of the time that the next Claim covers. */
   since: Time;
+  /** When the relay replaced another primary. It owes no batch from before. */
+  replacedAt: Time | undefined;
   pending: PendingBatch[] = [];
   lastFault = Fault.None;
   /** The primary's feed last omitted batches, up to omittedUntil, with omissionFault. */
@@ -61,8 +63,10 @@ export function getService({ loss }: Core, relay: RelayId): Service {
 }
 
 export function startLossRecord(core: Core, primary: RelayId): void {
-  if (core.loss.relay !== 0) emitClaim(core);
+  const hadPrimary = core.loss.relay !== 0;
+  if (hadPrimary) emitClaim(core);
   core.loss = new LossState(core, primary);
+  if (hadPrimary) core.loss.replacedAt = core.now;
 }
 
 /** Leaves out a declared gap in the feed's backlog, which may precede the relay's assignment. */
@@ -91,7 +95,7 @@ export function attributeBatch(core: Core, relay: LinkedRelay, header: Header, i
     if (isPending || isNew) loss.policy.recordDelivery(now);
   } else if (isNew && header.firstSequence <= loss.omittedUntil) {
     recordLoss(core, now, header, loss.omissionFault);
-  } else if (isNew && loss.pending.length < maxPendingBatches) {
+  } else if (isNew && loss.pending.length < maxPendingBatches && header.publishedAtMicros - core.timing.clockOffset >= (loss.replacedAt ?? -Infinity)) {
     const batch = createPendingBatch(core, relay.link, header);
     if (batch) loss.pending.splice(index, 0, batch);
   }

@@ -32,6 +32,8 @@ export class RelayState {
   idleCloseCount = 0;
   readonly repair = new RepairState();
   end = new RelayEnd();
+  /** The relay has acknowledged the subscription without a head proof, before its start. */
+  hasNoProof = false;
 
   constructor(readonly id: RelayId) {}
 

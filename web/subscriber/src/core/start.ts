@@ -4,10 +4,11 @@ import { emptyHeader, getHead, type Header, isAfter, isClaim, isMinorityRun } fr
 import { createPosition, getHigher, getIndexInRun, type Position } from "../wire/sequence.js";
 import { ActionKind } from "./event.js";
 import { Fault } from "./fault.js";
-import { type Link, minResponseTimeout } from "./link.js";
+import { findLiveBackup } from "./feeds.js";
+import { minResponseTimeout } from "./link.js";
 import { type LinkEvent, LinkEventKind } from "./link_event.js";
 import { OrderState, reportMinorityRun, skipMissing } from "./order.js";
-import { setRoute } from "./relays.js";
+import { closeLink, demoteBackup, type LinkedRelay, setRoute } from "./relays.js";
 import type { Core } from "./state.js";
 
 /** Bounds the wait for a second relay when the first could not show that it is current. */
@@ -26,13 +27,15 @@ export class StartState {
   }
 }
 
-export function considerStart(core: Core, link: Link, event: LinkEvent): void {
+export function considerStart(core: Core, relay: LinkedRelay, event: LinkEvent): void {
   const { mode } = core.config;
+  const { link } = relay;
   if (event.kind === LinkEventKind.Ack && mode.start === Start.AFTER) {
     fixStart(core, createPosition(mode.after), emptyHeader);
   } else if (event.kind === LinkEventKind.Frame && link.isCurrent && mode.start === Start.NEW) {
     fixStart(core, event.header.previous, event.header);
   } else if (event.kind === LinkEventKind.Ack) {
+    relay.hasNoProof = event.header.runId === 0n;
     if (isAfter(event.header, core.start.best.header)) core.start.best = event;
     const maxAge = getHeartbeatInterval(core.timing.epochLength) + core.timing.deadline;
     if (link.fault === Fault.None && link.getDelay(core.now, event.header) <= maxAge) startAtBestProof(core);
@@ -46,7 +49,14 @@ export function maintainStart(core: Core): void {
   if (optional > core.head && buffer.length > 0 && core.pollDeadline(core.start.fixedAt + secondAckTimeout)) skipMissing(core, optional);
   if (!core.start.needsSecondAck) return;
   const openCount = core.relays.filter((relay) => relay.isOpen).length;
-  if (openCount >= Math.min(2, core.relays.length) || core.pollDeadline(core.start.firstAckAt + secondAckTimeout)) startAtBestProof(core);
+  // Below the stream's head the subscription would deliver old messages, so it starts at 0 only if no relay has a proof.
+  const hasAnswer =
+    core.start.best.header.runId === 0n ? core.relays.every((relay) => relay.hasNoProof || relay.failureCount > 0) : openCount >= Math.min(2, core.relays.length);
+  if (hasAnswer || core.pollDeadline(core.start.firstAckAt + secondAckTimeout)) return startAtBestProof(core);
+  const backup = findLiveBackup(core);
+  if (!backup?.hasNoProof) return;
+  demoteBackup(core, backup);
+  closeLink(core, backup);
 }
 
 function startAtBestProof(core: Core): void {

@@ -78,7 +78,7 @@ function handleLinkEvent(core: Core, relay: RelayState | undefined, event: LinkE
   if (isFromRelay(event)) core.heardAt = relay.heardAt = core.now;
   if (shouldPing) core.emitAction({ kind: ActionKind.Ping, relay: relay.id });
   if (fault !== Fault.None) core.emitAction({ kind: ActionKind.Fault, relay: relay.id, fault });
-  if (!core.start.isFixed) considerStart(core, relay.link, event);
+  if (!core.start.isFixed) considerStart(core, relay, event);
   const isPrimary = relay === core.primary;
   if (isPrimary) recordPrimaryFault(core, event, fault);
   else if (fault !== Fault.None) core.loss.currentAt = undefined;
