@@ -96,6 +96,9 @@ func (s *Sample) classifyEvent(now time.Time, l *link, event subscribercore.Link
 		if l.fedAt = now; !wasOpen {
 			l.handshakeDuration = now.Sub(l.dialedAt)
 		}
+		if observation.ShouldPing {
+			s.sendRequest(l, PingLink, subscribercore.Mode{})
+		}
 	case event.Kind == subscribercore.LinkFrame && s.openedAt.Sub(event.Header.GetPublishTime()) < 2*s.timing.Deadline:
 		// Older batches were not requested. Charging them would let a relay empty the budget with its history.
 		batch := getBatchCost(observation)

@@ -19,6 +19,7 @@ func TestBacklogDrainsThroughBottleneck(t *testing.T) {
 				m.subscribe(Config{Random: m.random.Float64})
 				m.setBehaviors(m.relays, behavior{isFrozen: true})
 				m.publishBatches(int(outage/fastInterval), fastInterval)
+				m.maxLinkCount = 0
 				m.setBehaviors(m.relays, behavior{})
 				m.relays[0].setBehavior(behavior{isDown: isPrimaryDown})
 

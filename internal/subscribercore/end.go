@@ -67,9 +67,9 @@ func (s *Subscription) requestEnds() {
 			s.closeLink(relay)
 		}
 		if index == 0 {
-			s.ensureFeed(relay)
+			s.ensureFeed(relay, search{})
 		} else {
-			s.ensureLink(relay, Mode{Start: StartNew})
+			s.ensureLink(relay, Mode{Start: StartNew}, search{})
 		}
 	}
 }

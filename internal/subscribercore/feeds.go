@@ -29,6 +29,8 @@ type feedState struct {
 	backupFailingSince time.Time
 	// rotationCount counts consecutive live backups that did not help.
 	rotationCount int
+	// failedBackupCount counts those of them that had a fault.
+	failedBackupCount int
 	// lateRetryAt is the next comparison of a late primary with a backup.
 	lateRetryAt time.Time
 }
@@ -44,7 +46,7 @@ func (s *Subscription) updatePrimaryHealth(link *Link, isFirstCopy bool) {
 	case feeds.primaryFault != FaultNone && (link.IsCurrent() || isFirstCopy):
 		feeds.primaryFault, feeds.hasRedialedPrimary = FaultNone, false
 		if link.isCurrent { // Otherwise the backup would only duplicate a backlog.
-			feeds.rotationCount = 0
+			feeds.rotationCount, feeds.failedBackupCount = 0, 0
 			s.keepBackupLive(minLiveTime)
 		}
 	}
@@ -61,14 +63,19 @@ func (s *Subscription) keepBackupLive(duration time.Duration) {
 func (s *Subscription) maintainFeeds() {
 	s.rotateFailingBackup()
 	s.redialUnresponsivePrimary()
-	needsBackup := s.needsLiveBackup(s.ensureFeed(s.relays[0]))
+	needsBackup := s.needsLiveBackup(s.ensureFeed(s.relays[0], search{}))
 	if !needsBackup && len(s.listActiveRelays()) == 1 {
 		return
 	}
-	live := s.findLiveBackup()
+	live, pass := s.findLiveBackup(), s.startSearch(s.isFeedOverdue)
+	if live != nil {
+		s.demoteOverdueBackups()
+	}
 	for _, relay := range s.relays[1:] {
-		if needsBackup && (live == nil || relay == live) {
-			if needsBackup = !s.ensureFeed(relay); needsBackup {
+		if needsBackup && pass.needsRelay() && (live == nil || relay == live) {
+			if s.ensureFeed(relay, pass) {
+				pass.pendingCount++
+			} else {
 				s.loss.currentAt = time.Time{}
 			}
 		} else if s.holdsBacklog(relay) || !s.relays[0].hasFeed() && s.isAdvancingHead(relay) {
@@ -146,12 +153,12 @@ func (s *Subscription) redialUnresponsivePrimary() {
 }
 
 // ensureFeed returns false when the relay may not be dialed, or is slow to start the feed.
-func (s *Subscription) ensureFeed(relay *relayState) bool {
+func (s *Subscription) ensureFeed(relay *relayState, pass search) bool {
 	mode := s.config.Mode
 	if s.start.isFixed {
 		mode = Mode{Start: StartAfter, After: s.getResumePosition(relay)}
 	}
-	if !s.ensureLink(relay, mode) {
+	if !s.ensureLink(relay, mode, pass) {
 		return false
 	}
 	if !relay.link.isLive() {
@@ -179,13 +186,13 @@ func (s *Subscription) setMode(relay *relayState, mode Mode) {
 	s.emitAction(Action{Kind: ActionSetMode, Relay: relay.id, Mode: mode})
 }
 
-// rotateFailingBackup replaces a live backup that fails too. When all do, the likely cause is the publisher or the
-// subscriber's own path, so the delay doubles; it stays short enough to try every relay within their retention time.
+// rotateFailingBackup replaces a live backup that fails too. Once all have, the likely cause is the publisher or the
+// subscriber's own path, so the delay grows; it stays short enough to try every relay within their retention time.
 func (s *Subscription) rotateFailingBackup() {
 	feeds, backup := &s.feeds, s.findLiveBackup()
 	if backup == nil || !backup.link.isFailing() || s.holdsBacklog(backup) {
 		if feeds.backupFailingSince = (time.Time{}); backup != nil && backup.link.IsCurrent() {
-			feeds.rotationCount = 0
+			feeds.rotationCount, feeds.failedBackupCount = 0, 0
 		}
 		return
 	}
@@ -193,11 +200,14 @@ func (s *Subscription) rotateFailingBackup() {
 	delay := getBackoff(firstRotationDelay, feeds.rotationCount, wire.GetRetentionTime(s.route.EpochLength)/time.Duration(2*len(s.relays)))
 	if backup.link.fault == FaultLate {
 		delay = s.getLateDelay()
+	} else if feeds.failedBackupCount < len(s.relays)-2 {
+		delay = firstRotationDelay
 	}
 	// A second late feed only adds load to a path that may be congested.
 	isRedundant := backup.link.fault == FaultLate && feeds.primaryFault == FaultLate && !s.config.HasLiveBackup
 	if isRedundant || len(s.relays) > 2 && s.pollDeadline(feeds.backupFailingSince.Add(delay)) {
 		feeds.backupFailingSince = time.Time{}
+		feeds.failedBackupCount++
 		s.relays = append(removeRelay(s.relays, backup), backup)
 		s.retireBackup(backup)
 	}

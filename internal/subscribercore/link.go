@@ -18,6 +18,8 @@ const (
 	DefaultConnectTimeout = 5 * time.Second
 	// minResponseTimeout exceeds a handshake between continents. A link adds the duration of its own handshake.
 	minResponseTimeout = 500 * time.Millisecond
+	// handshakeRoundTrips is the length of a handshake: TCP, TLS and Subscribe.
+	handshakeRoundTrips = 3
 	// A link pings after a silence of pingIntervalFactor mean batch intervals, and at least minPingDelay. Poisson
 	// arrivals then cause one ping for e^4 = 55 batches.
 	pingIntervalFactor = 4
@@ -53,6 +55,8 @@ type Link struct {
 	// pendingAckCount is the number of modes that the relay has not acknowledged.
 	pendingAckCount int
 	responseTimeout time.Duration
+	// measuredSince is zero, or the time of the Ping that checks whether the path explains a slow handshake.
+	measuredSince time.Time
 	// fault lasts until the live feed is current again.
 	fault     Fault
 	isCurrent bool
@@ -133,7 +137,13 @@ func (l *Link) Step(now time.Time, event LinkEvent) Observation {
 	if event.Kind != LinkTick {
 		l.isAwaitingPong = false
 	}
+	wasOpen := l.isOpen
 	observation := l.classifyEvent(now, event)
+	if !wasOpen && l.responseTimeout > 2*minResponseTimeout {
+		l.measuredSince, observation.ShouldPing = now, true
+	} else if event.Kind == LinkPong && !l.measuredSince.IsZero() {
+		l.responseTimeout, l.measuredSince = min(l.responseTimeout, minResponseTimeout+handshakeRoundTrips*now.Sub(l.measuredSince)), time.Time{}
+	}
 	if class := observation.Fault.GetClass(); l.isUnauthenticated && (class == ClassRelay || class == ClassDeclared) {
 		observation.Fault = FaultUnauthenticated
 	}

@@ -30,6 +30,9 @@ type modelRelay struct {
 	// retainedAfter is the last message that has left the relay's history.
 	retainedAfter protocol.Sequence
 	connection    *modelConnection
+	// handshakeDelay lengthens each dial. stalledAt, when set, is the last frame that the relay got from the publisher.
+	handshakeDelay time.Duration
+	stalledAt      *wire.Header
 	// closure, when set, follows the backlog of each live feed, because the relay no longer carries the stream.
 	closure *LinkEvent
 	// isEmpty means that the relay has had no frame since its restart.
@@ -37,8 +40,8 @@ type modelRelay struct {
 }
 
 type modelConnection struct {
-	isLive, isDead bool
-	position       protocol.Sequence
+	isLive, isDead, hasCarriedBatch bool
+	position                        protocol.Sequence
 	// Frames keep their order in each direction.
 	lastArrival, lastRequest, lastRepair time.Time
 	queue                                []func()
@@ -72,6 +75,7 @@ func (r *modelRelay) sendEvent(connection *modelConnection, event LinkEvent, del
 	}
 	deliver := func() {
 		if r.connection == connection {
+			connection.hasCarriedBatch = connection.hasCarriedBatch || event.Frame != nil
 			m.step(Event{Kind: EventLink, Relay: r.id, Link: event})
 		}
 	}
@@ -118,7 +122,7 @@ func (r *modelRelay) forwardFrame(header wire.Header) {
 	connection, random := r.connection, r.model.random
 	r.isEmpty = false
 	switch {
-	case connection == nil || !connection.isLive || r.isSilent:
+	case connection == nil || !connection.isLive || r.isSilent || r.stalledAt != nil:
 	case header.MessageCount > 0 && random.Float64() < r.dropRate:
 	case random.Float64() < r.corruptRate:
 		r.sendLive(LinkEvent{Kind: LinkInvalid})
@@ -138,7 +142,7 @@ func (r *modelRelay) execute(action Action) {
 	}
 	switch action.Kind {
 	case ActionDial:
-		r.connection = &modelConnection{lastRequest: m.now.Add(5 * oneWayDelay), isDead: r.isFrozen}
+		r.connection = &modelConnection{lastRequest: m.now.Add(5*oneWayDelay + r.handshakeDelay), isDead: r.isFrozen}
 	case ActionClose:
 		r.connection.queue = r.connection.queue[:min(len(r.connection.queue), framesInFlight)]
 		r.connection = nil
@@ -163,6 +167,8 @@ func (r *modelRelay) handleRequest(connection *modelConnection, action Action) {
 		r.sendEvent(connection, LinkEvent{Kind: LinkClosed}, 0)
 	case r.closure != nil && r.closure.Header.RunID == 0 && len(r.model.batches) > 0: // It has forgotten the stream.
 		r.sendEvent(connection, *r.closure, 0)
+	case r.stalledAt != nil && (action.Kind == ActionDial || action.Kind == ActionSetMode):
+		r.sendEvent(connection, LinkEvent{Kind: LinkAck, Header: *r.stalledAt, After: action.Mode.After, IsStalled: true}, 0)
 	case action.Kind == ActionDial && r.closeAfter > 0:
 		r.model.schedule(r.model.now.Add(r.closeAfter), func() { r.sendEvent(connection, LinkEvent{Kind: LinkClosed}, 0) })
 		fallthrough

@@ -58,15 +58,16 @@ type step struct {
 
 // model runs a Subscription against a publisher and relays in virtual time. Relay 1 is the primary.
 type model struct {
-	t            *testing.T
-	now          time.Time
-	random       *rand.Rand
-	calls        []scheduledCall
-	core         *Subscription
-	route        Route
-	relays       []*modelRelay
-	steps        []step
-	maxLinkCount int
+	t      *testing.T
+	now    time.Time
+	random *rand.Rand
+	calls  []scheduledCall
+	core   *Subscription
+	route  Route
+	relays []*modelRelay
+	steps  []step
+	// maxLinkCount includes dials, and maxUsedCount only the links that have carried a batch.
+	maxLinkCount, maxUsedCount int
 	// blocked holds the link events that arrive during a pause.
 	blocked  []func()
 	isPaused bool
@@ -136,13 +137,15 @@ func (m *model) step(event Event) {
 			m.relays[action.Relay-1].execute(action)
 		}
 	}
-	linkCount := 0
+	linkCount, usedCount := 0, 0
 	for _, relay := range m.relays {
 		if relay.connection != nil {
-			linkCount++
+			if linkCount++; relay.connection.hasCarriedBatch {
+				usedCount++
+			}
 		}
 	}
-	m.maxLinkCount = max(m.maxLinkCount, linkCount)
+	m.maxLinkCount, m.maxUsedCount = max(m.maxLinkCount, linkCount), max(m.maxUsedCount, usedCount)
 }
 
 func (m *model) setPaused(isPaused bool) {

@@ -117,7 +117,7 @@ func (m *model) runRandomFaults(honest *modelRelay, losesHistory bool, config Co
 		m.stopPublisher(false)
 	}
 	m.advance(wire.GetRetentionTime(epochLength))
-	require.LessOrEqual(m.t, m.maxLinkCount, 1+maxBackupLinks)
+	require.LessOrEqual(m.t, m.maxUsedCount, 1+maxBackupLinks)
 }
 
 func TestNoMessageIsLostWhileOneRelayIsHonest(t *testing.T) {

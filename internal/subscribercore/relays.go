@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxBackupLinks allows one backup, and one more while that is slow or lacks a batch. More would multiply the load of
-	// a subscriber whose own host or path is the cause.
+	// a subscriber whose own host or path is the cause. Only a search exceeds it, until a relay serves.
 	maxBackupLinks   = 2
 	firstRedialDelay = 100 * time.Millisecond
 	// maxRedialDelay, or T/20 if that is less, bounds the time between dials of the primary.
@@ -124,9 +124,9 @@ func removeRelay(relays []*relayState, removed *relayState) []*relayState {
 }
 
 // ensureLink dials relay in mode unless it has a link. It returns false while the relay may not be dialed.
-func (s *Subscription) ensureLink(relay *relayState, mode Mode) bool {
+func (s *Subscription) ensureLink(relay *relayState, mode Mode, pass search) bool {
 	if relay.link == nil {
-		if !s.pollDeadline(relay.redialAt) || relay != s.relays[0] && !s.isClosed() && !s.reserveBackupLink(mode) {
+		if !s.pollDeadline(relay.redialAt) || relay != s.relays[0] && !s.isClosed() && !s.mayExceedLinkLimit(relay, mode, pass) && !s.reserveBackupLink(mode) {
 			return false
 		}
 		if s.now.Sub(relay.neededAt) > rules.WindowEpochs*s.route.EpochLength {

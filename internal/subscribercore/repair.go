@@ -57,6 +57,9 @@ func (r *repairState) forgetAbove(sequence protocol.Sequence) {
 
 func (s *Subscription) recordRepairProgress(relay *relayState, event LinkEvent, isFirstCopy bool) {
 	repair := &relay.repair
+	if event.Kind == LinkRepairData {
+		s.repairedAt = s.now
+	}
 	switch {
 	case event.Kind == LinkDequeued, event.Kind == LinkAck && relay.link.fault != FaultInvalid,
 		event.Kind == LinkFrame && isFirstCopy && event.Header.FirstSequence <= relay.link.backlogUntil:
@@ -109,7 +112,7 @@ func (s *Subscription) forgetRepairFailures() {
 func (s *Subscription) expireRepairs() {
 	isExpired := func(relay *relayState) bool {
 		repair := &relay.repair
-		return len(repair.requests) > 0 && !relay.link.isQueued && (relay.isOpen() || relay != s.relays[0]) &&
+		return len(repair.requests) > 0 && !relay.link.isQueued && (relay != s.relays[0] || findOpenRelay(s.relays) != nil) &&
 			s.pollDeadline(repair.requests[0].sentAt.Add(repairTimeout)) && s.pollDeadline(repair.readyAt.Add(repairTimeout))
 	}
 	for index := slices.IndexFunc(s.listActiveRelays(), isExpired); index >= 0; index = slices.IndexFunc(s.listActiveRelays(), isExpired) {
@@ -130,22 +133,25 @@ func (s *Subscription) maintainRepairs() {
 	if len(s.departed) == 0 {
 		s.skipMissing(exhaustedUntil)
 	}
-	for index := 1; index <= len(s.relays) && s.order.hasMissing(); index++ {
-		if relay := s.relays[index%len(s.relays)]; relay.repair.exhaustedUntil <= s.GetHead() && s.requestRepairs(relay) {
-			return
+	for index, pass := 1, s.startSearch(s.hasFailedRepair); index <= len(s.relays) && s.order.hasMissing() && pass.needsRelay(); index++ {
+		if relay := s.relays[index%len(s.relays)]; relay.repair.exhaustedUntil <= s.GetHead() && s.requestRepairs(relay, pass) {
+			pass.pendingCount++
 		}
 	}
 }
 
 // requestRepairs returns true while an answer of the relay can be expected soon.
-func (s *Subscription) requestRepairs(relay *relayState) bool {
+func (s *Subscription) requestRepairs(relay *relayState, pass search) bool {
 	repair := &relay.repair
 	if repair.failedUntil <= s.GetHead() {
 		repair.clearFailure()
 	} else if !repair.isConfirming && len(repair.requests) == 0 && s.heardAt.After(repair.failedAt) && s.pollDeadline(repair.confirmAt) {
 		repair.isConfirming, repair.retryAt, relay.redialAt = true, s.now, s.now
 	}
-	if !s.pollDeadline(repair.retryAt) || !s.ensureLink(relay, Mode{Start: StartRepairOnly}) {
+	if relay == s.relays[0] && !relay.isOpen() && repair.failedUntil != 0 && !repair.isConfirming {
+		return false // The feed dials the primary anyway, and a request would delay the confirming one.
+	}
+	if !s.pollDeadline(repair.retryAt) || !s.ensureLink(relay, Mode{Start: StartRepairOnly}, pass) {
 		return false
 	}
 	for after, until := range s.order.listMissing(repair.requestedUntil) {

@@ -39,11 +39,11 @@ type Subscription struct {
 	end       endState
 
 	now, wakeAt time.Time
-	// heardAt is the arrival of the last frame on any link.
-	heardAt            time.Time
-	isPaused, hasEnded bool
-	counters           Counters
-	actions            []Action
+	// heardAt is the arrival of the last frame on any link, and repairedAt that of the last repaired batch.
+	heardAt, repairedAt time.Time
+	isPaused, hasEnded  bool
+	counters            Counters
+	actions             []Action
 }
 
 // NewSubscription returns a Subscription that waits for its first EventRoute.
@@ -106,6 +106,7 @@ func (s *Subscription) reconcile() {
 			s.requestEnds()
 		} else {
 			s.maintainFeeds()
+			s.closeExcessBackups()
 		}
 		s.maintainRepairs()
 		s.closeIdleBackups()

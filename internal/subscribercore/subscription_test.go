@@ -29,6 +29,10 @@ func (m *model) countDials() int { return len(m.listActions(ActionDial)) }
 // failPrimary publishes before and after the primary takes on fault, and waits until every batch is overdue.
 func (m *model) failPrimary(config Config, fault behavior) {
 	m.subscribe(config)
+	m.failPrimaryAgain(fault)
+}
+
+func (m *model) failPrimaryAgain(fault behavior) {
 	m.publishBatches(20, fastInterval)
 	m.relays[0].setBehavior(fault)
 	m.publishBatches(20, fastInterval)

@@ -7,6 +7,7 @@ import { type Link, minResponseTimeout } from "./link.js";
 import type { Mode } from "./link_event.js";
 import { closeLink, demoteBackup, ensureLink, isOverdue, type LinkedRelay, type RelayState } from "./relays.js";
 import { repairTimeout } from "./repair.js";
+import { demoteOverdueBackups, isFeedOverdue, Search, startSearch } from "./search.js";
 import type { Core } from "./state.js";
 
 /** Keeps a primary that alternates between failing and serving from exceeding a backup's frame limit. */
@@ -27,6 +28,8 @@ export class FeedState {
   backupFailingSince: Time | undefined;
   /** Counts consecutive live backups that did not help. */
   rotationCount = 0;
+  /** Counts those of them that had a fault. */
+  failedBackupCount = 0;
   /** The next comparison of a late primary with a backup. */
   lateRetryAt = distantPast;
 }
@@ -40,7 +43,7 @@ export function updatePrimaryHealth(core: Core, link: Link, isFirstCopy: boolean
     feeds.primaryFault = Fault.None;
     feeds.hasRedialedPrimary = false;
     if (!link.isOnTime) return; // The backup would only duplicate a backlog.
-    feeds.rotationCount = 0;
+    feeds.rotationCount = feeds.failedBackupCount = 0;
     keepBackupLive(core, minLiveTime);
   }
 }
@@ -53,12 +56,14 @@ export function keepBackupLive(core: Core, duration: Duration): void {
 export function maintainFeeds(core: Core): void {
   rotateFailingBackup(core);
   redialUnresponsivePrimary(core);
-  let needsBackup = needsLiveBackup(core, ensureFeed(core, core.primary));
+  const needsBackup = needsLiveBackup(core, ensureFeed(core, core.primary));
   const live = findLiveBackup(core);
+  const pass = startSearch(core, isFeedOverdue);
+  if (live) demoteOverdueBackups(core);
   for (const relay of core.backups) {
-    if (needsBackup && (!live || relay === live)) {
-      needsBackup = !ensureFeed(core, relay);
-      if (needsBackup) core.loss.currentAt = undefined;
+    if (needsBackup && pass.needsRelay && (!live || relay === live)) {
+      if (ensureFeed(core, relay, pass)) pass.pendingCount++;
+      else core.loss.currentAt = undefined;
     } else if (holdsBacklog(core, relay) || (!core.primary.link?.hasFeed && isAdvancingHead(core, relay))) {
       relay.neededAt = core.now;
     } else if (relay.hasLink() && relay.link.isLive) {
@@ -126,9 +131,9 @@ function redialUnresponsivePrimary(core: Core): void {
 }
 
 /** Returns false when the relay may not be dialed, or is slow to start the feed. */
-export function ensureFeed(core: Core, relay: RelayState): boolean {
+export function ensureFeed(core: Core, relay: RelayState, pass = new Search()): boolean {
   const mode: Mode = core.start.isFixed ? { start: Start.AFTER, after: getResumePosition(core, relay) } : core.config.mode;
-  if (!ensureLink(core, relay, mode)) return false;
+  if (!ensureLink(core, relay, mode, pass)) return false;
   if (!relay.link.isLive) setMode(core, relay, mode);
   return relay.link.hasFeed || !isOverdue(core, relay.link, relay.link.requestedAt);
 }
@@ -144,23 +149,25 @@ function setMode(core: Core, relay: LinkedRelay, mode: Mode): void {
   core.emitAction({ kind: ActionKind.SetMode, relay: relay.id, mode });
 }
 
-/** Replaces a live backup that fails too. The delay doubles, but stays short enough to try every relay within the retention time. */
+/** Replaces a live backup that fails too. Once all have, the delay grows, but stays short enough to try every relay within the retention time. */
 function rotateFailingBackup(core: Core): void {
   const { feeds, relays } = core;
   const backup = findLiveBackup(core);
   if (!backup?.link.isFailing || holdsBacklog(core, backup)) {
     feeds.backupFailingSince = undefined;
-    if (backup?.link.isCurrent) feeds.rotationCount = 0;
+    if (backup?.link.isCurrent) feeds.rotationCount = feeds.failedBackupCount = 0;
     return;
   }
   feeds.backupFailingSince ??= core.now;
   const isLate = backup.link.fault === Fault.Late;
   const maxDelay = getRetentionTime(core.timing.epochLength) / (2 * relays.length);
-  const delay = isLate ? getLateDelay(core) : getBackoff(firstRotationDelay, feeds.rotationCount, maxDelay);
+  const rotationDelay = feeds.failedBackupCount < relays.length - 2 ? firstRotationDelay : getBackoff(firstRotationDelay, feeds.rotationCount, maxDelay);
+  const delay = isLate ? getLateDelay(core) : rotationDelay;
   // A second late feed only adds load to a path that may be congested.
   const isRedundant = isLate && feeds.primaryFault === Fault.Late && !core.config.hasLiveBackup;
   if (isRedundant || (relays.length > 2 && core.pollDeadline(feeds.backupFailingSince + delay))) {
     feeds.backupFailingSince = undefined;
+    feeds.failedBackupCount++;
     demoteBackup(core, backup);
     retireBackup(core, backup);
   }

@@ -10,6 +10,8 @@ import { type AckEvent, type LinkEvent, LinkEventKind, type Mode } from "./link_
 export const defaultConnectTimeout = 5 * second;
 /** Exceeds a handshake between continents. A link adds the duration of its own handshake. */
 export const minResponseTimeout = 500 * millisecond;
+/** The length of a handshake: TCP, TLS and Subscribe. */
+const handshakeRoundTrips = 3;
 // A link pings after a silence of pingIntervalFactor mean batch intervals, and at least minPingDelay.
 const pingIntervalFactor = 4;
 const minPingDelay = second;
@@ -54,6 +56,8 @@ export class Link {
   sampledDelay: Duration = 0;
 
   private sampledAt: Time | undefined;
+  /** The time of the Ping that checks whether the path explains a slow handshake. */
+  private measuredSince: Time | undefined;
   private isCatchingUp = false;
   private isUnauthenticated = false;
   private pendingAckCount = 1;
@@ -132,7 +136,15 @@ export class Link {
 
   /** After Fault.Disconnected the caller discards the Link. */
   step(now: Time, event: LinkEvent): Observation {
+    const wasOpen = this.isOpen;
     const observation = event.kind === LinkEventKind.Tick ? this.checkTimers(now) : { fault: this.classifyEvent(now, event), shouldPing: false };
+    if (!wasOpen && this.responseTimeout > 2 * minResponseTimeout) {
+      this.measuredSince = now;
+      observation.shouldPing = true;
+    } else if (event.kind === LinkEventKind.Pong && this.measuredSince !== undefined) {
+      this.responseTimeout = Math.min(this.responseTimeout, minResponseTimeout + handshakeRoundTrips * (now - this.measuredSince));
+      this.measuredSince = undefined;
+    }
     if (this.isUnauthenticated && (isRelayFault(observation.fault) || isDeclaredFault(observation.fault))) observation.fault = Fault.Unauthenticated;
     return observation;
   }

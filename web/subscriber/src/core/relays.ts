@@ -8,10 +8,11 @@ import { defaultConnectTimeout, Link } from "./link.js";
 import type { Mode } from "./link_event.js";
 import { startLossRecord } from "./loss.js";
 import { forgetRepairFailures, recordRepairFailure, RepairState } from "./repair.js";
+import { mayExceedLinkLimit, Search } from "./search.js";
 import type { Core } from "./state.js";
 
 /** One backup, and one more while that is slow or lacks a batch. More would multiply the load of a subscriber that is itself the cause. */
-const maxBackupLinks = 2;
+export const maxBackupLinks = 2;
 const firstRedialDelay = 100 * millisecond;
 /** This, or a twentieth of an epoch if that is less, bounds the time between dials of the primary. */
 const maxRedialDelay = 5 * second;
@@ -71,9 +72,10 @@ export function setRoute(core: Core, route: Route): void {
 }
 
 /** Dials relay in mode unless it has a link. Returns false while the relay may not be dialed. */
-export function ensureLink(core: Core, relay: RelayState, mode: Mode): relay is LinkedRelay {
+export function ensureLink(core: Core, relay: RelayState, mode: Mode, pass = new Search()): relay is LinkedRelay {
   if (!relay.link) {
-    if (!core.pollDeadline(relay.redialAt) || (relay !== core.primary && !core.end && !reserveBackupLink(core, mode))) return false;
+    if (!core.pollDeadline(relay.redialAt)) return false;
+    if (relay !== core.primary && !core.end && !mayExceedLinkLimit(core, relay, mode, pass) && !reserveBackupLink(core, mode)) return false;
     if (core.now - relay.neededAt > windowEpochs * core.timing.epochLength) relay.idleCloseCount = 0;
     const timeout = defaultConnectTimeout * Math.min(1 + Math.trunc(relay.failureCount / 2), maxTimeoutFactor);
     relay.link = new Link(core.now, core.timing, mode, timeout);

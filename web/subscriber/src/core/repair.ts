@@ -8,6 +8,7 @@ import { defaultConnectTimeout } from "./link.js";
 import { type LinkEvent, LinkEventKind } from "./link_event.js";
 import { skipMissing } from "./order.js";
 import { ensureLink, failLink, isOverdue, type LinkedRelay, type RelayState } from "./relays.js";
+import { hasFailedRepair, type Search, startSearch } from "./search.js";
 import type { Core } from "./state.js";
 
 /** Bounds one request, however much it has delivered, so that a relay cannot hold the stream back by answering slowly. */
@@ -64,6 +65,7 @@ export function recordRepairProgress(core: Core, relay: LinkedRelay, event: Link
       else if (isFirstCopy && event.header.firstSequence <= core.head) repair.readyAt = core.now;
       return;
     case LinkEventKind.RepairData:
+      core.repairedAt = core.now;
       if (isFirstCopy && event.header.firstSequence <= core.head) repair.progressAt = core.now;
       if (isFirstCopy && event.header.firstSequence <= getHigher(core.head, repair.failedUntil)) repair.clearFailure();
       return;
@@ -111,7 +113,7 @@ export function forgetRepairFailures(core: Core): void {
 export function expireRepairs(core: Core): void {
   for (const relay of core.relays.filter((candidate) => candidate.hasLink())) {
     const [oldest] = relay.repair.requests;
-    if (!oldest || (!relay.isOpen && relay === core.primary)) continue;
+    if (!oldest || (relay === core.primary && !core.hasOpenLink)) continue;
     if (core.pollDeadline(oldest.sentAt + repairTimeout) && core.pollDeadline(relay.repair.readyAt + repairTimeout)) failLink(core, relay);
   }
 }
@@ -120,13 +122,15 @@ export function expireRepairs(core: Core): void {
 export function maintainRepairs(core: Core): void {
   if (!core.start.isFixed || !core.order.hasMissing) return;
   if (core.departed.size === 0) skipMissing(core, core.relays.map(({ repair }) => repair.exhaustedUntil).reduce(getLower, core.order.knownHead));
+  const pass = startSearch(core, hasFailedRepair);
   for (const relay of [...core.backups, core.primary]) {
-    if (!core.order.hasMissing || (relay.repair.exhaustedUntil <= core.head && requestRepairs(core, relay))) return;
+    if (!core.order.hasMissing || !pass.needsRelay) return;
+    if (relay.repair.exhaustedUntil <= core.head && requestRepairs(core, relay, pass)) pass.pendingCount++;
   }
 }
 
 /** Returns true while an answer of the relay can be expected soon. */
-function requestRepairs(core: Core, relay: RelayState): boolean {
+function requestRepairs(core: Core, relay: RelayState, pass: Search): boolean {
   const { repair } = relay;
   if (repair.failedUntil <= core.head) {
     repair.clearFailure();
@@ -134,7 +138,9 @@ function requestRepairs(core: Core, relay: RelayState): boolean {
     repair.isConfirming = true;
     repair.retryAt = relay.redialAt = core.now;
   }
-  if (!core.pollDeadline(repair.retryAt) || !ensureLink(core, relay, { start: Start.REPAIR_ONLY })) return false;
+  // The feed dials the primary anyway, and a request would delay the confirming one.
+  if (relay === core.primary && !relay.isOpen && repair.failedUntil !== 0n && !repair.isConfirming) return false;
+  if (!core.pollDeadline(repair.retryAt) || !ensureLink(core, relay, { start: Start.REPAIR_ONLY }, pass)) return false;
   for (const { after, until } of core.order.listMissing(repair.requestedUntil)) {
     if (repair.requests.length === maxPendingRepairs) break;
     if (repair.requests.length === 0) repair.restartTimers(core.now);

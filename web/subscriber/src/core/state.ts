@@ -33,6 +33,8 @@ export class Core {
   wakeAt = distantFuture;
   /** The arrival of the last frame on any link. */
   heardAt = distantPast;
+  /** The arrival of the last repaired batch. */
+  repairedAt = distantPast;
   /** Undefined until the stream is closed. */
   end: { closedAt: Time; progressAt: Time } | undefined;
   isPaused = false;

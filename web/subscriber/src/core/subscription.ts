@@ -13,6 +13,7 @@ import { emitClaim, recordPrimaryFault, settleLoss } from "./loss.js";
 import { acceptEvent } from "./order.js";
 import { closeIdleBackups, closeLink, failLink, type RelayState, setRoute } from "./relays.js";
 import { expireRepairs, maintainRepairs, recordRepairProgress } from "./repair.js";
+import { closeExcessBackups } from "./search.js";
 import { considerStart, maintainStart, rewindToRun } from "./start.js";
 import type { Core } from "./state.js";
 
@@ -60,8 +61,12 @@ function reconcileLinks(core: Core): void {
   if (core.relays.length > 0) {
     maintainStart(core);
     expireRepairs(core);
-    if (core.end) requestEnds(core);
-    else maintainFeeds(core);
+    if (core.end) {
+      requestEnds(core);
+    } else {
+      maintainFeeds(core);
+      closeExcessBackups(core);
+    }
     maintainRepairs(core);
     closeIdleBackups(core);
     settleLoss(core);

@@ -1,0 +1,58 @@
+import { Start } from "../generated/streamjury/v1/stream_pb.js";
+import { minResponseTimeout } from "./link.js";
+import type { Mode } from "./link_event.js";
+import { closeLink, demoteBackup, isOverdue, maxBackupLinks, type RelayState } from "./relays.js";
+import type { Core } from "./state.js";
+
+/** Paces one pass over the relays for a live feed or a repair. It tries as many relays at once as have failed it. */
+export class Search {
+  /** The relays whose answer can be expected soon. */
+  pendingCount = 0;
+
+  /** failedCount is the number of overdue or exhausted backups. */
+  constructor(readonly failedCount = 0) {}
+
+  get needsRelay(): boolean {
+    return this.pendingCount < Math.max(this.failedCount, 1);
+  }
+}
+
+export function startSearch(core: Core, hasFailed: (core: Core, relay: RelayState) => boolean): Search {
+  return new Search(core.backups.filter((relay) => hasFailed(core, relay)).length);
+}
+
+export function isFeedOverdue(core: Core, { link }: RelayState): boolean {
+  return link !== undefined && link.isLive && !link.hasFeed && isOverdue(core, link, link.requestedAt);
+}
+
+/** Leaves out the slow answer of an open link, which may mean a congested path. */
+export function hasFailedRepair(core: Core, { link, repair }: RelayState): boolean {
+  if (repair.exhaustedUntil > core.head || repair.failedUntil > core.head) return true;
+  return link !== undefined && repair.requests.length > 0 && !link.isOpen && isOverdue(core, link, repair.progressAt);
+}
+
+/** A subscriber that hears no relay exceeds maxBackupLinks only once, or it would start a handshake with each when its own path returns. */
+export function mayExceedLinkLimit(core: Core, relay: RelayState, mode: Mode, pass: Search): boolean {
+  if (pass.failedCount < maxBackupLinks || core.heardAt < relay.dialedAt) return false;
+  return mode.start !== Start.REPAIR_ONLY || core.pollDeadline(core.repairedAt + minResponseTimeout);
+}
+
+/** Puts the backups that a live one has overtaken behind the others, so that the next search starts with untried relays. */
+export function demoteOverdueBackups(core: Core): void {
+  for (const relay of core.backups) {
+    if (isFeedOverdue(core, relay)) demoteBackup(core, relay);
+  }
+}
+
+/** Returns to maxBackupLinks open links, once one is unused or would duplicate a repair that has begun to arrive. */
+export function closeExcessBackups(core: Core): void {
+  for (;;) {
+    const open = core.backups.filter((relay) => relay.isOpen);
+    if (open.length <= maxBackupLinks) return;
+    const repairing = open.filter(({ link }) => !link?.isLive);
+    const duplicating = repairing.filter(({ dialedAt }) => core.repairedAt > dialedAt).sort((first, second) => first.heardAt - second.heardAt);
+    const closed = repairing.find(({ repair }) => repair.requests.length === 0) ?? duplicating[0];
+    if (!closed) return;
+    closeLink(core, closed);
+  }
+}
