@@ -19,15 +19,17 @@ const ledgerTimeout = 2 * time.Second
 const maxStatusAge = 30 * time.Second
 
 // waitForNetworkTime returns once the ledger has answered, or after ledgerTimeout if there are cached routes.
-func (p *Publisher) waitForNetworkTime(ctx context.Context) {
+func (p *Publisher) waitForNetworkTime(ctx context.Context) (usesCache bool) {
 	if _, err := p.view.WaitUntilReady(ctx); err != nil {
-		return
+		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
 	if _, err := p.view.WaitUntil(ctx, func(*view.Snapshot) bool { return p.view.IsConnected() }); err != nil {
 		p.config.Logger.Warn("the ledger does not answer; using cached routes and the relays' time")
+		return true
 	}
+	return false
 }
 
 // minClockCount keeps a single relay from choosing the median.

@@ -19,6 +19,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/streamjury/streamjury/client"
@@ -115,12 +116,17 @@ type Publisher struct {
 	relayClocks relayClocks
 	batcher     batcher
 
-	// mutex guards the next five fields. It is acquired before any stream's mutex, which is before any link's.
+	// hasCachedNames is true until the ledger has confirmed the cached routes in which Open found Config.StreamNames.
+	hasCachedNames atomic.Bool
+
+	// mutex guards the next seven fields. It is acquired before any stream's mutex, which is before any link's.
 	mutex   sync.RWMutex
 	streams map[StreamID]*stream
 	links   map[linkKey]*link
 	// scopes holds the stream that each ID first named, and keeps it after the stream is removed.
 	scopes map[StreamID]protocol.StreamScope
+	// successors maps the ID that cached routes gave a name to the stream that had the name by then.
+	successors map[StreamID]StreamID
 	// removalError reports the first stream that left the ledger with unconfirmed messages.
 	removalError error
 	// snapshot has the routes that were last applied.
@@ -162,6 +168,7 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 		config: config, certificate: certificate, state: state, budget: publishercore.NewBudget(config.BufferSize),
 		epochLength: protocol.GetEpochLength(config.Ledger.Genesis().GetParameters()),
 		streams:     map[StreamID]*stream{}, links: map[linkKey]*link{}, scopes: map[StreamID]protocol.StreamScope{},
+		successors:  map[StreamID]StreamID{},
 		relayClocks: relayClocks{origin: time.Now(), offsets: map[protocol.RelayID]protocol.Timestamp{}},
 		batcher:     batcher{timer: timer, cadence: publishercore.Cadence{Interval: config.BatchInterval}, links: map[*link]struct{}{}},
 		view: view.New(view.Config{
@@ -225,13 +232,26 @@ func (p *Publisher) PublishWithSubject(ctx context.Context, id StreamID, subject
 	if err := wire.ValidateSubject(subject); err != nil {
 		return 0, err
 	}
-	p.mutex.RLock()
-	stream := p.streams[id]
-	p.mutex.RUnlock()
+	stream := p.findPublishedStream(id)
 	if stream == nil {
 		return 0, p.newUnknownStreamError(id)
 	}
-	return stream.publishMessage(ctx, subject, payload)
+	sequence, err := stream.publishMessage(ctx, subject, payload)
+	if errors.Is(err, ErrUnknownStream) {
+		if successor := p.findPublishedStream(id); successor != nil {
+			return successor.publishMessage(ctx, subject, payload)
+		}
+	}
+	return sequence, err
+}
+
+func (p *Publisher) findPublishedStream(id StreamID) *stream {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	if found := p.streams[id]; found != nil {
+		return found
+	}
+	return p.streams[p.successors[id]]
 }
 
 func (p *Publisher) newUnknownStreamError(id StreamID) error {

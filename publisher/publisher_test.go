@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
@@ -264,4 +265,48 @@ func TestPublisherOfAClosedStreamLeavesItsNameToTheNextPublisher(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, n.stream, found)
 	require.NoError(t, n.publishConfirmed(earlier, "e"))
+}
+
+// gatedDialer refuses every connection until isOpen is set.
+type gatedDialer struct{ isOpen atomic.Bool }
+
+func (d *gatedDialer) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	if !d.isOpen.Load() {
+		return nil, net.ErrClosed
+	}
+	return new(net.Dialer).DialContext(ctx, network, address)
+}
+
+func TestCachedNameFollowsItsNewStreamOnceTheLedgerAnswers(t *testing.T) {
+	n := startNetwork(t)
+	n.config.StateDirectory = t.TempDir()
+	first, closedID := n.openPublisher(), n.stream
+	require.NoError(t, n.publishConfirmed(first, "a"))
+	require.NoError(t, first.Close())
+	n.ledger.Submit(n.sponsor.Key, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_CloseStream{CloseStream: &apiv1.CloseStream{StreamId: uint32(closedID)}}})
+	n.stream = n.ledger.AddStream(n.sponsor, &apiv1.StreamSettings{Name: streamName, PublisherKey: n.config.Key.Public().Bytes(), RelayCount: relayCount, PayPerEpoch: 1000, DeadlineMs: 2000})
+	n.distributeRoute()
+	feed := n.openFeed()
+
+	var ledgerDialer, relayDialer gatedDialer
+	ledger, err := client.New(client.Config{Genesis: n.ledger.Genesis, Dial: ledgerDialer.dial})
+	require.NoError(t, err)
+	defer ledger.Close()
+	n.config.Ledger, n.config.Dial = ledger, relayDialer.dial
+	sender := n.openPublisher()
+	found, err := sender.FindStream(streamName)
+	require.NoError(t, err)
+	require.Equal(t, closedID, found)
+	var publishing errgroup.Group
+	publishing.Go(func() error {
+		_, err := sender.Publish(n.ctx, found, []byte("b"))
+		return err
+	})
+	ledgerDialer.isOpen.Store(true)
+	n.ledger.WaitUntil("the publisher has the new route", func() bool { return sender.HasRoute(n.stream) })
+	relayDialer.isOpen.Store(true)
+	require.NoError(t, publishing.Wait())
+	require.NoError(t, sender.Flush(n.ctx))
+	_, header := feed.readBatch()
+	require.Equal(t, 1, header.MessageCount)
 }

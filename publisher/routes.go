@@ -23,7 +23,7 @@ import (
 // follower may lack a new stream, so only a linearizable query can show that a stream does not exist.
 func (p *Publisher) waitForRoutes(ctx context.Context) (*view.Snapshot, error) {
 	verified := map[string]bool{}
-	p.waitForNetworkTime(ctx)
+	p.hasCachedNames.Store(p.waitForNetworkTime(ctx))
 	for snapshot := range p.view.Follow(ctx) {
 		present := map[string]bool{}
 		for _, route := range snapshot.Routes {
@@ -67,6 +67,10 @@ func (p *Publisher) followRoutes(previous *view.Snapshot) {
 
 func (p *Publisher) applyRoutes(snapshot, previous *view.Snapshot) {
 	changed, removed := snapshot.DiffRoutes(previous)
+	hadCachedNames := p.hasCachedNames.Load()
+	if previous != nil && p.view.IsConnected() {
+		p.hasCachedNames.Store(false)
+	}
 	if len(changed)+len(removed) == 0 {
 		return
 	}
@@ -80,7 +84,24 @@ func (p *Publisher) applyRoutes(snapshot, previous *view.Snapshot) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.snapshot = snapshot
+	if hadCachedNames && !p.isClosed {
+		p.selectSuccessorsLocked(changed, removed, selected)
+	}
 	p.applyChangesLocked(changed, removed, selected)
+}
+
+// selectSuccessorsLocked corrects the names that cached routes have resolved to a closed stream, unless it has accepted a message.
+func (p *Publisher) selectSuccessorsLocked(changed []*apiv1.StreamRoute, removed []StreamID, selected map[string]bool) {
+	for _, id := range removed {
+		closed := p.streams[id]
+		if closed == nil || !slices.Contains(p.config.StreamNames, closed.name) {
+			continue
+		}
+		index := slices.IndexFunc(changed, func(route *apiv1.StreamRoute) bool { return route.GetName() == closed.name })
+		if index >= 0 && closed.stopPublishing(p.newUnknownStreamError(id)) == 0 {
+			selected[closed.name], p.successors[id] = true, StreamID(changed[index].GetStreamId())
+		}
+	}
 }
 
 // selectStreams starts to publish the streams called name, if that is one of Config.StreamNames.
