@@ -69,6 +69,8 @@ type account struct {
 	// leases holds the unreleased leases, least recently renewed first.
 	leases    []*lease
 	newLeases *rate.Limiter
+	// heldCount includes the released leases, whose tickets stay valid.
+	heldCount int
 	// startedCount counts the new leases since leases was last empty.
 	startedCount uint32
 }
@@ -134,6 +136,7 @@ func (a *audience) addLease(subscriber identity.PublicKey, added *lease, maxAcco
 		a.releaseLease(holder.leases[0])
 	}
 	holder.leases, a.leases[subscriber] = append(holder.leases, added), added
+	holder.heldCount++
 	a.countLease(added, 1)
 	a.maxAccessDuration = max(a.maxAccessDuration, added.accessDuration)
 }
@@ -153,6 +156,9 @@ func (a *audience) removeLease(subscriber identity.PublicKey) {
 	if removed := a.leases[subscriber]; removed != nil {
 		a.releaseLease(removed)
 		a.countLease(removed, -1)
+		if holder := a.accounts[removed.account]; holder != nil { // The release of an inherited ticket has no account.
+			holder.heldCount--
+		}
 		delete(a.leases, subscriber)
 	}
 }
@@ -179,7 +185,7 @@ func (a *audience) removeExpired(now protocol.Timestamp) {
 	}
 	a.webSocketPercent = uint32(100 * webSocketWeight / max(1, totalWeight))
 	maps.DeleteFunc(a.accounts, func(_ accountID, holder *account) bool {
-		return len(holder.leases) == 0 && holder.newLeases.TokensAt(now.Time()) >= float64(holder.newLeases.Burst())
+		return holder.heldCount == 0 && holder.newLeases.TokensAt(now.Time()) >= float64(holder.newLeases.Burst())
 	})
 }
 

@@ -21,6 +21,9 @@ import (
 const (
 	// newLeasesPerLease bounds an account's new leases on a stream in one lease duration, as a multiple of its limit.
 	newLeasesPerLease = 16
+	// heldLeasesPerLease bounds its unexpired leases likewise. It is what an account can start in one lease duration after
+	// an idle one, so the leases of killed subscribers alone do not exceed it.
+	heldLeasesPerLease = 2 * newLeasesPerLease
 	// The shares of a relay's declared capacity. Audit tickets have the last quarter, and where the sponsor bills, free
 	// accounts leave a quarter to billed ones.
 	subscriberCapacityShare = 0.75
@@ -137,7 +140,11 @@ func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
 }
 
 func (t *audienceTable) admitNewLeaseLocked(a *audience, request leaseRequest) error {
-	if holder := a.accounts[request.account]; !holder.newLeases.AllowN(request.now.Time(), 1) {
+	holder := a.accounts[request.account]
+	if holder.heldCount >= heldLeasesPerLease*t.maxAccountLeases {
+		return fmt.Errorf("the account holds its limit of %d subscriptions of stream %q", holder.heldCount, request.route.GetName())
+	}
+	if !holder.newLeases.AllowN(request.now.Time(), 1) {
 		return fmt.Errorf("the account has started %d subscriptions of stream %q within %s", holder.newLeases.Burst(), request.route.GetName(), t.leaseDuration)
 	}
 	return nil

@@ -99,6 +99,38 @@ func TestSubscribersThatNeverReleaseDoNotLockTheirAccountOut(t *testing.T) {
 	require.NoError(t, subscribe(2000))
 }
 
+func TestAccountCannotAccumulateSubscriptionsByRenewingThem(t *testing.T) {
+	table := newTestAudiences(t, 1, 0)
+	var held []leaseRequest
+	var refusal error
+	var elapsed time.Duration
+	for range 10 {
+		elapsed += table.leaseDuration / 2
+		renewLease := func(request leaseRequest) error {
+			request.account, request.now = 1, request.now.Add(elapsed)
+			request.expiresAt = request.now.Add(table.leaseDuration)
+			_, err := table.renewLease(request)
+			return err
+		}
+		for _, request := range held {
+			require.NoError(t, renewLease(request))
+		}
+		for refusal = nil; refusal == nil; {
+			request := table.newRequest(1, 0)
+			if refusal = renewLease(request); refusal == nil {
+				held = append(held, request)
+			}
+		}
+	}
+	require.Len(t, held, 32*table.maxAccountLeases)
+	require.ErrorContains(t, refusal, "holds its limit")
+
+	renewed := table.newRequest(1, 0)
+	renewed.account, renewed.now = 1, renewed.now.Add(elapsed+table.leaseDuration)
+	table.audiences[1].removeExpired(renewed.now)
+	table.requireLease(renewed)
+}
+
 func TestOtherAccountsTicketsDoNotMoveAPrimary(t *testing.T) {
 	table := newTestAudiences(t, 1, 0)
 	for range 2000 {
