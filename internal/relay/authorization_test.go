@@ -1,11 +1,14 @@
 package relay_test
 
 import (
+	"bytes"
 	"crypto/tls"
 	"errors"
 	"net"
 	"net/http/httptest"
+	"runtime/debug"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -68,6 +71,35 @@ func TestNewConnectionReplacesTheOldOneOfItsTicket(t *testing.T) {
 		replaced.expectClose(apiv1.CloseCode_CLOSE_CODE_REPLACED)
 	}
 	current.expectIdle()
+}
+
+// The relay reads its sockets between two tasks, and so between a replacement and the close that it posts.
+func TestReplacedConnectionAnswersNoFurtherPing(t *testing.T) {
+	t.Parallel()
+	var mutex sync.Mutex
+	var pinged *client
+	f := newFixture(t, 1, func(config *fixtureConfig) {
+		getTime := config.Now
+		config.Now = func() time.Time {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if pinged != nil && bytes.Contains(debug.Stack(), []byte(".(*subscriber).register")) {
+				_ = pinged.WriteControl(wire.TypePing, &apiv1.Ping{})
+				pinged = nil
+			}
+			return getTime()
+		}
+	})
+	holder := f.newCredentials()
+	replaced := f.subscribeAs(0, holder, repairOnly)
+	mutex.Lock()
+	pinged = replaced
+	mutex.Unlock()
+	f.subscribeAs(0, holder, repairOnly).expectIdle()
+	replaced.expectClose(apiv1.CloseCode_CLOSE_CODE_REPLACED)
+	mutex.Lock()
+	defer mutex.Unlock()
+	require.Nil(t, pinged, "the Ping was not sent during the replacement")
 }
 
 func TestAccessEndsWithTheTicketUnlessItIsRenewed(t *testing.T) {

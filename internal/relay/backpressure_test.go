@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"testing"
@@ -79,6 +80,29 @@ func TestBackpressureLetsASlowReaderReceiveMoreThanTheRelayCanRetain(t *testing.
 		publisher := f.startPublisher(0)
 		require.Positive(t, publisher.publishToSlowReader(f.subscribeWithSmallBuffer(isWebSocket), 64))
 	})
+}
+
+// pageConn adds a browser's Origin header to its WebSocket request.
+type pageConn struct{ net.Conn }
+
+func (c pageConn) Write(buffer []byte) (int, error) {
+	_, err := c.Conn.Write(bytes.Replace(buffer, []byte("HTTP/1.1\r\n"), []byte("HTTP/1.1\r\nOrigin: https://example.com\r\n"), 1))
+	return len(buffer), err
+}
+
+func TestSlowPageCausesNoBackpressure(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, withLimits(relay.Limits{StreamHistoryBytes: 1 << 20, TotalHistoryBytes: 20 << 20}))
+	publisher, holder := f.startPublisher(0), f.newCredentials()
+	holder.isWebSocket, holder.dial = true, func(ctx context.Context, network, address string) (net.Conn, error) {
+		socket, err := dialSmallBuffer(ctx, network, address)
+		return pageConn{socket}, err
+	}
+	page := f.subscribeAs(0, holder, nil)
+	for _, batch := range publisher.publishMebibytes(8) {
+		page.expectFrames(batch)
+		require.False(t, publisher.requestAck().GetBackpressure())
+	}
 }
 
 func TestFrozenReaderCausesNoBackpressureAndIsClosed(t *testing.T) {

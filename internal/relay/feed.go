@@ -36,6 +36,8 @@ type feed struct {
 	// isStalled is the status that the client was last told.
 	isStalled bool
 	isPeer    bool
+	// isPage exempts a browser's feed from backpressure.
+	isPage bool
 	// isWaitingForReplay is true while the feed is in its shard's replayQueue.
 	isWaitingForReplay bool
 	queue              []queuedFrame
@@ -225,7 +227,7 @@ func (f *feed) sendLiveChunk(chunk streamlog.Chunk) bool {
 	counters.WriteCount++
 	f.cursor = chunk.Last
 	f.sendFrames(chunk.Frames)
-	if chunk.LagBytes > 0 || !f.laggedAt.IsZero() {
+	if chunk.LagBytes > 0 && !f.isPage || !f.laggedAt.IsZero() {
 		f.updateLagging(chunk)
 	}
 	return true

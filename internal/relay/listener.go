@@ -42,6 +42,8 @@ type Client struct {
 	Conn        net.Conn
 	FirstFrame  wire.Frame
 	IsWebSocket bool
+	// IsPage means that the WebSocket request had an Origin header, as a browser's has.
+	IsPage bool
 	// Binding identifies the connection in a subscriber's proof.
 	Binding []byte
 	// Key is that of the client's certificate, or zero.

@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"cmp"
+	"sync/atomic"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -20,6 +21,8 @@ type subscriber struct {
 	// access changes only on the shard with stream.mutex held.
 	access    access
 	firstMode *apiv1.SetMode
+	// isReplaced is set at once, while the close that is posted may wait behind further input.
+	isReplaced atomic.Bool
 	// unreadAckCount counts the consecutive SubscribeAck frames that were sent to a blocked socket.
 	unreadAckCount int
 	// probes await this subscriber's receipts, and the last was sent at probedAt. stream.mutex guards both.
@@ -55,7 +58,7 @@ func (s *Server) authorizeSubscriber(c *connection, client *Client) (role, error
 	}
 	st.raiseRun(request.GetHeadProof(), now)
 	c.shard = st.pickShard()
-	return &subscriber{feed: feed{connection: c, stream: st}, access: granted, firstMode: request.GetMode()}, nil
+	return &subscriber{feed: feed{connection: c, stream: st, isPage: client.IsPage}, access: granted, firstMode: request.GetMode()}, nil
 }
 
 func (sub *subscriber) start() error {
@@ -80,6 +83,7 @@ func (sub *subscriber) register() error {
 	defer st.mutex.Unlock()
 	if replaced := st.subscribers[sub.access.subscriberKey]; replaced != nil {
 		s.subscribers.Remove(replaced)
+		replaced.isReplaced.Store(true)
 		replaced.postClose(errReplaced)
 	}
 	if !s.subscribers.ReserveBandwidth(request) {
@@ -135,6 +139,9 @@ func (sub *subscriber) checkTimeouts(now time.Time) error {
 }
 
 func (sub *subscriber) handleFrames(frames []wire.Frame) error {
+	if sub.isReplaced.Load() {
+		return errReplaced
+	}
 	sub.refillCredit()
 	for _, frame := range frames {
 		if err := sub.handleFrame(frame); err != nil || sub.hasSentClose {

@@ -64,7 +64,7 @@ func upgradeWebSocket(response http.ResponseWriter, request *http.Request) {
 	pending := request.Context().Value(handshakeKey{}).(*handshake)
 	client := &Client{
 		Conn:        webSocketConn{websocket.NetConn(context.Background(), upgraded, websocket.MessageBinary), pending.MeteredConn},
-		IsWebSocket: true, Binding: make([]byte, transport.BindingSize),
+		IsWebSocket: true, IsPage: request.Header.Get("Origin") != "", Binding: make([]byte, transport.BindingSize),
 	}
 	_, _ = rand.Read(client.Binding) // crypto/rand.Read never returns an error.
 	if _, err = client.Conn.Write(wire.EncodeControl(wire.TypeChallenge, &apiv1.Challenge{Binding: client.Binding})); err == nil {

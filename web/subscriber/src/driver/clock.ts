@@ -8,6 +8,16 @@ export function getTime(): Time {
   return Math.round(performance.now() * millisecond);
 }
 
+/** Runs callback outside the chain of nested timeouts, which a hidden tab wakes only once a minute. */
+function postTask(callback: () => void): void {
+  const { port1, port2 } = new MessageChannel();
+  port1.onmessage = () => {
+    port1.close();
+    callback();
+  };
+  port2.postMessage(undefined);
+}
+
 /** Calls back once for each schedule, and never early. */
 export class Timer {
   dueAt = distantFuture;
@@ -20,7 +30,7 @@ export class Timer {
     this.dueAt = dueAt;
     if (dueAt === distantFuture) return;
     const delayMs = Math.ceil((dueAt - getTime()) / millisecond);
-    this.handle = setTimeout(() => this.handleTimeout(), Math.min(Math.max(delayMs, 0), maxTimeoutMs));
+    this.handle = setTimeout(() => postTask(() => this.handleTimeout()), Math.min(Math.max(delayMs, 0), maxTimeoutMs));
   }
 
   cancel(): void {

@@ -1,0 +1,78 @@
+//go:build browser
+
+package datapath_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+)
+
+// A hidden tab delays a timeout that another timeout's callback has set. Here such a timeout never fires.
+func TestBrowserLeavesFrozenPrimaryWithoutChainedTimeouts(t *testing.T) {
+	p := openBrowserPage(startNetwork(t, longEpochOptions))
+	p.runScript(`(() => {
+		const original = setTimeout;
+		let isInCallback = false;
+		window.setTimeout = (callback, delayMs) => isInCallback ? 0 : original(() => {
+			isInCallback = true;
+			try { callback(); } finally { isInCallback = false; }
+		}, delayMs);
+	})()`)
+	primary := p.startReading(nil)
+	p.exchangeBatchesFor(2 * time.Second)
+	primary.setFilter(dropFrame)
+	require.NotEqual(t, primary.id, p.exchangeBatches(1).RelayID)
+}
+
+func TestBrowserReachesTheOnlyRelayThatAnswersBehindASharedProxy(t *testing.T) {
+	n := startNetwork(t, longEpochOptions)
+	var mutex sync.Mutex
+	frozenAddresses := map[string]bool{}
+	forwarder := &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		request.SetURL(&url.URL{Scheme: "http", Host: "127.0.0.1:" + request.In.URL.Path[1:]})
+	}}
+	proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		mutex.Lock()
+		if len(frozenAddresses) < relayCount-1 {
+			frozenAddresses[request.URL.Path] = true
+		}
+		isFrozen := frozenAddresses[request.URL.Path]
+		mutex.Unlock()
+		if isFrozen {
+			<-request.Context().Done()
+			return
+		}
+		forwarder.ServeHTTP(response, request)
+	}))
+	t.Cleanup(proxy.Close)
+	for id, proxied := range n.relays {
+		n.ledger.Submit(n.ledger.AdminKey, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_UpdateRelay{UpdateRelay: &apiv1.UpdateRelay{
+			RelayId: uint32(id), Address: proxied.listenerConfig.Address,
+			WebsocketUrl: "ws://" + proxy.Listener.Addr().String() + "/" + strings.TrimPrefix(proxied.listenerConfig.WebSocketAddress, "127.0.0.1:"),
+		}}})
+	}
+	n.stopIssuers()
+	n.startIssuers(2)
+	p := openBrowserPage(n)
+	p.runScript(`window.WebSocket = class extends WebSocket {
+		constructor(url, protocol) {
+			const pendingCount = (window.sockets ??= []).filter((socket) => socket.readyState === WebSocket.CONNECTING).length;
+			window.maxPendingCount = Math.max(window.maxPendingCount ?? 0, pendingCount);
+			sockets.push(super(url, protocol));
+		}
+	}`)
+	p.startReading(nil)
+	p.exchangeBatches(3)
+	require.GreaterOrEqual(t, evaluateScript[int](p, "sockets.length"), relayCount)
+	require.Zero(t, evaluateScript[int](p, "maxPendingCount"), "a handshake waited in the browser behind another")
+}
