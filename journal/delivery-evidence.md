@@ -12,7 +12,7 @@ message that it lacks. The evidence had to fit wire version 2.
 | Start in a run | A majority already follows that run. A claim and a minority run carry a signed mark that says otherwise. |
 | Start before the first run | The run is certain: every relay is a witness, and has no run. |
 | Change of run | As before, in [sequence-numbers](sequence-numbers.md). Relays now store their highest run, so a restart does not hide one. |
-| End | The issuer shows the last route, and a majority of its relays, none of which has forgotten a message, proves the head after the closure. |
+| End | The issuer shows or confirms the last route, and a majority of its relays, none of which has forgotten a message, proves the head after the closure. |
 
 A relay is a witness of a stream without a run only if its run file, or its own uptime, shows that it has forgotten nothing,
 and the route's version shows that most of the first relays are still there.

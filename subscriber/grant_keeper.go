@@ -154,7 +154,7 @@ func (s *Subscription) replaceGrantLocked(next *grant, closure error) {
 	}
 	renewal.reserveTimer.Reset(next.getReserveTime().Sub(next.receivedAt))
 	route := next.newCoreRoute(previous, s.request)
-	if route.IsFinal = closure != nil; route.HasNewPublisherKey {
+	if route.IsFinal = closure != nil && !next.GetStale(); route.HasNewPublisherKey {
 		s.highestRun = provenRun{}
 	}
 	if s.stats.PrimaryRelay = 0; len(route.Relays) > 0 {
@@ -163,7 +163,12 @@ func (s *Subscription) replaceGrantLocked(next *grant, closure error) {
 		s.linkErr = errors.New("no relay is assigned to the stream")
 		s.refreshGrantLocked(true)
 	}
-	s.stepLocked(subscribercore.Event{Kind: subscribercore.EventRoute, Route: route})
+	if closure == nil || route.IsFinal || route.HasNewKeys { // Any other route would restart the drain.
+		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventRoute, Route: route})
+	}
+	if closure != nil {
+		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventStreamClosed})
+	}
 }
 
 func (s *Subscription) showDueReserveTicket() {

@@ -42,8 +42,11 @@ type IssueTicketRequest struct {
 	KnownRouteVersion uint64 `protobuf:"varint,9,opt,name=known_route_version,json=knownRouteVersion,proto3" json:"known_route_version,omitempty"`
 	// The signature of a ReleaseTicketRequest for previous_ticket. With it the token may belong to another account.
 	ReleaseSignature []byte `protobuf:"bytes,10,opt,name=release_signature,json=releaseSignature,proto3" json:"release_signature,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The route of the previous grant, in a request that repeats one which NOT_FOUND has answered without a Grant. An issuer
+	// that lacks the closed stream's last route then grants these relays with the stream's last keys.
+	PreviousRoute *StreamRoute `protobuf:"bytes,11,opt,name=previous_route,json=previousRoute,proto3" json:"previous_route,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IssueTicketRequest) Reset() {
@@ -142,6 +145,13 @@ func (x *IssueTicketRequest) GetKnownRouteVersion() uint64 {
 func (x *IssueTicketRequest) GetReleaseSignature() []byte {
 	if x != nil {
 		return x.ReleaseSignature
+	}
+	return nil
+}
+
+func (x *IssueTicketRequest) GetPreviousRoute() *StreamRoute {
+	if x != nil {
+		return x.PreviousRoute
 	}
 	return nil
 }
@@ -261,7 +271,8 @@ type Grant struct {
 	LimitedTickets []*Ticket `protobuf:"bytes,14,rep,name=limited_tickets,json=limitedTickets,proto3" json:"limited_tickets,omitempty"`
 	// The ledger's time in the view that the route comes from. It orders two routes even across a restore of the ledger.
 	LedgerTimeMs int64 `protobuf:"varint,15,opt,name=ledger_time_ms,json=ledgerTimeMs,proto3" json:"ledger_time_ms,omitempty"`
-	// True when the issuer has no contact with the ledger, so that another one may have a newer route.
+	// True when the issuer has no contact with the ledger, so that another one may have a newer route. For a closed stream:
+	// true when the route may not be its last, so that its relays cannot prove the end.
 	Stale         bool `protobuf:"varint,16,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1258,7 +1269,7 @@ var File_streamjury_v1_issuer_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\n" +
-	"\x1astreamjury/v1/issuer.proto\x12\rstreamjury.v1\x1a\x1bstreamjury/v1/records.proto\x1a\x1astreamjury/v1/ticket.proto\"\xa3\x03\n" +
+	"\x1astreamjury/v1/issuer.proto\x12\rstreamjury.v1\x1a\x1bstreamjury/v1/records.proto\x1a\x1astreamjury/v1/ticket.proto\"\xe6\x03\n" +
 	"\x12IssueTicketRequest\x12\x1f\n" +
 	"\vstream_name\x18\x01 \x01(\tR\n" +
 	"streamName\x12%\n" +
@@ -1271,7 +1282,8 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x0fknown_stream_id\x18\b \x01(\rR\rknownStreamId\x12.\n" +
 	"\x13known_route_version\x18\t \x01(\x04R\x11knownRouteVersion\x12+\n" +
 	"\x11release_signature\x18\n" +
-	" \x01(\fR\x10releaseSignature\"{\n" +
+	" \x01(\fR\x10releaseSignature\x12A\n" +
+	"\x0eprevious_route\x18\v \x01(\v2\x1a.streamjury.v1.StreamRouteR\rpreviousRoute\"{\n" +
 	"\x13IssueTicketResponse\x12,\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.streamjury.v1.GrantH\x00R\x05grant\x12+\n" +
 	"\x10redirect_address\x18\x02 \x01(\tH\x00R\x0fredirectAddressB\t\n" +
@@ -1399,39 +1411,40 @@ var file_streamjury_v1_issuer_proto_goTypes = []any{
 }
 var file_streamjury_v1_issuer_proto_depIdxs = []int32{
 	19, // 0: streamjury.v1.IssueTicketRequest.previous_ticket:type_name -> streamjury.v1.Ticket
-	2,  // 1: streamjury.v1.IssueTicketResponse.grant:type_name -> streamjury.v1.Grant
-	19, // 2: streamjury.v1.Grant.ticket:type_name -> streamjury.v1.Ticket
-	20, // 3: streamjury.v1.Grant.route:type_name -> streamjury.v1.StreamRoute
-	19, // 4: streamjury.v1.Grant.reserve_ticket:type_name -> streamjury.v1.Ticket
-	3,  // 5: streamjury.v1.Grant.payload_keys:type_name -> streamjury.v1.PayloadKey
-	21, // 6: streamjury.v1.Grant.report_right:type_name -> streamjury.v1.ReportRight
-	19, // 7: streamjury.v1.Grant.limited_tickets:type_name -> streamjury.v1.Ticket
-	19, // 8: streamjury.v1.ReleaseTicketRequest.ticket:type_name -> streamjury.v1.Ticket
-	22, // 9: streamjury.v1.SubmitReceiptRequest.receipt:type_name -> streamjury.v1.WithholdingReceipt
-	9,  // 10: streamjury.v1.IssueAuditTicketsRequest.orders:type_name -> streamjury.v1.AuditTicketOrder
-	11, // 11: streamjury.v1.IssueAuditTicketsResponse.batches:type_name -> streamjury.v1.AuditTicketBatch
-	20, // 12: streamjury.v1.AuditTicketBatch.route:type_name -> streamjury.v1.StreamRoute
-	19, // 13: streamjury.v1.AuditTicketBatch.tickets:type_name -> streamjury.v1.Ticket
-	18, // 14: streamjury.v1.ForwardClaimsRequest.claims:type_name -> streamjury.v1.AccountClaim
-	0,  // 15: streamjury.v1.IssuerService.IssueTicket:input_type -> streamjury.v1.IssueTicketRequest
-	4,  // 16: streamjury.v1.IssuerService.ReleaseTicket:input_type -> streamjury.v1.ReleaseTicketRequest
-	6,  // 17: streamjury.v1.IssuerService.SubmitReceipt:input_type -> streamjury.v1.SubmitReceiptRequest
-	8,  // 18: streamjury.v1.IssuerService.IssueAuditTickets:input_type -> streamjury.v1.IssueAuditTicketsRequest
-	12, // 19: streamjury.v1.IssuerService.ForwardClaims:input_type -> streamjury.v1.ForwardClaimsRequest
-	14, // 20: streamjury.v1.IssuerService.RestorePayloadSecret:input_type -> streamjury.v1.RestorePayloadSecretRequest
-	16, // 21: streamjury.v1.IssuerService.GetPayloadSecrets:input_type -> streamjury.v1.GetPayloadSecretsRequest
-	1,  // 22: streamjury.v1.IssuerService.IssueTicket:output_type -> streamjury.v1.IssueTicketResponse
-	5,  // 23: streamjury.v1.IssuerService.ReleaseTicket:output_type -> streamjury.v1.ReleaseTicketResponse
-	7,  // 24: streamjury.v1.IssuerService.SubmitReceipt:output_type -> streamjury.v1.SubmitReceiptResponse
-	10, // 25: streamjury.v1.IssuerService.IssueAuditTickets:output_type -> streamjury.v1.IssueAuditTicketsResponse
-	13, // 26: streamjury.v1.IssuerService.ForwardClaims:output_type -> streamjury.v1.ForwardClaimsResponse
-	15, // 27: streamjury.v1.IssuerService.RestorePayloadSecret:output_type -> streamjury.v1.RestorePayloadSecretResponse
-	17, // 28: streamjury.v1.IssuerService.GetPayloadSecrets:output_type -> streamjury.v1.GetPayloadSecretsResponse
-	22, // [22:29] is the sub-list for method output_type
-	15, // [15:22] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	20, // 1: streamjury.v1.IssueTicketRequest.previous_route:type_name -> streamjury.v1.StreamRoute
+	2,  // 2: streamjury.v1.IssueTicketResponse.grant:type_name -> streamjury.v1.Grant
+	19, // 3: streamjury.v1.Grant.ticket:type_name -> streamjury.v1.Ticket
+	20, // 4: streamjury.v1.Grant.route:type_name -> streamjury.v1.StreamRoute
+	19, // 5: streamjury.v1.Grant.reserve_ticket:type_name -> streamjury.v1.Ticket
+	3,  // 6: streamjury.v1.Grant.payload_keys:type_name -> streamjury.v1.PayloadKey
+	21, // 7: streamjury.v1.Grant.report_right:type_name -> streamjury.v1.ReportRight
+	19, // 8: streamjury.v1.Grant.limited_tickets:type_name -> streamjury.v1.Ticket
+	19, // 9: streamjury.v1.ReleaseTicketRequest.ticket:type_name -> streamjury.v1.Ticket
+	22, // 10: streamjury.v1.SubmitReceiptRequest.receipt:type_name -> streamjury.v1.WithholdingReceipt
+	9,  // 11: streamjury.v1.IssueAuditTicketsRequest.orders:type_name -> streamjury.v1.AuditTicketOrder
+	11, // 12: streamjury.v1.IssueAuditTicketsResponse.batches:type_name -> streamjury.v1.AuditTicketBatch
+	20, // 13: streamjury.v1.AuditTicketBatch.route:type_name -> streamjury.v1.StreamRoute
+	19, // 14: streamjury.v1.AuditTicketBatch.tickets:type_name -> streamjury.v1.Ticket
+	18, // 15: streamjury.v1.ForwardClaimsRequest.claims:type_name -> streamjury.v1.AccountClaim
+	0,  // 16: streamjury.v1.IssuerService.IssueTicket:input_type -> streamjury.v1.IssueTicketRequest
+	4,  // 17: streamjury.v1.IssuerService.ReleaseTicket:input_type -> streamjury.v1.ReleaseTicketRequest
+	6,  // 18: streamjury.v1.IssuerService.SubmitReceipt:input_type -> streamjury.v1.SubmitReceiptRequest
+	8,  // 19: streamjury.v1.IssuerService.IssueAuditTickets:input_type -> streamjury.v1.IssueAuditTicketsRequest
+	12, // 20: streamjury.v1.IssuerService.ForwardClaims:input_type -> streamjury.v1.ForwardClaimsRequest
+	14, // 21: streamjury.v1.IssuerService.RestorePayloadSecret:input_type -> streamjury.v1.RestorePayloadSecretRequest
+	16, // 22: streamjury.v1.IssuerService.GetPayloadSecrets:input_type -> streamjury.v1.GetPayloadSecretsRequest
+	1,  // 23: streamjury.v1.IssuerService.IssueTicket:output_type -> streamjury.v1.IssueTicketResponse
+	5,  // 24: streamjury.v1.IssuerService.ReleaseTicket:output_type -> streamjury.v1.ReleaseTicketResponse
+	7,  // 25: streamjury.v1.IssuerService.SubmitReceipt:output_type -> streamjury.v1.SubmitReceiptResponse
+	10, // 26: streamjury.v1.IssuerService.IssueAuditTickets:output_type -> streamjury.v1.IssueAuditTicketsResponse
+	13, // 27: streamjury.v1.IssuerService.ForwardClaims:output_type -> streamjury.v1.ForwardClaimsResponse
+	15, // 28: streamjury.v1.IssuerService.RestorePayloadSecret:output_type -> streamjury.v1.RestorePayloadSecretResponse
+	17, // 29: streamjury.v1.IssuerService.GetPayloadSecrets:output_type -> streamjury.v1.GetPayloadSecretsResponse
+	23, // [23:30] is the sub-list for method output_type
+	16, // [16:23] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_issuer_proto_init() }

@@ -34,6 +34,7 @@ func (m *IssueTicketRequest) CloneVT() *IssueTicketRequest {
 	r.Websocket = m.Websocket
 	r.KnownStreamId = m.KnownStreamId
 	r.KnownRouteVersion = m.KnownRouteVersion
+	r.PreviousRoute = m.PreviousRoute.CloneVT()
 	if rhs := m.SubscriberKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -539,6 +540,9 @@ func (this *IssueTicketRequest) EqualVT(that *IssueTicketRequest) bool {
 		return false
 	}
 	if string(this.ReleaseSignature) != string(that.ReleaseSignature) {
+		return false
+	}
+	if !this.PreviousRoute.EqualVT(that.PreviousRoute) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1165,6 +1169,16 @@ func (m *IssueTicketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PreviousRoute != nil {
+		size, err := m.PreviousRoute.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if len(m.ReleaseSignature) > 0 {
 		i -= len(m.ReleaseSignature)
@@ -2279,6 +2293,10 @@ func (m *IssueTicketRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.PreviousRoute != nil {
+		l = m.PreviousRoute.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2963,6 +2981,42 @@ func (m *IssueTicketRequest) UnmarshalVT(dAtA []byte) error {
 			m.ReleaseSignature = append(m.ReleaseSignature[:0], dAtA[iNdEx:postIndex]...)
 			if m.ReleaseSignature == nil {
 				m.ReleaseSignature = []byte{}
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousRoute", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.PreviousRoute == nil {
+				m.PreviousRoute = &StreamRoute{}
+			}
+			if err := m.PreviousRoute.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:

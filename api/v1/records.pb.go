@@ -850,7 +850,9 @@ type Stream struct {
 	// The share of the pay that subscribers' tokens can withhold, as the issuer last reported it. It affects no decision.
 	CoveredPercent uint32 `protobuf:"varint,21,opt,name=covered_percent,json=coveredPercent,proto3" json:"covered_percent,omitempty"`
 	// Set in the answer to a query, for an open stream.
-	Standing      *StreamStanding `protobuf:"bytes,22,opt,name=standing,proto3" json:"standing,omitempty"`
+	Standing *StreamStanding `protobuf:"bytes,22,opt,name=standing,proto3" json:"standing,omitempty"`
+	// Set in the answer to a query, for a stream that is no longer open: the key_change of its last route.
+	LastKeyChange *KeyChange `protobuf:"bytes,23,opt,name=last_key_change,json=lastKeyChange,proto3" json:"last_key_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1035,6 +1037,13 @@ func (x *Stream) GetCoveredPercent() uint32 {
 func (x *Stream) GetStanding() *StreamStanding {
 	if x != nil {
 		return x.Standing
+	}
+	return nil
+}
+
+func (x *Stream) GetLastKeyChange() *KeyChange {
+	if x != nil {
+		return x.LastKeyChange
 	}
 	return nil
 }
@@ -2249,7 +2258,7 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\x06 \x01(\x03R\n" +
 	"deadlineMs\x12A\n" +
 	"\x1dexpected_deliveries_per_epoch\x18\a \x01(\x04R\x1aexpectedDeliveriesPerEpoch\x125\n" +
-	"\x17declared_messages_per_s\x18\b \x01(\rR\x14declaredMessagesPerS\"\xa5\a\n" +
+	"\x17declared_messages_per_s\x18\b \x01(\rR\x14declaredMessagesPerS\"\xe7\a\n" +
 	"\x06Stream\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
 	"\n" +
@@ -2275,7 +2284,8 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\x1bunweighted_subscriber_count\x18\x13 \x01(\rR\x19unweightedSubscriberCount\x12+\n" +
 	"\x11websocket_percent\x18\x14 \x01(\rR\x10websocketPercent\x12'\n" +
 	"\x0fcovered_percent\x18\x15 \x01(\rR\x0ecoveredPercent\x129\n" +
-	"\bstanding\x18\x16 \x01(\v2\x1d.streamjury.v1.StreamStandingR\bstanding\"\xba\x03\n" +
+	"\bstanding\x18\x16 \x01(\v2\x1d.streamjury.v1.StreamStandingR\bstanding\x12@\n" +
+	"\x0flast_key_change\x18\x17 \x01(\v2\x18.streamjury.v1.KeyChangeR\rlastKeyChange\"\xba\x03\n" +
 	"\x0eStreamStanding\x128\n" +
 	"\bproblems\x18\x01 \x03(\x0e2\x1c.streamjury.v1.StreamProblemR\bproblems\x12+\n" +
 	"\x11serving_positions\x18\x02 \x03(\rR\x10servingPositions\x12&\n" +
@@ -2461,20 +2471,21 @@ var file_streamjury_v1_records_proto_depIdxs = []int32{
 	7,  // 3: streamjury.v1.Stream.settings:type_name -> streamjury.v1.StreamSettings
 	1,  // 4: streamjury.v1.Stream.status:type_name -> streamjury.v1.StreamStatus
 	9,  // 5: streamjury.v1.Stream.standing:type_name -> streamjury.v1.StreamStanding
-	2,  // 6: streamjury.v1.StreamStanding.problems:type_name -> streamjury.v1.StreamProblem
-	6,  // 7: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
-	11, // 8: streamjury.v1.StreamRoute.key_change:type_name -> streamjury.v1.KeyChange
-	6,  // 9: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
-	13, // 10: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
-	15, // 11: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
-	17, // 12: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
-	18, // 13: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
-	14, // 14: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	11, // 6: streamjury.v1.Stream.last_key_change:type_name -> streamjury.v1.KeyChange
+	2,  // 7: streamjury.v1.StreamStanding.problems:type_name -> streamjury.v1.StreamProblem
+	6,  // 8: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
+	11, // 9: streamjury.v1.StreamRoute.key_change:type_name -> streamjury.v1.KeyChange
+	6,  // 10: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
+	13, // 11: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
+	15, // 12: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
+	17, // 13: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
+	18, // 14: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
+	14, // 15: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_records_proto_init() }

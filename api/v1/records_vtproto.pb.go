@@ -220,6 +220,7 @@ func (m *Stream) CloneVT() *Stream {
 	r.WebsocketPercent = m.WebsocketPercent
 	r.CoveredPercent = m.CoveredPercent
 	r.Standing = m.Standing.CloneVT()
+	r.LastKeyChange = m.LastKeyChange.CloneVT()
 	if rhs := m.RelayIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -910,6 +911,9 @@ func (this *Stream) EqualVT(that *Stream) bool {
 		return false
 	}
 	if !this.Standing.EqualVT(that.Standing) {
+		return false
+	}
+	if !this.LastKeyChange.EqualVT(that.LastKeyChange) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1994,6 +1998,18 @@ func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastKeyChange != nil {
+		size, err := m.LastKeyChange.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xba
 	}
 	if m.Standing != nil {
 		size, err := m.Standing.MarshalToSizedBufferVT(dAtA[:i])
@@ -3456,6 +3472,10 @@ func (m *Stream) SizeVT() (n int) {
 	}
 	if m.Standing != nil {
 		l = m.Standing.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LastKeyChange != nil {
+		l = m.LastKeyChange.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -6012,6 +6032,42 @@ func (m *Stream) UnmarshalVT(dAtA []byte) error {
 				m.Standing = &StreamStanding{}
 			}
 			if err := m.Standing.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 23:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastKeyChange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LastKeyChange == nil {
+				m.LastKeyChange = &KeyChange{}
+			}
+			if err := m.LastKeyChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

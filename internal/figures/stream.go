@@ -104,6 +104,9 @@ func (s *Stream) GetRunwayRevision() uint64 {
 func GetStream(ledger *state.State, id protocol.StreamID) *apiv1.Stream {
 	record, s := ledger.GetStream(id), AssessStream(ledger, id)
 	if !s.IsOpen() {
+		if record != nil {
+			record.LastKeyChange = ledger.GetKeyChange(id)
+		}
 		return record
 	}
 	record.Standing = &apiv1.StreamStanding{

@@ -2,6 +2,7 @@ package issuer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,8 @@ import (
 
 // closedStream is a stream that has left the view. Its relays still serve their history for the retention time.
 type closedStream struct {
+	id protocol.StreamID
+	// route is nil if the issuer did not see the stream open.
 	route *apiv1.StreamRoute
 	// record is nil until the ledger has confirmed the closure.
 	record atomic.Pointer[apiv1.Stream]
@@ -26,10 +29,9 @@ type closedStream struct {
 	isQueried bool
 }
 
-func (i *Issuer) recordClosure(route *apiv1.StreamRoute) {
-	id, closed := protocol.StreamID(route.GetStreamId()), &closedStream{route: route}
-	i.closedStreams.Store(id, closed)
-	time.AfterFunc(wire.GetRetentionTime(i.epochLength), func() { i.closedStreams.CompareAndDelete(id, closed) })
+func (i *Issuer) recordClosure(closed *closedStream) {
+	i.closedStreams.Store(closed.id, closed)
+	time.AfterFunc(wire.GetRetentionTime(i.epochLength), func() { i.closedStreams.CompareAndDelete(closed.id, closed) })
 }
 
 // followRoutes reads every snapshot, so that recordClosure gets a stream's last route.
@@ -55,25 +57,31 @@ func (i *Issuer) confirmClosures(ctx context.Context) {
 	}
 }
 
-// checkClosure refuses the renewal of a subscription whose stream has closed recently. If the issuer knows the stream's
-// last route, the error has a Grant of it as its detail, with which the subscriber reads the remaining messages.
+// checkClosure refuses the renewal of a subscription whose stream has closed. If the issuer or the request has a route of
+// the stream, the error has a Grant as its detail, with which the subscriber reads the remaining messages.
 func (i *Issuer) checkClosure(ctx context.Context, routes *routeTable, request *apiv1.IssueTicketRequest, claims Claims, now protocol.Timestamp) error {
-	id := protocol.StreamID(request.GetPreviousTicket().GetStreamId())
-	value, _ := i.closedStreams.Load(id)
-	closed, exists := value.(*closedStream)
-	if !exists || routes.Routes[id] != nil || closed.route.GetName() != request.GetStreamName() {
+	closed := i.findClosedStream(routes, request)
+	if closed == nil {
 		return nil
 	}
 	record, err := i.getClosedRecord(ctx, closed)
 	if err != nil {
 		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("stream %q has left this issuer's view of the ledger: %w", request.GetStreamName(), err))
 	}
-	if record == nil {
+	if record == nil || record.GetSponsorId() != cmp.Or(closed.route.GetSponsorId(), routes.GetOwnSponsor().GetId()) || record.GetSettings().GetName() != request.GetStreamName() {
 		return nil
 	}
 	refusal := connect.NewError(connect.CodeNotFound, fmt.Errorf("sponsor %q has closed stream %q", routes.GetOwnSponsor().GetName(), request.GetStreamName()))
-	if grant := i.issueFinalGrant(request, claims, closed.route, now); grant != nil && protocol.IsFinalRoute(closed.route, record) {
-		grant.LaunchTimeMs = routes.Status.GetLaunchTimeMs()
+	known := closed.route
+	if held := request.GetPreviousRoute(); len(held.GetRelays()) > 0 && held.GetRouteVersion() >= known.GetRouteVersion() {
+		known = held
+	}
+	if known == nil {
+		return refusal
+	}
+	route, isFinal := applyLastKeys(known, record, routes.GetOwnSponsor())
+	if grant := i.issueFinalGrant(request, claims, route, now); grant != nil && (isFinal || request.GetPreviousRoute() != nil) {
+		grant.LaunchTimeMs, grant.Stale = routes.Status.GetLaunchTimeMs(), !isFinal
 		detail, err := connect.NewErrorDetail(grant)
 		if err != nil {
 			return connect.NewError(connect.CodeInternal, err)
@@ -81,6 +89,42 @@ func (i *Issuer) checkClosure(ctx context.Context, routes *routeTable, request *
 		refusal.AddDetail(detail)
 	}
 	return refusal
+}
+
+// findClosedStream returns nil unless the stream of the request's previous ticket may have closed.
+func (i *Issuer) findClosedStream(routes *routeTable, request *apiv1.IssueTicketRequest) *closedStream {
+	id := protocol.StreamID(request.GetPreviousTicket().GetStreamId())
+	if id == 0 || routes.Routes[id] != nil {
+		return nil
+	}
+	if value, exists := i.closedStreams.Load(id); exists {
+		if closed := value.(*closedStream); closed.route == nil || closed.route.GetName() == request.GetStreamName() {
+			return closed
+		}
+	} else if request.GetPreviousRoute() != nil {
+		return &closedStream{id: id}
+	}
+	return nil
+}
+
+// applyLastKeys returns the relays of known with the keys that the stream had at its closure, and whether nothing else
+// has changed since known. known may come from a subscriber, so it supplies nothing that selects a payload key.
+func applyLastKeys(known *apiv1.StreamRoute, record *apiv1.Stream, sponsor *apiv1.Sponsor) (route *apiv1.StreamRoute, isFinal bool) {
+	route = known.CloneVT()
+	route.StreamId, route.SponsorId, route.Name = record.GetId(), record.GetSponsorId(), record.GetSettings().GetName()
+	route.PublisherKey, route.PreviousPublisherKey = record.GetSettings().GetPublisherKey(), record.GetPreviousPublisherKey()
+	route.SponsorKey, route.PreviousServiceKey, route.ServiceKeyEndorsement = sponsor.GetKey(), sponsor.GetPreviousServiceKey(), sponsor.GetServices().GetEndorsement()
+	changeCount := protocol.CountLaterChanges(known, record)
+	if !bytes.Equal(route.GetPublisherKey(), known.GetPublisherKey()) {
+		changeCount--
+	}
+	// The relays have not learned of a service key that came after the closure.
+	serviceKey := sponsor.GetServices().GetServiceKey()
+	if changeCount > 0 && !bytes.Equal(serviceKey, known.GetServiceKey()) && !record.GetLastKeyChange().EqualVT(known.GetKeyChange()) {
+		route.ServiceKey = serviceKey
+		changeCount--
+	}
+	return route, changeCount == 0
 }
 
 // getClosedRecord returns nil unless the ledger shows the stream as closed. A restored ledger may not.
@@ -97,14 +141,16 @@ func (i *Issuer) getClosedRecord(ctx context.Context, closed *closedStream) (*ap
 func (i *Issuer) queryClosedRecord(ctx context.Context, closed *closedStream) (*apiv1.Stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
-	record, err := i.config.Ledger.GetStream(ctx, protocol.StreamID(closed.route.GetStreamId()))
+	record, err := i.config.Ledger.GetStream(ctx, closed.id)
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return nil, err
 	}
 	if record == nil || record.GetStatus() == apiv1.StreamStatus_STREAM_STATUS_OPEN {
 		return nil, nil
 	}
-	closed.record.Store(record)
+	if closed.record.Store(record); closed.route == nil && record.GetSponsorId() == i.getRoutes().GetOwnSponsor().GetId() {
+		i.recordClosure(closed) // The stream's other subscribers need no query.
+	}
 	return record, nil
 }
 

@@ -48,7 +48,7 @@ func (i *Issuer) getRoutes() *routeTable {
 		routes.streamsByName = maps.Clone(previous.streamsByName)
 		for _, stream := range removed {
 			delete(routes.streamsByName, previous.Routes[stream].GetName())
-			i.recordClosure(previous.Routes[stream])
+			i.recordClosure(&closedStream{id: stream, route: previous.Routes[stream]})
 		}
 		for _, route := range changed {
 			routes.streamsByName[route.GetName()] = protocol.StreamID(route.GetStreamId())

@@ -97,8 +97,7 @@ func (e grantExchange) replaceOutdatedRoute(next *validGrant) (*validGrant, erro
 	if next.ledgerTimeMs == 0 || next.ledgerTimeMs > e.held.ledgerTimeMs {
 		return next, nil
 	}
-	route, held := next.grant.GetRoute(), new(apiv1.StreamRoute)
-	_ = held.UnmarshalVT(e.held.encodedRoute) // validateGrant has encoded it.
+	route, held := next.grant.GetRoute(), e.held.decodeRoute()
 	if ticket.CompareRoute(route, held.GetStreamId(), held.GetRouteVersion()) >= 0 {
 		return next, nil
 	}

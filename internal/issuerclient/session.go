@@ -24,7 +24,7 @@ var (
 	ErrUnknownStream = errors.New("unknown stream")
 )
 
-// ClosedStreamError is ErrUnknownStream from an issuer that knows the last route of the session's stream.
+// ClosedStreamError is ErrUnknownStream with the last keys of the session's stream.
 type ClosedStreamError struct {
 	// Grant is well formed, and gives access to the messages that the relays still retain.
 	Grant *apiv1.Grant
@@ -61,6 +61,12 @@ type sessionState struct {
 	ledgerTimeMs int64
 }
 
+func (s *sessionState) decodeRoute() *apiv1.StreamRoute {
+	route := new(apiv1.StreamRoute)
+	_ = route.UnmarshalVT(s.encodedRoute) // validateGrant has encoded it.
+	return route
+}
+
 type validGrant struct {
 	sessionState
 	grant      *apiv1.Grant
@@ -85,10 +91,18 @@ func (s *Session) SetSource(fallbackAddresses []string, minSerial uint64) {
 // whose route is no older than the last. An error that matches ErrDenied or ErrUnknownStream is final for this token, and
 // so is ErrUntrusted before the first grant. After any other the caller may retry.
 func (s *Session) RequestGrant(ctx context.Context, token string) (*apiv1.Grant, error) {
+	grant, err := s.exchangeGrant(ctx, token, nil)
+	if _, hasGrant := errors.AsType[*ClosedStreamError](err); hasGrant || !errors.Is(err, ErrUnknownStream) || s.state.Load().ticket == nil {
+		return grant, err
+	}
+	return s.exchangeGrant(ctx, token, s.state.Load().decodeRoute())
+}
+
+func (s *Session) exchangeGrant(ctx context.Context, token string, previousRoute *apiv1.StreamRoute) (*apiv1.Grant, error) {
 	state := s.state.Load()
 	exchange := grantExchange{pool: s.pool, held: state, isTried: map[string]bool{"": true}, hasFailed: map[string]bool{}, request: &apiv1.IssueTicketRequest{
 		StreamName: s.streamName, SubscriberKey: s.subscriberKey.Public().Bytes(), Token: token,
-		WireVersion: ticket.WireVersion, PreviousTicket: state.ticket, Websocket: s.UsesWebSocket,
+		WireVersion: ticket.WireVersion, PreviousTicket: state.ticket, PreviousRoute: previousRoute, Websocket: s.UsesWebSocket,
 	}}
 	if state.ticket != nil {
 		exchange.request.ReleaseSignature = ticket.SignRelease(s.subscriberKey, state.stream.Network, state.ticket)

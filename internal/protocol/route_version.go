@@ -21,7 +21,7 @@ func HasOriginalMajority(route *apiv1.StreamRoute) bool {
 	return route.GetRouteVersion() <= 1+relayCount+relayCount/2
 }
 
-// IsFinalRoute reports whether route did not change again before its stream closed, with the record closed.
-func IsFinalRoute(route *apiv1.StreamRoute, closed *apiv1.Stream) bool {
-	return closed.GetRouteVersion() == route.GetRouteVersion()+uint64(len(route.GetRelays()))+1
+// CountLaterChanges returns how often route changed again before its stream closed, with the record closed.
+func CountLaterChanges(route *apiv1.StreamRoute, closed *apiv1.Stream) int64 {
+	return int64(closed.GetRouteVersion() - route.GetRouteVersion() - uint64(len(route.GetRelays())) - 1)
 }

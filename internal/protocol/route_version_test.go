@@ -31,8 +31,8 @@ func TestRouteVersionsFollowTheLedger(t *testing.T) {
 
 		network.MustSubmit(statetest.Sponsor, &apiv1.CloseStream{StreamId: uint32(id)})
 		for range 2 {
-			require.True(t, protocol.IsFinalRoute(last, network.GetStream(id)))
-			require.False(t, protocol.IsFinalRoute(first, network.GetStream(id)))
+			require.Zero(t, protocol.CountLaterChanges(last, network.GetStream(id)))
+			require.Positive(t, protocol.CountLaterChanges(first, network.GetStream(id)))
 			network.AdvanceEpochs(6)
 		}
 	}

@@ -17,8 +17,8 @@ attaches a grant of it to its refusal. Only the relays of that route can prove t
 **Rejected or wrong:** Letting the relay say whether the stream closed or moved: its view shows only that the route is gone.
 Answering with an ordinary grant: released subscribers would never end.
 
-**Cost:** One ledger query for each closed stream. An issuer that has restarted since the closure, or is of the second
-release, has no such grant, and its subscribers end with an uncertain gap.
+**Cost:** One ledger query for each closed stream. An issuer of the second
+release has no such grant, and its subscribers end with an uncertain gap.
 
 **Test:** `TestClosedStreamDeliversWhatFollowedAnUnseenChange` and `TestBrowserGetsWhatFollowedAnUnseenChangeOfAClosedStream`
 in test/datapath.

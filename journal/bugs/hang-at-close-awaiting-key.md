@@ -10,7 +10,8 @@ key. Both subscribers waited for ever.
 **Cause:** The wait for a key timed out only at a later grant, and the full queue had paused the core that would have ended
 the subscription.
 
-**Fix:** The issuer's answer that the stream is closed counts toward that timeout too. The unreadable batches become gaps.
+**Fix:** The issuer's answer that the stream is closed counts toward that timeout too. Batches whose key no issuer
+grants become gaps; see [closed-after-service-key-change-loses-messages](closed-after-service-key-change-loses-messages.md).
 
 **Cost:** None.
 

@@ -70,7 +70,13 @@ func TestBrowserEndsAClosedStreamThatItsRelaysForgotWithAGap(t *testing.T) {
 
 func TestBrowserThatAwaitsAKeyEndsWithItsStream(t *testing.T) {
 	p := startReadingPage(t)
-	p.closeBeforeTheIssuersHaveTheKey()
+	p.closeBeforeTheIssuersHaveTheKey(p.skipServiceKey)
 	p.waitUntil("window.endReason?.startsWith('unknown-stream')")
 	require.True(t, evaluateScript[bool](p, "deliveries.length > 0 && deliveries.every(({ kind }) => kind === 'gap')"))
+}
+
+func TestBrowserReadsAClosedStreamWithAServiceKeyThatNoIssuerHadWhileItWasOpen(t *testing.T) {
+	p := startReadingPage(t)
+	p.requirePayloads(p.closeBeforeTheIssuersHaveTheKey(p.discardIssuerDirectories))
+	p.requireStreamEnd()
 }

@@ -138,24 +138,83 @@ func TestRestartsBetweenRunsAndBeforeTheClosureAreNoGap(t *testing.T) {
 }
 
 // closeBeforeTheIssuersHaveTheKey confirms more than a subscription queues, under a service key that no issuer has yet.
-func (n *testNetwork) closeBeforeTheIssuersHaveTheKey() {
+// It returns the payloads.
+func (n *testNetwork) closeBeforeTheIssuersHaveTheKey(beforeRestart func()) [][]byte {
 	n.stopIssuers()
 	n.sponsor.ServiceKey = identity.GenerateKey()
 	n.registerServiceKey(2)
 	n.setRoutes(n.getRoute())
 	n.publisherConfig.StateDirectory = n.t.TempDir() // A cached route has the old key.
 	n.restartPublisher()
-	n.publishMessages(600, 10_000)
+	payloads := n.publishMessages(600, 10_000)
 	n.submitClosure()
+	beforeRestart()
 	n.startIssuers(3)
+	return payloads
 }
+
+func (n *testNetwork) discardIssuerDirectories() {
+	for index := range n.issuers {
+		n.issuers[index].dataDirectory = ""
+	}
+}
+
+func TestClosedStreamIsReadableWithAServiceKeyThatNoIssuerHadWhileItWasOpen(t *testing.T) {
+	for name, prepare := range map[string]func(*testNetwork){"same directories": func(*testNetwork) {}, "empty directories": (*testNetwork).discardIssuerDirectories} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, networkOptions{})
+			subscription, _ := n.subscribe()
+			n.requireMessages(subscription, n.closeBeforeTheIssuersHaveTheKey(func() { prepare(n) }))
+			n.requireEnd(subscription)
+		})
+	}
+}
+
+// skipServiceKey replaces the service key again, so that no issuer ever runs with the present one.
+func (n *testNetwork) skipServiceKey() { n.sponsor.ServiceKey = identity.GenerateKey() }
 
 func TestSubscriptionThatAwaitsAKeyEndsWithItsStream(t *testing.T) {
 	n := startNetwork(t, networkOptions{})
 	subscription, _ := n.subscribe()
-	n.closeBeforeTheIssuersHaveTheKey()
+	n.closeBeforeTheIssuersHaveTheKey(n.skipServiceKey)
 	for covered := subscriber.Sequence(0); covered < math.MaxInt64; {
 		covered = n.requireGap(subscription).Through
 	}
 	n.requireEnd(subscription)
+}
+
+func TestRestartedIssuerGrantsTheLastKeysOfAClosedStream(t *testing.T) {
+	for name, hasMoved := range map[string]bool{"same relays": false, "one other relay": true} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, networkOptions{})
+			subscription, reconnect := n.subscribeAndDisconnect()
+			payloads := unseenChanges["publisher key is replaced"](n)
+			if hasMoved {
+				n.replaceRelay(1)
+			}
+			n.submitClosure()
+			n.stopIssuers()
+			n.discardIssuerDirectories()
+			n.startIssuers(1)
+			reconnect()
+			n.requireMessages(subscription, payloads)
+			if hasMoved {
+				require.True(t, n.requireGap(subscription).IsUncertain, "nobody knows the last relays")
+			}
+			n.requireEnd(subscription)
+		})
+	}
+}
+
+func TestServiceKeyThatFollowsTheClosureLeavesASubscriptionItsTicket(t *testing.T) {
+	n := startNetwork(t, networkOptions{})
+	subscription, reconnect := n.subscribeAndDisconnect()
+	payloads := n.publishToAllRelays(3, 8)
+	n.replaceRelay(1) // It raises the route version as a new key does.
+	n.submitClosure()
+	n.stopIssuers()
+	n.sponsor.ServiceKey = identity.GenerateKey()
+	n.startIssuers(2)
+	reconnect()
+	n.requireMessages(subscription, payloads)
 }

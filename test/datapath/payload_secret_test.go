@@ -28,9 +28,7 @@ func TestRetainedMessagesStayReadableWhenIssuersOfANewServiceKeyStartEmpty(t *te
 				require.NoError(t, n.publisher.Close())
 			}
 			n.stopIssuers()
-			for index := range n.issuers {
-				n.issuers[index].dataDirectory = ""
-			}
+			n.discardIssuerDirectories()
 			n.sponsor.ServiceKey = identity.GenerateKey()
 			n.startIssuers(2)
 			n.setRoutes(n.getRoute())

@@ -8,6 +8,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 func (s *State) updateStreams(signer identity.PublicKey, updates []*apiv1.StreamUpdate) error {
@@ -85,6 +86,14 @@ func (s *State) changeSettings(changed *stream, settings *apiv1.StreamSettings) 
 
 func (s *State) newKeyChange() *apiv1.KeyChange {
 	return &apiv1.KeyChange{TimeMs: s.header.TimeMs, Round: s.header.SealedRound}
+}
+
+// GetKeyChange returns the last replacement of one of the stream's keys while it was open, or nil.
+func (s *State) GetKeyChange(id protocol.StreamID) *apiv1.KeyChange {
+	if found := lookUp(s.streams, id); found != nil {
+		return found.KeyChange.CloneVT()
+	}
+	return nil
 }
 
 func (s *State) applyDeferredSettings(changed *stream) {

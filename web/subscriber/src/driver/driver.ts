@@ -146,13 +146,14 @@ export class Driver {
   private handleGrant(grant: Grant, closure: AccessError | undefined): void {
     this.counters.grantCount++;
     this.refusal = closure;
-    const route = { ...grant.createCoreRoute(this.settings.disableReceipts ?? false), isFinal: closure !== undefined };
+    const route = { ...grant.createCoreRoute(this.settings.disableReceipts ?? false), isFinal: closure !== undefined && !grant.message.stale };
     if (route.hasNewPublisherKey) this.highestRun = undefined;
     if (route.relays.length === 0) {
       this.linkError = new Error("no relay is assigned to the stream");
       this.keeper.refreshGrant("urgent");
     }
-    this.handleEvent({ kind: EventKind.Route, route });
+    if (!closure || route.isFinal || route.hasNewKeys) this.handleEvent({ kind: EventKind.Route, route }); // Any other route would restart the drain.
+    if (closure) this.handleEvent({ kind: EventKind.StreamClosed });
   }
 
   private handleRefusal(refusal: AccessError): void {

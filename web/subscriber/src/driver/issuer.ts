@@ -4,6 +4,7 @@ import { codeFromString } from "@connectrpc/connect/protocol-connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { AccessError } from "../api.js";
 import { type Grant as GrantMessage, GrantSchema, IssuerService, type IssueTicketRequest, type IssueTicketRequestSchema, type ReleaseTicketRequestSchema } from "../generated/streamjury/v1/issuer_pb.js";
+import type { StreamRoute } from "../generated/streamjury/v1/records_pb.js";
 import type { WithholdingReceipt } from "../generated/streamjury/v1/ticket_pb.js";
 import { second } from "../time.js";
 import { areBytesEqual } from "../wire/bytes.js";
@@ -39,7 +40,7 @@ interface Offer {
   trust: Trust | undefined;
 }
 
-/** The refusal of an issuer that knows the closed stream's last route. grant gives access to the messages that the relays still retain. */
+/** A refusal with the closed stream's last keys. grant gives access to the messages that the relays still retain. */
 export class ClosedStreamError extends Error {
   constructor(
     message: string,
@@ -79,6 +80,8 @@ export class IssuerSession {
   private trust: Trust | undefined;
   /** release is signed in advance, because a page that unloads cannot wait for WebCrypto. */
   private latest: { issuer: Issuer; grant: Grant; release: MessageInitShape<typeof ReleaseTicketRequestSchema> } | undefined;
+  /** The grant of the last ClosedStreamError since latest. The next grant's keys are new only if they differ from its keys. */
+  private finalGrant: Grant | undefined;
 
   constructor(
     private readonly settings: Settings,
@@ -90,10 +93,22 @@ export class IssuerSession {
 
   /** Tries each issuer, and returns a grant whose route is no older than the last. */
   async requestGrant(signal: AbortSignal): Promise<Grant> {
+    try {
+      return await this.exchangeGrant(signal).catch((failure: Error) => {
+        if (!this.latest || !hasReason(failure, "unknown-stream")) throw failure;
+        return this.exchangeGrant(signal, this.latest.grant.route);
+      });
+    } catch (failure) {
+      if (failure instanceof ClosedStreamError) this.finalGrant = failure.grant;
+      throw failure;
+    }
+  }
+
+  private async exchangeGrant(signal: AbortSignal, previousRoute?: StreamRoute): Promise<Grant> {
     const { streamName } = this.settings;
     const token = await this.getToken();
     const { ticket: previousTicket, signature: releaseSignature } = this.latest?.release ?? {};
-    const request = { streamName, token, wireVersion, subscriberKey: this.key.publicKey, previousTicket, releaseSignature, websocket: true };
+    const request = { streamName, token, wireVersion, subscriberKey: this.key.publicKey, previousTicket, previousRoute, releaseSignature, websocket: true };
     const failures = new Map<Issuer, Error>();
     const offer = await this.requestFromAny(request, failures, signal);
     const others = this.issuers.filter((issuer) => issuer !== offer.issuer && !failures.has(issuer));
@@ -168,7 +183,7 @@ export class IssuerSession {
 
   private async verifyGrant(issuer: Issuer, message: GrantMessage): Promise<Offer> {
     const previous = this.latest?.grant;
-    const grant = await Grant.decode(message, getTime(), previous);
+    const grant = await Grant.decode(message, getTime(), this.finalGrant ?? previous);
     if (grant.route.name !== this.settings.streamName || !areBytesEqual(grant.ticket.subscriberKey, this.key.publicKey)) {
       throw new AccessError("untrusted", `the grant for stream ${JSON.stringify(grant.route.name)} answers another request`);
     }
@@ -183,6 +198,7 @@ export class IssuerSession {
     if (previous && !areBytesEqual(stream.scope, previous.stream.scope)) {
       throw new AccessError("unknown-stream", `stream ${previous.stream.id} was closed, and name ${JSON.stringify(route.name)} now belongs to stream ${stream.id}`);
     }
+    this.finalGrant = undefined;
     this.latest = { issuer, grant, release: { ticket, signature: await this.key.signBytes(encodeRelease(stream, ticket)) } };
     return grant;
   }
