@@ -110,6 +110,6 @@ its subscriber, and for a new subscriber whose primary showed it only that run.
 
 A subscription keeps a live backup while its latest frame has the replaced key, so it stays on that key only if both relays collude.
 
-Relays still do not fill a gap with batches of the replaced key. A relay that knows only the second run of the new key
+Relays fill a gap with batches of the replaced key only up to the run that they followed. A relay that knows only the second run of the new key
 cannot tell that the first revokes a peer's batch, and its subscribers would blame it for a forgery. They repair such a
 range from another relay themselves.

@@ -190,9 +190,16 @@ func (st *stream) fillBatch(repairData wire.Frame, remainder *streamlog.Gap) err
 	now := st.server.config.Now()
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
-	// A subscriber may know of an earlier run of the current key, and would blame this relay for a batch that it revokes.
-	if !header.HasReplacedKey && !st.isClosed && st.route.Load().publisherKey == verified.publisherKey {
-		st.appendFrameLocked(header, frame, nil, now)
+	if st.isClosed || st.route.Load().publisherKey != verified.publisherKey {
+		return nil
 	}
+	if header.HasReplacedKey {
+		// A subscriber may know of an earlier run of the current key, and would blame this relay for a batch that it revokes.
+		if !st.log.MayFillWithReplacedKey(header, protocol.NewTimestamp(now)) {
+			return nil
+		}
+		st.keyStart = max(st.keyStart, header.GetHead().Sequence)
+	}
+	st.appendFrameLocked(header, frame, nil, now)
 	return nil
 }

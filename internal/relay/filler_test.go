@@ -108,3 +108,28 @@ func TestPublisherFillsAGapButAnotherRunOfItsGenerationDoesNot(t *testing.T) {
 	require.Zero(t, publisher.publishFrames(batches[:2]...).GetGapEnd())
 	f.subscribeAt(0, startAfter(0)).expectFrames(batches...)
 }
+
+func TestRelayFillsAGapWithTheReplacedKeyOnlyUpToTheRunThatItFollowed(t *testing.T) {
+	f := newFixtureWithDeadline(t, 2)
+	followed := f.startPublisher(1)
+	batches := followed.publishBatches(3)
+	lagging, _ := f.attachRun(0, nil)
+	lagging.publishFrames(batches[0])
+	// It may be a thief's run, which a run of the next key revokes.
+	unseen := followed.run.StartNextRun(false)
+	unseenBatch := signBatches(unseen, 1, 20)
+	f.addScriptedPeer(wire.EncodeControl(wire.TypeRepairData, &apiv1.RepairData{Frame: unseenBatch[0]}), wire.EncodeControl(wire.TypeRepairEnd, &apiv1.RepairEnd{Head: 1 << 62}))
+
+	f.replacePublisherKey()
+	last := unseen.GetNextHeader()
+	run := f.getStream().StartRun(wire.Run{Generation: last.GetRun().Generation + 1, ID: 1}, last.Previous, false)
+	successor, _ := f.attachRun(0, run)
+	current := successor.publishBatches(1)
+	f.waitUntil(0, func(s relay.Statistics) bool { return s.ReceivedCount >= 4 })
+	repairing := f.subscribeAt(0, repairOnly)
+	repairing.requestRepair(1, base, run.GetNextHeader().Previous.Sequence)
+	repairing.expectRepair(1, append(batches, current...)...)
+
+	f.replacePublisherKey()
+	f.subscribeAt(0, startAfter(0)).expectFramesAmongStatuses(current...)
+}

@@ -220,16 +220,20 @@ func TestRelayIsAWitnessOnlyWhileItHasCarriedTheStreamSinceAPublishersFrame(t *t
 	require.False(t, isWitness(0), "a peer has left")
 }
 
+func (f *fixture) replacePublisherKey() {
+	f.publisherKey = identity.GenerateKey()
+	f.updateRoute(func(route *apiv1.StreamRoute) {
+		route.PreviousPublisherKey, route.PublisherKey = route.PublisherKey, f.publisherKey.Public().Bytes()
+	})
+}
+
 func TestRelayEvictsBatchesOfAKeyThatWasReplacedTwice(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
 	var batches []wire.Frame
 	var head wire.Position
 	for index := range wire.Generation(3) {
-		f.publisherKey = identity.GenerateKey()
-		f.updateRoute(func(route *apiv1.StreamRoute) {
-			route.PreviousPublisherKey, route.PublisherKey = route.PublisherKey, f.publisherKey.Public().Bytes()
-		})
+		f.replacePublisherKey()
 		publisher := f.startRun(0, f.getStream().StartRun(wire.Run{Generation: wire.MinGeneration + index, ID: 1}, head, false))
 		batches = append(batches, publisher.publishBatches(1)...)
 		head = publisher.run.GetNextHeader().Previous

@@ -29,7 +29,7 @@ type stream struct {
 	// mutex guards the fields below.
 	mutex sync.Mutex
 	log   streamlog.Log
-	// keyStart is the log's head when the publisher key was last replaced.
+	// keyStart is the log's last message of the replaced publisher key.
 	keyStart protocol.Sequence
 	// batchCount and batchBytes cover every batch that the log has accepted.
 	batchCount, batchBytes int64

@@ -115,6 +115,13 @@ func (l *Log) RaiseRun(run wire.Run, proof wire.HeadProof, now protocol.Timestam
 // RecordKeyReplacement notes that the key of the highest run has been replaced.
 func (l *Log) RecordKeyReplacement() { l.replacedRun = l.run }
 
+// MayFillWithReplacedKey reports whether header fills a gap, and belongs to no later run than the highest of the replaced key.
+// Whatever revokes its run then revokes that one too, so the batch is as valid as those that the Log already has.
+func (l *Log) MayFillWithReplacedKey(header wire.Header, now protocol.Timestamp) bool {
+	run := header.GetRun()
+	return (run == l.replacedRun || run.Generation < l.replacedRun.Generation) && l.Classify(header, now) == Filled
+}
+
 // IsRevokedBy reports whether header revokes the highest run.
 func (l *Log) IsRevokedBy(header wire.Header) bool {
 	return header.Revokes(wire.Header{HasReplacedKey: l.run == l.replacedRun, RunID: l.run.ID, FirstSequence: l.run.Generation.GetFirstSequence()})
