@@ -100,8 +100,7 @@ func (s *Stream) handleProof(now time.Time, feed *feed, state *apiv1.StreamAck) 
 	if generation >= e.claimed { // The relay's head covers sequence numbers of this publisher, with other messages.
 		feed.discardedUntil = s.confirmation.published
 	}
-	// Runs of one generation are ordered by their IDs, so that of two publishers only one stops.
-	winsTie := generation == s.getGeneration() && header.RunID < s.signer.GetNextHeader().RunID
+	winsTie := generation == s.getGeneration() && outranksRun(s.signer.GetNextHeader().RunID, header.RunID)
 	switch {
 	case generation >= s.getGeneration() && s.phase == phaseClaiming && (e.claimCount < maxClaimCount || winsTie):
 		s.claimRun(now, !s.isMajorityAttached())
@@ -114,6 +113,14 @@ func (s *Stream) handleProof(now time.Time, feed *feed, state *apiv1.StreamAck) 
 		s.retractCertainty(now)
 	}
 	return nil
+}
+
+// outranksRun orders the runs of one generation, so that of two publishers only one stops. A minority run ranks lowest.
+func outranksRun(id, other wire.RunID) bool {
+	if id.IsMinority() != other.IsMinority() {
+		return other.IsMinority()
+	}
+	return id > other
 }
 
 // handleRevokedProof returns cause, with which the proof failed, unless the replaced key signed it. A relay that learned
@@ -215,13 +222,19 @@ func (s *Stream) claimRun(now time.Time, isMinority bool) {
 		feed.followsRun = false
 	}
 	s.phase = phaseClaiming
-	s.startRun(now, e.claimed, e.head, !e.isCertain)
+	previous, inheritsUncertainty := e.head, e.isCertain && e.latest.IsPreviousUncertain
+	if inheritsUncertainty { // The last run had no message, and a subscriber may have missed its report of a possible gap.
+		run := wire.Run{Generation: e.claimed, ID: s.config.RunID}
+		previous.RunID = run.EncodeUncertaintyEnd(wire.GetGeneration(e.latest.GetUncertaintyEnd()))
+	}
+	s.startRun(now, e.claimed, previous, !e.isCertain || inheritsUncertainty)
 }
 
 // hasExactHead reports whether the proofs show no earlier run, or a clean end of the last one.
 func (e *election) hasExactHead() bool {
 	latest := e.latest
-	return latest.RunID == 0 || latest.Type == wire.TypeRunEnd && !latest.IsPreviousUncertain && !latest.RunID.IsMinority() && latest.GetHead() == e.head
+	hasHead := latest.GetHead() == e.head || latest.IsPreviousUncertain && latest.GetHead().Sequence == e.head.Sequence
+	return latest.RunID == 0 || latest.Type == wire.TypeRunEnd && !latest.RunID.IsMinority() && hasHead
 }
 
 // retractCertainty tells subscribers of a possible gap before the next batch.

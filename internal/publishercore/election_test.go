@@ -225,6 +225,16 @@ func TestOfTwoPublishersThatKeepTyingOnlyTheLowerRunIDStops(t *testing.T) {
 	}
 }
 
+func TestMinorityRunLosesATieWithAPublisherThatReachesAMajority(t *testing.T) {
+	w := newWorld(t)
+	w.startPublisher()
+	left, right := w.addPublisher(nil, 3), w.addPublisher(nil, 0)
+	w.advanceTime(2 * ProgressTimeout)
+	right.connectRelays(2, 1)
+	left.connectRelays(1)
+	w.startPublisher().publishConfirmed("last")
+}
+
 func TestPublisherThatStartedLastKeepsTheStreamAfterAPartition(t *testing.T) {
 	for _, isEarlierHealedFirst := range []bool{false, true} {
 		w := newWorld(t)

@@ -130,10 +130,11 @@ func (s *Subscription) checkContinuity(header wire.Header) wire.Continuity {
 	if continuity == wire.Contiguous && order.head.Sequence == 0 && header.IsPreviousUncertain {
 		continuity = wire.Uncertain // A relay takes such a frame as its first, but the subscription may precede that earlier run.
 	}
-	isReported := order.head.Sequence == order.uncertainAfter && header.FirstSequence <= order.uncertainBefore
+	uncertaintyEnd := header.GetUncertaintyEnd()
+	isReported := order.head.Sequence == order.uncertainAfter && uncertaintyEnd <= order.uncertainBefore
 	if continuity != wire.Missing && continuity != wire.Stale && header.RunID.IsMinority() && header.GetRun() != order.minorityRun {
 		s.reportMinorityRun(order.head.Sequence, header.GetRun())
-	} else if continuity == wire.Uncertain && !isReported && header.FirstSequence > order.runStart {
+	} else if continuity == wire.Uncertain && !isReported && uncertaintyEnd > order.runStart {
 		order.uncertainAfter, order.uncertainBefore = order.head.Sequence, header.FirstSequence
 		s.emitAction(Action{Kind: ActionGap, After: order.head.Sequence, Until: max(header.FirstSequence-1, order.head.Sequence), IsUncertain: true})
 	}

@@ -26,6 +26,21 @@ func (m *model) requireOneGapAround(hidden wire.Header) {
 	require.GreaterOrEqual(m.t, gaps[0].Until, hidden.GetHead().Sequence)
 }
 
+func (m *model) restartEmptyRun() {
+	m.advance(time.Second)
+	m.stopPublisher(false)
+	m.advance(time.Second)
+	m.startSuccessorOfEmptyRun()
+}
+
+// startSuccessorOfEmptyRun publishes two batches of a run that bounds the uncertainty of the present one.
+func (m *model) startSuccessorOfEmptyRun() {
+	empty := m.run.next
+	m.run, m.isPublishing = startRun(int(empty.RunID)+1, empty.Previous, true), true
+	m.run.next.Previous.RunID = m.run.next.GetRun().EncodeUncertaintyEnd(empty.GetRun().Generation)
+	m.publishBatches(2, time.Second)
+}
+
 func TestStartScenarios(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *model){
 		"first_run_is_hidden": func(_ *testing.T, m *model) {
@@ -49,6 +64,29 @@ func TestStartScenarios(t *testing.T) {
 			m.publishBatches(1, deadline)
 			m.requireNoGap()
 			require.Len(t, m.listActions(ActionDeliver), 1)
+		},
+		"crash_before_the_start_is_no_gap_after_an_empty_run": func(_ *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			m.startPublisher(true)
+			m.subscribe(Config{})
+			m.restartEmptyRun()
+			m.requireNoGap()
+		},
+		"crash_is_one_gap_after_an_empty_run": func(_ *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			m.subscribe(Config{})
+			hidden := m.hideBatches(new(*m.run))
+			m.startPublisher(true)
+			m.restartEmptyRun()
+			m.requireOneGapAround(hidden)
+		},
+		"crash_is_a_gap_after_an_unseen_empty_run": func(_ *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			m.subscribe(Config{})
+			hidden := m.hideBatches(new(*m.run))
+			m.run = startRun(int(m.run.next.RunID)+1, m.run.next.Previous, true)
+			m.startSuccessorOfEmptyRun()
+			m.requireOneGapAround(hidden)
 		},
 		"start_in_minority_run": func(_ *testing.T, m *model) {
 			majorityRun := new(*m.run)

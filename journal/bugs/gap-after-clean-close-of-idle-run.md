@@ -1,6 +1,6 @@
 # A clean publisher restart repeats the gap of an earlier crash
 
-Status: open
+Status: fixed
 
 Found by an independent test of the clients.
 
@@ -15,4 +15,13 @@ no fault happened in its lifetime. If the successor sends one message, there is 
 passes the flag on, as a subscriber that missed the empty run needs. The header cannot say that the uncertainty ends at the empty run's
 start, and `checkContinuity` (internal/subscribercore/order.go) reports it again for each later generation.
 
-**Script:** `test/reproductions/clients/gap-after-clean-close-of-idle-run.sh`
+**Fix:** the frame stays uncertain, but if every relay is a witness it states where the uncertainty ends, in a field that no receiver
+reads in such a frame (internal/wire/uncertainty.go). Subscribers of the second release report the gap as before.
+
+**Rejected:** a new flag, which wire version 2 refuses. The key ID of the heartbeat, because a relay forwards only its latest frame, which may
+already be the batch. Continuing in the very next generation, because a subscriber that a lying relay took to a later one would ignore the run.
+
+**Cost:** a real run ID passes for such a statement with a probability of at most 2^-29, and far less once the stream has a message.
+
+**Tests:** internal/publishercore/uncertainty_test.go, and the three `empty_run` cases of `TestStartScenarios` in internal/subscribercore, whose
+vectors the browser core replays.

@@ -1,5 +1,5 @@
 import type { Frame } from "../wire/frame.js";
-import { classifyHeader, type Continuity, emptyHeader, getHead, type Header, isAfter, isMinorityRun, isSameRun } from "../wire/header.js";
+import { classifyHeader, type Continuity, emptyHeader, getHead, getUncertaintyEnd, type Header, isAfter, isMinorityRun, isSameRun } from "../wire/header.js";
 import { createPosition, getHigher, getIndexInRun, getLower, maxRunLength, type Sequence } from "../wire/sequence.js";
 import { ActionKind, type RelayId } from "./event.js";
 import { type FrameEvent, type LinkEvent, LinkEventKind } from "./link_event.js";
@@ -123,10 +123,11 @@ function checkContinuity(core: Core, header: Header): Continuity {
   let continuity = classifyHeader(header, order.head);
   // A relay takes such a frame as its first, but the subscription may precede that earlier run.
   if (continuity === "contiguous" && head === 0n && header.isPreviousUncertain) continuity = "uncertain";
-  const isReported = head === order.uncertainAfter && header.firstSequence <= order.uncertainBefore;
+  const uncertaintyEnd = getUncertaintyEnd(header);
+  const isReported = head === order.uncertainAfter && uncertaintyEnd <= order.uncertainBefore;
   if (continuity !== "missing" && continuity !== "stale" && isMinorityRun(header) && !isSameRun(header, order.minorityRun)) {
     reportMinorityRun(core, head, header);
-  } else if (continuity === "uncertain" && !isReported && header.firstSequence > order.runStart) {
+  } else if (continuity === "uncertain" && !isReported && uncertaintyEnd > order.runStart) {
     order.uncertainAfter = head;
     order.uncertainBefore = header.firstSequence;
     core.emitAction({ kind: ActionKind.Gap, after: head, until: getHigher(header.firstSequence - 1n, head), isUncertain: true });

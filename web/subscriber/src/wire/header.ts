@@ -1,6 +1,6 @@
 import { createView } from "./bytes.js";
 import { type Frame, frameHeaderSize, FrameType, getFrameType, InvalidFrameError, maxBatchSize } from "./frame.js";
-import { createPosition, generationLimit, getGeneration, getIndexInRun, maxRunLength, minGeneration, type Position, type Sequence } from "./sequence.js";
+import { createPosition, generationLimit, getFirstSequence, getGeneration, getIndexInRun, maxRunLength, minGeneration, type Position, type Sequence } from "./sequence.js";
 
 // A signed frame has a signature, these big-endian fields and, in a Batch, the ciphertext.
 export const streamOffset = frameHeaderSize + 64;
@@ -21,6 +21,7 @@ const previousUncertainFlag = 1;
 const claimKeyId = 1n;
 /** The upper half of the ID of a minority run. */
 const minorityPrefix = 0xffff_ffffn;
+const goldenRatioMultiplier = 0x9e37_79b9_7f4a_7c15n;
 
 /** The clear, signed part of a Batch, Heartbeat or RunEnd. The last two are batches without messages. */
 export interface Header {
@@ -72,6 +73,14 @@ export function isClaim(header: Header): boolean {
 /** Reports whether the frame's run started without a majority of the relays, which may still confirm an earlier run. */
 export function isMinorityRun(header: Header): boolean {
   return header.runId >> 32n === minorityPrefix;
+}
+
+/** Returns the sequence number below which messages above previous may exist. The run ID of previous can hold its generation, masked. */
+export function getUncertaintyEnd({ isPreviousUncertain, previous, runId, firstSequence }: Header): Sequence {
+  if (!isPreviousUncertain) return firstSequence;
+  const generation = getGeneration(firstSequence);
+  const end = previous.runId ^ BigInt.asUintN(64, (runId + generation) * goldenRatioMultiplier);
+  return end > getGeneration(previous.sequence) && end < generation ? getFirstSequence(end) : firstSequence;
 }
 
 export function isSameRun(first: Header, second: Header): boolean {

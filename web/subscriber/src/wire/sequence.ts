@@ -22,6 +22,10 @@ export function getGeneration(sequence: Sequence): bigint {
   return sequence >> indexBits;
 }
 
+export function getFirstSequence(generation: bigint): Sequence {
+  return (generation << indexBits) + 1n;
+}
+
 export function getIndexInRun(sequence: Sequence): bigint {
   return sequence % (1n << indexBits);
 }
