@@ -70,6 +70,8 @@ type testNetwork struct {
 	lastSequence    protocol.Sequence
 	lossReports     chan relay.LossReport
 	partition       partition
+	// nextTokenSecret, when set, replaces tokenSecret at the issuers' next start.
+	nextTokenSecret []byte
 }
 
 func startNetwork(t *testing.T, options networkOptions) *testNetwork {
@@ -145,12 +147,16 @@ func (n *testNetwork) startIssuers(serial uint64) {
 		n.issuers[index].address = listeners[index].Addr().String()
 	}
 	n.registerServiceKey(serial)
+	access := issuer.Access{TokenSecrets: [][]byte{tokenSecret}}
+	if n.nextTokenSecret != nil {
+		access.TokenSecrets[0] = n.nextTokenSecret
+	}
 	for index, listener := range listeners {
 		config := sponsornode.Config{
 			Genesis: n.ledger.Genesis, ServiceKey: serviceKey, DataDirectory: cmp.Or(n.issuers[index].dataDirectory, n.t.TempDir()), Logger: n.logger,
 			TicketLifetime: n.ticketLifetime, MaxTicketsPerSubject: n.maxTicketsPerAccount,
 			IssuerListener: listener, BrowserListener: n.listen(strings.TrimPrefix(n.issuers[index].browserURL, "http://")),
-			IssuerIndex: index, Access: issuer.Access{TokenSecrets: [][]byte{tokenSecret}},
+			IssuerIndex: index, Access: access,
 		}
 		ctx, cancel := context.WithCancel(n.ctx)
 		var daemon sync.WaitGroup
