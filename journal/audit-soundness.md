@@ -5,7 +5,7 @@ the production sentinel and juror against honest relays, and compares how often 
 Lying subscribers report throughout, which maximizes the sampling rates. `T` is 600 s.
 
 ```
-go test ./internal/audit -run 'FullLossAllowance|IsExcused|AfterASuspension'
+go test ./internal/audit -run 'FullLossAllowance|PermittedFaults'
 ```
 
 The figures below come from longer runs of the same model. "Record" is a sentinel's record at 1e-7, and "vote" a juror's
@@ -30,15 +30,24 @@ The first version of the fifth fix required only two failures without a success.
 later outage, and voted chronic in up to 7 of 200 runs. With the final version, `trials --pattern '^mixed$' --runs 4`
 ejects all 1,197 droppers in time.
 
-## What remains
+## What remained
 
-| honest relay | measured | cause |
+That audit was replaced, and the test was deleted with it. It was later restored for the present audit, with these
+combinations of faults too. The second column is the first audit. The third is the present one when the test returned, with 40
+sentinels, and 200 jurors for each of five hints or 200 chains of juries.
+
+| honest relay | first audit | present audit |
 |---|---|---|
-| Restarts for 24 s during a partition from a fifth of its publishers | votes in 35 to 37 of 200 with 5 or 20 streams, 2 of 200 with 70; no record in 40 | Inferred: the restart splits the partition into three outages, and two are excused |
-| Ten outages of 0.6 s in each epoch, 70 streams | records in 2 of 40 | Inferred: a lost connection weighs its whole window. The model checks only a window's two ends, so a real relay fails more samples |
-| Two permitted outages three epochs apart, and a 60 s restart between them | records in 24 of 200, before the fixes for partitions | Three outages, of which two are excused |
-| 1% late at 10 times the design's rates | records in 14 of 200, before the fixes for partitions | Inferred: a failed sample reports no deliveries, so the excess traffic is underestimated |
-| One 1% burst as the audit starts, before a rise in traffic is reported | as in the table above | No sample has seen the rise yet. A rise of under 30 messages still waits up to `T/4` |
+| Restarts for 24 s during a partition from a fifth of its publishers | votes in 35 to 37 of 200 | Ejecting votes in up to 130 of 200; see [partition-convicts-honest-relay](bugs/partition-convicts-honest-relay.md) |
+| Ten outages of 0.6 s in each epoch, 70 streams | records in 2 of 40 | No auditor reached `ln 50` |
+| Two permitted outages three epochs apart, and a restart between them | records in 24 of 200 | No ejecting vote or record |
+| 1% late at 10 times the reported rates | records in 14 of 200 | No auditor reached `ln 50` |
+| One 1% burst as the audit starts, before a rise in traffic is reported | records in 163 of 200 | No auditor reached `ln 50` |
 
-Excusing every failure in the heaviest window of one outage allowance would remove the first row. No relay could then be
-convicted of lateness or recurring outages within `1.25 T`, against a median of 263 s for lateness now.
+Two parts of the bound remain estimates.
+
+- When a rise in rate shortens a sampler's windows, the older ones overlap the newer. A window ends after eight times its expected
+  batches, and a report covers a twentieth of the rise, so by arithmetic a loss then counts at most 1.26 times, at an eightfold rise.
+  The test has that case.
+- No finite sample decides on which side of a threshold an outage's length or share of stake lies. The excuse is therefore a
+  quarter longer than an honest outage, and jurors call an outage shared from 10% of their controls.

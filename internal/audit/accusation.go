@@ -60,7 +60,7 @@ func (w *watcher) takeIntermittentRecord(now time.Time, current *sampler) (proof
 	if now.Before(current.suspect.pausedUntil) || current.history.getRecurrenceMs(found.downtime.lastAt, epochLength) <= excusedUntil.UnixMilli() {
 		return proof{}, false
 	}
-	if found.logValue = current.replayEvidence(classDeclared, start, excusedRunCount); found.logValue < w.policy.logThreshold {
+	if found.logValue = current.replayWithoutPartition(classDeclared, start); found.logValue < w.policy.logThreshold {
 		return proof{}, false
 	}
 	current.suspect.pausedUntil = now.Add(scaleDuration(epochLength, accusationEpochs))

@@ -151,7 +151,8 @@ func listTimes(start, end, interval time.Duration) (times []time.Duration) {
 func newJuryCase(hint *apiv1.SamplingHint, seatMessages uint32) *apiv1.Case {
 	return &apiv1.Case{
 		Id: 1, AccusedId: uint32(scriptedTarget), Status: apiv1.CaseStatus_CASE_STATUS_VOTING, SamplingHint: hint, SuspectedSinceMs: scriptStart.UnixMilli(),
-		Panels: []*apiv1.Panel{{Kind: apiv1.PanelKind_PANEL_KIND_FIRST_JURY, Task: apiv1.PanelTask_PANEL_TASK_SAMPLE, Seats: []uint32{2, 3}, SeatMessageBudget: seatMessages}},
+		RulesVersion: 3,
+		Panels:       []*apiv1.Panel{{Kind: apiv1.PanelKind_PANEL_KIND_FIRST_JURY, Task: apiv1.PanelTask_PANEL_TASK_SAMPLE, Seats: []uint32{2, 3}, SeatMessageBudget: seatMessages}},
 	}
 }
 

@@ -1,8 +1,11 @@
 package audit
 
 import (
+	"math"
 	"slices"
 	"time"
+
+	"gonum.org/v1/gonum/floats"
 
 	"github.com/streamjury/streamjury/internal/rules"
 )
@@ -36,28 +39,37 @@ func (h availabilityHistory) listRuns(maxClass faultClass, start time.Time) (run
 // replayEvidence returns the log e-value of the failures up to class from start on, or less, whichever omittedCount runs are
 // left out. One such choice omits an honest relay's outages, and what remains is an e-process against the allowance.
 func (s *sampler) replayEvidence(class faultClass, start time.Time, omittedCount int) float64 {
+	runs := s.history.listRuns(class, start)
+	if len(runs) <= omittedCount {
+		return math.Inf(-1)
+	}
+	return s.replayGroups(class, runs, func(logFactors []float64) float64 {
+		slices.Sort(logFactors)
+		return floats.Sum(logFactors[:len(runs)-omittedCount])
+	})
+}
+
+// replayGroups returns the log e-value of groups of failures. For each product, sumFactors gets the log factor of each
+// group, and returns the part of their sum that counts.
+func (s *sampler) replayGroups(class faultClass, groups []availabilityHistory, sumFactors func(logFactors []float64) float64) float64 {
 	allowed, sum := &s.suspect.allowances, evidence{weights: s.evidence.weights, isBrief: s.evidence.isBrief}
 	for index := range sum.tests {
 		sum.tests[index] = test{period: s.evidence.tests[index].period, allowance: s.evidence.tests[index].allowance}
 	}
-	runs := s.history.listRuns(class, start)
-	parts := slices.Repeat([]evidence{sum}, len(runs))
-	for index := 0; index < len(runs) && len(runs) > omittedCount; index++ {
-		for _, observed := range runs[index] {
+	parts := slices.Repeat([]evidence{sum}, len(groups))
+	for index, group := range groups {
+		for _, observed := range group {
 			parts[index].addSample(&Sample{openedAt: observed.failure.openedAt, exposure: observed.failure.exposure, loss: observed.failure.loss}, allowed)
 		}
 	}
-	logFactors := make([]float64, len(runs))
+	logFactors := make([]float64, len(groups))
 	for testIndex := range sum.tests {
 		for measure := range measureCount {
 			for penaltyIndex := range penalties {
 				for index := range parts {
 					logFactors[index] = parts[index].tests[testIndex].logProducts[class][measure][penaltyIndex]
 				}
-				slices.Sort(logFactors)
-				for _, logFactor := range logFactors[:max(0, len(runs)-omittedCount)] {
-					sum.tests[testIndex].logProducts[class][measure][penaltyIndex] += logFactor
-				}
+				sum.tests[testIndex].logProducts[class][measure][penaltyIndex] = sumFactors(logFactors)
 			}
 		}
 	}

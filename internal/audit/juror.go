@@ -211,12 +211,14 @@ func (j *Juror) recordSample(now time.Time, audited *suspect, sample *Sample) {
 			held.focus.sampler = found.sampler
 			found.sampler.setHint(cmp.Or(found.sampler.hint, found.sampler.describeFailures(found.downtime)), epochLength)
 		}
-		watch.isIntermittent = watch.isIntermittent ||
-			watch.provingSampler != nil && watch.provingSampler.replayEvidence(classPath, time.Time{}, excusedRunCount) >= held.logThreshold
+		watch.testIntermittence(held.logThreshold, epochLength)
 		if sample.outage.fault == subscribercore.FaultDisconnected && !held.isScreening() {
 			held.noteDisconnection(now)
 			j.attemptDueHandshake(now, held)
 		}
+	}
+	if held.panel.GetTask() == apiv1.PanelTask_PANEL_TASK_SAMPLE {
+		sample.sampler.setEmphasizedStreams(sample.sampler.history.listDownStreams(), epochLength)
 	}
 	if held.focus.sampler != nil {
 		held.paceSamples(now, sample.hasLoss(), epochLength)

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"math"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -15,7 +16,10 @@ type downtimeWatch struct {
 	// provingSampler is the first whose evidence showed more downtime than the allowance.
 	provingSampler *sampler
 	logValue       float64
-	// isIntermittent is true once the evidence has shown that without any two runs of failures.
+	// partitionEndsAt is set once the evidence has shown that without any two runs of failures. The accused can then be
+	// honest only if it is cut off from some of its streams, and that is excused until this time.
+	partitionEndsAt time.Time
+	// isIntermittent is true once no outage, partition or restart explains the evidence.
 	isIntermittent bool
 	// Of the sampleCount samples, failedCount had downtime, and servedCount others got a batch.
 	sampleCount, failedCount, servedCount float64
@@ -27,6 +31,23 @@ func (w *downtimeWatch) addSample(sample *Sample) {
 	} else if sample.delivered.frames > 0 {
 		w.servedCount++
 	}
+}
+
+// testIntermittence follows each failure. Each of its proofs omits an honest relay's excused failures, so their errors
+// together stay within that of one.
+func (w *downtimeWatch) testIntermittence(logThreshold float64, epochLength time.Duration) {
+	current := w.provingSampler
+	if current == nil || w.isIntermittent {
+		return
+	}
+	if w.partitionEndsAt.IsZero() {
+		if current.replayEvidence(classPath, time.Time{}, excusedRunCount) < logThreshold {
+			return
+		}
+		w.partitionEndsAt = current.history[len(current.history)-1].at.Add(rules.GetExcusedOutage(epochLength))
+	}
+	w.isIntermittent = current.replayWithoutPartition(classPath, time.Time{}) >= logThreshold ||
+		current.replayEvidence(classPath, w.partitionEndsAt, excusedRunCount-1) >= logThreshold
 }
 
 // followHint gives all of the e-value's weight to the hinted samples. It must precede the seat's first sample.
@@ -75,6 +96,12 @@ func (s *seat) paceSamples(now time.Time, hasFailed bool, epochLength time.Durat
 	if w.isIntermittent {
 		s.pausedUntil = s.getNextUsefulTime(epochLength).Add(-age)
 		share = min(share, s.budget.fill*epochLength.Seconds()/rules.GetDowntimeWatch(epochLength).Seconds())
+	} else if s.focus.sampler.isEmphasizing {
+		// Both proofs and the excuse between them must fit into the voting period.
+		failureCount = math.Inf(1)
+		if !w.partitionEndsAt.IsZero() {
+			s.pausedUntil = w.partitionEndsAt.Add(-age)
+		}
 	} else if w.failedCount <= w.servedCount {
 		failureCount *= max(1, s.budget.capacity.messages/rules.DowntimeSeatMessages) // A larger budget buys speed.
 	}
@@ -107,5 +134,5 @@ func (s *seat) isExhausted() bool {
 func (s *seat) hasLongOutage(summary *apiv1.SampleSummary, epochLength time.Duration) bool {
 	watch := rules.GetDowntimeWatch(epochLength)
 	return s.panel.GetTask() == apiv1.PanelTask_PANEL_TASK_SAMPLE && s.reachability.outage.total >= watch ||
-		len(s.record.GetPriorDowntime()) == 0 && !s.watch.isIntermittent && summary.GetDowntime().GetDownMs() >= watch.Milliseconds()
+		len(s.record.GetPriorDowntime()) == 0 && s.watch.partitionEndsAt.IsZero() && summary.GetDowntime().GetDownMs() >= watch.Milliseconds()
 }

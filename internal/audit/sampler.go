@@ -40,6 +40,8 @@ type window struct {
 	meanMessages, maxBatches float64
 	// reportedExposure, when set, is the relative exposure that the stream's loss reports earn.
 	reportedExposure float64
+	// emphasis, when set, multiplies the exposure of the window's stream.
+	emphasis float64
 	// weightSum is the sampler's sum of subscribers / duration, in 1/s, when the stream was drawn.
 	weightSum float64
 }
@@ -54,7 +56,12 @@ func (w window) getRelativeExposure() float64 {
 	if w.reportedExposure > 0 {
 		return w.reportedExposure
 	}
-	return (1 + w.extension) * math.Sqrt(max(rules.AllowedLoss, w.meanMessages/(w.meanMessages+exchangeMessages)))
+	return cmp.Or(w.emphasis, 1) * (1 + w.extension) * math.Sqrt(max(rules.AllowedLoss, w.meanMessages/(w.meanMessages+exchangeMessages)))
+}
+
+// getWeight returns the relative rate at which stream is drawn.
+func (w window) getWeight(stream *apiv1.AuditStream) float64 {
+	return float64(stream.GetSubscriberCount()) * w.getRelativeExposure() / w.duration.Seconds()
 }
 
 // hasNewFeed reports whether measureOpening may treat the window as the start of a subscription.
@@ -91,6 +98,8 @@ type sampler struct {
 	// samplesPerS is the rate at which the suspect's next opening was drawn.
 	samplesPerS float64
 
+	streamEmphasis
+
 	// cumulativeWeights is parallel to suspect.streams.
 	cumulativeWeights []float64
 	meanCost          cost
@@ -125,6 +134,7 @@ func (s *sampler) getWindow(stream *apiv1.AuditStream, epochLength time.Duration
 	return s.adaptWindow(window{
 		age: scaleDuration(epochLength, class.ageEpochs), duration: duration, meanMessages: meanMessages,
 		maxBatches: max(maxBurstFactor*class.meanMessages, min(meanMessages, maxBatchesPerS*duration.Seconds())), isRapid: s.index == rapidSampler, reportedExposure: s.getReportedExposure(stream, duration),
+		emphasis: s.getEmphasis(stream),
 	}, epochLength)
 }
 
@@ -142,10 +152,11 @@ func (s *sampler) getReportedExposure(stream *apiv1.AuditStream, duration time.D
 func (s *sampler) planStreams(epochLength time.Duration) {
 	var weightSum, messageSum float64
 	var costSum cost
+	s.planEmphasis(epochLength)
 	s.cumulativeWeights, s.meanCost = slices.Grow(s.cumulativeWeights[:0], len(s.suspect.streams)), cost{}
 	for _, stream := range s.suspect.streams {
 		planned := s.getWindow(stream, epochLength)
-		weight := float64(stream.GetSubscriberCount()) * planned.getRelativeExposure() / planned.duration.Seconds()
+		weight := planned.getWeight(stream)
 		weightSum, messageSum = weightSum+weight, messageSum+weight*planned.meanMessages
 		costSum.add(planned.estimateCost(), weight*(1-s.getBackupProbability(planned)))
 		planned.isBackup = true

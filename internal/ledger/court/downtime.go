@@ -255,7 +255,7 @@ func (c *rules2) delaysSampling(waiting *apiv1.Case) bool {
 	case len(waiting.Panels) > 0 || waiting.IsConfirmed:
 		return false
 	case hint != nil:
-		return !hint.IsMostlyDown && !hint.IsAged && c.now.Sub(protocol.Timestamp(waiting.SuspectedSinceMs)) < rules.GetDowntimeWatch(c.epochLength)
+		return waiting.RulesVersion < 3 && !hint.IsMostlyDown && !hint.IsAged && c.now.Sub(protocol.Timestamp(waiting.SuspectedSinceMs)) < rules.GetDowntimeWatch(c.epochLength)
 	}
 	return waiting.PreviousVerdict == apiv1.Verdict_VERDICT_UNPAID && !IsSupported(waiting) && uint64(c.sealedRound) < waiting.QueuedRound+c.countRounds(c.epochLength)
 }

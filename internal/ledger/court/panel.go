@@ -43,6 +43,9 @@ func GetVotingPeriod(record *apiv1.Case, kind apiv1.PanelKind, epochLength time.
 		period = epochLength / 2
 	case record.GetSamplingHint() != nil: // Parts of the excuses do not shrink with the epoch.
 		period += rules.GetExcusedRestart(epochLength)
+		if record.GetRulesVersion() >= 3 { // A fault of whole streams needs a proof before and after an excused partition.
+			period += rules.GetDowntimeWatch(epochLength)
+		}
 	}
 	return max(period, minVotingPeriod)
 }
