@@ -3,6 +3,7 @@ package cli_test
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -117,4 +118,20 @@ func TestEmptyPathSettingIsUnset(t *testing.T) {
 	outcome := runCommand(t, "", "status")
 	require.Equal(t, 2, outcome.exitCode)
 	require.Contains(t, outcome.error, "genesis is not set")
+}
+
+func TestVerifyRefusesAnEmptyReferenceAndAcceptsACheckpoint(t *testing.T) {
+	const releasedExportPath = "../../verifier/testdata/v2.export"
+	for _, flag := range []string{"--extends", "--checkpoint"} {
+		require.Equal(t, 2, runCommand(t, "", "verify", releasedExportPath, flag, "").exitCode, flag)
+	}
+	var report struct {
+		RecordCount uint64 `json:"record_count"`
+		RootHash    string `json:"checkpoint_root_hash"`
+	}
+	require.NoError(t, json.Unmarshal([]byte(runCommand(t, "", "verify", releasedExportPath, "--json").output), &report))
+	for rootHash, expectedCode := range map[string]int{report.RootHash: 0, strings.Repeat("1", 64): 1} {
+		outcome := runCommand(t, "", "verify", releasedExportPath, "--checkpoint", fmt.Sprintf("%d:%s", report.RecordCount, rootHash))
+		require.Equal(t, expectedCode, outcome.exitCode, outcome.error)
+	}
 }

@@ -17,7 +17,7 @@ import (
 type genesisHashFlag struct {
 	GenesisHash protocol.Hash `placeholder:"HASH" help:"Accept only an export of this network. The default is the hash of --genesis, if that is set."`
 	Extends     string        `type:"path" placeholder:"FILE" xor:"known" help:"An earlier export that you have verified. Fail unless this one continues it."`
-	Checkpoint  string        `placeholder:"COUNT:HASH" xor:"known" help:"A record_count and checkpoint_root_hash that you trust. Fail unless the export contains them."`
+	Checkpoint  *string       `placeholder:"COUNT:HASH" xor:"known" help:"A record_count and checkpoint_root_hash that you trust. Fail unless the export contains them."`
 }
 
 // loadKnownCheckpoint returns nil when neither flag is set.
@@ -32,14 +32,14 @@ func (f genesisHashFlag) loadKnownCheckpoint() (*verifier.Checkpoint, error) {
 			return verifier.ReadCheckpoint(earlier)
 		})
 	}
-	if f.Checkpoint == "" {
+	if f.Checkpoint == nil {
 		return nil, nil
 	}
-	countText, hashText, _ := strings.Cut(f.Checkpoint, ":")
+	countText, hashText, _ := strings.Cut(*f.Checkpoint, ":")
 	recordCount, countErr := strconv.ParseUint(countText, 10, 64)
 	rootHash, hashErr := protocol.ParseHash(hashText)
 	if countErr != nil || hashErr != nil {
-		return nil, newUsageError("--checkpoint is %q, expected a record count, a colon and 64 hexadecimal digits", f.Checkpoint)
+		return nil, newUsageError("--checkpoint is %q, expected a record count, a colon and 64 hexadecimal digits", *f.Checkpoint)
 	}
 	return &verifier.Checkpoint{RecordCount: recordCount, RootHash: rootHash}, nil
 }

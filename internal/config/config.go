@@ -72,7 +72,7 @@ func ListSettings(application *kong.Application) map[string]*kong.Flag {
 // KeepEmptyPaths makes an empty path setting unset. kong expands one to the working directory unless its flag has a default.
 func KeepEmptyPaths(parser *kong.Kong) error {
 	return kong.Visit(parser.Model, func(node kong.Visitable, next kong.Next) error {
-		if flag, isFlag := node.(*kong.Flag); isFlag && flag.Tag.Type == "path" {
+		if flag, isFlag := node.(*kong.Flag); isFlag && isSetting(flag) && flag.Tag.Type == "path" {
 			flag.HasDefault = true
 		}
 		return next(nil)

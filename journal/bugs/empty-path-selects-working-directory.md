@@ -9,7 +9,7 @@ in its working directory. With `previous_token_secret = ""`, `sponsor run` faile
 
 **Cause.** The flag parser expands an empty path unless the flag has a default, so no check for an unset value saw it.
 
-**Fix.** Every path flag has the empty default. An empty value is unset, and a command that needs it exits with 2.
+**Fix.** Every path setting has the empty default. An empty value is unset, and a command that needs it exits with 2.
 
 **Rejected and failed attempts.** Letting the file apply in place of an empty variable would keep a previous token secret in force
 that an operator meant to clear.

@@ -1,6 +1,6 @@
 # `verify --checkpoint` always exits with 2
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the ledger, money and books.
 
@@ -13,4 +13,8 @@ comparing anything; the second release exits with 2.
 **Cause.** `KeepEmptyPaths` (internal/config/config.go), the fix for [an empty path](empty-path-selects-working-directory.md), gives every path flag a
 default. kong counts a flag with a default as set when it checks an `xor` group, so `--extends` is always set.
 
-**Test.** [verify-refuses-checkpoint.sh](../../test/reproductions/tools/verify-refuses-checkpoint.sh)
+**Fix.** Only settings get that default. An empty `--checkpoint`, which also the second release ignored, is now refused.
+
+**Cost.** None. No test had passed `--checkpoint` on the command line.
+
+**Test.** `TestVerifyRefusesAnEmptyReferenceAndAcceptsACheckpoint` in internal/cli.

@@ -19,8 +19,8 @@ import (
 type orderedPage struct {
 	archive.Page
 	isSorted, isDescending bool
-	// previous is the last element of the previous page of a sorted list, or nil.
-	previous *sortedElement
+	// boundary is where the previous page of a sorted list ended, or nil.
+	boundary *pageBoundary
 }
 
 type sortKey struct {
@@ -30,11 +30,36 @@ type sortKey struct {
 	Revision uint64 `json:"revision,omitempty"`
 }
 
-// sortedElement is also the content of a sorted list's token. An offset would skip an element whenever an earlier one
-// leaves the list.
 type sortedElement struct {
 	sortKey
 	ID uint32 `json:"id"`
+}
+
+// pageBoundary is the content of a sorted list's token. An offset would skip an element whenever an earlier one leaves
+// the list.
+type pageBoundary struct {
+	Last sortedElement `json:"last"`
+	Next sortedElement `json:"next"`
+}
+
+// findStart returns the index in elements of the first one after the boundary. Keys that count down have all moved since
+// the token was made, so the boundary follows whichever of its two neighbors has not changed otherwise.
+func (p orderedPage) findStart(elements []sortedElement, getKey func(id uint32) sortKey) int {
+	anchor, isListed := p.boundary.Last, true
+	for index, neighbor := range []sortedElement{p.boundary.Last, p.boundary.Next} {
+		if neighbor.Revision == 0 {
+			break
+		}
+		if key := getKey(neighbor.ID); key.Revision == neighbor.Revision {
+			anchor, isListed = sortedElement{key, neighbor.ID}, index == 0
+			break
+		}
+	}
+	start, isFound := slices.BinarySearchFunc(elements, anchor, p.compareElements)
+	if isFound && isListed {
+		start++
+	}
+	return start
 }
 
 func parseOrderedPage(requested *apiv1.Page, order protoreflect.Enum, isDescending bool) (selected orderedPage, err error) {
@@ -44,7 +69,7 @@ func parseOrderedPage(requested *apiv1.Page, order protoreflect.Enum, isDescendi
 	selected = orderedPage{isSorted: order.Number() != 0 || isDescending, isDescending: isDescending}
 	if token := requested.GetToken(); selected.isSorted && token != "" {
 		encoded, err := base64.RawURLEncoding.DecodeString(token)
-		if err != nil || json.Unmarshal(encoded, &selected.previous) != nil {
+		if err != nil || json.Unmarshal(encoded, &selected.boundary) != nil {
 			return orderedPage{}, newInvalidTokenError(token)
 		}
 		requested = &apiv1.Page{Size: requested.Size}
@@ -71,20 +96,12 @@ func cutOrderedPage[ID ~uint32](selected orderedPage, ids iter.Seq[ID], getKey f
 	}
 	slices.SortFunc(elements, selected.compareElements)
 	rest := elements
-	if previous := selected.previous; previous != nil {
-		if previous.Revision != 0 {
-			if key := getKey(ID(previous.ID)); key.Revision == previous.Revision { // It has counted down with its neighbors.
-				previous.sortKey = key
-			}
-		}
-		index, isFound := slices.BinarySearchFunc(elements, *previous, selected.compareElements)
-		if rest = elements[index:]; isFound {
-			rest = rest[1:]
-		}
+	if selected.boundary != nil {
+		rest = rest[selected.findStart(elements, func(id uint32) sortKey { return getKey(ID(id)) }):]
 	}
 	if len(rest) > selected.Size {
+		encoded, _ := json.Marshal(pageBoundary{rest[selected.Size-1], rest[selected.Size]}) // Integers and strings always encode.
 		rest = rest[:selected.Size]
-		encoded, _ := json.Marshal(rest[len(rest)-1]) // Integers and a string always encode.
 		nextToken = base64.RawURLEncoding.EncodeToString(encoded)
 	}
 	return getRecords(rest, func(sorted sortedElement) ID { return ID(sorted.ID) }), nextToken, uint32(len(elements))

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -8,42 +9,64 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/expectedfailure"
 )
+
+func countDown(keys map[uint32]sortKey, _ uint32) {
+	for id, key := range keys {
+		keys[id] = sortKey{Number: key.Number - 100, Revision: key.Revision}
+	}
+}
+
+// listAcrossChange returns six elements as one page, and as two pages between which changeKeys gets the last listed ID.
+func listAcrossChange(t *testing.T, isDescending bool, changeKeys func(keys map[uint32]sortKey, listedID uint32)) (expected, actual []uint32) {
+	keys := map[uint32]sortKey{}
+	for id := range uint32(6) {
+		keys[id+1] = sortKey{Number: 1000 + uint64(id/3), Revision: 1}
+	}
+	listPage := func(page *apiv1.Page) ([]uint32, string) {
+		selected, err := parseOrderedPage(page, apiv1.StreamSort_STREAM_SORT_RUNWAY, isDescending)
+		require.NoError(t, err)
+		ids, nextToken, _ := cutOrderedPage(selected, maps.Keys(keys), func(id uint32) sortKey { return keys[id] })
+		return ids, nextToken
+	}
+	expected, _ = listPage(nil)
+	first, token := listPage(&apiv1.Page{Size: 2})
+	changeKeys(keys, first[1])
+	second, _ := listPage(&apiv1.Page{Size: 4, Token: token})
+	return expected, slices.Concat(first, second)
+}
+
+func TestSortedPagesHoldAnElementThatCountsDownPastTheirBoundary(t *testing.T) {
+	_, listedIDs := listAcrossChange(t, false, func(keys map[uint32]sortKey, _ uint32) { keys[6] = sortKey{Number: 900, Revision: 1} })
+	var violation error
+	if !slices.Contains(listedIDs, 6) {
+		violation = fmt.Errorf("the pages hold %v, expected element 6 too", listedIDs)
+	}
+	expectedfailure.Require(t, "unequal-runways-cross-pages", violation)
+}
 
 func TestSortedPagesHoldEachUnchangedElementOnce(t *testing.T) {
 	for name, changeKeys := range map[string]func(keys map[uint32]sortKey, listedID uint32){
 		"a listed element leaves": func(keys map[uint32]sortKey, listedID uint32) { delete(keys, listedID) },
-		"every key counts down": func(keys map[uint32]sortKey, _ uint32) {
-			for id, key := range keys {
-				keys[id] = sortKey{Number: key.Number - 100, Revision: key.Revision}
-			}
-		},
+		"every key counts down":   countDown,
 		"a listed element moves to the other end": func(keys map[uint32]sortKey, listedID uint32) {
 			keys[listedID] = sortKey{Number: 5000, Revision: 3}
 		},
+		"a listed element leaves while the others count down": func(keys map[uint32]sortKey, listedID uint32) {
+			delete(keys, listedID)
+			countDown(keys, listedID)
+		},
 	} {
 		for _, isDescending := range []bool{false, true} {
-			keys := map[uint32]sortKey{}
-			for id := range uint32(6) {
-				keys[id+1] = sortKey{Number: 1000 + uint64(id/3), Revision: 1}
-			}
-			listPage := func(page *apiv1.Page) ([]uint32, string) {
-				selected, err := parseOrderedPage(page, apiv1.StreamSort_STREAM_SORT_RUNWAY, isDescending)
-				require.NoError(t, err)
-				ids, nextToken, _ := cutOrderedPage(selected, maps.Keys(keys), func(id uint32) sortKey { return keys[id] })
-				return ids, nextToken
-			}
-			expected, _ := listPage(nil)
-			first, token := listPage(&apiv1.Page{Size: 2})
-			changeKeys(keys, first[1])
-			second, _ := listPage(&apiv1.Page{Size: 4, Token: token})
-			require.Equal(t, expected, slices.Concat(first, second), "%s, descending %v", name, isDescending)
+			expected, actual := listAcrossChange(t, isDescending, changeKeys)
+			require.Equal(t, expected, actual, "%s, descending %v", name, isDescending)
 		}
 	}
 }
 
 func FuzzParseOrderedPage(f *testing.F) {
-	for _, token := range []string{"2", "bnVsbA", "eyJpZCI6OTksInJldmlzaW9uIjoxfQ"} {
+	for _, token := range []string{"2", "bnVsbA", "eyJsYXN0Ijp7ImlkIjo5OSwicmV2aXNpb24iOjF9fQ"} {
 		f.Add(token)
 	}
 	f.Fuzz(func(t *testing.T, token string) {
