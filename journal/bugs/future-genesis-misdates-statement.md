@@ -1,0 +1,15 @@
+# After a genesis from the future, a statement prints a period that excludes its movements
+
+Status: open
+
+**Found by.** An independent test of the ledger, money and books.
+
+**Promise.** A statement sums the movements of the period that it prints.
+
+**Symptom.** `created_at_ms` was 30 minutes ahead, and the first seal corrected the ledger's time. A statement summed a transfer of 05:35:59, and printed
+05:36:01 as both `from` and `to`.
+
+**Cause.** `readStatement` (internal/ledger/node/service_books.go) raises the printed start to the genesis's `created_at_ms`, which
+[no longer bounds](genesis-clock-stops-ledger.md) the dates of movements.
+
+**Test.** [future-genesis-misdates-statement.sh](../../test/reproductions/core/future-genesis-misdates-statement.sh)

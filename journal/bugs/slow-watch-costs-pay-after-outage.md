@@ -1,0 +1,17 @@
+# After a ledger outage, silent minority nodes cost running relays their pay
+
+Status: open
+
+**Found by.** An independent test of the ledger, money and books.
+
+**Promise.** A relay's unpaid time never exceeds its real downtime.
+
+**Symptom.** With `T` = 20 s, five ledger nodes returned from an outage of 15 s, and two of them then fell silent for 14 s. After three such
+cycles, 7 and 6 of 16 relays in two runs had up to 18 s of unpaid time, although each ran and reached the majority throughout. The two silent nodes alone cost nothing.
+Two runs of a random load showed it too.
+
+**Cause.** After an outage longer than the grace, a view that has not yet reconnected lags by more than the grace at once, so `proveLag`
+(internal/view/view.go) withholds every keepalive. The watch reconnects far more slowly than a keepalive would: it keeps the outage's backoff of 2 s, and
+its attempt on a silent node lasts until `getWatchTimeout` and at least 3 s. A build without `proveLag` had no unpaid time, in one run.
+
+**Test.** [slow-watch-costs-pay-after-outage.sh](../../test/reproductions/core/slow-watch-costs-pay-after-outage.sh)
