@@ -31,10 +31,10 @@ var mutations = []struct {
 	{
 		// SIGKILL keeps the page cache, so this bug keeps the unsynced bytes in the process.
 		name: "acknowledgement before sync", path: "replica/storage/store.go",
-		original: "return writeAndSync(s.logFile, s.getPath(logName), buffer)",
+		original: "if err := writeAndSync(s.logFile, s.getPath(logName), buffer);",
 		replacement: `if unsynced = append(unsynced, buffer...); len(unsynced) < 256<<10 { return nil }
 			buffer, unsynced = unsynced, nil
-			return writeAndSync(s.logFile, s.getPath(logName), buffer)`,
+			if err := writeAndSync(s.logFile, s.getPath(logName), buffer);`,
 		declarations: "var unsynced []byte",
 		episodeNames: "restart_all", expectedCheck: "linearizability",
 	},
