@@ -3,6 +3,7 @@
 // Command court_tool supplies the clients of court_network.py. It reads genesis.json and token.secret from the working directory.
 //
 //	court_tool subscribe -url URL -count N -limit L     runs N subscriptions, which send receipts only with a withholding limit L
+//	court_tool publish -key FILE -rate N STREAM...      publishes N messages a second to each stream, from one publisher
 //	court_tool drop -key FILE -address ADDR -percent N  runs a relay daemon that omits N% of its subscribers' batches after SIGUSR1
 //	court_tool flag -key FILE -accused ID               flags a relay, and prints the case's ID once a panel is drawn
 //	court_tool record -key FILE -accused ID             files a sentinel's record of dropping without sampling, and prints the case's ID
@@ -31,6 +32,7 @@ import (
 	"github.com/streamjury/streamjury/internal/relay"
 	"github.com/streamjury/streamjury/internal/relaynode"
 	"github.com/streamjury/streamjury/internal/wire"
+	"github.com/streamjury/streamjury/publisher"
 	"github.com/streamjury/streamjury/subscriber"
 )
 
@@ -41,7 +43,9 @@ var (
 	streamURL         = flag.String("url", "", "URL of the stream")
 	subscriptionCount = flag.Int("count", 1, "number of subscriptions")
 	withholdingLimit  = flag.Float64("limit", 0, "withholding limit of each account")
-	keyPath           = flag.String("key", "", "file of a node key, or of the service key for a record")
+	sendsReports      = flag.Bool("reports", false, "send loss reports also without a withholding limit")
+	messagesPerS      = flag.Int("rate", 10, "messages a second on each stream")
+	keyPath           = flag.String("key", "", "file of a node key, a publisher key, or the service key for a record")
 	listenAddress     = flag.String("address", "", "listen address")
 	dropPercent       = flag.Float64("percent", 50, "percentage of batches to omit")
 	servesAuditors    = flag.Bool("serve-auditors", false, "omit batches only for connections from "+subscriberIP)
@@ -50,7 +54,7 @@ var (
 
 func main() {
 	checkError(flag.CommandLine.Parse(os.Args[2:]))
-	map[string]func(context.Context){"subscribe": runSubscriptions, "drop": runDropper, "flag": flagRelay, "record": submitRecord}[os.Args[1]](context.Background())
+	map[string]func(context.Context){"subscribe": runSubscriptions, "publish": runPublisher, "drop": runDropper, "flag": flagRelay, "record": submitRecord}[os.Args[1]](context.Background())
 }
 
 func checkError(err error) {
@@ -70,7 +74,7 @@ func runSubscriptions(ctx context.Context) {
 	for index := range *subscriptionCount {
 		go func() {
 			claims := issuer.Claims{Subject: fmt.Sprint("account", index), Streams: []string{source.StreamName}, Expiry: time.Now().Add(time.Hour), WithholdingLimit: *withholdingLimit}
-			request := subscriber.Request{Source: source, Token: requireValue(issuer.NewToken(secret, claims)), DisableReceipts: *withholdingLimit == 0}
+			request := subscriber.Request{Source: source, Token: requireValue(issuer.NewToken(secret, claims)), DisableReceipts: *withholdingLimit == 0 && !*sendsReports}
 			subscription := requireValue(subscribers.Subscribe(ctx, request))
 			for {
 				_, err := subscription.Next(ctx)
@@ -81,6 +85,16 @@ func runSubscriptions(ctx context.Context) {
 		}()
 	}
 	select {}
+}
+
+func runPublisher(ctx context.Context) {
+	ledger := requireValue(client.New(client.Config{Genesis: requireValue(client.LoadGenesis("genesis.json"))}))
+	opened := requireValue(publisher.Open(ctx, publisher.Config{Ledger: ledger, Key: requireValue(client.LoadKey(*keyPath)), StreamNames: flag.Args()}))
+	for range time.Tick(time.Second / time.Duration(*messagesPerS)) {
+		for _, name := range flag.Args() {
+			requireValue(opened.Publish(ctx, requireValue(opened.FindStream(name)), make([]byte, 1000)))
+		}
+	}
 }
 
 var isDropping atomic.Bool
