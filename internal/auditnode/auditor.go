@@ -77,19 +77,19 @@ func (a *auditor) closeConnections() {
 	a.sentinels.clients.Purge()
 }
 
-// waitUntilAuditable returns the first snapshot that satisfies hasRole with network time known, the network launched
-// and rules 2 in force. Under rules 1 some relays may still speak wire version 1, and none may be accused of that.
-func (a *auditor) waitUntilAuditable(ctx context.Context, hasRole func(*view.Snapshot) bool) (*view.Snapshot, bool) {
+// waitUntilAuditable returns true once network time is known, the network is launched and rules 2 are in force, and false
+// if ctx ends first. Under rules 1 some relays may still speak wire version 1, and none may be accused of that.
+func (a *auditor) waitUntilAuditable(ctx context.Context) bool {
 	var warning sync.Once
-	snapshot, err := a.View.WaitUntil(ctx, func(snapshot *view.Snapshot) bool {
+	_, err := a.View.WaitUntil(ctx, func(snapshot *view.Snapshot) bool {
 		_, isSynchronized := a.View.GetNetworkTime()
 		if isSynchronized && snapshot.Status.GetRulesVersion() < 2 {
 			warning.Do(func() { a.Logger.Warn("the audit waits until the admin activates rules version 2") })
 			return false
 		}
-		return isSynchronized && snapshot.Status.GetEpoch() > 0 && hasRole(snapshot)
+		return isSynchronized && snapshot.Status.GetEpoch() > 0
 	})
-	return snapshot, err == nil
+	return err == nil
 }
 
 func (a *auditor) newCoreConfig(self protocol.RelayID) audit.Config {

@@ -69,11 +69,15 @@ func (r *Relay) Run(ctx context.Context, sendProbe ProbeSender) {
 	a := r.auditor
 	a.sendProbe = sendProbe
 	defer a.closeConnections()
-	snapshot, isAuditable := a.waitUntilAuditable(ctx, func(snapshot *view.Snapshot) bool { return snapshot.Relay != nil })
-	if !isAuditable {
-		return
+	if a.waitUntilAuditable(ctx) {
+		runForCurrentID(ctx, a.View.Follow(ctx), getRelayID, r.runCores)
 	}
-	self := protocol.RelayID(snapshot.Relay.GetId())
+}
+
+func getRelayID(snapshot *view.Snapshot) uint32 { return snapshot.Relay.GetId() }
+
+func (r *Relay) runCores(ctx context.Context, relayID uint32) {
+	a, self := r.auditor, protocol.RelayID(relayID)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.peer.runCore(ctx, audit.NewPeer(a.newCoreConfig(self))) })
 	tasks.Go(func() { r.juror.runCore(ctx, audit.NewJuror(a.newCoreConfig(self))) })

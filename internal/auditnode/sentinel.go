@@ -57,15 +57,18 @@ func (s *Sentinel) NewHandler() http.Handler {
 func (s *Sentinel) Run(ctx context.Context) {
 	a := s.auditor
 	defer a.closeConnections()
-	snapshot, isAuditable := a.waitUntilAuditable(ctx, func(snapshot *view.Snapshot) bool { return snapshot.GetOwnSponsor() != nil })
-	if !isAuditable {
-		return
+	if a.waitUntilAuditable(ctx) {
+		runForCurrentID(ctx, a.View.Follow(ctx), func(snapshot *view.Snapshot) uint32 { return snapshot.GetOwnSponsor().GetId() }, s.runCore)
 	}
+}
+
+func (s *Sentinel) runCore(ctx context.Context, sponsorID uint32) {
+	a := s.auditor
 	var tasks sync.WaitGroup
 	tasks.Go(func() {
 		a.followNetwork(ctx, s.loop, s.readDeliveries, func(snapshot *view.Snapshot) []audit.Position { return s.standby.listRelays(ctx, snapshot) })
 	})
-	s.loop.runCore(ctx, audit.NewSentinel(a.newCoreConfig(0), protocol.SponsorID(snapshot.GetOwnSponsor().GetId())))
+	s.loop.runCore(ctx, audit.NewSentinel(a.newCoreConfig(0), protocol.SponsorID(sponsorID)))
 	tasks.Wait()
 }
 
