@@ -253,7 +253,8 @@ func (j *Juror) decideVote(now time.Time, held *seat) {
 		// Evidence that would pass a screening is no ground for an acquittal, which costs the flaggers their deposits.
 		finding := apiv1.Finding_FINDING_INNOCENT
 		_, isSuspicious := held.findProof(now, classRelay, screeningPolicy.logThreshold, epochLength)
-		if isSuspicious || held.silence != nil || len(held.unverified) > 0 || held.sampleCount < minConclusiveCount && !held.hasReachedAccused {
+		needsConnection := held.sampleCount < minConclusiveCount || held.panel.GetTask() == apiv1.PanelTask_PANEL_TASK_CONNECT
+		if isSuspicious || held.silence != nil || len(held.unverified) > 0 || needsConnection && !held.hasReachedAccused {
 			finding = apiv1.Finding_FINDING_ABSTAIN
 		}
 		j.submitBallot(held, finding, held.summarizeSamples(now, proof{}))

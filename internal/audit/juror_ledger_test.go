@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -15,7 +16,7 @@ import (
 // is down in outage, which it adds to the panel's period of half an epoch.
 func runSeatAcrossLedgerOutage(t *testing.T, panel *apiv1.Panel, outage, pause timeRange, answerAction func(time.Duration, Action) Event) (*apiv1.CastVote, time.Duration) {
 	const detectionDelay = 10 * time.Second
-	panel.Seats, panel.SeatMessageBudget = []uint32{2, 3}, rules.JurySeatMessages
+	panel.Seats, panel.SeatMessageBudget = []uint32{2, 3}, cmp.Or(panel.SeatMessageBudget, rules.JurySeatMessages)
 	record := &apiv1.Case{Id: 1, AccusedId: uint32(scriptedTarget), Status: apiv1.CaseStatus_CASE_STATUS_VOTING, Panels: []*apiv1.Panel{panel}}
 	juror := NewJuror(newTestConfig())
 	for elapsed := time.Duration(0); elapsed < 10*testEpochLength; elapsed += time.Second {
@@ -95,4 +96,12 @@ func TestUnobservedTimeIsNoDowntime(t *testing.T) {
 		require.Equal(t, apiv1.Finding_FINDING_UNAVAILABLE, ballot.GetFinding(), name)
 		require.LessOrEqual(t, ballot.GetSamples().GetDowntime().GetDownMs(), (votedAt - (unobserved.end - unobserved.start)).Milliseconds(), name)
 	}
+}
+
+func TestJurorThatCannotAffordItsSurveyDoesNotAcquitAnUnreachableRelay(t *testing.T) {
+	panel := &apiv1.Panel{Kind: apiv1.PanelKind_PANEL_KIND_FIRST_JURY, Task: apiv1.PanelTask_PANEL_TASK_CONNECT, SeatMessageBudget: rules.SurveyMessages - 1}
+	ballot, _ := runSeatAcrossLedgerOutage(t, panel, timeRange{}, timeRange{}, func(time.Duration, Action) Event {
+		return HandshakeEnded{Relay: scriptedTarget, IsControlReachable: true}
+	})
+	require.Equal(t, apiv1.Finding_FINDING_ABSTAIN, ballot.GetFinding())
 }

@@ -70,13 +70,22 @@ func (c *epochWaitCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	for target := network.Status.SettledEpoch + c.Count; network.Status.SettledEpoch < target; {
-		if err := retry.Sleep(s.ctx, epochPollInterval); err != nil {
-			return err
+	settledEpoch, err := s.waitForSettlement(network.Status.SettledEpoch + c.Count)
+	if err != nil {
+		return err
+	}
+	return s.printRecord(output.NewRecord("settled_epoch", settledEpoch))
+}
+
+// waitForSettlement returns the last settled epoch once that is at least epoch.
+func (s *session) waitForSettlement(epoch uint64) (uint64, error) {
+	for {
+		network, err := s.getNetwork()
+		if settledEpoch := network.GetStatus().GetSettledEpoch(); err != nil || settledEpoch >= epoch {
+			return settledEpoch, err
 		}
-		if network, err = s.getNetwork(); err != nil {
-			return err
+		if err := retry.Sleep(s.ctx, epochPollInterval); err != nil {
+			return 0, err
 		}
 	}
-	return s.printRecord(output.NewRecord("settled_epoch", network.Status.SettledEpoch))
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"net/netip"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -234,6 +235,21 @@ func (c *relayLeaveCommand) Run(s *session) error {
 
 type relayWithdrawCommand struct{ relaySelector }
 
+// Run waits in the last epoch of unbonding, in which rules 2 already allowed the withdrawal, so that scripts keep working.
 func (c *relayWithdrawCommand) Run(s *session) error {
+	selected, err := c.findRelay(s)
+	if err != nil {
+		return err
+	}
+	network, err := s.getNetwork()
+	if err != nil {
+		return err
+	}
+	if status := network.Status; status.RulesVersion >= 3 && selected.WithdrawableEpoch == status.Epoch+1 {
+		fmt.Fprintf(s.streams.Error, "waiting for withdrawable_epoch %d\n", selected.WithdrawableEpoch)
+		if _, err := s.waitForSettlement(status.Epoch); err != nil {
+			return err
+		}
+	}
 	return c.changeRelay(s, func(current *apiv1.Relay) transaction.Action { return &apiv1.WithdrawStake{RelayId: current.Id} })
 }

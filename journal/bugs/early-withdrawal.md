@@ -10,8 +10,11 @@ Status: fixed
 
 **Fix.** Rules 3 count from the next epoch, as for reduced stake.
 
+**Failed attempts.** That alone broke the manual's own commands, which wait five epochs after `relay leave`. `relay withdraw` now waits in the
+added epoch.
+
 **Cost.** A withdrawal is possible one epoch later.
 
-**Upgrade.** Under rules 3, `withdrawable_epoch` is one higher. A script that waits a fixed number of epochs should read that field.
+**Upgrade.** Under rules 3, `withdrawable_epoch` is one higher, and `relay withdraw` waits for it during the epoch before.
 
-**Test.** `TestUnbondingLastsWholeEpochs`.
+**Test.** `TestUnbondingLastsWholeEpochs`, `TestWithdrawalWaitsForTheLastEpochOfUnbonding`.

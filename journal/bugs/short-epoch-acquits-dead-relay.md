@@ -1,19 +1,19 @@
-# With epochs of 5 s, juries acquit a dead relay
+# With epochs of 5 s, juries acquitted a dead relay
 
-Status: open
+Status: fixed
 
-Found by an independent test of the operator's tools.
+**Found by.** An independent test of the operator's tools.
 
-**Promise:** a genesis may have epochs of 1 s to 24 h. A relay that is down for longer than the excused time is ejected, and
-`case explain` says what the jurors found.
+**Symptom.** Each juror had failed 22 of 22 handshakes and voted `innocent`. `case explain` said "A majority of seats reached the relay".
 
-**How it showed:** in a network of `genesis create --epoch 5s`, one of eight relays was killed. Each juror that voted had
-failed 22 of 22 handshakes, and voted `innocent`. The verdict was `acquitted`, explained as "A majority of seats reached the
-relay". After 14 epochs the third case was open.
+**Cause.** The excused outage and restart last `1.3 T + 10 s`, which covers their window of `3 T` for epochs below 5.9 s. A single period longer than
+the window was discarded, at any epoch length. A juror without a budget for controls waits for unexcused downtime, and at its deadline
+fell through to `innocent`.
 
-**Cause (read):** the excused outage and restart together last `1.3 T + 10 s`. For epochs below about 5.9 s that exceeds their
-cycle of `3 T`, so `IsExcused` (internal/ledger/court/excuse.go) excuses any downtime. It also discards a single period that
-is longer than `3 T`, at any epoch length. A seat without a survey budget waits for unexcused downtime, so `needsSurvey` stays
-set, and `decideVote` (internal/audit/juror.go) falls through to `innocent` although it never reached the accused.
+**Fix.** Under rules 3 the window is at least the excused outage and two restarts, which changes it for epochs below 9.1 s, and a longer period
+counts with its last window. Under all rules a juror that was asked to reach a relay, and did not, abstains where it cannot vote downtime.
 
-**Script:** `test/reproductions/tools/short-epoch-acquits-dead-relay.sh`. `CONTROL=1` uses epochs of 10 s, and the relay is ejected.
+**Cost.** With such epochs an outage is excused less often than every three epochs. Under rules 2 their cases expire, and still suspend nobody.
+
+**Test.** `TestExcusesCoverNoWholeWindowAtAnyEpochLength`, `TestPeriodLongerThanTheWindowIsNotExcused`,
+`TestJurorThatCannotAffordItsSurveyDoesNotAcquitAnUnreachableRelay`.

@@ -36,7 +36,7 @@ func TestExcusedDowntime(t *testing.T) {
 		for _, period := range test.periods {
 			periods = append(periods, &apiv1.DowntimePeriod{StartedAtMs: 1000 * period[0], EndedAtMs: 1000 * period[1], DownMs: 1000 * period[2]})
 		}
-		require.Equal(t, test.expected, court.IsExcused(periods, productionEpoch), test.name)
+		require.Equal(t, test.expected, court.IsExcused(periods, productionEpoch, 3*productionEpoch), test.name)
 	}
 }
 
@@ -56,7 +56,7 @@ func TestEveryTrueAccountOfHonestDowntimeIsExcused(t *testing.T) {
 			if period.DownMs > 0 {
 				period.DownMs -= rapid.Int64Range(0, period.DownMs).Draw(t, "understatement")
 				periods = append(periods, period)
-				require.True(t, court.IsExcused(periods, productionEpoch))
+				require.True(t, court.IsExcused(periods, productionEpoch, 3*productionEpoch))
 			}
 		}
 	})
@@ -201,5 +201,18 @@ func TestOutageDoesNotAnswerAChargeOfDropping(t *testing.T) {
 		caseID = f.openCaseIDs[accusedID]
 		require.Equal(t, apiv1.Charge_CHARGE_DROPPING, f.GetCase(caseID).Charge)
 		require.True(t, hint.EqualVT(f.GetCase(caseID).SamplingHint))
+	}
+}
+
+func TestExcusesCoverNoWholeWindowAtAnyEpochLength(t *testing.T) {
+	for _, epochLength := range []time.Duration{time.Second, 5 * time.Second, 10 * time.Second, productionEpoch} {
+		exceedsExcuse := func(downtime time.Duration) bool {
+			period := &apiv1.DowntimePeriod{StartedAtMs: 1, EndedAtMs: 1 + downtime.Milliseconds(), DownMs: downtime.Milliseconds()}
+			return court.ExceedsExcuse(&apiv1.Case{RulesVersion: 3}, nil, &apiv1.SampleSummary{Downtime: period}, epochLength)
+		}
+		excused := rules.GetExcusedOutage(epochLength) + rules.GetExcusedRestart(epochLength)
+		require.False(t, exceedsExcuse(excused), epochLength)
+		require.True(t, exceedsExcuse(excused+time.Second), epochLength)
+		require.True(t, exceedsExcuse(100*excused), epochLength)
 	}
 }

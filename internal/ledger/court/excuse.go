@@ -14,12 +14,22 @@ import (
 // A proof of intermittent downtime is enough for the bound of P2. It must also outlast an excused outage, so that an
 // overload or a lossy link costs no more than an outage of the same length.
 func ExceedsExcuse(openCase *apiv1.Case, priorDowntime []*apiv1.DowntimePeriod, samples *apiv1.SampleSummary, epochLength time.Duration) bool {
-	period := samples.GetDowntime()
+	period, window := samples.GetDowntime(), GetDowntimeWindow(openCase.GetRulesVersion(), epochLength)
 	if openCase.GetRulesVersion() >= 3 {
-		period = truncatePeriod(period, rules.WindowEpochs*epochLength.Milliseconds())
+		period = truncatePeriod(period, window.Milliseconds())
 	}
 	return samples.GetIntermittentUntilMs() > openCase.GetSuspectedSinceMs()+rules.GetExcusedOutage(epochLength).Milliseconds() ||
-		!IsExcused(append(slices.Clip(priorDowntime), period), epochLength)
+		!IsExcused(append(slices.Clip(priorDowntime), period), epochLength, window)
+}
+
+// GetDowntimeWindow returns the time in which one outage and one restart are excused. Their lengths do not shrink to
+// nothing with the epoch, so rules 3 lengthen a window that they would otherwise cover.
+func GetDowntimeWindow(rulesVersion uint32, epochLength time.Duration) time.Duration {
+	window := rules.WindowEpochs * epochLength
+	if rulesVersion < 3 {
+		return window
+	}
+	return max(window, rules.GetExcusedOutage(epochLength)+2*rules.GetExcusedRestart(epochLength))
 }
 
 // truncatePeriod returns what period proves of its last maxLengthMs, because IsExcused disregards a longer one.
@@ -31,10 +41,10 @@ func truncatePeriod(period *apiv1.DowntimePeriod, maxLengthMs int64) *apiv1.Down
 	return &apiv1.DowntimePeriod{StartedAtMs: period.StartedAtMs + excessMs, EndedAtMs: period.EndedAtMs, DownMs: period.DownMs - excessMs}
 }
 
-// IsExcused reports whether one outage and one restart, each of which may recur every three epochs, can account for all
-// of the periods. Periods that began more than three epochs before the end of the last one do not count.
-func IsExcused(periods []*apiv1.DowntimePeriod, epochLength time.Duration) bool {
-	cycleMs := rules.WindowEpochs * epochLength.Milliseconds()
+// IsExcused reports whether one outage and one restart, each of which may recur in every window, can account for all
+// of the periods. Periods that began more than window before the end of the last one do not count.
+func IsExcused(periods []*apiv1.DowntimePeriod, epochLength, window time.Duration) bool {
+	cycleMs := window.Milliseconds()
 	outage := excuse{lengthMs: rules.GetExcusedOutage(epochLength).Milliseconds(), cycleMs: cycleMs}
 	restart := excuse{lengthMs: rules.GetExcusedRestart(epochLength).Milliseconds(), cycleMs: cycleMs}
 	var lastEndMs int64

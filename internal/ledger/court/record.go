@@ -50,7 +50,9 @@ func (c *Court) pruneRecord(relayID protocol.RelayID) *apiv1.CourtRecord {
 		}
 		record.CaseTimesMs = slices.DeleteFunc(record.CaseTimesMs, isExpired)
 		record.SuspensionTimesMs = slices.DeleteFunc(record.SuspensionTimesMs, isExpired)
-		record.Downtime = slices.DeleteFunc(record.Downtime, func(period *apiv1.DowntimePeriod) bool { return isExpired(period.StartedAtMs) })
+		record.Downtime = slices.DeleteFunc(record.Downtime, func(period *apiv1.DowntimePeriod) bool {
+			return c.now.Sub(protocol.Timestamp(period.StartedAtMs)) > GetDowntimeWindow(c.rulesVersion, c.epochLength)
+		})
 	}
 	return record
 }

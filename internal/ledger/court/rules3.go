@@ -22,6 +22,17 @@ func (c *Court) RequestConnectionTest(accusedID protocol.RelayID) {
 	}
 }
 
+// SkipRound takes the place of SealRound for a round that took no real time, so that it counts toward no period.
+func (c *Court) SkipRound(round protocol.Round, now protocol.Timestamp) {
+	c.sealedRound, c.now = round, now
+	for _, openCase := range c.cases {
+		if openCase.QueuedRound++; openCase.Status == apiv1.CaseStatus_CASE_STATUS_VOTING {
+			GetCurrentPanel(openCase).DeadlineRound++
+		}
+		c.markChanged(openCase)
+	}
+}
+
 // HasConfirmedDropping reports whether a panel has seen a fault in a case that examines dropping.
 func HasConfirmedDropping(openCase *apiv1.Case) bool {
 	return openCase.GetIsConfirmed() && openCase.Charge == apiv1.Charge_CHARGE_DROPPING

@@ -57,6 +57,17 @@ func (s *State) sealCourtRound() {
 	s.applyCourtEffects()
 }
 
+// skipCourtRound runs in a seal that ends before its entry's time. The next seal follows at once, so this one must
+// shorten no case and no notice.
+func (s *State) skipCourtRound() {
+	for _, relayID := range s.leavingRelays.getSorted() {
+		r := lookUp(s.relays, relayID)
+		r.ensureCourtState().NoticeEndRound++
+		courtRules2{s}.postponeNotice(r)
+	}
+	s.court.SkipRound(s.GetSealedRound(), s.GetTime())
+}
+
 // activateCourtRules runs when rules 2 have been selected, at the genesis or between two epochs.
 func (s *State) activateCourtRules() {
 	s.court.ActivateRules2(s.header.Epoch > 0)

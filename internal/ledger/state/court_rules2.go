@@ -114,15 +114,23 @@ func (s courtRules2) advanceNotice(r *relay) {
 	switch {
 	case s.cannotServeNotice(r):
 		s.endService(r, statusUnbonding)
-	case s.getUnobservedEndMs() >= s.header.TimeMs && s.header.SealedRound < stored.NoticeEndRound && court.IsSupported(s.getOpenCase(r)):
-		remainingMs := int64(stored.NoticeEndRound-s.header.SealedRound) * s.parameters.RoundMs
-		s.mutateRelay(r, func() { r.Record.NoticeEndsAtMs = s.header.TimeMs + remainingMs })
+	case s.postponeNotice(r):
 	case s.header.TimeMs < r.Record.NoticeEndsAtMs:
 	case stored.NoticeOwedMs > 0 || court.RequiresService(s.getOpenCase(r)) || s.awaitsSentinelCase(r):
 		s.mutateRelay(r, func() { r.Record.NoticeEndsAtMs = s.header.TimeMs + s.parameters.EpochMs/2 })
 	default:
 		s.endService(r, statusUnbonding)
 	}
+}
+
+// postponeNotice reports whether a ledger outage has moved the end of a notice that a supported case needs.
+func (s courtRules2) postponeNotice(r *relay) bool {
+	if s.getUnobservedEndMs() < s.header.TimeMs || s.header.SealedRound >= r.Court.NoticeEndRound || !court.IsSupported(s.getOpenCase(r)) {
+		return false
+	}
+	remainingMs := int64(r.Court.NoticeEndRound-s.header.SealedRound) * s.parameters.RoundMs
+	s.mutateRelay(r, func() { r.Record.NoticeEndsAtMs = s.header.TimeMs + remainingMs })
+	return true
 }
 
 // cannotServeNotice reports, under rules 3, whether a renewal would wait for service that never comes: the relay has no

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
@@ -241,4 +243,24 @@ func TestRelayThatNeverRanIsReplacedAndHasNoSeats(t *testing.T) {
 		require.Zero(t, network.GetStatus().AbsentRelayCount)
 		return isExcluded
 	})
+}
+
+func TestCatchUpConsumesNoVotingPeriodAndNoNotice(t *testing.T) {
+	for _, isLeaving := range []bool{false, true} {
+		t.Run(fmt.Sprint("leaving ", isLeaving), func(t *testing.T) {
+			requireCourtFixedByRules3(t, func(_ *testing.T, n *courtNetwork) bool {
+				if n.startJury(); isLeaving {
+					n.leaveNetwork()
+				}
+				jury := n.getOpenCase()
+				roundCount := court.GetCurrentPanel(jury).DeadlineRound - uint64(n.GetSealedRound())
+				runLedgerOutage(n.Network, 10*time.Duration(roundCount)*epochLength)
+				for range roundCount / 2 {
+					n.AdvanceRound()
+				}
+				open := n.getOpenCase()
+				return open.GetId() == jury.Id && len(open.Panels) == len(jury.Panels) && open.Status == apiv1.CaseStatus_CASE_STATUS_VOTING
+			})
+		})
+	}
 }

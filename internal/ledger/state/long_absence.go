@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/rules"
 )
@@ -48,9 +49,10 @@ func (s *State) closeExemptPeriod(r *relay) {
 	if closed == nil {
 		return
 	}
-	closed.EndedAtMs = s.header.TimeMs + rules.GetExcusedRestart(protocol.GetEpochLength(s.parameters)).Milliseconds()
+	epochLength := protocol.GetEpochLength(s.parameters)
+	closed.EndedAtMs = s.header.TimeMs + rules.GetExcusedRestart(epochLength).Milliseconds()
 	// A jury can report downtime up to a window after it, and its record lasts for another.
-	stored, oldestMs := r.ensureCourtState(), s.header.TimeMs-2*rules.WindowEpochs*s.parameters.EpochMs
+	stored, oldestMs := r.ensureCourtState(), s.header.TimeMs-2*court.GetDowntimeWindow(s.rules.version, epochLength).Milliseconds()
 	stored.ExemptPeriods = append(slices.DeleteFunc(stored.ExemptPeriods, func(period *apiv1.DowntimePeriod) bool { return period.EndedAtMs < oldestMs }), closed)
 }
 

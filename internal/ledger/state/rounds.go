@@ -47,7 +47,11 @@ func (s *State) SealRound(now protocol.Timestamp) Outcome {
 	s.expireUnobservedPeriods()
 	s.requests.removeExpired(s.header.TimeMs)
 	s.markAbsentRelays()
-	s.sealCourtRound()
+	if s.rules.skipsCatchUpRounds && s.GetTime() < now {
+		s.skipCourtRound()
+	} else {
+		s.sealCourtRound()
+	}
 	s.rules.prepareAssignment(s)
 	outcome := s.takeOutcome()
 	abridgeSettlements(outcome.Events, s.rules.maxEventBytes)

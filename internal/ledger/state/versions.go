@@ -82,6 +82,8 @@ type ruleSet struct {
 	countsWholeUnbondingPeriods bool
 	// needsFirstKeepalive keeps a relay that has never run out of the jury pool, also if it joined before the launch.
 	needsFirstKeepalive bool
+	// skipsCatchUpRounds counts the seals that only settle the epochs of a ledger outage toward no case and no notice.
+	skipsCatchUpRounds bool
 }
 
 // getRuleSet returns nil for a version that this release does not implement.
@@ -148,6 +150,7 @@ func getRuleSet(version uint32) *ruleSet {
 		rules.ignoresRestrictedSentinels = true
 		rules.countsWholeUnbondingPeriods = true
 		rules.needsFirstKeepalive = true
+		rules.skipsCatchUpRounds = true
 		return rules
 	}
 	return nil
