@@ -1,11 +1,13 @@
 package issuer
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -30,6 +32,25 @@ func TestIssuersTogetherKeepToARelaysCapacity(t *testing.T) {
 		}
 	}
 	require.Equal(t, 375, admittedCount)
+}
+
+// Each table is the only issuer of another sponsor, and both sponsors' streams have the same five relays.
+func TestSponsorsTogetherKeepToARelaysCapacity(t *testing.T) {
+	const capacity, relayCount = 100, 5
+	admittedCount := 0
+	for range 2 {
+		table := newTestAudiences(t, 1, capacity)
+		for range 2 * capacity * relayCount {
+			if _, err := table.renewLease(table.newRequest(1, 0)); err == nil {
+				admittedCount++
+			}
+		}
+	}
+	var violation error
+	if admittedCount > capacity*relayCount {
+		violation = fmt.Errorf("the issuers admitted %d subscribers to relays with a total capacity of %d", admittedCount, capacity*relayCount)
+	}
+	expectedfailure.Require(t, "sponsors-exceed-capacity", violation)
 }
 
 func TestBrowserLeavesAPrimaryThatWithdrawsItsWebSocketURL(t *testing.T) {

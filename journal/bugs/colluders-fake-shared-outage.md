@@ -12,6 +12,9 @@ that refuse only jurors did not save it here, but saved some relays that refused
 **Cause.** An outage ejects nobody while over 15% of the stake is absent or accused of downtime. The colluders and the
 dropper together exceed that.
 
+**Failed attempts.** Leaving sentinels' accusations out of the shared stake, so that only absence and verdicts count, did not get the relay
+ejected in time either.
+
 **Not fixed.** Refused connections look like a one-way partition of that stake, which must eject nobody however long it
 lasts; see [path-fault-limits](../path-fault-limits.md). No rule can keep both promises at the same 15%. The colluders
 lose nearly all their pay meanwhile.

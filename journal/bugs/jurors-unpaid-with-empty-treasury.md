@@ -10,7 +10,10 @@ Found by an independent check of the promises.
 earned 0, in two of two runs. After two dismissed flags had forfeited their deposits, the same jury earned 24.
 
 **Cause.** `payJurors` (internal/ledger/court/money.go) pays `min(seat_fee, funds / seats)` from the treasury, and records no debt.
-The treasury starts empty, and only forfeits fill it, so a network with crashes but no offenders never pays a juror. Stating that
-limit in docs/court.md may be enough.
+The treasury starts empty, and only forfeits fill it, so a network with crashes but no offenders never pays a juror.
+
+**Not fixed.** No fix was tried, because there is no payer. The supply is fixed, and until a forfeit every unit that is not burned is promised to
+its holder: an acquittal costs the accused nothing, and a sponsor pays only for service. A debt would stay unpaid in the same network. A fee on
+sponsors or relays would fund it, and changes what they were promised.
 
 **Script.** [jurors-unpaid-with-empty-treasury.sh](../../test/reproductions/core/jurors-unpaid-with-empty-treasury.sh)

@@ -78,6 +78,13 @@ func checkHonestMembership(result *world.Result) error {
 	return nil
 }
 
+func checkHonestDeposits(result *world.Result) error {
+	if result.HonestNetGain < 0 {
+		return fmt.Errorf("honest relays lost %d more in deposits than they earned in rewards and seat fees", -result.HonestNetGain)
+	}
+	return nil
+}
+
 func checkAuditShare(result *world.Result) error {
 	if share, _ := result.GetAuditShares(promiseWindow); share >= maxAuditShare {
 		return fmt.Errorf("audit messages were %.2f%% of the deliveries of three epochs, expected under 1%%", 100*share)
@@ -127,6 +134,7 @@ func TestSmallNetworkKeepsItsPromises(t *testing.T) {
 			return errors.Join(checkEjections(result), checkAuditShare(result))
 		}},
 		{"unreachable relay", addUnreachableRelay, checkEjections},
+		{"no sentinel", removeSentinel, checkHonestDeposits},
 		{"loss on small streams", setLossOnSmallStreams, checkHonestMembership},
 		{"random droppers that serve auditors", func(config *world.Config) {
 			addRandomDroppers(config)
@@ -172,6 +180,10 @@ func TestOpenBugs(t *testing.T) {
 			addUnreachableRelay(config)
 			newCartelTactic(scenario.StrategySentinelOnly, scenario.VariantRefuse, 1, 0.15)(config)
 		}, checkEjections},
+		{"provoked-flags-cost-deposits", func(config *world.Config) {
+			removeSentinel(config)
+			newCartelTactic(scenario.StrategyPeersOnly, scenario.VariantSkip, 1, 0.4)(config)
+		}, checkHonestDeposits},
 		{"audit-traffic-exceeds-limit", func(config *world.Config) {
 			addRandomDroppers(config)
 			addLoadChange(config.Scenario, 0.03, config.Scenario.Run.DurationS)

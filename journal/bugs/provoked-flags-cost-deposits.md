@@ -1,0 +1,19 @@
+# Relays that fail only their peers' samples cost honest flaggers their deposits
+
+Status: open
+
+**Found by.** A review that devised adversaries from the documentation; see [unlisted-adversaries](../unlisted-adversaries.md).
+
+**Symptom.** In a network of 100 relays without a sentinel, colluders skipped batches for their peers and served their jurors. The flags were
+true and were dismissed. Honest relays lost 1,987 more in deposits than they earned from the court.
+
+**Cause.** A draw is public, so the accused knows its jurors.
+
+**Failed attempts.** Refusing the flags of a relay that has lost one within three epochs left a loss of 1,787.
+It would also let colluders silence their peers.
+
+**Not fixed.** The ledger sees the same flags and votes when colluders flag an honest relay. A refund for one is a refund for the other, and
+makes a flag storm free. The loss is bounded by half of the stake and is restored from later pay.
+
+**Test.** `TestOpenBugs/provoked-flags-cost-deposits` in internal/sim/trials, an expected failure in virtual time.
+`TestSmallNetworkKeepsItsPromises` is its control.
