@@ -8,7 +8,7 @@ Status: open
 
 **Symptom.** With `T` = 20 s, five ledger nodes returned from an outage of 15 s, and two of them then fell silent for 14 s. After three such
 cycles, 7 and 6 of 16 relays in two runs had up to 18 s of unpaid time, although each ran and reached the majority throughout. The two silent nodes alone cost nothing.
-Two runs of a random load showed it too.
+Two runs of a random load showed it too. With `T` = 300 s and longer faults, 5 of 16 relays lost 13 to 26 s.
 
 **Cause.** After an outage longer than the grace, a view that has not yet reconnected lags by more than the grace at once, so `proveLag`
 (internal/view/view.go) withholds every keepalive. The watch reconnects far more slowly than a keepalive would: it keeps the outage's backoff of 2 s, and
