@@ -13,16 +13,16 @@ import (
 
 // collectFinalState runs after the last fault. It lets the network finish its work, then reads everything once more.
 func (r *run) collectFinalState(ctx context.Context) error {
-	// The checks, not these two waits, report a relay that stays in the pool or a message that stays missing.
-	ejectionTimeout := recoveryTimeout + 3*r.epoch
+	// The checks, not these two waits, report a dead relay that stays active or a message that stays missing.
+	suspensionTimeout := recoveryTimeout + 3*r.epoch
 	if r.scenario == scenarioUpgrade {
-		ejectionTimeout += upgradeEpochCount * r.epoch
+		suspensionTimeout += upgradeEpochCount * r.epoch
 	}
-	_ = r.waitUntil(ctx, "the dead relay is ejected", ejectionTimeout, func() bool {
+	_ = r.waitUntil(ctx, "the dead relay is suspended", suspensionTimeout, func() bool {
 		r.restartExitedNodes()
 		node := r.listNodes()[0]
 		relay, _, _ := callNode(ctx, r, node, node.api.GetRelay, &apiv1.GetRelayRequest{Selector: &apiv1.GetRelayRequest_Id{Id: deadRelayID}})
-		return relay.GetStatus() == apiv1.RelayStatus_RELAY_STATUS_EJECTED
+		return relay.GetStatus() == apiv1.RelayStatus_RELAY_STATUS_SUSPENDED
 	})
 	for _, s := range r.listOpenStreams() {
 		if err := r.flushPublisher(ctx, s); err != nil {

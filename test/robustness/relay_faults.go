@@ -49,8 +49,8 @@ func (r *run) injectRelayFaults(ctx, scheduleCtx context.Context) error {
 	return nil
 }
 
-// probeWithholding partitions one relay while nothing else fails. Elsewhere in a run, restarts of the issuer and new keys
-// excuse most receipts.
+// probeWithholding partitions one relay while nothing else fails, and then another whose receipts must outlast a kill of
+// the issuer. Elsewhere in a run, a relay has too few billed subscribers for a lower bound, because receipts are a random sample.
 func (r *run) probeWithholding(ctx context.Context) error {
 	// With this many subscribers, a given relay is nobody's primary in under one of 10,000 runs.
 	const subscriberCount = 42
@@ -59,20 +59,33 @@ func (r *run) probeWithholding(ctx context.Context) error {
 		r.startSubscriber(ctx, s, subscriberOptions{})
 	}
 	sleepFor(ctx, 3*r.epoch)
-	var ids []uint32
-	if err := r.waitUntil(ctx, "the ledger returns a route", recoveryTimeout, func() bool {
-		r.restartExitedNodes()
-		ids = slices.DeleteFunc(r.listRouteRelayIDs(ctx, s), func(id uint32) bool { return id == deadRelayID })
-		return len(ids) > 0
-	}); err != nil {
-		return err
+	excludedIDs := []uint32{deadRelayID}
+	for _, killsIssuer := range []bool{false, true} {
+		var ids []uint32
+		if err := r.waitUntil(ctx, "the ledger returns a route", recoveryTimeout, func() bool {
+			r.restartExitedNodes()
+			ids = slices.DeleteFunc(r.listRouteRelayIDs(ctx, s), func(id uint32) bool { return slices.Contains(excludedIDs, id) })
+			return len(ids) > 0
+		}); err != nil {
+			return err
+		}
+		excludedIDs = append(excludedIDs, ids[0])
+		outage, err := r.interruptRelay(ctx, r.relays[ids[0]-1], "partition", r.epoch*9/10, false)
+		outage.IsOnlyFault = true
+		appendRecord(r, &r.history.RelayOutages, outage)
+		if killsIssuer && err == nil {
+			sleepFor(ctx, r.epoch/2)
+			end := r.startFault("sponsor daemon kill with pending receipts", s.source.StreamName)
+			err = r.restartSponsor(ctx, 0)
+			end()
+		}
+		if err != nil {
+			return err
+		}
+		// Claims are due before the end of the next epoch.
+		sleepFor(ctx, 2*r.epoch)
 	}
-	outage, err := r.interruptRelay(ctx, r.relays[ids[0]-1], "partition", r.epoch*9/10, false)
-	outage.IsOnlyFault = true
-	appendRecord(r, &r.history.RelayOutages, outage)
-	// Claims are due before the end of the next epoch.
-	sleepFor(ctx, 2*r.epoch)
-	return err
+	return nil
 }
 
 func (r *run) interruptRelay(ctx context.Context, relay *relayNode, kind string, duration time.Duration, isShared bool) (history.RelayOutage, error) {
@@ -81,11 +94,13 @@ func (r *run) interruptRelay(ctx context.Context, relay *relayNode, kind string,
 		name += ", shared"
 	}
 	end := r.startFault(name, relay.Name)
+	var stoppedUntil time.Duration
 	var err error
 	switch kind {
 	case "pause":
 		relay.Signal(syscall.SIGSTOP)
 		sleepFor(ctx, duration)
+		stoppedUntil = r.getElapsed()
 		relay.Signal(syscall.SIGCONT)
 	case "partition":
 		// The relay keeps its outgoing connections, so the ledger sees it as present while no client reaches it.
@@ -93,21 +108,25 @@ func (r *run) interruptRelay(ctx context.Context, relay *relayNode, kind string,
 		sleepFor(ctx, duration)
 		heal()
 	case "kill":
-		err = r.restartRelay(ctx, relay, duration, cluster.DiskIntact)
+		stoppedUntil, err = r.restartRelay(ctx, relay, duration, cluster.DiskIntact)
 	default:
-		err = r.restartRelay(ctx, relay, duration, cluster.DiskOld)
+		stoppedUntil, err = r.restartRelay(ctx, relay, duration, cluster.DiskOld)
 	}
-	return history.RelayOutage{Interval: end(), RelayID: relay.id, IsShared: isShared, HasOldDisk: kind == "kill with an old disk", IsRunning: kind == "partition"}, err
+	return history.RelayOutage{
+		Interval: end(), RelayID: relay.id, StoppedUntil: stoppedUntil,
+		IsShared: isShared, HasOldDisk: kind == "kill with an old disk", IsRunning: kind == "partition", IsPaused: kind == "pause",
+	}, err
 }
 
-func (r *run) restartRelay(ctx context.Context, relay *relayNode, downtime time.Duration, fault cluster.DiskFault) error {
+func (r *run) restartRelay(ctx context.Context, relay *relayNode, downtime time.Duration, fault cluster.DiskFault) (startedAt time.Duration, err error) {
 	r.stopProcess(relay.Process)
 	sleepFor(ctx, downtime)
 	if _, err := relay.DamageDisk(fault, nil); err != nil {
-		return err
+		return 0, err
 	}
+	startedAt = r.getElapsed()
 	if err := relay.Start(); err != nil {
-		return err
+		return startedAt, err
 	}
-	return r.waitUntilReady(ctx, relay.Name, relay.monitorAddress)
+	return startedAt, r.waitUntilReady(ctx, relay.Name, relay.monitorAddress)
 }

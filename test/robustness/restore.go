@@ -24,8 +24,8 @@ func (l *ledgerInjector) restoreFromSalvage(ctx context.Context, nodes []*ledger
 	return l.restoreLedger(ctx, nodes, "", func() {})
 }
 
-// restoreFromOldBackup suspends the recorded clients from the backup until the restore, so that the checks need no
-// exception for it. The one transfer that it loses goes to an account that those clients read.
+// restoreFromOldBackup suspends the recorded clients only for the period that the restore loses, so that the checks
+// need no exception for it. The one transfer that it loses goes to an account that those clients read.
 func (l *ledgerInjector) restoreFromOldBackup(ctx context.Context, nodes []*ledgerNode) error {
 	resume, err := l.suspendClients(ctx)
 	defer resume()
@@ -52,6 +52,7 @@ func (l *ledgerInjector) restoreLedger(ctx context.Context, nodes []*ledgerNode,
 		return err
 	}
 	l.killNodes(nodes)
+	resumeClients()
 	l.publishMembers()
 	kind, backups := "restore of an old backup", []string{backup}
 	if !restore.LosesRecords {
@@ -74,7 +75,6 @@ func (l *ledgerInjector) restoreLedger(ctx context.Context, nodes []*ledgerNode,
 	if err := errors.Join(l.restartNodes(nodes, 0), l.waitForNodes(ctx)); err != nil {
 		return err
 	}
-	resumeClients()
 	if err := errors.Join(l.returnOldDirectories(ctx, nodes, &restore), l.runLedgerCommand("export", "--out", after)); err != nil {
 		return err
 	}

@@ -29,17 +29,17 @@ const (
 
 type options struct {
 	binary, directory string
-	// oldBinary is the first release. clockBinary is binary with the overlay of command clockoverlay.
-	oldBinary, clockBinary string
-	scenario               scenario
-	seed                   uint64
-	faultCount             int
-	epoch                  time.Duration
-	episodeNames           string
-	fillerMiB              int
-	rateFactor             float64
-	progress               io.Writer
-	// hasIsolatedFaults adds six epochs with one fault at a time, and a check that needs claims to arrive in time.
+	// oldBinary and secondBinary are the first two releases. clockBinary is binary with the overlay of command clockoverlay.
+	oldBinary, secondBinary, clockBinary string
+	scenario                             scenario
+	seed                                 uint64
+	faultCount                           int
+	epoch                                time.Duration
+	episodeNames                         string
+	fillerMiB                            int
+	rateFactor                           float64
+	progress                             io.Writer
+	// hasIsolatedFaults adds ten epochs with one fault at a time, and a check that needs claims to arrive in time.
 	hasIsolatedFaults bool
 }
 
@@ -134,6 +134,9 @@ func (r *run) executePhases(ctx context.Context) error {
 			return err
 		}
 		if err := r.probeCleanRestarts(ctx); err != nil {
+			return err
+		}
+		if err := r.probeEmptyPublisher(ctx); err != nil {
 			return err
 		}
 	}

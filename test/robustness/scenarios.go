@@ -18,6 +18,8 @@ const (
 	scenarioPlain   scenario = "plain"
 	scenarioGrowth  scenario = "growth"
 	scenarioUpgrade scenario = "upgrade"
+	// scenarioLiveUpgrade starts from the second release, whose wire version lets the streams flow throughout.
+	scenarioLiveUpgrade scenario = "live_upgrade"
 
 	founderCount = 3
 	maxNodeCount = 7
@@ -25,7 +27,7 @@ const (
 	upgradeEpochCount = 12
 )
 
-var allScenarios = []scenario{scenarioPlain, scenarioGrowth, scenarioUpgrade}
+var allScenarios = []scenario{scenarioPlain, scenarioGrowth, scenarioUpgrade, scenarioLiveUpgrade}
 
 // growLedger grows three founders to seven members, wipes the founders, rolls them back to the time when they were the
 // whole ledger, and removes two members.
@@ -75,7 +77,7 @@ func (l *ledgerInjector) upgradeLedger(ctx context.Context) error {
 	for _, node := range slices.Concat(nodes[:3], nodes[1:2], nodes[3:], nodes[1:2]) {
 		kind, binary := "upgrade of a node", l.binary
 		if node.Binary == l.binary {
-			kind, binary = "downgrade of a node", l.oldBinary
+			kind, binary = "downgrade of a node", l.selectInitialBinary(l.binary)
 			if _, err := l.RunCommand("admin", "activate-rules", "3", "--admin-key", "admin.key", "--timeout", "3s"); err == nil {
 				l.reportFailure("activation", "rules 3 were activated while two members ran the old release")
 			}
@@ -98,8 +100,9 @@ func (l *ledgerInjector) upgradeLedger(ctx context.Context) error {
 	return l.waitUntil(ctx, "rules_version is 3", recoveryTimeout+l.epoch, func() bool {
 		l.restartExitedNodes()
 		network, _, _ := callNode(ctx, l.run, nodes[0], nodes[0].api.GetNetwork, &apiv1.GetNetworkRequest{})
-		l.hasRules2.Store(network.GetStatus().GetRulesVersion() == 3)
-		return l.hasRules2.Load()
+		isActive := network.GetStatus().GetRulesVersion() == 3
+		l.hasRules2.CompareAndSwap(false, isActive)
+		return isActive
 	})
 }
 
@@ -113,11 +116,26 @@ func (r *run) upgradeDataPath(ctx context.Context) error {
 			sleepFor(ctx, delay)
 			end := r.startFault("relay upgrade", relay.Name)
 			relay.Binary = r.selectRelayBinary(relay.id)
-			errs[index] = r.restartRelay(ctx, relay, 0, cluster.DiskIntact)
+			_, errs[index] = r.restartRelay(ctx, relay, 0, cluster.DiskIntact)
 			appendRecord(r, &r.history.RelayOutages, history.RelayOutage{Interval: end(), RelayID: relay.id, IsRestart: true})
 		})
 	}
 	group.Wait()
 	r.sponsor.Binary = r.binary
 	return errors.Join(append(errs, r.registerServices(), r.restartSponsor(ctx, 0))...)
+}
+
+// upgradePublishers restarts each publisher on the new release.
+func (r *run) upgradePublishers(ctx context.Context) error {
+	f := &streamInjector{run: r}
+	for _, s := range r.streams {
+		end := r.startFault("publisher upgrade", s.source.StreamName)
+		s.publisher.Binary = r.binary
+		err := f.restartPublisher(ctx, s)
+		end()
+		if err := errors.Join(err, r.waitForCurrentRun(ctx, s)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

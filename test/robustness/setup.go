@@ -43,7 +43,7 @@ type relayNode struct {
 // startNetwork starts the ledger, the relays and the sponsor's daemon as the guides describe.
 func (r *run) startNetwork(ctx context.Context) error {
 	r.history = history.History{
-		StartTime: r.startTime, Epoch: r.epoch, IsUpgraded: r.scenario == scenarioUpgrade, DeadRelayID: deadRelayID,
+		StartTime: r.startTime, Epoch: r.epoch, IsUpgraded: r.scenario == scenarioUpgrade || r.scenario == scenarioLiveUpgrade, DeadRelayID: deadRelayID,
 		InitialValues: map[int][]uint64{}, InitialStakes: map[uint32]uint64{},
 	}
 	r.hasRules2.Store(r.scenario != scenarioUpgrade)
@@ -53,7 +53,7 @@ func (r *run) startNetwork(ctx context.Context) error {
 	}
 	r.history.AdminKey, r.history.SeatFee = genesis.GetAdminKey(), genesis.GetParameters().GetCourt().GetSeatFee()
 	if r.scenario != scenarioUpgrade {
-		if _, err := r.RunCommand("ledger", "init", "--data-directory", r.listNodes()[0].DataDirectory); err != nil {
+		if _, err := r.RunBinary(r.selectInitialBinary(r.binary), "ledger", "init", "--data-directory", r.listNodes()[0].DataDirectory); err != nil {
 			return err
 		}
 	}
@@ -177,12 +177,16 @@ func (r *run) submitSetupTransaction(ctx context.Context, signer client.PrivateK
 	return err
 }
 
-// selectInitialBinary returns the old release in the upgrade scenario, and otherwise binary.
+// selectInitialBinary returns the old release of an upgrade scenario, and otherwise binary.
 func (r *run) selectInitialBinary(binary string) string {
-	if r.scenario == scenarioUpgrade {
+	switch r.scenario {
+	case scenarioUpgrade:
 		return r.oldBinary
+	case scenarioLiveUpgrade:
+		return r.secondBinary
+	default:
+		return binary
 	}
-	return binary
 }
 
 // runLedgerCommand runs a command that the guides promise to succeed.

@@ -115,6 +115,23 @@ func (r *run) probeCleanRestarts(ctx context.Context) error {
 	return nil
 }
 
+// probeEmptyPublisher starts a publisher on an empty disk while the whole ledger is down. Without routes it can only
+// wait, and must then deliver every line.
+func (r *run) probeEmptyPublisher(ctx context.Context) error {
+	f, l, s, nodes := &streamInjector{run: r}, &ledgerInjector{run: r}, r.streams[1], r.listNodes()
+	defer r.startFault("publisher start on an empty disk", s.source.StreamName)()
+	l.killNodes(nodes)
+	end := l.startLedgerFault("kill of all nodes", nodes)
+	err := f.replacePublisher(ctx, s, func() error {
+		flushErr := f.flushPublisher(ctx, s)
+		_, err := s.publisher.DamageDisk(cluster.DiskEmpty, nil)
+		return errors.Join(flushErr, err)
+	})
+	sleepFor(ctx, r.epoch)
+	end()
+	return errors.Join(err, l.restartNodes(nodes, 0), r.waitForNodes(ctx), r.waitForCurrentRun(ctx, s))
+}
+
 func (f *streamInjector) killPublisher(ctx context.Context, s *stream) error {
 	return f.replacePublisher(ctx, s, func() error {
 		f.stopProcess(s.publisher)

@@ -74,6 +74,9 @@ func (r *run) launchNetwork(ctx context.Context) error {
 			standby:           r.NewProcess("publisher-"+name+"-b", "publish", name, "--timeout", recoveryTimeout.String()),
 		}
 		s.standby.Binary = r.clockBinary
+		if r.scenario == scenarioLiveUpgrade {
+			s.publisher.Binary = r.secondBinary
+		}
 		s.setPublisherKey("publisher.key")
 		r.streams = append(r.streams, s)
 	}

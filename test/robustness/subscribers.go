@@ -67,7 +67,7 @@ func (r *run) recordMessages(ctx context.Context, subscription *subscriber.Subsc
 		gap, isGap := errors.AsType[*subscriber.GapError](err)
 		switch {
 		case err == nil:
-			delivery := history.Delivery{At: r.getElapsed(), Sequence: uint64(message.Sequence)}
+			delivery := history.Delivery{At: r.getElapsed(), Sequence: uint64(message.Sequence), RelayID: uint32(message.Relay)}
 			_, err = fmt.Sscan(string(message.Payload), &delivery.Run, &delivery.Line)
 			if err != nil || string(message.Payload) != formatPayload(record.Stream, delivery.Run, delivery.Line) {
 				delivery.Run = -1

@@ -35,6 +35,7 @@ var checks = []struct {
 	{"deposits", true, checkDeposits},
 	{"unobserved_time", true, checkUnobservedTime},
 	{"served_time", true, checkServedTime},
+	{"stopped_time", true, checkStoppedTime},
 	{"closed_streams", true, checkClosedStreams},
 	{"activation", true, checkActivation},
 	{"deductions", true, checkDeductions},
@@ -47,6 +48,7 @@ var checks = []struct {
 	{"juries", true, checkJuries},
 	{"ejections", true, checkEjections},
 	{"unpaid_time", true, checkUnpaidTime},
+	{"epoch_unpaid_time", true, checkEpochUnpaidTime},
 }
 
 // Check returns h.Failures and the first violations that each check finds.

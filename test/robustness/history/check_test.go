@@ -40,17 +40,17 @@ func newEjection(accusedID uint32) *apiv1.Case {
 	}}}
 }
 
-// newValidHistory has node 5 cut off from 10 s to 20 s, two settled epochs, and an ejection of the dead relay 2.
+// newValidHistory has node 5 cut off from 10 s to 20 s, two settled epochs, and an ejection of relay 2, and the dead relay 5.
 func newValidHistory() *History {
 	payer, payee := Counter{1, 0}, Counter{1, 1}
 	first := newSettlement(1, 5)
 	return &History{
-		StartTime: time.UnixMilli(0), Epoch: 10 * time.Second, Supply: 200, DeadRelayID: 2, SeatFee: 1, AdminKey: []byte("admin"),
+		StartTime: time.UnixMilli(0), Epoch: 10 * time.Second, Supply: 221, DeadRelayID: 5, SeatFee: 1, AdminKey: []byte("admin"),
 		InitialStakes: map[uint32]uint64{1: 40, 2: 40},
 		InitialValues: map[int][]uint64{1: {11, 11}},
-		Streams:       map[uint32]StreamTerms{1: {PayPerEpoch: 10, InitialFunding: 15, RelayCount: 2, HasPublisher: true, Name: "s"}},
+		Streams:       map[uint32]StreamTerms{1: {PayPerEpoch: 10, InitialFunding: 15, RelayCount: 1, HasPublisher: true, Name: "s"}},
 		Partitions:    []Partition{{Interval: newInterval(10, 20), Minority: []uint64{5}}},
-		RelayOutages:  []RelayOutage{{Interval: newInterval(1, 5), RelayID: 1}},
+		RelayOutages:  []RelayOutage{{Interval: newInterval(1, 5), RelayID: 1}, {Interval: newInterval(0, 100), RelayID: 2}},
 		Restores:      []Restore{{Lineage: "a", NodeLineages: []string{"a", "a"}, Return: Partition{Interval: newInterval(26, 29), Minority: []uint64{4}}, IsForkShown: true, IsExtension: true}},
 		Damages:       []Damage{{Original: 1, Final: 1}},
 		ClockSteps:    []ClockStep{{newInterval(0, 10), time.Hour, true, false}},
@@ -76,9 +76,9 @@ func newValidHistory() *History {
 			{Stream: "s", Run: 1, WriteTimes: []time.Duration{4, 40 * time.Second}, Flushed: true, Handover: Interval{3, 3}},
 		},
 		Subscriptions: []*Subscription{
-			{Stream: "s", Gaps: []Gap{{4, 2, 2, 49, true}}, Deliveries: []Delivery{{1, 1, 0, 0}, {2, 2, 0, 1}, {4, 50, 1, 0}, {41 * time.Second, 51, 1, 1}}},
-			{Stream: "s", SubscribedAt: 35 * time.Second, Deliveries: []Delivery{{41 * time.Second, 51, 1, 1}}},
-			{Stream: "s", SubscribedAt: 65 * time.Second, ResumedAfter: &Delivery{2, 2, 0, 1}, Deliveries: []Delivery{{66 * time.Second, 50, 1, 0}, {66 * time.Second, 51, 1, 1}}},
+			{Stream: "s", Gaps: []Gap{{4, 2, 2, 49, true}}, Deliveries: []Delivery{{1, 1, 0, 0, 1}, {2, 2, 0, 1, 1}, {4, 50, 1, 0, 1}, {41 * time.Second, 51, 1, 1, 1}}},
+			{Stream: "s", SubscribedAt: 35 * time.Second, Deliveries: []Delivery{{41 * time.Second, 51, 1, 1, 1}}},
+			{Stream: "s", SubscribedAt: 65 * time.Second, ResumedAfter: &Delivery{2, 2, 0, 1, 1}, Deliveries: []Delivery{{66 * time.Second, 50, 1, 0, 1}, {66 * time.Second, 51, 1, 1, 1}}},
 		},
 		Final: &FinalState{
 			Status:   &apiv1.NetworkStatus{RulesVersion: 3, TimeMs: 25_000, SettledEpoch: 2, Treasury: 3, Burned: 4},
@@ -86,6 +86,7 @@ func newValidHistory() *History {
 			Relays: []*apiv1.Relay{
 				{Id: 1, Stake: 40, Bond: 21, HeldPay: 20, TotalPaid: 20},
 				{Id: 2, Stake: 40, ForfeitedPay: 1, Status: apiv1.RelayStatus_RELAY_STATUS_EJECTED},
+				{Id: 5, Bond: 21, Status: apiv1.RelayStatus_RELAY_STATUS_SUSPENDED},
 			},
 			Streams: []*apiv1.Stream{{Id: 1, Deposit: 5}},
 		},
@@ -132,10 +133,10 @@ var violatingChanges = []historyChange{
 	{"delivery", "reported gap", func(h *History) { h.Subscriptions[0].Errors = []string{"gap"} }},
 	{"delivery", "killed publisher's last message reached only another subscriber", func(h *History) {
 		h.PublisherRuns[1].Handover = newInterval(2, 2)
-		h.Subscriptions[2].Deliveries = slices.Insert(h.Subscriptions[2].Deliveries, 0, Delivery{66 * time.Second, 3, 0, 2})
+		h.Subscriptions[2].Deliveries = slices.Insert(h.Subscriptions[2].Deliveries, 0, Delivery{66 * time.Second, 3, 0, 2, 1})
 	}},
 	{"delivery", "resumption skips a message", func(h *History) { h.Subscriptions[2].Deliveries = h.Subscriptions[2].Deliveries[1:] }},
-	{"delivery", "resumption repeats a message", func(h *History) { h.Subscriptions[2].ResumedAfter = &Delivery{4, 50, 1, 0} }},
+	{"delivery", "resumption repeats a message", func(h *History) { h.Subscriptions[2].ResumedAfter = &Delivery{4, 50, 1, 0, 1} }},
 	{"beacon_key", "unchanged key", func(h *History) { h.KeyRotations[0].After = "a" }},
 	{"beacon_key", "earlier key", func(h *History) { h.KeyRotations[1].After = "a" }},
 	{"watch_reserve", "funded key is refused", func(h *History) { h.WatchProbes[0].IsFundedKeyServed = false }},
@@ -173,6 +174,7 @@ var violatingChanges = []historyChange{
 		h.ListClosedCases()[0].Flags = []*apiv1.Flag{{Accusation: &apiv1.FlagRelay{Samples: &apiv1.SampleSummary{MissCount: 1}}}}
 	}},
 	{"payments", "unequal shares for equal times", func(h *History) {
+		addSecondPosition(h)
 		settlement := h.ListSettlements()[1]
 		settlement.Payments[0].UnpaidMs = 0
 		settlement.Charges[0].RelayIds, settlement.Charges[0].RelayAmounts = []uint32{1, 2}, []uint64{10, 0}
@@ -201,12 +203,14 @@ var violatingChanges = []historyChange{
 	{"juries", "case not found", func(h *History) { h.CaseReads[0].Found = false }},
 	{"ejections", "13 seats of one jury", func(h *History) { h.ListClosedCases()[0].Panels[0].Seats[0] = 2 }},
 	{"ejections", "no verdict", func(h *History) { h.Export[4].Events = h.Export[4].Events[:2] }},
-	{"ejections", "honest relay", func(h *History) { h.DeadRelayID = 0 }},
+	{"ejections", "honest relay", func(h *History) { h.RelayOutages = h.RelayOutages[:1] }},
 	{"ejections", "shared outage", func(h *History) {
-		h.DeadRelayID, h.RelayOutages[0] = 0, RelayOutage{Interval: newInterval(1, 50), RelayID: 2, IsShared: true}
+		h.RelayOutages[1] = RelayOutage{Interval: newInterval(1, 50), RelayID: 2, IsShared: true}
 	}},
 	{"ejections", "slash", func(h *History) { h.ListClosedCases()[0].SlashedAmount = 1 }},
-	{"ejections", "dead relay stays", func(h *History) { h.Final.Relays[1].Status = apiv1.RelayStatus_RELAY_STATUS_ACTIVE }},
+	{"ejections", "dead relay stays active", func(h *History) { h.Final.Relays[2].Status = apiv1.RelayStatus_RELAY_STATUS_ACTIVE }},
+	{"ejections", "dead relay keeps a stream", func(h *History) { h.Final.Relays[2].StreamCount = 1 }},
+	{"ejections", "dead relay is ejected", func(h *History) { h.DeadRelayID = 2 }},
 	{"unpaid_time", "more than the downtime", func(h *History) { h.RelayOutages[0].Start += time.Second }},
 }
 

@@ -87,9 +87,9 @@ func (h *History) IsProtected(relayID uint32) bool {
 }
 
 // listOutages returns the periods in which the relay could not serve.
-func (h *History) listOutages(relayID uint32) (outages []Interval) {
+func (h *History) listOutages(relayID uint32) (outages []RelayOutage) {
 	if relayID == h.DeadRelayID {
-		outages = append(outages, Interval{h.DeadRelayKilledAt, math.MaxInt64})
+		outages = append(outages, RelayOutage{Interval: Interval{h.DeadRelayKilledAt, math.MaxInt64}, RelayID: relayID, StoppedUntil: math.MaxInt64})
 	}
 	for _, outage := range h.RelayOutages {
 		if outage.RelayID != relayID {
@@ -101,17 +101,18 @@ func (h *History) listOutages(relayID uint32) (outages []Interval) {
 				outage.End = read.End + min(read.End-outage.End, maxLedgerBackoff)
 			}
 		}
-		outages = append(outages, outage.Interval)
+		outages = append(outages, outage)
 	}
 	return outages
 }
 
 // hasOutage reports whether the relay was down at some time in period.
 func (h *History) hasOutage(relayID uint32, period Interval) bool {
-	return slices.ContainsFunc(h.listOutages(relayID), func(outage Interval) bool { return outage.Start <= period.End && period.Start <= outage.End })
+	return slices.ContainsFunc(h.listOutages(relayID), func(outage RelayOutage) bool { return outage.overlaps(period) })
 }
 
-// checkEjections relies on the workload: no relay drops a message, so none may be slashed.
+// checkEjections relies on the workload: no relay drops a message, so none may be slashed. One that stays down loses
+// its streams, but not its membership.
 func checkEjections(h *History, report reportFunc) {
 	hasVerdict := map[uint32]bool{}
 	for _, closed := range h.ListClosedCases() {
@@ -128,10 +129,10 @@ func checkEjections(h *History, report reportFunc) {
 		switch {
 		case isEjected && !hasVerdict[id]:
 			report("relay %d is ejected without a recorded majority of %d seats", id, jurySize)
+		case id == h.DeadRelayID && (relay.GetStatus() != apiv1.RelayStatus_RELAY_STATUS_SUSPENDED || relay.GetStreamCount() > 0):
+			report("relay %d stayed down, and has the status %v and %d streams; expected a suspension and none", id, relay.GetStatus(), relay.GetStreamCount())
 		case isEjected && h.IsProtected(id):
 			report("relay %d is ejected, although its outages were within the limits", id)
-		case !isEjected && id == h.DeadRelayID:
-			report("relay %d stayed down, but its status is %v", id, relay.GetStatus())
 		}
 	}
 }
@@ -170,35 +171,6 @@ func checkAccusations(h *History, report reportFunc) {
 					}
 				}
 			}
-		}
-	}
-}
-
-// checkUnpaidTime requires a relay's unpaid time, with the time that verdicts deducted, to be at most its downtime. No
-// downtime can end before the ledger answers again.
-func checkUnpaidTime(h *History, report reportFunc) {
-	downtime, unpaid := map[uint32]time.Duration{}, map[uint32]time.Duration{}
-	for _, outage := range h.RelayOutages {
-		if read, found := h.findFirstNetworkRead(outage.End); found {
-			outage.End = read.End
-		}
-		downtime[outage.RelayID] += outage.End - outage.Start
-	}
-	for _, settlement := range h.ListSettlements() {
-		for _, payment := range settlement.GetPayments() {
-			unpaid[payment.GetRelayId()] += time.Duration(payment.GetUnpaidMs()) * time.Millisecond
-		}
-	}
-	// Each event states the sum so far for its relay and epoch.
-	deductedMs := map[[2]uint64]int64{}
-	for _, deduction := range h.listDeductions() {
-		key := [2]uint64{uint64(deduction.GetRelayId()), deduction.GetEpoch()}
-		unpaid[deduction.GetRelayId()] += time.Duration(max(0, deduction.GetDownMs()-deductedMs[key])) * time.Millisecond
-		deductedMs[key] = max(deductedMs[key], deduction.GetDownMs())
-	}
-	for id, duration := range unpaid {
-		if id != h.DeadRelayID && duration > downtime[id] {
-			report("relay %d was unpaid for %v, but down for %v", id, duration, downtime[id])
 		}
 	}
 }

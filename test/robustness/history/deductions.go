@@ -32,11 +32,14 @@ func (h *History) getCutOutage(cut Cut) Interval {
 	return Interval{cut.Start, cut.End + h.Epoch/20 + StreamDeadline}
 }
 
-// sumDowntime returns the time in period for which the relay was down or had a half-open link.
-func (h *History) sumDowntime(relayID uint32, period Interval) (downtime time.Duration) {
-	outages := h.listOutages(relayID)
+// sumDowntime returns the time in period for which the relay was down, or had a half-open link that carries the stream.
+func (h *History) sumDowntime(relayID uint32, stream string, period Interval) (downtime time.Duration) {
+	var outages []Interval
+	for _, outage := range h.listOutages(relayID) {
+		outages = append(outages, outage.Interval)
+	}
 	for _, cut := range h.Cuts {
-		if cut.RelayID == relayID {
+		if cut.RelayID == relayID && (cut.Stream == "" || cut.Stream == stream) {
 			outages = append(outages, h.getCutOutage(cut))
 		}
 	}
@@ -48,15 +51,15 @@ func (h *History) sumDowntime(relayID uint32, period Interval) (downtime time.Du
 	return downtime
 }
 
-// computeMaxDeduction returns the pay of the relay's positions for the part of its downtime that was not unpaid already.
-func (h *History) computeMaxDeduction(relayID uint32, group []*apiv1.Settlement) (amount uint64, paidDowntime time.Duration) {
-	paidDowntime = h.sumDowntime(relayID, Interval{h.getEpochInterval(group[0]).Start, h.getEpochInterval(group[len(group)-1]).End})
-	positionPay, totalPay := map[uint32]float64{}, uint64(0)
+// computeMaxDeduction returns the pay of each of the relay's positions for the part of its downtime that was not unpaid already.
+func (h *History) computeMaxDeduction(relayID uint32, group []*apiv1.Settlement) (amount uint64, maxDowntime time.Duration) {
+	period := Interval{h.getEpochInterval(group[0]).Start, h.getEpochInterval(group[len(group)-1]).End}
+	positionPay, totalPay, unpaid := map[uint32]float64{}, uint64(0), time.Duration(0)
 	for _, settlement := range group {
 		for _, payment := range settlement.GetPayments() {
 			if payment.GetRelayId() == relayID {
 				totalPay += payment.GetAmount()
-				paidDowntime = max(0, paidDowntime-time.Duration(payment.GetUnpaidMs())*time.Millisecond)
+				unpaid += time.Duration(payment.GetUnpaidMs()) * time.Millisecond
 			}
 		}
 		for _, charge := range settlement.GetCharges() {
@@ -66,10 +69,12 @@ func (h *History) computeMaxDeduction(relayID uint32, group []*apiv1.Settlement)
 			}
 		}
 	}
-	for _, pay := range positionPay {
+	for id, pay := range positionPay {
+		paidDowntime := max(0, h.sumDowntime(relayID, h.Streams[id].Name, period)-unpaid)
+		maxDowntime = max(maxDowntime, paidDowntime)
 		amount += uint64(math.Ceil(pay * paidDowntime.Seconds() / h.Epoch.Seconds()))
 	}
-	return min(amount, totalPay), paidDowntime
+	return min(amount, totalPay), maxDowntime
 }
 
 // checkDeductions requires verdicts and receipts together to take at most the pay for a relay's downtime, once.

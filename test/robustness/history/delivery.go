@@ -126,10 +126,9 @@ func checkLedgerOutages(h *History, report reportFunc) {
 // an uncertain one between two runs, and only where the later publisher could not learn the earlier one's end, or
 // at the end of a closed stream that nobody could prove.
 func checkGaps(h *History, report reportFunc) {
-	// Every relay must answer: one that does not may be the only honest one of a majority that confirmed another run.
 	canProveEnd := map[*PublisherRun]bool{}
 	for _, run := range h.PublisherRuns {
-		_, canProveEnd[run] = h.listIntactRelays(run)
+		canProveEnd[run] = h.canProveEnd(run)
 	}
 	for index, subscription := range h.Subscriptions {
 		for _, gap := range subscription.Gaps {
@@ -146,8 +145,10 @@ func checkGaps(h *History, report reportFunc) {
 				if run.Stream != subscription.Stream {
 					continue
 				}
-				isCrossed := run.Run > 0 && run.Run <= nextRun && run.Handover.Start < gap.At && (previous == nil || previous.Run < run.Run)
-				isPermitted = isPermitted || (isCrossed && (!wasFlushed || !canProveEnd[run]))
+				isCrossed := run.Run <= nextRun && run.Handover.Start < gap.At && (previous == nil || previous.Run < run.Run)
+				// The relays of an earlier release kept no record that a stream has had no publisher.
+				isUnproven := run.Run > 0 && (!wasFlushed || !canProveEnd[run]) || run.Run == 0 && h.IsUpgraded && gap.After == 0
+				isPermitted = isPermitted || isCrossed && isUnproven
 				wasFlushed = run.Flushed
 			}
 			if (!gap.IsUncertain || !isPermitted) && !h.isUnprovableEnd(subscription.Stream, gap) {
@@ -161,71 +162,12 @@ func checkGaps(h *History, report reportFunc) {
 func (h *History) CountGaplessRestarts() (count int) {
 	wasFlushed := map[string]bool{}
 	for _, run := range h.PublisherRuns {
-		if _, isComplete := h.listIntactRelays(run); isComplete && wasFlushed[run.Stream] {
+		if h.canProveEnd(run) && wasFlushed[run.Stream] {
 			count++
 		}
 		wasFlushed[run.Stream] = run.Flushed
 	}
 	return count
-}
-
-// listIntactRelays returns the relays that held run's stream without an outage from shortly before its handover until
-// it has started. isComplete is true when the stream had no others in that time.
-func (h *History) listIntactRelays(run *PublisherRun) (ids []uint32, isComplete bool) {
-	period := Interval{run.Handover.Start - redialTime, run.Handover.End}
-	if firstAt, found := h.findFirstDelivery(run); found {
-		period.End = max(period.End, firstAt)
-	} else {
-		period.End += redialTime
-	}
-	routeCount, routeCounts := 0, map[uint32]int{}
-	for _, route := range h.Routes {
-		if route.Stream == run.Stream && route.Start <= period.End && period.Start <= route.End {
-			routeCount++
-			for _, id := range route.RelayIDs {
-				routeCounts[id]++
-			}
-		}
-	}
-	for id, count := range routeCounts {
-		if count == routeCount && !h.hasOutage(id, period) {
-			ids = append(ids, id)
-		}
-	}
-	return ids, len(ids) == len(routeCounts)
-}
-
-func (h *History) findFirstDelivery(run *PublisherRun) (at time.Duration, found bool) {
-	for _, subscription := range h.Subscriptions {
-		if subscription.Stream != run.Stream {
-			continue
-		}
-		if index := slices.IndexFunc(subscription.Deliveries, func(d Delivery) bool { return d.Run == run.Run }); index >= 0 && (!found || subscription.Deliveries[index].At < at) {
-			at, found = subscription.Deliveries[index].At, true
-		}
-	}
-	return at, found
-}
-
-// mayBeUnreachable reports whether every copy of a killed publisher's line may have been on a relay that was down when
-// the next run started.
-func (h *History) mayBeUnreachable(run *PublisherRun, line int) bool {
-	index := slices.IndexFunc(h.PublisherRuns, func(next *PublisherRun) bool { return next.Stream == run.Stream && next.Run == run.Run+1 })
-	if run.Flushed || run.ReplacedAt != 0 || index < 0 {
-		return false
-	}
-	next := h.PublisherRuns[index]
-	intactIDs, isComplete := h.listIntactRelays(next)
-	if isComplete {
-		return false
-	}
-	hasCopy := func(id uint32) bool {
-		return !slices.ContainsFunc(h.Cuts, func(cut Cut) bool {
-			return cut.RelayID == id && cut.Stream == run.Stream && h.getCutOutage(cut).Contains(Interval{run.WriteTimes[line] + sendTime, run.WriteTimes[line]})
-		})
-	}
-	age := next.Handover.Start - run.WriteTimes[line]
-	return age < sendTime || age < redialTime && !slices.ContainsFunc(intactIDs, hasCopy)
 }
 
 func (h *History) findStream(name string) StreamTerms {

@@ -14,6 +14,12 @@ type Interval struct{ Start, End time.Duration }
 // Contains reports whether other lies within i.
 func (i Interval) Contains(other Interval) bool { return i.Start <= other.Start && other.End <= i.End }
 
+func (i Interval) overlaps(other Interval) bool { return i.Start <= other.End && other.Start <= i.End }
+
+func (i Interval) getOverlap(other Interval) time.Duration {
+	return max(0, min(i.End, other.End)-max(i.Start, other.Start))
+}
+
 // Call is one request to one ledger node.
 type Call struct {
 	NodeID uint64
@@ -131,9 +137,15 @@ type RelayOutage struct {
 	HasOldDisk bool
 	// IsRunning is true for a partition, in which the relay still reaches the ledger.
 	IsRunning bool
-	// IsOnlyFault is true when the relay had billed subscribers, and nothing else failed until their receipts were due.
+	// IsPaused is true for a pause, after which the process continues with all of its state.
+	IsPaused bool
+	// StoppedUntil is when a killed or paused process was started or continued. It is 0 for a partition.
+	StoppedUntil time.Duration
+	// IsOnlyFault is true when the relay had billed subscribers, and no other fault could excuse their receipts.
 	IsOnlyFault bool
 }
+
+func (o RelayOutage) isKill() bool { return !o.IsRunning && !o.IsPaused }
 
 // Cut is the period in which the connections of a publisher, or of all subscribers, to one relay were made half-open.
 type Cut struct {
@@ -168,6 +180,7 @@ type Delivery struct {
 	At        time.Duration
 	Sequence  uint64
 	Run, Line int
+	RelayID   uint32
 }
 
 // Subscription holds what one subscriber received from SubscribedAt to the end of the run.
@@ -255,7 +268,7 @@ type FinalState struct {
 type History struct {
 	// StartTime is the true time at which every Interval's clock reads 0.
 	StartTime time.Time
-	// IsUpgraded is true when the network began under rules 1.
+	// IsUpgraded is true when the network began under earlier rules.
 	IsUpgraded bool
 	Epoch      time.Duration
 	Supply     uint64

@@ -2,7 +2,6 @@ package history
 
 import (
 	"bytes"
-	"math"
 	"slices"
 	"time"
 
@@ -138,14 +137,17 @@ func (h *History) computeMaxCharge(settlement *apiv1.Settlement, charge *apiv1.S
 	return (terms.PayPerEpoch*servedMs + fullMs - 1) / fullMs
 }
 
-// checkUnobservedTime requires the ledger to count outages beyond its grace as unobserved, and to pay each position for
-// such time at most once, and only on a publisher's report.
+// checkUnobservedTime requires the ledger to count outages beyond its grace as unobserved, and no time without a
+// late round. It must pay each position for such time at most once, and only on a publisher's report.
 func checkUnobservedTime(h *History, report reportFunc) {
 	var unobservedMs, outageMs int64
 	reportedMs := map[uint32]int64{}
 	var previous *apiv1.Settlement
 	for _, settlement := range h.ListSettlements() {
 		unobservedMs += settlement.GetUnobservedMs()
+		if limit := h.sumMaxUnobservedTime(h.getEpochInterval(settlement)); settlement.GetUnobservedMs() > limit.Milliseconds() {
+			report("epoch %d has unobserved_ms %d, but its late rounds explain only %v", settlement.GetEpoch(), settlement.GetUnobservedMs(), limit)
+		}
 		for _, charge := range settlement.GetCharges() {
 			id := charge.GetStreamId()
 			reportedMs[id] += charge.GetReportedServiceMs()
@@ -183,31 +185,6 @@ func (h *History) computeUnchargedMs(settlement *apiv1.Settlement, streamID uint
 		}
 	}
 	return unchargedMs
-}
-
-// checkServedTime requires that a relay earns nothing in an epoch throughout which its process was stopped, once the
-// grace has passed. A publisher's report may concern an earlier epoch.
-func checkServedTime(h *History, report reportFunc) {
-	outages := append(slices.Clone(h.RelayOutages), RelayOutage{Interval: Interval{h.DeadRelayKilledAt, math.MaxInt64}, RelayID: h.DeadRelayID})
-	reportPeriods := h.listReportPeriods()
-	for _, settlement := range h.ListSettlements() {
-		epoch := h.getEpochInterval(settlement)
-		for _, outage := range outages {
-			if outage.IsRunning || !outage.Contains(Interval{epoch.Start - h.getGrace(), epoch.End}) {
-				continue
-			}
-			// Reports are accepted for 1.5 epochs.
-			mayBeReported := slices.ContainsFunc(reportPeriods, func(period Interval) bool {
-				return period.Start < outage.Start && epoch.Start < period.End+3*h.Epoch/2
-			})
-			for _, charge := range settlement.GetCharges() {
-				index := slices.Index(charge.GetRelayIds(), outage.RelayID)
-				if index >= 0 && charge.GetRelayAmounts()[index] > 0 && (!mayBeReported || charge.GetReportedServiceMs() == 0) {
-					report("epoch %d has the charge {%v} during the outage %+v", settlement.GetEpoch(), charge, outage)
-				}
-			}
-		}
-	}
 }
 
 func checkConservation(h *History, report reportFunc) {

@@ -16,11 +16,15 @@ func editTerms(h *History, edit func(*StreamTerms)) {
 	h.Streams[1] = terms
 }
 
+func addSecondPosition(h *History) { editTerms(h, func(terms *StreamTerms) { terms.RelayCount = 2 }) }
+
 func addDeduction(h *History, deduction *apiv1.PayDeduction) {
 	h.Export[5].Events = append(h.Export[5].Events, &apiv1.Event{Kind: &apiv1.Event_Court{Court: &apiv1.CourtEvent{Deductions: []*apiv1.PayDeduction{deduction}}}})
 }
 
 func reportService(h *History) {
+	addSecondPosition(h)
+	interruptLedger(h, 7_000)
 	first, second := h.ListSettlements()[0], h.ListSettlements()[1].Charges[0]
 	first.UnobservedMs, first.Charges[0].Amount, first.Charges[0].DepositAfter = 2_000, 8, 7
 	second.ReportedServiceMs, second.Amount = 4_000, 12
@@ -41,7 +45,7 @@ func activateRules(h *History) {
 // replacePublisher lets one subscriber receive a last line of run 0 after its replacement began.
 func replacePublisher(h *History) {
 	h.PublisherRuns[0].ReplacedAt = 3
-	h.Subscriptions[2].Deliveries = slices.Insert(h.Subscriptions[2].Deliveries, 0, Delivery{66 * time.Second, 3, 0, 2})
+	h.Subscriptions[2].Deliveries = slices.Insert(h.Subscriptions[2].Deliveries, 0, Delivery{66 * time.Second, 3, 0, 2, 1})
 }
 
 // interruptLedger leaves the time from 1 ms to endMs unobserved.
@@ -60,6 +64,7 @@ func holdFivePayments(h *History) {
 
 // withholdAfterCut takes the pay of 3.5 s, rounded up: a position earns 5 in an epoch, and 2 s were unpaid.
 func withholdAfterCut(h *History) {
+	addSecondPosition(h)
 	h.Cuts = []Cut{{newInterval(12, 12), 1, ""}}
 	addDeduction(h, &apiv1.PayDeduction{RelayId: 1, Epoch: 2, Amount: 2})
 }
@@ -72,6 +77,11 @@ func restartWithFastClock(h *History) {
 func loseOnlyCopy(h *History) {
 	replacePublisher(h)
 	h.PublisherRuns[0].ReplacedAt, h.PublisherRuns[1].Handover, h.Cuts = 0, newInterval(2, 2), []Cut{{RelayID: 3, Stream: "s"}}
+}
+
+func restartAfterOutage(h *History, outage RelayOutage) {
+	outage.RelayID = 1
+	h.PublisherRuns[0].Flushed, h.RelayOutages[0] = true, outage
 }
 
 func openAbsenceCase(h *History) {
@@ -122,6 +132,71 @@ var version2Changes = []struct {
 	{"delivery", "unreachable line is lost silently", loseOnlyCopy, func(h *History) { h.Subscriptions[0].Gaps = nil }},
 	{"delivery", "another relay has the lost line", loseOnlyCopy, func(h *History) { h.Cuts = nil }},
 	{"delivery", "the only relay with the lost line is reachable", loseOnlyCopy, func(h *History) { h.RelayOutages = nil }},
+	{
+		"gaps", "gap before the first run of a new network",
+		func(h *History) {
+			h.IsUpgraded, h.PublisherRuns[0].Flushed, h.RelayOutages = true, true, nil
+			h.Subscriptions[0].Gaps = []Gap{{At: 1, IsUncertain: true}}
+		},
+		func(h *History) { h.IsUpgraded = false },
+	},
+	{
+		"gaps", "gap after a clean restart at which a relay joins",
+		func(h *History) {
+			h.PublisherRuns[0].Flushed, h.RelayOutages[0].Interval = true, newInterval(6, 10)
+			h.Routes = slices.Insert(h.Routes, 0, &Route{newInterval(-9, 0), "s", []uint32{1, 4}})
+		},
+		func(h *History) { h.Routes[0].RelayIDs = []uint32{1} },
+	},
+	{
+		"gaps", "gap after a clean restart that follows a relay's pause",
+		func(h *History) { restartAfterOutage(h, RelayOutage{IsPaused: true, Interval: newInterval(-2, 1)}) },
+		func(h *History) { h.RelayOutages[0].End = 0 },
+	},
+	{
+		"gaps", "gap after a clean restart that follows a relay's partition",
+		func(h *History) { restartAfterOutage(h, RelayOutage{Interval: newInterval(-2, 0)}) },
+		func(h *History) { h.RelayOutages[0].IsRunning = true },
+	},
+	{"delivery", "an intact relay delivered the lost line", loseOnlyCopy, func(h *History) {
+		h.Subscriptions[2].Deliveries[0].At, h.Subscriptions[2].Deliveries[0].RelayID = time.Second, 3
+	}},
+	{"delivery", "the unreachable relay never had the lost line", loseOnlyCopy, func(h *History) {
+		h.RelayOutages[0].Start, h.RelayOutages[0].StoppedUntil = -time.Second, 4*time.Second
+	}},
+	{
+		"deductions", "a publisher's half-open link costs the pay of another stream",
+		func(h *History) {
+			withholdAfterCut(h)
+			h.Cuts[0].Stream = "s"
+		},
+		func(h *History) { h.Cuts[0].Stream = "other" },
+	},
+	{"unobserved_time", "time without a late round is unobserved", nil, func(h *History) { h.ListSettlements()[0].UnobservedMs = 1 }},
+	{
+		"unobserved_time", "a brief delay is unobserved without a fault",
+		func(h *History) {
+			interruptLedger(h, 2_001)
+			h.ListSettlements()[0].UnobservedMs, h.Faults = 2_000, []Fault{{Interval: newInterval(0, 2), Kind: "ledger pause"}}
+		},
+		func(h *History) { h.Faults[0].Kind = "publisher kill" },
+	},
+	{
+		"stopped_time", "a stop that is shorter than an epoch is paid",
+		func(h *History) {
+			h.RelayOutages[0] = RelayOutage{Interval: newInterval(1, 10), RelayID: 1, StoppedUntil: 10 * time.Second}
+			h.ListSettlements()[0].UnobservedMs, h.ListSettlements()[0].Charges = 1_000, nil
+		},
+		func(h *History) { h.ListSettlements()[0].UnobservedMs-- },
+	},
+	{"served_time", "a share includes unpaid time", nil, func(h *History) { h.ListSettlements()[0].Payments[0].UnpaidMs++ }},
+	{
+		"epoch_unpaid_time", "the downtime of one epoch excuses unpaid time in another",
+		func(h *History) { h.RelayOutages[0].Interval = newInterval(0, 5) },
+		func(h *History) {
+			h.RelayOutages[0].Interval, h.NetworkReads[0].Call = newInterval(-1, 3), newCall(1, 3, 3)
+		},
+	},
 	{"closed_streams", "subscription does not end", closeStream, func(h *History) { h.Subscriptions[0].IsEnded = false }},
 	{"closed_streams", "subscription of an open stream ends", nil, func(h *History) { h.Subscriptions[0].IsEnded = true }},
 	{"closed_streams", "charge after the closing", closeStream, func(h *History) {
@@ -137,7 +212,10 @@ var version2Changes = []struct {
 	{"unobserved_time", "outage counts as observed", nil, func(h *History) { h.RestoreOutages = []Interval{newInterval(5, 15)} }},
 	{
 		"deductions", "downtime is paid for twice",
-		func(h *History) { addDeduction(h, &apiv1.PayDeduction{RelayId: 1, Epoch: 1, Amount: 1}) },
+		func(h *History) {
+			addSecondPosition(h)
+			addDeduction(h, &apiv1.PayDeduction{RelayId: 1, Epoch: 1, Amount: 1})
+		},
 		func(h *History) { addDeduction(h, &apiv1.PayDeduction{RelayId: 1, Epoch: 1, Amount: 1}) },
 	},
 	{"deductions", "epoch without an outage", withholdAfterCut, func(h *History) { h.Cuts[0].RelayID = 3 }},

@@ -1,0 +1,21 @@
+# The history checker excused most gaps at clean restarts, and lost last lines
+
+Status: fixed
+
+**Found by.** A review of the checks' history.
+
+**Symptom.** `gaps` excused a gap after `Close` if any relay of the stream had an outage of any kind in the 5 s before, or if
+the route changed: 62 of 76 restarts in one run. `delivery` excused a killed publisher's line that another subscriber had received
+whenever some relay was down, even one that could not have held the line.
+
+**Fix.** `gaps` follows the publisher's guide. A pause or a partition counts only if it lasts until the next publisher starts, and
+a relay that joins does not count. `delivery` records which relay delivered each line. It requires the line if a reachable relay
+delivered it, or if no unreachable relay can have had it.
+
+**Test.** Planted violations in test/robustness/history: a gap after a pause, a partition and a join, a line that an intact relay
+delivered, and a line that the unreachable relay never had.
+
+**Result.** In 4 networks, at least 44 restarts permitted no gap and had none. No line was missing.
+
+**One case is now permitted.** Subscribers now report an uncertain first run, which the check did not know. The relays of an earlier
+release have no record that a stream has had no publisher, so both upgrade scenarios have that gap. It is a violation elsewhere.

@@ -1,0 +1,29 @@
+# The history checker judged pay only over whole epochs and whole runs
+
+Status: fixed
+
+**Found by.** A review of the checks' history.
+
+| check | was | is | planted violation |
+|---|---|---|---|
+| `deductions` | A half-open link was priced at all of a relay's positions | A publisher's link counts for its stream only | A deduction for a link of another stream |
+| `unobserved_time` | Took brief unobserved time from the settlements | Requires a late round in the export and, within the grace, a fault | Unobserved time without a late round, or without a fault |
+| `served_time` | Only outages of a whole epoch | No share includes unpaid time, and `stopped_time` judges each stop beyond the grace | A share with unpaid time; a paid stop of 9 s |
+| `unpaid_time` | Only the sum over a run | `epoch_unpaid_time` judges each outage and every other epoch | Unpaid time in an epoch without an outage |
+| `withholding` | One partition with no other fault | Also one whose receipts must outlast a kill of the issuer | A partition that costs nothing |
+
+`ejections` followed [long-pause-ejects](long-pause-ejects.md): the relay that stays down must end suspended and without streams, not ejected.
+
+**Test.** `TestEachCheckFindsItsViolations` in test/robustness/history has the planted violations.
+
+**Result.** The first run, of 4 networks on an overloaded machine, had 8 violations of `stopped_time`, 8 of `epoch_unpaid_time` and one of
+`deductions`. It found [outage-across-epoch-end-is-paid](outage-across-epoch-end-is-paid.md) and
+[assignment-after-ledger-outage-is-unpaid](assignment-after-ledger-outage-is-unpaid.md), and showed
+[late-round-pays-dead-relay](late-round-pays-dead-relay.md) again. Three violations were not traced:
+
+- A relay that was paused for 7.1 s, while a ledger node had a clone, was unpaid for 8.8 s.
+- A relay was suspended 6.5 s after its return from a kill, and stayed so for 10 s.
+- One receipt claimed an outage of 4.7 s in an epoch that had 3.4 s of a partition.
+
+**Limit.** `withholding` does not judge the other partitions. Their relays have a few billed subscribers, whose receipts are a random
+sample, so no lower bound holds for each.

@@ -1,0 +1,21 @@
+# The history checker's workload avoided three hard moments
+
+Status: fixed
+
+**Found by.** A review of the checks' history.
+
+**Symptom.** A publisher's old disk always held its routes, no stream carried traffic during an upgrade, and the recorded clients
+paused throughout a restore that loses records. Only 4 of the 12 planted bugs had run since the checks last changed.
+
+**Fix.** A publisher starts on an empty disk while the whole ledger is down, and must deliver every line afterwards. A fourth
+scenario, `live_upgrade`, replaces the second release in the ledger, the relays, the sponsor and the publishers while the streams
+flow. Clients resume as soon as the nodes of a lossy restore are killed. A full run fails if it omits one of these faults.
+
+**Limit.** Clients still pause from the backup until that kill, so the restore loses one known transfer. The upgrade from the first
+release still has no traffic, because its wire version differs.
+
+**Cost.** A full run has four networks instead of three.
+
+**Test.** `make robustness-mutations` plants the bugs in the product.
+
+**Result.** The new faults gave no violation of their own in 4 networks.

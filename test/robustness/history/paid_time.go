@@ -1,0 +1,174 @@
+package history
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+)
+
+func findPayment(settlement *apiv1.Settlement, relayID uint32) *apiv1.Payment {
+	if index := slices.IndexFunc(settlement.GetPayments(), func(payment *apiv1.Payment) bool { return payment.GetRelayId() == relayID }); index >= 0 {
+		return settlement.GetPayments()[index]
+	}
+	return nil
+}
+
+// widenByGrace covers the difference between the ledger's time and the true time.
+func (h *History) widenByGrace(period Interval) Interval {
+	return Interval{period.Start - h.getGrace(), period.End + h.getGrace()}
+}
+
+func checkServedTime(h *History, report reportFunc) {
+	checkEpochsWithoutService(h, report)
+	checkShares(h, report)
+}
+
+// checkEpochsWithoutService requires that a relay earns nothing in an epoch throughout which its process was stopped, once the
+// grace has passed. A publisher's report may concern an earlier epoch.
+func checkEpochsWithoutService(h *History, report reportFunc) {
+	outages := append(slices.Clone(h.RelayOutages), RelayOutage{Interval: Interval{h.DeadRelayKilledAt, math.MaxInt64}, RelayID: h.DeadRelayID})
+	reportPeriods := h.listReportPeriods()
+	for _, settlement := range h.ListSettlements() {
+		epoch := h.getEpochInterval(settlement)
+		for _, outage := range outages {
+			if outage.IsRunning || !outage.Contains(Interval{epoch.Start - h.getGrace(), epoch.End}) {
+				continue
+			}
+			// Reports are accepted for 1.5 epochs.
+			mayBeReported := slices.ContainsFunc(reportPeriods, func(period Interval) bool {
+				return period.Start < outage.Start && epoch.Start < period.End+3*h.Epoch/2
+			})
+			for _, charge := range settlement.GetCharges() {
+				index := slices.Index(charge.GetRelayIds(), outage.RelayID)
+				if index >= 0 && charge.GetRelayAmounts()[index] > 0 && (!mayBeReported || charge.GetReportedServiceMs() == 0) {
+					report("epoch %d has the charge {%v} during the outage %+v", settlement.GetEpoch(), charge, outage)
+				}
+			}
+		}
+	}
+}
+
+// checkStoppedTime requires each stop that outlasts the grace to be unpaid or unobserved. Keepalives date each of its ends
+// only to within their interval and the delay of their report, which is at most another interval.
+func checkStoppedTime(h *History, report reportFunc) {
+	settlements, uncertainty := h.ListSettlements(), 2*h.getPresenceInterval()
+	for _, outage := range h.RelayOutages {
+		stopped := Interval{outage.Start, outage.StoppedUntil}
+		if stopped.End-stopped.Start <= h.getGrace()+uncertainty || len(settlements) == 0 || h.getEpochInterval(settlements[len(settlements)-1]).End < stopped.End {
+			continue
+		}
+		var unpaid time.Duration
+		for _, settlement := range settlements {
+			epoch := h.getEpochInterval(settlement)
+			if payment := findPayment(settlement, outage.RelayID); payment == nil {
+				unpaid += epoch.getOverlap(h.widenByGrace(stopped))
+			} else {
+				unpaid += min(epoch.getOverlap(h.widenByGrace(stopped)), time.Duration(payment.GetUnpaidMs()+settlement.GetUnobservedMs())*time.Millisecond)
+			}
+		}
+		if expected := stopped.End - stopped.Start - 2*uncertainty; unpaid < expected {
+			report("the outage %+v left %v unpaid, expected at least %v", outage, unpaid, expected)
+		}
+	}
+}
+
+// checkShares requires that no share pays for the time that its settlement calls unpaid. The rounding of the charge and
+// that of the share may each add one unit.
+func checkShares(h *History, report reportFunc) {
+	for _, settlement := range h.ListSettlements() {
+		for _, charge := range settlement.GetCharges() {
+			terms := h.Streams[charge.GetStreamId()]
+			for index, id := range charge.GetRelayIds() {
+				paidMs := h.Epoch.Milliseconds() - settlement.GetUnobservedMs() - findPayment(settlement, id).GetUnpaidMs() + charge.GetReportedServiceMs() + charge.GetCarriedServiceMs()
+				maxAmount := int64(terms.PayPerEpoch)*paidMs/(int64(max(1, terms.RelayCount))*h.Epoch.Milliseconds()) + 2
+				if int64(charge.GetRelayAmounts()[index]) > maxAmount {
+					report("epoch %d has the charge {%v}, expected at most %d for the %d ms of relay %d", settlement.GetEpoch(), charge, maxAmount, paidMs, id)
+				}
+			}
+		}
+	}
+}
+
+// sumUnpaidTimes returns the relay's unpaid time by epoch, with the time that verdicts deducted.
+func (h *History) sumUnpaidTimes(relayID uint32) map[uint64]time.Duration {
+	// Each event states the sum so far for its relay and epoch.
+	unpaid := map[uint64]time.Duration{}
+	for _, deduction := range h.listDeductions() {
+		if epoch := deduction.GetEpoch(); deduction.GetRelayId() == relayID {
+			unpaid[epoch] = max(unpaid[epoch], time.Duration(deduction.GetDownMs())*time.Millisecond)
+		}
+	}
+	for _, settlement := range h.ListSettlements() {
+		unpaid[settlement.GetEpoch()] += time.Duration(findPayment(settlement, relayID).GetUnpaidMs()) * time.Millisecond
+	}
+	return unpaid
+}
+
+func checkUnpaidTime(h *History, report reportFunc) { compareUnpaidTime(h, report, false) }
+
+func checkEpochUnpaidTime(h *History, report reportFunc) { compareUnpaidTime(h, report, true) }
+
+// compareUnpaidTime requires a relay's unpaid time to be at most its downtime: over the whole run or, with isByEpoch, in
+// the epochs around each outage and in every other epoch. No downtime can end before the ledger answers again.
+func compareUnpaidTime(h *History, report reportFunc, isByEpoch bool) {
+	settlements := h.ListSettlements()
+	for id := range h.InitialStakes {
+		if id == h.DeadRelayID {
+			continue
+		}
+		var outages []Interval
+		for _, outage := range h.RelayOutages {
+			if outage.RelayID != id {
+				continue
+			}
+			if read, found := h.findFirstNetworkRead(outage.End); found {
+				outage.End = read.End
+			}
+			outages = append(outages, outage.Interval)
+		}
+		unpaidTimes, firstIndex, unpaid := h.sumUnpaidTimes(id), 0, time.Duration(0)
+		for index, settlement := range settlements {
+			unpaid += unpaidTimes[settlement.GetEpoch()]
+			period := Interval{h.getEpochInterval(settlements[firstIndex]).Start, h.getEpochInterval(settlement).End}
+			var downtime time.Duration
+			continuesLater := !isByEpoch
+			for _, outage := range outages {
+				if widened := h.widenByGrace(outage); widened.overlaps(period) {
+					downtime, continuesLater = downtime+outage.End-outage.Start, continuesLater || widened.End > period.End
+				}
+			}
+			if continuesLater && index+1 < len(settlements) {
+				continue
+			}
+			if unpaid > downtime {
+				report("relay %d was unpaid for %v in epochs %d to %d, but down for %v", id, unpaid, settlements[firstIndex].GetEpoch(), settlement.GetEpoch(), downtime)
+			}
+			firstIndex, unpaid = index+1, 0
+		}
+	}
+}
+
+// sumMaxUnobservedTime returns the time in epoch that the ledger may count as unobserved: that before a round which is
+// late by more than the grace, or late while a fault may have kept a relay's keepalives away.
+func (h *History) sumMaxUnobservedTime(epoch Interval) (sum time.Duration) {
+	var previousMs int64
+	for _, record := range h.Export {
+		if previousMs > 0 && record.SealTimeMs > previousMs {
+			period := Interval{h.convertLedgerTime(previousMs), h.convertLedgerTime(record.SealTimeMs)}
+			if delay := period.End - period.Start - h.getRoundLength(); delay > h.getGrace() || delay > h.getRoundLength() && h.mayHaveUnheardRelay(h.widenByGrace(period)) {
+				sum += epoch.getOverlap(period)
+			}
+		}
+		previousMs = max(previousMs, record.SealTimeMs)
+	}
+	return sum
+}
+
+func (h *History) mayHaveUnheardRelay(period Interval) bool {
+	return slices.ContainsFunc(h.Faults, func(fault Fault) bool {
+		return fault.overlaps(period) && (strings.HasPrefix(fault.Kind, "ledger ") || strings.HasPrefix(fault.Kind, "relay "))
+	})
+}
