@@ -33,6 +33,9 @@ func getDropperLabel(dropper *world.DropperResult) string {
 	if table.Variant == scenario.VariantMaintenanceEarly { // No auditor can tell it from an honest relay with an outage.
 		label += " with early maintenance"
 	}
+	if table.RecognizesAuditors { // It needs no ejection, so it would count as a success in the row of the others.
+		label += " that serves auditors"
+	}
 	if dropper.ShowsOnlyPathFaults {
 		label += " (path faults)"
 	}

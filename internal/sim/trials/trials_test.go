@@ -43,6 +43,20 @@ func TestQuickTrialsRefuteNoPromise(t *testing.T) {
 	}
 }
 
+func TestRelayThatForwardsNothingIsEjectedFromTheDemoNetwork(t *testing.T) {
+	run, err := scenario.Load("../../../scenarios/demo.toml")
+	require.NoError(t, err)
+	run.Events = slices.DeleteFunc(run.Events, func(event scenario.Event) bool { return event.Kind != scenario.EventRateChange })
+	for seed := range uint64(4) {
+		result, err := world.Run(t.Context(), world.Config{Scenario: run, Traffic: world.NewTraffic(run), Seed: seed})
+		require.NoError(t, err)
+		index := slices.IndexFunc(result.Droppers, func(dropper *world.DropperResult) bool {
+			return dropper.ShowsOnlyPathFaults && !dropper.Table.RecognizesAuditors
+		})
+		require.True(t, isEjectedWithin(result.Droppers[index], adversary.PromiseEpochCount*run.Run.EpochS.Duration()), "seed %d", seed)
+	}
+}
+
 func TestRunIsReproducibleFromItsSeed(t *testing.T) {
 	config := loadQuickScenario(t)
 	config.Subscribers.BilledFraction = 1
