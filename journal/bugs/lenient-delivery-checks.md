@@ -19,3 +19,5 @@ delivered, and a line that the unreachable relay never had.
 
 **One case is now permitted.** Subscribers now report an uncertain first run, which the check did not know. The relays of an earlier
 release have no record that a stream has had no publisher, so both upgrade scenarios have that gap. It is a violation elsewhere.
+
+**Limit.** A relay that is down at the restart still excuses the gap; see [clean-restart-gap](clean-restart-gap.md).

@@ -18,4 +18,6 @@ release still has no traffic, because its wire version differs.
 
 **Test.** `make robustness-mutations` plants the bugs in the product.
 
-**Result.** The new faults gave no violation of their own in 4 networks.
+**Result.** The new faults gave no violation of their own in 4 networks. One planted bug, an acknowledgement before replication, escaped
+`minority` in two runs of two. The cut-off leader answered no writer, and the majority had caught up with its rounds by the next read. The
+check now also rejects a round whose time lies within the partition, and finds the bug in both records.

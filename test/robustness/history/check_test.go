@@ -117,6 +117,7 @@ var violatingChanges = []historyChange{
 	{"linearizability", "FEE_UNPAID with a balance", func(h *History) { h.Transactions[0].Attempts[0].Code = feeUnpaid }},
 	{"idempotency", "repeat has another result", func(h *History) { h.Transactions[0].Attempts[2].Code = insufficientFunds }},
 	{"monotonic_status", "round moves back", func(h *History) { h.NetworkReads[1].SealedRound = 7 }},
+	{"minority", "round is sealed during the partition", func(h *History) { h.ClockSteps = nil }},
 	{"minority", "acknowledgement", func(h *History) { h.Transactions[1].Attempts[0].NodeID = 5 }},
 	{"minority", "query", func(h *History) { h.SettlementReads[0].NodeID = 5 }},
 	{"minority", "beacon round", func(h *History) { h.LocalReads[0].RevealedRound++ }},

@@ -50,9 +50,16 @@ func checkMinority(h *History, report reportFunc) {
 		// A node that receives nothing can apply only what was committed before the partition, and every later
 		// linearizable read includes that.
 		bound, found := h.findFirstNetworkRead(partition.Start)
+		// The majority may have caught up by that read. While every clock is true, a round's time shows when it was sealed.
+		hasTrueClocks := !slices.ContainsFunc(h.ClockSteps, func(step ClockStep) bool { return step.Start < partition.End })
 		for _, read := range h.LocalReads {
-			if found && !partition.MinorityReceives && partition.Covers(read.Call) && read.exceeds(bound.Progress) {
+			if partition.MinorityReceives || !partition.Covers(read.Call) {
+				continue
+			}
+			if found && read.exceeds(bound.Progress) {
 				report("local status %+v advanced past %+v during partition %+v", read, bound.Progress, partition)
+			} else if hasTrueClocks && h.convertLedgerTime(read.TimeMs) > partition.Start+h.getRoundLength() {
+				report("local status %+v has a round that was sealed during partition %+v", read, partition)
 			}
 		}
 	}
