@@ -13,6 +13,12 @@ Found by reading the withholding rules, and reproduced by an independent test of
 - An issuer excuses a receipt's outage for a tick and a grace at a removal, because a receipt does not date its outage.
 - The ledger subtracts one more grace of the maintenance from every claim.
 
-**Considered, not built.** Removing the ledger's grace does not change this case, which has no billed subscriber. It would also cost an honest
-relay that returns within the epoch, because the issuer then excuses no removal. A fix needs receipts and claims that say when their outage
-was, and a sentinel that claims an outage too short for an accusation.
+**Failed attempts.** Three changes were tried together, on real processes: the sentinel counted samples that ended after the relay had left the stream, it
+claimed without an accusation, and the ledger subtracted no grace. The relay kept the same pay in two of two runs. The first sample opened 2 s after
+the first loss report, and fell due 5 s later. At most two failed, far from a proof, and their deadlines lay in the maintenance, where an
+honest relay fails too.
+
+**Not fixed.** Only subscribers witness a silence that ends before a sample can fall due. The word of free ones must take no pay, or liars could burn
+that of honest relays. For billed ones, a fix needs receipts and claims that say when their outage was; that was not tried.
+
+**Test.** [silence-then-maintenance-is-paid.sh](../../test/reproductions/core/silence-then-maintenance-is-paid.sh).

@@ -178,10 +178,10 @@ class Network:
         self.start_process(f"subscribers-{name}", "subscribe", "-url", url, "-count", count, "-limit", withholding_limit,
                            f"-reports={sends_reports}", binary=self.tool)
 
-    def block_relay_port(self, relay_id: int) -> None:
-        """Resets every connection to the relay. Its own connections, and so its keepalives, still pass. Needs nft."""
+    def block_relay_port(self, relay_id: int, nft_action: str = "reject with tcp reset") -> None:
+        """By default resets every connection to the relay. Its own connections, and so its keepalives, still pass. Needs nft."""
         host, port = self.get_address(f"relay{relay_id}", 7200).split(":")
-        rule = f"ip daddr {host} tcp dport {port} reject with tcp reset"
+        rule = f"ip daddr {host} tcp dport {port} {nft_action}"
         subprocess.run(["nft", f"table ip partition {{ chain input {{ type filter hook input priority 0; {rule}; }}; }}"], check=True)
 
     def unblock_relay_port(self) -> None:
