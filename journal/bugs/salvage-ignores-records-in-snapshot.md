@@ -1,6 +1,6 @@
 # `ledger salvage` refuses a directory that holds every record, and its advice loses them
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the operator's tools, on real processes.
 
@@ -17,4 +17,9 @@ of [repair-discards-log](repair-discards-log.md), `SalvageDirectory` first requi
 snapshot's tree. After a restore every node but one has such a snapshot, until its next own one. The way out, which nothing
 mentions, is `ledger repair` with `replica/snapshot-*` as the file.
 
-**Test.** test/reproductions/tools/salvage-ignores-records-in-snapshot.sh.
+**Fix.** Salvage requires intact records in `history/` only if the snapshot does not hold them. A `ledger repair` that fails on
+such a directory says that it needs none.
+
+**Cost.** None.
+
+**Test.** `TestSalvageTakesDamagedRecordsFromAReceivedSnapshot` in internal/ledger/node.

@@ -94,8 +94,10 @@ func SalvageDirectory(
 		}
 	}
 	return useStoppedNode(initial, copyDirectory, func(ledger *durable.Machine, log *replicastorage.Store) error {
-		if expected, err := readSnapshotTree(initial, log, logger); err != nil {
+		if expected, holdsRecords, err := readSnapshotTree(initial, log, logger); err != nil {
 			logger.Warn("only the history's records can be salvaged, without later entries of the log", "cause", err)
+		} else if holdsRecords {
+			logger.Info("the records are taken from the snapshot", "record_count", expected.GetRecordCount())
 		} else if _, err := ledger.GetHistory().RepairFromCopy(expected, func() (io.Reader, error) { return bytes.NewReader(nil), nil }); err != nil {
 			return fmt.Errorf("the history is damaged: %w; run 'ledger repair' first, or move %s away to salvage only the records before the damage",
 				err, filepath.Join(dataDirectory, replicaDirectoryName))
@@ -144,35 +146,41 @@ func RepairDirectory(initial *apiv1.Genesis, dataDirectory string, logger *slog.
 	}
 	defer lock.Close()
 	_, err = useStoppedNode(initial, dataDirectory, func(ledger *durable.Machine, log *replicastorage.Store) error {
-		expected, err := readSnapshotTree(initial, log, logger)
+		expected, holdsRecords, err := readSnapshotTree(initial, log, logger)
 		if err != nil {
 			return fmt.Errorf("the records cannot be checked: %w; start the node if its peers hold the history, or else use 'ledger salvage'", err)
 		}
 		repairCount, err = ledger.GetHistory().RepairFromCopy(expected, func() (io.Reader, error) { return openFrames(initial, source) })
+		if err != nil && holdsRecords {
+			return fmt.Errorf("%w; the directory needs no repair, because a start and 'ledger salvage' take these records from its snapshot", err)
+		}
 		return err
 	})
 	return repairCount, errors.Join(err, transferToDirectoryOwner(dataDirectory))
 }
 
-// readSnapshotTree returns the tree of the records that the node does not recompute from its log at each start.
-func readSnapshotTree(initial *apiv1.Genesis, log *replicastorage.Store, logger *slog.Logger) (*history.Tree, error) {
+// readSnapshotTree returns the tree of the records that the node does not recompute from its log at each start. A snapshot
+// that came from a peer holds those records too, and restoring it rewrites them.
+func readSnapshotTree(initial *apiv1.Genesis, log *replicastorage.Store, logger *slog.Logger) (tree *history.Tree, holdsRecords bool, _ error) {
 	stored, err := log.Read(logger)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	tree := new(history.Tree)
+	tree = new(history.Tree)
 	if stored.Snapshot.Position.Index > 0 {
 		err = log.ReadSnapshot(stored.Snapshot.Position.Index, func(reader *replicastorage.SnapshotReader) error {
-			ledger, err := machine.ReadSnapshot(initial, nil, bufio.NewReader(reader))
+			content := bufio.NewReader(reader)
+			ledger, err := machine.ReadSnapshot(initial, nil, content)
 			if err == nil {
-				tree = ledger.GetTree()
+				_, peekErr := content.Peek(1)
+				tree, holdsRecords = ledger.GetTree(), peekErr == nil
 			}
 			return err
 		})
 	} else if len(stored.Entries) == 0 {
 		err = errors.New("the data directory holds no snapshot and no log; if they are in replica/quarantine, move them back to replica")
 	}
-	return tree, err
+	return tree, holdsRecords, err
 }
 
 // openFrames returns a reader that is positioned at the first record of source.

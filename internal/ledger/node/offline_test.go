@@ -87,3 +87,26 @@ func TestSoleSurvivorWithoutItsLogEntriesWaitsForARestore(t *testing.T) {
 	l.restoreBackup(l.salvageNode(1), nil, 1, 2, 3)
 	l.requireBalance(70, 1, 2, 3)
 }
+
+func TestSalvageTakesDamagedRecordsFromAReceivedSnapshot(t *testing.T) {
+	l := startAdministeredLedger(t, ledgertest.Config{NodeCount: 3, EpochLength: time.Minute})
+	l.Fund(l.account, 70)
+	l.WipeNode(3)
+	l.StartNode(3)
+	l.Fund(l.account, 7)
+	l.requireBalance(77, 3)
+	l.StopNode(3)
+	l.damageRecord(3, 0)
+	damagedBackup := l.salvageNode(3)
+	// A crash while the node copies the snapshot's records leaves them incomplete.
+	require.NoError(t, os.Truncate(filepath.Join(l.GetDirectory(3), "history", "records"), 10))
+	truncatedBackup := l.salvageNode(3)
+	_, err := node.RepairDirectory(l.Genesis, l.GetDirectory(3), slog.New(slog.DiscardHandler), bytes.NewReader(nil))
+	require.ErrorContains(t, err, "needs no repair")
+
+	for _, backup := range [][]byte{damagedBackup, truncatedBackup} {
+		l.restoreBackup(backup, nil, 1, 2, 3)
+		l.requireBalance(77, 1)
+		requireValidExport(t, l.Cluster, 1)
+	}
+}
