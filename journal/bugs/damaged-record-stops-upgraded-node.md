@@ -1,6 +1,6 @@
 # One damaged record keeps an upgraded node from starting
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the operator's tools, on real processes.
 
@@ -15,4 +15,11 @@ waits for the scrubber, which starts later, and its error is not `ErrCorruptStat
 By the code, damage to any record does the same when the snapshot follows a repeated request, because the whole history is
 then replayed.
 
-**Test.** test/reproductions/tools/damaged-record-stops-upgraded-node.sh.
+**Fix.** No record is read unless the snapshot remembers a repeated request, so the scrubber repairs the damage as usual. If
+it does remember one and a needed record is damaged, the node quarantines its files and fetches the state from a peer.
+
+**Rejected options.** Starting as if no fee were deferred: the node would compute other records than its peers, and exit.
+
+**Cost.** In the second case one start takes 10 s longer, and the node counts as one that has lost data until the transfer ends.
+
+**Test.** `TestDamagedRecordBelowASnapshotOfTheSecondRelease` in internal/ledger/machine/durable.

@@ -22,6 +22,9 @@ func (s *State) SetDeferredFees(fees []*apiv1.Movement) {
 // HasUnknownDeferredFees reports whether the state comes from a snapshot of rules 2 that did not store them.
 func (s *State) HasUnknownDeferredFees() bool { return s.hasUnknownDeferredFees }
 
+// HasAnyExtendedRequest reports whether HasExtendedRequest is true for any transaction.
+func (s *State) HasAnyExtendedRequest() bool { return len(s.requests.collectExtendedKeys()) > 0 }
+
 // HasExtendedRequest reports whether one of the transactions, which were all applied since the last seal, is a repeat
 // or was repeated with a later expiry. Its cost is linear in the remembered requests.
 func (s *State) HasExtendedRequest(transactions []transaction.Checked) bool {

@@ -16,6 +16,10 @@ func (m *Machine) recoverDeferredFees(restored *machine.Machine) error {
 	if !restored.GetState().HasUnknownDeferredFees() {
 		return nil
 	}
+	if !restored.GetState().HasAnyExtendedRequest() {
+		restored.GetState().SetDeferredFees(nil)
+		return nil
+	}
 	trailing, err := m.listTrailingTransactions()
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"io"
 	"slices"
 	"testing"
@@ -160,4 +161,29 @@ func TestOnlyDeferredFeesMayBeMissingFromARecord(t *testing.T) {
 		replayed := restoreMachine(t, ledger.Genesis, vfs.NewMem(), snapshot).GetMachine().ApplyRecorded(entry, encoded)
 		require.Equal(t, isAccepted, bytes.Equal(encoded, replayed.Record), "%d movements omitted", omittedCount)
 	}
+}
+
+func TestDamagedRecordBelowASnapshotOfTheSecondRelease(t *testing.T) {
+	restoreWithDamage := func(ledger *machinetest.Ledger, fileSystem vfs.FS, recordIndex uint64) error {
+		snapshot := removeDeferredFees(t, captureSnapshot(t, ledger.Machine, replica.ScopeLocal))
+		var frames bytes.Buffer
+		require.NoError(t, ledger.GetHistory().WriteRecords(&frames, recordIndex+1))
+		file, err := fileSystem.OpenReadWrite("/history/records", vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte{^frames.Bytes()[frames.Len()-1]}, int64(frames.Len()-1))
+		require.NoError(t, errors.Join(err, file.Close()))
+		return openMachine(t, ledger.Genesis, fileSystem).Restore(bytes.NewReader(snapshot))
+	}
+	t.Run("is left to the scrubber if no request was repeated", func(t *testing.T) {
+		fileSystem := vfs.NewMem()
+		ledger := machinetest.NewLedgerWithRules(t, time.Minute, 2, fileSystem, "/history")
+		require.NoError(t, restoreWithDamage(ledger, fileSystem, ledger.GetMachine().GetRecordCount()-1))
+	})
+	t.Run("makes the node fetch the state if the deferred fees depend on it", func(t *testing.T) {
+		for _, distanceFromEnd := range []uint64{1, 6} {
+			fileSystem := vfs.NewMem()
+			ledger := repeatTransfer(t, fileSystem)
+			require.ErrorIs(t, restoreWithDamage(ledger, fileSystem, ledger.GetMachine().GetRecordCount()-distanceFromEnd), replica.ErrCorruptState)
+		}
+	})
 }

@@ -198,6 +198,10 @@ func (m *Machine) Restore(input io.Reader) error {
 	if err == nil {
 		err = m.recoverDeferredFees(restored)
 	}
+	if errors.Is(err, historystore.ErrAwaitsRepair) {
+		// No scrubber repairs a record before the state is restored.
+		err = fmt.Errorf("%w: %w", replica.ErrCorruptState, err)
+	}
 	if err == nil {
 		m.replaceMachine(restored)
 	}
