@@ -15,14 +15,12 @@ directory, so the guide's steps lead to the intact history without a choice.
 
 **Cost.** To salvage a fork that is the only copy left, the administrator deletes `replica/forked`.
 
-**Test.** `TestOfflineCommandsRefuseAFork` in internal/ledger/node, and
-`TestSelectBackupKeepsEveryCommittedRecordOrRefuses` in internal/ledger/machine/durable.
+**Test.** `TestRestoreKeepsTheIntactHistoryOrRefusesTheSalvagesOfAFork` in internal/ledger/node makes a real fork of three
+founders, and requires the refusal of their salvages, the refusal of the selection once the markers are deleted, and the whole
+balance after a restore from the other four. `TestOfflineCommandsRefuseAFork` there, and
+`TestSelectBackupKeepsEveryCommittedRecordOrRefuses` in internal/ledger/machine/durable, cover the parts.
 
-**Independent check.** The original reproduction now fails in its set-up, at "the founders did not start". It rolls back only
-the data directories, so since [founders-on-old-disks](founders-on-old-disks.md) the membership files keep the founders waiting, and
-no fork arises. The product is right, and the set-up is outdated: it must delete `data.membership` too. With that one change, on
-real processes, the three founders were marked, their salvages were refused, and the restore kept the balance of 51,000. With
-`replica/forked` deleted as well, the restore refused the seven files. No single test of the project is as strict. Three cover
-the parts: `TestForkOfIsolatedFoundersIsRefusedByInformedClientsAndStopsOnContact` makes a real fork but salvages nothing,
-`TestOfflineCommandsRefuseAFork` writes the marker itself, and the selection's test builds its backups without a node. None passes the
-salvage of a real fork to a restore; the first of them could, before it wipes the founders.
+**Independent check.** Since [founders-on-old-disks](founders-on-old-disks.md) the original reproduction fails in its set-up: it
+rolls back only the data directories, so the membership files keep the founders waiting, and no fork arises. With
+`data.membership` deleted too, on real processes, the three founders were marked, their salvages were refused, and the restore kept
+the balance of 51,000. With `replica/forked` deleted as well, the restore refused the seven files.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -186,6 +188,60 @@ func TestForkOfIsolatedFoundersIsRefusedByInformedClientsAndStopsOnContact(t *te
 	forEachNode(l.WipeNode, 1, 2, 3)
 	forEachNode(l.StartNode, 1, 2, 3)
 	l.requireBalance(5000, 1, 2, 3)
+}
+
+func TestRestoreKeepsTheIntactHistoryOrRefusesTheSalvagesOfAFork(t *testing.T) {
+	l, rollBack := startGrownLedger(t, nil)
+	founderIDs, newerIDs := []protocol.ReplicaID{1, 2, 3}, []protocol.ReplicaID{4, 5, 6, 7}
+	l.requireBalance(5000, newerIDs...)
+	forEachNode(l.StopNode, newerIDs...)
+	forEachNode(rollBack, founderIDs...)
+	// Each restart raises the term of the fork, which must not outrank the intact history.
+	for range 3 {
+		forEachNode(l.StopNode, founderIDs...)
+		forEachNode(l.StartNode, founderIDs...)
+		l.WaitUntilServing(founderIDs...)
+	}
+	_, err := newDirectClient(l.Cluster, 1).Submit(l.NewContext(), l.AdminKey, ledgertest.NewTransfer(l.account, 1))
+	require.NoError(t, err)
+	l.requireBalance(1, founderIDs...)
+	forEachNode(l.StartNode, newerIDs...)
+	getMarkerPath := func(id protocol.ReplicaID) string { return filepath.Join(l.GetDirectory(id), "replica", "forked") }
+	for _, id := range founderIDs {
+		l.WaitUntil("the founder is marked as forked", func() bool {
+			_, err := os.Stat(getMarkerPath(id))
+			return err == nil
+		})
+	}
+	forEachNode(l.StopNode, l.GetRunningIDs()...)
+
+	backups := map[protocol.ReplicaID][]byte{}
+	for _, id := range newerIDs {
+		backups[id] = l.salvageNode(id)
+	}
+	for _, id := range founderIDs {
+		_, err := node.SalvageDirectory(l.Genesis, l.GetDirectory(id), t.TempDir(), slog.New(slog.DiscardHandler), new(bytes.Buffer))
+		require.ErrorContains(t, err, "holds a fork")
+		require.NoError(t, os.Remove(getMarkerPath(id)))
+		backups[id] = l.salvageNode(id)
+	}
+	selectBackup := func(ids ...protocol.ReplicaID) (durable.BackupSelection, error) {
+		var files []durable.BackupFile
+		for _, id := range ids {
+			files = append(files, durable.BackupFile{Name: fmt.Sprint(id), Content: bytes.NewReader(backups[id])})
+		}
+		return durable.SelectBackup(l.Genesis, nil, files)
+	}
+	for _, ids := range [][]protocol.ReplicaID{{1, 2, 3, 4, 5, 6, 7}, {7, 6, 5, 4, 3, 2, 1}, {1, 4, 5, 6, 7}, {1, 2, 3, 4}} {
+		_, err := selectBackup(ids...)
+		require.ErrorContains(t, err, "the files hold different histories", "salvages of nodes %v", ids)
+	}
+	selection, err := selectBackup(newerIDs...)
+	require.NoError(t, err)
+	selected, err := io.ReadAll(selection.Selected.Content)
+	require.NoError(t, err)
+	l.restoreBackup(selected, nil, slices.Concat(founderIDs, newerIDs)...)
+	l.requireBalance(5000, slices.Concat(founderIDs, newerIDs)...)
 }
 
 func TestFoundersOfAGrownLedgerRejoinFromEmptyAndOldDirectories(t *testing.T) {
