@@ -70,6 +70,9 @@ func (c *ledgerInitCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
+	if err := node.CreateDirectoryForKeyOwner(c.DataDirectory, c.NodeKey); err != nil {
+		return fmt.Errorf("create data directory: %w", err)
+	}
 	summary, err := node.RestoreBackup(initial, c.DataDirectory, ledgerstore.LineageOptions{Name: node.FirstLineageName, NodeKey: nodeKey})
 	if err != nil {
 		return err
@@ -164,6 +167,9 @@ func (c *ledgerRestoreCommand) Run(s *session) error {
 		if answer.status.GetServing() {
 			return fmt.Errorf("node %d is serving with a majority, so a restore would fork the ledger; stop every node first", answer.member.Id)
 		}
+	}
+	if err := node.CreateDirectoryForKeyOwner(c.DataDirectory, c.NodeKey); err != nil {
+		return fmt.Errorf("create data directory: %w", err)
 	}
 	path := selection.Selected.Name
 	// Nodes order lineages by their start, so the new one must follow even a lineage that a wrong clock dated.

@@ -1,6 +1,6 @@
 # The guide's restore as root still locks out the service user
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the operator's tools, on real processes.
 
@@ -13,4 +13,9 @@ should correct the owner.
 **Cause.** The fix of [init-as-root-locks-out-the-node](init-as-root-locks-out-the-node.md) gives the files to the owner of
 the data directory, which is root when the command has created it. The owner of the node key or of the parent is not used.
 
-**Test.** test/reproductions/tools/restore-as-root-locks-out-the-node.sh.
+**Fix.** When root runs `ledger init` or `ledger restore`, each directory that it creates goes to the owner of the node key or,
+if that is root or no key is set, to the owner of the existing ancestor.
+
+**Cost.** None.
+
+**Test.** `TestDirectoriesThatInitAndRestoreCreateBelongToTheNodesUser` in internal/cli. It shows the fault only when it runs as root.

@@ -2,4 +2,7 @@
 
 package node
 
+// CreateDirectoryForKeyOwner has no effect, because only Unix has root's files to transfer.
+func CreateDirectoryForKeyOwner(_, _ string) error { return nil }
+
 func transferToDirectoryOwner(string) error { return nil }

@@ -6,8 +6,44 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// CreateDirectoryForKeyOwner, if root calls it, creates a missing dataDirectory and its missing ancestors for the node's
+// user. That is the owner of nodeKeyPath, which may be empty, or, if this is root, the owner of the existing ancestor.
+func CreateDirectoryForKeyOwner(dataDirectory, nodeKeyPath string) error {
+	if os.Geteuid() != 0 {
+		return nil
+	}
+	missingPaths, owner, err := planDirectoryCreation(dataDirectory, nodeKeyPath)
+	if err != nil {
+		return err
+	}
+	err = createDirectory(vfs.Default, dataDirectory)
+	for _, path := range missingPaths {
+		err = errors.Join(err, os.Lchown(path, int(owner.Uid), int(owner.Gid)))
+	}
+	return err
+}
+
+// planDirectoryCreation returns the directories that CreateDirectoryForKeyOwner creates, innermost first, and their owner.
+func planDirectoryCreation(dataDirectory, nodeKeyPath string) (missingPaths []string, owner *syscall.Stat_t, _ error) {
+	path := filepath.Clean(dataDirectory)
+	info, err := os.Stat(path)
+	for ; errors.Is(err, fs.ErrNotExist) && path != filepath.Dir(path); info, err = os.Stat(path) {
+		missingPaths, path = append(missingPaths, path), filepath.Dir(path)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	if keyInfo, err := os.Stat(nodeKeyPath); err == nil && keyInfo.Sys().(*syscall.Stat_t).Uid != 0 {
+		info = keyInfo
+	}
+	return missingPaths, info.Sys().(*syscall.Stat_t), nil
+}
 
 // transferToDirectoryOwner gives root's files in dataDirectory to the directory's owner, as whom the node runs.
 func transferToDirectoryOwner(dataDirectory string) error {
