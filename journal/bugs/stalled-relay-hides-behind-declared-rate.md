@@ -7,7 +7,7 @@ Status: open
 **Promise.** A relay that forwards nothing is ejected within three epochs, and does not keep its pay. A declared stall counts as downtime.
 
 **Symptom.** A firewall cut one of eight relays off from the publishers and from its peers' feeds (`T` = 40 s). Its streams ran at
-40 messages/s and declared 50. After four epochs without a frame it was active, and had kept over 90% of its pay, in three of three runs.
+40 messages/s and declared 50. After four epochs without a frame it was active, and had kept about 90% of its pay, in four of four runs.
 In the fourth epoch it was `unsampled`. Without a declared rate it was ejected after 93 s.
 
 **Cause.** `observeControl` (internal/audit/sample_outage.go) gives a stalled relay the time that its whole backlog would take at the declared
