@@ -1,15 +1,19 @@
-# A restart during maintenance lifts a suspension
+# A restart during maintenance lifted a suspension
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of audits and verdicts.
 
-**Promise.** A suspended relay has no streams until it is reachable, and maintenance lifts no suspension.
-
 **Symptom.** An unreachable relay was suspended. Its operator started maintenance, stopped the daemon for 10 s, started it and ended the
-maintenance. The relay was still unreachable, but active and back on its stream, until the next jury ejected it. Without the stop it stayed suspended.
+maintenance. The relay was still unreachable, but active and back on its stream. A restart did the same without maintenance.
 
-**Cause.** `setMaintenance` (internal/ledger/state/notice.go) recognizes an interrupted suspension by `ResumeRound`, and `markPresent`
-(presence.go) clears that field after any absence. By the code, such a restart also ends a suspension without maintenance.
+**Cause.** The first keepalive after any absence ended a suspension, which is right only if the absence caused it.
 
-**Test.** [restart-lifts-suspension.sh](../../test/reproductions/core/restart-lifts-suspension.sh)
+**Fix.** Rules 3 remember that a jury could not reach the relay while it sent keepalives. Its return then asks for another jury, as the
+[end of maintenance](maintenance-lifts-suspension.md) does.
+
+**What remains.** A relay that is absent at each such verdict returns with its keepalive, as one that crashed must. The next jury takes its pay.
+
+**Cost.** A relay that a restart has repaired waits for that jury, or for about `T/20 + 5 s` if none is ordered.
+
+**Test.** `TestRestartLiftsNoSuspension`.

@@ -63,6 +63,9 @@ func (s courtRules2) applyVerdict(r *relay, verdict apiv1.Verdict) {
 		s.pauseRelay(r, statusSuspended)
 	}
 	r.ResumeRound = s.header.SealedRound + s.getRestartRounds()
+	if s.rules.keepsSuspensions && r.Record.Status == statusSuspended && !r.Record.Absent {
+		r.SuspendedWhilePresent = true
+	}
 }
 
 // hasJustReturned reports whether unpaid time of the relay ended so recently that the votes can precede that. If it is

@@ -264,3 +264,28 @@ func TestCatchUpConsumesNoVotingPeriodAndNoNotice(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartLiftsNoSuspension(t *testing.T) {
+	for _, usesMaintenance := range []bool{false, true} {
+		for _, length := range []time.Duration{time.Minute, 3 * epochLength / 2} {
+			t.Run(fmt.Sprint(length, ", maintenance ", usesMaintenance), func(t *testing.T) {
+				n := launchCourtNetwork(t)
+				outageKinds["refusing"](n)
+				n.reportPathFaults(n.accusedID)
+				n.runAuditsUntilVerdict(apiv1.Verdict_VERDICT_SUSPENDED)
+				n.setMaintenance(usesMaintenance)
+				n.Silent[n.accusedID] = true
+				n.AdvanceTime(length)
+				clear(n.Silent)
+				n.AdvanceTime(12 * time.Second)
+				n.setMaintenance(false)
+				require.False(t, n.getAccused().Absent)
+				n.requireStatus(relaySuspended)
+
+				n.endFault(n.accusedID)
+				n.runAudits(time.Minute)
+				n.requireStatus(relayActive)
+			})
+		}
+	}
+}

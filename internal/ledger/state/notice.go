@@ -20,7 +20,8 @@ func (s *State) setMaintenance(signer identity.PublicKey, request *apiv1.SetMain
 	switch {
 	case request.Enabled == (r.Record.Status == statusMaintenance):
 	case !request.Enabled && s.rules.keepsSuspensions && r.ResumeRound != 0 && r.Record.OpenCaseId != 0:
-		s.restoreSuspension(r)
+		s.mutateRelay(r, func() { r.Record.Status = statusSuspended })
+		s.extendSuspension(r)
 	case !request.Enabled:
 		s.resumeRelay(r)
 	default:
@@ -32,9 +33,8 @@ func (s *State) setMaintenance(signer identity.PublicKey, request *apiv1.SetMain
 	return nil
 }
 
-// restoreSuspension ends a maintenance that interrupted a suspension, and leaves the time to order a jury.
-func (s *State) restoreSuspension(r *relay) {
-	s.mutateRelay(r, func() { r.Record.Status = statusSuspended })
+// extendSuspension leaves the time to order a jury, after a maintenance or an absence that interrupted a suspension.
+func (s *State) extendSuspension(r *relay) {
 	r.ResumeRound = max(r.ResumeRound, s.header.SealedRound+courtRules2{s}.getRestartRounds())
 	s.court.RequestConnectionTest(r.getID())
 }
@@ -52,7 +52,7 @@ func (s *State) pauseRelay(r *relay, status apiv1.RelayStatus) {
 }
 
 func (s *State) resumeRelay(r *relay) {
-	s.mutateRelay(r, func() { r.Record.Status, r.ResumeRound = statusActive, 0 })
+	s.mutateRelay(r, func() { r.Record.Status, r.ResumeRound, r.SuspendedWhilePresent = statusActive, 0, false })
 	if r.Record.Absent {
 		s.startOutage(r)
 	}

@@ -66,7 +66,11 @@ func (s *State) stopTrackingPresence(r *relay) {
 // markPresent ends the unpaid time one interval back, the earliest time at which the keepalive can have arrived.
 func (s *State) markPresent(r *relay) {
 	s.mutateRelayAt(s.header.TimeMs-s.getPresenceIntervalMs(), r, func() { r.Record.Absent, r.NeverSeen = false, false })
-	r.ResumeRound = 0
+	if r.SuspendedWhilePresent && r.Record.OpenCaseId != 0 {
+		s.extendSuspension(r)
+	} else {
+		r.ResumeRound = 0
+	}
 	s.endOutage(r)
 	s.reclaimPositions(r)
 }

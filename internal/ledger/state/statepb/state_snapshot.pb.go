@@ -716,8 +716,10 @@ type RelayState struct {
 	SharedOutageStartRound uint64 `protobuf:"varint,31,opt,name=shared_outage_start_round,json=sharedOutageStartRound,proto3" json:"shared_outage_start_round,omitempty"`
 	// Rules 3. The parts of Relay.unbonding_stake that are due before unbonding_stake_epoch; by ascending epoch.
 	EarlierReductions []*StakeReduction `protobuf:"bytes,32,rep,name=earlier_reductions,json=earlierReductions,proto3" json:"earlier_reductions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Rules 3. A jury could not reach the relay while it sent keepalives, so a return from an absence ends no suspension.
+	SuspendedWhilePresent bool `protobuf:"varint,33,opt,name=suspended_while_present,json=suspendedWhilePresent,proto3" json:"suspended_while_present,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RelayState) Reset() {
@@ -916,6 +918,13 @@ func (x *RelayState) GetEarlierReductions() []*StakeReduction {
 		return x.EarlierReductions
 	}
 	return nil
+}
+
+func (x *RelayState) GetSuspendedWhilePresent() bool {
+	if x != nil {
+		return x.SuspendedWhilePresent
+	}
+	return false
 }
 
 // StakeReduction is stake that returns to its owner at the start of epoch.
@@ -2124,7 +2133,7 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x0eopen_positions\x18\x04 \x01(\x04R\ropenPositions\x12\x10\n" +
 	"\x03pay\x18\x05 \x01(\x04R\x03pay\x12-\n" +
 	"\x12subscription_count\x18\x06 \x01(\x04R\x11subscriptionCount\x12>\n" +
-	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\x97\b\n" +
+	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\xcf\b\n" +
 	"\n" +
 	"RelayState\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.streamjury.v1.RelayR\x06record\x12\x1d\n" +
@@ -2154,7 +2163,8 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x11retired_node_keys\x18\x15 \x03(\fR\x0fretiredNodeKeys\x124\n" +
 	"\x16awaits_first_keepalive\x18\x1e \x01(\bR\x14awaitsFirstKeepalive\x129\n" +
 	"\x19shared_outage_start_round\x18\x1f \x01(\x04R\x16sharedOutageStartRound\x12L\n" +
-	"\x12earlier_reductions\x18  \x03(\v2\x1d.streamjury.v1.StakeReductionR\x11earlierReductions\">\n" +
+	"\x12earlier_reductions\x18  \x03(\v2\x1d.streamjury.v1.StakeReductionR\x11earlierReductions\x126\n" +
+	"\x17suspended_while_present\x18! \x01(\bR\x15suspendedWhilePresent\">\n" +
 	"\x0eStakeReduction\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x04R\x06amount\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"O\n" +

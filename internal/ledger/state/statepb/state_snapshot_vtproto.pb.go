@@ -242,6 +242,7 @@ func (m *RelayState) CloneVT() *RelayState {
 	r.Undecided = m.Undecided.CloneVT()
 	r.AwaitsFirstKeepalive = m.AwaitsFirstKeepalive
 	r.SharedOutageStartRound = m.SharedOutageStartRound
+	r.SuspendedWhilePresent = m.SuspendedWhilePresent
 	if rhs := m.RecentPay; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1190,6 +1191,9 @@ func (this *RelayState) EqualVT(that *RelayState) bool {
 				return false
 			}
 		}
+	}
+	if this.SuspendedWhilePresent != that.SuspendedWhilePresent {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2524,6 +2528,18 @@ func (m *RelayState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SuspendedWhilePresent {
+		i--
+		if m.SuspendedWhilePresent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.EarlierReductions) > 0 {
 		for iNdEx := len(m.EarlierReductions) - 1; iNdEx >= 0; iNdEx-- {
@@ -4155,6 +4171,9 @@ func (m *RelayState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SuspendedWhilePresent {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6760,6 +6779,26 @@ func (m *RelayState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspendedWhilePresent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SuspendedWhilePresent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
