@@ -23,3 +23,8 @@ func (p *Publisher) HasRoute(id StreamID) bool {
 	defer p.mutex.RUnlock()
 	return p.snapshot.Routes[id] != nil
 }
+
+// KnowsOfOutage reports whether the publisher's view lists unobserved time.
+func (p *Publisher) KnowsOfOutage() bool {
+	return len(p.view.GetSnapshot().Status.GetUnobservedPeriods()) > 0
+}

@@ -119,7 +119,7 @@ type Publisher struct {
 	// hasCachedNames is true until the ledger has confirmed the cached routes in which Open found Config.StreamNames.
 	hasCachedNames atomic.Bool
 
-	// mutex guards the next seven fields. It is acquired before any stream's mutex, which is before any link's.
+	// mutex guards the next eight fields. It is acquired before any stream's mutex, which is before any link's.
 	mutex   sync.RWMutex
 	streams map[StreamID]*stream
 	links   map[linkKey]*link
@@ -127,6 +127,8 @@ type Publisher struct {
 	scopes map[StreamID]protocol.StreamScope
 	// successors maps the ID that cached routes gave a name to the stream that had the name by then.
 	successors map[StreamID]StreamID
+	// removedStreams holds those whose service reportService has not read since their removal.
+	removedStreams []*stream
 	// removalError reports the first stream that left the ledger with unconfirmed messages.
 	removalError error
 	// snapshot has the routes that were last applied.
@@ -277,7 +279,7 @@ func (p *Publisher) Flush(ctx context.Context) error {
 
 // Close tells subscribers where each stream's run ends, so that the next publisher continues without a gap. It waits up
 // to 5 s for confirmation, and fails as Flush does. Call Flush first to wait longer. It then waits up to 10 s while no
-// relay has acknowledged the end.
+// relay has acknowledged the end, and up to 5 s to report the service during a recent ledger outage.
 func (p *Publisher) Close() error { return p.close() }
 
 func (p *Publisher) endStreams() error {
@@ -301,9 +303,13 @@ func (p *Publisher) endStreams() error {
 		_ = stream.waitUntil(ctx, func(time.Time) bool { return stream.core.HasEnded() })
 		stream.stopPublishing(ErrClosed)
 	}
+	hasLedger := p.view.IsConnected()
 	p.cancel()
 	p.batcher.timer.close()
 	p.tasks.Wait()
+	if hasLedger {
+		p.reportLastService()
+	}
 	p.config.Ledger.Close()
 	p.state.close()
 	return err

@@ -201,7 +201,17 @@ func TestPublishingFollowsReplacedKeys(t *testing.T) {
 func TestRelaysArePaidForALedgerOutage(t *testing.T) {
 	n := startNetwork(t)
 	require.NoError(t, n.publishConfirmed(n.openPublisher(), "a"))
-	requirePaidOutage(t, n, func() {})
+	requirePaidOutage(t, n, func() {}, func() {})
+}
+
+func TestCloseReportsTheServiceOfARecentOutage(t *testing.T) {
+	n := startNetwork(t)
+	closed := n.openPublisher()
+	require.NoError(t, n.publishConfirmed(closed, "a"))
+	requirePaidOutage(t, n, func() {}, func() {
+		n.ledger.WaitUntil("the publisher knows of the outage", closed.KnowsOfOutage)
+		require.NoError(t, closed.Close())
+	})
 }
 
 func TestServiceEvidenceSurvivesAPublisherCrash(t *testing.T) {
@@ -222,10 +232,10 @@ func TestServiceEvidenceSurvivesAPublisherCrash(t *testing.T) {
 		n.config.StateDirectory = crashDirectory
 		n.config.Dial = func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
 		n.openPublisher()
-	})
+	}, func() {})
 }
 
-func requirePaidOutage(t *testing.T, n *testNetwork, beforeRecovery func()) {
+func requirePaidOutage(t *testing.T, n *testNetwork, beforeRecovery, afterRecovery func()) {
 	n.ledger.Launch()
 	nodes := n.ledger.GetRunningIDs()
 	for _, id := range nodes {
@@ -236,6 +246,7 @@ func requirePaidOutage(t *testing.T, n *testNetwork, beforeRecovery func()) {
 	for _, id := range nodes {
 		n.ledger.StartNode(id)
 	}
+	afterRecovery()
 	n.ledger.WaitUntil("a settlement pays reported service", func() bool {
 		for epoch := range n.ledger.GetStatus().GetSettledEpoch() {
 			settlement, err := n.ledger.Client.GetSettlement(n.ctx, &apiv1.GetSettlementRequest{Epoch: epoch + 1, IncludeCharges: true})

@@ -189,6 +189,7 @@ func (p *Publisher) removeStreamLocked(id StreamID) {
 		return
 	}
 	delete(p.streams, id)
+	p.removedStreams = append(p.removedStreams, removed)
 	head := removed.stopPublishing(p.newUnknownStreamError(id))
 	if p.removalError == nil {
 		p.removalError = removed.waitForConfirmation(p.lifetime, head) // A stopped stream answers at once.

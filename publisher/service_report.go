@@ -93,34 +93,52 @@ func (p *Publisher) saveService() {
 
 // reportService tells the ledger which relays served while it was down, so that they are paid for that time.
 func (p *Publisher) reportService() {
-	var reported serviceRecords
 	defer p.saveService()
 	for range traffic.IterateTicks(p.lifetime, p.epochLength) {
 		p.saveService()
-		outages := p.view.GetSnapshot().Status.GetUnobservedPeriods()
-		if len(outages) == 0 {
-			reported = nil
-			continue
-		}
-		records := p.collectService(outages)
-		if maps.EqualFunc(records, reported, slices.Equal) {
-			continue
-		}
-		if err := p.submitService(records); err != nil {
+		if err := p.submitChangedService(p.lifetime); err != nil {
 			p.config.Logger.Debug("service report failed; a later tick repeats it", "error", err)
-			continue
 		}
-		reported = records
 	}
 }
 
+// reportLastService runs after reportService has ended. A closed stream has no later publisher that could report for it.
+func (p *Publisher) reportLastService() {
+	ctx, cancel := context.WithTimeout(context.Background(), publishercore.ProgressTimeout)
+	defer cancel()
+	if err := p.submitChangedService(ctx); err != nil {
+		p.config.Logger.Warn("cannot report the relays' service during a ledger outage", "error", err)
+	}
+}
+
+func (p *Publisher) submitChangedService(ctx context.Context) error {
+	records := p.collectService(p.view.GetSnapshot().Status.GetUnobservedPeriods())
+	if maps.EqualFunc(records, p.state.reportedService, slices.Equal) {
+		return nil
+	}
+	if err := p.submitService(ctx, records); err != nil {
+		return err
+	}
+	p.state.reportedService = records
+	return nil
+}
+
+// takeServedStreams returns the routed streams, and those that have left the routes since the last call.
+func (p *Publisher) takeServedStreams() []*stream {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	streams := slices.AppendSeq(p.removedStreams, maps.Values(p.streams))
+	p.removedStreams = nil
+	return streams
+}
+
 func (p *Publisher) collectRoutedService(outages []*apiv1.Period) serviceRecords {
-	records := serviceRecords{}
+	records, streams := serviceRecords{}, p.takeServedStreams()
 	if len(outages) == 0 {
 		return records
 	}
 	now, networkTime := time.Now(), p.getNetworkTime()
-	for _, stream := range p.listStreams() {
+	for _, stream := range streams {
 		var periods []publishercore.ServicePeriod
 		stream.applyEvent(func(time.Time) { periods = stream.core.ListService() })
 		for _, period := range periods {
@@ -146,7 +164,7 @@ func (p *Publisher) collectService(outages []*apiv1.Period) serviceRecords {
 }
 
 // submitService sends the oldest periods first, because the ledger ignores time before a period that it has credited.
-func (p *Publisher) submitService(records serviceRecords) error {
+func (p *Publisher) submitService(ctx context.Context, records serviceRecords) error {
 	var reports []*apiv1.ReportService
 	streamCount := traffic.MaxReportSize
 	for _, key := range records.listKeys() {
@@ -158,7 +176,7 @@ func (p *Publisher) submitService(records serviceRecords) error {
 			report.Records = append(report.Records, &apiv1.ServiceRecord{RelayId: uint32(key.relay), Period: &apiv1.Period{StartMs: key.startMs, EndMs: key.endMs}, StreamIds: ids})
 		}
 	}
-	ctx, cancel := context.WithTimeout(p.lifetime, p.epochLength)
+	ctx, cancel := context.WithTimeout(ctx, p.epochLength)
 	defer cancel()
 	for _, report := range reports {
 		if _, err := p.config.Ledger.Submit(ctx, p.config.Key, transaction.NewBody(report)); err != nil {

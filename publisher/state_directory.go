@@ -39,9 +39,10 @@ type stateDirectory struct {
 	lock   *flock.Flock
 	// Each path is empty when its file is not in use.
 	routeCachePath, sequencePath, servicePath string
-	// storedService is what earlier processes saw of a ledger outage. Only reportService uses it and serviceMemory.
-	storedService serviceRecords
-	serviceMemory serviceMemory
+	// storedService is what earlier processes saw of a ledger outage. Only reportService uses it and the next two fields.
+	storedService   serviceRecords
+	reportedService serviceRecords
+	serviceMemory   serviceMemory
 	// storedGeneration is the lowest generation that earlier processes left unused.
 	storedGeneration wire.Generation
 	// isStale holds a token while the file lacks a change of the fields below.

@@ -1,6 +1,6 @@
 # A ledger outage is unpaid if the stream closes just after it
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the ledger, money and books.
 
@@ -15,4 +15,10 @@ input at that moment exits with 0 and loses the outage's pay too, and one that a
 only saves the evidence. `publish` exits as soon as its one stream is closed, and cannot start again for a closed stream, so the report for which
 [the ledger waits](outage-service-unpaid-after-position-ends.md) never comes. With the default epoch that window lasts up to 30 s.
 
-**Test.** [closed-stream-outage-unpaid.sh](../../test/reproductions/core/closed-stream-outage-unpaid.sh)
+**Fix.** `Close` reports once more if the ledger is reachable, and a stream that leaves the routes keeps its evidence up to that moment.
+
+**What remains.** A publisher that ends while the ledger is down reports only at its next start from the same state directory.
+
+**Cost.** `Close` can wait 5 s longer just after an outage.
+
+**Test.** `TestCloseReportsTheServiceOfARecentOutage` in publisher.

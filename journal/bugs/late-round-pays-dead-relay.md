@@ -1,6 +1,6 @@
 # A short ledger pause lets a dead relay be paid for most of two graces
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the ledger, money and books.
 
@@ -13,4 +13,11 @@ the 13, all but the pause, and had no `unpaid_ms`. Without the pause it was paid
 `hasMissedGrace` (pay_clock.go) then measures the silence from that period's end, so the next keepalive pays the rest too. Nothing adds the two parts.
 See [dead-relay-paid-during-elections](dead-relay-paid-during-elections.md).
 
-**Test.** [late-round-pays-dead-relay.sh](../../test/reproductions/core/late-round-pays-dead-relay.sh)
+**Fix.** Under rules 3 the silence before the outage counts too, from the keepalive that was certainly missed.
+
+**Rejected option.** Counting from the last keepalive would shorten a running relay's time to reconnect by up to an interval.
+
+**Cost.** `TestSilenceWithinTheGraceIsPaidDespiteElections` had paid 20 s of silence before an outage and 30 s after it, with a grace of
+33 s, which is this bug. It now has 10 s before, one interval.
+
+**Test.** `TestSilenceBeforeAndAfterAnOutageAddsUp` in internal/ledger/state.

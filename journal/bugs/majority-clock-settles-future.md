@@ -19,6 +19,6 @@ cases. Sealing on the slower clock meanwhile would date the outage wrongly for p
 **What remains.** See [all-clocks-start-ahead](all-clocks-start-ahead.md).
 
 **Cost.** After an outage of over two minutes, rounds resume up to 6 s later if a member is down, and up to ten minutes later if one
-member's clock is over two minutes slow but not behind the last round. Transactions are served meanwhile.
+member's clock is over two minutes slow but not behind the last round. Transfers are served meanwhile.
 
 **Test.** `TestLargeStepWaitsWhileAMemberContradictsIt`.

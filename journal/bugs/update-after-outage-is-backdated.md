@@ -1,6 +1,6 @@
 # A transaction at the end of a ledger outage takes effect from its start
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the ledger, money and books.
 
@@ -15,4 +15,13 @@ stream cost 801,000 instead of 207,000, because epochs 2 to 7 had the new price.
 seal while a member is missing, or for ten minutes while a clock contradicts it, and the nodes accept transactions meanwhile. With all three
 nodes back, the seal came first in one run. From the code, maintenance, leaving and a lower relay count are dated in the same way.
 
-**Test.** [update-after-outage-is-backdated.sh](../../test/reproductions/core/update-after-outage-is-backdated.sh)
+**Fix.** After the launch, a node holds a transaction back while the ledger's time is more than a round and a grace behind the
+members' median clock, and answers `unavailable` if that lasts. Transfers and the admin's repairs of the ledger pass. The check is
+outside the state machine, so it protects networks on rules 2 as well.
+
+**Wrong guess.** The node's last median clock is as old as the ledger's time after a pause, so the check uses its own clock and its offset.
+
+**Cost.** Those transactions wait for the first seal after an outage, and are unavailable while the ledger seals no round. One that a
+node had accepted before the outage is still dated at that moment.
+
+**Test.** `TestTransactionAfterAnOutageIsNotDatedAtItsStart` in internal/ledger/node.

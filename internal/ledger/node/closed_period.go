@@ -2,11 +2,14 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/figures"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
 )
 
 // A movement is dated at the ledger's time, which advances only with each seal. A period can therefore gain movements
@@ -47,4 +50,25 @@ func (s *service) waitForPassedEpochs(ctx context.Context, epochs *apiv1.EpochRa
 
 func (s *service) getCalendar() figures.Calendar {
 	return figures.Calendar{LaunchTimeMs: s.ledger.summary.Load().status.GetLaunchTimeMs(), EpochMs: s.config.Genesis.Parameters.EpochMs}
+}
+
+// waitForFirstSeal holds transactions back after a ledger outage. The ledger's time is still that of the outage's start,
+// so an update, a closure or a maintenance would apply to all of it.
+func (s *service) waitForFirstSeal(ctx context.Context, transactions []transaction.Checked) error {
+	if s.ledger.summary.Load().status.GetLaunchTimeMs() == 0 || !slices.ContainsFunc(transactions, dependsOnLedgerTime) {
+		return nil
+	}
+	parameters := s.config.Genesis.Parameters
+	medianClock := s.config.Now().Add(-s.rounds.status.Load().ClockOffset) // MedianClock itself is stale after a pause.
+	return s.waitForLedgerTime(ctx, medianClock.Add(-genesis.GetPresenceGrace(parameters)).UnixMilli()-parameters.RoundMs)
+}
+
+// dependsOnLedgerTime is false for a transfer, and for the actions that can repair a ledger which seals no round.
+func dependsOnLedgerTime(checked transaction.Checked) bool {
+	switch checked.Body.GetAction().(type) {
+	case *apiv1.TransactionBody_Transfer, *apiv1.TransactionBody_ChangeLedgerMembers, *apiv1.TransactionBody_ActivateRules,
+		*apiv1.TransactionBody_ReplaceAdminKey:
+		return false
+	}
+	return true
 }

@@ -166,3 +166,39 @@ func TestClocksThatStepBackRejectNoTransaction(t *testing.T) {
 	_, err = cluster.Client.Submit(cluster.NewContext(), signer, body)
 	require.NoError(t, err)
 }
+
+func TestTransactionAfterAnOutageIsNotDatedAtItsStart(t *testing.T) {
+	t.Parallel()
+	const outage = 3 * time.Minute
+	var offset atomic.Int64
+	cluster := ledgertest.Start(t, ledgertest.Config{NodeCount: 3, EpochLength: 20 * time.Second, AdjustNode: func(id protocol.ReplicaID, config *node.Config) {
+		if id != 3 { // The clock of node 3 contradicts the outage, which delays the first seal.
+			config.Now = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
+		}
+	}})
+	sponsor := cluster.AddSponsor("sponsor", "127.0.0.1:7300")
+	streamID := cluster.AddStream(sponsor, &apiv1.StreamSettings{
+		Name: "quotes", PublisherKey: identity.GenerateKey().Public().Bytes(), RelayCount: 5, PayPerEpoch: 1000, DeadlineMs: 2000,
+	})
+	cluster.Launch()
+	cluster.StopNode(1)
+	cluster.StopNode(2)
+	offset.Store(int64(outage))
+	cluster.StartNode(1)
+	cluster.StartNode(2)
+	submit := func(ctx context.Context, body *apiv1.TransactionBody) error {
+		body.ExpiresAtMs = time.Now().Add(10 * outage).UnixMilli()
+		_, err := cluster.Client.Submit(ctx, sponsor.Key, body)
+		return err
+	}
+	require.NoError(t, submit(cluster.NewContext(), ledgertest.NewTransfer(sponsor.Key.Public(), 1)))
+	cluster.WaitUntil("node 3 knows the other clocks", func() bool { return cluster.GetNodeStatus(3).GetClockOffsetMs() < -outage.Milliseconds()/2 })
+	closure := transaction.NewBody(&apiv1.CloseStream{StreamId: uint32(streamID)})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if submit(ctx, closure) != nil {
+		cluster.StopNode(3)
+		require.NoError(t, submit(cluster.NewContext(), closure))
+	}
+	require.Greater(t, cluster.GetStatus().TimeMs, time.Now().Add(outage/2).UnixMilli())
+}

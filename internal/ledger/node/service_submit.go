@@ -71,6 +71,9 @@ func (s *service) Submit(ctx context.Context, request *apiv1.SubmitRequest) (*ap
 	if err := s.checkSignatures(ctx, batch); err != nil {
 		return nil, err
 	}
+	if err := s.waitForFirstSeal(ctx, batch.checked); err != nil {
+		return nil, err
+	}
 	defer func() { s.submitter.fees.release(batch.reservedUnits) }()
 	for slices.Contains(batch.acknowledgements, nil) {
 		for _, step := range []func(context.Context, *submission) error{s.screenSigners, s.limitSigners, s.replicate} {

@@ -88,6 +88,9 @@ func (s *State) getFreeUnits(key identity.PublicKey) (unitCount uint64) {
 	}
 	if streamIDs := s.streamsByPublisher[key]; len(streamIDs) > 0 && (s.liveStreamCounts[key] > 0 || !s.rules.releasesClosedStreams) {
 		unitCount += publisherFreeUnits + s.getStreamFreeUnits(len(streamIDs), s.liveStreamCounts[key])
+	} else if s.awaitsReportOfReplacedKey(key) {
+		owner := lookUp(s.sponsors, s.publishers[key].SponsorId)
+		unitCount += publisherFreeUnits + s.getStreamFreeUnits(len(owner.streamIDs), owner.liveStreamCount)
 	}
 	return unitCount
 }

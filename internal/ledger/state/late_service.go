@@ -1,9 +1,11 @@
 package state
 
 import (
+	"bytes"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
 )
 
@@ -61,6 +63,27 @@ func (s *State) expireUnreportedService(served *stream) {
 func (s *State) awaitsReportOf(closed *stream) bool {
 	s.expireUnreportedService(closed)
 	return len(closed.UnreportedService) > 0 && s.awaitsServiceReports()
+}
+
+// awaitReportOfPreviousKey follows the replacement of a stream's publisher key, which alone has the evidence of a recent outage.
+func (s *State) awaitReportOfPreviousKey(changed *stream) {
+	if !s.rules.pricesServiceByEpoch || !s.awaitsServiceReports() {
+		return
+	}
+	key := identity.PublicKey(changed.Record.PreviousPublisherKey)
+	s.publishers[key] = &statepb.PublisherRecord{
+		Key: key.Bytes(), SponsorId: changed.Record.SponsorId, HeartbeatMs: s.publishers[key].GetHeartbeatMs(),
+		ReportsServiceUntilMs: s.getUnobservedEndMs() + s.getServiceReportDelayMs(),
+	}
+}
+
+func (s *State) awaitsReportOfReplacedKey(key identity.PublicKey) bool {
+	return s.header.TimeMs < s.publishers[key].GetReportsServiceUntilMs()
+}
+
+// isServiceWitness reports whether key may report the stream's service.
+func (s *State) isServiceWitness(served *stream, key identity.PublicKey) bool {
+	return served.getPublisherKey() == key || bytes.Equal(served.Record.PreviousPublisherKey, key[:]) && s.awaitsReportOfReplacedKey(key)
 }
 
 // leaveTimeUndecided runs at the end of an epoch, for a relay whose first keepalive after an outage may still come.

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"bytes"
 	"maps"
 	"math"
 	"slices"
@@ -151,11 +152,40 @@ func TestSilenceWithinTheGraceIsPaidDespiteElections(t *testing.T) {
 		network.RecordInterruption()
 	}
 	network.AdvanceRound()
-	runOutage(network, 20*time.Second, 1)
+	runOutage(network, 10*time.Second, 1) // Up to the keepalive that is due.
 	runLedgerOutage(network, time.Minute)
 	runOutage(network, 30*time.Second, 1)
 	network.AdvanceEpochs(1)
 	require.Equal(t, network.GetRelay(2).TotalPaid, network.GetRelay(1).TotalPaid)
+}
+
+func TestSilenceBeforeAndAfterAnOutageAddsUp(t *testing.T) {
+	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	runOutage(network, 28*time.Second, 1)
+	runLedgerOutage(network, time.Minute)
+	runOutage(network, 28*time.Second, 1)
+	network.AdvanceEpochs(1)
+	const servedSeconds, graceSeconds = 600 - 28 - 60 - 28, 33
+	require.LessOrEqual(t, int(network.GetRelay(1).TotalPaid), servedSeconds+graceSeconds)
+	require.GreaterOrEqual(t, int(network.GetRelay(1).TotalPaid), servedSeconds)
+}
+
+func TestReplacedPublisherKeyReportsTheOutageBeforeItsReplacement(t *testing.T) {
+	replaceKey := func(network *statetest.Network) {
+		network.MustSubmit(sponsor, &apiv1.UpdateStreams{Updates: []*apiv1.StreamUpdate{{StreamId: 1, PublisherKey: bytes.Repeat([]byte{77}, 32)}}})
+	}
+	requireFixedByRules(t, 3, func(t *testing.T, network *statetest.Network) bool {
+		runLedgerOutage(launchMeteredStream(network, 5), 200*time.Second)
+		replaceKey(network)
+		reportAllService(t, network)
+		network.AdvanceEpochs(1)
+		require.NotZero(t, network.Submit(publisher, newServiceReport(1, 0, math.MaxInt64)).RejectionCode, "the time for reports has passed")
+		return network.GetRelay(1).TotalPaid == 600
+	})
+	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	replaceKey(network)
+	runLedgerOutage(network, 200*time.Second)
+	require.NotZero(t, network.Submit(publisher, newServiceReport(1, 0, math.MaxInt64)).RejectionCode, "the key was replaced before the outage")
 }
 
 func TestOutageLeavesTheEpochBeforeItOpenToClaims(t *testing.T) {

@@ -78,8 +78,10 @@ func (s *State) awaitsFirstKeepalive(r *relay) bool {
 
 // hasMissedGrace reports whether the relay would be absent, had no interruption of the ledger restarted its grace.
 func (s *State) hasMissedGrace(r *relay) bool {
-	graceMs := s.getGraceMs()
-	return s.header.SealedRound-r.ContactRound > s.countRounds(graceMs) && s.header.TimeMs-max(r.HeardAtMs, s.getUnobservedEndMs()) > graceMs
+	graceMs, nowMs, missedAtMs := s.getGraceMs(), s.header.TimeMs, s.getMissedKeepaliveMs(r)
+	// Silence before an outage counts only from the missed keepalive, which leaves a running relay the whole grace to reconnect.
+	silentMs := max(nowMs-max(r.HeardAtMs, s.getUnobservedEndMs()), nowMs-missedAtMs-s.countUnobservedMs(missedAtMs, nowMs))
+	return s.header.SealedRound-r.ContactRound > s.countRounds(graceMs) && silentMs > graceMs
 }
 
 // decideSilence runs at the keepalive of a present relay. A silence beyond the grace costs what an absence would.

@@ -59,6 +59,8 @@ func (s *State) recordPublisherHeartbeat(signer identity.PublicKey) error {
 		return err
 	}
 	sponsorID := lookUp(s.streams, s.streamsByPublisher[signer][0]).Record.SponsorId
-	s.publishers[signer] = &statepb.PublisherRecord{Key: signer.Bytes(), SponsorId: sponsorID, HeartbeatMs: s.header.TimeMs}
+	s.publishers[signer] = &statepb.PublisherRecord{
+		Key: signer.Bytes(), SponsorId: sponsorID, HeartbeatMs: s.header.TimeMs, ReportsServiceUntilMs: s.publishers[signer].GetReportsServiceUntilMs(),
+	}
 	return nil
 }

@@ -89,7 +89,7 @@ func (s *State) GetBalance(key identity.PublicKey) protocol.Amount {
 // API may refuse it without writing to the log.
 func (s *State) IsKnownSigner(key identity.PublicKey) bool {
 	_, hasAccount := s.balances[key]
-	return hasAccount || s.relaysByNodeKey[key] != nil || s.IsTrustedKey(key)
+	return hasAccount || s.relaysByNodeKey[key] != nil || s.IsTrustedKey(key) || s.awaitsReportOfReplacedKey(key)
 }
 
 // IsTrustedKey reports whether key is the admin's, or the own, service or publisher key of an admitted sponsor.

@@ -66,6 +66,7 @@ func (s *State) changeSettings(changed *stream, settings *apiv1.StreamSettings) 
 		s.unindexPublisher(changed)
 		record.PreviousPublisherKey, current.PublisherKey = current.PublisherKey, settings.PublisherKey
 		s.retirePreviousPublisherKey(changed)
+		s.awaitReportOfPreviousKey(changed)
 		changed.KeyChange = s.newKeyChange()
 		s.indexPublisher(changed)
 		s.inheritUsedFreeUnits(identity.PublicKey(record.PreviousPublisherKey), changed.getPublisherKey())

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -104,7 +103,7 @@ func (s *State) countUnobservedMs(startMs, endMs int64) (unobservedMs int64) {
 // reportService ignores a stream that the signer or the relay is not on, because the publisher's routes may be older
 // than the ledger's, or, after a restore, newer.
 func (s *State) reportService(signer identity.PublicKey, records []*apiv1.ServiceRecord) error {
-	if err := s.checkPublisher(signer); err != nil {
+	if err := s.checkPublisher(signer); err != nil && !s.awaitsReportOfReplacedKey(signer) {
 		return err
 	}
 	if err := checkBatchSize("records", len(records)); err != nil {
@@ -112,7 +111,7 @@ func (s *State) reportService(signer identity.PublicKey, records []*apiv1.Servic
 	}
 	for _, record := range records {
 		for _, streamID := range record.StreamIds {
-			if served := lookUp(s.streams, streamID); served != nil && bytes.Equal(served.Record.Settings.PublisherKey, signer[:]) {
+			if served := lookUp(s.streams, streamID); served != nil && s.isServiceWitness(served, signer) {
 				s.creditService(served, record)
 			}
 		}

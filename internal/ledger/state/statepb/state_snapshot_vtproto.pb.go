@@ -538,6 +538,7 @@ func (m *PublisherRecord) CloneVT() *PublisherRecord {
 	r := new(PublisherRecord)
 	r.SponsorId = m.SponsorId
 	r.HeartbeatMs = m.HeartbeatMs
+	r.ReportsServiceUntilMs = m.ReportsServiceUntilMs
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1564,6 +1565,9 @@ func (this *PublisherRecord) EqualVT(that *PublisherRecord) bool {
 		return false
 	}
 	if this.HeartbeatMs != that.HeartbeatMs {
+		return false
+	}
+	if this.ReportsServiceUntilMs != that.ReportsServiceUntilMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3442,6 +3446,11 @@ func (m *PublisherRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReportsServiceUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportsServiceUntilMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.HeartbeatMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeartbeatMs))
 		i--
@@ -4446,6 +4455,9 @@ func (m *PublisherRecord) SizeVT() (n int) {
 	}
 	if m.HeartbeatMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeartbeatMs))
+	}
+	if m.ReportsServiceUntilMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReportsServiceUntilMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8547,6 +8559,25 @@ func (m *PublisherRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeartbeatMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportsServiceUntilMs", wireType)
+			}
+			m.ReportsServiceUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReportsServiceUntilMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
