@@ -14,6 +14,7 @@ import (
 	"github.com/streamjury/streamjury/internal/ledger/machine"
 	"github.com/streamjury/streamjury/internal/ledger/machine/machinetest"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 func TestMemberThatNeverStartsCostsNoFaultTolerance(t *testing.T) {
@@ -29,6 +30,31 @@ func TestMemberThatNeverStartsCostsNoFaultTolerance(t *testing.T) {
 	c.startDriver(4)
 	require.Positive(t, c.countRevealsDuring(testEpochLength))
 	require.Len(t, c.machine.GetBeaconState().Active.Holders, 4)
+}
+
+func TestRemovalDoesNotBringBackAMemberThatHasLeftTheBeacon(t *testing.T) {
+	c := newCluster(t, 3, beacontest.InsecureCurve{})
+	c.advanceTime(time.Second)
+	c.submitAsAdmin(transaction.NewBody(&apiv1.ChangeLedgerMembers{Add: machinetest.NewMember(4), RemoveId: 3}))
+	// Member 4 stops after its first report, so members 1 and 2 alone approve the new key.
+	for _, id := range []protocol.ReplicaID{1, 2} {
+		require.NoError(t, c.drivers[id].ReceiveReport(4, nil))
+	}
+	c.advanceTime(5 * time.Second)
+	require.Equal(t, []uint64{1, 2, 4}, listParticipantIDs(c))
+	require.NotContains(t, c.machine.GetBeaconState().Active.ApproverIds, uint64(4))
+
+	c.drivers[3] = nil
+	c.submitAsAdmin(transaction.NewBody(&apiv1.ChangeLedgerMembers{RemoveId: 4}))
+	require.Positive(t, c.countRevealsDuring(5*time.Second))
+	require.Equal(t, []uint64{1, 2}, listParticipantIDs(c))
+}
+
+func listParticipantIDs(c *cluster) (ids []uint64) {
+	for _, member := range beacon.ListParticipants(c.machine.GetBeaconState()) {
+		ids = append(ids, member.Id)
+	}
+	return ids
 }
 
 func TestRemovalUndoesAReplacementOnlyIfTheNewMemberNeverStarted(t *testing.T) {
@@ -68,11 +94,7 @@ func TestRemovalUndoesAReplacementOnlyIfTheNewMemberNeverStarted(t *testing.T) {
 
 			c.submitAsAdmin(transaction.NewBody(&apiv1.ChangeLedgerMembers{RemoveId: uint64(lastID)}))
 			require.Positive(t, c.countRevealsDuring(2*time.Second))
-			var actualIDs []uint64
-			for _, member := range beacon.ListParticipants(c.machine.GetBeaconState()) {
-				actualIDs = append(actualIDs, member.Id)
-			}
-			require.Equal(t, test.expectedIDs, actualIDs)
+			require.Equal(t, test.expectedIDs, listParticipantIDs(c))
 		})
 	}
 }

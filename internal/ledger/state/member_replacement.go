@@ -5,12 +5,17 @@ import (
 	"slices"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/beacon"
 	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
 )
 
-// getPendingReplacement returns nil once the added member has approved a beacon key, which shows that it has started.
+// getPendingReplacement returns nil once the added member has approved a beacon key, which shows that it has started, or
+// the replaced one has left the beacon, after which its operator destroys it.
 func (s *State) getPendingReplacement() *statepb.PendingReplacement {
 	addedID := s.header.PendingReplacement.GetAddedId()
+	if s.beaconState != nil && !slices.ContainsFunc(beacon.ListParticipants(s.beaconState), s.header.PendingReplacement.GetReplaced().EqualVT) {
+		return nil
+	}
 	if slices.Contains(s.beaconState.GetActive().GetApproverIds(), addedID) || slices.Contains(s.beaconState.GetPending().GetApproverIds(), addedID) {
 		return nil
 	}
