@@ -914,9 +914,11 @@ type MemberReport struct {
 	// The highest rules version that the sender implements. 0 means 1.
 	MaxRulesVersion uint32 `protobuf:"varint,7,opt,name=max_rules_version,json=maxRulesVersion,proto3" json:"max_rules_version,omitempty"`
 	// A report with a repair message holds nothing else.
-	Repair        *RepairMessage `protobuf:"bytes,8,opt,name=repair,proto3" json:"repair,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Repair *RepairMessage `protobuf:"bytes,8,opt,name=repair,proto3" json:"repair,omitempty"`
+	// The sender's NodeStatus.membership_file_unwritable.
+	MembershipFileUnwritable bool `protobuf:"varint,9,opt,name=membership_file_unwritable,json=membershipFileUnwritable,proto3" json:"membership_file_unwritable,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *MemberReport) Reset() {
@@ -1003,6 +1005,13 @@ func (x *MemberReport) GetRepair() *RepairMessage {
 		return x.Repair
 	}
 	return nil
+}
+
+func (x *MemberReport) GetMembershipFileUnwritable() bool {
+	if x != nil {
+		return x.MembershipFileUnwritable
+	}
+	return false
 }
 
 // RepairMessage requests or carries the frames of the history from one record on.
@@ -1190,7 +1199,7 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\x0esubtree_hashes\x18\x06 \x03(\fR\rsubtreeHashes\x12R\n" +
 	"\x14unsigned_checkpoints\x18\a \x03(\v2\x1f.streamjury.v1.LedgerCheckpointR\x13unsignedCheckpoints\x12L\n" +
 	"\x11signed_checkpoint\x18\b \x01(\v2\x1f.streamjury.v1.LedgerCheckpointR\x10signedCheckpoint\x122\n" +
-	"\blineages\x18\t \x03(\v2\x16.streamjury.v1.LineageR\blineages\"\xe3\x02\n" +
+	"\blineages\x18\t \x03(\v2\x16.streamjury.v1.LineageR\blineages\"\xa1\x03\n" +
 	"\fMemberReport\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x1d\n" +
 	"\n" +
@@ -1200,7 +1209,8 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12/\n" +
 	"\x13awaits_confirmation\x18\x06 \x01(\bR\x12awaitsConfirmation\x12*\n" +
 	"\x11max_rules_version\x18\a \x01(\rR\x0fmaxRulesVersion\x124\n" +
-	"\x06repair\x18\b \x01(\v2\x1c.streamjury.v1.RepairMessageR\x06repair\"^\n" +
+	"\x06repair\x18\b \x01(\v2\x1c.streamjury.v1.RepairMessageR\x06repair\x12<\n" +
+	"\x1amembership_file_unwritable\x18\t \x01(\bR\x18membershipFileUnwritable\"^\n" +
 	"\rRepairMessage\x12!\n" +
 	"\frecord_index\x18\x01 \x01(\x04R\vrecordIndex\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +

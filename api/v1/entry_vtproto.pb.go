@@ -397,6 +397,7 @@ func (m *MemberReport) CloneVT() *MemberReport {
 	r.AwaitsConfirmation = m.AwaitsConfirmation
 	r.MaxRulesVersion = m.MaxRulesVersion
 	r.Repair = m.Repair.CloneVT()
+	r.MembershipFileUnwritable = m.MembershipFileUnwritable
 	if rhs := m.Shares; rhs != nil {
 		tmpContainer := make([]*RoundShare, len(rhs))
 		for k, v := range rhs {
@@ -1028,6 +1029,9 @@ func (this *MemberReport) EqualVT(that *MemberReport) bool {
 		return false
 	}
 	if !this.Repair.EqualVT(that.Repair) {
+		return false
+	}
+	if this.MembershipFileUnwritable != that.MembershipFileUnwritable {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1928,6 +1932,16 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MembershipFileUnwritable {
+		i--
+		if m.MembershipFileUnwritable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Repair != nil {
 		size, err := m.Repair.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2467,6 +2481,9 @@ func (m *MemberReport) SizeVT() (n int) {
 	if m.Repair != nil {
 		l = m.Repair.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MembershipFileUnwritable {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4705,6 +4722,26 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembershipFileUnwritable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MembershipFileUnwritable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -370,7 +370,11 @@ type NodeStatus struct {
 	// True while a damaged record of the history awaits repair.
 	HistoryDamaged bool `protobuf:"varint,15,opt,name=history_damaged,json=historyDamaged,proto3" json:"history_damaged,omitempty"`
 	// True while the node votes in consensus.
-	Voter         bool `protobuf:"varint,16,opt,name=voter,proto3" json:"voter,omitempty"`
+	Voter bool `protobuf:"varint,16,opt,name=voter,proto3" json:"voter,omitempty"`
+	// True while the node cannot write the file that detects an old data directory. No member can then be added.
+	MembershipFileUnwritable bool `protobuf:"varint,17,opt,name=membership_file_unwritable,json=membershipFileUnwritable,proto3" json:"membership_file_unwritable,omitempty"`
+	// The members, and each removed one that takes part until the beacon has a new key.
+	Participants  []*LedgerMember `protobuf:"bytes,18,rep,name=participants,proto3" json:"participants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,6 +519,20 @@ func (x *NodeStatus) GetVoter() bool {
 		return x.Voter
 	}
 	return false
+}
+
+func (x *NodeStatus) GetMembershipFileUnwritable() bool {
+	if x != nil {
+		return x.MembershipFileUnwritable
+	}
+	return false
+}
+
+func (x *NodeStatus) GetParticipants() []*LedgerMember {
+	if x != nil {
+		return x.Participants
+	}
+	return nil
 }
 
 type GetGenesisRequest struct {
@@ -4001,7 +4019,7 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x06result\x18\x01 \x01(\v2 .streamjury.v1.TransactionResultR\x06result\x12!\n" +
 	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndex\"@\n" +
 	"\x14GetNodeStatusRequest\x12(\n" +
-	"\x10max_record_count\x18\x01 \x01(\x04R\x0emaxRecordCount\"\xe6\x04\n" +
+	"\x10max_record_count\x18\x01 \x01(\x04R\x0emaxRecordCount\"\xe5\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
@@ -4023,7 +4041,9 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x11max_rules_version\x18\r \x01(\rR\x0fmaxRulesVersion\x12&\n" +
 	"\x0fclock_offset_ms\x18\x0e \x01(\x03R\rclockOffsetMs\x12'\n" +
 	"\x0fhistory_damaged\x18\x0f \x01(\bR\x0ehistoryDamaged\x12\x14\n" +
-	"\x05voter\x18\x10 \x01(\bR\x05voter\"\x13\n" +
+	"\x05voter\x18\x10 \x01(\bR\x05voter\x12<\n" +
+	"\x1amembership_file_unwritable\x18\x11 \x01(\bR\x18membershipFileUnwritable\x12?\n" +
+	"\fparticipants\x18\x12 \x03(\v2\x1b.streamjury.v1.LedgerMemberR\fparticipants\"\x13\n" +
 	"\x11GetGenesisRequest\"\x13\n" +
 	"\x11GetNetworkRequest\"\xa5\x02\n" +
 	"\aNetwork\x124\n" +
@@ -4429,8 +4449,8 @@ var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(*NetworkStatus)(nil),              // 63: streamjury.v1.NetworkStatus
 	(*Lineage)(nil),                    // 64: streamjury.v1.Lineage
 	(*HistoryHead)(nil),                // 65: streamjury.v1.HistoryHead
-	(*Parameters)(nil),                 // 66: streamjury.v1.Parameters
-	(*LedgerMember)(nil),               // 67: streamjury.v1.LedgerMember
+	(*LedgerMember)(nil),               // 66: streamjury.v1.LedgerMember
+	(*Parameters)(nil),                 // 67: streamjury.v1.Parameters
 	(*Sponsor)(nil),                    // 68: streamjury.v1.Sponsor
 	(RelayStatus)(0),                   // 69: streamjury.v1.RelayStatus
 	(*Relay)(nil),                      // 70: streamjury.v1.Relay
@@ -4466,135 +4486,136 @@ var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
 	63, // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
 	64, // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
 	65, // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
-	63, // 6: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
-	66, // 7: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
-	67, // 8: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
-	64, // 9: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
-	62, // 10: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
-	15, // 11: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
-	68, // 12: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	15, // 13: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
-	69, // 14: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
-	0,  // 15: streamjury.v1.ListRelaysRequest.order:type_name -> streamjury.v1.RelaySort
-	70, // 16: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
-	15, // 17: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
-	71, // 18: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
-	1,  // 19: streamjury.v1.ListStreamsRequest.order:type_name -> streamjury.v1.StreamSort
-	72, // 20: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
-	15, // 21: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
-	73, // 22: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
-	74, // 23: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
-	75, // 24: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
-	70, // 25: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
-	72, // 26: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
-	68, // 27: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	75, // 28: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
-	15, // 29: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
-	32, // 30: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	63, // 31: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
-	34, // 32: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
-	15, // 33: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
-	32, // 34: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
-	76, // 35: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
-	77, // 36: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
-	73, // 37: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
-	37, // 38: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
-	15, // 39: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
-	32, // 40: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	78, // 41: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
-	40, // 42: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
-	79, // 43: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
-	15, // 44: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
-	79, // 45: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
-	80, // 46: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
-	15, // 47: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
-	32, // 48: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
-	81, // 49: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
-	82, // 50: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
-	53, // 51: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
-	63, // 52: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
-	67, // 53: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
-	70, // 54: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
-	68, // 55: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
-	83, // 56: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
-	75, // 57: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
-	56, // 58: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
-	84, // 59: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
-	2,  // 60: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
-	5,  // 61: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
-	7,  // 62: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
-	8,  // 63: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
-	10, // 64: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
-	11, // 65: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
-	13, // 66: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
-	14, // 67: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
-	16, // 68: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
-	18, // 69: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
-	19, // 70: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
-	21, // 71: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
-	21, // 72: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
-	22, // 73: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
-	24, // 74: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
-	25, // 75: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
-	25, // 76: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
-	26, // 77: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
-	28, // 78: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
-	30, // 79: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
-	31, // 80: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
-	33, // 81: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
-	36, // 82: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
-	39, // 83: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
-	39, // 84: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
-	43, // 85: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
-	44, // 86: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
-	46, // 87: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
-	48, // 88: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
-	49, // 89: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
-	50, // 90: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
-	51, // 91: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
-	54, // 92: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
-	57, // 93: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
-	59, // 94: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
-	3,  // 95: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
-	6,  // 96: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
-	85, // 97: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
-	9,  // 98: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
-	86, // 99: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
-	12, // 100: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
-	87, // 101: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
-	68, // 102: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
-	17, // 103: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
-	70, // 104: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
-	20, // 105: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
-	72, // 106: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
-	83, // 107: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
-	23, // 108: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
-	88, // 109: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
-	75, // 110: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
-	89, // 111: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
-	27, // 112: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
-	29, // 113: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
-	90, // 114: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
-	91, // 115: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
-	35, // 116: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
-	38, // 117: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
-	41, // 118: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
-	42, // 119: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
-	92, // 120: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
-	45, // 121: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
-	47, // 122: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
-	93, // 123: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
-	94, // 124: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
-	52, // 125: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
-	52, // 126: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
-	55, // 127: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
-	58, // 128: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
-	60, // 129: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
-	95, // [95:130] is the sub-list for method output_type
-	60, // [60:95] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	66, // 6: streamjury.v1.NodeStatus.participants:type_name -> streamjury.v1.LedgerMember
+	63, // 7: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
+	67, // 8: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
+	66, // 9: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
+	64, // 10: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
+	62, // 11: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
+	15, // 12: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
+	68, // 13: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	15, // 14: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
+	69, // 15: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
+	0,  // 16: streamjury.v1.ListRelaysRequest.order:type_name -> streamjury.v1.RelaySort
+	70, // 17: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
+	15, // 18: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
+	71, // 19: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
+	1,  // 20: streamjury.v1.ListStreamsRequest.order:type_name -> streamjury.v1.StreamSort
+	72, // 21: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
+	15, // 22: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
+	73, // 23: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
+	74, // 24: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
+	75, // 25: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
+	70, // 26: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
+	72, // 27: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
+	68, // 28: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	75, // 29: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
+	15, // 30: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
+	32, // 31: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	63, // 32: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
+	34, // 33: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
+	15, // 34: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
+	32, // 35: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
+	76, // 36: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
+	77, // 37: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
+	73, // 38: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
+	37, // 39: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
+	15, // 40: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
+	32, // 41: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	78, // 42: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
+	40, // 43: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
+	79, // 44: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
+	15, // 45: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
+	79, // 46: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
+	80, // 47: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
+	15, // 48: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
+	32, // 49: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
+	81, // 50: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
+	82, // 51: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
+	53, // 52: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
+	63, // 53: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
+	66, // 54: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
+	70, // 55: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
+	68, // 56: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
+	83, // 57: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
+	75, // 58: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
+	56, // 59: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
+	84, // 60: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
+	2,  // 61: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
+	5,  // 62: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
+	7,  // 63: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
+	8,  // 64: streamjury.v1.LedgerService.GetNetwork:input_type -> streamjury.v1.GetNetworkRequest
+	10, // 65: streamjury.v1.LedgerService.GetNetworkStanding:input_type -> streamjury.v1.GetNetworkStandingRequest
+	11, // 66: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
+	13, // 67: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
+	14, // 68: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
+	16, // 69: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
+	18, // 70: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
+	19, // 71: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
+	21, // 72: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
+	21, // 73: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
+	22, // 74: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
+	24, // 75: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
+	25, // 76: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
+	25, // 77: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
+	26, // 78: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
+	28, // 79: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
+	30, // 80: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
+	31, // 81: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
+	33, // 82: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
+	36, // 83: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
+	39, // 84: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
+	39, // 85: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
+	43, // 86: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
+	44, // 87: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
+	46, // 88: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
+	48, // 89: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
+	49, // 90: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
+	50, // 91: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
+	51, // 92: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
+	54, // 93: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
+	57, // 94: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
+	59, // 95: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
+	3,  // 96: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
+	6,  // 97: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
+	85, // 98: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
+	9,  // 99: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
+	86, // 100: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
+	12, // 101: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
+	87, // 102: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
+	68, // 103: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
+	17, // 104: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
+	70, // 105: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
+	20, // 106: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
+	72, // 107: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
+	83, // 108: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
+	23, // 109: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
+	88, // 110: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
+	75, // 111: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
+	89, // 112: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
+	27, // 113: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
+	29, // 114: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
+	90, // 115: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
+	91, // 116: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
+	35, // 117: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
+	38, // 118: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
+	41, // 119: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
+	42, // 120: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
+	92, // 121: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
+	45, // 122: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
+	47, // 123: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
+	93, // 124: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
+	94, // 125: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
+	52, // 126: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
+	52, // 127: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
+	55, // 128: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
+	58, // 129: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
+	60, // 130: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
+	96, // [96:131] is the sub-list for method output_type
+	61, // [61:96] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_ledger_service_proto_init() }

@@ -34,6 +34,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has repaired its history. Check its disk."
+      - alert: LedgerMembershipFileUnwritable
+        expr: streamjury_ledger_membership_file_unwritable == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} could not detect an old data directory. Set `membership_file` to a writable path."
       - alert: LedgerClockWrong
         expr: abs(streamjury_ledger_clock_offset_seconds) > 10
         for: 1m

@@ -24,6 +24,8 @@ type nodeAnswer struct {
 	// status is nil for an unreachable node.
 	status   *apiv1.NodeStatus
 	isForked bool
+	// isRemoved is true for a former member that the beacon still needs.
+	isRemoved bool
 }
 
 // queryLedgerNodes asks each known member for its status.
@@ -62,11 +64,33 @@ func (c *ledgerStatusCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
+	if majorityErr == nil {
+		if answers, err = s.addRemovedParticipants(answers); err != nil {
+			return err
+		}
+	}
 	forkErr := s.markForkedNodes(answers)
 	if err := c.printList(s, output.IterateRecords(describeAll(answers, describeNode))); err != nil {
 		return err
 	}
 	return cmp.Or(forkErr, majorityErr)
+}
+
+// addRemovedParticipants also asks each removed member that a serving node still lists as a participant.
+func (s *session) addRemovedParticipants(answers []*nodeAnswer) ([]*nodeAnswer, error) {
+	for _, answer := range slices.Clone(answers) {
+		for _, participant := range answer.status.GetParticipants() {
+			if !answer.status.Serving || slices.ContainsFunc(answers, func(other *nodeAnswer) bool { return other.member.Id == participant.Id }) {
+				continue
+			}
+			if err := s.ledger.SetMembers(append(s.ledger.Members(), participant)); err != nil {
+				return nil, err
+			}
+			answers = append(answers, &nodeAnswer{member: participant, status: s.queryLedgerNode(participant, 0), isRemoved: true})
+		}
+	}
+	slices.SortFunc(answers, func(a, b *nodeAnswer) int { return cmp.Compare(a.member.Id, b.member.Id) })
+	return answers, nil
 }
 
 // markForkedNodes compares each history with that of a reference node: the newest member of the newest lineage, among
@@ -117,10 +141,6 @@ func describeNode(answer *nodeAnswer) output.Record {
 	if status != nil {
 		maxRulesVersion = max(status.MaxRulesVersion, 1)
 	}
-	problem := status.GetRecoveryObstacle()
-	if problem == "" && status.GetHistoryDamaged() {
-		problem = "a damaged record awaits repair"
-	}
 	return output.NewRecord("id", answer.member.Id).
 		Add("api_address", answer.member.ApiAddress).
 		Add("state", getNodeState(answer)).
@@ -132,7 +152,21 @@ func describeNode(answer *nodeAnswer) output.Record {
 		Add("lineage", lineage).
 		Add("max_rules_version", maxRulesVersion).
 		Add("clock_offset_ms", status.GetClockOffsetMs()).
-		Add("problem", problem)
+		Add("problem", describeNodeProblem(answer))
+}
+
+func describeNodeProblem(answer *nodeAnswer) string {
+	switch status := answer.status; {
+	case status.GetRecoveryObstacle() != "":
+		return status.RecoveryObstacle
+	case status.GetHistoryDamaged():
+		return "a damaged record awaits repair"
+	case answer.isRemoved:
+		return "removed, but needed until the beacon has a new key"
+	case status.GetMembershipFileUnwritable():
+		return "cannot write the membership file; set membership_file"
+	}
+	return ""
 }
 
 func getNodeState(answer *nodeAnswer) string {

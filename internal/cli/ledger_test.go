@@ -3,12 +3,21 @@ package cli_test
 import (
 	"context"
 	"io"
+	"os"
+	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/cli"
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+	"github.com/streamjury/streamjury/internal/ledger/node"
+	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/protocol"
 )
 
 func TestLedgerCommandsRefuseToForkAndStatusShowsAFork(t *testing.T) {
@@ -68,4 +77,22 @@ func TestInterruptedInitDoesNotTakeRunningNodesForStopped(t *testing.T) {
 	arguments := []string{"ledger", "init", "--data-directory", f.getPath("new"), "--config", f.getPath("config.toml")}
 	require.NotZero(t, cli.Run(ctx, arguments, cli.Streams{Output: io.Discard, Error: io.Discard}))
 	require.NoDirExists(t, f.getPath("new"))
+}
+
+func TestLedgerStatusListsAReplacedMemberThatStillVotes(t *testing.T) {
+	t.Parallel()
+	var nodeKeys []identity.PrivateKey
+	f := newFixture(t, ledgertest.Config{NodeCount: 3, AdjustNode: func(id protocol.ReplicaID, config *node.Config) {
+		if nodeKeys = append(nodeKeys, config.Key); id == 2 {
+			config.MembershipPath = filepath.Join(os.DevNull, "membership")
+		}
+	}})
+	unstarted := genesis.NewMember(4, identity.GenerateKey(), f.GetMember(1).PeerAddress, f.GetMember(1).ApiAddress)
+	change := &apiv1.ChangeLedgerMembers{Add: unstarted, RemoveId: 3}
+	for _, key := range nodeKeys {
+		transaction.ApproveMemberChange(change, genesis.GetNetworkID(f.Genesis), key)
+	}
+	f.Submit(f.AdminKey, transaction.NewBody(change))
+	expected := regexp.MustCompile(`(?m)^2 .* cannot write the membership file.*\n3 .* (leader|follower) .* removed, but needed .*\n4 .* unreachable `)
+	f.WaitUntil("the output matches "+expected.String(), func() bool { return expected.MatchString(f.run("ledger", "status").output) })
 }

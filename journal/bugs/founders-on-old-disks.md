@@ -41,7 +41,7 @@ nodes now wait for a restore.
 with a planted bug in the deterministic simulation.
 
 **Independent check.** The argument holds for founders that have no input from after the growth, and no fix for that was
-found. It does not cover all that remains. (1) A node that cannot write its file knows so, and forks after a rollback of the
+found. It does not cover all that remains. (1) A node that cannot write its file knows so, and forked, until that was fixed, after a rollback of the
 data directories alone; see [unwritable-membership-file-permits-fork](unwritable-membership-file-permits-fork.md), on real
 processes. (2) The default path and the one in deploy/ lie beside the data directory, so an image of that *disk* rolls the file
 back too, unless the administrator has moved it. (3) An informed client is used only to refuse that client. It could present a

@@ -1,6 +1,6 @@
 # A node that cannot write its membership file stays ready, so founders on old directories still fork
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the operator's tools, on real processes.
 
@@ -19,4 +19,22 @@ This is outside the argument in [founders-on-old-disks](founders-on-old-disks.md
 each node knew that it had no file. The leader could refuse to promote a member until a voter reports a stored file, and the
 unit could set `STREAMJURY_MEMBERSHIP_FILE`.
 
-**Test.** test/reproductions/tools/unwritable-membership-file-permits-fork.sh. It uses read-only mounts in place of systemd.
+**Fix.** A node repeats a failed write every second, and rewrites the file at each start. It reports the failure to its peers, in
+`ledger status` and in the metric `streamjury_ledger_membership_file_unwritable`, which has an alert. While a running member
+reports it, every node rejects an addition that replaces no member. Everything else continues, so an upgrade under the earlier
+unit stops no node.
+
+**Rejected options.** Waiting at a start without a file: founders on old directories then have the same inputs as a ledger that
+never grew after a power failure, which would stop. Refusing the promotion in consensus: the command would succeed, and the new
+member would hold a share of the beacon's key but never vote. `STREAMJURY_MEMBERSHIP_FILE` in the unit: it overrides the setting,
+and so a path on another disk.
+
+**What remains.** A ledger that grew under an earlier release has no protection until a founder can write its file. The status
+and the alert show that.
+
+**Cost.** One write at each start, and a field in `NodeStatus` and in `MemberReport`.
+
+**Upgrade.** Under the earlier systemd unit, `admin add-member` without `--replace` is rejected until every node has the new unit
+and `membership_file`.
+
+**Test.** `TestLedgerServesButDoesNotGrowWhileAMembershipFileIsUnwritable` in internal/ledger/node.

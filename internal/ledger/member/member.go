@@ -38,6 +38,8 @@ type Input struct {
 	AppliedIndex uint64
 	IsLeader     bool
 	VoterIDs     []protocol.ReplicaID
+
+	IsMembershipFileUnwritable bool
 }
 
 // Status is immutable, and describes the last Step.
@@ -54,6 +56,18 @@ type Status struct {
 
 	// maxRulesVersions has an element for each member. It is 0 for one that does not report.
 	maxRulesVersions map[protocol.ReplicaID]uint32
+	// unwritableFileIDs lists the running members, this one included, that cannot write their membership files.
+	unwritableFileIDs []protocol.ReplicaID
+}
+
+// CheckGrowth returns a *transaction.Rejection if a running member could not record a larger membership. The present
+// members may become a minority, and only their membership files then keep them from continuing old data directories.
+func (s Status) CheckGrowth() error {
+	if len(s.unwritableFileIDs) == 0 {
+		return nil
+	}
+	return transaction.Reject(transaction.Conflict,
+		"ledger members %v cannot write their membership files; set membership_file to a writable path before the ledger grows", s.unwritableFileIDs)
 }
 
 // CheckRulesSupport returns a *transaction.Rejection unless every member is known to implement the rules of version.
@@ -148,7 +162,7 @@ func (c *Core) Step(input Input) (actions machine.Actions, err error) {
 func (c *Core) encodeReport(input Input, now protocol.Timestamp) []byte {
 	own, _ := (&apiv1.MemberReport{
 		ClockMs: int64(now), Head: input.Head, AppliedIndex: input.AppliedIndex, AwaitsConfirmation: !c.status.IsConfirmed,
-		MaxRulesVersion: c.config.MaxRulesVersion,
+		MaxRulesVersion: c.config.MaxRulesVersion, MembershipFileUnwritable: input.IsMembershipFileUnwritable,
 	}).MarshalVT() // The generated encoder has no failure path.
 	return slices.Concat(c.driverReport, own)
 }
@@ -163,13 +177,20 @@ func (c *Core) listRunningPeers(uptime time.Duration) []protocol.ReplicaID {
 func (c *Core) newStatus(input Input, now protocol.Timestamp, running []protocol.ReplicaID, isConfirmed bool) Status {
 	status := Status{IsConfirmed: isConfirmed, maxRulesVersions: c.collectRulesVersions(input, running)}
 	clocks := []protocol.Timestamp{now}
+	if input.IsMembershipFileUnwritable {
+		status.unwritableFileIDs = append(status.unwritableFileIDs, c.config.ID)
+	}
 	for _, id := range running {
 		peer := c.peers[id]
+		if peer.latest.MembershipFileUnwritable {
+			status.unwritableFileIDs = append(status.unwritableFileIDs, id)
+		}
 		clocks = append(clocks, protocol.Timestamp(peer.latest.ClockMs).Add(input.Uptime-peer.receivedAt))
 		if peer.latest.Head != nil && peer.agreedRecordCount >= c.startHead.RecordCount && !peer.contradicts {
 			status.AgreeingPeerIDs = append(status.AgreeingPeerIDs, id)
 		}
 	}
+	slices.Sort(status.unwritableFileIDs)
 	slices.Sort(clocks)
 	status.MedianClock = clocks[len(clocks)/2]
 	status.AwaitsClocks = c.dispute.update(input.View.Time, clocks, len(input.VoterIDs), input.Uptime, c.driver.GetMaxClockLead())

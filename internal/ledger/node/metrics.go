@@ -61,6 +61,7 @@ func (m *metrics) registerGauges(getStatus func() *apiv1.NodeStatus, getConnecti
 	register("serving", "1 while the node is in contact with a majority.", func(s status) float64 { return convertBool(s.Serving) })
 	register("beacon_ready", "1 once key generation has finished.", func(s status) float64 { return convertBool(s.BeaconReady) })
 	register("history_damaged", "1 while damage to the history awaits repair.", func(s status) float64 { return convertBool(s.HistoryDamaged) })
+	register("membership_file_unwritable", "1 while the node cannot write its membership file.", func(s status) float64 { return convertBool(s.MembershipFileUnwritable) })
 	register("clock_offset_seconds", "This host's clock minus the median of the members' clocks.", func(s status) float64 { return float64(s.ClockOffsetMs) / 1000 })
 	register("connections", "Open API connections.", func(status) float64 { return float64(getConnectionCount()) })
 	register("watchers", "Open watches.", func(s status) float64 { return float64(s.WatcherCount) })

@@ -119,7 +119,7 @@ func (r *roundRunner) receiveReport(report peerReport) {
 }
 
 func (r *roundRunner) step(log *replica.Replica, view machine.View, isLeader bool) (timeout time.Duration, err error) {
-	input := member.Input{View: view, IsLeader: isLeader, VoterIDs: log.ListVoters()}
+	input := member.Input{View: view, IsLeader: isLeader, VoterIDs: log.ListVoters(), IsMembershipFileUnwritable: log.IsMembershipFileUnwritable()}
 	input.Head, input.AppliedIndex = r.ledger.getHead()
 	input.WallClock, input.Uptime = protocol.NewTimestamp(r.now()), time.Since(r.startTime)
 	actions, err := r.core.Step(input)

@@ -72,6 +72,9 @@ func (s *service) findRefusal(ledger *state.State, checked transaction.Checked, 
 	if activation := checked.Body.GetActivateRules(); activation != nil {
 		return s.rounds.status.Load().CheckRulesSupport(activation.Version)
 	}
+	if change := checked.Body.GetChangeLedgerMembers(); change.GetAdd() != nil && change.RemoveId == 0 {
+		return s.rounds.status.Load().CheckGrowth()
+	}
 	return nil
 }
 

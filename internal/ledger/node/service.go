@@ -11,6 +11,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/internal/beacon"
 	"github.com/streamjury/streamjury/internal/ledger/replica"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -75,6 +76,9 @@ func (s *service) getNodeStatus() *apiv1.NodeStatus {
 		MaxRulesVersion:  state.MaxRulesVersion,
 		ClockOffsetMs:    peers.ClockOffset.Milliseconds(),
 		HistoryDamaged:   s.ledger.GetHistory().IsDamaged(),
+		Participants:     beacon.ListParticipants(current.view.BeaconState),
+
+		MembershipFileUnwritable: s.replica.IsMembershipFileUnwritable(),
 	}
 }
 

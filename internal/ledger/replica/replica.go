@@ -56,7 +56,8 @@ type Replica struct {
 	applyJobs   *mailbox[applyJob]
 	captures    captureGroup
 
-	recordedMemberships *mailbox[*replicapb.Introduction]
+	recordedMemberships        *mailbox[*replicapb.Introduction]
+	isMembershipFileUnwritable atomic.Bool
 
 	// ctx ends with the cause ErrStopped on Close, and with any other cause on a failure.
 	ctx        context.Context

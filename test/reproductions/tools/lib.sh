@@ -45,11 +45,6 @@ wait_until() {
   until "${@:2}" >/dev/null 2>&1; do [ $SECONDS -lt $deadline ] || return 1; sleep 0.2; done
 }
 
-# invert_byte FILE OFFSET
-invert_byte() {
-  printf "\\$(printf %o $((255 - $(od -A n -t u1 -j "$2" -N 1 "$1"))))" | dd of="$1" bs=1 seek="$2" conv=notrunc status=none
-}
-
 # create_host ID
 create_host() {
   mkdir -p "host$1"
