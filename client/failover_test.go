@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net/http"
 	"net/http/httptest"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,8 @@ type fakeNode struct {
 	submit func(context.Context, *apiv1.SubmitRequest) (*apiv1.SubmitResponse, error)
 	watch  func(context.Context, *apiv1.WatchRequest, *connect.ServerStream[apiv1.WatchUpdate]) error
 	export func(*connect.ServerStream[apiv1.FileChunk]) error
+	// hasNoMethods makes the node answer as an earlier release does to a method that it lacks.
+	hasNoMethods bool
 }
 
 func (n fakeNode) Submit(ctx context.Context, request *apiv1.SubmitRequest) (*apiv1.SubmitResponse, error) {
@@ -52,6 +55,9 @@ func newClient(t *testing.T, nodes ...fakeNode) *client.Client {
 		certificate, err := transport.NewCertificate(key)
 		require.NoError(t, err)
 		_, handler := apiv1connect.NewLedgerServiceHandler(node)
+		if node.hasNoMethods {
+			handler = http.NotFoundHandler()
+		}
 		server := httptest.NewUnstartedServer(handler)
 		server.EnableHTTP2, server.TLS = true, transport.NewServerConfig(certificate)
 		server.StartTLS()
@@ -142,6 +148,16 @@ func TestCallEndsWithItsContextOrWithClose(t *testing.T) {
 	ledger.Close()
 	require.ErrorIs(t, getError(submitTransfer(t.Context(), ledger, 1)), client.ErrClosed)
 	require.ErrorIs(t, getError(ledger.GetNodeStatus(t.Context(), 1)), client.ErrClosed)
+}
+
+func TestCallThatNoNodeImplementsAsksForAnUpgrade(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	earlier, current := fakeNode{hasNoMethods: true}, fakeNode{submit: answerWith(0)}
+	require.NoError(t, getError(submitTransfer(ctx, newClient(t, earlier, earlier, current), 1)))
+	err := getError(submitTransfer(ctx, newClient(t, earlier, earlier, earlier), 1))
+	require.ErrorIs(t, err, client.ErrInvalidRequest)
+	require.ErrorContains(t, err, "upgrade")
 }
 
 func TestNodeWithAnotherKeyIsNeverUsed(t *testing.T) {

@@ -43,7 +43,7 @@ func (c *Client) retry(ctx context.Context, try func(*attempt) error) error {
 func (c *Client) retryWithin(ctx context.Context, backoffLimit time.Duration, try func(*attempt) error) error {
 	var current attempt
 	var lastFailure error
-	unavailable := ErrUnavailable
+	unavailable, earlierReleaseIDs := ErrUnavailable, map[uint64]bool{}
 	for {
 		if c.lifetime.Err() != nil {
 			return ErrClosed
@@ -58,6 +58,11 @@ func (c *Client) retryWithin(ctx context.Context, backoffLimit time.Duration, tr
 		}
 		if final := getFinalError(err); final != nil {
 			return final
+		}
+		if connect.CodeOf(err) == connect.CodeUnimplemented { // Another node may have been upgraded.
+			if earlierReleaseIDs[node.member.Id] = true; len(earlierReleaseIDs) >= nodeCount {
+				return fmt.Errorf("%w: no ledger node implements this call; upgrade the ledger nodes first", ErrInvalidRequest)
+			}
 		}
 		if connect.CodeOf(err) == connect.CodeDataLoss {
 			unavailable = fmt.Errorf("%w: %w", ErrUnavailable, ErrHistoryChanged)

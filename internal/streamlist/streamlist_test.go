@@ -109,6 +109,8 @@ func TestSumRowsAreNamedWhateverTheirLabel(t *testing.T) {
 		twoRows + "x,3,30\nc,5,1\nd,6,1\ny,11,2\ne,1,1\n":            {4, 7},
 		"c,9,9\n\n" + twoRows + "x,3,30\nd,7,7\n":                    {6},
 		"c,9,9\nx,9,9\n" + twoRows + "y,3,30\n":                      {6},
+		"x,3,30\n" + twoRows + "y,11,2\nc,5,1\nd,6,1\n":              {2, 5},
+		"x,3,30\n" + twoRows + "\nd,7,7\n":                           {2},
 		twoRows + "c,3,31\n":                                         nil,
 		"a,1,10\nb,1,10\n":                                           nil,
 		"c,9,9\n" + twoRows + "price tier in the middle,3,30\nd,7,7": nil,

@@ -2,6 +2,7 @@ package streamlist
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -42,14 +43,26 @@ type amountRow struct {
 	followsEmptyRow bool
 }
 
-// checkSumRows looks where spreadsheets put sums: below a section, which starts at the header, an empty row or a sum; in
-// the last row; and in the first. Any run of rows would also match most long lists that have price tiers.
+// checkSumRows looks where spreadsheets put sums: below or above a section, which ends at the header, an empty row or a sum;
+// in the last row; and in the first. Any run of rows would also match most long lists that have price tiers.
 func checkSumRows(rows []amountRow) error {
-	var found []SumRow
+	found := findSectionSums(rows)
+	if len(found) == 0 {
+		found = findSectionSums(reverseRows(rows))
+		slices.Reverse(found)
+	}
+	if len(found) == 0 {
+		return nil
+	}
+	return &SumRowError{found}
+}
+
+// findSectionSums returns the rows that equal the sum of the section before them.
+func findSectionSums(rows []amountRow) (found []SumRow) {
 	var sectionSum amounts
 	sectionSize := 0
 	for index, row := range rows {
-		if sectionSize >= 2 && row.amounts == sectionSum || index == len(rows)-1 && isSumOfLastRows(row, rows[:index]) || index == 0 && isSumOfAllRows(row, rows[1:]) {
+		if sectionSize >= 2 && row.amounts == sectionSum || index == len(rows)-1 && isSumOfLastRows(row, rows[:index]) {
 			found, sectionSum, sectionSize = append(found, row.SumRow), amounts{}, 0
 			continue
 		}
@@ -58,18 +71,16 @@ func checkSumRows(rows []amountRow) error {
 		}
 		sectionSum, sectionSize = sectionSum.add(row.amounts), sectionSize+1
 	}
-	if found == nil {
-		return nil
-	}
-	return &SumRowError{found}
+	return found
 }
 
-func isSumOfAllRows(candidate amountRow, rows []amountRow) bool {
-	var sum amounts
-	for _, row := range rows {
-		sum = sum.add(row.amounts)
+func reverseRows(rows []amountRow) []amountRow {
+	reversed := slices.Clone(rows)
+	for index := range reversed {
+		reversed[index].followsEmptyRow = index+1 < len(rows) && rows[index+1].followsEmptyRow
 	}
-	return len(rows) >= 2 && sum == candidate.amounts
+	slices.Reverse(reversed)
+	return reversed
 }
 
 // isSumOfLastRows reports whether the last two or more of rows add up to candidate.

@@ -1,6 +1,6 @@
 # After a genesis from the future, a statement prints a period that excludes its movements
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the ledger, money and books.
 
@@ -12,4 +12,8 @@ Status: open
 **Cause.** `readStatement` (internal/ledger/node/service_books.go) raises the printed start to the genesis's `created_at_ms`, which
 [no longer bounds](genesis-clock-stops-ledger.md) the dates of movements.
 
-**Test.** [future-genesis-misdates-statement.sh](../../test/reproductions/core/future-genesis-misdates-statement.sh)
+**Fix.** The printed start is no later than the period's first movement.
+
+**Cost.** One more read of the archive for a statement.
+
+**Test.** `TestStatementPeriodHoldsItsMovementsAfterAGenesisFromTheFuture` in internal/ledger/node.

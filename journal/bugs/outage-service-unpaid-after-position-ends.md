@@ -13,8 +13,7 @@ publisher, too, forgot the service of a relay or stream that left its routes.
 **Fix.** Rules 3 keep [the unreported periods](outage-service-repriced.md) of former holders. A closed stream with such a period keeps
 its deposit while publishers may still be reconnecting. The publisher keeps such service as of its last tick.
 
-**What remains.** Time for which no publisher ever reports has no evidence, and stays unpaid ([unobserved-time](../unobserved-time.md)). A transaction that
-precedes the first seal after an outage is dated at the outage's start, so a position that it ends has no such time.
+**What remains.** Time for which no publisher ever reports has no evidence, and stays unpaid ([unobserved-time](../unobserved-time.md)).
 
 **Cost.** A stream that is closed just after an outage can be refunded one epoch later.
 

@@ -75,7 +75,16 @@ func (s *service) readStatement(ctx context.Context, key identity.PublicKey, per
 			claims, err = events.GetStatement(archive.Book{SponsorID: sponsorID}, period, *present)
 			statement.WithheldPay, statement.Period.EndMs = claims.WithheldPay, max(statement.Period.EndMs, claims.Period.EndMs)
 		}
-		statement.Period.StartMs = min(max(statement.Period.StartMs, s.config.Genesis.CreatedAtMs), statement.Period.EndMs)
+		if err != nil {
+			return nil, err
+		}
+		startMs := max(statement.Period.StartMs, s.config.Genesis.CreatedAtMs)
+		// Movements precede created_at_ms if the clock that wrote the genesis was ahead.
+		first, _, err := events.ListMovements(archive.Book{Key: key}, statement.Period, archive.Page{Size: 1})
+		if len(first) > 0 {
+			startMs = min(startMs, first[0].TimeMs)
+		}
+		statement.Period.StartMs = min(startMs, statement.Period.EndMs)
 		return statement, err
 	})
 	return statement, statement.GetPeriod().GetEndMs() <= present.TimeMs, err
