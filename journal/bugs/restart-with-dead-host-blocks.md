@@ -29,16 +29,22 @@ of one of the two serves as that witness, the process in between commits a comma
 three nodes it cannot work at all, because the one survivor need not be a witness. Neither design helps after a crash.
 An error in either loses acknowledged commands, while this bug costs time and has a documented way out.
 
-**Test.** `TestFourOfFiveVotersServeAfterTwoRestartOnIntactDisks` in internal/ledger/replica/consensus, as an expected
-failure. `TestSilentVoterMayHoldTheOnlyCopyOfAnAcknowledgedCommand` fails with the attempt.
+**Second failed attempt.** An independent check noted that the argument above covers only a host that was lost just before the
+restarts, and proposed that the leader demote a long-silent voter to a learner. Built with a timeout of 3 s and at most one demoted
+member, it does end the wait when node 5 has been dead for 10 s. But it breaks "a majority of the voters is recovered and
+connected". Node 5 is cut off for a minute, and returns as nodes 1 and 2 fail. Its promotion needs three of nodes 1 to 4, so the
+healthy majority of 3, 4 and 5 never serves. With three nodes, 2 and 3 do not serve once node 1 fails. If those hosts are gone
+for good, only a restore helps, whereas this bug needs a setting. It was not kept.
 
-**Independent check.** The argument holds only if node 5 is lost so shortly before the restarts that the others commit
-nothing in between. It does not cover the usual case, a host that has been dead for a while, and that case has a fix. The leader
-demotes a voter that has been silent for some seconds to a learner, and promotes it once it has caught up. Every later commit
-then needs three of nodes 1 to 4, and so does the promotion. With two old disks among them, one of any three has lost nothing,
-so the existing admission by all voters is safe with four reports, and the counterexample's commit on 1, 2 and 5 cannot
-happen. Three nodes work likewise, with two voters and one old disk. It needs no third way to be admitted, and the demoted member
-keeps its share of the beacon's key. The cost is that a member which returns from a partition votes only after its promotion,
-so 3, 4 and 5 cannot serve if 1 and 2 fail before that. The demotion was not built. With `admin remove-member 5` in its place, on
-real processes, nodes 1 and 2 were killed and restarted together, once on intact disks and once as whole hosts from before the
-removal. Both times the four served without an operator, and with every acknowledged transfer.
+**Why no rule can do both.** A silent node may only be cut off, so nodes 1, 2 and 5 must acknowledge a command whenever they are
+connected, however long 5 was silent. Let them do so during a brief loss of the messages to 3 and 4; then 1 and 2 return on disks
+from just before, and 5 is cut off again. Nodes 1 to 4 cannot distinguish that from a dead host and two plain restarts. A rule
+must therefore give up one of three: service by any majority, safety with a minority of old disks, or service in this bug. That
+holds for any time between the loss of node 5 and the restarts. The administrator knows that the host is dead, and
+`admin remove-member 5` is the safe form of the demotion: after it, on real processes, nodes 1 and 2 restarted together and served
+with every acknowledged transfer, also from old disks.
+
+**Test.** `TestFourOfFiveVotersServeAfterTwoRestartOnIntactDisks` in internal/ledger/replica/consensus, as an expected
+failure. `TestSilentVoterMayHoldTheOnlyCopyOfAnAcknowledgedCommand` fails with the first attempt, and
+`TestVoterFormsAMajorityAsSoonAsItReturnsFromALongPartition` with the second.
+`TestLongSilentVoterMayHoldTheOnlyCopyOfAnAcknowledgedCommand` is the run of the last argument.
