@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/issuer"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/publishercore"
@@ -54,6 +55,8 @@ type randomHistory struct {
 	readers     sync.WaitGroup
 	sent        []sentMessage
 	clientHosts []string
+	// keyChangeCount counts the replacements of the service key.
+	keyChangeCount uint64
 	// sides is nil while there is no partition.
 	sides map[string]int
 }
@@ -179,6 +182,10 @@ func (h *randomHistory) runFaultStep() {
 // finishHistory closes the stream, and checks every subscriber.
 func (h *randomHistory) finishHistory() {
 	h.closeStream()
+	h.checkSubscribers()
+}
+
+func (h *randomHistory) checkSubscribers() {
 	h.healNetwork()
 	h.readers.Wait()
 	for index, reader := range h.subscribers {
@@ -201,6 +208,35 @@ func TestEveryConfirmedMessageIsDeliveredOrInAGap(t *testing.T) {
 			h.runFaultStep()
 		}
 		h.finishHistory()
+	})
+}
+
+// restartIssuers may replace the service key, and may lose the issuers' directories.
+func (h *randomHistory) restartIssuers() {
+	h.stopIssuers()
+	if h.random.IntN(2) == 0 {
+		h.sponsor.ServiceKey = identity.GenerateKey()
+		h.keyChangeCount++
+	}
+	if h.random.IntN(3) == 0 {
+		h.discardIssuerDirectories()
+	}
+	h.startIssuers(1 + h.keyChangeCount)
+}
+
+func TestEveryConfirmedMessageIsDeliveredOrInAGapWhileIssuersRestart(t *testing.T) {
+	runSeeds(t, func(h *randomHistory) {
+		h.addPublisher()
+		for range historyStepCount / 2 {
+			if h.random.IntN(2) == 0 {
+				h.restartIssuers()
+				h.setRoutes(h.getRoute())
+			}
+			h.runFaultStep()
+		}
+		h.closeStream()
+		h.restartIssuers()
+		h.checkSubscribers()
 	})
 }
 
