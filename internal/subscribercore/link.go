@@ -290,13 +290,15 @@ func (l *Link) advanceFeed(now time.Time, header wire.Header) {
 		l.meanInterval += ((interval - l.meanInterval) / 8).Truncate(time.Microsecond)
 	}
 	isLiveBatch := header.MessageCount > 0 && header.FirstSequence > l.backlogUntil
+	// The heartbeat that ends a burst does not show that the stream is idle.
+	l.mayPing = header.MessageCount > 0 || header.Type == wire.TypeHeartbeat && l.burstLength >= wire.BurstBatchCount
 	if l.burstLength++; !isLiveBatch || interval >= wire.BurstInterval || header.GetRun() != l.latest.GetRun() {
 		l.burstLength = 0
 	}
 	if head := header.GetHead(); head.Sequence >= l.head.Sequence {
 		l.head = head
 	}
-	l.latest, l.invalidCount, l.silentSince, l.mayPing = header, 0, now, header.MessageCount > 0
+	l.latest, l.invalidCount, l.silentSince = header, 0, now
 }
 
 func (l *Link) countMissed(header wire.Header) Count {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/wire"
 )
 
 // maxRelayCount is the largest route that a stream can have.
@@ -16,6 +18,16 @@ var searchScenarios = map[string]func(*testing.T, *model){
 	"last_backup_is_found_behind_frozen_ones": func(t *testing.T, m *model) {
 		m.setBehaviors(m.relays[1:3], behavior{isFrozen: true})
 		m.failPrimary(Config{}, behavior{isFrozen: true})
+		require.Less(t, m.getMaxDelay(), 2500*time.Millisecond)
+	},
+	"freeze_in_a_short_pause_after_a_burst": func(t *testing.T, m *model) {
+		m.subscribe(Config{})
+		m.publishBatches(20, fastInterval)
+		m.advance(2 * wire.BurstInterval)
+		freezeRelay(m.relays[0])
+		m.publishBatches(20, 100*time.Millisecond)
+		m.advance(time.Minute)
+		m.requireNoGap()
 		require.Less(t, m.getMaxDelay(), 2500*time.Millisecond)
 	},
 	"earlier_pause_does_not_delay_failover": func(t *testing.T, m *model) {

@@ -244,12 +244,13 @@ export class Link {
     }
     if (this.latest.runId !== 0n) this.meanInterval += Math.trunc((interval - this.meanInterval) / 8);
     const isLiveBatch = header.messageCount > 0 && header.firstSequence > this.backlogUntil;
+    // The heartbeat that ends a burst does not show that the stream is idle.
+    this.mayPing = header.messageCount > 0 || (header.type === FrameType.Heartbeat && this.burstLength >= burstBatchCount);
     this.burstLength = isLiveBatch && interval < burstInterval && continuesRun ? this.burstLength + 1 : 0;
     const head = getHead(header);
     if (head.sequence >= this.head.sequence) this.head = head;
     this.latest = header;
     this.silentSince = now;
-    this.mayPing = header.messageCount > 0;
   }
 
   private checkTimers(now: Time): Observation {
