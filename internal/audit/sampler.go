@@ -15,6 +15,7 @@ const (
 	// minWindow exceeds the scheduling jitter of a relay and of an auditor.
 	minWindow = 20 * time.Millisecond
 	// maxBurstFactor ends a window at this multiple of its class's mean, in batches. It bounds a sample's cost at any rate.
+	// A long window gets no such multiple: dozens open before one has ended, and the budget reserves only their mean cost.
 	maxBurstFactor = 8
 	// ageSpread is the most by which a sample is older than its class, so that no exact age reveals it.
 	ageSpread = 0.2
@@ -38,6 +39,8 @@ type window struct {
 	extension float64
 	// meanMessages is the window's content at the reported rate, and maxBatches ends it early.
 	meanMessages, maxBatches float64
+	// ageingMessages is the most that the window's age may cost on average.
+	ageingMessages float64
 	// reportedExposure, when set, is the relative exposure that the stream's loss reports earn.
 	reportedExposure float64
 	// emphasis, when set, multiplies the exposure of the window's stream.
@@ -70,7 +73,7 @@ func (w window) hasNewFeed() bool { return w.age == 0 || w.isBrief && w.isBackup
 // getBackupProbability bounds the mean cost of ageing at any rate. Some samples always age on the live feed, because
 // a relay may serve its backup links better.
 func (w window) getBackupProbability() float64 {
-	return max(0, 1-w.maxBatches/maxBurstFactor/w.countMessages(w.age))
+	return max(0, 1-w.ageingMessages/w.countMessages(w.age))
 }
 
 // estimateCost counts the subscription, the live time, the batch that ends the window, and those in flight at the close.
@@ -131,9 +134,12 @@ func (s *sampler) getWindow(stream *apiv1.AuditStream, epochLength time.Duration
 		duration = typicalRoundTrip
 	}
 	meanMessages := messagesPerEpoch * duration.Seconds() / epochLength.Seconds()
+	expectedBatches := min(meanMessages, maxBatchesPerS*duration.Seconds())
 	return s.adaptWindow(window{
 		age: scaleDuration(epochLength, class.ageEpochs), duration: duration, meanMessages: meanMessages,
-		maxBatches: max(maxBurstFactor*class.meanMessages, min(meanMessages, maxBatchesPerS*duration.Seconds())), isRapid: s.index == rapidSampler, reportedExposure: s.getReportedExposure(stream, duration),
+		maxBatches:     max(maxBurstFactor*min(class.meanMessages, windowClasses[agedSampler].meanMessages), expectedBatches),
+		ageingMessages: max(class.meanMessages, expectedBatches/maxBurstFactor),
+		isRapid:        s.index == rapidSampler, reportedExposure: s.getReportedExposure(stream, duration),
 		emphasis: s.getEmphasis(stream),
 	}, epochLength)
 }

@@ -3,6 +3,8 @@ package audit
 import (
 	"math"
 	"time"
+
+	"github.com/streamjury/streamjury/internal/rules"
 )
 
 // journal/sentinel-scores.md has the ablations of these numbers.
@@ -68,12 +70,13 @@ func (s *suspect) getScore(now time.Time, index int, epochLength time.Duration) 
 	return max(s.scores[index].steady, s.scores[index].confined, lossScore)
 }
 
-// getRapidRate spends on speed only what a slow conviction of every recent suspect would leave.
+// getRapidRate spends on speed only what a slow conviction of every recent suspect would leave, and one that
+// takes the whole window of P3.
 func (s *suspect) getRapidRate(now time.Time, epochLength time.Duration) float64 {
 	rapid, capacity, fill := &s.samplers[rapidSampler], s.budget.capacity.frames, s.budget.refill(now)
 	// Reports alone earn the full rate only from a full budget.
 	level := math.Exp(min(0, s.scores[freshSampler].steady-rapidScore*(1+lowFill*(1-fill))))
-	reserve := max(lowFill, s.population.suspects.getRate(now, rapidEpochs, epochLength)*rapidEpochs*convictionRate/2/capacity)
+	reserve := max(lowFill, rules.WindowEpochs*convictionRate/capacity, s.population.suspects.getRate(now, rapidEpochs, epochLength)*rapidEpochs*convictionRate/2/capacity)
 	rate := min(maxRapidMessages*rapid.meanCost.messages/rapid.meanMessages, capacity/rapidEpochs)
 	return max(0, rate*level*min(1, (fill-reserve)/lowFill)-convictionRate)
 }
