@@ -61,8 +61,8 @@ func TestReceiptPassesBothStagesOnce(t *testing.T) {
 	require.ErrorContains(t, table.addReceipt(receipt, holder, request.route, 0), "closed to receipts")
 	require.NoError(t, table.addClaims(1, 2, claims))
 	table.limitClaimsLocked(1, 0)
-	// The standard error of 30 lost messages is 5,477 of their 30,000 ms.
-	require.Equal(t, []*apiv1.WithholdingClaim{{RelayId: 1, LossMs: 60_000, DeliveryLossMs: 24_522, ReceiptCount: 1}}, table.listBatches()[0].Claims)
+	// The lower bound of 30 lost messages is 18.5, of 1,000 ms each.
+	require.Equal(t, []*apiv1.WithholdingClaim{{RelayId: 1, LossMs: 60_000, DeliveryLossMs: 18_472, ReceiptCount: 1}}, table.listBatches()[0].Claims)
 	require.ErrorContains(t, table.addClaims(1, 2, claims), "already submitted")
 	require.Empty(t, table.routes)
 	require.Empty(t, table.claims)
@@ -138,5 +138,5 @@ func TestVersion1ClaimFileOpens(t *testing.T) {
 	table.limitClaimsLocked(3, 0)
 	batches := table.listBatches()
 	require.Equal(t, &apiv1.WithholdPay{Epoch: 2, BatchId: 9, Cause: 1, Claims: []*apiv1.WithholdingClaim{{RelayId: 4, LossMs: 5}}}, batches[0])
-	require.Equal(t, []*apiv1.WithholdingClaim{{RelayId: 1, LossMs: 100, OutageMs: 40, DeliveryLossMs: 30, ReceiptCount: 2}}, batches[1].Claims)
+	require.Equal(t, []*apiv1.WithholdingClaim{{RelayId: 1, LossMs: 100, OutageMs: 40, DeliveryLossMs: 13, ReceiptCount: 2}}, batches[1].Claims)
 }

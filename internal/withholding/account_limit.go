@@ -32,8 +32,8 @@ func SumClaims(claims []*apiv1.AccountClaim) (sums []*apiv1.WithholdingClaim) {
 		accountTotals[claim.Account] += min(claim.AccountLimit, max(withheld, bound))
 	}
 	type relayTotal struct {
-		lossMs, outageMs, deliveryLossMs, variance float64
-		receiptCount                               uint32
+		lossMs, outageMs float64
+		deliveryLosses   []estimate
 	}
 	relayTotals := map[uint32]relayTotal{}
 	for _, claim := range claims {
@@ -42,18 +42,14 @@ func SumClaims(claims []*apiv1.AccountClaim) (sums []*apiv1.WithholdingClaim) {
 		total := relayTotals[claim.RelayId]
 		total.lossMs += claim.LossMs * getScale(withheld, limit)
 		total.outageMs += claim.OutageMs * getScale(withheld, limit)
-		deliveryLossMs := claim.DeliveryLossMs * getScale(bound, limit)
-		total.deliveryLossMs += deliveryLossMs
-		total.variance += claim.RelativeVariance * deliveryLossMs * deliveryLossMs
-		total.receiptCount++
+		total.deliveryLosses = append(total.deliveryLosses, estimate{claim.DeliveryLossMs * getScale(bound, limit), claim.RelativeVariance})
 		relayTotals[claim.RelayId] = total
 	}
 	for _, relay := range slices.Sorted(maps.Keys(relayTotals)) {
 		total := relayTotals[relay]
 		sums = append(sums, &apiv1.WithholdingClaim{
-			RelayId: relay, LossMs: uint64(total.lossMs), OutageMs: uint64(total.outageMs), ReceiptCount: total.receiptCount,
-			// Less one standard error, one lost message proves nothing in a sample of any size. More would let a claim lower the sum.
-			DeliveryLossMs: uint64(max(0, total.deliveryLossMs-math.Sqrt(total.variance))),
+			RelayId: relay, LossMs: uint64(total.lossMs), OutageMs: uint64(total.outageMs), ReceiptCount: uint32(len(total.deliveryLosses)),
+			DeliveryLossMs: uint64(math.Round(getLowerBound(total.deliveryLosses))),
 		})
 	}
 	return sums

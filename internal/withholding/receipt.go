@@ -97,8 +97,8 @@ func (t *Table) CloseEpochs(last protocol.Epoch) map[protocol.Epoch][]*apiv1.Acc
 				PayPerMs: record.peakPay[relay] / epochMs,
 				LossMs:   max(count*sampleShare*min(rules.WithholdingMultiplier*loss.otherMs, loss.durationMs-loss.outageMs), weight*loss.otherMs),
 				OutageMs: count * sampleShare * loss.outageMs, DeliveryLossMs: count * deliveryShare * deliveryLossMs,
-				// The count of lost messages is Poisson.
-				RelativeVariance: 1 / max(1, loss.messageCount),
+				// The receipt is drawn, and the count of lost messages is Poisson.
+				RelativeVariance: min(1, 1-receipt.probability+1/max(1, loss.messageCount)),
 			}
 			claims[epoch] = append(claims[epoch], claim)
 			outages = append(outages, claimedOutage{claim, weight * loss.outageMs, peaks[relay].homeShare * loss.outageMs})

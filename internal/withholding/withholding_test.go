@@ -82,6 +82,11 @@ func newOutage(lostCount, totalCount uint64, length time.Duration) ticket.EpochL
 	return ticket.EpochLoss{TotalCount: totalCount, OutageCount: lostCount, OutageTime: length, LostMessageCount: lostCount}
 }
 
+// getNormalBound returns the normal approximation of getLowerBound for count equal estimates with the given sum.
+func getNormalBound(sumMs, relativeVariance, count float64) float64 {
+	return sumMs * (1 - math.Sqrt(-2*math.Log(maxBoundError)*relativeVariance/count))
+}
+
 func TestSilentStreamsAndFreeAccountsHideNoLoss(t *testing.T) {
 	crowded := newLoad(1, 600, 10)
 	crowded.Positions[0].SubscriberCount = 1000
@@ -89,7 +94,7 @@ func TestSilentStreamsAndFreeAccountsHideNoLoss(t *testing.T) {
 	issuer.addReceipts(10, 1, epochLength, newSkips(60, 600))
 	claim := issuer.closeEpoch()
 	require.InEpsilon(t, epochMs/2, claim.LossMs, 0.02)
-	require.InEpsilon(t, epochMs/10*(1-1/math.Sqrt(600)), claim.DeliveryLossMs, 0.02)
+	require.InEpsilon(t, getNormalBound(epochMs/10, 1.0/60, 10), claim.DeliveryLossMs, 0.02)
 }
 
 func TestDrawnReceiptsClaimTheLossOnAverage(t *testing.T) {
@@ -104,7 +109,9 @@ func TestDrawnReceiptsClaimTheLossOnAverage(t *testing.T) {
 			}
 		}
 		claim := issuer.closeEpoch()
-		require.InEpsilonSlice(t, []uint64{epochMs / 10, epochMs / 20, uint64(epochMs * 0.07 * (1 - 1/math.Sqrt(7*float64(claim.ReceiptCount))))}, []uint64{claim.LossMs, claim.OutageMs, claim.DeliveryLossMs}, 0.01)
+		receiptCount := float64(claim.ReceiptCount)
+		expectedMs := getNormalBound(epochMs*0.07, 1-receiptCount/subscriptionCount+1.0/7, receiptCount)
+		require.InEpsilonSlice(t, []uint64{epochMs / 10, epochMs / 20, uint64(expectedMs)}, []uint64{claim.LossMs, claim.OutageMs, claim.DeliveryLossMs}, 0.01)
 	}
 }
 
@@ -237,7 +244,7 @@ func TestReceiptsAndRightsOfARelayAreBounded(t *testing.T) {
 func TestOneLostMessageOfASmallSampleBurnsNothing(t *testing.T) {
 	issuer := newTestIssuer().runSteadyTicks(newLoad(1, 30, 1))
 	issuer.addReceipts(1, 1, epochLength, newSkips(1, 30))
-	require.Zero(t, issuer.closeEpoch().DeliveryLossMs)
+	require.Less(t, issuer.closeEpoch().DeliveryLossMs, uint64(epochMs/1000), "a tenth of the allowed loss")
 }
 
 func TestOutageOfHalfTheSubscriptionsClaimsItsLength(t *testing.T) {

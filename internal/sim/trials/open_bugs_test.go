@@ -135,6 +135,10 @@ func TestSmallNetworkKeepsItsPromises(t *testing.T) {
 		}},
 		{"unreachable relay", addUnreachableRelay, checkEjections},
 		{"no sentinel", removeSentinel, checkHonestDeposits},
+		{"allowed loss while the load rises", func(config *world.Config) {
+			config.Scenario.Relays.LossyFraction = 0.5
+			addLoadChange(config.Scenario, 10, config.Scenario.Run.DurationS)
+		}, checkHonestPay},
 		{"loss on small streams", setLossOnSmallStreams, checkHonestMembership},
 		{"random droppers that serve auditors", func(config *world.Config) {
 			addRandomDroppers(config)
@@ -154,8 +158,7 @@ func TestOpenBugs(t *testing.T) {
 	t.Parallel()
 	for _, test := range []promiseTest{
 		{"allowed-loss-costs-pay", func(config *world.Config) {
-			config.Scenario.Relays.LossyFraction = 0.5
-			addLoadChange(config.Scenario, 10, 600)
+			config.Scenario.Relays.LossyFraction, config.Scenario.Relays.LossyPattern, config.Scenario.Subscribers.BilledFraction = 0.5, scenario.LossOneStream, 0.05
 		}, checkHonestPay},
 		{"billed-liars-burn-honest-pay", func(config *world.Config) {
 			config.Scenario.Relays.LossyFraction = 0
