@@ -9,7 +9,7 @@ Found by an independent test of the browser subscriber.
 **Cause:** a browser runs one WebSocket handshake at a time for each address and port, so every dial waited behind those of the frozen relay.
 
 **Fix:** the page orders its own handshakes with each host and port (web/subscriber/src/driver/handshake_queue.ts). It aborts an overdue one
-when another URL waits, and tries the URLs that were aborted least first.
+when a waiting URL [answers a probe](slow-handshakes-abort-each-other.md), and tries the URLs that were aborted least first.
 
 **Limit:** a page cannot see that two host names have one address. Aborting handshakes across host names would slow every page on a slow path.
 

@@ -34,25 +34,16 @@ func TestBrowserLeavesFrozenPrimaryWithoutChainedTimeouts(t *testing.T) {
 	require.NotEqual(t, primary.id, p.exchangeBatches(1).RelayID)
 }
 
-func TestBrowserReachesTheOnlyRelayThatAnswersBehindASharedProxy(t *testing.T) {
+// openPageBehindProxy makes every relay's WebSocket URL a path of one proxy, which forwards a request if shouldForward returns true.
+func openPageBehindProxy(t *testing.T, shouldForward func(*http.Request) bool) *browserPage {
 	n := startNetwork(t, longEpochOptions)
-	var mutex sync.Mutex
-	frozenAddresses := map[string]bool{}
 	forwarder := &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
 		request.SetURL(&url.URL{Scheme: "http", Host: "127.0.0.1:" + request.In.URL.Path[1:]})
 	}}
 	proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		mutex.Lock()
-		if len(frozenAddresses) < relayCount-1 {
-			frozenAddresses[request.URL.Path] = true
+		if shouldForward(request) {
+			forwarder.ServeHTTP(response, request)
 		}
-		isFrozen := frozenAddresses[request.URL.Path]
-		mutex.Unlock()
-		if isFrozen {
-			<-request.Context().Done()
-			return
-		}
-		forwarder.ServeHTTP(response, request)
 	}))
 	t.Cleanup(proxy.Close)
 	for id, proxied := range n.relays {
@@ -63,7 +54,40 @@ func TestBrowserReachesTheOnlyRelayThatAnswersBehindASharedProxy(t *testing.T) {
 	}
 	n.stopIssuers()
 	n.startIssuers(2)
-	p := openBrowserPage(n)
+	return openBrowserPage(n)
+}
+
+func TestBrowserOnASlowPathAbortsNoHandshakeBehindASharedProxy(t *testing.T) {
+	p := openPageBehindProxy(t, func(*http.Request) bool {
+		time.Sleep(1800 * time.Millisecond)
+		return true
+	})
+	p.runScript(`window.WebSocket = class extends WebSocket {
+		constructor(url, protocol) {
+			super(url, protocol);
+			window.firstSocket ??= this;
+			this.addEventListener("open", () => (this.hasOpened = true));
+		}
+	}`)
+	p.startReading(nil)
+	require.True(t, evaluateScript[bool](p, "firstSocket.hasOpened === true"), "the first handshake was aborted")
+}
+
+func TestBrowserReachesTheOnlyRelayThatAnswersBehindASharedProxy(t *testing.T) {
+	var mutex sync.Mutex
+	frozenAddresses := map[string]bool{}
+	p := openPageBehindProxy(t, func(request *http.Request) bool {
+		mutex.Lock()
+		if len(frozenAddresses) < relayCount-1 {
+			frozenAddresses[request.URL.Path] = true
+		}
+		isFrozen := frozenAddresses[request.URL.Path]
+		mutex.Unlock()
+		if isFrozen {
+			<-request.Context().Done()
+		}
+		return !isFrozen
+	})
 	p.runScript(`window.WebSocket = class extends WebSocket {
 		constructor(url, protocol) {
 			const pendingCount = (window.sockets ??= []).filter((socket) => socket.readyState === WebSocket.CONNECTING).length;
@@ -73,6 +97,9 @@ func TestBrowserReachesTheOnlyRelayThatAnswersBehindASharedProxy(t *testing.T) {
 	}`)
 	p.startReading(nil)
 	p.exchangeBatches(3)
-	require.GreaterOrEqual(t, evaluateScript[int](p, "sockets.length"), relayCount)
+	require.Greater(t, evaluateScript[int](p, "sockets.length"), 1)
+	mutex.Lock()
+	defer mutex.Unlock()
+	require.Len(t, frozenAddresses, relayCount-1)
 	require.Zero(t, evaluateScript[int](p, "maxPendingCount"), "a handshake waited in the browser behind another")
 }

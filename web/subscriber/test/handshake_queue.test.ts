@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { type Handshake, HandshakeQueue } from "../src/driver/handshake_queue.js";
 
 test("handshakes with a relay that answers overtake all those with one that does not", async () => {
-  const queue = new HandshakeQueue();
+  const queue = new HandshakeQueue((url) => (url === "healthy" ? Promise.resolve() : new Promise(() => {})));
   const events: string[] = [];
   const frozen = [0, 1, 2].map(() => ({ url: "frozen", startHandshake: () => void events.push("frozen"), abortHandshake: () => void events.push("abort") }));
   frozen.forEach((handshake) => queue.addHandshake(handshake));
@@ -19,4 +20,31 @@ test("handshakes with a relay that answers overtake all those with one that does
   await Promise.all([openHandshake(), openHandshake()]);
   frozen.forEach((handshake) => queue.removeHandshake(handshake, false));
   assert.deepEqual(events.slice(0, 5), ["frozen", "abort", "healthy", "healthy", "frozen"]);
+});
+
+/** Queues handshakes with five URLs that each take durationMs. Resolves to the aborted URLs once one has opened. */
+function openSlowHandshakes(queue: HandshakeQueue, durationMs: number): Promise<string[]> {
+  const abortedUrls: string[] = [];
+  return new Promise((resolve) => {
+    let timeout: NodeJS.Timeout;
+    const finishAll = () => resolve((handshakes.forEach((handshake) => queue.removeHandshake(handshake, false)), clearTimeout(timeout), abortedUrls));
+    const handshakes = ["1", "2", "3", "4", "5"].map((url) => ({
+      url,
+      startHandshake: () => (clearTimeout(timeout), void (timeout = setTimeout(finishAll, durationMs))),
+      abortHandshake: () => void abortedUrls.push(url),
+    }));
+    handshakes.forEach((handshake) => queue.addHandshake(handshake));
+  });
+}
+
+test("a slow path aborts no handshake, although a probe takes only one of its three round trips", async () => {
+  assert.deepEqual(await openSlowHandshakes(new HandshakeQueue(() => sleep(600)), 1800), []);
+});
+
+test("a probe that the page may not send aborts no handshake", async () => {
+  assert.deepEqual(await openSlowHandshakes(new HandshakeQueue(() => Promise.reject(new TypeError("Failed to fetch"))), 900), []);
+});
+
+test("turns grow behind a proxy that answers probes itself", async () => {
+  assert.ok((await openSlowHandshakes(new HandshakeQueue(() => Promise.resolve()), 900)).length <= 1);
 });

@@ -1,8 +1,10 @@
 import { minResponseTimeout } from "../core/link.js";
-import { distantPast, type Duration, getBackoff, second } from "../time.js";
+import { type Duration, getBackoff, second, type Time } from "../time.js";
 import { getTime, Timer } from "./clock.js";
 
 const maxTurnDuration = 5 * second;
+/** A probe may take one round trip on an open connection. A handshake takes one each for DNS, TCP, TLS and the upgrade. */
+const handshakeToProbeRatio = 4;
 
 /** A WebSocket handshake that can be aborted and started again. */
 export interface Handshake {
@@ -19,19 +21,34 @@ export function getHandshakeQueue(url: string): HandshakeQueue {
   return queues.get(origin)!;
 }
 
+/** Resolves at any HTTP response from the server of a WebSocket URL. A browser does not queue it behind handshakes. */
+async function sendHttpProbe(url: string, signal: AbortSignal): Promise<void> {
+  await fetch(url.replace(/^ws/, "http"), { method: "HEAD", mode: "no-cors", cache: "no-store", credentials: "omit", signal });
+}
+
+/** The time for which one handshake is pending. */
+interface Turn {
+  handshake: Handshake;
+  startedAt: Time;
+  /** The duration of each waiting URL's probe, or undefined while it has no response. */
+  probeDurations: Map<string, Duration | undefined>;
+  probeController: AbortController;
+}
+
 /**
  * Orders a page's handshakes with one host and port. A browser runs them one at a time (RFC 6455, section 4.1), so one
  * relay that does not answer would block all others behind the same proxy.
  */
 export class HandshakeQueue {
-  private active: Handshake | undefined;
-  private startedAt = distantPast;
+  private turn: Turn | undefined;
   private readonly waiting = new Set<Handshake>();
   /** Counts the aborted handshakes of each URL since it last answered. */
   private readonly abortCounts = new Map<string, number>();
-  /** The duration of the last successful handshake. */
-  private lastDuration: Duration = 0;
+  /** Counts the aborts since any handshake succeeded. Each doubles a turn, because a proxy may answer probes itself. */
+  private consecutiveAbortCount = 0;
   private readonly timer = new Timer(() => this.advanceQueue());
+
+  constructor(private readonly sendProbe = sendHttpProbe) {}
 
   addHandshake(handshake: Handshake): void {
     this.waiting.add(handshake);
@@ -42,9 +59,9 @@ export class HandshakeQueue {
     this.waiting.delete(handshake);
     if (hasOpened) {
       this.abortCounts.delete(handshake.url);
-      this.lastDuration = getTime() - this.startedAt;
+      this.consecutiveAbortCount = 0;
     }
-    if (this.active === handshake) this.active = undefined;
+    if (this.turn?.handshake === handshake) this.endTurn();
     this.advanceQueue();
   }
 
@@ -52,22 +69,48 @@ export class HandshakeQueue {
     return this.abortCounts.get(url) ?? 0;
   }
 
-  /** Aborts an overdue handshake for one with another URL. Turns grow once that one has been aborted too, as on a slow path. */
+  /** Aborts a handshake only for one whose probe shows that the path does not explain the delay. */
   private advanceQueue(): void {
-    const { active } = this;
-    const [next] = [...this.waiting].filter(({ url }) => url !== active?.url).sort((left, right) => this.getAbortCount(left) - this.getAbortCount(right));
-    if (!next) return this.timer.cancel();
-    if (active) {
-      const dueAt = this.startedAt + getBackoff(Math.max(minResponseTimeout, 2 * this.lastDuration), this.getAbortCount(next), maxTurnDuration);
-      if (getTime() < dueAt) return this.timer.schedule(dueAt);
-      active.abortHandshake();
-      this.abortCounts.set(active.url, this.getAbortCount(active) + 1);
-      this.waiting.add(active);
-    }
-    this.waiting.delete(next);
-    this.active = next;
-    this.startedAt = getTime();
-    next.startHandshake();
+    const { turn } = this;
+    const candidates = [...this.waiting].filter(({ url }) => url !== turn?.handshake.url).sort((left, right) => this.getAbortCount(left) - this.getAbortCount(right));
+    this.timer.cancel();
+    if (!candidates[0]) return;
+    if (!turn) return this.startTurn(candidates[0]);
+    if (getTime() < turn.startedAt + minResponseTimeout) return this.timer.schedule(turn.startedAt + minResponseTimeout);
+    for (const { url } of candidates) this.startProbe(turn, url);
+    const next = candidates.find(({ url }) => turn.probeDurations.get(url) !== undefined);
+    if (!next) return;
+    const timeout = Math.max(minResponseTimeout, handshakeToProbeRatio * turn.probeDurations.get(next.url)!);
+    const dueAt = turn.startedAt + getBackoff(timeout, this.consecutiveAbortCount, maxTurnDuration);
+    if (getTime() < dueAt) return this.timer.schedule(dueAt);
+    turn.handshake.abortHandshake();
+    this.abortCounts.set(turn.handshake.url, this.getAbortCount(turn.handshake) + 1);
+    this.consecutiveAbortCount++;
+    this.waiting.add(turn.handshake);
+    this.endTurn();
+    this.startTurn(next);
+  }
+
+  private startTurn(handshake: Handshake): void {
+    this.waiting.delete(handshake);
+    this.turn = { handshake, startedAt: getTime(), probeDurations: new Map(), probeController: new AbortController() };
+    handshake.startHandshake();
     this.advanceQueue();
+  }
+
+  private endTurn(): void {
+    this.turn?.probeController.abort();
+    this.turn = undefined;
+  }
+
+  private startProbe({ probeDurations, probeController }: Turn, url: string): void {
+    if (probeDurations.has(url)) return;
+    probeDurations.set(url, undefined);
+    const sentAt = getTime();
+    const recordResponse = () => {
+      probeDurations.set(url, getTime() - sentAt);
+      this.advanceQueue();
+    };
+    this.sendProbe(url, probeController.signal).then(recordResponse, () => {}); // A failed probe permits no abort.
   }
 }
