@@ -15,6 +15,8 @@ import urllib.request
 from collections.abc import Callable
 from typing import Any
 
+from sitecustomize import check_threads
+
 BINARY: str = os.environ.get("STREAMJURY", os.path.abspath("bin/streamjury"))
 IS_CONTROL: bool = os.environ.get("CONTROL") == "1"
 LEDGER_NODES: list[str] = ["ledger1", "ledger2", "ledger3"]
@@ -213,6 +215,7 @@ def run_scenario(scenario: Callable[[Network], tuple[bool, str]]) -> None:
     network = Network()
     try:
         is_broken, summary = scenario(network)
+        check_threads()
     except Exception as error:
         print(f"set-up failed: {error!r}")
         sys.exit(2)
