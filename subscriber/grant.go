@@ -1,6 +1,7 @@
 package subscriber
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -109,6 +110,11 @@ func (g *grant) inheritPayloadKeys(previous *grant) {
 	}
 }
 
+// keepLastTicket replaces the ticket of g, which the relays would refuse, with the one of previous that expires last.
+func (g *grant) keepLastTicket(previous *grant) {
+	g.Ticket, g.stream.ServiceKeys = cmp.Or(previous.GetReserveTicket(), previous.GetTicket()), previous.stream.ServiceKeys
+}
+
 // inheritTicket reports whether it replaced the ticket of g with that of previous, which it does until that one is due for
 // renewal or outdated. Any fault causes an early grant, and an auditor would show the relay no new ticket after it.
 func (g *grant) inheritTicket(previous *grant) bool {
@@ -118,6 +124,10 @@ func (g *grant) inheritTicket(previous *grant) bool {
 	g.ReserveTicket, g.RenewAtMs = cmp.Or(g.GetReserveTicket(), g.GetTicket()), min(g.GetRenewAtMs(), previous.GetRenewAtMs())
 	g.Ticket, g.ReportRight = previous.GetTicket(), previous.GetReportRight()
 	return true
+}
+
+func (g *grant) hasSameRelays(other *grant) bool {
+	return bytes.Equal(g.encodedRelays, other.encodedRelays)
 }
 
 func (g *grant) hasSameKeys(other *grant) bool {

@@ -139,6 +139,9 @@ func (s *Subscription) replaceGrantLocked(next *grant, closure error) {
 	previous, renewal := s.grant, &s.renewal
 	if previous != nil {
 		next.inheritPayloadKeys(previous)
+		if next.GetKeepsPreviousTickets() {
+			next.keepLastTicket(previous)
+		}
 	}
 	if !renewal.isRefreshDue || next.GetRoute().GetRouteVersion() != previous.GetRoute().GetRouteVersion() {
 		renewal.attemptCount = 0
@@ -163,7 +166,7 @@ func (s *Subscription) replaceGrantLocked(next *grant, closure error) {
 		s.linkErr = errors.New("no relay is assigned to the stream")
 		s.refreshGrantLocked(true)
 	}
-	if closure == nil || route.IsFinal || route.HasNewKeys { // Any other route would restart the drain.
+	if closure == nil || route.IsFinal || route.HasNewKeys || !next.hasSameRelays(previous) { // Any other route would restart the drain.
 		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventRoute, Route: route})
 	}
 	if closure != nil {

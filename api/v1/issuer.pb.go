@@ -273,9 +273,12 @@ type Grant struct {
 	LedgerTimeMs int64 `protobuf:"varint,15,opt,name=ledger_time_ms,json=ledgerTimeMs,proto3" json:"ledger_time_ms,omitempty"`
 	// True when the issuer has no contact with the ledger, so that another one may have a newer route. For a closed stream:
 	// true when the route may not be its last, so that its relays cannot prove the end.
-	Stale         bool `protobuf:"varint,16,opt,name=stale,proto3" json:"stale,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stale bool `protobuf:"varint,16,opt,name=stale,proto3" json:"stale,omitempty"`
+	// For a closed stream: true when its relays know only the route's previous_service_key, so that the subscriber must go on
+	// showing the tickets that it holds.
+	KeepsPreviousTickets bool `protobuf:"varint,17,opt,name=keeps_previous_tickets,json=keepsPreviousTickets,proto3" json:"keeps_previous_tickets,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -409,6 +412,13 @@ func (x *Grant) GetLedgerTimeMs() int64 {
 func (x *Grant) GetStale() bool {
 	if x != nil {
 		return x.Stale
+	}
+	return false
+}
+
+func (x *Grant) GetKeepsPreviousTickets() bool {
+	if x != nil {
+		return x.KeepsPreviousTickets
 	}
 	return false
 }
@@ -1287,7 +1297,7 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x13IssueTicketResponse\x12,\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.streamjury.v1.GrantH\x00R\x05grant\x12+\n" +
 	"\x10redirect_address\x18\x02 \x01(\tH\x00R\x0fredirectAddressB\t\n" +
-	"\aoutcome\"\x9b\x05\n" +
+	"\aoutcome\"\xd1\x05\n" +
 	"\x05Grant\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\fR\tnetworkId\x12\x19\n" +
@@ -1305,7 +1315,8 @@ const file_streamjury_v1_issuer_proto_rawDesc = "" +
 	"\x0ekeys_signature\x18\r \x01(\fR\rkeysSignature\x12>\n" +
 	"\x0flimited_tickets\x18\x0e \x03(\v2\x15.streamjury.v1.TicketR\x0elimitedTickets\x12$\n" +
 	"\x0eledger_time_ms\x18\x0f \x01(\x03R\fledgerTimeMs\x12\x14\n" +
-	"\x05stale\x18\x10 \x01(\bR\x05staleJ\x04\b\x05\x10\x06\".\n" +
+	"\x05stale\x18\x10 \x01(\bR\x05stale\x124\n" +
+	"\x16keeps_previous_tickets\x18\x11 \x01(\bR\x14keepsPreviousTicketsJ\x04\b\x05\x10\x06\".\n" +
 	"\n" +
 	"PayloadKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +

@@ -111,6 +111,7 @@ func (m *Grant) CloneVT() *Grant {
 	r.MinReceiptMillionths = m.MinReceiptMillionths
 	r.LedgerTimeMs = m.LedgerTimeMs
 	r.Stale = m.Stale
+	r.KeepsPreviousTickets = m.KeepsPreviousTickets
 	if rhs := m.NetworkId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -702,6 +703,9 @@ func (this *Grant) EqualVT(that *Grant) bool {
 		return false
 	}
 	if this.Stale != that.Stale {
+		return false
+	}
+	if this.KeepsPreviousTickets != that.KeepsPreviousTickets {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1360,6 +1364,18 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepsPreviousTickets {
+		i--
+		if m.KeepsPreviousTickets {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Stale {
 		i--
@@ -2397,6 +2413,9 @@ func (m *Grant) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LedgerTimeMs))
 	}
 	if m.Stale {
+		n += 3
+	}
+	if m.KeepsPreviousTickets {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3608,6 +3627,26 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stale = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsPreviousTickets", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsPreviousTickets = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -155,16 +155,19 @@ func (i *Issuer) queryClosedRecord(ctx context.Context, closed *closedStream) (*
 }
 
 // issueFinalGrant renews the previous ticket without counting an audience. It returns nil if that ticket is invalid, or
-// if the relays of route would refuse this issuer's key.
+// if this issuer's key is neither that of route nor its replacement.
 func (i *Issuer) issueFinalGrant(request *apiv1.IssueTicketRequest, claims Claims, route *apiv1.StreamRoute, now protocol.Timestamp) *apiv1.Grant {
 	stream, previous := ticket.NewStream(i.network, route), request.GetPreviousTicket()
 	subscriber, err := i.withPreviousKey(stream, route).Authenticate(previous)
-	if err != nil || !bytes.Equal(subscriber[:], request.GetSubscriberKey()) || !bytes.Equal(route.GetServiceKey(), i.config.ServiceKey.Public().Bytes()) {
+	serviceKey := i.config.ServiceKey.Public().Bytes()
+	isKeyUnknownToRelays := !bytes.Equal(route.GetServiceKey(), serviceKey)
+	if err != nil || !bytes.Equal(subscriber[:], request.GetSubscriberKey()) || isKeyUnknownToRelays && !bytes.Equal(route.GetServiceKey(), route.GetPreviousServiceKey()) {
 		return nil
 	}
+	route.ServiceKey = serviceKey // It authenticates the grant.
 	duration := min(claims.Expiry.Sub(now.Time()), i.config.TicketLifetime, wire.GetRetentionTime(i.epochLength))
 	grant := &apiv1.Grant{
-		NetworkId: i.network[:], EpochMs: i.epochLength.Milliseconds(), Route: route,
+		NetworkId: i.network[:], EpochMs: i.epochLength.Milliseconds(), Route: route, KeepsPreviousTickets: isKeyUnknownToRelays,
 		Ticket: stream.Issue(i.config.ServiceKey, protocol.Slot(previous.GetSlot()), subscriber, now.Add(duration)),
 		TimeMs: int64(now), RenewAtMs: int64(now.Add(duration * 3 / 4)), PayloadKeys: i.derivePayloadKeys(route, stream.Scope, now, 0),
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -113,6 +114,42 @@ func (e grantExchange) replaceOutdatedRoute(next *validGrant) (*validGrant, erro
 	return validateGrant(next.issuer.Address, next.grant)
 }
 
+type callResult struct {
+	next *validGrant
+	err  error
+}
+
+// callIssuers sends request to all addresses at once. The channel gets one result for each.
+func (e grantExchange) callIssuers(ctx context.Context, addresses []string, request *apiv1.IssueTicketRequest) <-chan callResult {
+	results := make(chan callResult, len(addresses))
+	for _, address := range addresses {
+		go func() {
+			next, _, err := e.callIssuer(ctx, address, request)
+			results <- callResult{next, err}
+		}()
+	}
+	return results
+}
+
+// findLastGrant asks the other issuers for a later route of a closed stream than refusal has, and returns the best refusal.
+func (e grantExchange) findLastGrant(ctx context.Context, refusal error, addresses []string) error {
+	addresses = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(addresses))), func(address string) bool { return address == "" || e.hasFailed[address] })
+	request := e.request.CloneVT()
+	request.KnownStreamId = math.MaxUint32 // An issuer that has missed the closure then issues no ticket.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := e.callIssuers(ctx, addresses, request)
+	for range addresses {
+		best, _ := errors.AsType[*ClosedStreamError](refusal)
+		if closure, hasGrant := errors.AsType[*ClosedStreamError]((<-results).err); hasGrant && closure.supersedes(best) {
+			if refusal = closure; hasLastRoute(refusal) {
+				break
+			}
+		}
+	}
+	return refusal
+}
+
 // findNewerGrant asks some other issuers at once, and returns the grant with the newest route, which may be stale itself.
 func (e grantExchange) findNewerGrant(ctx context.Context, stale *validGrant, fallbackAddresses []string) (*validGrant, error) {
 	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(stale.addresses, fallbackAddresses))))
@@ -124,18 +161,7 @@ func (e grantExchange) findNewerGrant(ctx context.Context, stale *validGrant, fa
 	request.RefusesRedirect, request.KnownStreamId, request.KnownRouteVersion = true, stale.grant.GetRoute().GetStreamId(), stale.grant.GetRoute().GetRouteVersion()
 	ctx, cancel := context.WithTimeout(ctx, comparisonTimeout)
 	defer cancel()
-	type result struct {
-		next *validGrant
-		err  error
-	}
-	results := make(chan result, len(addresses))
-	for _, address := range addresses {
-		go func() {
-			next, _, err := e.callIssuer(ctx, address, request)
-			results <- result{next, err}
-		}()
-	}
-	newest := stale
+	results, newest := e.callIssuers(ctx, addresses, request), stale
 	for range addresses {
 		answer := <-results
 		if errors.Is(answer.err, ErrUnknownStream) {

@@ -34,6 +34,11 @@ type ClosedStreamError struct {
 func (e *ClosedStreamError) Error() string { return e.cause.Error() }
 func (e *ClosedStreamError) Unwrap() error { return e.cause }
 
+// supersedes reports whether e has a later route than other, which may be nil. A grant that is not stale has the last one.
+func (e *ClosedStreamError) supersedes(other *ClosedStreamError) bool {
+	return other == nil || !e.Grant.GetStale() || other.Grant.GetStale() && e.Grant.GetRoute().GetRouteVersion() >= other.Grant.GetRoute().GetRouteVersion()
+}
+
 // Session is one subscription's side of the exchange with its sponsor's issuers. It fails over among them, and follows
 // a replaced service key. It is safe for concurrent use.
 type Session struct {
@@ -46,6 +51,8 @@ type Session struct {
 	streamName        string
 	subscriberKey     identity.PrivateKey
 	state             atomic.Pointer[sessionState]
+	// closure is the refusal with the best last grant since state, or nil.
+	closure atomic.Pointer[ClosedStreamError]
 }
 
 // sessionState is what the latest grant established.
@@ -92,10 +99,16 @@ func (s *Session) SetSource(fallbackAddresses []string, minSerial uint64) {
 // so is ErrUntrusted before the first grant. After any other the caller may retry.
 func (s *Session) RequestGrant(ctx context.Context, token string) (*apiv1.Grant, error) {
 	grant, err := s.exchangeGrant(ctx, token, nil)
-	if _, hasGrant := errors.AsType[*ClosedStreamError](err); hasGrant || !errors.Is(err, ErrUnknownStream) || s.state.Load().ticket == nil {
-		return grant, err
+	if errors.Is(err, ErrUnknownStream) && !hasLastRoute(err) && s.state.Load().ticket != nil {
+		grant, err = s.exchangeGrant(ctx, token, s.state.Load().decodeRoute())
 	}
-	return s.exchangeGrant(ctx, token, s.state.Load().decodeRoute())
+	if closure, hasGrant := errors.AsType[*ClosedStreamError](err); hasGrant {
+		if !closure.supersedes(s.closure.Load()) {
+			return nil, closure.cause
+		}
+		s.closure.Store(closure)
+	}
+	return grant, err
 }
 
 func (s *Session) exchangeGrant(ctx context.Context, token string, previousRoute *apiv1.StreamRoute) (*apiv1.Grant, error) {
@@ -107,9 +120,13 @@ func (s *Session) exchangeGrant(ctx context.Context, token string, previousRoute
 	if state.ticket != nil {
 		exchange.request.ReleaseSignature = ticket.SignRelease(s.subscriberKey, state.stream.Network, state.ticket)
 	}
-	next, err := exchange.requestFromAny(ctx, slices.Concat([]string{state.homeAddress, s.firstAddress}, state.addresses, s.fallbackAddresses))
+	addresses := slices.Concat([]string{state.homeAddress, s.firstAddress}, state.addresses, s.fallbackAddresses)
+	next, err := exchange.requestFromAny(ctx, addresses)
 	if err == nil && next.grant.GetStale() {
 		next, err = exchange.findNewerGrant(ctx, next, s.fallbackAddresses)
+	}
+	if previousRoute != nil && errors.Is(err, ErrUnknownStream) && !hasLastRoute(err) {
+		err = exchange.findLastGrant(ctx, err, addresses)
 	}
 	if err != nil {
 		return nil, err
@@ -118,7 +135,14 @@ func (s *Session) exchangeGrant(ctx context.Context, token string, previousRoute
 		return nil, fmt.Errorf("%w: stream %d was closed, and name %q now belongs to stream %d", ErrUnknownStream, state.stream.ID, s.streamName, next.stream.ID)
 	}
 	s.state.Store(new(next.sessionState))
+	s.closure.Store(nil)
 	return next.grant, nil
+}
+
+// hasLastRoute reports whether err has the grant of a closed stream, and that is not stale.
+func hasLastRoute(err error) bool {
+	closure, hasGrant := errors.AsType[*ClosedStreamError](err)
+	return hasGrant && !closure.Grant.GetStale()
 }
 
 func classifyError(err error) error {

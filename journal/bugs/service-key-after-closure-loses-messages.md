@@ -1,6 +1,6 @@
 # A service key that follows a closure withholds the stream's last keys
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the clients.
 
@@ -12,7 +12,12 @@ is replaced. The subscriber gets a possible gap in place of that line, which all
 runs. Without the new publisher key it gets every line, but still the gap and exit code 1. Without the new service key it gets neither
 fault.
 
-**Cause.** `issueFinalGrant` (internal/issuer/closed_stream.go) returns nothing if the relays would refuse the issuer's key. The
+**Cause.** `issueFinalGrant` (internal/issuer/closed_stream.go) returned nothing if the relays would refuse the issuer's key. The
 subscriber's own ticket still works, but it learns neither the last publisher key, nor its payload keys, nor that its route is final.
 
-**Test.** `test/reproductions/clients/service-key-after-closure-loses-messages.sh`
+**Fix.** The issuer gives the last grant under its own key, which a page needs to authenticate it, and sets `keeps_previous_tickets`. Both
+subscribers take its keys and route, and show the relays the held ticket that expires last.
+
+**Cost.** None. [One order of changes](service-key-mistaken-for-move.md) is still misread.
+
+**Test.** `TestLastGrantLeadsToTheRemainingMessages` and `TestBrowserFollowsTheLastGrantToTheRemainingMessages` in test/datapath.

@@ -80,3 +80,23 @@ func TestBrowserReadsAClosedStreamWithAServiceKeyThatNoIssuerHadWhileItWasOpen(t
 	p.requirePayloads(p.closeBeforeTheIssuersHaveTheKey(p.discardIssuerDirectories))
 	p.requireStreamEnd()
 }
+
+func TestBrowserFollowsTheLastGrantToTheRemainingMessages(t *testing.T) {
+	for name, closure := range unseenClosures {
+		t.Run(name, func(t *testing.T) {
+			p := startReadingPage(t)
+			var payloads [][]byte
+			p.blockPage(func() { payloads = closure.closeStream(p.testNetwork) })
+			p.waitUntil("window.endReason?.startsWith('unknown-stream')")
+			if closure.hasGapBefore {
+				require.Equal(t, "gap", evaluateScript[string](p, "deliveries.shift().kind"))
+			}
+			if closure.hasGapAfter {
+				require.Equal(t, "gap", evaluateScript[string](p, "deliveries.pop()?.kind ?? ''"))
+			}
+			require.Equal(t, len(payloads), evaluateScript[int](p, "deliveries.length"))
+			p.requirePayloads(payloads)
+			p.requireStreamEnd()
+		})
+	}
+}

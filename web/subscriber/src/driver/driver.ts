@@ -152,7 +152,7 @@ export class Driver {
       this.linkError = new Error("no relay is assigned to the stream");
       this.keeper.refreshGrant("urgent");
     }
-    if (!closure || route.isFinal || route.hasNewKeys) this.handleEvent({ kind: EventKind.Route, route }); // Any other route would restart the drain.
+    if (!closure || route.isFinal || route.hasNewKeys || grant.hasNewRelays) this.handleEvent({ kind: EventKind.Route, route }); // Any other route would restart the drain.
     if (closure) this.handleEvent({ kind: EventKind.StreamClosed });
   }
 

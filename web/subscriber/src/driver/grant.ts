@@ -1,6 +1,7 @@
+import { equals } from "@bufbuild/protobuf";
 import type { Route } from "../core/event.js";
 import type { Grant as GrantMessage } from "../generated/streamjury/v1/issuer_pb.js";
-import type { StreamRoute } from "../generated/streamjury/v1/records_pb.js";
+import { RelayEndpointSchema, type StreamRoute } from "../generated/streamjury/v1/records_pb.js";
 import type { Ticket } from "../generated/streamjury/v1/ticket_pb.js";
 import { type Duration, millisecond, type Time } from "../time.js";
 import { Decrypter } from "../wire/batch.js";
@@ -23,6 +24,7 @@ export class Grant {
   readonly verifier: Verifier;
   /** By payload key ID. */
   readonly decrypters = new Map<bigint, Decrypter>();
+  readonly hasNewRelays: boolean;
   private readonly hasNewKeys: boolean;
   private readonly hasNewPublisherKey: boolean;
 
@@ -45,6 +47,7 @@ export class Grant {
     this.hasNewPublisherKey = isNew("publisherKey");
     const needsNewVerifier = this.hasNewPublisherKey || isNew("previousPublisherKey");
     this.hasNewKeys = needsNewVerifier || isNew("serviceKey");
+    this.hasNewRelays = route.relays.length !== previous?.route.relays.length || route.relays.some((relay, position) => !equals(RelayEndpointSchema, relay, previous.route.relays[position]!));
     this.verifier = previous && !needsNewVerifier ? previous.verifier : new Verifier(stream, route.publisherKey, route.previousPublisherKey);
 
     // The issuer may no longer have the keys of a replaced secret, so they stay for the hours that this grant covers.
@@ -65,6 +68,12 @@ export class Grant {
       throw new Error(`malformed grant: the service key did not sign the ticket for stream ${stream.id}`);
     }
     return new Grant(message, route, ticket, stream, receivedAt, previous);
+  }
+
+  /** Returns this grant with the ticket of previous that expires last, in place of one that the relays would refuse. */
+  keepLastTicket(previous: Grant): Grant {
+    const ticket = previous.message.reserveTicket ?? previous.ticket;
+    return new Grant({ ...this.message, ticket }, { ...this.route, serviceKey: previous.route.serviceKey }, ticket, this.stream, this.receivedAt, previous);
   }
 
   /**

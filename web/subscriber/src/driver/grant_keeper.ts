@@ -131,7 +131,8 @@ export class GrantKeeper {
     }
   }
 
-  private replaceGrant(received: Grant, closure?: AccessError): void {
+  private replaceGrant(issued: Grant, closure?: AccessError): void {
+    const received = this.current && issued.message.keepsPreviousTickets ? issued.keepLastTicket(this.current.grant) : issued;
     const continued = this.current && received.inheritTicket(this.current.grant);
     const grant = continued ?? received;
     if (!this.refresh || grant.route.routeVersion !== this.current?.grant.route.routeVersion) this.attemptCount = 0;

@@ -11,7 +11,7 @@ import { areBytesEqual } from "../wire/bytes.js";
 import type { SubscriberKey } from "../wire/identity.js";
 import { encodeRelease, encodeWithholdingReceipt } from "../wire/ticket.js";
 import { applyTimeout, getTime } from "./clock.js";
-import { joinErrors, wrapError } from "./errors.js";
+import { convertToError, joinErrors, wrapError } from "./errors.js";
 import { Grant } from "./grant.js";
 import type { Settings } from "./options.js";
 import { isOlderRoute, replaceOutdatedRoute } from "./route_age.js";
@@ -25,6 +25,7 @@ const maxComparedIssuers = 3;
 /** Bounds the time for which a silent issuer delays a stale grant. */
 const comparisonTimeoutMs = requestTimeoutMs / 2;
 const tokenTimeout = 15 * second;
+const maxStreamId = 2 ** 32 - 1;
 
 interface Issuer {
   url: string;
@@ -57,6 +58,15 @@ function hasReason(failure: Error, reason: AccessError["reason"]): boolean {
 /** The ledger has confirmed a closure, so no other issuer can contradict it. */
 function isClosure(failure: Error): boolean {
   return failure instanceof ClosedStreamError || hasReason(failure, "unknown-stream");
+}
+
+function hasLastRoute(failure: Error): boolean {
+  return failure instanceof ClosedStreamError && !failure.grant.message.stale;
+}
+
+/** Reports whether a closed stream's grant has a later route than other. A grant that is not stale has the last one. */
+function supersedesGrant({ message, route }: Grant, other: Grant | undefined): boolean {
+  return !other || !message.stale || (other.message.stale && route.routeVersion >= other.route.routeVersion);
 }
 
 /** Connect derives a code from the status of any error page, so a proxy's 403 or 404 would pass for an issuer's refusal. */
@@ -99,7 +109,9 @@ export class IssuerSession {
         return this.exchangeGrant(signal, this.latest.grant.route);
       });
     } catch (failure) {
-      if (failure instanceof ClosedStreamError) this.finalGrant = failure.grant;
+      if (!(failure instanceof ClosedStreamError)) throw failure;
+      if (!supersedesGrant(failure.grant, this.finalGrant)) throw new AccessError("unknown-stream", failure.message);
+      this.finalGrant = failure.grant;
       throw failure;
     }
   }
@@ -110,9 +122,27 @@ export class IssuerSession {
     const { ticket: previousTicket, signature: releaseSignature } = this.latest?.release ?? {};
     const request = { streamName, token, wireVersion, subscriberKey: this.key.publicKey, previousTicket, previousRoute, releaseSignature, websocket: true };
     const failures = new Map<Issuer, Error>();
-    const offer = await this.requestFromAny(request, failures, signal);
-    const others = this.issuers.filter((issuer) => issuer !== offer.issuer && !failures.has(issuer));
-    return this.acceptGrant(offer.grant.message.stale ? await this.findNewerGrant(offer, request, others, signal) : offer);
+    const listRemaining = () => this.issuers.filter((issuer) => !failures.has(issuer));
+    try {
+      const offer = await this.requestFromAny(request, failures, signal);
+      const others = listRemaining().filter((issuer) => issuer !== offer.issuer);
+      return await this.acceptGrant(offer.grant.message.stale ? await this.findNewerGrant(offer, request, others, signal) : offer);
+    } catch (cause) {
+      const failure = convertToError(cause);
+      throw previousRoute && isClosure(failure) && !hasLastRoute(failure) ? await this.findLastGrant(failure, request, listRemaining(), signal) : failure;
+    }
+  }
+
+  /** Asks others at once for a later route of a closed stream than refusal has, and returns the best refusal. */
+  private async findLastGrant(refusal: Error, request: Request, others: Issuer[], signal: AbortSignal): Promise<Error> {
+    const comparison = { ...request, knownStreamId: maxStreamId }; // An issuer that has missed the closure then issues no ticket.
+    let best = refusal;
+    for (const pending of others.map((issuer) => this.callIssuer(issuer, comparison, signal))) {
+      const answer = await pending;
+      if (answer instanceof ClosedStreamError && supersedesGrant(answer.grant, best instanceof ClosedStreamError ? best.grant : undefined)) best = answer;
+      if (hasLastRoute(best)) break;
+    }
+    return best;
   }
 
   /** A redirect names an address that a page cannot use, so this tries each URL, and then those that redirected with refusesRedirect. */
@@ -124,8 +154,8 @@ export class IssuerSession {
       const answer = await this.callIssuer(issuer, { ...request, refusesRedirect }, signal);
       if (answer === "redirect") attempts.push({ issuer, refusesRedirect: true });
       else if (!(answer instanceof Error)) return answer;
-      else if (isClosure(answer)) throw answer;
       else failures.set(issuer, answer); // Even after a denial: this issuer may lack a new token secret.
+      if (answer instanceof Error && isClosure(answer)) throw answer;
       if (listFailures("denied").length > maxComparedIssuers) break;
     }
     const untrusted = listFailures("untrusted");
