@@ -50,7 +50,7 @@ func (e *Endpoints) startWebSocketServer() {
 			return context.WithValue(ctx, handshakeKey{}, accepted)
 		},
 	}
-	e.webSocketServer.SetKeepAlivesEnabled(false) // A page's probe would hold its handshake slot until the timeout.
+	e.webSocketServer.SetKeepAlivesEnabled(false)         // A page's probe would hold its handshake slot until the timeout.
 	go func() { _ = e.webSocketServer.Serve(listener) }() // It returns when Close closes it.
 }
 
