@@ -15,9 +15,10 @@ delivered it, or if no unreachable relay can have had it.
 **Test.** Planted violations in test/robustness/history: a gap after a pause, a partition and a join, a line that an intact relay
 delivered, and a line that the unreachable relay never had.
 
-**Result.** In 4 networks, at least 44 restarts permitted no gap and had none. No line was missing.
+**Result.** In two runs of 4 networks, at least 87 restarts permitted no gap and had none. No line was missing.
 
-**One case is now permitted.** Subscribers now report an uncertain first run, which the check did not know. The relays of an earlier
+**Two cases are now permitted.** Subscribers now report two gaps that the check did not know. One follows a resumption within
+[a run without a majority](minority-standby-silent-loss.md). The other precedes an uncertain first run. The relays of an earlier
 release have no record that a stream has had no publisher, so both upgrade scenarios have that gap. It is a violation elsewhere.
 
 **Limit.** A relay that is down at the restart still excuses the gap; see [clean-restart-gap](clean-restart-gap.md).

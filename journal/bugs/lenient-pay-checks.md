@@ -19,11 +19,15 @@ Status: fixed
 **Result.** The first run, of 4 networks on an overloaded machine, had 8 violations of `stopped_time`, 8 of `epoch_unpaid_time` and one of
 `deductions`. It found [outage-across-epoch-end-is-paid](outage-across-epoch-end-is-paid.md) and
 [assignment-after-ledger-outage-is-unpaid](assignment-after-ledger-outage-is-unpaid.md), and showed
-[late-round-pays-dead-relay](late-round-pays-dead-relay.md) again. Three violations were not traced:
+[late-round-pays-dead-relay](late-round-pays-dead-relay.md) again. A second run had 12 of `stopped_time`, 3 of `epoch_unpaid_time` and none of `withholding`. The
+violations were assigned to those bugs by their times. These were not traced:
 
-- A relay that was paused for 7.1 s, while a ledger node had a clone, was unpaid for 8.8 s.
-- A relay was suspended 6.5 s after its return from a kill, and stayed so for 10 s.
+- Three relays were unpaid for 1.4 s to 5.3 s while they ran, each while a ledger node had a clone; see
+  [relay-unpaid-while-node-is-cloned](relay-unpaid-while-node-is-cloned.md).
+- A relay was suspended 6.5 s after its return from a kill, and stayed so for 10 s. Another was unpaid for 0.13 s more than its 19 s of downtime.
 - One receipt claimed an outage of 4.7 s in an epoch that had 3.4 s of a partition.
+- `served_time` reported 0.15 s of pay for a relay that was restarted at about the epoch's end.
+- A ledger leader was ended by SIGKILL while no fault was injected, and logged nothing.
 
 **Limit.** `withholding` does not judge the other partitions. Their relays have a few billed subscribers, whose receipts are a random
 sample, so no lower bound holds for each.

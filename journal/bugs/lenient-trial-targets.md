@@ -20,7 +20,7 @@ must keep 99% of its pay, with a poor link too. Droppers that serve auditors hav
 | `billed-tenth` | The worst relay with a poor link kept 98.1% | [allowed-loss-costs-pay](allowed-loss-costs-pay.md) |
 | `unlisted-refused-jurors` | The same, at 98.5%; 93% of fake outages had their outcome | That, and [colluders-fake-shared-outage](colluders-fake-shared-outage.md) |
 | `nearly-idle-mixed` | 16 rows, from 0% to 97% | [path-fault-droppers-stay](path-fault-droppers-stay.md), [confined-loss-escapes-samples](confined-loss-escapes-samples.md) |
-| `no-sentinel-mixed` | 20 rows, from 0% to 78% | The same. No `audit_aware` dropper was ejected in time, of 6 |
+| `no-sentinel-mixed` | 20 rows, from 0% to 78% | The same. None of 6 `audit_aware` droppers was ejected in time, because only a sentinel can see them |
 
 The misses were assigned to these bugs by their symptoms, and not traced. The whole of `make trials` has not run since this change, and
 exits with 1 while they are open.

@@ -69,6 +69,18 @@ func (h *History) canProveEnd(run *PublisherRun) bool {
 	})
 }
 
+// mayLackMajority reports whether at least half of the stream's relays were down from run's start until shortly before at.
+// They may then follow an earlier run, whose messages a subscription that begins in this one would miss.
+func (h *History) mayLackMajority(run *PublisherRun, at time.Duration) bool {
+	period := h.getHandoverPeriod(run)
+	ids, _ := h.splitRouteRelays(run.Stream, period)
+	relayCount := len(ids)
+	reachableIDs := slices.DeleteFunc(ids, func(id uint32) bool {
+		return slices.ContainsFunc(h.listOutages(id), func(outage RelayOutage) bool { return outage.overlaps(period) && at <= outage.End+redialTime })
+	})
+	return relayCount > 0 && 2*len(reachableIDs) <= relayCount
+}
+
 // mayBeUnreachable reports whether every copy of a killed publisher's line may have been on a relay that was down when
 // the next run started.
 func (h *History) mayBeUnreachable(run *PublisherRun, line int) bool {

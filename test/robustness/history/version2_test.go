@@ -133,6 +133,17 @@ var version2Changes = []struct {
 	{"delivery", "another relay has the lost line", loseOnlyCopy, func(h *History) { h.Cuts = nil }},
 	{"delivery", "the only relay with the lost line is reachable", loseOnlyCopy, func(h *History) { h.RelayOutages = nil }},
 	{
+		"gaps", "gap on resuming within a run that has a majority",
+		func(h *History) {
+			h.RelayOutages[0].Start = 0
+			h.Subscriptions = append(h.Subscriptions, &Subscription{
+				Stream: "s", SubscribedAt: 8 * time.Second, ResumedAfter: &Delivery{4, 50, 1, 0, 1},
+				Gaps: []Gap{{At: 8 * time.Second, After: 50, Through: 99, IsUncertain: true}},
+			})
+		},
+		func(h *History) { h.Subscriptions[3].SubscribedAt = 11 * time.Second },
+	},
+	{
 		"gaps", "gap before the first run of a new network",
 		func(h *History) {
 			h.IsUpgraded, h.PublisherRuns[0].Flushed, h.RelayOutages = true, true, nil
