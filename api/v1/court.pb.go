@@ -3079,9 +3079,11 @@ type SponsorPay struct {
 	ReportedMs      int64 `protobuf:"varint,7,opt,name=reported_ms,json=reportedMs,proto3" json:"reported_ms,omitempty"`
 	ReportedUntilMs int64 `protobuf:"varint,8,opt,name=reported_until_ms,json=reportedUntilMs,proto3" json:"reported_until_ms,omitempty"`
 	// One for each earlier joined epoch that added to amount; oldest first.
-	Subtotals     []*PaySubtotal `protobuf:"bytes,9,rep,name=subtotals,proto3" json:"subtotals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Subtotals []*PaySubtotal `protobuf:"bytes,9,rep,name=subtotals,proto3" json:"subtotals,omitempty"`
+	// Rules 3. The start of the service that reported_ms counts.
+	ReportedFromMs int64 `protobuf:"varint,20,opt,name=reported_from_ms,json=reportedFromMs,proto3" json:"reported_from_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SponsorPay) Reset() {
@@ -3175,6 +3177,13 @@ func (x *SponsorPay) GetSubtotals() []*PaySubtotal {
 		return x.Subtotals
 	}
 	return nil
+}
+
+func (x *SponsorPay) GetReportedFromMs() int64 {
+	if x != nil {
+		return x.ReportedFromMs
+	}
+	return 0
 }
 
 // PaySubtotal is SponsorPay.amount after the settlement of epoch.
@@ -3478,7 +3487,7 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\tunpaid_ms\x18\x03 \x01(\x03R\bunpaidMs\x12\x17\n" +
 	"\adown_ms\x18\x04 \x01(\x03R\x06downMs\x12\x17\n" +
 	"\acase_id\x18\x05 \x01(\x04R\x06caseId\x125\n" +
-	"\bsponsors\x18\x06 \x03(\v2\x19.streamjury.v1.SponsorPayR\bsponsors\"\x8f\x03\n" +
+	"\bsponsors\x18\x06 \x03(\v2\x19.streamjury.v1.SponsorPayR\bsponsors\"\xb9\x03\n" +
 	"\n" +
 	"SponsorPay\x12\x1d\n" +
 	"\n" +
@@ -3492,7 +3501,8 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\vreported_ms\x18\a \x01(\x03R\n" +
 	"reportedMs\x12*\n" +
 	"\x11reported_until_ms\x18\b \x01(\x03R\x0freportedUntilMs\x128\n" +
-	"\tsubtotals\x18\t \x03(\v2\x1a.streamjury.v1.PaySubtotalR\tsubtotals\";\n" +
+	"\tsubtotals\x18\t \x03(\v2\x1a.streamjury.v1.PaySubtotalR\tsubtotals\x12(\n" +
+	"\x10reported_from_ms\x18\x14 \x01(\x03R\x0ereportedFromMs\";\n" +
 	"\vPaySubtotal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount*M\n" +

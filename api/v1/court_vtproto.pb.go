@@ -803,6 +803,7 @@ func (m *SponsorPay) CloneVT() *SponsorPay {
 	r.PathFaults = m.PathFaults.CloneVT()
 	r.ReportedMs = m.ReportedMs
 	r.ReportedUntilMs = m.ReportedUntilMs
+	r.ReportedFromMs = m.ReportedFromMs
 	if rhs := m.BatchIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2183,6 +2184,9 @@ func (this *SponsorPay) EqualVT(that *SponsorPay) bool {
 				return false
 			}
 		}
+	}
+	if this.ReportedFromMs != that.ReportedFromMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4509,6 +4513,13 @@ func (m *SponsorPay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReportedFromMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedFromMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Subtotals) > 0 {
 		for iNdEx := len(m.Subtotals) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Subtotals[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5585,6 +5596,9 @@ func (m *SponsorPay) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ReportedFromMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReportedFromMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11830,6 +11844,25 @@ func (m *SponsorPay) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedFromMs", wireType)
+			}
+			m.ReportedFromMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReportedFromMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2005,9 +2005,11 @@ type Payment struct {
 	Held bool `protobuf:"varint,3,opt,name=held,proto3" json:"held,omitempty"`
 	// Observed time in the epoch that earned no pay: the relay was absent, suspended or in maintenance, or had sent no
 	// keepalive since an interruption of the ledger.
-	UnpaidMs      int64 `protobuf:"varint,4,opt,name=unpaid_ms,json=unpaidMs,proto3" json:"unpaid_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnpaidMs int64 `protobuf:"varint,4,opt,name=unpaid_ms,json=unpaidMs,proto3" json:"unpaid_ms,omitempty"`
+	// Rules 3. Unpaid time of earlier epochs, whose settlements left it undecided. No unpaid_ms includes it.
+	CarriedUnpaidMs int64 `protobuf:"varint,20,opt,name=carried_unpaid_ms,json=carriedUnpaidMs,proto3" json:"carried_unpaid_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Payment) Reset() {
@@ -2068,6 +2070,13 @@ func (x *Payment) GetUnpaidMs() int64 {
 	return 0
 }
 
+func (x *Payment) GetCarriedUnpaidMs() int64 {
+	if x != nil {
+		return x.CarriedUnpaidMs
+	}
+	return 0
+}
+
 // StreamCharge is what one stream paid for one epoch.
 type StreamCharge struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2082,8 +2091,8 @@ type StreamCharge struct {
 	SponsorId    uint32   `protobuf:"varint,7,opt,name=sponsor_id,json=sponsorId,proto3" json:"sponsor_id,omitempty"`
 	// Service during unobserved time that amount includes, summed over the relays. It may lie in earlier epochs.
 	ReportedServiceMs int64 `protobuf:"varint,8,opt,name=reported_service_ms,json=reportedServiceMs,proto3" json:"reported_service_ms,omitempty"`
-	// Rules 3. Service from the end of a ledger outage to the previous settlement that amount includes, summed over the relays
-	// whose first keepalive came after that settlement.
+	// Rules 3. Service in earlier epochs that amount includes, summed over the relays whose keepalive was overdue at their
+	// settlement and arrived within the grace.
 	CarriedServiceMs int64 `protobuf:"varint,9,opt,name=carried_service_ms,json=carriedServiceMs,proto3" json:"carried_service_ms,omitempty"`
 	// Rules 3. The relays that served, and that the shortfall left without any pay.
 	UnpaidRelayIds []uint32 `protobuf:"varint,10,rep,packed,name=unpaid_relay_ids,json=unpaidRelayIds,proto3" json:"unpaid_relay_ids,omitempty"`
@@ -2386,12 +2395,13 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\runobserved_ms\x18\b \x01(\x03R\funobservedMs\x12\x1a\n" +
 	"\babridged\x18\t \x01(\bR\babridged\x120\n" +
 	"\x14deliveries_per_epoch\x18\n" +
-	" \x01(\x04R\x12deliveriesPerEpoch\"m\n" +
+	" \x01(\x04R\x12deliveriesPerEpoch\"\x99\x01\n" +
 	"\aPayment\x12\x19\n" +
 	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x12\n" +
 	"\x04held\x18\x03 \x01(\bR\x04held\x12\x1b\n" +
-	"\tunpaid_ms\x18\x04 \x01(\x03R\bunpaidMs\"\xef\x02\n" +
+	"\tunpaid_ms\x18\x04 \x01(\x03R\bunpaidMs\x12*\n" +
+	"\x11carried_unpaid_ms\x18\x14 \x01(\x03R\x0fcarriedUnpaidMs\"\xef\x02\n" +
 	"\fStreamCharge\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x1c\n" +

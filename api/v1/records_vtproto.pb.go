@@ -535,6 +535,7 @@ func (m *Payment) CloneVT() *Payment {
 	r.Amount = m.Amount
 	r.Held = m.Held
 	r.UnpaidMs = m.UnpaidMs
+	r.CarriedUnpaidMs = m.CarriedUnpaidMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1389,6 +1390,9 @@ func (this *Payment) EqualVT(that *Payment) bool {
 		return false
 	}
 	if this.UnpaidMs != that.UnpaidMs {
+		return false
+	}
+	if this.CarriedUnpaidMs != that.CarriedUnpaidMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3011,6 +3015,13 @@ func (m *Payment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CarriedUnpaidMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CarriedUnpaidMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.UnpaidMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnpaidMs))
 		i--
@@ -3850,6 +3861,9 @@ func (m *Payment) SizeVT() (n int) {
 	}
 	if m.UnpaidMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnpaidMs))
+	}
+	if m.CarriedUnpaidMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CarriedUnpaidMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8476,6 +8490,25 @@ func (m *Payment) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnpaidMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CarriedUnpaidMs", wireType)
+			}
+			m.CarriedUnpaidMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CarriedUnpaidMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -97,20 +97,24 @@ func (v *View) synchronizeClock(ledgerTime protocol.Timestamp) (needsQuery bool)
 	return needsQuery
 }
 
-// proveLag reports whether the ledger has sealed a round more than maxLag after the view's. A watch that delivers nothing
-// causes no query by itself, and looks like a stalled ledger until one answers.
+// proveLag reports whether the ledger has sealed rounds for more than maxLag after the view's. An outage of the ledger is
+// a single round, so it leaves the watch all of maxLag to reconnect. A watch that delivers nothing causes no query by
+// itself, and looks like a stalled ledger until one answers.
 func (v *View) proveLag(ctx context.Context, maxLag time.Duration) bool {
 	if v.Now().Sub(time.UnixMilli(v.GetSnapshot().Status.GetTimeMs())) > maxLag {
 		ctx, cancel := context.WithTimeout(ctx, genesis.GetPresenceInterval(v.GetSnapshot().Parameters))
 		defer cancel()
 		v.queryLedgerTime(ctx)
 	}
-	return v.clock.getProvenLag() > maxLag
+	// A restore from a backup lowers the round but not the time, so the rounds alone prove no lag.
+	maxRound := v.GetSnapshot().Status.GetSealedRound() + uint64(maxLag/v.clock.roundLength)
+	return v.clock.getProvenLag() > maxLag && v.queriedRound.Load() > maxRound
 }
 
 func (v *View) queryLedgerTime(ctx context.Context) {
 	startedAt := time.Now()
 	if network, err := v.config.Client.GetNetwork(ctx); err == nil { // Later rounds repeat a failed query.
+		v.queriedRound.Store(network.GetStatus().GetSealedRound())
 		v.clock.observeQuery(startedAt, protocol.Timestamp(network.GetStatus().GetTimeMs()))
 	}
 }

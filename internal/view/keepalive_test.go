@@ -5,9 +5,11 @@ import (
 	"log/slog"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 )
 
@@ -38,4 +40,15 @@ func TestRelayWhoseWatchDeliversNothingIsAbsentUntilItResumes(t *testing.T) {
 	cluster.WaitUntil("the relay is absent", isAbsent)
 	tasks.Go(func() { _ = laggingView.Run(t.Context()) })
 	cluster.WaitUntil("the relay is present again", func() bool { return !isAbsent() })
+}
+
+func TestLedgerOutageProvesNoLag(t *testing.T) {
+	cluster := ledgertest.Start(t, ledgertest.Config{})
+	cluster.Launch()
+	status := cluster.GetStatus()
+	// The view's round is the last one before an outage of an hour.
+	stale := New(Config{Client: cluster.Client, Logger: slog.New(slog.DiscardHandler)})
+	stale.publishUpdate(&apiv1.WatchUpdate{Version: 1, Status: &apiv1.NetworkStatus{SealedRound: status.SealedRound, TimeMs: status.TimeMs - time.Hour.Milliseconds()}})
+	cluster.WaitUntil("the rounds after the outage prove a lag", func() bool { return stale.proveLag(t.Context(), 2*stale.clock.roundLength) })
+	require.False(t, stale.proveLag(t.Context(), time.Hour/2))
 }

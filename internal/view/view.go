@@ -66,6 +66,8 @@ type View struct {
 	streamList  atomic.Pointer[StreamList]
 	// contactedAt is when the last update arrived; nil before the first.
 	contactedAt atomic.Pointer[time.Time]
+	// queriedRound is the sealed round that the last query of the ledger's time returned.
+	queriedRound atomic.Uint64
 	// cacheStale holds a token while the cache file lacks a change.
 	cacheStale chan struct{}
 }

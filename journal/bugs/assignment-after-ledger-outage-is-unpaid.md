@@ -1,6 +1,6 @@
 # A running relay loses pay if its positions change just after a ledger outage
 
-Status: open
+Status: fixed
 
 **Found by.** The history checker's `epoch_unpaid_time`, in its [first run](lenient-pay-checks.md).
 
@@ -11,6 +11,11 @@ most the time until the relay's first keepalive, on all of its streams.
 (internal/ledger/state/positions.go) advance that clock, which counts the wait as unpaid. The test shows this cause; that it
 explains the six relays is inferred.
 
-**Not fixed.** No fix was tried.
+**Fix.** Under rules 3 nothing that advances the clock decides the time after a missed keepalive. That time is recorded with the relay's
+streams and their prices (undecided_time.go), and the next keepalive or the absence decides it. This also pays a position that ends during a
+silence within the grace, and the wait between two outages.
 
-**Test.** `TestAssignmentAfterLedgerOutageCostsNoPay` in internal/ledger/state, an expected failure.
+**Cost.** A closed stream keeps its deposit for another settlement if one of its relays is undecided at the epoch's end.
+
+**Test.** `TestAssignmentAfterLedgerOutageCostsNoPay` in internal/ledger/state. `TestPayMatchesTheModelUnderRandomFaults` bounds each relay's
+pay on each stream under random outages, elections, stops, assignments, closures and prices. The earlier rules fail 94 of its 100 seeds.

@@ -1,6 +1,6 @@
 # After a ledger outage, silent minority nodes cost running relays their pay
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the ledger, money and books.
 
@@ -14,4 +14,9 @@ Two runs of a random load showed it too. With `T` = 300 s and longer faults, 5 o
 (internal/view/view.go) withholds every keepalive. The watch reconnects far more slowly than a keepalive would: it keeps the outage's backoff of 2 s, and
 its attempt on a silent node lasts until `getWatchTimeout` and at least 3 s. A build without `proveLag` had no unpaid time, in one run.
 
-**Test.** [slow-watch-costs-pay-after-outage.sh](../../test/reproductions/core/slow-watch-costs-pay-after-outage.sh)
+**Fix.** A lag needs a grace of sealed rounds as well as a grace of time. An outage is one round, so the watch has as long to reconnect
+after it as at any other time.
+
+**Cost.** After a restore from a backup, a watch that delivers nothing proves no lag until the rounds have passed those of its view.
+
+**Test.** `TestLedgerOutageProvesNoLag` in internal/view.

@@ -1,6 +1,6 @@
 # A standby's report voids the report of the earlier part of a ledger outage
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the ledger, money and books.
 
@@ -12,4 +12,9 @@ evidence of 16 s in its `service.json`. The epoch of 90 s paid 62.9 s, in two of
 **Cause.** `creditService` (internal/ledger/state/unobserved_time.go) keeps one `credited_until_ms` for each position, and ignores all time before it.
 The standby reports the later part first.
 
-**Test.** [standby-report-voids-earlier-service.sh](../../test/reproductions/core/standby-report-voids-earlier-service.sh)
+**Fix.** Under rules 3 the unobserved time that a report skips stays open to later reports.
+
+**Cost.** A stream keeps at most 16 such periods for one relay, and drops further ones. `reported_ms`, which only scales claims, omits a report
+that falls between two earlier ones.
+
+**Test.** `TestReportsOfAnOutageArePaidInAnyOrder` in internal/ledger/state.

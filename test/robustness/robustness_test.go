@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -9,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/streamjury/streamjury/internal/expectedfailure"
 )
 
 func buildBinary(t *testing.T, buildFlags ...string) string {
@@ -41,23 +38,13 @@ func runEpisodes(t *testing.T, binary, episodeNames string, faultCount int) summ
 	return result
 }
 
-// intermittentBugs maps a check to the open bug that violates it in some runs. `make robustness` fails on these checks too.
-var intermittentBugs = map[string]string{
-	"stopped_time":      "outage-across-epoch-end-is-paid",
-	"epoch_unpaid_time": "assignment-after-ledger-outage-is-unpaid",
-}
-
 func TestShortRunKeepsEveryPromise(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs 24 processes for about a minute")
 	}
 	result := runEpisodes(t, buildBinary(t), "block_sends,pause,restart_all,rollback,stale_vote", 10)
 	for _, violation := range result.violations {
-		if bugName, isOpen := intermittentBugs[violation.Check]; isOpen {
-			expectedfailure.Require(t, bugName, errors.New(violation.Detail))
-		} else {
-			t.Errorf("%s: %s", violation.Check, violation.Detail)
-		}
+		t.Errorf("%s: %s", violation.Check, violation.Detail)
 	}
 	for _, name := range []string{"transactions: sent to a minority", "reads", "fee probes", "deliveries", "settled epochs", "panels drawn: juries"} {
 		require.Positive(t, result.counts[name], name)

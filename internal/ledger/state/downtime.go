@@ -152,6 +152,9 @@ func (s *State) deductDowntime(r *relay, caseID protocol.CaseID, period *apiv1.D
 	for _, unpaid := range stored.UnpaidPeriods {
 		downMs -= court.GetOverlapMs(period, unpaid.StartedAtMs, unpaid.EndedAtMs)
 	}
+	for _, undecided := range r.Undecided { // The suspension that follows leaves this time unpaid.
+		downMs -= court.GetOverlapMs(period, undecided.Period.StartMs, undecided.Period.EndMs)
+	}
 	if stored.UnpaidSinceMs != 0 {
 		downMs -= court.GetOverlapMs(period, stored.UnpaidSinceMs, period.EndedAtMs)
 	} else if r.AwaitsContact {

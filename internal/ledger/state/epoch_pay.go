@@ -80,6 +80,10 @@ func (s *State) settleEpochPay(r *relay) {
 
 // recordReportedService counts the time once for each sponsor, however many of its streams the relay served.
 func (s *State) recordReportedService(pay *apiv1.SponsorPay, startMs, endMs int64) {
+	if s.rules.pricesServiceByEpoch && (pay.ReportedUntilMs == 0 || startMs < pay.ReportedFromMs) {
+		pay.ReportedMs += s.countUnobservedMs(startMs, min(endMs, pay.ReportedFromMs))
+		pay.ReportedFromMs = startMs
+	}
 	pay.ReportedMs += s.countUnobservedMs(max(startMs, pay.ReportedUntilMs), endMs)
 	pay.ReportedUntilMs = max(pay.ReportedUntilMs, endMs)
 }

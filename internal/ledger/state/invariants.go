@@ -124,9 +124,6 @@ func (s *State) checkStream(checked *stream) error {
 			return fmt.Errorf("unreported service of relay %d has an unknown relay, no period or a price with relay_count 0", unreported.RelayId)
 		}
 	}
-	if !isValidPrice(checked.PreviousPrice) {
-		return errors.New("previous_price has relay_count 0")
-	}
 	return nil
 }
 
@@ -140,8 +137,12 @@ func (s *State) checkRelay(r *relay, expectedLocked uint64) error {
 	if record.OpenCaseId != 0 && s.court.GetCase(protocol.CaseID(record.OpenCaseId)) == nil {
 		return fmt.Errorf("open_case_id %d is not an open case", record.OpenCaseId)
 	}
-	if slices.ContainsFunc(r.Undecided.GetStreamIds(), func(streamID uint32) bool { return lookUp(s.streams, streamID) == nil }) {
-		return errors.New("a stream of its undecided time does not exist")
+	for _, undecided := range r.Undecided {
+		if undecided.Period == nil || slices.ContainsFunc(undecided.Streams, func(held *statepb.StreamPrice) bool {
+			return lookUp(s.streams, held.StreamId) == nil || held.Price.GetRelayCount() == 0
+		}) {
+			return fmt.Errorf("undecided time of epoch %d has no period, an unknown stream or a price with relay_count 0", undecided.Epoch)
+		}
 	}
 	for _, former := range r.FormerPositions {
 		if lookUp(s.streams, former.StreamId) == nil {

@@ -12,6 +12,9 @@ import (
 // Evidence of service during and just after a ledger outage may arrive after the position, or its price, has ended.
 // Rules 3 pay such time to the relay that held the position, at the price of its own epoch.
 
+// maxUnreportedPeriods bounds the periods into which reports can split one relay's unreported service on one stream.
+const maxUnreportedPeriods = 16
+
 func (t *stream) getPrice() *statepb.Price {
 	return &statepb.Price{PayPerEpoch: t.Record.Settings.PayPerEpoch, RelayCount: t.Record.Settings.RelayCount}
 }
@@ -27,12 +30,28 @@ func (s *State) keepUnreportedService(served *stream, position int) {
 	served.setCreditedUntil(position, s.header.TimeMs)
 }
 
+// keepSkippedService leaves the time from startMs up to endMs, which precedes a report, to the report of another publisher.
+func (s *State) keepSkippedService(served *stream, relayID uint32, startMs, endMs int64, price *statepb.Price) {
+	if !s.rules.pricesServiceByEpoch || s.countUnobservedMs(startMs, endMs) == 0 {
+		return
+	}
+	periodCount := 0
+	for _, unreported := range served.UnreportedService {
+		if unreported.RelayId == relayID {
+			periodCount++
+		}
+	}
+	if periodCount < maxUnreportedPeriods {
+		served.UnreportedService = append(served.UnreportedService,
+			&statepb.UnreportedService{RelayId: relayID, Period: &apiv1.Period{StartMs: startMs, EndMs: endMs}, Price: price.CloneVT()})
+	}
+}
+
 // keepPrice precedes a change of the stream's price at the end of an epoch.
 func (s *State) keepPrice(changed *stream) {
 	if !s.rules.pricesServiceByEpoch || len(s.header.UnobservedPeriods) == 0 {
 		return
 	}
-	changed.PreviousPrice = changed.getPrice()
 	for position := range changed.Record.RelayIds {
 		s.keepUnreportedService(changed, position)
 	}
@@ -47,6 +66,7 @@ func (s *State) creditEndedService(served *stream, record *apiv1.ServiceRecord) 
 		startMs := max(record.Period.GetStartMs(), unreported.Period.StartMs)
 		endMs := min(record.Period.GetEndMs(), unreported.Period.EndMs, s.getUnobservedEndMs())
 		if s.creditUnobservedTime(served, record.RelayId, startMs, endMs, unreported.Price) {
+			s.keepSkippedService(served, record.RelayId, unreported.Period.StartMs, startMs, unreported.Price)
 			unreported.Period.StartMs = endMs
 		}
 	}
@@ -84,28 +104,6 @@ func (s *State) awaitsReportOfReplacedKey(key identity.PublicKey) bool {
 // isServiceWitness reports whether key may report the stream's service.
 func (s *State) isServiceWitness(served *stream, key identity.PublicKey) bool {
 	return served.getPublisherKey() == key || bytes.Equal(served.Record.PreviousPublisherKey, key[:]) && s.awaitsReportOfReplacedKey(key)
-}
-
-// leaveTimeUndecided runs at the end of an epoch, for a relay whose first keepalive after an outage may still come.
-func (s *State) leaveTimeUndecided(r *relay) {
-	r.Undecided = &statepb.UndecidedTime{DurationMs: r.Undecided.GetDurationMs() + s.header.TimeMs - r.ClockAtMs}
-	for _, assigned := range r.assignments {
-		r.Undecided.StreamIds = append(r.Undecided.StreamIds, uint32(assigned.streamID))
-	}
-	s.skipClock(r)
-}
-
-// creditUndecidedTime pays the time that the last settlement left open, now that the relay has outlived the outage.
-func (s *State) creditUndecidedTime(r *relay) {
-	durationMs := r.Undecided.DurationMs
-	for _, streamID := range r.Undecided.StreamIds {
-		if served := lookUp(s.streams, streamID); served.isLive() {
-			served.addEndedPeriod(r.Record.Id, durationMs, served.PreviousPrice)
-			served.CarriedServiceMs += durationMs
-		}
-	}
-	earned := s.ensureEpochPay(r)
-	earned.PaidMs, earned.UnpaidMs = earned.PaidMs+durationMs, earned.UnpaidMs-durationMs
 }
 
 // postponeUnobservedReductions runs at the end of an epoch. One that was mostly unobserved gave auditors no time, so it does not

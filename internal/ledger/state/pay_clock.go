@@ -17,6 +17,9 @@ func (r *relay) getPaidMsAt(timeMs int64) int64 {
 
 // advanceConfirmedClock is advanceClock, except that it pays no time after a missed keepalive.
 func (s *State) advanceConfirmedClock(r *relay, timeMs int64) {
+	if s.rules.decidesSilenceOnContact && s.header.Epoch > 0 {
+		s.deferUnconfirmedTime(r, timeMs)
+	}
 	if s.rules.excludesUnobservedTime && r.isPaid() {
 		timeMs = min(timeMs, s.getMissedKeepaliveMs(r))
 	}
@@ -57,40 +60,34 @@ func (s *State) awaitContact(r *relay) {
 // closeClocks accounts the rest of the epoch that ends.
 func (s *State) closeClocks() {
 	for _, r := range s.relays {
-		if r.isPaid() && s.header.SealedRound-r.ContactRound > s.countRounds(s.getGraceMs()) {
+		if s.rules.decidesSilenceOnContact {
+			s.advanceConfirmedClock(r, s.header.TimeMs)
+			s.carryUndecidedTime(r)
+		} else if r.isPaid() && s.header.SealedRound-r.ContactRound > s.countRounds(s.getGraceMs()) {
 			s.awaitContact(r)
-		}
-		if s.rules.decidesSilenceOnContact && s.awaitsFirstKeepalive(r) {
-			s.leaveTimeUndecided(r)
-		} else {
-			r.Undecided = nil
 		}
 	}
 	s.advanceAllClocks()
 }
 
-// awaitsFirstKeepalive reports whether a relay may have served since the last ledger outage, with no keepalive yet.
-func (s *State) awaitsFirstKeepalive(r *relay) bool {
-	endMs := s.getUnobservedEndMs()
-	return r.AwaitsContact && r.isServing() && !r.Record.Absent && r.HeardAtMs <= endMs && endMs <= r.ClockAtMs &&
-		r.ClockAtMs < s.header.TimeMs && !s.hasMissedGrace(r)
-}
-
 // hasMissedGrace reports whether the relay would be absent, had no interruption of the ledger restarted its grace.
-func (s *State) hasMissedGrace(r *relay) bool {
-	graceMs, nowMs, missedAtMs := s.getGraceMs(), s.header.TimeMs, s.getMissedKeepaliveMs(r)
+func (s *State) hasMissedGrace(r *relay) bool { return s.hasGracePassed(r.HeardAtMs, r.ContactRound) }
+
+// hasGracePassed judges the silence after a keepalive with the time heardAtMs and the round contactRound.
+func (s *State) hasGracePassed(heardAtMs int64, contactRound uint64) bool {
+	graceMs, nowMs, missedAtMs := s.getGraceMs(), s.header.TimeMs, s.getKeepaliveDeadlineMs(heardAtMs)
 	// Silence before an outage counts only from the missed keepalive, which leaves a running relay the whole grace to reconnect.
-	silentMs := max(nowMs-max(r.HeardAtMs, s.getUnobservedEndMs()), nowMs-missedAtMs-s.countUnobservedMs(missedAtMs, nowMs))
-	return s.header.SealedRound-r.ContactRound > s.countRounds(graceMs) && silentMs > graceMs
+	silentMs := max(nowMs-max(heardAtMs, s.getUnobservedEndMs()), nowMs-missedAtMs-s.countUnobservedMs(missedAtMs, nowMs))
+	return s.header.SealedRound-contactRound > s.countRounds(graceMs) && silentMs > graceMs
 }
 
 // decideSilence runs at the keepalive of a present relay. A silence beyond the grace costs what an absence would.
 func (s *State) decideSilence(r *relay) {
 	if s.hasMissedGrace(r) {
-		s.awaitContact(r)
+		s.forfeitSilence(r, s.header.TimeMs)
 		r.advanceClock(s.header.TimeMs - s.getPresenceIntervalMs())
-	} else if r.Undecided != nil {
-		s.creditUndecidedTime(r)
+	} else {
+		s.decideUndecidedTime(r, s.header.TimeMs, s.header.TimeMs)
 	}
 }
 

@@ -30,6 +30,9 @@ func (s *State) RecordPresence(relayIDs []protocol.RelayID) Outcome {
 			s.decideSilence(r)
 		}
 		s.recordContact(r)
+		if s.rules.decidesSilenceOnContact {
+			s.header.LastContactAtMs, s.header.LastContactRound = s.header.TimeMs, s.header.SealedRound
+		}
 		r.AwaitsFirstKeepalive = false
 		if r.Record.Status == statusSuspended && s.header.SealedRound >= r.ResumeRound {
 			s.resumeRelay(r)
@@ -48,7 +51,7 @@ func (s *State) IsPresenceOverdue(relayID protocol.RelayID) bool {
 
 func (s *State) recordContact(r *relay) {
 	r.HeardRound, r.ContactRound, r.HeardAtMs = s.header.SealedRound, s.header.SealedRound, s.header.TimeMs
-	r.AwaitsContact, r.Undecided = false, nil
+	r.AwaitsContact, r.ExcusedUntilMs = false, 0
 	if r.presence == nil {
 		r.presence = s.presentRelays.PushBack(r)
 	} else {
@@ -72,6 +75,9 @@ func (s *State) markPresent(r *relay) {
 		r.ResumeRound = 0
 	}
 	s.endOutage(r)
+	if s.rules.decidesSilenceOnContact { // An assignment advances the pay clock, which must not see the old silence.
+		s.recordContact(r)
+	}
 	s.reclaimPositions(r)
 }
 
@@ -79,6 +85,7 @@ func (s *State) markPresent(r *relay) {
 // their keepalives. It skips a relay whose last contact precedes the median relay's by over an epoch and over a grace
 // period of rounds: the ledger could evidently record keepalives, so its interruptions must not hide that absence.
 func (s *State) RecordInterruption() {
+	s.excuseDueKeepalives(s.header.TimeMs)
 	present := make([]*relay, 0, s.presentRelays.Len())
 	for element := s.presentRelays.Front(); element != nil; element = element.Next() {
 		present = append(present, element.Value.(*relay))
@@ -103,8 +110,7 @@ func (s *State) RecordInterruption() {
 
 // markAbsentRelays counts silence in rounds, so that a ledger outage makes no relay absent.
 func (s *State) markAbsentRelays() {
-	graceMs := s.getGraceMs()
-	graceRounds := s.countRounds(graceMs)
+	graceRounds := s.countRounds(s.getGraceMs())
 	var silentIDs []protocol.RelayID
 	for oldest := s.presentRelays.Front(); oldest != nil; oldest = s.presentRelays.Front() {
 		r := oldest.Value.(*relay)
@@ -117,17 +123,29 @@ func (s *State) markAbsentRelays() {
 	slices.Sort(silentIDs)
 	for _, relayID := range silentIDs {
 		r := lookUp(s.relays, relayID)
-		// The unpaid time starts when the next keepalive was certainly missed, so it never exceeds the downtime.
-		// The second bound keeps a ledger outage within the silence from counting.
-		missedAtMs := max(s.getMissedKeepaliveMs(r), s.header.TimeMs-graceMs)
-		s.mutateRelayAt(s.endPaidTime(r, min(missedAtMs, s.header.TimeMs)), r, func() { r.Record.Absent, r.NeverSeen = true, r.AwaitsFirstKeepalive })
+		s.mutateRelayAt(s.endPaidSilence(r), r, func() { r.Record.Absent, r.NeverSeen = true, r.AwaitsFirstKeepalive })
 		s.startOutage(r)
 	}
 }
 
+// endPaidSilence returns the time from which the pay clock counts a relay that becomes absent as such.
+func (s *State) endPaidSilence(r *relay) (endMs int64) {
+	if s.rules.decidesSilenceOnContact {
+		s.forfeitSilence(r, s.header.TimeMs)
+		return r.ClockAtMs
+	}
+	// The unpaid time starts when the next keepalive was certainly missed, so it never exceeds the downtime.
+	// The second bound keeps a ledger outage within the silence from counting.
+	missedAtMs := max(s.getMissedKeepaliveMs(r), s.header.TimeMs-s.getGraceMs())
+	return s.endPaidTime(r, min(missedAtMs, s.header.TimeMs))
+}
+
 // getMissedKeepaliveMs returns the time by which a running relay would have been heard again.
-func (s *State) getMissedKeepaliveMs(r *relay) int64 {
-	return r.HeardAtMs + s.getPresenceIntervalMs() + s.parameters.RoundMs
+func (s *State) getMissedKeepaliveMs(r *relay) int64 { return s.getKeepaliveDeadlineMs(r.HeardAtMs) }
+
+// getKeepaliveDeadlineMs returns the latest time of the keepalive that follows one at heardAtMs.
+func (s *State) getKeepaliveDeadlineMs(heardAtMs int64) int64 {
+	return heardAtMs + s.getPresenceIntervalMs() + s.parameters.RoundMs
 }
 
 func (s *State) getGraceMs() int64 { return genesis.GetPresenceGrace(s.parameters).Milliseconds() }

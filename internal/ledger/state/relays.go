@@ -85,6 +85,7 @@ func (s *State) mutateRelayAt(timeMs int64, r *relay, mutate func()) {
 	poolIndex := s.unindexRelay(r)
 	mutate()
 	s.indexRelay(r, poolIndex)
+	s.decideTimeAfterStatusChange(r)
 	s.noteServiceChange(r, min(timeMs, r.ClockAtMs))
 	if s.isAssignable(r) && (!wasAssignable || r.Record.Stake > previousStake) {
 		s.header.PoolGrew = true

@@ -27,6 +27,9 @@ func (s *State) SealRound(now protocol.Timestamp) Outcome {
 	if int64(now)-s.header.TimeMs > s.parameters.RoundMs+interruptionDelayMs {
 		s.RecordInterruption()
 	}
+	if int64(now)-s.header.TimeMs > 2*s.parameters.RoundMs {
+		s.excuseDueKeepalives(int64(now))
+	}
 	previousTimeMs := s.header.TimeMs
 	for endedCount := 0; ; endedCount++ {
 		if s.rules.excludesUnobservedTime {
@@ -90,13 +93,13 @@ func (s *State) endEpoch(settledAt protocol.Timestamp) {
 	}
 	s.header.MoveCount = 0
 	for _, r := range s.relays {
-		r.PaidMs, r.UnpaidMs, r.ClockAtMs, r.load = 0, 0, s.header.TimeMs, 0
+		r.PaidMs, r.UnpaidMs, r.CarriedUnpaidMs, r.ClockAtMs, r.load = 0, 0, 0, s.header.TimeMs, 0
 	}
 	// Rules 2 pay reported service at the current price, so they change nothing during an outage of the ledger.
 	appliesUpdates := s.rules.pricesServiceByEpoch || s.getUnobservedEndMs() < s.header.TimeMs
 	for _, current := range s.liveStreams {
 		clear(current.PeriodStarts)
-		current.EndedPeriods, current.ReportedServiceMs, current.CarriedServiceMs, current.PreviousPrice = nil, 0, 0, nil
+		current.EndedPeriods, current.ReportedServiceMs, current.CarriedServiceMs = nil, 0, 0
 		s.expireUnreportedService(current)
 		if len(s.header.UnobservedPeriods) == 0 || !current.isOpen() {
 			current.CreditedUntilMs = nil

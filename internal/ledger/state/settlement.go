@@ -71,8 +71,9 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 	for _, late := range builder.latePays {
 		s.moveLatePay(late)
 	}
+	hasUndecidedTime := s.findUndecidedStreams()
 	for _, charged := range s.liveStreams {
-		if charged.Record.Status == apiv1.StreamStatus_STREAM_STATUS_CLOSING && !s.awaitsReportOf(charged) {
+		if charged.Record.Status == apiv1.StreamStatus_STREAM_STATUS_CLOSING && !s.awaitsReportOf(charged) && !hasUndecidedTime[charged.Record.Id] {
 			s.refundDeposit(charged)
 		}
 	}
@@ -96,10 +97,10 @@ func (s *State) settleEpoch(settledAt protocol.Timestamp) *apiv1.Settlement {
 			r.RoundingLoss = builder.roundingLosses[r.Record.Id]
 		}
 		s.payRelay(r, amount)
-		if amount > 0 || r.UnpaidMs > 0 && r.Record.Status != statusEjected {
+		if amount > 0 || r.UnpaidMs+r.CarriedUnpaidMs > 0 && r.Record.Status != statusEjected {
 			settlement.TotalPaid += amount
 			settlement.Payments = append(settlement.Payments,
-				&apiv1.Payment{RelayId: r.Record.Id, Amount: amount, Held: r.Record.OpenCaseId != 0, UnpaidMs: r.UnpaidMs})
+				&apiv1.Payment{RelayId: r.Record.Id, Amount: amount, Held: r.Record.OpenCaseId != 0, UnpaidMs: r.UnpaidMs, CarriedUnpaidMs: r.CarriedUnpaidMs})
 		}
 	}
 	s.deductFromLatePay(builder.latePays)

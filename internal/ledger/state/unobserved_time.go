@@ -56,13 +56,16 @@ func (s *State) advanceTime(timeMs int64) {
 	if endMs := min(timeMs, s.getUnobservedEndMs()); endMs > s.header.TimeMs {
 		var covered []*relay
 		for _, r := range s.relays {
+			if s.rules.decidesSilenceOnContact {
+				s.advanceConfirmedClock(r, s.header.TimeMs)
+			}
 			if r.isPaid() {
 				s.endPaidTime(r, s.header.TimeMs)
 				if !s.needsKeepaliveAt(r, s.getUnobservedEndMs()) {
 					covered = append(covered, r)
 				}
 			}
-			r.AwaitsContact, r.Undecided = r.isTracked(), nil
+			r.AwaitsContact = r.isTracked()
 		}
 		s.advanceAllClocks()
 		for _, r := range s.relays {
@@ -127,6 +130,7 @@ func (s *State) creditService(served *stream, record *apiv1.ServiceRecord) {
 	}
 	startMs, endMs := max(record.Period.GetStartMs(), served.getCreditedUntil(position)), min(record.Period.GetEndMs(), s.getUnobservedEndMs())
 	if s.creditUnobservedTime(served, record.RelayId, startMs, endMs, nil) {
+		s.keepSkippedService(served, record.RelayId, served.getCreditedUntil(position), startMs, served.getPrice())
 		served.setCreditedUntil(position, endMs)
 	}
 }

@@ -142,7 +142,7 @@ func (h *History) computeMaxCharge(settlement *apiv1.Settlement, charge *apiv1.S
 func checkUnobservedTime(h *History, report reportFunc) {
 	var unobservedMs, outageMs int64
 	reportedMs := map[uint32]int64{}
-	var previous *apiv1.Settlement
+	undecidedMs := map[uint32]int64{}
 	for _, settlement := range h.ListSettlements() {
 		unobservedMs += settlement.GetUnobservedMs()
 		if limit := h.sumMaxUnobservedTime(h.getEpochInterval(settlement)); settlement.GetUnobservedMs() > limit.Milliseconds() {
@@ -151,14 +151,20 @@ func checkUnobservedTime(h *History, report reportFunc) {
 		for _, charge := range settlement.GetCharges() {
 			id := charge.GetStreamId()
 			reportedMs[id] += charge.GetReportedServiceMs()
-			if carriedMs := charge.GetCarriedServiceMs(); carriedMs > 0 && (unobservedMs == 0 || carriedMs > h.computeUnchargedMs(previous, id)) {
-				report("epoch %d has the charge {%v}, but the previous epoch left no such time open", settlement.GetEpoch(), charge)
+			if carriedMs := charge.GetCarriedServiceMs(); carriedMs > 0 && carriedMs > undecidedMs[id] {
+				report("epoch %d has the charge {%v}, but earlier epochs left only %d ms open", settlement.GetEpoch(), charge, undecidedMs[id])
 			}
+			undecidedMs[id] -= charge.GetCarriedServiceMs()
 			if terms := h.Streams[id]; reportedMs[id] > int64(terms.RelayCount)*unobservedMs || (reportedMs[id] > 0 && !terms.HasPublisher) {
 				report("until epoch %d, stream %+v has reported_service_ms %d for unobserved_ms %d", settlement.GetEpoch(), terms, reportedMs[id], unobservedMs)
 			}
 		}
-		previous = settlement
+		for id := range h.Streams {
+			if settlement.GetUnobservedMs() == 0 { // Only an outage lets a silence within the grace span a whole epoch.
+				undecidedMs[id] = 0
+			}
+			undecidedMs[id] += h.computeUnchargedMs(settlement, id)
+		}
 		epochEnd := h.convertLedgerTime(settlement.GetEpochEndMs())
 		for _, outage := range slices.Concat(h.LedgerOutages, h.RestoreOutages) {
 			if outage.End-outage.Start <= h.getGrace()+h.Epoch/10 {

@@ -60,13 +60,16 @@ func checkStoppedTime(h *History, report reportFunc) {
 		if stopped.End-stopped.Start <= h.getGrace()+uncertainty || len(settlements) == 0 || h.getEpochInterval(settlements[len(settlements)-1]).End < stopped.End {
 			continue
 		}
-		var unpaid time.Duration
+		var unpaid, undecided time.Duration
 		for _, settlement := range settlements {
-			epoch := h.getEpochInterval(settlement)
-			if payment := findPayment(settlement, outage.RelayID); payment == nil {
-				unpaid += epoch.getOverlap(h.widenByGrace(stopped))
-			} else {
-				unpaid += min(epoch.getOverlap(h.widenByGrace(stopped)), time.Duration(payment.GetUnpaidMs()+settlement.GetUnobservedMs())*time.Millisecond)
+			overlap, payment := h.getEpochInterval(settlement).getOverlap(h.widenByGrace(stopped)), findPayment(settlement, outage.RelayID)
+			if payment == nil {
+				unpaid += overlap
+			} else if overlap > 0 {
+				// Carried time counts only for the part of the stop that earlier settlements did not call unpaid.
+				carried := min(undecided, time.Duration(payment.GetCarriedUnpaidMs())*time.Millisecond)
+				decided := min(overlap, time.Duration(payment.GetUnpaidMs()+settlement.GetUnobservedMs())*time.Millisecond)
+				unpaid, undecided = unpaid+carried+decided, undecided-carried+overlap-decided
 			}
 		}
 		if expected := stopped.End - stopped.Start - 2*uncertainty; unpaid < expected {
@@ -92,7 +95,8 @@ func checkShares(h *History, report reportFunc) {
 	}
 }
 
-// sumUnpaidTimes returns the relay's unpaid time by epoch, with the time that verdicts deducted.
+// sumUnpaidTimes returns the relay's unpaid time by epoch, with the time that verdicts deducted. Carried time counts in the
+// epoch that decided it, which the same outage reaches.
 func (h *History) sumUnpaidTimes(relayID uint32) map[uint64]time.Duration {
 	// Each event states the sum so far for its relay and epoch.
 	unpaid := map[uint64]time.Duration{}
@@ -102,7 +106,8 @@ func (h *History) sumUnpaidTimes(relayID uint32) map[uint64]time.Duration {
 		}
 	}
 	for _, settlement := range h.ListSettlements() {
-		unpaid[settlement.GetEpoch()] += time.Duration(findPayment(settlement, relayID).GetUnpaidMs()) * time.Millisecond
+		payment := findPayment(settlement, relayID)
+		unpaid[settlement.GetEpoch()] += time.Duration(payment.GetUnpaidMs()+payment.GetCarriedUnpaidMs()) * time.Millisecond
 	}
 	return unpaid
 }

@@ -200,6 +200,7 @@ var version2Changes = []struct {
 		},
 		func(h *History) { h.ListSettlements()[0].UnobservedMs-- },
 	},
+	{"unpaid_time", "carried unpaid time exceeds the downtime", nil, func(h *History) { h.ListSettlements()[1].Payments[0].CarriedUnpaidMs = 64 * h.Epoch.Milliseconds() }},
 	{"served_time", "a share includes unpaid time", nil, func(h *History) { h.ListSettlements()[0].Payments[0].UnpaidMs++ }},
 	{
 		"epoch_unpaid_time", "the downtime of one epoch excuses unpaid time in another",

@@ -53,8 +53,11 @@ type StateHeader struct {
 	// Oldest first.
 	JoinedEpochs       []*JoinedEpochs     `protobuf:"bytes,20,rep,name=joined_epochs,json=joinedEpochs,proto3" json:"joined_epochs,omitempty"`
 	PendingReplacement *PendingReplacement `protobuf:"bytes,21,opt,name=pending_replacement,json=pendingReplacement,proto3" json:"pending_replacement,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Rules 3. The time and the round of the last keepalive of any relay.
+	LastContactAtMs  int64  `protobuf:"varint,50,opt,name=last_contact_at_ms,json=lastContactAtMs,proto3" json:"last_contact_at_ms,omitempty"`
+	LastContactRound uint64 `protobuf:"varint,51,opt,name=last_contact_round,json=lastContactRound,proto3" json:"last_contact_round,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StateHeader) Reset() {
@@ -232,6 +235,20 @@ func (x *StateHeader) GetPendingReplacement() *PendingReplacement {
 		return x.PendingReplacement
 	}
 	return nil
+}
+
+func (x *StateHeader) GetLastContactAtMs() int64 {
+	if x != nil {
+		return x.LastContactAtMs
+	}
+	return 0
+}
+
+func (x *StateHeader) GetLastContactRound() uint64 {
+	if x != nil {
+		return x.LastContactRound
+	}
+	return 0
 }
 
 // PendingReplacement is the last change of ledger members, while it is a replacement whose new member has approved no key.
@@ -706,8 +723,12 @@ type RelayState struct {
 	AwaitsContact bool `protobuf:"varint,18,opt,name=awaits_contact,json=awaitsContact,proto3" json:"awaits_contact,omitempty"`
 	// The last time at which the relay was down in a shared outage; 0 if it never was.
 	SharedOutageAtMs int64 `protobuf:"varint,19,opt,name=shared_outage_at_ms,json=sharedOutageAtMs,proto3" json:"shared_outage_at_ms,omitempty"`
-	// Rules 3.
-	Undecided *UndecidedTime `protobuf:"bytes,20,opt,name=undecided,proto3" json:"undecided,omitempty"`
+	// Rules 3. Oldest first.
+	Undecided []*UndecidedTime `protobuf:"bytes,40,rep,name=undecided,proto3" json:"undecided,omitempty"`
+	// Rules 3. See Payment.
+	CarriedUnpaidMs int64 `protobuf:"varint,41,opt,name=carried_unpaid_ms,json=carriedUnpaidMs,proto3" json:"carried_unpaid_ms,omitempty"`
+	// Rules 3. Set when a delay of the ledger may have lost the next keepalive: the time by which another one is due.
+	ExcusedUntilMs int64 `protobuf:"varint,42,opt,name=excused_until_ms,json=excusedUntilMs,proto3" json:"excused_until_ms,omitempty"`
 	// Rules 3. The keys that ReplaceNodeKey has replaced.
 	RetiredNodeKeys [][]byte `protobuf:"bytes,21,rep,name=retired_node_keys,json=retiredNodeKeys,proto3" json:"retired_node_keys,omitempty"`
 	// Rules 3. True from a join before the launch until the first presence report that names the relay.
@@ -885,11 +906,25 @@ func (x *RelayState) GetSharedOutageAtMs() int64 {
 	return 0
 }
 
-func (x *RelayState) GetUndecided() *UndecidedTime {
+func (x *RelayState) GetUndecided() []*UndecidedTime {
 	if x != nil {
 		return x.Undecided
 	}
 	return nil
+}
+
+func (x *RelayState) GetCarriedUnpaidMs() int64 {
+	if x != nil {
+		return x.CarriedUnpaidMs
+	}
+	return 0
+}
+
+func (x *RelayState) GetExcusedUntilMs() int64 {
+	if x != nil {
+		return x.ExcusedUntilMs
+	}
+	return 0
 }
 
 func (x *RelayState) GetRetiredNodeKeys() [][]byte {
@@ -980,11 +1015,13 @@ func (x *StakeReduction) GetEpoch() uint64 {
 	return 0
 }
 
-// UndecidedTime reaches from the end of a ledger outage to the last settlement. The relay's next keepalive pays it.
+// UndecidedTime is observed time within one epoch, in which the relay's keepalive was overdue and its positions did not
+// change. Its next keepalive or its absence decides the pay.
 type UndecidedTime struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	DurationMs    int64                  `protobuf:"varint,1,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
-	StreamIds     []uint32               `protobuf:"varint,2,rep,packed,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty"`
+	Period        *v1.Period             `protobuf:"bytes,1,opt,name=period,proto3" json:"period,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Streams       []*StreamPrice         `protobuf:"bytes,3,rep,name=streams,proto3" json:"streams,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1019,16 +1056,75 @@ func (*UndecidedTime) Descriptor() ([]byte, []int) {
 	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *UndecidedTime) GetDurationMs() int64 {
+func (x *UndecidedTime) GetPeriod() *v1.Period {
 	if x != nil {
-		return x.DurationMs
+		return x.Period
+	}
+	return nil
+}
+
+func (x *UndecidedTime) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
 
-func (x *UndecidedTime) GetStreamIds() []uint32 {
+func (x *UndecidedTime) GetStreams() []*StreamPrice {
 	if x != nil {
-		return x.StreamIds
+		return x.Streams
+	}
+	return nil
+}
+
+type StreamPrice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StreamId      uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	Price         *Price                 `protobuf:"bytes,2,opt,name=price,proto3" json:"price,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamPrice) Reset() {
+	*x = StreamPrice{}
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamPrice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamPrice) ProtoMessage() {}
+
+func (x *StreamPrice) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamPrice.ProtoReflect.Descriptor instead.
+func (*StreamPrice) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StreamPrice) GetStreamId() uint32 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+func (x *StreamPrice) GetPrice() *Price {
+	if x != nil {
+		return x.Price
 	}
 	return nil
 }
@@ -1044,7 +1140,7 @@ type Outage struct {
 
 func (x *Outage) Reset() {
 	*x = Outage{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1152,7 @@ func (x *Outage) String() string {
 func (*Outage) ProtoMessage() {}
 
 func (x *Outage) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1165,7 @@ func (x *Outage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outage.ProtoReflect.Descriptor instead.
 func (*Outage) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Outage) GetStartRound() uint64 {
@@ -1103,7 +1199,7 @@ type StreamPosition struct {
 
 func (x *StreamPosition) Reset() {
 	*x = StreamPosition{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1211,7 @@ func (x *StreamPosition) String() string {
 func (*StreamPosition) ProtoMessage() {}
 
 func (x *StreamPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1224,7 @@ func (x *StreamPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPosition.ProtoReflect.Descriptor instead.
 func (*StreamPosition) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StreamPosition) GetStreamId() uint32 {
@@ -1168,8 +1264,6 @@ type StreamState struct {
 	KeyChange *v1.KeyChange `protobuf:"bytes,11,opt,name=key_change,json=keyChange,proto3" json:"key_change,omitempty"`
 	// The remaining fields belong to rules 3. Oldest first.
 	UnreportedService []*UnreportedService `protobuf:"bytes,12,rep,name=unreported_service,json=unreportedService,proto3" json:"unreported_service,omitempty"`
-	// Set when the last settlement had another price than the current one.
-	PreviousPrice *Price `protobuf:"bytes,13,opt,name=previous_price,json=previousPrice,proto3" json:"previous_price,omitempty"`
 	// The part of ended_periods that was undecided at the last settlement.
 	CarriedServiceMs    int64    `protobuf:"varint,14,opt,name=carried_service_ms,json=carriedServiceMs,proto3" json:"carried_service_ms,omitempty"`
 	FormerPublisherKeys [][]byte `protobuf:"bytes,15,rep,name=former_publisher_keys,json=formerPublisherKeys,proto3" json:"former_publisher_keys,omitempty"`
@@ -1179,7 +1273,7 @@ type StreamState struct {
 
 func (x *StreamState) Reset() {
 	*x = StreamState{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1285,7 @@ func (x *StreamState) String() string {
 func (*StreamState) ProtoMessage() {}
 
 func (x *StreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1298,7 @@ func (x *StreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamState.ProtoReflect.Descriptor instead.
 func (*StreamState) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StreamState) GetRecord() *v1.Stream {
@@ -1291,13 +1385,6 @@ func (x *StreamState) GetUnreportedService() []*UnreportedService {
 	return nil
 }
 
-func (x *StreamState) GetPreviousPrice() *Price {
-	if x != nil {
-		return x.PreviousPrice
-	}
-	return nil
-}
-
 func (x *StreamState) GetCarriedServiceMs() int64 {
 	if x != nil {
 		return x.CarriedServiceMs
@@ -1325,7 +1412,7 @@ type Price struct {
 
 func (x *Price) Reset() {
 	*x = Price{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1424,7 @@ func (x *Price) String() string {
 func (*Price) ProtoMessage() {}
 
 func (x *Price) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1437,7 @@ func (x *Price) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Price.ProtoReflect.Descriptor instead.
 func (*Price) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Price) GetPayPerEpoch() uint64 {
@@ -1374,8 +1461,8 @@ func (x *Price) GetServiceEpoch() uint64 {
 	return 0
 }
 
-// UnreportedService is a period with unobserved time, at the end of which the relay's position or its price ended.
-// ReportService may still add that time.
+// UnreportedService is a period with unobserved time, at the end of which the relay's position or its price ended, or
+// reported service began. ReportService may still add that time.
 type UnreportedService struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RelayId       uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
@@ -1387,7 +1474,7 @@ type UnreportedService struct {
 
 func (x *UnreportedService) Reset() {
 	*x = UnreportedService{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1486,7 @@ func (x *UnreportedService) String() string {
 func (*UnreportedService) ProtoMessage() {}
 
 func (x *UnreportedService) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1499,7 @@ func (x *UnreportedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreportedService.ProtoReflect.Descriptor instead.
 func (*UnreportedService) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UnreportedService) GetRelayId() uint32 {
@@ -1447,7 +1534,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1546,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1559,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Reservation) GetRelayId() uint32 {
@@ -1502,7 +1589,7 @@ type EndedPeriod struct {
 
 func (x *EndedPeriod) Reset() {
 	*x = EndedPeriod{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1601,7 @@ func (x *EndedPeriod) String() string {
 func (*EndedPeriod) ProtoMessage() {}
 
 func (x *EndedPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1614,7 @@ func (x *EndedPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedPeriod.ProtoReflect.Descriptor instead.
 func (*EndedPeriod) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EndedPeriod) GetRelayId() uint32 {
@@ -1567,7 +1654,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1666,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1679,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RequestRecord) GetKey() []byte {
@@ -1645,7 +1732,7 @@ type PublisherRecord struct {
 
 func (x *PublisherRecord) Reset() {
 	*x = PublisherRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1744,7 @@ func (x *PublisherRecord) String() string {
 func (*PublisherRecord) ProtoMessage() {}
 
 func (x *PublisherRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1757,7 @@ func (x *PublisherRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublisherRecord.ProtoReflect.Descriptor instead.
 func (*PublisherRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PublisherRecord) GetKey() []byte {
@@ -1712,7 +1799,7 @@ type UsedAllowance struct {
 
 func (x *UsedAllowance) Reset() {
 	*x = UsedAllowance{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1811,7 @@ func (x *UsedAllowance) String() string {
 func (*UsedAllowance) ProtoMessage() {}
 
 func (x *UsedAllowance) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1824,7 @@ func (x *UsedAllowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedAllowance.ProtoReflect.Descriptor instead.
 func (*UsedAllowance) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UsedAllowance) GetKey() []byte {
@@ -1776,7 +1863,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1875,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1888,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{20}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotRecord) GetKind() isSnapshotRecord_Kind {
@@ -1978,7 +2065,7 @@ type SnapshotPreamble struct {
 
 func (x *SnapshotPreamble) Reset() {
 	*x = SnapshotPreamble{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2077,7 @@ func (x *SnapshotPreamble) String() string {
 func (*SnapshotPreamble) ProtoMessage() {}
 
 func (x *SnapshotPreamble) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2090,7 @@ func (x *SnapshotPreamble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPreamble.ProtoReflect.Descriptor instead.
 func (*SnapshotPreamble) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{21}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SnapshotPreamble) GetFormatVersion() uint32 {
@@ -2037,7 +2124,7 @@ type DeferredFees struct {
 
 func (x *DeferredFees) Reset() {
 	*x = DeferredFees{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[22]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2136,7 @@ func (x *DeferredFees) String() string {
 func (*DeferredFees) ProtoMessage() {}
 
 func (x *DeferredFees) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[22]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2149,7 @@ func (x *DeferredFees) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeferredFees.ProtoReflect.Descriptor instead.
 func (*DeferredFees) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{22}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeferredFees) GetMovements() []*v1.Movement {
@@ -2076,7 +2163,7 @@ var File_streamjury_v1_state_snapshot_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xb0\a\n" +
+	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\x8b\b\n" +
 	"\vStateHeader\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12$\n" +
 	"\x0elaunch_time_ms\x18\x02 \x01(\x03R\flaunchTimeMs\x12\x14\n" +
@@ -2102,7 +2189,9 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\fpending_draw\x18\x12 \x01(\v2\x1a.streamjury.v1.PendingDrawR\vpendingDraw\x12*\n" +
 	"\x11next_review_round\x18\x13 \x01(\x04R\x0fnextReviewRound\x12@\n" +
 	"\rjoined_epochs\x18\x14 \x03(\v2\x1b.streamjury.v1.JoinedEpochsR\fjoinedEpochs\x12R\n" +
-	"\x13pending_replacement\x18\x15 \x01(\v2!.streamjury.v1.PendingReplacementR\x12pendingReplacement\"h\n" +
+	"\x13pending_replacement\x18\x15 \x01(\v2!.streamjury.v1.PendingReplacementR\x12pendingReplacement\x12+\n" +
+	"\x12last_contact_at_ms\x182 \x01(\x03R\x0flastContactAtMs\x12,\n" +
+	"\x12last_contact_round\x183 \x01(\x04R\x10lastContactRound\"h\n" +
 	"\x12PendingReplacement\x12\x19\n" +
 	"\badded_id\x18\x01 \x01(\x04R\aaddedId\x127\n" +
 	"\breplaced\x18\x02 \x01(\v2\x1b.streamjury.v1.LedgerMemberR\breplaced\"N\n" +
@@ -2142,7 +2231,7 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x0eopen_positions\x18\x04 \x01(\x04R\ropenPositions\x12\x10\n" +
 	"\x03pay\x18\x05 \x01(\x04R\x03pay\x12-\n" +
 	"\x12subscription_count\x18\x06 \x01(\x04R\x11subscriptionCount\x12>\n" +
-	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\xcf\b\n" +
+	"\x1breserved_subscription_count\x18\a \x01(\x04R\x19reservedSubscriptionCount\"\xab\t\n" +
 	"\n" +
 	"RelayState\x12,\n" +
 	"\x06record\x18\x01 \x01(\v2\x14.streamjury.v1.RelayR\x06record\x12\x1d\n" +
@@ -2168,20 +2257,24 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x05court\x18\x11 \x01(\v2\x1e.streamjury.v1.RelayCourtStateR\x05court\x12%\n" +
 	"\x0eawaits_contact\x18\x12 \x01(\bR\rawaitsContact\x12-\n" +
 	"\x13shared_outage_at_ms\x18\x13 \x01(\x03R\x10sharedOutageAtMs\x12:\n" +
-	"\tundecided\x18\x14 \x01(\v2\x1c.streamjury.v1.UndecidedTimeR\tundecided\x12*\n" +
+	"\tundecided\x18( \x03(\v2\x1c.streamjury.v1.UndecidedTimeR\tundecided\x12*\n" +
+	"\x11carried_unpaid_ms\x18) \x01(\x03R\x0fcarriedUnpaidMs\x12(\n" +
+	"\x10excused_until_ms\x18* \x01(\x03R\x0eexcusedUntilMs\x12*\n" +
 	"\x11retired_node_keys\x18\x15 \x03(\fR\x0fretiredNodeKeys\x124\n" +
 	"\x16awaits_first_keepalive\x18\x1e \x01(\bR\x14awaitsFirstKeepalive\x129\n" +
 	"\x19shared_outage_start_round\x18\x1f \x01(\x04R\x16sharedOutageStartRound\x12L\n" +
 	"\x12earlier_reductions\x18  \x03(\v2\x1d.streamjury.v1.StakeReductionR\x11earlierReductions\x126\n" +
-	"\x17suspended_while_present\x18! \x01(\bR\x15suspendedWhilePresent\">\n" +
+	"\x17suspended_while_present\x18! \x01(\bR\x15suspendedWhilePresentJ\x04\b\x14\x10\x15\">\n" +
 	"\x0eStakeReduction\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x04R\x06amount\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"O\n" +
-	"\rUndecidedTime\x12\x1f\n" +
-	"\vduration_ms\x18\x01 \x01(\x03R\n" +
-	"durationMs\x12\x1d\n" +
-	"\n" +
-	"stream_ids\x18\x02 \x03(\rR\tstreamIds\"j\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x8a\x01\n" +
+	"\rUndecidedTime\x12-\n" +
+	"\x06period\x18\x01 \x01(\v2\x15.streamjury.v1.PeriodR\x06period\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x124\n" +
+	"\astreams\x18\x03 \x03(\v2\x1a.streamjury.v1.StreamPriceR\astreams\"V\n" +
+	"\vStreamPrice\x12\x1b\n" +
+	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12*\n" +
+	"\x05price\x18\x02 \x01(\v2\x14.streamjury.v1.PriceR\x05price\"j\n" +
 	"\x06Outage\x12\x1f\n" +
 	"\vstart_round\x18\x01 \x01(\x04R\n" +
 	"startRound\x12\x1b\n" +
@@ -2189,7 +2282,7 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\rstarted_at_ms\x18\x03 \x01(\x03R\vstartedAtMs\"I\n" +
 	"\x0eStreamPosition\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\rR\bposition\"\xe3\x05\n" +
+	"\bposition\x18\x02 \x01(\rR\bposition\"\xac\x05\n" +
 	"\vStreamState\x12-\n" +
 	"\x06record\x18\x01 \x01(\v2\x15.streamjury.v1.StreamR\x06record\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12#\n" +
@@ -2204,10 +2297,9 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	" \x01(\x03R\x11reportedServiceMs\x127\n" +
 	"\n" +
 	"key_change\x18\v \x01(\v2\x18.streamjury.v1.KeyChangeR\tkeyChange\x12O\n" +
-	"\x12unreported_service\x18\f \x03(\v2 .streamjury.v1.UnreportedServiceR\x11unreportedService\x12;\n" +
-	"\x0eprevious_price\x18\r \x01(\v2\x14.streamjury.v1.PriceR\rpreviousPrice\x12,\n" +
+	"\x12unreported_service\x18\f \x03(\v2 .streamjury.v1.UnreportedServiceR\x11unreportedService\x12,\n" +
 	"\x12carried_service_ms\x18\x0e \x01(\x03R\x10carriedServiceMs\x122\n" +
-	"\x15former_publisher_keys\x18\x0f \x03(\fR\x13formerPublisherKeys\"q\n" +
+	"\x15former_publisher_keys\x18\x0f \x03(\fR\x13formerPublisherKeysJ\x04\b\r\x10\x0e\"q\n" +
 	"\x05Price\x12\"\n" +
 	"\rpay_per_epoch\x18\x01 \x01(\x04R\vpayPerEpoch\x12\x1f\n" +
 	"\vrelay_count\x18\x02 \x01(\rR\n" +
@@ -2274,7 +2366,7 @@ func file_streamjury_v1_state_snapshot_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_state_snapshot_proto_rawDescData
 }
 
-var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_streamjury_v1_state_snapshot_proto_goTypes = []any{
 	(*StateHeader)(nil),          // 0: streamjury.v1.StateHeader
 	(*PendingReplacement)(nil),   // 1: streamjury.v1.PendingReplacement
@@ -2286,76 +2378,79 @@ var file_streamjury_v1_state_snapshot_proto_goTypes = []any{
 	(*RelayState)(nil),           // 7: streamjury.v1.RelayState
 	(*StakeReduction)(nil),       // 8: streamjury.v1.StakeReduction
 	(*UndecidedTime)(nil),        // 9: streamjury.v1.UndecidedTime
-	(*Outage)(nil),               // 10: streamjury.v1.Outage
-	(*StreamPosition)(nil),       // 11: streamjury.v1.StreamPosition
-	(*StreamState)(nil),          // 12: streamjury.v1.StreamState
-	(*Price)(nil),                // 13: streamjury.v1.Price
-	(*UnreportedService)(nil),    // 14: streamjury.v1.UnreportedService
-	(*Reservation)(nil),          // 15: streamjury.v1.Reservation
-	(*EndedPeriod)(nil),          // 16: streamjury.v1.EndedPeriod
-	(*RequestRecord)(nil),        // 17: streamjury.v1.RequestRecord
-	(*PublisherRecord)(nil),      // 18: streamjury.v1.PublisherRecord
-	(*UsedAllowance)(nil),        // 19: streamjury.v1.UsedAllowance
-	(*SnapshotRecord)(nil),       // 20: streamjury.v1.SnapshotRecord
-	(*SnapshotPreamble)(nil),     // 21: streamjury.v1.SnapshotPreamble
-	(*DeferredFees)(nil),         // 22: streamjury.v1.DeferredFees
-	(*v1.LedgerMember)(nil),      // 23: streamjury.v1.LedgerMember
-	(*v1.Membership)(nil),        // 24: streamjury.v1.Membership
-	(*v1.Period)(nil),            // 25: streamjury.v1.Period
-	(*v1.Relay)(nil),             // 26: streamjury.v1.Relay
-	(*v1.RelayCourtState)(nil),   // 27: streamjury.v1.RelayCourtState
-	(*v1.Stream)(nil),            // 28: streamjury.v1.Stream
-	(*v1.KeyChange)(nil),         // 29: streamjury.v1.KeyChange
-	(*v1.TransactionResult)(nil), // 30: streamjury.v1.TransactionResult
-	(*v1.Account)(nil),           // 31: streamjury.v1.Account
-	(*v1.Sponsor)(nil),           // 32: streamjury.v1.Sponsor
-	(*v1.CourtSnapshot)(nil),     // 33: streamjury.v1.CourtSnapshot
-	(*v1.Movement)(nil),          // 34: streamjury.v1.Movement
+	(*StreamPrice)(nil),          // 10: streamjury.v1.StreamPrice
+	(*Outage)(nil),               // 11: streamjury.v1.Outage
+	(*StreamPosition)(nil),       // 12: streamjury.v1.StreamPosition
+	(*StreamState)(nil),          // 13: streamjury.v1.StreamState
+	(*Price)(nil),                // 14: streamjury.v1.Price
+	(*UnreportedService)(nil),    // 15: streamjury.v1.UnreportedService
+	(*Reservation)(nil),          // 16: streamjury.v1.Reservation
+	(*EndedPeriod)(nil),          // 17: streamjury.v1.EndedPeriod
+	(*RequestRecord)(nil),        // 18: streamjury.v1.RequestRecord
+	(*PublisherRecord)(nil),      // 19: streamjury.v1.PublisherRecord
+	(*UsedAllowance)(nil),        // 20: streamjury.v1.UsedAllowance
+	(*SnapshotRecord)(nil),       // 21: streamjury.v1.SnapshotRecord
+	(*SnapshotPreamble)(nil),     // 22: streamjury.v1.SnapshotPreamble
+	(*DeferredFees)(nil),         // 23: streamjury.v1.DeferredFees
+	(*v1.LedgerMember)(nil),      // 24: streamjury.v1.LedgerMember
+	(*v1.Membership)(nil),        // 25: streamjury.v1.Membership
+	(*v1.Period)(nil),            // 26: streamjury.v1.Period
+	(*v1.Relay)(nil),             // 27: streamjury.v1.Relay
+	(*v1.RelayCourtState)(nil),   // 28: streamjury.v1.RelayCourtState
+	(*v1.Stream)(nil),            // 29: streamjury.v1.Stream
+	(*v1.KeyChange)(nil),         // 30: streamjury.v1.KeyChange
+	(*v1.TransactionResult)(nil), // 31: streamjury.v1.TransactionResult
+	(*v1.Account)(nil),           // 32: streamjury.v1.Account
+	(*v1.Sponsor)(nil),           // 33: streamjury.v1.Sponsor
+	(*v1.CourtSnapshot)(nil),     // 34: streamjury.v1.CourtSnapshot
+	(*v1.Movement)(nil),          // 35: streamjury.v1.Movement
 }
 var file_streamjury_v1_state_snapshot_proto_depIdxs = []int32{
-	23, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
-	24, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
+	24, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
+	25, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
 	3,  // 2: streamjury.v1.StateHeader.unobserved_periods:type_name -> streamjury.v1.UnobservedPeriod
 	4,  // 3: streamjury.v1.StateHeader.pending_draw:type_name -> streamjury.v1.PendingDraw
 	2,  // 4: streamjury.v1.StateHeader.joined_epochs:type_name -> streamjury.v1.JoinedEpochs
 	1,  // 5: streamjury.v1.StateHeader.pending_replacement:type_name -> streamjury.v1.PendingReplacement
-	23, // 6: streamjury.v1.PendingReplacement.replaced:type_name -> streamjury.v1.LedgerMember
-	25, // 7: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
+	24, // 6: streamjury.v1.PendingReplacement.replaced:type_name -> streamjury.v1.LedgerMember
+	26, // 7: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
 	5,  // 8: streamjury.v1.PendingDraw.candidates:type_name -> streamjury.v1.DrawCandidate
 	6,  // 9: streamjury.v1.PendingDraw.streams:type_name -> streamjury.v1.DrawStream
-	26, // 10: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
-	11, // 11: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
-	10, // 12: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
-	27, // 13: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
+	27, // 10: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
+	12, // 11: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
+	11, // 12: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
+	28, // 13: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
 	9,  // 14: streamjury.v1.RelayState.undecided:type_name -> streamjury.v1.UndecidedTime
 	8,  // 15: streamjury.v1.RelayState.earlier_reductions:type_name -> streamjury.v1.StakeReduction
-	28, // 16: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
-	16, // 17: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
-	15, // 18: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
-	29, // 19: streamjury.v1.StreamState.key_change:type_name -> streamjury.v1.KeyChange
-	14, // 20: streamjury.v1.StreamState.unreported_service:type_name -> streamjury.v1.UnreportedService
-	13, // 21: streamjury.v1.StreamState.previous_price:type_name -> streamjury.v1.Price
-	25, // 22: streamjury.v1.UnreportedService.period:type_name -> streamjury.v1.Period
-	13, // 23: streamjury.v1.UnreportedService.price:type_name -> streamjury.v1.Price
-	13, // 24: streamjury.v1.EndedPeriod.price:type_name -> streamjury.v1.Price
-	30, // 25: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
-	21, // 26: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
-	0,  // 27: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
-	31, // 28: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
-	19, // 29: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
-	18, // 30: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
-	32, // 31: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
-	7,  // 32: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
-	12, // 33: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
-	17, // 34: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
-	33, // 35: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
-	22, // 36: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
-	34, // 37: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	26, // 16: streamjury.v1.UndecidedTime.period:type_name -> streamjury.v1.Period
+	10, // 17: streamjury.v1.UndecidedTime.streams:type_name -> streamjury.v1.StreamPrice
+	14, // 18: streamjury.v1.StreamPrice.price:type_name -> streamjury.v1.Price
+	29, // 19: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
+	17, // 20: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
+	16, // 21: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
+	30, // 22: streamjury.v1.StreamState.key_change:type_name -> streamjury.v1.KeyChange
+	15, // 23: streamjury.v1.StreamState.unreported_service:type_name -> streamjury.v1.UnreportedService
+	26, // 24: streamjury.v1.UnreportedService.period:type_name -> streamjury.v1.Period
+	14, // 25: streamjury.v1.UnreportedService.price:type_name -> streamjury.v1.Price
+	14, // 26: streamjury.v1.EndedPeriod.price:type_name -> streamjury.v1.Price
+	31, // 27: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
+	22, // 28: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
+	0,  // 29: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
+	32, // 30: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
+	20, // 31: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
+	19, // 32: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
+	33, // 33: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
+	7,  // 34: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
+	13, // 35: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
+	18, // 36: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
+	34, // 37: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
+	23, // 38: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
+	35, // 39: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_state_snapshot_proto_init() }
@@ -2363,7 +2458,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 	if File_streamjury_v1_state_snapshot_proto != nil {
 		return
 	}
-	file_streamjury_v1_state_snapshot_proto_msgTypes[20].OneofWrappers = []any{
+	file_streamjury_v1_state_snapshot_proto_msgTypes[21].OneofWrappers = []any{
 		(*SnapshotRecord_Preamble)(nil),
 		(*SnapshotRecord_Header)(nil),
 		(*SnapshotRecord_Account)(nil),
@@ -2381,7 +2476,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_state_snapshot_proto_rawDesc), len(file_streamjury_v1_state_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

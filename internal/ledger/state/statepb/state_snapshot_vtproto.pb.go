@@ -43,6 +43,8 @@ func (m *StateHeader) CloneVT() *StateHeader {
 	r.PendingDraw = m.PendingDraw.CloneVT()
 	r.NextReviewRound = m.NextReviewRound
 	r.PendingReplacement = m.PendingReplacement.CloneVT()
+	r.LastContactAtMs = m.LastContactAtMs
+	r.LastContactRound = m.LastContactRound
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*v1.LedgerMember, len(rhs))
 		for k, v := range rhs {
@@ -239,7 +241,8 @@ func (m *RelayState) CloneVT() *RelayState {
 	r.Court = m.Court.CloneVT()
 	r.AwaitsContact = m.AwaitsContact
 	r.SharedOutageAtMs = m.SharedOutageAtMs
-	r.Undecided = m.Undecided.CloneVT()
+	r.CarriedUnpaidMs = m.CarriedUnpaidMs
+	r.ExcusedUntilMs = m.ExcusedUntilMs
 	r.AwaitsFirstKeepalive = m.AwaitsFirstKeepalive
 	r.SharedOutageStartRound = m.SharedOutageStartRound
 	r.SuspendedWhilePresent = m.SuspendedWhilePresent
@@ -261,6 +264,13 @@ func (m *RelayState) CloneVT() *RelayState {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Outages = tmpContainer
+	}
+	if rhs := m.Undecided; rhs != nil {
+		tmpContainer := make([]*UndecidedTime, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Undecided = tmpContainer
 	}
 	if rhs := m.RetiredNodeKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
@@ -312,11 +322,14 @@ func (m *UndecidedTime) CloneVT() *UndecidedTime {
 		return (*UndecidedTime)(nil)
 	}
 	r := new(UndecidedTime)
-	r.DurationMs = m.DurationMs
-	if rhs := m.StreamIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
-		copy(tmpContainer, rhs)
-		r.StreamIds = tmpContainer
+	r.Period = m.Period.CloneVT()
+	r.Epoch = m.Epoch
+	if rhs := m.Streams; rhs != nil {
+		tmpContainer := make([]*StreamPrice, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Streams = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -326,6 +339,24 @@ func (m *UndecidedTime) CloneVT() *UndecidedTime {
 }
 
 func (m *UndecidedTime) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *StreamPrice) CloneVT() *StreamPrice {
+	if m == nil {
+		return (*StreamPrice)(nil)
+	}
+	r := new(StreamPrice)
+	r.StreamId = m.StreamId
+	r.Price = m.Price.CloneVT()
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *StreamPrice) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -378,7 +409,6 @@ func (m *StreamState) CloneVT() *StreamState {
 	r.RoundingGain = m.RoundingGain
 	r.ReportedServiceMs = m.ReportedServiceMs
 	r.KeyChange = m.KeyChange.CloneVT()
-	r.PreviousPrice = m.PreviousPrice.CloneVT()
 	r.CarriedServiceMs = m.CarriedServiceMs
 	if rhs := m.PeriodStarts; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
@@ -843,6 +873,12 @@ func (this *StateHeader) EqualVT(that *StateHeader) bool {
 	if !this.PendingReplacement.EqualVT(that.PendingReplacement) {
 		return false
 	}
+	if this.LastContactAtMs != that.LastContactAtMs {
+		return false
+	}
+	if this.LastContactRound != that.LastContactRound {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1158,9 +1194,6 @@ func (this *RelayState) EqualVT(that *RelayState) bool {
 	if this.SharedOutageAtMs != that.SharedOutageAtMs {
 		return false
 	}
-	if !this.Undecided.EqualVT(that.Undecided) {
-		return false
-	}
 	if len(this.RetiredNodeKeys) != len(that.RetiredNodeKeys) {
 		return false
 	}
@@ -1194,6 +1227,29 @@ func (this *RelayState) EqualVT(that *RelayState) bool {
 		}
 	}
 	if this.SuspendedWhilePresent != that.SuspendedWhilePresent {
+		return false
+	}
+	if len(this.Undecided) != len(that.Undecided) {
+		return false
+	}
+	for i, vx := range this.Undecided {
+		vy := that.Undecided[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &UndecidedTime{}
+			}
+			if q == nil {
+				q = &UndecidedTime{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.CarriedUnpaidMs != that.CarriedUnpaidMs {
+		return false
+	}
+	if this.ExcusedUntilMs != that.ExcusedUntilMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1234,16 +1290,27 @@ func (this *UndecidedTime) EqualVT(that *UndecidedTime) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.DurationMs != that.DurationMs {
+	if !this.Period.EqualVT(that.Period) {
 		return false
 	}
-	if len(this.StreamIds) != len(that.StreamIds) {
+	if this.Epoch != that.Epoch {
 		return false
 	}
-	for i, vx := range this.StreamIds {
-		vy := that.StreamIds[i]
-		if vx != vy {
-			return false
+	if len(this.Streams) != len(that.Streams) {
+		return false
+	}
+	for i, vx := range this.Streams {
+		vy := that.Streams[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &StreamPrice{}
+			}
+			if q == nil {
+				q = &StreamPrice{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1251,6 +1318,28 @@ func (this *UndecidedTime) EqualVT(that *UndecidedTime) bool {
 
 func (this *UndecidedTime) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*UndecidedTime)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *StreamPrice) EqualVT(that *StreamPrice) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.StreamId != that.StreamId {
+		return false
+	}
+	if !this.Price.EqualVT(that.Price) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *StreamPrice) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*StreamPrice)
 	if !ok {
 		return false
 	}
@@ -1398,9 +1487,6 @@ func (this *StreamState) EqualVT(that *StreamState) bool {
 				return false
 			}
 		}
-	}
-	if !this.PreviousPrice.EqualVT(that.PreviousPrice) {
-		return false
 	}
 	if this.CarriedServiceMs != that.CarriedServiceMs {
 		return false
@@ -1968,6 +2054,20 @@ func (m *StateHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastContactRound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastContactRound))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.LastContactAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastContactAtMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.PendingReplacement != nil {
 		size, err := m.PendingReplacement.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2533,6 +2633,34 @@ func (m *RelayState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExcusedUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExcusedUntilMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.CarriedUnpaidMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CarriedUnpaidMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if len(m.Undecided) > 0 {
+		for iNdEx := len(m.Undecided) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Undecided[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.SuspendedWhilePresent {
 		i--
 		if m.SuspendedWhilePresent {
@@ -2588,18 +2716,6 @@ func (m *RelayState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xaa
 		}
-	}
-	if m.Undecided != nil {
-		size, err := m.Undecided.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa2
 	}
 	if m.SharedOutageAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SharedOutageAtMs))
@@ -2834,28 +2950,78 @@ func (m *UndecidedTime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.StreamIds) > 0 {
-		var pksize2 int
-		for _, num := range m.StreamIds {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.StreamIds {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
+	if len(m.Streams) > 0 {
+		for iNdEx := len(m.Streams) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Streams[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Period != nil {
+		size, err := m.Period.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *StreamPrice) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *StreamPrice) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *StreamPrice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Price != nil {
+		size, err := m.Price.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
 	}
-	if m.DurationMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DurationMs))
+	if m.StreamId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StreamId))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -2996,16 +3162,6 @@ func (m *StreamState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CarriedServiceMs))
 		i--
 		dAtA[i] = 0x70
-	}
-	if m.PreviousPrice != nil {
-		size, err := m.PreviousPrice.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x6a
 	}
 	if len(m.UnreportedService) > 0 {
 		for iNdEx := len(m.UnreportedService) - 1; iNdEx >= 0; iNdEx-- {
@@ -3930,6 +4086,12 @@ func (m *StateHeader) SizeVT() (n int) {
 		l = m.PendingReplacement.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LastContactAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastContactAtMs))
+	}
+	if m.LastContactRound != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastContactRound))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4159,10 +4321,6 @@ func (m *RelayState) SizeVT() (n int) {
 	if m.SharedOutageAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SharedOutageAtMs))
 	}
-	if m.Undecided != nil {
-		l = m.Undecided.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if len(m.RetiredNodeKeys) > 0 {
 		for _, b := range m.RetiredNodeKeys {
 			l = len(b)
@@ -4183,6 +4341,18 @@ func (m *RelayState) SizeVT() (n int) {
 	}
 	if m.SuspendedWhilePresent {
 		n += 3
+	}
+	if len(m.Undecided) > 0 {
+		for _, e := range m.Undecided {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.CarriedUnpaidMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CarriedUnpaidMs))
+	}
+	if m.ExcusedUntilMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExcusedUntilMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4210,15 +4380,35 @@ func (m *UndecidedTime) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.DurationMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DurationMs))
+	if m.Period != nil {
+		l = m.Period.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.StreamIds) > 0 {
-		l = 0
-		for _, e := range m.StreamIds {
-			l += protohelpers.SizeOfVarint(uint64(e))
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if len(m.Streams) > 0 {
+		for _, e := range m.Streams {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *StreamPrice) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.StreamId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StreamId))
+	}
+	if m.Price != nil {
+		l = m.Price.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4319,10 +4509,6 @@ func (m *StreamState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.PreviousPrice != nil {
-		l = m.PreviousPrice.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.CarriedServiceMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CarriedServiceMs))
@@ -5190,6 +5376,44 @@ func (m *StateHeader) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastContactAtMs", wireType)
+			}
+			m.LastContactAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastContactAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastContactRound", wireType)
+			}
+			m.LastContactRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastContactRound |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6650,42 +6874,6 @@ func (m *RelayState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 20:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Undecided", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Undecided == nil {
-				m.Undecided = &UndecidedTime{}
-			}
-			if err := m.Undecided.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 21:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RetiredNodeKeys", wireType)
@@ -6811,6 +6999,78 @@ func (m *RelayState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SuspendedWhilePresent = bool(v != 0)
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Undecided", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Undecided = append(m.Undecided, &UndecidedTime{})
+			if err := m.Undecided[len(m.Undecided)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CarriedUnpaidMs", wireType)
+			}
+			m.CarriedUnpaidMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CarriedUnpaidMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcusedUntilMs", wireType)
+			}
+			m.ExcusedUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExcusedUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6952,10 +7212,10 @@ func (m *UndecidedTime) UnmarshalVT(dAtA []byte) error {
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DurationMs", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Period", wireType)
 			}
-			m.DurationMs = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6965,87 +7225,187 @@ func (m *UndecidedTime) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DurationMs |= int64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Period == nil {
+				m.Period = &v1.Period{}
+			}
+			if err := m.Period.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Streams", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Streams = append(m.Streams, &StreamPrice{})
+			if err := m.Streams[len(m.Streams)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *StreamPrice) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: StreamPrice: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: StreamPrice: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamId", wireType)
+			}
+			m.StreamId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StreamId |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 2:
-			if wireType == 0 {
-				var v uint32
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint32(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Price", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
 				}
-				m.StreamIds = append(m.StreamIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
+				if iNdEx >= l {
 					return io.ErrUnexpectedEOF
 				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
 				}
-				elementCount = count
-				if elementCount != 0 && len(m.StreamIds) == 0 {
-					m.StreamIds = make([]uint32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint32(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.StreamIds = append(m.StreamIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field StreamIds", wireType)
 			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Price == nil {
+				m.Price = &Price{}
+			}
+			if err := m.Price.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7716,42 +8076,6 @@ func (m *StreamState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnreportedService = append(m.UnreportedService, &UnreportedService{})
 			if err := m.UnreportedService[len(m.UnreportedService)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 13:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PreviousPrice", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.PreviousPrice == nil {
-				m.PreviousPrice = &Price{}
-			}
-			if err := m.PreviousPrice.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -1,0 +1,157 @@
+package state
+
+import (
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
+)
+
+// An assignment, a change of status, a settlement and a ledger outage each advance a relay's pay clock. Under rules 3 none
+// of them decides the time after a missed keepalive. That time is recorded with the relay's streams and their prices, and
+// the end of the silence decides all of it by one rule.
+
+// deferUnconfirmedTime advances the clock of a present, serving relay to timeMs.
+func (s *State) deferUnconfirmedTime(r *relay, timeMs int64) {
+	if r.Record.Absent || timeMs <= r.ClockAtMs || !r.isServing() && len(r.Undecided) == 0 {
+		return
+	}
+	if s.hasMissedGrace(r) && s.advanceForfeitedClock(r, timeMs) {
+		return
+	}
+	if r.isPaid() {
+		r.advanceClock(min(timeMs, s.getMissedKeepaliveMs(r)))
+	}
+	if !r.isServing() || timeMs == r.ClockAtMs {
+		return
+	}
+	undecided := &statepb.UndecidedTime{Period: &apiv1.Period{StartMs: r.ClockAtMs, EndMs: timeMs}, Epoch: s.header.Epoch}
+	for _, assigned := range r.assignments {
+		undecided.Streams = append(undecided.Streams,
+			&statepb.StreamPrice{StreamId: uint32(assigned.streamID), Price: lookUp(s.streams, assigned.streamID).getPrice()})
+	}
+	r.Undecided, r.ClockAtMs = append(r.Undecided, undecided), timeMs
+}
+
+// advanceForfeitedClock accounts a silence beyond the grace up to timeMs. A whole grace in which the ledger heard from no
+// relay is unpaid, but nobody's absence. The result is false while it is open whether the ledger is in such a period.
+func (s *State) advanceForfeitedClock(r *relay, timeMs int64) (isDecided bool) {
+	absenceEndMs, contactMs := timeMs, s.header.LastContactAtMs
+	if s.hasGracePassed(contactMs, s.header.LastContactRound) {
+		absenceEndMs = contactMs
+	} else if timeMs > s.getKeepaliveDeadlineMs(contactMs) {
+		return false
+	}
+	s.forfeitSilence(r, absenceEndMs)
+	if r.advanceClock(absenceEndMs); r.isServing() && r.ClockAtMs < timeMs {
+		s.skipClock(r)
+	}
+	return true
+}
+
+// excuseDueKeepalives follows a delay of the ledger up to nowMs, which may have lost each keepalive that was not yet missed.
+func (s *State) excuseDueKeepalives(nowMs int64) {
+	if !s.rules.decidesSilenceOnContact {
+		return
+	}
+	for _, r := range s.relays {
+		if r.presence != nil && s.header.TimeMs <= s.getUnpaidStartMs(r) {
+			r.ExcusedUntilMs = s.getKeepaliveDeadlineMs(nowMs)
+		}
+	}
+}
+
+// getUnpaidStartMs returns the time from which the relay's silence is unpaid if it outlasts the grace.
+func (s *State) getUnpaidStartMs(r *relay) int64 {
+	return max(s.getMissedKeepaliveMs(r), min(r.ExcusedUntilMs, s.getPaidSilenceEndMs(r)))
+}
+
+// forfeitSilence stops the pay of a present relay whose silence has outlasted the grace.
+func (s *State) forfeitSilence(r *relay, absenceEndMs int64) {
+	endMs := min(s.getUnpaidStartMs(r), s.header.TimeMs)
+	s.decideUndecidedTime(r, endMs, absenceEndMs)
+	r.AwaitsContact = false
+	r.advanceClock(endMs)
+	r.AwaitsContact = true
+}
+
+// decideTimeAfterStatusChange decides the time of a relay that a verdict has found down, or that sends no more keepalives.
+func (s *State) decideTimeAfterStatusChange(r *relay) {
+	switch status, nowMs := r.Record.Status, s.header.TimeMs; {
+	case len(r.Undecided) == 0:
+	case status == statusSuspended, status == statusEjected:
+		s.decideUndecidedTime(r, 0, nowMs)
+	case !r.isTracked():
+		s.decideSilence(r)
+	}
+}
+
+// decideUndecidedTime pays the relay's undecided time up to paidEndMs. The rest is its unpaid time up to absenceEndMs, and
+// after that nobody's absence.
+func (s *State) decideUndecidedTime(r *relay, paidEndMs, absenceEndMs int64) {
+	for _, undecided := range r.Undecided {
+		period := undecided.Period
+		unpaidStartMs := min(max(paidEndMs, period.StartMs), period.EndMs)
+		if unpaidStartMs > period.StartMs {
+			s.creditUndecidedTime(r, undecided, unpaidStartMs-period.StartMs)
+		}
+		if unpaidStartMs == period.EndMs {
+			continue
+		}
+		r.addUnpaidPeriod(unpaidStartMs, period.EndMs)
+		absentMs := max(0, min(absenceEndMs, period.EndMs)-unpaidStartMs)
+		if undecided.Epoch < s.header.Epoch {
+			r.CarriedUnpaidMs += absentMs
+			continue
+		}
+		r.UnpaidMs += absentMs
+		if skippedMs := period.EndMs - unpaidStartMs - absentMs; skippedMs > 0 {
+			s.ensureEpochPay(r).UnpaidMs += skippedMs
+		}
+	}
+	r.Undecided = nil
+}
+
+// creditUndecidedTime pays paidMs of undecided. Pay for a settled epoch joins that epoch's EpochPay, as a late report's does.
+func (s *State) creditUndecidedTime(r *relay, undecided *statepb.UndecidedTime, paidMs int64) {
+	isCarried := undecided.Epoch < s.header.Epoch
+	_, lastEpoch := s.getJoinedEpochs(undecided.Epoch)
+	for _, held := range undecided.Streams {
+		served := lookUp(s.streams, held.StreamId)
+		if lastEpoch < s.header.Epoch {
+			held.Price.ServiceEpoch = lastEpoch
+		}
+		served.addEndedPeriod(r.Record.Id, paidMs, held.Price)
+		if isCarried {
+			served.CarriedServiceMs += paidMs
+		}
+	}
+	if !isCarried {
+		r.PaidMs += paidMs
+		for _, assigned := range r.assignments { // The ended periods already hold that time.
+			lookUp(s.streams, assigned.streamID).PeriodStarts[assigned.position] += paidMs
+		}
+	} else if earned := r.findEpochPay(lastEpoch); earned != nil {
+		earned.PaidMs, earned.UnpaidMs = earned.PaidMs+paidMs, earned.UnpaidMs-paidMs
+	}
+}
+
+// carryUndecidedTime runs at the end of an epoch. Until the time is paid, it offsets claims as unpaid time does.
+func (s *State) carryUndecidedTime(r *relay) {
+	for _, undecided := range r.Undecided {
+		if undecided.Epoch == s.header.Epoch {
+			s.ensureEpochPay(r).UnpaidMs += undecided.Period.EndMs - undecided.Period.StartMs
+		}
+	}
+}
+
+// findUndecidedStreams returns the IDs of the streams whose deposits may still have to pay undecided time.
+func (s *State) findUndecidedStreams() map[uint32]bool {
+	streamIDs := map[uint32]bool{}
+	for _, r := range s.relays {
+		for _, undecided := range r.Undecided {
+			for _, held := range undecided.Streams {
+				streamIDs[held.StreamId] = true
+			}
+		}
+	}
+	return streamIDs
+}

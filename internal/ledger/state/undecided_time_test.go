@@ -1,0 +1,94 @@
+package state_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
+	"github.com/streamjury/streamjury/internal/protocol"
+)
+
+func sumUnpaidMs(network *statetest.Network, relayID protocol.RelayID) (unpaidMs int64) {
+	for _, settlement := range network.ListSettlements() {
+		payment := getPayment(settlement, relayID)
+		unpaidMs += payment.GetUnpaidMs() + payment.GetCarriedUnpaidMs()
+	}
+	return unpaidMs
+}
+
+func TestOutageCostsTheSamePayAcrossAnEpochEnd(t *testing.T) {
+	for _, start := range []time.Duration{time.Minute, epochLength - 30*time.Second, epochLength - 16*time.Second} {
+		network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+		network.AdvanceTime(start)
+		runOutage(network, time.Minute, 1)
+		network.AdvanceTime(2*epochLength - start)
+		require.EqualValues(t, 2*600-40, network.GetRelay(1).TotalPaid, "start %v", start)
+		require.EqualValues(t, 40_000, sumUnpaidMs(network, 1), "start %v", start)
+	}
+}
+
+func TestAssignmentAfterLedgerOutageCostsNoPay(t *testing.T) {
+	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	network.AdvanceTime(time.Minute)
+	network.SealAndReveal(network.GetTime().Add(time.Minute))
+	network.CreateStreams(newOrder("scores", 5, 5*600, 1<<30))
+	runOutage(network, 8*time.Second, 1) // Shorter than the interval between keepalives.
+	network.AdvanceEpochs(1)
+	require.Zero(t, sumUnpaidMs(network, 1))
+	require.Equal(t, network.GetRelay(2).TotalPaid, network.GetRelay(1).TotalPaid)
+}
+
+func TestUnpaidTimeIncludesTheSilenceBeforeALedgerOutage(t *testing.T) {
+	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	runOutage(network, 30*time.Second, 1)
+	runLedgerOutage(network, time.Minute)
+	runOutage(network, time.Minute, 1)
+	network.AdvanceEpochs(1)
+	require.EqualValues(t, 600_000-60_000, 1000*int64(network.GetRelay(1).TotalPaid)+sumUnpaidMs(network, 1))
+}
+
+func TestKeepaliveThatAnElectionLostCostsNoPayBeforeAnOutage(t *testing.T) {
+	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	network.SealAndReveal(network.GetTime().Add(20 * time.Second))
+	runOutage(network, epochLength, 1)
+	require.GreaterOrEqual(t, int(network.GetRelay(1).TotalPaid), 20)
+}
+
+func TestClosedStreamKeepsItsDepositForUndecidedTime(t *testing.T) {
+	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	network.AdvanceTime(epochLength - 24*time.Second)
+	runOutage(network, 20*time.Second, 1)
+	network.MustSubmit(sponsor, &apiv1.CloseStream{StreamId: 1})
+	runOutage(network, 6*time.Second, 1)
+	network.AdvanceEpochs(1)
+	require.Equal(t, []uint64{596, 596, 596, 596, 596}, listTotalPaid(network))
+	require.Equal(t, apiv1.StreamStatus_STREAM_STATUS_CLOSED, network.GetStream(1).Status)
+}
+
+func TestClaimsReachThePayForUndecidedTime(t *testing.T) {
+	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	network.AdvanceTime(epochLength - 24*time.Second)
+	runOutage(network, 26*time.Second, 1)
+	epochMs := uint64(epochLength.Milliseconds())
+	network.MustSubmit(service, &apiv1.WithholdPay{
+		Epoch: 1, BatchId: 1, Cause: apiv1.WithholdingCause_WITHHOLDING_CAUSE_RECEIPTS,
+		Claims: []*apiv1.WithholdingClaim{{RelayId: 1, LossMs: 2 * epochMs, DeliveryLossMs: epochMs}},
+	})
+	network.AdvanceEpochs(1)
+	require.EqualValues(t, 12_000, getLastSettlement(network).Charges[0].CarriedServiceMs)
+	require.EqualValues(t, 600, network.GetRelay(1).Penalties.GetDeductedPay())
+}
+
+func TestReportsOfAnOutageArePaidInAnyOrder(t *testing.T) {
+	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	start := network.GetTime()
+	runLedgerOutage(network, 200*time.Second)
+	for _, offset := range []time.Duration{150 * time.Second, 50 * time.Second, 0, 100 * time.Second, 25 * time.Second} {
+		network.MustSubmit(publisher, newServiceReport(1, start.Add(offset), start.Add(offset+50*time.Second)))
+	}
+	network.AdvanceEpochs(1)
+	require.EqualValues(t, 600, network.GetRelay(1).TotalPaid)
+}
