@@ -116,6 +116,8 @@ type Publisher struct {
 	relayClocks relayClocks
 	batcher     batcher
 
+	// openedAt is when Open was called, and zero once it has applied the first routes.
+	openedAt time.Time
 	// hasCachedNames is true until the ledger has confirmed the cached routes in which Open found Config.StreamNames.
 	hasCachedNames atomic.Bool
 
@@ -170,7 +172,7 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 		config: config, certificate: certificate, state: state, budget: publishercore.NewBudget(config.BufferSize),
 		epochLength: protocol.GetEpochLength(config.Ledger.Genesis().GetParameters()),
 		streams:     map[StreamID]*stream{}, links: map[linkKey]*link{}, scopes: map[StreamID]protocol.StreamScope{},
-		successors:  map[StreamID]StreamID{},
+		successors: map[StreamID]StreamID{}, openedAt: time.Now(),
 		relayClocks: relayClocks{origin: time.Now(), offsets: map[protocol.RelayID]protocol.Timestamp{}},
 		batcher:     batcher{timer: timer, cadence: publishercore.Cadence{Interval: config.BatchInterval}, links: map[*link]struct{}{}},
 		view: view.New(view.Config{
@@ -192,6 +194,7 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 		return nil, errors.Join(err, p.Close())
 	}
 	p.applyRoutes(snapshot, nil)
+	p.openedAt = time.Time{}
 	p.tasks.Go(func() { p.followRoutes(snapshot) })
 	p.tasks.Go(func() { p.sendReplacedSecrets(snapshot) })
 	p.tasks.Go(p.watchLiveness)

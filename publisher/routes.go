@@ -176,7 +176,7 @@ func (p *Publisher) newStreamLocked(id StreamID, route *apiv1.StreamRoute) *stre
 	created.core = publishercore.NewStream(time.Now(), publishercore.Config{
 		Key: p.config.Key, PreviousKey: previousKey, Network: p.config.Ledger.NetworkID(), Scope: p.scopes[id], Stream: id,
 		RunID: max(1, wire.RunID(binary.BigEndian.Uint64(runID[:])>>1)), MinGeneration: p.getMinGeneration(), LastGeneration: p.state.getLastGeneration(id),
-		EpochLength: p.epochLength, Budget: p.budget,
+		RequestedAt: p.openedAt, EpochLength: p.epochLength, Budget: p.budget,
 		GetNetworkTime: p.getNetworkTime, GetSharedTime: p.getSharedTime, IsTimeCorroborated: p.isTimeCorroborated,
 	}, publishercore.Route{})
 	created.applyEvent(func(time.Time) { created.timer = time.AfterFunc(0, created.handleTimer) })

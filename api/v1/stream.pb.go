@@ -352,8 +352,10 @@ type SubscribeAck struct {
 	AfterSequence uint64 `protobuf:"varint,4,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
 	// Only for a ticket whose subscriber key is the service key: the route's endorsement of that key.
 	ServiceKeyEndorsement []byte `protobuf:"bytes,5,opt,name=service_key_endorsement,json=serviceKeyEndorsement,proto3" json:"service_key_endorsement,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// True when the relay has heard no publisher since it read head_proof from its disk, so later runs may exist.
+	HeadRestored  bool `protobuf:"varint,6,opt,name=head_restored,json=headRestored,proto3" json:"head_restored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeAck) Reset() {
@@ -419,6 +421,13 @@ func (x *SubscribeAck) GetServiceKeyEndorsement() []byte {
 		return x.ServiceKeyEndorsement
 	}
 	return nil
+}
+
+func (x *SubscribeAck) GetHeadRestored() bool {
+	if x != nil {
+		return x.HeadRestored
+	}
+	return false
 }
 
 // Renew replaces the connection's ticket by one for the same stream and subscriber key. There is no answer, except
@@ -1277,14 +1286,15 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"head_proof\x18\x04 \x01(\fR\theadProof\"\\\n" +
 	"\aSetMode\x12*\n" +
 	"\x05start\x18\x01 \x01(\x0e2\x14.streamjury.v1.StartR\x05start\x12%\n" +
-	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\"\xba\x01\n" +
+	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\"\xdf\x01\n" +
 	"\fSubscribeAck\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x18\n" +
 	"\astalled\x18\x02 \x01(\bR\astalled\x12\x1d\n" +
 	"\n" +
 	"head_proof\x18\x03 \x01(\fR\theadProof\x12%\n" +
 	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\x126\n" +
-	"\x17service_key_endorsement\x18\x05 \x01(\fR\x15serviceKeyEndorsement\"6\n" +
+	"\x17service_key_endorsement\x18\x05 \x01(\fR\x15serviceKeyEndorsement\x12#\n" +
+	"\rhead_restored\x18\x06 \x01(\bR\fheadRestored\"6\n" +
 	"\x05Renew\x12-\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x15.streamjury.v1.TicketR\x06ticket\"u\n" +
 	"\x06Repair\x12\x1d\n" +

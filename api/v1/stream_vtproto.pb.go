@@ -95,6 +95,7 @@ func (m *SubscribeAck) CloneVT() *SubscribeAck {
 	r.Head = m.Head
 	r.Stalled = m.Stalled
 	r.AfterSequence = m.AfterSequence
+	r.HeadRestored = m.HeadRestored
 	if rhs := m.HeadProof; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -490,6 +491,9 @@ func (this *SubscribeAck) EqualVT(that *SubscribeAck) bool {
 		return false
 	}
 	if string(this.ServiceKeyEndorsement) != string(that.ServiceKeyEndorsement) {
+		return false
+	}
+	if this.HeadRestored != that.HeadRestored {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1033,6 +1037,16 @@ func (m *SubscribeAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeadRestored {
+		i--
+		if m.HeadRestored {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.ServiceKeyEndorsement) > 0 {
 		i -= len(m.ServiceKeyEndorsement)
@@ -1860,6 +1874,9 @@ func (m *SubscribeAck) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HeadRestored {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2645,6 +2662,26 @@ func (m *SubscribeAck) UnmarshalVT(dAtA []byte) error {
 				m.ServiceKeyEndorsement = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeadRestored", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HeadRestored = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

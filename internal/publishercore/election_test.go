@@ -256,6 +256,19 @@ func TestPublisherThatStartedLastKeepsTheStreamAfterAPartition(t *testing.T) {
 	}
 }
 
+func TestWaitForTheRoutesDoesNotMakeAPublisherTheLaterOne(t *testing.T) {
+	w := newWorld(t)
+	w.isTimeShared = true
+	requestedAt := w.now
+	w.advanceTime(2 * ProgressTimeout)
+	standby := w.startPublisher()
+	w.advanceTime(time.Second)
+	earlier := w.addPublisher(func(config *Config, _ *Route) { config.RequestedAt = requestedAt }, 0, 1, 2, 3, 4)
+	w.advanceTime(time.Minute)
+	standby.publishConfirmed("a")
+	require.ErrorIs(t, earlier.tryPublish("b"), ErrSuperseded)
+}
+
 func TestFirstRunIsCertainOnlyIfEveryRelayIsAWitness(t *testing.T) {
 	for witnessCount := relayCount - 1; witnessCount <= relayCount; witnessCount++ {
 		w := newWorld(t)

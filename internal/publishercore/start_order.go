@@ -1,6 +1,7 @@
 package publishercore
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -11,10 +12,14 @@ import (
 // low 31 bits of the generation in which its publisher started. A receiver gives it no meaning.
 const startMask = math.MaxInt32
 
+func (s *Stream) getWaitingTime(now time.Time) time.Duration {
+	return now.Sub(cmp.Or(s.config.RequestedAt, s.election.startedAt))
+}
+
 // getStartTime returns the network time at which the stream was opened.
 func (s *Stream) getStartTime(now time.Time) (startTime time.Time, isKnown bool) {
 	networkTime, isKnown := s.config.GetSharedTime()
-	return networkTime.Add(s.election.startedAt.Sub(now)), isKnown
+	return networkTime.Add(-s.getWaitingTime(now)), isKnown
 }
 
 // stampRunID is called before the first claim.
@@ -28,7 +33,7 @@ func (s *Stream) stampRunID(now time.Time) {
 // Within ProgressTimeout the clocks do not decide that, and the later claim wins.
 func (s *Stream) hasLaterPublisher(now time.Time) bool {
 	startTime, isKnown := s.getStartTime(now)
-	latest, waitingTime := s.election.latest, now.Sub(s.election.startedAt)
+	latest, waitingTime := s.election.latest, s.getWaitingTime(now)
 	if !isKnown || latest.RunID == 0 || latest.RunID.IsMinority() || latest.Type == wire.TypeRunEnd || waitingTime <= ProgressTimeout {
 		return false
 	}

@@ -49,6 +49,8 @@ type Config struct {
 	// RunID is random, not 0 and no minority ID. Once stamped with the start time, it or its minority ID names every run of
 	// this Stream.
 	RunID wire.RunID
+	// RequestedAt, unless zero, is when the application asked for the stream, before its route was known.
+	RequestedAt time.Time
 	// MinGeneration is a lower bound from the ledger's time and the publisher's disk.
 	MinGeneration wire.Generation
 	// LastGeneration is the stream's last run that the publisher's disk records, or 0. No number of relays can hide it.

@@ -79,7 +79,7 @@ func (l *publisherLink) sendAck() {
 	}
 }
 
-// newStreamAck returns nil until the run file has the stream's run.
+// newStreamAck returns nil until the run file has the stream's run, or its write is overdue.
 func (l *publisherLink) newStreamAck(id protocol.StreamID, detail ackDetail) *apiv1.StreamAck {
 	ack := &apiv1.StreamAck{StreamId: uint32(id)}
 	st, err := l.shard.server.getStream(id)
@@ -92,11 +92,16 @@ func (l *publisherLink) newStreamAck(id protocol.StreamID, detail ackDetail) *ap
 		ack.Refusal = apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED
 	case st.route.Load().publisherKey != l.key || detail&ackInvalidSignature != 0:
 		ack.Refusal = apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED
-	case !st.isRunStoredLocked():
-		l.shard.server.runFile.requestWrite()
-		return nil
 	default:
 		ack.Head, ack.GapEnd = uint64(st.log.GetHead()), uint64(st.log.GetGapEnd())
+		if runFile := &l.shard.server.runFile; !st.isRunStoredLocked() {
+			if runFile.requestWrite(); !runFile.isOverdue.Load() {
+				return nil
+			}
+			if st.stored.run != st.log.GetRun() { // After a crash the relay would deny this run, so it confirms nothing.
+				ack.GapEnd = ack.Head
+			}
+		}
 		ack.Stalled, ack.Backpressure, ack.Witness = st.isStalled, st.laggingCount > 0, st.isWitness
 		if detail&ackWithProof != 0 || st.publisher != l {
 			ack.HeadProof = st.log.ProveRun()

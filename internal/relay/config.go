@@ -33,6 +33,8 @@ type Config struct {
 	// RunFile stores each stream's highest run, so that a restarted relay confirms no superseded publisher. Empty stores
 	// nothing.
 	RunFile string
+	// writeRunFile replaces durable.WriteFile in tests.
+	writeRunFile func(path string, content []byte) error
 
 	// OnLossReport receives each verified loss report, from one goroutine. Reports that arrive while it is
 	// blocked are queued up to a limit and then discarded.

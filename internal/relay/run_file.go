@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/durable"
@@ -13,7 +14,11 @@ import (
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
-const runFormatVersion = 1
+const (
+	runFormatVersion = 1
+	// runWriteTimeout is how long acknowledgements wait for the disk. It is below a publisher's wait for a witness.
+	runWriteTimeout = 2 * time.Second
+)
 
 type runFileContent struct {
 	FormatVersion int                             `json:"format_version"`
@@ -45,6 +50,8 @@ type runFile struct {
 	loaded map[protocol.StreamID]runRecord
 	// isStale holds a token while a write is due.
 	isStale chan struct{}
+	// isOverdue is true while a write has exceeded runWriteTimeout.
+	isOverdue *atomic.Bool
 }
 
 func openRunFile(config Config) runFile {
@@ -52,7 +59,7 @@ func openRunFile(config Config) runFile {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		config.Logger.Warn("continuing without the stored runs; subscribers may report a possible gap", "error", err)
 	}
-	return runFile{loaded: records, isStale: make(chan struct{}, 1)}
+	return runFile{loaded: records, isStale: make(chan struct{}, 1), isOverdue: new(atomic.Bool)}
 }
 
 func readRunFile(path string) (map[protocol.StreamID]runRecord, error) {
@@ -97,6 +104,7 @@ func (s *Server) restoreStreamLocked(assigned *route, now time.Time) *stream {
 	}
 	if header.Type == wire.TypeRunEnd {
 		st.appendFrameLocked(header, record.Proof.RestoreFrame(), nil, now)
+		st.isHeadRestored = true
 	} else { // The run may have continued, so its proof is no head.
 		st.log.RaiseRun(header.GetRun(), record.Proof, protocol.NewTimestamp(now))
 	}
@@ -122,15 +130,18 @@ func (st *stream) isRunStoredLocked() bool {
 
 // maintainRunFile writes the changes of all streams together, and then sends the acknowledgements that awaited them.
 func (s *Server) maintainRunFile() {
-	for hasFailed := false; s.config.RunFile != ""; {
+	for hasFailed, isLast := false, false; s.config.RunFile != "" && !isLast; {
 		select {
 		case <-s.ctx.Done():
-			return
+			if len(s.runFile.isStale) == 0 { // Otherwise an acknowledged RunEnd may be unstored.
+				return
+			}
 		case <-s.runFile.isStale:
 		}
+		isLast = s.ctx.Err() != nil
 		content, states := s.collectRuns()
 		encoded, _ := json.Marshal(content) // Integers and bytes always marshal.
-		err := durable.WriteFile(s.config.RunFile, encoded)
+		err := s.storeRuns(encoded)
 		if err != nil {
 			// The streams keep flowing. After a restart no file is safer than an outdated one.
 			if err = errors.Join(err, os.Remove(s.config.RunFile)); !hasFailed {
@@ -140,12 +151,37 @@ func (s *Server) maintainRunFile() {
 		hasFailed = err != nil
 		for st, state := range states {
 			st.mutex.Lock()
-			st.stored = state
+			if st.stored = state; s.runFile.isOverdue.Load() && st.publisher != nil {
+				st.publisher.postAck(st.id) // The last one withheld the confirmation.
+			}
 			st.mutex.Unlock()
 		}
-		for _, sh := range s.shards {
-			sh.Post(sh.checkPublishers)
-		}
+		s.runFile.isOverdue.Store(false)
+		s.releaseAcks()
+	}
+}
+
+// storeRuns returns once the write has ended, and releases the acknowledgements after runWriteTimeout.
+func (s *Server) storeRuns(encoded []byte) error {
+	write, result := durable.WriteFile, make(chan error, 1)
+	if s.config.writeRunFile != nil {
+		write = s.config.writeRunFile
+	}
+	go func() { result <- write(s.config.RunFile, encoded) }()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(runWriteTimeout):
+	}
+	s.config.Logger.Error("the disk is stalled; new runs are forwarded, but not confirmed until they are stored", "path", s.config.RunFile)
+	s.runFile.isOverdue.Store(true)
+	s.releaseAcks()
+	return <-result
+}
+
+func (s *Server) releaseAcks() {
+	for _, sh := range s.shards {
+		sh.Post(sh.checkPublishers)
 	}
 }
 

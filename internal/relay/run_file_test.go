@@ -1,14 +1,17 @@
 package relay_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/relay"
 	"github.com/streamjury/streamjury/internal/relayclient"
@@ -95,6 +98,52 @@ func TestRestartAfterARunEndForgetsNothing(t *testing.T) {
 	closed := f.closeStream()
 	require.Equal(t, wire.NewHeadProof(end), closed.HeadProof)
 	require.False(t, closed.IsHeadUncertain)
+}
+
+func TestRestoredHeadIsMarkedUntilAPublisherSendsAFrame(t *testing.T) {
+	f := newStoringFixture(t)
+	publisher := f.startPublisher(0)
+	publisher.publishStored(publisher.run.SignRunEnd(time.Now()))
+	f.crashRelay()
+	require.True(t, f.subscribeAt(0, nil).ack.GetHeadRestored())
+
+	successor, _ := f.attachRun(0, publisher.run.StartNextRun(false))
+	successor.publishStored(successor.run.SignClaim(time.Now()))
+	require.False(t, f.subscribeAt(0, nil).ack.GetHeadRestored())
+}
+
+func TestRelayWithAStalledDiskFollowsARunAndConfirmsItOnceStored(t *testing.T) {
+	t.Parallel()
+	path, isReleased := filepath.Join(t.TempDir(), "runs.json"), make(chan struct{})
+	f := newFixture(t, 1, func(config *fixtureConfig) { config.RunFile = path; config.DelayRunFileWrites(isReleased) })
+	releaseDisk := sync.OnceFunc(func() { close(isReleased) })
+	t.Cleanup(releaseDisk)
+	publisher, _ := f.attachRun(0, f.getStream().StartFirstRun())
+	batches := signBatches(publisher.run, 2, 20)
+	publisher.publishFrames(batches...)
+	publisher.waitForAck(func(ack *apiv1.StreamAck) bool { return ack.GetHead() == uint64(base+2) })
+	require.EqualValues(t, base+2, publisher.lastAck.GetGapEnd())
+
+	releaseDisk()
+	publisher.waitForAck(func(ack *apiv1.StreamAck) bool { return ack.GetGapEnd() == 0 })
+}
+
+func TestRelayWithAnOutdatedRunFileIsNoWitness(t *testing.T) {
+	f := newStoringFixture(t)
+	publisher := f.startPublisher(0)
+	publisher.publishStored(publisher.run.SignRunEnd(time.Now()))
+	outdated, err := os.ReadFile(f.configs[0].RunFile)
+	require.NoError(t, err)
+	successor, _ := f.attachRun(0, publisher.run.StartNextRun(false))
+	successor.publishStored(successor.run.SignClaim(time.Now()))
+	f.restartRelay(outdated)
+	f.updateRoute(func(*apiv1.StreamRoute) {})
+
+	var violation error
+	if f.readState().GetWitness() {
+		violation = errors.New("the relay is a witness, although it has forgotten a run that it acknowledged")
+	}
+	expectedfailure.Require(t, "outdated-run-file-hides-run", violation)
 }
 
 func TestHeadIsUncertainUntilThePublisherHasResentItsBatches(t *testing.T) {

@@ -60,6 +60,8 @@ type stream struct {
 	// maxRelayCount is the route's greatest size since the stream was new, or a publisher last showed that the log has all
 	// of its batches. It is 0 if the relay has joined or lost its log since.
 	maxRelayCount int
+	// isHeadRestored is SubscribeAck.head_restored.
+	isHeadRestored bool
 	// stored is what the run file says of the stream.
 	stored runState
 	// hasPublisher and isStalled are what the feeds were last told.
@@ -101,6 +103,7 @@ func (st *stream) appendFrameLocked(header wire.Header, frame wire.Frame, source
 	}
 	if source != nil && header.GetRun() == st.log.GetRun() {
 		st.publisher, st.publisherSeenAt, st.hasHeardPublisher, st.isWitness = source, now, true, true
+		st.isHeadRestored = false
 		if header.Type != wire.TypeBatch { // It follows every batch that the publisher resends.
 			st.maxRelayCount = protocol.CountRelays(st.route.Load().StreamRoute)
 		}

@@ -72,7 +72,7 @@ func (l *Link) emitAck(ack *apiv1.SubscribeAck) {
 	header, err := l.config.Verifier.VerifyProof(ack.GetHeadProof())
 	l.config.HandleEvent(subscribercore.LinkEvent{
 		Kind: subscribercore.LinkAck, Header: header, After: protocol.Sequence(ack.GetAfterSequence()),
-		IsStalled: ack.GetStalled(), IsUnauthenticated: !l.connection.IsAuthenticated(),
+		IsStalled: ack.GetStalled(), IsRestored: ack.GetHeadRestored(), IsUnauthenticated: !l.connection.IsAuthenticated(),
 	})
 	if err != nil {
 		l.config.HandleEvent(subscribercore.LinkEvent{Kind: subscribercore.LinkInvalid, Err: err})

@@ -31,7 +31,7 @@ type LinkEventKind uint8
 const (
 	// LinkTick is due at Link.GetWakeTime.
 	LinkTick LinkEventKind = iota
-	// LinkAck is a SubscribeAck: Header (of the head proof, or zero), After, IsStalled, IsUnauthenticated.
+	// LinkAck is a SubscribeAck: Header (of the head proof, or zero), After, IsStalled, IsRestored, IsUnauthenticated.
 	LinkAck
 	// LinkFrame is a Batch, Heartbeat or RunEnd of the live feed: Header and, for a Batch, Frame.
 	LinkFrame
@@ -59,6 +59,8 @@ const (
 type LinkEvent struct {
 	Kind      LinkEventKind
 	IsStalled bool
+	// IsRestored means that the relay has read Header from its disk, and may have missed later runs.
+	IsRestored bool
 	// IsUnauthenticated is true when others than the relay can alter the connection's frames.
 	IsUnauthenticated bool
 	// IsUnassigned is true when the relay does not carry the stream. IsFinal adds its claim that it has acknowledged no

@@ -37,6 +37,8 @@ type modelRelay struct {
 	closure *LinkEvent
 	// isEmpty means that the relay has had no frame since its restart.
 	isEmpty bool
+	// restored, when set, is the outdated RunEnd that an empty relay has read from its disk.
+	restored wire.Header
 }
 
 type modelConnection struct {
@@ -185,7 +187,7 @@ func (r *modelRelay) startFeed(connection *modelConnection, mode Mode) {
 	m := r.model
 	if r.isEmpty {
 		connection.isLive = mode.Start != StartRepairOnly
-		r.sendEvent(connection, LinkEvent{Kind: LinkAck, IsStalled: true}, 0)
+		r.sendEvent(connection, LinkEvent{Kind: LinkAck, IsStalled: true, Header: r.restored, After: r.restored.GetHead().Sequence, IsRestored: r.restored.RunID != 0}, 0)
 		return
 	}
 	after := m.getHead()

@@ -34,7 +34,7 @@ type relayState struct {
 	repair         repairState
 	end            relayEnd
 	isDeparted     bool
-	// hasNoProof means that the relay has acknowledged the subscription without a head proof, before its start.
+	// hasNoProof means that the relay has acknowledged the subscription with no head proof or a restored one, before its start.
 	hasNoProof bool
 }
 

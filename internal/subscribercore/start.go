@@ -27,16 +27,19 @@ func (s *Subscription) considerStart(relay *relayState, event LinkEvent) {
 	case event.Kind == LinkFrame && link.IsCurrent() && s.config.Mode.Start == StartNew:
 		s.fixStart(event.Header.Previous, event.Header)
 	case event.Kind == LinkAck:
-		if relay.hasNoProof = event.Header.RunID == 0; event.Header.IsAfter(s.start.best.Header) {
+		relay.hasNoProof = !event.hasCurrentProof()
+		if best := s.start.best; event.Header.IsAfter(best.Header) || best.IsRestored && !best.Header.IsAfter(event.Header) {
 			s.start.best = event
 		}
 		maxAge := wire.GetHeartbeatInterval(s.route.EpochLength) + s.route.Deadline
-		if link.fault == FaultNone && link.getDelay(s.now, event.Header) <= maxAge {
+		if !relay.hasNoProof && link.fault == FaultNone && link.getDelay(s.now, event.Header) <= maxAge {
 			s.startAtBestProof()
 		}
 		s.start.firstAckAt = GetEarliest(s.start.firstAckAt, s.now)
 	}
 }
+
+func (e LinkEvent) hasCurrentProof() bool { return e.Header.RunID != 0 && !e.IsRestored }
 
 func (s *Subscription) needsSecondAck() bool { return !s.start.isFixed && !s.start.firstAckAt.IsZero() }
 
@@ -54,9 +57,10 @@ func (s *Subscription) maintainStart() {
 			openCount++
 		}
 	}
-	// Below the stream's head the subscription would deliver old messages, so it starts at 0 only if no relay has a proof.
+	// Below the stream's head the subscription would deliver old messages, so it starts at 0, or at a restored
+	// proof, only if no relay has a better one.
 	hasAnswer := openCount >= min(2, len(s.relays))
-	if s.start.best.Header.RunID == 0 {
+	if !s.start.best.hasCurrentProof() {
 		hasAnswer = !slices.ContainsFunc(s.relays, func(relay *relayState) bool { return !relay.hasNoProof && relay.failureCount == 0 })
 	}
 	if hasAnswer || s.pollDeadline(s.start.firstAckAt.Add(secondAckTimeout)) {
@@ -73,6 +77,9 @@ func (s *Subscription) startAtBestProof() {
 	if s.config.Mode.Start == StartLatest && head.Sequence > 0 {
 		if ack.After >= head.Sequence {
 			s.order.optional = head.Sequence
+		}
+		if s.relays[0].hasNoProof { // The primary's feed may never have the message.
+			s.order.knownHead = max(s.order.knownHead, head.Sequence)
 		}
 		head.Sequence--
 	}

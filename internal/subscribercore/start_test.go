@@ -88,6 +88,23 @@ func TestStartScenarios(t *testing.T) {
 			m.startSuccessorOfEmptyRun()
 			m.requireOneGapAround(hidden)
 		},
+		"latest_beside_restored_relays": func(t *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			m.stopPublisher(false)
+			outdated := m.latest
+			m.startPublisher(false)
+			m.publishBatches(1, time.Second)
+			m.stopPublisher(false)
+			for _, relay := range m.relays[:2] {
+				relay.isEmpty, relay.restored, relay.retainedAfter = true, outdated, m.getHead()
+			}
+			m.subscribe(Config{Mode: Mode{Start: StartLatest}})
+			m.advance(2 * deadline)
+			m.requireNoGap()
+			deliveries := m.listActions(ActionDeliver)
+			require.Len(t, deliveries, 1)
+			require.Equal(t, m.getHead(), deliveries[0].Header.GetHead().Sequence)
+		},
 		"start_in_minority_run": func(_ *testing.T, m *model) {
 			majorityRun := new(*m.run)
 			m.run = startRun(2, wire.Position{}, true)

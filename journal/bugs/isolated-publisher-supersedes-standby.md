@@ -1,6 +1,6 @@
 # A publisher that started without the ledger stops its standby when the partition ends
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the clients.
 
@@ -14,4 +14,8 @@ the first publisher reaches the ledger throughout, the standby stays, as in
 **Cause.** `hasLaterPublisher` (internal/publishercore/start_order.go) dates the start by `election.startedAt`. `newStreamLocked`
 (publisher/routes.go) sets that when the routes arrive, so the time that `Open` waited for them does not count.
 
-**Test.** `test/reproductions/clients/isolated-publisher-supersedes-standby.sh`
+**Fix.** The streams that `Open` finds are dated by its call.
+
+**Cost.** None.
+
+**Test.** `TestWaitForTheRoutesDoesNotMakeAPublisherTheLaterOne` in internal/publishercore.

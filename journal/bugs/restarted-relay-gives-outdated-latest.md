@@ -1,6 +1,6 @@
 # After one relay's restart, `--latest` starts with an outdated message
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the clients.
 
@@ -17,4 +17,12 @@ have passed while the relay was down. The relay follows its peers only after the
 deadline, and otherwise the better of two proofs. A backup then repairs the outdated message. Before the run file, a restarted relay
 had no proof.
 
-**Test.** `test/reproductions/clients/restarted-relay-gives-outdated-latest.sh`
+**Fix.** Until it hears a publisher, the relay marks that proof as `head_restored`. A subscription treats it as it does a missing one: it asks the
+other relays in turn, for up to 2 s, and starts at the latest proof. With `--latest` it then requests that message itself.
+
+**Rejected.** Withholding the proof. After a restart of all relays every new subscription would start at 0, and report a gap.
+
+**Cost.** One more dial for each restarted relay that a starting subscription meets. Subscribers of the second release ignore the mark.
+
+**Test.** `latest_beside_restored_relays` of `TestStartScenarios` in internal/subscribercore, whose vector the browser core replays, and
+`TestRestoredHeadIsMarkedUntilAPublisherSendsAFrame` in internal/relay.

@@ -1,6 +1,6 @@
 # A relay with a stalled disk never accepts a new publisher
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the clients.
 
@@ -15,4 +15,12 @@ a889453 is not affected.
 **Cause.** `newStreamAck` (internal/relay/acknowledgement.go) withholds every acknowledgement until the run file has the stream's run.
 `maintainRunFile` (run_file.go) continues after a write that fails, but has no timeout for one that blocks.
 
-**Test.** `test/reproductions/clients/stalled-relay-disks-stop-stream.sh`
+**Fix.** After 2 s the relay logs the stall and acknowledges, so the run starts and its messages flow. Until the run is stored, its `gap_end`
+covers them, so that relay confirms none.
+
+**Rejected.** Confirming too, as after a failed write. That deletes the file, which a stalled disk cannot do, so after a crash the relay would
+vouch for the earlier `RunEnd`, and hide a confirmed run.
+
+**Cost.** While the disks of a majority are stalled, a new publisher's messages are delivered, and `Flush` waits.
+
+**Test.** `TestRelayWithAStalledDiskFollowsARunAndConfirmsItOnceStored` in internal/relay.

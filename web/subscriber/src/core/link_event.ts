@@ -39,6 +39,8 @@ export interface AckEvent {
   header: Header;
   after: Sequence;
   isStalled: boolean;
+  /** The relay has read header from its disk, and may have missed later runs. */
+  isRestored?: boolean;
   /** Others than the relay can alter the connection's frames. */
   isUnauthenticated: boolean;
 }

@@ -33,7 +33,7 @@ export class RelayState {
   idleCloseCount = 0;
   readonly repair = new RepairState();
   end = new RelayEnd();
-  /** The relay has acknowledged the subscription without a head proof, before its start. */
+  /** The relay has acknowledged the subscription with no head proof or a restored one, before its start. */
   hasNoProof = false;
 
   constructor(readonly id: RelayId) {}

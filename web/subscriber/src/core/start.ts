@@ -18,7 +18,7 @@ const secondAckTimeout = 4 * minResponseTimeout;
 export class StartState {
   isFixed = false;
   /** The acknowledgement with the latest head proof. */
-  best = { header: emptyHeader, after: 0n };
+  best: { header: Header; after: bigint; isRestored?: boolean } = { header: emptyHeader, after: 0n };
   firstAckAt = distantFuture;
   fixedAt = distantFuture;
 
@@ -35,12 +35,17 @@ export function considerStart(core: Core, relay: LinkedRelay, event: LinkEvent):
   } else if (event.kind === LinkEventKind.Frame && link.isCurrent && mode.start === Start.NEW) {
     fixStart(core, event.header.previous, event.header);
   } else if (event.kind === LinkEventKind.Ack) {
-    relay.hasNoProof = event.header.runId === 0n;
-    if (isAfter(event.header, core.start.best.header)) core.start.best = event;
+    const { best } = core.start;
+    relay.hasNoProof = !hasCurrentProof(event);
+    if (isAfter(event.header, best.header) || (best.isRestored && !isAfter(best.header, event.header))) core.start.best = event;
     const maxAge = getHeartbeatInterval(core.timing.epochLength) + core.timing.deadline;
-    if (link.fault === Fault.None && link.getDelay(core.now, event.header) <= maxAge) startAtBestProof(core);
+    if (!relay.hasNoProof && link.fault === Fault.None && link.getDelay(core.now, event.header) <= maxAge) startAtBestProof(core);
     core.start.firstAckAt = Math.min(core.start.firstAckAt, core.now);
   }
+}
+
+function hasCurrentProof({ header, isRestored }: StartState["best"]): boolean {
+  return header.runId !== 0n && !isRestored;
 }
 
 export function maintainStart(core: Core): void {
@@ -49,9 +54,9 @@ export function maintainStart(core: Core): void {
   if (optional > core.head && buffer.length > 0 && core.pollDeadline(core.start.fixedAt + secondAckTimeout)) skipMissing(core, optional);
   if (!core.start.needsSecondAck) return;
   const openCount = core.relays.filter((relay) => relay.isOpen).length;
-  // Below the stream's head the subscription would deliver old messages, so it starts at 0 only if no relay has a proof.
+  // Below the stream's head the subscription would deliver old messages, so it starts at 0, or at a restored proof, only if no relay has a better one.
   const hasAnswer =
-    core.start.best.header.runId === 0n ? core.relays.every((relay) => relay.hasNoProof || relay.failureCount > 0) : openCount >= Math.min(2, core.relays.length);
+    !hasCurrentProof(core.start.best) ? core.relays.every((relay) => relay.hasNoProof || relay.failureCount > 0) : openCount >= Math.min(2, core.relays.length);
   if (hasAnswer || core.pollDeadline(core.start.firstAckAt + secondAckTimeout)) return startAtBestProof(core);
   const backup = findLiveBackup(core);
   if (!backup?.hasNoProof) return;
@@ -64,6 +69,8 @@ function startAtBestProof(core: Core): void {
   const head = getHead(header);
   const includesLatest = core.config.mode.start === Start.LATEST && head.sequence > 0n;
   if (includesLatest && after >= head.sequence) core.order.optional = head.sequence;
+  // The primary's feed may never have the message.
+  if (includesLatest && core.primary.hasNoProof) core.order.knownHead = getHigher(core.order.knownHead, head.sequence);
   fixStart(core, includesLatest ? { ...head, sequence: head.sequence - 1n } : head, header);
 }
 

@@ -39,8 +39,8 @@ export async function decodeEvents(frame: Frame, verifier: Verifier, isUnauthent
 
 /** An invalid head proof counts as an absent one, followed by an invalid frame. */
 async function decodeAck(frame: Frame, verifier: Verifier, isUnauthenticated: boolean): Promise<LinkEvent[]> {
-  const { headProof, afterSequence, stalled } = decodeControl(frame, SubscribeAckSchema);
-  const ack = { kind: LinkEventKind.Ack, header: emptyHeader, after: afterSequence, isStalled: stalled, isUnauthenticated } as const;
+  const { headProof, afterSequence, headRestored, stalled } = decodeControl(frame, SubscribeAckSchema);
+  const ack = { kind: LinkEventKind.Ack, header: emptyHeader, after: afterSequence, isStalled: stalled, isRestored: headRestored, isUnauthenticated } as const;
   try {
     return [{ ...ack, header: await verifier.verifyProof(headProof) }];
   } catch (cause) {

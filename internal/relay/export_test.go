@@ -1,0 +1,11 @@
+package relay
+
+import "github.com/streamjury/streamjury/internal/durable"
+
+// DelayRunFileWrites blocks each write of RunFile until isReleased is closed.
+func (c *Config) DelayRunFileWrites(isReleased <-chan struct{}) {
+	c.writeRunFile = func(path string, content []byte) error {
+		<-isReleased
+		return durable.WriteFile(path, content)
+	}
+}
