@@ -55,6 +55,7 @@ type ledgerRunCommand struct {
 	monitorFlag
 	lostMembersFlag
 	MembershipFile           string `type:"path" env:"STREAMJURY_MEMBERSHIP_FILE" placeholder:"FILE" help:"File in which the node records the last change of members, to detect an old data directory. Keep it out of that directory's images. The default is the data directory's path with the suffix .membership."`
+	TrustClock               bool   `help:"Start from this host's clock even if it is over two minutes ahead of a running majority's. Pass it for one restart after a correct forward step of all clocks."`
 	APIListenAddress         string `env:"STREAMJURY_API_LISTEN_ADDRESS" placeholder:"HOST:PORT" help:"Address to bind for the API. The default is the member's api_address."`
 	PeerListenAddress        string `env:"STREAMJURY_PEER_LISTEN_ADDRESS" placeholder:"HOST:PORT" help:"Address to bind for other ledger nodes. The default is the member's peer_address."`
 	MaxConnections           uint32 `env:"STREAMJURY_MAX_CONNECTIONS" placeholder:"COUNT" help:"Limit of client connections. The default is about 16,000."`
@@ -78,6 +79,7 @@ func (c *ledgerRunCommand) Run(s *session) error {
 		return node.Run(ctx, node.Config{
 			Genesis: initial, Key: key, Members: members, DataDirectory: c.DataDirectory, LostMemberIDs: c.LostMembers,
 			MembershipPath: cmp.Or(c.MembershipFile, filepath.Clean(c.DataDirectory)+".membership"),
+			TrustsClock:    c.TrustClock,
 			APIAddress:     c.APIListenAddress, PeerAddress: c.PeerListenAddress,
 			Limits: node.Limits{
 				MaxConnections:           int(c.MaxConnections),

@@ -33,6 +33,11 @@ func (p *peer) record(uptime time.Duration, report *apiv1.MemberReport) {
 	}
 }
 
+// estimateClock returns the peer's reported clock plus the age of the report.
+func (p *peer) estimateClock(uptime time.Duration) protocol.Timestamp {
+	return protocol.Timestamp(p.latest.ClockMs).Add(uptime - p.receivedAt)
+}
+
 // compareHistories returns an error if a majority of the voters holds another history.
 func (c *Core) compareHistories(input Input, running []protocol.ReplicaID) (isConfirmed bool, err error) {
 	if c.startHead == nil {

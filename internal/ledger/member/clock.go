@@ -27,3 +27,6 @@ func (c *limitedClock) advance(wallClock protocol.Timestamp, uptime time.Duratio
 	c.ceiling = c.ceiling.Add(max(0, min(wallClock.Time().Sub(c.ceiling), elapsed/slewDivisor), agreedTime.Time().Sub(c.ceiling)))
 	return min(wallClock, protocol.NewTimestamp(c.ceiling))
 }
+
+// lowerCeiling restarts the limit from ceiling, at the uptime of the last advance.
+func (c *limitedClock) lowerCeiling(ceiling protocol.Timestamp) { c.ceiling = ceiling.Time() }

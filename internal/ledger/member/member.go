@@ -23,6 +23,8 @@ const confirmationInterval = 100 * time.Millisecond
 type Config struct {
 	machine.DriverConfig
 	MaxRulesVersion uint32
+	// TrustsClock keeps the first reading of the wall clock even if it is far ahead of a running majority's clocks.
+	TrustsClock bool
 	// GetRootHash returns the root of the first recordCount records of the node's history.
 	GetRootHash func(recordCount uint64) (protocol.Hash, error)
 }
@@ -91,6 +93,8 @@ type Core struct {
 	peers   map[protocol.ReplicaID]*peer
 	status  Status
 
+	// startPeriodEnd is the uptime until which the peers' clocks can lower this node's; 0 before the first Step.
+	startPeriodEnd time.Duration
 	// startHead is the history at the first Step. It includes everything that the node's own disk supplied.
 	startHead *apiv1.HistoryHead
 	// isStartConfirmed is true once a majority has held startHead.
@@ -137,6 +141,7 @@ func EncodeRepair(message *apiv1.RepairMessage) []byte {
 func (c *Core) Step(input Input) (actions machine.Actions, err error) {
 	now := c.clock.advance(input.WallClock, input.Uptime, input.View.Time.Add(-c.driver.GetMaxClockLead()))
 	running := c.listRunningPeers(input.Uptime)
+	now = c.limitStartingClock(input, now, running)
 	isConfirmed, err := c.compareHistories(input, running)
 	c.status = c.newStatus(input, now, running, isConfirmed)
 	if err != nil {
@@ -185,7 +190,7 @@ func (c *Core) newStatus(input Input, now protocol.Timestamp, running []protocol
 		if peer.latest.MembershipFileUnwritable {
 			status.unwritableFileIDs = append(status.unwritableFileIDs, id)
 		}
-		clocks = append(clocks, protocol.Timestamp(peer.latest.ClockMs).Add(input.Uptime-peer.receivedAt))
+		clocks = append(clocks, peer.estimateClock(input.Uptime))
 		if peer.latest.Head != nil && peer.agreedRecordCount >= c.startHead.RecordCount && !peer.contradicts {
 			status.AgreeingPeerIDs = append(status.AgreeingPeerIDs, id)
 		}

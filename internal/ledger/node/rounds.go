@@ -49,7 +49,7 @@ func newRoundRunner(config *Config, id protocol.ReplicaID, ledger *sharedLedger)
 	r := &roundRunner{
 		core: member.New(member.Config{
 			DriverConfig:    machine.DriverConfig{Genesis: config.Genesis, ID: id, NodeKey: config.Key, Random: rand.Reader},
-			MaxRulesVersion: state.MaxRulesVersion, GetRootHash: ledger.GetHistory().GetRootHash,
+			MaxRulesVersion: state.MaxRulesVersion, TrustsClock: config.TrustsClock, GetRootHash: ledger.GetHistory().GetRootHash,
 		}),
 		ledger:         ledger,
 		now:            config.Now,
