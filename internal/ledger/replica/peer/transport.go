@@ -99,10 +99,13 @@ func New(config Config) (*Transport, error) {
 // Start begins to accept connections.
 func (t *Transport) Start() { t.goroutines.Go(t.acceptConnections) }
 
-// SetPeers connects to members, and refuses everyone else.
+// SetPeers connects to members, and refuses everyone else. It has no effect once Close has been called.
 func (t *Transport) SetPeers(members []consensus.Member) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.ctx.Err() != nil {
+		return
+	}
 	previous := t.links
 	t.links = make(map[protocol.ReplicaID]*link, len(members))
 	for _, member := range members {
@@ -138,7 +141,9 @@ func (t *Transport) ListPeers() []protocol.ReplicaID {
 
 // Close closes the listener and every connection, and waits for the callbacks to return.
 func (t *Transport) Close() {
+	t.mutex.Lock() // SetPeers must not start a goroutine during the wait.
 	t.cancel()
+	t.mutex.Unlock()
 	_ = t.config.Listener.Close()
 	t.goroutines.Wait()
 }

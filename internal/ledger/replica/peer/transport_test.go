@@ -169,3 +169,10 @@ func TestQueueIsBounded(t *testing.T) {
 	}
 	require.Len(t, l.takeQueue(), maxQueueBytes/envelope.SizeVT())
 }
+
+func TestClosedTransportAddsNoPeer(t *testing.T) {
+	closed, other := startPeer(t, 1), startPeer(t, 2)
+	closed.Close()
+	closed.SetPeers([]consensus.Member{other.member})
+	require.Empty(t, closed.ListPeers())
+}
