@@ -69,12 +69,15 @@ func (st *stream) listPeers() []*apiv1.RelayEndpoint {
 	return slices.DeleteFunc(slices.Clone(r.GetRelays()), func(relay *apiv1.RelayEndpoint) bool { return relay.GetRelayId() == 0 || relay == own })
 }
 
-// checkFollowerLocked starts to follow one more peer when that is due, and stops once the publisher is back.
+// checkFollowerLocked starts to follow one more peer when that is due, and stops once the publisher is back and timely.
 func (st *stream) checkFollowerLocked(now time.Time) {
 	f, attempts := &st.follower, &st.follower.attempts
 	// After a change of the route, the publisher may not know of this relay yet.
 	isUrgent := !st.hasHeardPublisher && f.currentCount == 0 && f.dialCount < followedPeerCount
 	switch {
+	case st.hasPublisher && !st.isClosed && st.isPublisherLateLocked(now):
+		f.dialCount, *attempts = 0, followAttempts{}
+		st.checkPeerTrialLocked(now)
 	case st.hasPublisher || st.isClosed:
 		f.cancelAll()
 		f.dialCount, *attempts = 0, followAttempts{}
@@ -85,12 +88,16 @@ func (st *stream) checkFollowerLocked(now time.Time) {
 	case now.After(attempts.nextAt) && st.server.followLimiter.Allow():
 		attempts.nextAt = time.Time{}
 		f.dialCount++
-		peers := st.listPeers()
-		for range peers {
-			if f.peerIndex = (f.peerIndex + 1) % len(peers); f.cancelByPeer[peers[f.peerIndex].GetRelayId()] == nil {
-				st.startFollowingLocked(peers[f.peerIndex])
-				return
-			}
+		st.followNextPeerLocked()
+	}
+}
+
+func (st *stream) followNextPeerLocked() {
+	f, peers := &st.follower, st.listPeers()
+	for range peers {
+		if f.peerIndex = (f.peerIndex + 1) % len(peers); f.cancelByPeer[peers[f.peerIndex].GetRelayId()] == nil {
+			st.startFollowingLocked(peers[f.peerIndex])
+			return
 		}
 	}
 }
@@ -163,7 +170,8 @@ func (p *followedPeer) appendFrame(header wire.Header, frame wire.Frame) error {
 	if st.log.Classify(header, protocol.NewTimestamp(now)) == streamlog.AcceptedAfterGap && !p.confirmGapLocked() {
 		return fmt.Errorf("peer continued after sequence %d, expected %d", header.Previous.Sequence, st.log.GetHead())
 	}
-	st.appendFrameLocked(header, frame, nil, now)
+	outcome := st.appendFrameLocked(header, frame, nil, now)
+	st.lateLink.recordFrame(p.route, header, outcome, p.peer.GetRelayId(), now)
 	return nil
 }
 

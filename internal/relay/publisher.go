@@ -226,7 +226,8 @@ func (l *publisherLink) appendFrame(verified receivedFrame) ackDetail {
 		return ackPlain
 	}
 	previousRun, previousPublisher := st.log.GetRun(), st.publisher
-	st.appendFrameLocked(verified.header, verified.frame, l, l.receivedAt)
+	outcome := st.appendFrameLocked(verified.header, verified.frame, l, l.receivedAt)
+	st.lateLink.recordPublisherFrame(st.route.Load(), verified.header, outcome, l.receivedAt)
 	if verified.header.GetRun() != previousRun || previousPublisher != l || verified.header.Type == wire.TypeRunEnd {
 		return ackWithProof
 	}

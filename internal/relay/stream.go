@@ -52,6 +52,7 @@ type stream struct {
 	// acceptedAt is when the log last accepted a frame.
 	acceptedAt time.Time
 	follower   followerState
+	lateLink   lateLinkState
 	filler     fillerState
 	// hasHeardPublisher means that a publisher link has delivered a frame since the stream was assigned or last lost a relay.
 	hasHeardPublisher bool
