@@ -6,6 +6,7 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/subscribercore"
+	"github.com/streamjury/streamjury/internal/wire"
 )
 
 // A publisher that no longer confirms its rate may still publish, so that rate is unknown and not 0. It keeps counting
@@ -21,7 +22,7 @@ func (s *Sample) observeHead(event subscribercore.LinkEvent) {
 
 // observeExpiredRate applies what sample shows about the publisher of its stream.
 func (s *suspect) observeExpiredRate(now time.Time, sample *Sample, epochLength time.Duration) {
-	id, isStopped := sample.Stream.GetStreamId(), sample.openedAt.Sub(sample.signedAt) >= epochLength
+	id, isStopped := sample.Stream.GetStreamId(), wire.IsPublisherStopped(sample.openedAt, sample.signedAt, epochLength)
 	if !sample.Stream.GetIsRateExpired() || sample.signedAt.IsZero() || isStopped == slices.Contains(s.stoppedStreams, id) {
 		return
 	}

@@ -7,7 +7,6 @@ import (
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/audit"
-	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/relaylink"
 	"github.com/streamjury/streamjury/internal/subscribercore"
@@ -90,14 +89,12 @@ func (r *sampleRun) showNextTicket(ctx context.Context) {
 }
 
 // newVerifier accepts the previous publisher key only from the target. That key may have leaked, and a control could
-// then forge frames that the target lacks. An absent or malformed key is the zero key, which verifies nothing.
+// then forge frames that the target lacks.
 func newVerifier(network protocol.NetworkID, route *apiv1.StreamRoute, isControl bool) *wire.Verifier {
-	publisherKey, _ := identity.NewPublicKey(route.GetPublisherKey())
-	var previousKey identity.PublicKey
-	if !isControl {
-		previousKey, _ = identity.NewPublicKey(route.GetPreviousPublisherKey())
+	if isControl {
+		return wire.NewRouteVerifier(network, route, nil)
 	}
-	return wire.NewVerifier(network, protocol.GetStreamScope(network, route), protocol.StreamID(route.GetStreamId()), publisherKey, previousKey)
+	return wire.NewRouteVerifier(network, route, route.GetPreviousPublisherKey())
 }
 
 func (r *sampleRun) executeActions(ctx context.Context, actions []audit.LinkAction) {

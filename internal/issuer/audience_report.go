@@ -46,8 +46,12 @@ func (i *Issuer) readTraffic(ctx context.Context, applied *view.StreamList, inhe
 	}
 	routes, reported := i.getRoutes(), map[protocol.StreamID]reportedTraffic{}
 	for _, stream := range list.Streams {
+		var expiredRate uint64
+		if stream.GetRateReportedAtMs() != 0 && !stream.GetStanding().GetIsRateCurrent() {
+			expiredRate = stream.GetMessagesPerEpoch()
+		}
 		reported[protocol.StreamID(stream.GetId())] = reportedTraffic{
-			stream.GetMessagesPerEpoch(), stream.GetSubscriberCounts(), stream.GetUnweightedSubscriberCount(), stream.GetWebsocketPercent(), stream.GetCoveredPercent(),
+			stream.GetMessagesPerEpoch(), stream.GetSubscriberCounts(), stream.GetUnweightedSubscriberCount(), stream.GetWebsocketPercent(), stream.GetCoveredPercent(), expiredRate,
 		}
 	}
 	i.audiences.setReported(reported, func(stream protocol.StreamID) *apiv1.StreamRoute {
@@ -91,6 +95,12 @@ func (i *Issuer) submitAudiences(ctx context.Context, tick int, isConfirmationDu
 func (t *audienceTable) setReported(reported map[protocol.StreamID]reportedTraffic, getInheritingRoute func(protocol.StreamID) *apiv1.StreamRoute) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	for stream, figures := range reported {
+		if known := t.reported[stream]; figures.expiredRate > 0 && figures.expiredRate == known.expiredRate {
+			figures.messagesPerEpoch = known.messagesPerEpoch
+			reported[stream] = figures
+		}
+	}
 	isFirst := t.reported == nil
 	if t.reported = reported; !isFirst {
 		return
@@ -144,6 +154,7 @@ func (t *audienceTable) markReported(audiences []*apiv1.Audience) {
 		stream := protocol.StreamID(audience.GetStreamId())
 		t.reported[stream] = reportedTraffic{
 			t.reported[stream].messagesPerEpoch, audience.GetSubscriberCounts(), audience.GetUnweightedCount(), audience.GetWebsocketPercent(), audience.GetCoveredPercent(),
+			t.reported[stream].expiredRate,
 		}
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/secretstore"
 	"github.com/streamjury/streamjury/internal/traffic"
+	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/view"
 	"github.com/streamjury/streamjury/internal/wire"
 )
@@ -49,6 +50,8 @@ type Config struct {
 	ServiceKey identity.PrivateKey
 	// Peers connects to the sponsor's other issuers with the certificate of ServiceKey.
 	Peers *issuerclient.Pool
+	// Dial connects to relays.
+	Dial transport.DialFunc
 	// ShardIndex is this issuer's index in the sponsor's issuer_addresses.
 	ShardIndex int
 	Access     Access
@@ -126,6 +129,7 @@ func (i *Issuer) Run(ctx context.Context) {
 	tasks.Go(func() { i.submitClaims(ctx, submissionTicks) })
 	tasks.Go(func() { i.deliverClaims(ctx, deliveryTicks) })
 	tasks.Go(func() { i.reportAudiences(ctx) })
+	tasks.Go(func() { i.checkExpiredRates(ctx) })
 	tasks.Go(func() { i.followRoutes(ctx) })
 	tasks.Go(func() { i.confirmClosures(ctx) })
 	tasks.Go(func() { i.auditors.followRelays(ctx) })

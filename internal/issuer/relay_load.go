@@ -15,6 +15,9 @@ type reportedTraffic struct {
 	messagesPerEpoch                                  uint64
 	subscriberCounts                                  []uint32
 	unweightedCount, webSocketPercent, coveredPercent uint32
+	// expiredRate is the ledger's rate if the publisher no longer confirms it, and otherwise 0. It counts as
+	// messagesPerEpoch, except while the relays show that the publisher has stopped.
+	expiredRate uint64
 }
 
 // relayLoad sums the sponsor's streams on one relay.

@@ -137,7 +137,7 @@ func (d *daemon) createServices(ledger *client.Client, peers *issuerclient.Pool)
 			return err
 		}
 		d.issuer, err = issuer.New(issuer.Config{
-			Ledger: ledger, View: d.view, ServiceKey: config.ServiceKey, Peers: peers, ShardIndex: config.IssuerIndex, Access: config.Access, SecretStore: secrets,
+			Ledger: ledger, View: d.view, ServiceKey: config.ServiceKey, Peers: peers, Dial: config.Dial, ShardIndex: config.IssuerIndex, Access: config.Access, SecretStore: secrets,
 			ClaimFile:      filepath.Join(config.DataDirectory, "pending-claims.json"),
 			TicketLifetime: config.TicketLifetime, MaxTicketsPerSubject: config.MaxTicketsPerSubject, Logger: config.Logger, Metrics: config.Metrics,
 		})

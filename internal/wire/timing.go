@@ -16,3 +16,9 @@ func GetRetentionTime(epochLength time.Duration) time.Duration {
 // BackpressureWindow separates a burst, for which a reader may slow the publisher, from a rate that the reader cannot
 // sustain. Relays ignore a reader that is behind by more, and publishers average a stream's rate over it.
 const BackpressureWindow = time.Minute
+
+// IsPublisherStopped reports whether a last frame that was signed at signedAt, and requested at askedAt, refutes a rate
+// that its publisher no longer confirms. A running publisher signs heartbeats, and a rate covers one epoch length.
+func IsPublisherStopped(askedAt, signedAt time.Time, epochLength time.Duration) bool {
+	return askedAt.Sub(signedAt) >= epochLength
+}

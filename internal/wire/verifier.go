@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
@@ -89,6 +90,14 @@ func NewVerifier(network protocol.NetworkID, scope protocol.StreamScope, stream 
 	verifier := &Verifier{network: network, scope: scope, stream: stream, key: key, previousKey: previousKey}
 	verifier.firstGeneration.Store(uint64(generationLimit))
 	return verifier
+}
+
+// NewRouteVerifier is NewVerifier for the stream and the publisher key of route. An absent or malformed key is the zero
+// key, which verifies nothing.
+func NewRouteVerifier(network protocol.NetworkID, route *apiv1.StreamRoute, encodedPreviousKey []byte) *Verifier {
+	key, _ := identity.NewPublicKey(route.GetPublisherKey())
+	previousKey, _ := identity.NewPublicKey(encodedPreviousKey)
+	return NewVerifier(network, protocol.GetStreamScope(network, route), protocol.StreamID(route.GetStreamId()), key, previousKey)
 }
 
 // VerifyFrame decodes and verifies a Batch, Heartbeat or RunEnd frame.

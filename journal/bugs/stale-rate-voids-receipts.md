@@ -1,6 +1,6 @@
 # A finished publisher's last rate voids the receipts against its relays
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of audits and verdicts.
 
@@ -14,4 +14,15 @@ If that publisher never ran, they withheld 55,438.
 stream's deliveries then dilute `delivery_loss_ms` to under 1%, which bounds the burn to 0.
 [stopped-publisher-shields-dropper](stopped-publisher-shields-dropper.md) corrected only the auditors' allowance.
 
-**Test.** [stale-rate-voids-receipts.sh](../../test/reproductions/core/stale-rate-voids-receipts.sh)
+**Fix.** Four times an epoch an issuer asks the relays of each stream with subscribers and an expired rate for their signed heads. The rate
+counts as 0 while a majority answers and none shows a frame of the last epoch, by the same test as the auditors'. Otherwise it counts in
+full, because a publisher without a ledger keeps publishing, and 0 would shrink an honest relay's allowance.
+
+The sentinel's samples were not used, because a sponsor may run none, or run it in another process.
+
+**Cost.** Four connections an epoch from each issuer to each relay of such a stream. An idle publisher that stays cut off from the ledger
+keeps its last rate, because its heartbeats are frames.
+
+**Upgrade.** An issuer now connects to relays. One that cannot keeps counting a stopped publisher's last rate.
+
+**Test.** `TestExpiredRateWeighsReceiptsUntilAMajorityShowsNoRecentFrame` in internal/issuer.
