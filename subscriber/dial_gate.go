@@ -1,6 +1,7 @@
 package subscriber
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -30,7 +31,7 @@ const (
 // dialGate paces a client's dials to relays.
 type dialGate struct {
 	clientSlots *semaphore.Weighted
-	relaySlots  *lru.Cache[string, *semaphore.Weighted]
+	relayGates  *lru.Cache[string, *relayGate]
 
 	mutex sync.Mutex
 	// samples is a ring buffer of the latest successful handshakes.
@@ -41,30 +42,36 @@ type dialGate struct {
 type handshakeSample struct{ startedAt, endedAt time.Time }
 
 func newDialGate() *dialGate {
-	relaySlots, _ := lru.New[string, *semaphore.Weighted](maxGatedRelays) // It fails only for a size below 1.
-	return &dialGate{clientSlots: semaphore.NewWeighted(maxClientDials), relaySlots: relaySlots}
+	relayGates, _ := lru.New[string, *relayGate](maxGatedRelays) // It fails only for a size below 1.
+	return &dialGate{clientSlots: semaphore.NewWeighted(maxClientDials), relayGates: relayGates}
 }
 
-// acquireSlot waits until ctx ends for a turn to dial address. The turn lasts until handshake ends.
-func (g *dialGate) acquireSlot(ctx, handshake context.Context, address string) error {
-	relaySlots := semaphore.NewWeighted(maxRelayDials)
-	if existing, exists, _ := g.relaySlots.PeekOrAdd(address, relaySlots); exists {
-		relaySlots = existing
-	}
-	if err := relaySlots.Acquire(ctx, 1); err != nil {
+func (g *dialGate) openRelayGate(address string) *relayGate {
+	created := newRelayGate()
+	existing, _, _ := g.relayGates.PeekOrAdd(address, created)
+	return cmp.Or(existing, created)
+}
+
+// acquireSlot waits until ctx ends for a turn to dial address. The turn lasts until handshake ends. setQueued is that of
+// relayGate.acquireSlot.
+func (g *dialGate) acquireSlot(ctx, handshake context.Context, address string, setQueued func(isQueued bool)) error {
+	relay := g.openRelayGate(address)
+	if err := relay.acquireSlot(ctx, handshake, setQueued); err != nil {
 		return err
 	}
-	context.AfterFunc(handshake, func() { relaySlots.Release(1) })
 	if err := g.clientSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	turn, cancel := context.WithTimeout(handshake, g.getSlotTimeout())
+	slotTimeout := g.getSlotTimeout()
+	relay.watchHandshake(handshake, max(slotTimeout, minHangTimeout))
+	turn, cancel := context.WithTimeout(handshake, slotTimeout)
 	context.AfterFunc(turn, func() { cancel(); g.clientSlots.Release(1) })
 	return nil
 }
 
-// recordHandshake notes that a relay has just accepted the handshake whose turn began at startedAt.
-func (g *dialGate) recordHandshake(startedAt time.Time) {
+// recordHandshake notes that the relay at address has just accepted the handshake whose turn began at startedAt.
+func (g *dialGate) recordHandshake(address string, startedAt time.Time) {
+	g.openRelayGate(address).recordAcceptance()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.samples[g.nextSampleIndex] = handshakeSample{startedAt: startedAt, endedAt: time.Now()}

@@ -12,17 +12,19 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func ignoreQueued(bool) {}
+
 func TestUnresponsiveRelaysHoldUpOnlyTheirOwnDials(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate, start := newDialGate(), time.Now()
 		handshakes, endHandshakes := context.WithCancel(t.Context())
 		for index := range maxClientDials {
-			require.NoError(t, gate.acquireSlot(t.Context(), handshakes, fmt.Sprint("relay", index/maxRelayDials)))
+			require.NoError(t, gate.acquireSlot(t.Context(), handshakes, fmt.Sprint("relay", index/maxRelayDials), ignoreQueued))
 		}
-		require.NoError(t, gate.acquireSlot(t.Context(), t.Context(), "another relay"))
+		require.NoError(t, gate.acquireSlot(t.Context(), t.Context(), "another relay", ignoreQueued))
 		require.Equal(t, minSlotTimeout, time.Since(start))
 		time.AfterFunc(time.Minute, endHandshakes)
-		require.NoError(t, gate.acquireSlot(t.Context(), t.Context(), "relay0"))
+		require.NoError(t, gate.acquireSlot(t.Context(), t.Context(), "relay0", ignoreQueued))
 		require.Equal(t, minSlotTimeout+time.Minute, time.Since(start))
 	})
 }
@@ -34,12 +36,12 @@ func runHandshakes(t *testing.T, gate *dialGate, count int, duration time.Durati
 	var handshakes sync.WaitGroup
 	for index := range count {
 		handshake, endHandshake := context.WithCancel(t.Context())
-		require.NoError(t, gate.acquireSlot(t.Context(), handshake, fmt.Sprint("relay", index)))
+		require.NoError(t, gate.acquireSlot(t.Context(), handshake, fmt.Sprint("relay", index), ignoreQueued))
 		concurrentCount = int(activeCount.Add(1))
 		handshakes.Go(func() {
 			startedAt := time.Now()
 			time.Sleep(duration)
-			gate.recordHandshake(startedAt)
+			gate.recordHandshake(fmt.Sprint("relay", index), startedAt)
 			activeCount.Add(-1)
 			endHandshake()
 		})
@@ -66,5 +68,46 @@ func TestSlotTimeoutIsLongOnlyWhileAllRecentHandshakesAreSlow(t *testing.T) {
 		runHandshakes(t, gate, handshakeSampleCount, 2*time.Second)
 		time.Sleep(maxSlotTimeout)
 		require.Equal(t, minSlotTimeout, gate.getSlotTimeout(), "after the samples have expired")
+	})
+}
+
+// The core counts no loss against a primary whose dial is queued.
+func TestDialIsNotQueuedWhileItsRelayHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := newDialGate()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var isQueued atomic.Bool
+		fillQueue := func(handshakes context.Context) {
+			for range maxRelayDials {
+				require.NoError(t, gate.acquireSlot(ctx, handshakes, "relay", ignoreQueued))
+			}
+			go func() { _ = gate.acquireSlot(handshakes, handshakes, "relay", isQueued.Store) }() // It ends with handshakes.
+		}
+		requireQueuedAfter := func(delay time.Duration, expected bool, description string) {
+			time.Sleep(delay)
+			synctest.Wait()
+			require.Equal(t, expected, isQueued.Load(), description)
+		}
+
+		handshakes, endHandshakes := context.WithCancel(ctx)
+		fillQueue(handshakes)
+		requireQueuedAfter(minHangTimeout-time.Millisecond, true, "behind handshakes that may be slow")
+		requireQueuedAfter(time.Millisecond, false, "behind overdue handshakes")
+		endHandshakes()
+		synctest.Wait()
+
+		handshakes, endHandshakes = context.WithCancel(ctx)
+		fillQueue(handshakes)
+		requireQueuedAfter(0, true, "after a time without dials")
+		requireQueuedAfter(minHangTimeout, false, "behind overdue handshakes again")
+		gate.recordHandshake("relay", time.Now())
+		requireQueuedAfter(0, true, "after the relay has recovered")
+		endHandshakes()
+		synctest.Wait()
+
+		fillQueue(ctx)
+		gate.recordHandshake("relay", time.Now())
+		requireQueuedAfter(maxSlotTimeout, true, "at a relay that accepts other handshakes")
 	})
 }

@@ -61,12 +61,14 @@ func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode) *
 	opened := &link{relay: relay, dialedAt: s.getTime()}
 	// The core closes every link before it ends, and the last event of each ends its handshake.
 	handshake, endHandshake := context.WithCancel(context.Background())
-	var handshakeStartedAt time.Time // Only the link's goroutine uses it.
+	// Only the link's goroutine uses these.
+	var handshakeStartedAt time.Time
+	var dialedAddress string
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		if err := s.waitForDialSlot(ctx, handshake, opened, address); err != nil {
 			return nil, err
 		}
-		handshakeStartedAt = time.Now()
+		handshakeStartedAt, dialedAddress = time.Now(), address
 		return transport.ResolveDial(s.client.config.Dial)(ctx, network, address)
 	}
 	opened.Link = relaylink.Open(context.Background(), relaylink.Config{
@@ -75,7 +77,7 @@ func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode) *
 		AnswerProbe: func(nonce []byte) *apiv1.Receipt { return s.answerProbe(relay, nonce) },
 		HandleEvent: func(event subscribercore.LinkEvent) {
 			if event.Kind == subscribercore.LinkAck && handshake.Err() == nil {
-				s.client.dials.recordHandshake(handshakeStartedAt)
+				s.client.dials.recordHandshake(dialedAddress, handshakeStartedAt)
 			}
 			if event.Frame == nil {
 				endHandshake()
@@ -86,13 +88,23 @@ func (s *Subscription) openLinkLocked(relay RelayID, mode subscribercore.Mode) *
 	return opened
 }
 
-// waitForDialSlot tells the core of the wait, so that it does not count toward the relay's timeouts.
+// waitForDialSlot tells the core of the wait, so that it does not count toward the relay's timeouts. A wait behind
+// handshakes that the relay leaves unanswered counts, like those handshakes.
 func (s *Subscription) waitForDialSlot(ctx, handshake context.Context, source *link, address string) error {
-	s.handleLinkEvent(source, subscribercore.LinkEvent{Kind: subscribercore.LinkQueued})
-	if err := s.client.dials.acquireSlot(ctx, handshake, address); err != nil {
+	setQueued := func(isQueued bool) {
+		if isQueued {
+			s.handleLinkEvent(source, subscribercore.LinkEvent{Kind: subscribercore.LinkQueued})
+		} else {
+			s.handleLinkEvent(source, subscribercore.LinkEvent{Kind: subscribercore.LinkDequeued})
+		}
+	}
+	if err := s.client.dials.acquireSlot(ctx, handshake, address, setQueued); err != nil {
 		return err
 	}
-	s.handleLinkEvent(source, subscribercore.LinkEvent{Kind: subscribercore.LinkDequeued})
+	setQueued(false)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stats.Dials++
 	return nil
 }
 
@@ -112,8 +124,6 @@ func (s *Subscription) handleLinkEvent(source *link, event subscribercore.LinkEv
 		s.stats.Checkpoints++
 	case event.Kind == subscribercore.LinkInvalid:
 		s.stats.InvalidFrames++
-	case event.Kind == subscribercore.LinkDequeued:
-		s.stats.Dials++
 	}
 	if generation := event.Header.GetRun().Generation; event.Kind == subscribercore.LinkFrame && !event.Header.HasReplacedKey && generation > s.highestRun.generation {
 		s.highestRun = provenRun{generation, wire.NewHeadProof(event.Frame)}
