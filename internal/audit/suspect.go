@@ -88,8 +88,7 @@ func (s *suspect) setTarget(fetched TargetFetched, sponsor protocol.SponsorID, e
 // planTarget derives the streams to sample, and their weights, from the target.
 func (s *suspect) planTarget(epochLength time.Duration) {
 	s.streams, s.deliveries, s.payPerEpoch = slices.Grow(s.streams[:0], len(s.target.GetStreams())), 0, 0
-	for _, stream := range s.target.GetStreams() {
-		stream = s.correctRate(stream)
+	for _, stream := range s.listCountedStreams(epochLength) {
 		s.deliveries += float64(stream.GetMessagesPerEpoch()) * float64(stream.GetSubscriberCount())
 		if s.sponsor != 0 && protocol.SponsorID(stream.GetSponsorId()) != s.sponsor {
 			continue

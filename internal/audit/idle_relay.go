@@ -1,0 +1,27 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+// listCountedStreams returns the target's streams with the rates by which the audit counts loss and allowance. A relay
+// that owes no subscriber a message could fail every sample and lose none, so its heartbeats count as its messages.
+func (s *suspect) listCountedStreams(epochLength time.Duration) []*apiv1.AuditStream {
+	streams, isIdle := slices.Clone(s.target.GetStreams()), true
+	for index, stream := range streams {
+		streams[index] = s.correctRate(stream)
+		isIdle = isIdle && (streams[index].GetMessagesPerEpoch() == 0 || stream.GetSubscriberCount() == 0)
+	}
+	for index, stream := range streams {
+		// The publisher of an expired rate may send no heartbeats either.
+		if isIdle && stream.GetMessagesPerEpoch() == 0 && !stream.GetIsRateExpired() {
+			streams[index] = stream.CloneVT()
+			streams[index].MessagesPerEpoch = uint64(epochLength / wire.GetHeartbeatInterval(epochLength))
+		}
+	}
+	return streams
+}
