@@ -1,6 +1,6 @@
 # Dead stake excuses for ever a relay whose downtime began within three epochs of its loss
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of audits and verdicts.
 
@@ -14,4 +14,12 @@ lost most of its pay. When it began only four epochs after the kills, no verdict
 the dead stake exceeds 15%. A relay that a sentinel accuses counts as down, so it joins the dead relays' group and never leaves it.
 [dead-relays-excuse-for-ever](dead-relays-excuse-for-ever.md) covers only a relay that fails later.
 
-**Test.** [dead-stake-excuses-unreachable-relay.sh](../../test/reproductions/core/dead-stake-excuses-unreachable-relay.sh)
+**Fix.** Under rules 3, once the dead stake excuses only its own group, a relay that sends keepalives is not part of that group.
+
+**What remains.** On real processes no later case counted as shared, but that network of 12 relays seated a jury only every three epochs,
+each of which suspended the relay. It kept about 5% of its pay and was not ejected; see [path-fault-droppers-stay](path-fault-droppers-stay.md).
+
+**Cost.** In a partition of over three epochs, a relay on the minority side that still reaches the ledger is excused only if such relays
+hold over 15% of stake by themselves, or by the jurors' controls.
+
+**Test.** `TestDeadStakeStopsExcusingARelayThatSendsKeepalives` in internal/ledger/state.

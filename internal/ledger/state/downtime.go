@@ -84,6 +84,9 @@ func (s courtRules2) recordSharedOutage() {
 		}
 	}
 	for _, r := range downRelays {
+		if s.rules.exemptsLongAbsences && !r.Record.Absent && !s.isSharedOutage() {
+			continue // Only the absent belong to the group of dead stake.
+		}
 		if s.hasSharedOutage(r, rules.WindowEpochs*s.parameters.EpochMs) {
 			r.SharedOutageAtMs = s.header.TimeMs
 		} else if s.isSharedOutage() {

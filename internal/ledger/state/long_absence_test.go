@@ -106,6 +106,21 @@ func TestReturningStakeDoesNotRenewItsExcuseOfOthers(t *testing.T) {
 	})
 }
 
+func TestDeadStakeStopsExcusingARelayThatSendsKeepalives(t *testing.T) {
+	requireCourtFixedByRules3(t, func(_ *testing.T, n *courtNetwork) bool {
+		for _, relayID := range n.GetStream(1).RelayIds[2 : 2+courtRelayCount/5] {
+			n.stopProcess(protocol.RelayID(relayID))
+		}
+		n.runAudits(epochLength)
+		outageKinds["refusing"](n)
+		for n.GetEpoch() <= 9 && n.getAccused().Status != relayEjected {
+			n.reportPathFaults(n.accusedID)
+			n.runAudits(epochLength / 2)
+		}
+		return n.getAccused().Status == relayEjected
+	})
+}
+
 func TestDeadRelayCanLeave(t *testing.T) {
 	for _, usesMaintenance := range []bool{false, true} {
 		t.Run(fmt.Sprint("maintenance ", usesMaintenance), func(t *testing.T) {
