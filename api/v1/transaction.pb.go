@@ -1497,7 +1497,8 @@ func (x *ServiceRecord) GetStreamIds() []uint32 {
 }
 
 // ReportPublishRates is signed by the streams' publisher key. The lists are parallel. Under rules 2, empty lists
-// state that all of the key's earlier reports still hold.
+// state that all of the key's earlier reports still hold. Under rules 3 the sponsor's service key may report rates of 0:
+// audit targets then omit those streams' expired rates, until their publishers confirm them.
 type ReportPublishRates struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	StreamIds        []uint32               `protobuf:"varint,1,rep,packed,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty"`

@@ -34,6 +34,8 @@ type auditModel struct {
 	// otherRelayCount relays without streams share a watcher's attention. lacksTickets makes the issuer refuse.
 	otherRelayCount int
 	lacksTickets    bool
+	// lacksRoute makes the auditor's own host the cause of each failed dial.
+	lacksRoute bool
 	// observeStep, when set, is called after each step.
 	observeStep func()
 
@@ -95,11 +97,11 @@ func (m *auditModel) stepCore(event Event) {
 			position := m.positions[action.Sample.Stream.GetStreamId()-1]
 			run := sampleModel{stream: position.stream, target: position.relay, random: m.random}
 			run.now, run.handleProgress = m.now, func(at time.Duration, progress SampleProgressed) { m.sendEventAt(at, progress) }
-			run.runSample(action.Sample)
+			run.runSample(action.Sample).LacksRoute = m.lacksRoute
 			m.sendEventAt(run.now, SampleEnded(action))
 		case AttemptHandshake:
 			_, isDown := findRange(m.positions[0].relay.outages, m.now)
-			m.sendEventAt(answeredAt, HandshakeEnded{Relay: action.Relay, IsReachable: !isDown, IsControlReachable: isDown && len(action.Controls) > 0})
+			m.sendEventAt(answeredAt, HandshakeEnded{Relay: action.Relay, IsReachable: !isDown, IsControlReachable: isDown && len(action.Controls) > 0, LacksRoute: m.lacksRoute})
 		case SurveyRelays:
 			m.sendEventAt(answeredAt, SurveyEnded{Accused: action.Accused, AttemptCount: action.Count})
 		case Submit:

@@ -127,6 +127,8 @@ type HandshakeEnded struct {
 	IsReachable, IsControlReachable bool
 	// IsInconclusive is true when the auditor lacked Relay's address, or its own host failed the dial.
 	IsInconclusive bool
+	// LacksRoute is true when the handshake failed because the auditor's host has no route to Relay's address.
+	LacksRoute bool
 }
 
 // SurveyEnded answers SurveyRelays.
@@ -188,8 +190,8 @@ type SurveyRelays struct {
 type ForwardReport struct{ Receipt *apiv1.Receipt }
 
 // Submit signs and submits a transaction, and retries through a ledger outage. No event answers it, and a rejection
-// needs only a log line. Body has only its action set: FlagRelay, CastVote, SentinelRecord, WithholdPay or
-// ReportDeliveryQuality.
+// needs only a log line. Body has only its action set: FlagRelay, CastVote, SentinelRecord, WithholdPay,
+// ReportPublishRates or ReportDeliveryQuality.
 type Submit struct{ Body *apiv1.TransactionBody }
 
 func (Tick) isEvent()             {}

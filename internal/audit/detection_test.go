@@ -107,6 +107,38 @@ func TestStoppedPublishersRateShieldsNoDropper(t *testing.T) {
 	}
 }
 
+func TestSentinelReportsOnlyAStoppedPublisherToTheLedger(t *testing.T) {
+	for _, stoppedAt := range []time.Duration{-testEpochLength, 0} {
+		model := newAuditModel([]modelPosition{{stream: modelStream{frameInterval: time.Second, stoppedAt: stoppedAt}, subscriberCount: 100, isRateExpired: true}}, 1)
+		model.startWatcher(NewSentinel(model.newConfig(), 1), NetworkUpdated{WatchedDeliveries: 1_000_000}, nil)
+		body := model.runUntil(testEpochLength, func(body *apiv1.TransactionBody) bool { return body.GetReportPublishRates() != nil })
+		require.Equal(t, stoppedAt != 0, body != nil)
+	}
+}
+
+func TestRelayWithoutARouteIsAccusedButNeverEjected(t *testing.T) {
+	newModel := func() *auditModel {
+		model := newAuditModel(newPositions(1, modelRelay{outages: []timeRange{{0, never}}}), 1)
+		model.lacksRoute = true
+		return model
+	}
+	model := newModel()
+	record := model.runUntilRecord(testEpochLength, listTimes(0, time.Minute, time.Second)...)
+	require.True(t, record.GetHasPathFaults())
+	for _, epoch := range model.core.(*Sentinel).epochs {
+		require.Empty(t, epoch.unclaimed, "the sentinel must withhold nothing")
+	}
+
+	ballot, _ := newModel().runSeat(newJuryCase(record.GetSamples().GetHint(), rules.OutageSeatMessages))
+	require.True(t, ballot.GetIsUnreachable())
+	require.Positive(t, ballot.GetUnreachableControlCount())
+	require.Equal(t, ballot.GetControlCount(), ballot.GetUnreachableControlCount(), "the ledger must take the outage as shared")
+
+	model = newModel()
+	model.startWatcher(NewPeer(model.newConfig()), NetworkUpdated{UnwatchedDeliveries: 1_000_000}, listTimes(0, testEpochLength, time.Second))
+	require.Nil(t, model.runUntil(testEpochLength, func(*apiv1.TransactionBody) bool { return true }), "a peer must risk no deposit")
+}
+
 func TestRateOfAPublisherWithoutALedgerStillCounts(t *testing.T) {
 	running := modelPosition{stream: modelStream{frameInterval: 10 * time.Millisecond}, subscriberCount: 100, isRateExpired: true}
 	model := newAuditModel(append(newPositions(1, modelRelay{skipRate: 1}), running), 1)

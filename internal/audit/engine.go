@@ -228,7 +228,13 @@ func (e *engine) applySample(now time.Time, sample *Sample) {
 	if audited.runningCount--; !e.isAudited(audited) {
 		return
 	}
-	audited.observeExpiredRate(now, sample, e.config.EpochLength)
+	if sample.LacksRoute && audited.policy == &peerPolicy { // Jurors with a route would acquit, at the cost of the flag's deposit.
+		sample.DiscardDowntime()
+	}
+	audited.lacksRoute = audited.lacksRoute || sample.LacksRoute
+	if audited.observeExpiredRate(now, sample, e.config.EpochLength) && e.sponsor != 0 && sample.Stream.GetMessagesPerEpoch() > 0 {
+		e.reportStoppedPublisher(now, audited, sample.Stream.GetStreamId())
+	}
 	audited.addSampleScore(sample)
 	audited.focus.addSample(sample)
 	if sample.isConclusive() {

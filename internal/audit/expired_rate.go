@@ -20,11 +20,12 @@ func (s *Sample) observeHead(event subscribercore.LinkEvent) {
 	}
 }
 
-// observeExpiredRate applies what sample shows about the publisher of its stream.
-func (s *suspect) observeExpiredRate(now time.Time, sample *Sample, epochLength time.Duration) {
+// observeExpiredRate applies what sample shows about the publisher of its stream, and reports whether that is
+// newly found to have stopped.
+func (s *suspect) observeExpiredRate(now time.Time, sample *Sample, epochLength time.Duration) bool {
 	id, isStopped := sample.Stream.GetStreamId(), wire.IsPublisherStopped(sample.openedAt, sample.signedAt, epochLength)
 	if !sample.Stream.GetIsRateExpired() || sample.signedAt.IsZero() || isStopped == slices.Contains(s.stoppedStreams, id) {
-		return
+		return false
 	}
 	if s.stoppedStreams = slices.DeleteFunc(s.stoppedStreams, func(other uint32) bool { return other == id }); isStopped {
 		s.stoppedStreams = append(s.stoppedStreams, id)
@@ -35,6 +36,15 @@ func (s *suspect) observeExpiredRate(now time.Time, sample *Sample, epochLength 
 		s.allowances.clearPeriod(now)
 	}
 	s.allowances.recordDeliveries(now, unreportedGrowth*s.deliveries)
+	return isStopped
+}
+
+// reportStoppedPublisher tells other sponsors' sentinels, through the ledger. They get no tickets for the stream.
+func (e *engine) reportStoppedPublisher(now time.Time, audited *suspect, streamID uint32) {
+	audited.budget.spendMessages(now, exchangeMessages)
+	e.submitBody(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_ReportPublishRates{
+		ReportPublishRates: &apiv1.ReportPublishRates{StreamIds: []uint32{streamID}, MessagesPerEpoch: []uint64{0}},
+	}})
 }
 
 // correctRate returns stream with a rate of 0 if its publisher has stopped.

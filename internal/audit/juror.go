@@ -272,6 +272,9 @@ func (j *Juror) submitBallot(held *seat, finding apiv1.Finding, summary *apiv1.S
 	if r := held.reachability; finding == apiv1.Finding_FINDING_UNAVAILABLE {
 		ballot.IsUnreachable = r.outage.failedCount > 0
 		ballot.ControlCount, ballot.UnreachableControlCount = uint32(r.worstSurvey.AttemptCount), uint32(r.worstSurvey.FailedCount)
+		if held.lacksRoute { // Every relay of that network is out of this host's reach. A shared outage suspends, and never ejects.
+			ballot.ControlCount, ballot.UnreachableControlCount = 1, 1
+		}
 	}
 	j.submitBody(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_CastVote{CastVote: ballot}})
 }

@@ -116,6 +116,7 @@ func (r *reachability) observeAttempt(now time.Time, result HandshakeEnded, epoc
 
 func (j *Juror) applyHandshake(now time.Time, held *seat, result HandshakeEnded) {
 	r := &held.reachability
+	held.lacksRoute = held.lacksRoute || result.LacksRoute
 	j.scheduleHandshake(now, held)
 	r.observeAttempt(now, result, j.config.EpochLength)
 	if result.IsReachable {

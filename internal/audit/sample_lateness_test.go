@@ -52,6 +52,24 @@ func TestLatenessAboveTheDeclaredRateIsNoFaultOfARelay(t *testing.T) {
 	}
 }
 
+func TestDeclaredRateExcusesOnlyARelayThatKeepsIt(t *testing.T) {
+	const declaredRate = 50
+	stream := modelStream{frameInterval: 25 * time.Millisecond}
+	for name, target := range map[string]modelRelay{
+		"stalled": {stalls: []timeRange{{time.Second, never}}},
+		"silent": {getUpstreamDelay: func(publishedAt time.Duration) time.Duration {
+			return never * min(1, max(0, publishedAt))
+		}},
+		"at half of that rate": {getUpstreamDelay: func(publishedAt time.Duration) time.Duration { return max(0, publishedAt) * 3 / 5 }},
+	} {
+		for now := 2 * time.Minute; now < testWindow; now += time.Minute {
+			model := sampleModel{stream: stream, target: target}
+			model.now = now
+			require.True(t, model.runWindow(declaredRate, false).hasLoss(), "%s at %s", name, now)
+		}
+	}
+}
+
 func TestDiscardedDowntimeKeepsSkips(t *testing.T) {
 	sample := sampleModel{
 		stream: modelStream{frameInterval: time.Second},

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -28,6 +29,10 @@ type outage struct {
 	// reference is the control's frame, which arrived at referenceAt. The relay must match it by confirmAt.
 	reference              wire.Header
 	referenceAt, confirmAt time.Time
+	// At the declared rate the relay sends reference by queueEnd. confirmAt checks what it owed at owedAt, which may be less.
+	queueEnd, owedAt time.Time
+	// handshakeDuration is that of the control.
+	handshakeDuration time.Duration
 }
 
 func (s *Sample) extendOutage(now time.Time, fault subscribercore.Fault) {
@@ -47,7 +52,7 @@ func (s *Sample) extendOutage(now time.Time, fault subscribercore.Fault) {
 	case fault == subscribercore.FaultLate && !o.referenceAt.IsZero():
 		// A frame that is already one deadline behind the control saves waiting on a fast stream.
 		if now.Sub(o.referenceAt)+o.reference.GetPublishTime().Sub(s.latest.GetPublishTime()) > s.timing.Deadline {
-			o.confirmAt = now
+			o.confirmAt, o.queueEnd = now, time.Time{}
 		}
 	}
 }
@@ -66,6 +71,10 @@ func (s *Sample) advanceOutage(now time.Time) bool {
 	case s.window.isBackup && (o.fault == subscribercore.FaultDisconnected && s.windowStart.IsZero()): // A full relay may displace a backup link.
 		return true
 	case !o.referenceAt.IsZero():
+		if isDue(now, o.confirmAt) && o.reference.IsAfter(s.latest) && s.getNextOwedTime().After(o.owedAt) {
+			// The relay has kept the declared rate so far. Doubling the wait bounds the dials.
+			s.scheduleConfirmation(now.Add(now.Sub(o.referenceAt)))
+		}
 		if s.awaitTime(now, o.confirmAt) {
 			s.recordOutage()
 			return true
@@ -120,21 +129,44 @@ func (s *Sample) observeControl(now time.Time, event subscribercore.LinkEvent) {
 	}
 	isHealthy = isHealthy && now.Sub(event.Header.GetPublishTime()) <= maxAge
 	if isHealthy && event.Header.IsAfter(s.latest) && event.Header.Type != wire.TypeRunEnd {
-		owedAt := now
-		if queueEnd := s.getQueueEnd(event.Header); queueEnd.After(now) && o.fault != subscribercore.FaultDisconnected {
-			owedAt = queueEnd
+		o.reference, o.referenceAt, o.handshakeDuration = event.Header, now, o.control.handshakeDuration
+		if o.fault != subscribercore.FaultDisconnected {
+			o.queueEnd = s.getQueueEnd(event.Header)
 		}
-		o.reference, o.referenceAt, o.confirmAt = event.Header, now, owedAt.Add(s.timing.Deadline)
-		if s.link.Link == nil {
-			o.redialAt, o.confirmAt = owedAt.Add(s.timing.Deadline/2), o.confirmAt.Add(o.control.handshakeDuration)
-		} else if o.fault == subscribercore.FaultSilence && !s.window.isBrief {
-			// Silence costs nothing to wait out. If it ends in a skip, it was a relay fault.
-			o.confirmAt = o.confirmAt.Add(2 * s.getSilenceTimeout())
-		}
+		s.scheduleConfirmation(now)
 	} else if isHealthy && o.isConjecture {
 		o.controlCount, s.servedAt = len(s.Ticket.Controls), now
 	}
 	s.closeLink(now, &o.control)
+}
+
+// getNextOwedTime returns when a relay that works at the declared rate has sent the batch after its latest frame, or a
+// time before the outage's reference if it has no backlog. That batch may hold every message that the later ones need not.
+// A backlog grows without limit while a relay stalls, so the time for one batch is capped to fit into the sample.
+func (s *Sample) getNextOwedTime() time.Time {
+	o := &s.outage
+	if !o.queueEnd.After(o.referenceAt) {
+		return o.queueEnd
+	}
+	messageCount := countMessagesAfter(s.latest.GetHead().Sequence, o.reference)
+	if o.reference.RunID == s.latest.RunID {
+		// The numbers of both heads' batches may belong to heartbeats, which hold no message.
+		messageCount -= max(0, float64(o.reference.BatchNumber)-float64(s.latest.BatchNumber)-2)
+	}
+	queueTimeS := min(messageCount/float64(s.timing.DeclaredRate), (s.getSilenceTimeout() + subscribercore.DefaultConnectTimeout).Seconds())
+	return subscribercore.GetEarliest(o.queueEnd, s.queuedUntil.Add(scaleDuration(time.Second, queueTimeS)))
+}
+
+// scheduleConfirmation checks the relay one deadline after earliest, or after it owes its next batch if that is later.
+func (s *Sample) scheduleConfirmation(earliest time.Time) {
+	o := &s.outage
+	o.owedAt = slices.MaxFunc([]time.Time{earliest, s.getNextOwedTime()}, time.Time.Compare)
+	if o.confirmAt = o.owedAt.Add(s.timing.Deadline); s.link.Link == nil {
+		o.redialAt, o.confirmAt = o.owedAt.Add(s.timing.Deadline/2), o.confirmAt.Add(o.handshakeDuration)
+	} else if o.fault == subscribercore.FaultSilence && !s.window.isBrief {
+		// Silence costs nothing to wait out. If it ends in a skip, it was a relay fault.
+		o.confirmAt = o.confirmAt.Add(2 * s.getSilenceTimeout())
+	}
 }
 
 // countMissing returns the messages up to the control's head that the relay has not accounted for.

@@ -85,7 +85,7 @@ func (s *Sentinel) recordSample(now time.Time, audited *suspect, sample *Sample)
 		return
 	}
 	quality.FailedSampleCount++
-	if sample.getLoss(classPath) > 0 {
+	if sample.getLoss(classPath) > 0 && !sample.LacksRoute { // Only jurors can tell whether the relay or this host is at fault.
 		if failedAt := sample.getFailureTime(); now.Sub(failedAt) < scaleDuration(s.config.EpochLength, accusationEpochs) {
 			record = s.ensureEpochRecord(failedAt) // Its claims are not yet due.
 		}

@@ -62,6 +62,8 @@ type suspect struct {
 	deliveries  float64
 	payPerEpoch uint64
 	isAbsent    bool
+	// lacksRoute is true once a dial has failed because the auditor's host has no route to the relay.
+	lacksRoute bool
 	// targetAt is when the copy of the target was requested, and requestedAt when the next one was, or zero.
 	targetAt, requestedAt time.Time
 	// unverified holds failed samples until a newer target shows what the relay owed.

@@ -167,6 +167,8 @@ func describeTransaction(body *apiv1.TransactionBody) []any {
 		return []any{"action", "record", "accused_id", record.GetAccusedId(), "charge", record.GetCharge(), describeSamples(record.GetSamples())}
 	case body.GetWithholdPay() != nil:
 		return []any{"action", "withhold_pay", "epoch", body.GetWithholdPay().GetEpoch(), "relay_count", len(body.GetWithholdPay().GetClaims())}
+	case body.GetReportPublishRates() != nil:
+		return []any{"action", "stopped_publisher", "stream_ids", body.GetReportPublishRates().GetStreamIds()}
 	default:
 		return []any{"action", "delivery_quality", "epoch", body.GetReportDeliveryQuality().GetEpoch()}
 	}

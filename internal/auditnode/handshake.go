@@ -18,6 +18,8 @@ import (
 // errUnreachable distinguishes a failed handshake from a failure to read the relay's address, or of the auditor's own host.
 var errUnreachable = errors.New("relay is unreachable")
 
+var errNoRoute = errors.New("this host has no route to the relay")
+
 func (a *auditor) attemptHandshake(ctx context.Context, relay protocol.RelayID) error {
 	queryContext, cancelQuery := context.WithTimeout(ctx, requestTimeout)
 	defer cancelQuery()
@@ -36,7 +38,9 @@ func (a *auditor) dialEndpoint(ctx context.Context, endpoint *apiv1.RelayEndpoin
 	endMeasurement := a.delays.startMeasurement()
 	connection, err := relayclient.Dial(dialContext, a.AuditDial, endpoint)
 	if wasDelayed := endMeasurement() > timeout/delayDivisor; err != nil {
-		if wasDelayed && dialContext.Err() != nil || isLocalDialError(err) {
+		if isMissingRoute(err) {
+			return fmt.Errorf("%w: %w", errNoRoute, err)
+		} else if wasDelayed && dialContext.Err() != nil || isLocalDialError(err) {
 			return err
 		}
 		return fmt.Errorf("%w: %w", errUnreachable, err)
@@ -47,8 +51,8 @@ func (a *auditor) dialEndpoint(ctx context.Context, endpoint *apiv1.RelayEndpoin
 
 func (a *auditor) compareHandshakes(ctx context.Context, attempt audit.AttemptHandshake) audit.HandshakeEnded {
 	err := a.attemptHandshake(ctx, attempt.Relay)
-	ended := audit.HandshakeEnded{Relay: attempt.Relay, IsReachable: err == nil, IsInconclusive: err != nil && !errors.Is(err, errUnreachable)}
-	if errors.Is(err, errUnreachable) {
+	ended := audit.HandshakeEnded{Relay: attempt.Relay, IsReachable: err == nil, LacksRoute: errors.Is(err, errNoRoute)}
+	if ended.IsInconclusive = err != nil && !ended.LacksRoute && !errors.Is(err, errUnreachable); err != nil && !ended.IsInconclusive {
 		ended.IsControlReachable = slices.ContainsFunc(attempt.Controls, func(control protocol.RelayID) bool { return a.attemptHandshake(ctx, control) == nil })
 	}
 	return ended

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// This file detects the failures that the auditor's own host causes. None of them counts against a relay.
+// This file detects the failures that the auditor's own host causes. None of them counts toward an ejection.
 
 // delayDivisor gives the part of a timeout from which a scheduling delay may explain its expiry. An answer passes
 // several goroutines, each of which may wait that long.
@@ -22,16 +22,34 @@ func isLocalDialError(err error) bool {
 	if !isOpError || failure.Op != "dial" {
 		return false
 	}
-	if address, isTCP := failure.Addr.(*net.TCPAddr); isTCP && errors.Is(err, syscall.ENETUNREACH) {
-		// The relay's network can cause the same error with an ICMP message. A UDP dial sends nothing, and only looks up the route.
-		socket, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(address.AddrPort()))
-		if err == nil {
-			_ = socket.Close()
-		}
-		return err != nil
+	return isAnyErrno(err, syscall.EAFNOSUPPORT, syscall.EADDRNOTAVAIL, syscall.EADDRINUSE) || lacksResources(err) || isMissingRoute(err)
+}
+
+func lacksResources(err error) bool {
+	return isAnyErrno(err, syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS, syscall.ENOMEM)
+}
+
+func isAnyErrno(err error, errnos ...syscall.Errno) bool {
+	return slices.ContainsFunc(errnos, func(errno syscall.Errno) bool { return errors.Is(err, errno) })
+}
+
+// isMissingRoute reports whether a dial failed because this host has no route to the address, or lacks its family. The
+// relay chooses its address, so such a failure may cost it its streams, but never its membership.
+func isMissingRoute(err error) bool {
+	failure, isOpError := errors.AsType[*net.OpError](err)
+	if !isOpError || failure.Op != "dial" || !isAnyErrno(err, syscall.ENETUNREACH, syscall.EAFNOSUPPORT, syscall.EADDRNOTAVAIL) {
+		return false
 	}
-	localErrors := []syscall.Errno{syscall.EAFNOSUPPORT, syscall.EADDRNOTAVAIL, syscall.EADDRINUSE, syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS, syscall.ENOMEM}
-	return slices.ContainsFunc(localErrors, func(local syscall.Errno) bool { return errors.Is(err, local) })
+	address, isTCP := failure.Addr.(*net.TCPAddr)
+	if !isTCP {
+		return false
+	}
+	// An ICMP message or a lack of ports causes the same errors. A UDP dial sends nothing, and only looks up the route.
+	socket, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(address.AddrPort()))
+	if err == nil {
+		_ = socket.Close()
+	}
+	return err != nil && !lacksResources(err)
 }
 
 // delayMonitor measures how long the process's goroutines wait for a CPU. It runs only during a measurement, and is

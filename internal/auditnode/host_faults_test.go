@@ -162,3 +162,21 @@ func TestSampleFailureOfTheAuditorsHostDoesNotCount(t *testing.T) {
 		time.Sleep(time.Second) // The monitor's goroutine must end.
 	})
 }
+
+func TestMissingRouteIsComparedWithAControl(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var hasDialedControl atomic.Bool
+		tested := newTestAuditor(func(_ context.Context, _, address string) (net.Conn, error) {
+			hasDialedControl.CompareAndSwap(false, address == "127.0.0.1:2")
+			// No host has a route to a link-local address without a zone.
+			return nil, &net.OpError{Op: "dial", Addr: &net.TCPAddr{IP: net.ParseIP("fe80::1"), Port: 1}, Err: syscall.ENETUNREACH}
+		})
+		addLedger(t, tested)
+		sample := newPeerSample()
+		tested.runSample(t.Context(), time.Now(), sample, nil)
+		require.True(t, sample.LacksRoute)
+		require.True(t, hasDialedControl.Load())
+		require.ErrorIs(t, tested.dialEndpoint(t.Context(), sample.Target), errNoRoute)
+		time.Sleep(time.Second) // The monitor's goroutine must end.
+	})
+}

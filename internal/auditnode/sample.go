@@ -60,7 +60,9 @@ func (a *auditor) runSample(ctx context.Context, now time.Time, sample *audit.Sa
 	for run.executeActions(ctx, sample.Tick(now)); !sample.IsDone(); {
 		select {
 		case event := <-run.events:
-			if event.isTarget && isLocalDialError(event.Err) {
+			if event.isTarget && isMissingRoute(event.Err) {
+				sample.LacksRoute = true
+			} else if event.isTarget && isLocalDialError(event.Err) {
 				run.executeActions(ctx, sample.EndEarly(run.clock.advanceTime(sample.GetWakeTime())))
 				continue
 			}

@@ -16,7 +16,8 @@ A dial that fails for lack of a socket, a local address or a route ends the samp
 result. The relay's network can cause `ENETUNREACH` with an ICMP message, so that error is local only if a route lookup
 fails too.
 
-**Cost.** A relay in a family for which an auditor has no route is not audited by it. A failure of the auditor's resolver,
+**Cost.** A relay in a family for which an auditor has no route is not audited by it; see
+[unroutable-relay-is-paid](unroutable-relay-is-paid.md). A failure of the auditor's resolver,
 or of its proxy for one family, still counts, because the relay's own name server or network can cause the same error.
 
 **Tests.** `TestAuditDialReachesTheOtherAddressFamily` in internal/cli, and `TestHandshakeFailureOfTheAuditorsHostDoesNotCount`

@@ -1,6 +1,6 @@
 # The last rate of another sponsor's finished publisher shields a dropper
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of audits and verdicts.
 
@@ -14,4 +14,12 @@ no deduction. It stayed in three of three runs. If that publisher never ran, it 
 `planTarget` (internal/audit/suspect.go) adds every sponsor's streams to the allowance, but a sentinel samples only its own sponsor's, so it
 never refutes another's expired rate. Peers, which could, forward their reports to the sentinel and do not sample.
 
-**Test.** [other-sponsors-stale-rate-shields-dropper.sh](../../test/reproductions/core/other-sponsors-stale-rate-shields-dropper.sh)
+**Fix.** Under rules 3 the stream's own sentinel tells the ledger that the publisher has stopped. Audit targets then show a rate of 0,
+until the publisher confirms its rate. The ledger keeps the rate, because a publisher that returns with the same one sends only a heartbeat.
+The script of the find ejected the dropper after 15 s.
+
+**Cost.** The stopped stream's sponsor must run a sentinel; otherwise its rate still counts for other sponsors. A publisher that resumes
+without the ledger adds nothing to a relay's allowance until it reports, as after its first start.
+
+**Test.** `TestSentinelReportsOnlyAStoppedPublisherToTheLedger` in internal/audit, and `TestSponsorReportsAStoppedPublisherToEveryAuditor`
+in internal/ledger/state.

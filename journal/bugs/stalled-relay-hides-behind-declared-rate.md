@@ -1,6 +1,6 @@
 # A relay that forwards nothing stays and is paid if its streams declare a rate
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of audits and verdicts.
 
@@ -15,4 +15,10 @@ rate, counted from the start of the sample. The backlog of a relay that has stop
 own timeout in `advanceState`, every sample ends without a result. That happens before the excused outage ends, unless the declared rate is
 several times the real one. The relay is never required to make progress meanwhile.
 
-**Test.** [stalled-relay-hides-behind-declared-rate.sh](../../test/reproductions/core/stalled-relay-hides-behind-declared-rate.sh)
+**Fix.** The relay owes the batch after its latest frame as soon as that batch would be sent at the declared rate. While it keeps that
+pace the sample waits twice as long and looks again. The script of the find ejected the relay after 83 s.
+
+**Cost.** The size of that batch is unknown, so it is taken as the largest that the signed batch and sequence numbers allow, up to the
+time in which a sample detects silence and dials. One batch that takes longer than that at the declared rate can count as downtime.
+
+**Test.** `TestDeclaredRateExcusesOnlyARelayThatKeepsIt` in internal/audit, beside `TestLatenessAboveTheDeclaredRateIsNoFaultOfARelay`.

@@ -289,3 +289,20 @@ func TestRestartLiftsNoSuspension(t *testing.T) {
 		}
 	}
 }
+
+func TestSponsorReportsAStoppedPublisherToEveryAuditor(t *testing.T) {
+	requireCourtFixedByRules3(t, func(t *testing.T, n *courtNetwork) bool {
+		reportRate := func(messagesPerEpoch uint64) uint64 {
+			n.Submit(service, &apiv1.ReportPublishRates{StreamIds: []uint32{1}, MessagesPerEpoch: []uint64{messagesPerEpoch}})
+			return n.GetAuditTarget(protocol.RelayID(n.GetStream(1).RelayIds[0])).Streams[0].MessagesPerEpoch
+		}
+		n.AdvanceRound()
+		require.EqualValues(t, 60_000, reportRate(0), "the publisher confirms its rate")
+		n.AdvanceEpochs(2)
+		require.EqualValues(t, 60_000, reportRate(1), "only the publisher reports a rate")
+		isStopped := reportRate(0) == 0
+		n.MustSubmit(publisher, &apiv1.ReportPublishRates{})
+		require.EqualValues(t, 60_000, reportRate(0), "the publisher has returned")
+		return isStopped
+	})
+}

@@ -258,6 +258,9 @@ func (s *State) GetAuditTarget(id protocol.RelayID) *apiv1.AuditTarget {
 			WebsocketPercent:     record.WebsocketPercent,
 			IsRateExpired:        s.rules.recordsReportTimes && !s.isReportCurrent(rateConfirmedAtMs),
 		}
+		if audited.PublisherStoppedAtMs > rateConfirmedAtMs {
+			target.Streams[index].MessagesPerEpoch = 0
+		}
 	}
 	return target
 }

@@ -26,22 +26,35 @@ func (s *State) reportPublishRates(signer identity.PublicKey, report *apiv1.Repo
 		return transaction.Reject(transaction.Malformed,
 			"messages_per_epoch has %d elements, stream_ids has %d", len(report.MessagesPerEpoch), len(report.StreamIds))
 	}
-	for _, streamID := range report.StreamIds {
+	for index, streamID := range report.StreamIds {
 		reported, err := s.findStream(streamID)
 		if err != nil {
 			return err
 		}
-		if !bytes.Equal(reported.Record.Settings.PublisherKey, signer[:]) {
+		if !bytes.Equal(reported.Record.Settings.PublisherKey, signer[:]) && !s.canReportStop(signer, reported, report.MessagesPerEpoch[index]) {
 			return transaction.Reject(transaction.Unauthorized, "signer %s is not the publisher of stream %d", signer, streamID)
 		}
 	}
 	for index, streamID := range report.StreamIds {
-		if reported := lookUp(s.streams, streamID); reported.isOpen() {
+		switch reported := lookUp(s.streams, streamID); {
+		case !reported.isOpen():
+		case !bytes.Equal(reported.Record.Settings.PublisherKey, signer[:]):
+			// The rate stays, because a publisher that returns with the same one only sends a heartbeat.
+			if confirmedAtMs, _ := s.getConfirmationTimesMs(reported.Record); !s.isReportCurrent(confirmedAtMs) {
+				reported.PublisherStoppedAtMs = s.header.TimeMs
+			}
+		default:
 			reported.RateReported, reported.Record.RateReportedAtMs = true, s.getReportTimeMs()
 			s.setTraffic(reported, report.MessagesPerEpoch[index], reported.Record.SubscriberCounts)
 		}
 	}
 	return nil
+}
+
+// canReportStop reports whether signer is the service key of the stream's sponsor, and states that its publisher has stopped.
+func (s *State) canReportStop(signer identity.PublicKey, reported *stream, messagesPerEpoch uint64) bool {
+	return s.rules.recordsStoppedPublishers && messagesPerEpoch == 0 &&
+		bytes.Equal(lookUp(s.sponsors, reported.Record.SponsorId).Services.GetServiceKey(), signer[:])
 }
 
 // reportAudiences ignores closed streams, because a report may race with CloseStream.

@@ -84,6 +84,8 @@ type ruleSet struct {
 	needsFirstKeepalive bool
 	// skipsCatchUpRounds counts the seals that only settle the epochs of a ledger outage toward no case and no notice.
 	skipsCatchUpRounds bool
+	// recordsStoppedPublishers lets a service key report that the publisher of an expired rate has stopped.
+	recordsStoppedPublishers bool
 }
 
 // getRuleSet returns nil for a version that this release does not implement.
@@ -151,6 +153,7 @@ func getRuleSet(version uint32) *ruleSet {
 		rules.countsWholeUnbondingPeriods = true
 		rules.needsFirstKeepalive = true
 		rules.skipsCatchUpRounds = true
+		rules.recordsStoppedPublishers = true
 		return rules
 	}
 	return nil

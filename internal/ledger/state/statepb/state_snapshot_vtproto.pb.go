@@ -410,6 +410,7 @@ func (m *StreamState) CloneVT() *StreamState {
 	r.ReportedServiceMs = m.ReportedServiceMs
 	r.KeyChange = m.KeyChange.CloneVT()
 	r.CarriedServiceMs = m.CarriedServiceMs
+	r.PublisherStoppedAtMs = m.PublisherStoppedAtMs
 	if rhs := m.PeriodStarts; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1499,6 +1500,9 @@ func (this *StreamState) EqualVT(that *StreamState) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.PublisherStoppedAtMs != that.PublisherStoppedAtMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3149,6 +3153,13 @@ func (m *StreamState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PublisherStoppedAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PublisherStoppedAtMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.FormerPublisherKeys) > 0 {
 		for iNdEx := len(m.FormerPublisherKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.FormerPublisherKeys[iNdEx])
@@ -4518,6 +4529,9 @@ func (m *StreamState) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.PublisherStoppedAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PublisherStoppedAtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8130,6 +8144,25 @@ func (m *StreamState) UnmarshalVT(dAtA []byte) error {
 			m.FormerPublisherKeys = append(m.FormerPublisherKeys, make([]byte, postIndex-iNdEx))
 			copy(m.FormerPublisherKeys[len(m.FormerPublisherKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PublisherStoppedAtMs", wireType)
+			}
+			m.PublisherStoppedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PublisherStoppedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
