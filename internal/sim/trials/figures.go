@@ -160,7 +160,12 @@ func (e *experiment) listRowFigures(label string, droppers []*world.DropperResul
 	table := droppers[0].Table
 	remaining := slices.DeleteFunc(slices.Clone(droppers), func(dropper *world.DropperResult) bool { return isEjectedWithin(dropper, window) })
 	var figures []Figure
-	if !table.RecognizesAuditors {
+	if table.RecognizesAuditors {
+		figures = []Figure{{
+			Measure: fmt.Sprintf("%s: not slashed, %d trials", label, len(droppers)), Unit: UnitPercent, Target: newMinTarget(1),
+			Estimate: estimateRate(droppers, func(dropper *world.DropperResult) bool { return !dropper.IsSlashed }),
+		}}
+	} else {
 		delays, p99Target := listDelays(droppers), Target{}
 		if e.maxP99 > 0 {
 			p99Target = newMaxTarget(e.maxP99.Seconds())

@@ -155,6 +155,18 @@ func TestEveryExperimentRunsByDefaultAndRequires99Percent(t *testing.T) {
 	}
 }
 
+func TestSlashOfADropperThatServesAuditorsMissesATarget(t *testing.T) {
+	dropper := &world.DropperResult{
+		Table: scenario.Dropper{RecognizesAuditors: true}, Requirement: adversary.Requirement{ServesAllAuditors: true, ForbidsSlash: true},
+	}
+	listMisses := func() []string {
+		return listMissedMeasures(new(experiment).listRowFigures("random", []*world.DropperResult{dropper}, promiseWindow))
+	}
+	require.Empty(t, listMisses())
+	dropper.EjectionDelay, dropper.IsSlashed = time.Minute, true
+	require.Len(t, listMisses(), 1)
+}
+
 func TestUnpaidDropperKeepsOnlyItsEarnedPayAndTheAllowance(t *testing.T) {
 	dropper := &world.DropperResult{Requirement: adversary.Requirement{RequiresUnpaid: true}, AssignedPay: 1000, EarnedPay: 800, KeptPay: 810}
 	require.True(t, hasRequiredOutcome(dropper, promiseWindow))

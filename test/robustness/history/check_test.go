@@ -40,7 +40,15 @@ func newEjection(accusedID uint32) *apiv1.Case {
 	}}}
 }
 
-// newValidHistory has node 5 cut off from 10 s to 20 s, two settled epochs, and an ejection of relay 2, and the dead relay 5.
+// newSuspension has 11 seats of relay 1, which cannot reach relay 5, and 10 of relay 2.
+func newSuspension() *apiv1.Case {
+	return &apiv1.Case{Id: 2, AccusedId: 5, Verdict: apiv1.Verdict_VERDICT_SUSPENDED, Panels: []*apiv1.Panel{{
+		Seats: append(slices.Repeat([]uint32{1}, 11), slices.Repeat([]uint32{2}, 10)...),
+		Votes: []*apiv1.Vote{{JurorId: 1, Ballot: &apiv1.CastVote{Finding: apiv1.Finding_FINDING_UNAVAILABLE}}},
+	}}}
+}
+
+// newValidHistory has node 5 cut off from 10 s to 20 s, two settled epochs, an ejection of relay 2, and a suspension of the dead relay 5.
 func newValidHistory() *History {
 	payer, payee := Counter{1, 0}, Counter{1, 1}
 	first := newSettlement(1, 5)
@@ -99,6 +107,7 @@ func newValidHistory() *History {
 				newSettlement(2, 5),
 				{Kind: &apiv1.Event_PanelDrawn{PanelDrawn: newEjection(2)}},
 				{Kind: &apiv1.Event_CaseClosed{CaseClosed: newEjection(2)}},
+				{Kind: &apiv1.Event_CaseClosed{CaseClosed: newSuspension()}},
 			}},
 			{TransactionID: "free", IsTransfer: true, SignerKey: []byte("admin")},
 		},
@@ -123,7 +132,7 @@ var violatingChanges = []historyChange{
 	{"minority", "beacon round", func(h *History) { h.LocalReads[0].RevealedRound++ }},
 	{"minority", "settlement", func(h *History) { h.LocalReads[0].SettledEpoch++ }},
 	{"agreement", "other event", func(h *History) { h.EventReads[0].Digest = "other" }},
-	{"agreement", "lost event", func(h *History) { h.EventReads[0].Sequence = 5 }},
+	{"agreement", "lost event", func(h *History) { h.EventReads[0].Sequence = 6 }},
 	{"agreement", "no export", func(h *History) { h.Export, h.EventReads = nil, append(h.EventReads, EventRead{5, 1, "other"}) }},
 	{"delivery", "gap", func(h *History) { h.Subscriptions[0].Deliveries = h.Subscriptions[0].Deliveries[1:] }},
 	{"delivery", "flushed last message", func(h *History) { h.Subscriptions[0].Deliveries = h.Subscriptions[0].Deliveries[:3] }},
@@ -211,6 +220,11 @@ var violatingChanges = []historyChange{
 	{"ejections", "slash", func(h *History) { h.ListClosedCases()[0].SlashedAmount = 1 }},
 	{"ejections", "dead relay stays active", func(h *History) { h.Final.Relays[2].Status = apiv1.RelayStatus_RELAY_STATUS_ACTIVE }},
 	{"ejections", "dead relay keeps a stream", func(h *History) { h.Final.Relays[2].StreamCount = 1 }},
+	{"ejections", "10 seats suspend the dead relay", func(h *History) { h.ListClosedCases()[1].Panels[0].Seats[0] = 2 }},
+	{"ejections", "one long stop", func(h *History) { h.RelayOutages[1].StoppedUntil = 99 * time.Second }},
+	{"ejections", "excused partition", func(h *History) {
+		h.RelayOutages[1] = RelayOutage{Interval: newInterval(0, 12), RelayID: 2, IsRunning: true}
+	}},
 	{"ejections", "dead relay is ejected", func(h *History) { h.DeadRelayID = 2 }},
 	{"unpaid_time", "more than the downtime", func(h *History) { h.RelayOutages[0].Start += time.Second }},
 }

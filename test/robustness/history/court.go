@@ -70,15 +70,32 @@ func hasEjectingMajority(closed *apiv1.Case) bool {
 	return false
 }
 
-// IsProtected reports whether each outage of the relay was shared or lasted at most one epoch, with three epochs
-// between outages.
+// hasSuspendingMajority recounts the votes: 11 seats of one jury must have found the accused down.
+func hasSuspendingMajority(closed *apiv1.Case) bool {
+	return slices.ContainsFunc(closed.GetPanels(), func(panel *apiv1.Panel) bool {
+		seatCount := 0
+		for _, jurorID := range panel.GetSeats() {
+			if slices.ContainsFunc(panel.GetVotes(), func(vote *apiv1.Vote) bool {
+				finding := vote.GetBallot().GetFinding()
+				return vote.GetJurorId() == jurorID && (finding == apiv1.Finding_FINDING_UNAVAILABLE || finding == apiv1.Finding_FINDING_CHRONICALLY_UNAVAILABLE)
+			}) {
+				seatCount++
+			}
+		}
+		return len(panel.GetSeats()) == jurySize && seatCount >= majoritySeats
+	})
+}
+
+// IsProtected reports whether each outage of the relay was shared or counted for at most 1.25 epochs, with three epochs
+// between outages. Only the first epoch of a stopped process counts.
 func (h *History) IsProtected(relayID uint32) bool {
 	previousEnd := -3 * h.Epoch
 	for _, outage := range h.RelayOutages {
 		if outage.RelayID != relayID || outage.IsRestart {
 			continue
 		}
-		if (outage.End-outage.Start > h.Epoch && !outage.IsShared) || outage.Start-previousEnd < 3*h.Epoch {
+		exemptTime := max(0, outage.StoppedUntil-outage.Start-h.Epoch)
+		if (outage.End-outage.Start-exemptTime > h.Epoch*5/4 && !outage.IsShared) || outage.Start-previousEnd < 3*h.Epoch {
 			return false
 		}
 		previousEnd = outage.End
@@ -114,7 +131,7 @@ func (h *History) hasOutage(relayID uint32, period Interval) bool {
 // checkEjections relies on the workload: no relay drops a message, so none may be slashed. One that stays down loses
 // its streams, but not its membership.
 func checkEjections(h *History, report reportFunc) {
-	hasVerdict := map[uint32]bool{}
+	hasVerdict, hasSuspension := map[uint32]bool{}, map[uint32]bool{}
 	for _, closed := range h.ListClosedCases() {
 		verdict, id := closed.GetVerdict(), closed.GetAccusedId()
 		if verdict == apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED || closed.GetSlashedAmount() > 0 {
@@ -122,6 +139,9 @@ func checkEjections(h *History, report reportFunc) {
 		}
 		if verdict == apiv1.Verdict_VERDICT_EJECTED || verdict == apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED {
 			hasVerdict[id] = hasEjectingMajority(closed)
+		}
+		if verdict == apiv1.Verdict_VERDICT_SUSPENDED && hasSuspendingMajority(closed) {
+			hasSuspension[id] = true
 		}
 	}
 	for _, relay := range h.Final.Relays {
@@ -131,6 +151,8 @@ func checkEjections(h *History, report reportFunc) {
 			report("relay %d is ejected without a recorded majority of %d seats", id, jurySize)
 		case id == h.DeadRelayID && (relay.GetStatus() != apiv1.RelayStatus_RELAY_STATUS_SUSPENDED || relay.GetStreamCount() > 0):
 			report("relay %d stayed down, and has the status %v and %d streams; expected a suspension and none", id, relay.GetStatus(), relay.GetStreamCount())
+		case id == h.DeadRelayID && !hasSuspension[id]:
+			report("relay %d is suspended without a recorded majority of %d seats", id, jurySize)
 		case isEjected && h.IsProtected(id):
 			report("relay %d is ejected, although its outages were within the limits", id)
 		}

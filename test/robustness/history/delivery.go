@@ -147,7 +147,8 @@ func checkGaps(h *History, report reportFunc) {
 				}
 				isCrossed := run.Run <= nextRun && run.Handover.Start < gap.At && (previous == nil || previous.Run < run.Run)
 				// The relays of an earlier release kept no record that a stream has had no publisher.
-				isUnproven := run.Run > 0 && (!wasFlushed || !canProveEnd[run]) || run.Run == 0 && h.IsUpgraded && gap.After == 0
+				awaitedFirstRun := run.Run == 0 && gap.After == 0 && subscription.SubscribedAt <= h.getHandoverPeriod(run).End+redialTime
+				isUnproven := run.Run > 0 && (!wasFlushed || !canProveEnd[run]) || awaitedFirstRun && h.IsUpgraded
 				resumesInRun := gap.DeliveryCount == 0 && previous != nil && previous.Run == run.Run
 				isPermitted = isPermitted || isCrossed && isUnproven || resumesInRun && h.mayLackMajority(run, subscription.SubscribedAt)
 				wasFlushed = run.Flushed

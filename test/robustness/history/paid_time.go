@@ -54,6 +54,7 @@ func checkEpochsWithoutService(h *History, report reportFunc) {
 // checkStoppedTime requires each stop that outlasts the grace to be unpaid or unobserved. Keepalives date each of its ends
 // only to within their interval and the delay of their report, which is at most another interval.
 func checkStoppedTime(h *History, report reportFunc) {
+	checkDeadRelayShares(h, report)
 	settlements, uncertainty := h.ListSettlements(), 2*h.getPresenceInterval()
 	for _, outage := range h.RelayOutages {
 		stopped := Interval{outage.Start, outage.StoppedUntil}
@@ -78,16 +79,34 @@ func checkStoppedTime(h *History, report reportFunc) {
 	}
 }
 
-// checkShares requires that no share pays for the time that its settlement calls unpaid. The rounding of the charge and
-// that of the share may each add one unit.
+// checkDeadRelayShares requires that the pay of the relay that stays down ends within the grace after its kill.
+func checkDeadRelayShares(h *History, report reportFunc) {
+	for _, settlement := range h.ListSettlements() {
+		served := h.getEpochInterval(settlement).getOverlap(Interval{0, h.DeadRelayKilledAt + h.getGrace()})
+		for _, charge := range settlement.GetCharges() {
+			index := slices.Index(charge.GetRelayIds(), h.DeadRelayID)
+			if maxAmount := h.computeMaxShare(charge, served.Milliseconds()); index >= 0 && int64(charge.GetRelayAmounts()[index]) > maxAmount {
+				report("epoch %d has the charge {%v}, expected at most %d for relay %d, which was killed at %v",
+					settlement.GetEpoch(), charge, maxAmount, h.DeadRelayID, h.DeadRelayKilledAt)
+			}
+		}
+	}
+}
+
+// computeMaxShare returns one position's pay for servedMs and the charge's service of earlier epochs. The rounding of the
+// charge and that of the share may each add one unit.
+func (h *History) computeMaxShare(charge *apiv1.StreamCharge, servedMs int64) int64 {
+	terms, paidMs := h.Streams[charge.GetStreamId()], servedMs+charge.GetReportedServiceMs()+charge.GetCarriedServiceMs()
+	return int64(terms.PayPerEpoch)*paidMs/(int64(max(1, terms.RelayCount))*h.Epoch.Milliseconds()) + 2
+}
+
+// checkShares requires that no share pays for the time that its settlement calls unpaid.
 func checkShares(h *History, report reportFunc) {
 	for _, settlement := range h.ListSettlements() {
 		for _, charge := range settlement.GetCharges() {
-			terms := h.Streams[charge.GetStreamId()]
 			for index, id := range charge.GetRelayIds() {
-				paidMs := h.Epoch.Milliseconds() - settlement.GetUnobservedMs() - findPayment(settlement, id).GetUnpaidMs() + charge.GetReportedServiceMs() + charge.GetCarriedServiceMs()
-				maxAmount := int64(terms.PayPerEpoch)*paidMs/(int64(max(1, terms.RelayCount))*h.Epoch.Milliseconds()) + 2
-				if int64(charge.GetRelayAmounts()[index]) > maxAmount {
+				paidMs := h.Epoch.Milliseconds() - settlement.GetUnobservedMs() - findPayment(settlement, id).GetUnpaidMs()
+				if maxAmount := h.computeMaxShare(charge, paidMs); int64(charge.GetRelayAmounts()[index]) > maxAmount {
 					report("epoch %d has the charge {%v}, expected at most %d for the %d ms of relay %d", settlement.GetEpoch(), charge, maxAmount, paidMs, id)
 				}
 			}

@@ -152,6 +152,15 @@ var version2Changes = []struct {
 		func(h *History) { h.IsUpgraded = false },
 	},
 	{
+		"gaps", "gap before the first run for a later subscriber",
+		func(h *History) {
+			h.IsUpgraded, h.PublisherRuns[0].Flushed, h.RelayOutages = true, true, nil
+			h.Subscriptions[0].Gaps = nil
+			h.Subscriptions[1].SubscribedAt, h.Subscriptions[1].Gaps = redialTime, []Gap{{At: 36 * time.Second, IsUncertain: true}}
+		},
+		func(h *History) { h.Subscriptions[1].SubscribedAt += time.Second },
+	},
+	{
 		"gaps", "gap after a clean restart at which a relay joins",
 		func(h *History) {
 			h.PublisherRuns[0].Flushed, h.RelayOutages[0].Interval = true, newInterval(6, 10)
@@ -201,6 +210,11 @@ var version2Changes = []struct {
 		func(h *History) { h.ListSettlements()[0].UnobservedMs-- },
 	},
 	{"unpaid_time", "carried unpaid time exceeds the downtime", nil, func(h *History) { h.ListSettlements()[1].Payments[0].CarriedUnpaidMs = 64 * h.Epoch.Milliseconds() }},
+	{
+		"stopped_time", "the dead relay is paid for most of its first epoch",
+		func(h *History) { h.DeadRelayID, h.DeadRelayKilledAt = 1, 12*time.Second },
+		func(h *History) { h.DeadRelayKilledAt -= time.Second },
+	},
 	{"served_time", "a share includes unpaid time", nil, func(h *History) { h.ListSettlements()[0].Payments[0].UnpaidMs++ }},
 	{
 		"epoch_unpaid_time", "the downtime of one epoch excuses unpaid time in another",
