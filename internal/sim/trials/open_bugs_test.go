@@ -139,6 +139,10 @@ func TestSmallNetworkKeepsItsPromises(t *testing.T) {
 			config.Scenario.Relays.LossyFraction = 0.5
 			addLoadChange(config.Scenario, 10, config.Scenario.Run.DurationS)
 		}, checkHonestPay},
+		{"allowed loss while the load rises and falls", func(config *world.Config) {
+			config.Scenario.Relays.LossyFraction, config.Scenario.Relays.LossyPattern = 0.5, scenario.LossIndependent
+			addLoadChange(config.Scenario, 10, 600)
+		}, checkHonestPay},
 		{"loss on small streams", setLossOnSmallStreams, checkHonestMembership},
 		{"random droppers that serve auditors", func(config *world.Config) {
 			addRandomDroppers(config)
