@@ -85,6 +85,7 @@ is the design on paper that preceded the code.
 | Testing | [ledger-simulation](ledger-simulation.md) | A seeded simulation that checks each message, proven by planted bugs |
 | | [audit-soundness](audit-soundness.md) | Monte Carlo tests of the tail bounds, the faults that they found, and what remains |
 | | [robustness-check](robustness-check.md) | A history checker over real processes, and what it found |
+| | [changed-tests-review](changed-tests-review.md) | Each assertion and workload that changed after the second release, and why |
 | | [subscriber-model](subscriber-model.md) | The trials and the library share one set of failover rules; reports stay at `T/10` |
 | | [simulator-ground-truth](simulator-ground-truth.md) | Owed messages derive from the seed; machines coordinate through the ledger |
 | | [fault-injection](fault-injection.md) | Delay, partitions and power loss without privileges |

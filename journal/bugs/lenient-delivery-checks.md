@@ -22,3 +22,8 @@ delivered, and a line that the unreachable relay never had.
 release have no record that a stream has had no publisher, so both upgrade scenarios have that gap. It is a violation elsewhere.
 
 **Limit.** A relay that is down at the restart still excuses the gap; see [clean-restart-gap](clean-restart-gap.md).
+
+**Independent check.** Both clauses hold. The permitted first-run gap follows from [first-run-silent-loss](first-run-silent-loss.md), but a planted
+one passed for a subscriber that came long after that run began. It now needs a subscription from at most 5 s after the run's first delivery.
+Two planted violations still pass. An earlier crash excuses an uncertain gap of any subscription that has had no message yet, which cannot hide
+a missing line. A relay that joins at a publisher's kill counts as unreachable, and so excuses a reported loss of the lines of the last 100 ms.

@@ -15,3 +15,6 @@ Status: fixed
 [quiet-relay-forwards-nothing](quiet-relay-forwards-nothing.md) the demo passes, with that ejection after 70 s of the permitted 90 s. It
 failed in a run with a load average of over 300 on 32 cores, in which the jurors abstained. Scenarios that show
 [path-fault-droppers-stay](path-fault-droppers-stay.md) now exit with 1. `make scenarios` has not run since this change.
+
+**Independent check.** Each row holds in the code, and a reading found no further excuse. A dropper that serves every auditor must lose only 85% of what
+receipts could withhold, which is nothing without billed accounts. No scenario on real processes was repeated.

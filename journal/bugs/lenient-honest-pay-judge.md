@@ -15,3 +15,6 @@ unless a jury was drawn. It then logs an excess as an expected failure of [audit
 `TestAllowedLossExcusesNoDeduction`.
 
 **Result.** The demo has no such violation. A scenario that shows [allowed-loss-costs-pay](allowed-loss-costs-pay.md) now exits with 1.
+
+**Independent check.** Both clauses hold. A simulated liar sends one receipt an epoch, so the limits of all relays add up to at most the former
+pooled one. The run on three machines kept the audit budget in three runs of three, with no expected failure.

@@ -31,3 +31,16 @@ violations were assigned to those bugs by their times. These were not traced:
 
 **Limit.** `withholding` does not judge the other partitions. Their relays have a few billed subscribers, whose receipts are a random
 sample, so no lower bound holds for each.
+
+**Independent check.** Four planted violations passed, and now fail:
+
+| check | planted violation | now |
+|---|---|---|
+| `stopped_time` | The relay that stays down is paid beyond the grace; only whole epochs were judged | Its pay ends within the grace |
+| `ejections` | An ejection for one long stop, which is [long-pause-ejects](long-pause-ejects.md) itself | Only a stop's first epoch counts |
+| `ejections` | An ejection for a partition of 1.2 epochs | 1.25 epochs are excused |
+| `ejections` | A suspension by 10 seats; the ejection that it replaced had needed a majority | It needs 11 seats |
+
+With the last, the expected suspension is as strict as the ejection was. No real run now recounts an ejection's votes, because none occurs.
+The short run logged every violation of `stopped_time` and `epoch_unpaid_time`, whatever its cause; it now fails on them. `served_time` still allows
+each relay the reported and carried service of all of a stream's positions. Four short runs and one `live_upgrade` network had no violation.

@@ -21,3 +21,6 @@ release still has no traffic, because its wire version differs.
 **Result.** The new faults gave no violation of their own in 4 networks. One planted bug, an acknowledgement before replication, escaped
 `minority` in two runs of two. The cut-off leader answered no writer, and the majority had caught up with its rounds by the next read. The
 check now also rejects a round whose time lies within the partition, and finds the bug in both records.
+
+**Independent check.** The empty disk and the live upgrade are in the code and among the required faults. The clause on a lossy restore is only
+partly met, as the limit says. The 12 patches still apply to the product; their runs were not repeated.

@@ -24,3 +24,7 @@ must keep 99% of its pay, with a poor link too. Droppers that serve auditors hav
 
 The misses were assigned to these bugs by their symptoms, and not traced. The whole of `make trials` has not run since this change, and
 exits with 1 while they are open.
+
+**Independent check.** Each clause holds, with two exceptions in the rows of droppers that serve auditors. They had no target against a slash, so a
+planted one passed; `TestSlashOfADropperThatServesAuditorsMissesATarget` now covers it. Their median pay has a target only in `billed-all` and
+`billed-tenth`, of 70% and 20%, which is looser than the 64% or 66% and the 0% that the guarantees gave in the second release.

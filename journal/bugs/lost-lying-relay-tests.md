@@ -21,3 +21,7 @@ report has no successor, because a report now goes to one backup. A new subscrip
 | No loss is reported | `TestPrimaryThatLiesAboutItsHeadIsReported` |
 
 **Result.** The product passed every case.
+
+**Independent check.** The tests passed twice at a load average of over 100, and a subscriber that ignores lateness fails `TestSubscriberPassesLatePrimary`.
+internal/audit has its soundness test again: with a fifth of the loss allowance, the tests of the sentinel's and the jurors' evidence both fail. Two
+deleted tests have no successor in test/datapath: every relay refuses repairs, and a subscriber's own network is slow.
