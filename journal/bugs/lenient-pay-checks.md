@@ -44,3 +44,6 @@ sample, so no lower bound holds for each.
 With the last, the expected suspension is as strict as the ejection was. No real run now recounts an ejection's votes, because none occurs.
 The short run logged every violation of `stopped_time` and `epoch_unpaid_time`, whatever its cause; it now fails on them. `served_time` still allows
 each relay the reported and carried service of all of a stream's positions. Four short runs and one `live_upgrade` network had no violation.
+
+Carried service no longer needs an earlier ledger outage, because any settlement may leave a silence undecided. `unobserved_time` bounds it by the
+stream's uncharged time, which includes time that was already called unpaid. A planted charge that carries such time therefore passes.
