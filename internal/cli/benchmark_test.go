@@ -17,6 +17,7 @@ import (
 	"github.com/streamjury/streamjury/client"
 	"github.com/streamjury/streamjury/internal/cli"
 	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
 	"github.com/streamjury/streamjury/internal/ledger/node"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
@@ -41,7 +42,7 @@ func (f *fixture) startRelays(count int) []identity.PrivateKey {
 			ledger, err := client.New(client.Config{Genesis: f.Genesis, Key: key})
 			go func() {
 				defer ledger.Close()
-				for ctx := f.t.Context(); ctx.Err() == nil; _ = retry.Sleep(ctx, retry.AddJitter(2*time.Second)) {
+				for ctx := f.t.Context(); ctx.Err() == nil; _ = retry.Sleep(ctx, retry.AddJitter(genesis.GetPresenceInterval(f.Genesis.Parameters)*4/5)) {
 					_ = ledger.KeepAlive(ctx)
 				}
 			}()
