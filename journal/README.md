@@ -1,6 +1,7 @@
 # Journal
 
 One file for each design decision: the problem, the options with their measurements, the wrong guesses and the choice.
+[Bugs](#bugs) follow them.
 An entry describes the code at the commits that it names; [docs/](../docs) describes the present. "The starting design"
 is the design on paper that preceded the code.
 
@@ -14,6 +15,7 @@ is the design on paper that preceded the code.
 | | [relay-history-and-gaps](relay-history-and-gaps.md) | A subscription is a cursor into a shared history |
 | | [subscriber-overload](subscriber-overload.md) | Open the new link before closing the old one, and bound the handshakes |
 | | [head-proofs](head-proofs.md) | The publisher's signature proves where a subscription starts, and every relay is asked at a restart |
+| | [delivery-evidence](delivery-evidence.md) | A subscriber passes a start, a change of run or an end only on evidence |
 | | [failover-stall](failover-stall.md) | A signature cache large enough for the backlog after a failover |
 | | [primary-and-backup](primary-and-backup.md) | A subscriber keeps its primary and adds a backup; replaces failover and repair connections |
 | | [recovery-congestion](recovery-congestion.md) | Recovery must not cause the overload that it reacts to |
@@ -97,3 +99,271 @@ is the design on paper that preceded the code.
 | | [trial-cost](trial-cost.md) | The processor time of the trials |
 | | [first-release-figures](first-release-figures.md) | The benchmarks of version 1 |
 | | [version-2-costs](version-2-costs.md) | What version 2 cost in speed and memory |
+| | [delivery-check](delivery-check.md) | What the delivery fixes cost, and their checks under load |
+| | [changed-tests-review](changed-tests-review.md) | An independent review of every test that changed with the fixes |
+
+## Bugs
+
+One file for each bug: who found it, how it showed, its cause, the attempts, the cost and the test.
+
+### Open
+
+- [Ledger nodes that all start with clocks ahead settle future epochs](bugs/all-clocks-start-ahead.md)
+- [A relay within its allowed 1% of loss loses pay where few accounts are billed](bugs/allowed-loss-costs-pay.md)
+- [Audit messages exceed 1% of deliveries after a fall in load, or among billed liars](bugs/audit-traffic-exceeds-limit.md)
+- [Billed accounts that lie can burn all of an honest relay's pay](bugs/billed-liars-burn-honest-pay.md)
+- [A clean publisher restart reports a possible gap when one relay is down](bugs/clean-restart-gap.md)
+- [Colluders that refuse the sentinel keep an unreachable relay from being ejected](bugs/colluders-fake-shared-outage.md)
+- [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
+- [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
+- [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
+- [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
+- [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
+- [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
+- [A relay that joins during a partition confirms a superseded run](bugs/move-during-partition-revives-run.md)
+- [Subscribers of another issuer than the stream's home are not counted, and withhold no pay](bugs/other-issuers-subscribers-uncounted.md)
+- [A relay with an outdated run file vouches for an earlier end](bugs/outdated-run-file-hides-run.md)
+- [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
+- [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
+- [A running relay can lose pay while a ledger node has a clone](bugs/relay-unpaid-while-node-is-cloned.md)
+- [Retained messages are unreadable once every holder of a replaced secret is gone](bugs/replaced-secret-lost-everywhere.md)
+- [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
+- [An issuer takes a move of a closed stream for a change of its service key](bugs/service-key-mistaken-for-move.md)
+- [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
+- [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
+- [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
+- [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
+- [A list by runway can omit or repeat a stream that crosses a page boundary](bugs/unequal-runways-cross-pages.md)
+
+### Not reproduced
+
+- [A follower that hears its leader but cannot reach it holds its commands](bugs/one-way-follower-holds-commands.md)
+- [The window of request IDs took 3 GiB in a benchmark](bugs/request-window-memory.md)
+
+### Fixed
+
+- [Statements silently left out a settlement that was too large to list](bugs/abridged-settlement-incomplete-statement.md)
+- [One account can hold any number of subscriptions](bugs/account-subscriptions-unbounded.md)
+- [An accused honest relay whose streams closed got no others, and its case and held pay stayed](bugs/accused-relay-never-gets-streams.md)
+- [Idle anonymous connections exclude funded callers from every node](bugs/anonymous-connections-exclude-admin.md)
+- [A running relay loses pay if its positions change just after a ledger outage](bugs/assignment-after-ledger-outage-is-unpaid.md)
+- [An auditor that is short of CPU blames the relay for lateness](bugs/auditor-short-of-cpu.md)
+- [A subscriber that is stopped until its ticket expires loses its backlog](bugs/backlog-lost-with-connection.md)
+- [A backup cannot be written to a USB disk](bugs/backup-needs-hard-links.md)
+- [Confirmed messages are unreadable when both keys are replaced while the issuer is down](bugs/both-keys-replaced-loses-messages.md)
+- [A slow page slows the publisher](bugs/busy-page-slows-publisher.md)
+- [The catch-up after a long ledger outage used up open cases' voting periods](bugs/catch-up-consumes-voting-period.md)
+- [Claims named `Streams`, `EXP` or `AUD` replace `streams`, `exp` and `aud`](bugs/claim-names-ignore-case.md)
+- [`Client.Close` leaves its connection open when a call is running](bugs/client-close-leaks-connections.md)
+- [A subscriber loses all that followed a move or a new publisher key, if the stream then closes](bugs/closed-after-key-change-silent-loss.md)
+- [Restarted relays end a closed stream as complete](bugs/closed-after-restarts-silent-loss.md)
+- [Confirmed messages are unreadable when a stream closes before an issuer has its new service key](bugs/closed-after-service-key-change-loses-messages.md)
+- [The publisher of a closed stream takes over a new stream of that name](bugs/closed-publisher-takes-reused-name.md)
+- [A ledger outage is unpaid if the stream closes just after it](bugs/closed-stream-outage-unpaid.md)
+- [A leaving relay could never withdraw if its streams closed after a verdict of downtime](bugs/closed-stream-renews-notice-for-ever.md)
+- [A closed stream ends early, without confirmed messages or a gap](bugs/closed-stream-silent-loss.md)
+- [A closed stream ends without its last confirmed messages, and without a gap](bugs/closed-stream-silent-tail.md)
+- [A subscription to a closed stream does not end while the ledger is down](bugs/closed-stream-waits-for-ledger.md)
+- [A restarted daemon with an old `members` setting never reaches the ledger](bugs/configured-members-hide-cached-ones.md)
+- [A publisher never confirms again after a partition, although all relays have acknowledged](bugs/confirmation-stuck-after-partition.md)
+- [A crashed daemon exits with 2, which the systemd units never restart](bugs/crash-exits-with-2.md)
+- [A crashed sentinel switches off the peer audit too](bugs/crashed-sentinel-stops-peer-audit.md)
+- [Importing the names that `stream list --csv` printed funds streams twice](bugs/csv-round-trip-funds-twice.md)
+- [One damaged record keeps an upgraded node from starting](bugs/damaged-record-stops-upgraded-node.md)
+- [The dashboard misreads two filters, a search and a sort order](bugs/dashboard-filters-misread.md)
+- [An unvisited dashboard never learns a change of members](bugs/dashboard-misses-members.md)
+- [A relay that died in maintenance could not leave, and maintenance held pay without limit](bugs/dead-relay-cannot-leave.md)
+- [A dead relay was paid in full while the ledger elected leaders](bugs/dead-relay-paid-during-elections.md)
+- [Long-dead relays blocked every ejection for downtime](bugs/dead-relays-excuse-for-ever.md)
+- [Dead stake excuses for ever a relay whose downtime began within three epochs of its loss](bugs/dead-stake-excuses-unreachable-relay.md)
+- [A stream's only WebSocket relay serves nobody and is paid in full](bugs/dead-websocket-endpoint-is-paid.md)
+- [`subscribe` retries for ever when its token file is deleted](bugs/deleted-token-file-never-denied.md)
+- [Idle anonymous connections stop a ledger node that has 1,024 descriptors](bugs/descriptor-limit-stops-ledger.md)
+- [Under rules 1, a dry run passes for a closed name that the import rejects](bugs/dry-run-ignores-rules-1.md)
+- [One pause of a relay slows its subscribers' later failover](bugs/earlier-pause-delays-failover.md)
+- [A publisher that started earlier stops its standby when a partition ends](bugs/earlier-publisher-supersedes-standby.md)
+- [Stake could be withdrawn after little more than three epochs](bugs/early-withdrawal.md)
+- [`relay earnings` gave no reason when a stream's deposit was empty](bugs/earnings-hide-empty-deposit.md)
+- [An issuer without `token_audience` admits a token for another audience](bugs/empty-audience-accepted.md)
+- [An empty path setting means the working directory](bugs/empty-path-selects-working-directory.md)
+- [Two publishers in a partition use the same sequence numbers, and a subscriber misses confirmed messages with no gap for them](bugs/equal-generations-hide-confirmed-run.md)
+- [`WatchEvents` never learns a change of members, and then hangs silently](bugs/event-watch-misses-members.md)
+- [A sponsor's false record takes half of the stake of a relay that delivers over 99%](bugs/false-record-slashes-allowed-loss.md)
+- [Peers never flag a dropper of a stream with 1,000 messages/s](bugs/fast-stream-escapes-peer-audit.md)
+- [With few subscribers a 20% dropper is hardly sampled](bugs/few-subscribers-dropper-unsampled.md)
+- [With the first nameserver down, a command never reaches the ledger](bugs/first-nameserver-down.md)
+- [A subscription with no message yet loses a whole confirmed run without a gap](bugs/first-run-silent-loss.md)
+- [A flagger lost money although a sentinel also accused](bugs/flagger-pays-despite-sentinel.md)
+- [Returning to an earlier publisher key gave a false rewind and duplicates](bugs/former-publisher-key-rewinds.md)
+- [Three of seven ledger nodes on old disks acknowledge a transfer that is then lost](bugs/founders-on-old-disks.md)
+- [A relay that freezes in a short pause of a busy stream stalls its subscribers for half a minute](bugs/freeze-after-burst-stalls.md)
+- [A full disk during an archive rebuild hangs the node, which still says `ready`](bugs/full-disk-hangs-rebuild.md)
+- [Relays with a full history never slow the publisher, so a slow reader loses messages](bugs/full-history-disables-backpressure.md)
+- [After a genesis from the future, a statement prints a period that excludes its movements](bugs/future-genesis-misdates-statement.md)
+- [A clean publisher restart repeats the gap of an earlier crash](bugs/gap-after-clean-close-of-idle-run.md)
+- [`subscribe` does not exit with 1 after a gap](bugs/gap-exit-code.md)
+- [With unreachable relays, a gap stalls a subscriber for over a minute](bugs/gap-report-stall.md)
+- [One wrong clock at `genesis create` stopped the new ledger](bugs/genesis-clock-stops-ledger.md)
+- [A subscription that awaits a payload key never ends when its stream closes](bugs/hang-at-close-awaiting-key.md)
+- [A reproduction that crashes counts as showing its bug](bugs/harness-failure-counts-as-bug.md)
+- [Held pay was released between a supported case and its successor](bugs/held-pay-released-in-case.md)
+- [A hidden tab takes up to a minute to leave a frozen primary](bugs/hidden-tab-delays-failover.md)
+- [Relays retain only 8 MiB of a stream, whatever `history_mib` is](bugs/history-capped-below-documented-size.md)
+- [A relay whose streams are all idle stays paid while it serves nobody](bugs/idle-relay-is-never-accused.md)
+- [An import's check and cost leave out the fee for stream IDs](bugs/import-misses-registration-fee.md)
+- [An import with a bad row passes its dry run, spends money and exits with 3](bugs/import-partial-on-foreign-publisher.md)
+- [After `ledger init` as root, the node cannot open its directory](bugs/init-as-root-locks-out-the-node.md)
+- [Ctrl-C makes `ledger restore` fork a running ledger](bugs/interrupt-skips-restore-guard.md)
+- [An honest IPv6 relay is ejected when auditors set `audit_source_ip`](bugs/ipv6-relay-ejected.md)
+- [A publisher that started without the ledger stops its standby when the partition ends](bugs/isolated-publisher-supersedes-standby.md)
+- [An issuer's crash loses its receipts, so a dropper is paid](bugs/issuer-crash-pays-dropper.md)
+- [`subscribe NAME` cannot start while one of two issuers is down](bugs/issuer-failover-at-start.md)
+- [One sponsor's legal issuer list cuts its relays off from every ledger update](bugs/issuer-list-blinds-relays.md)
+- [A repeated `relay join` bonded a second stake to a replaced key](bugs/join-repeat-bonds-twice.md)
+- [Jurors vote on a sponsor's record without sampling the accused](bugs/juror-votes-without-sample.md)
+- [A hanging login provider blocks the sponsor daemon's start for 60 s](bugs/jwks-blocks-start.md)
+- [An issuer that starts before the login provider refuses valid tokens for 5 minutes](bugs/jwks-late-start.md)
+- [One token with an unknown `kid` locks out the login provider's next key](bugs/jwks-lockout.md)
+- [An expired token of a retired JWKS key is never denied](bugs/jwks-never-denied.md)
+- [After a key rotation, tokens without `kid` are denied and the removed key still admits](bugs/jwks-no-kid.md)
+- [One unrelated key in the JWKS makes the issuer reject all keys](bugs/jwks-one-key-rejects-all.md)
+- [The JWKS fetch follows a redirect to plain HTTP](bugs/jwks-redirect-to-http.md)
+- [A new key is not learned from a login provider that takes over 5 s](bugs/jwks-slow-provider.md)
+- [A JWKS response has no size limit](bugs/jwks-unbounded-response.md)
+- [A late report of service was paid beyond the reach of receipts](bugs/late-report-escapes-receipts.md)
+- [A short ledger pause lets a dead relay be paid for most of two graces](bugs/late-round-pays-dead-relay.md)
+- [A publisher above its declared rate gets a relay ejected for lateness](bugs/lateness-above-declared-rate-ejects.md)
+- [`--latest` prints nothing when its primary has restarted](bugs/latest-misses-retained-message.md)
+- [`relay leave` printed a `withdrawable_epoch` that was one too early](bugs/leave-prints-early-epoch.md)
+- [A ledger outage dismisses the case against a dropper, and the honest flagger loses its deposit](bugs/ledger-outage-acquits-dropper.md)
+- [An honest relay is ejected for the time in which the ledger was down](bugs/ledger-outage-joins-relay-outages.md)
+- [After a ledger outage, a dropper keeps its whole pay for the epoch before it](bugs/ledger-outage-voids-previous-claims.md)
+- [The history checker excused most gaps at clean restarts, and lost last lines](bugs/lenient-delivery-checks.md)
+- [The simulator excused droppers that stayed or kept unearned pay](bugs/lenient-dropper-judge.md)
+- [The simulator excused deductions from honest relays, and a test discarded P4](bugs/lenient-honest-pay-judge.md)
+- [The history checker judged pay only over whole epochs and whole runs](bugs/lenient-pay-checks.md)
+- [The history checker's workload avoided three hard moments](bugs/lenient-robustness-workload.md)
+- [The trials had rows without a target, and omitted the cartel's tactics](bugs/lenient-trial-targets.md)
+- [A pause of four epochs, or a lost machine, ejected an honest relay](bugs/long-pause-ejects.md)
+- [With rounds longer than the grace, a relay lost pay for time before its outage](bugs/long-rounds-unpay-served-time.md)
+- [Long samples of a bursty stream empty the sentinel's budget](bugs/long-samples-empty-the-budget.md)
+- [The tests of relays that lie were deleted](bugs/lost-lying-relay-tests.md)
+- [A suspended relay lifted its own suspension](bugs/maintenance-lifts-suspension.md)
+- [A majority that started with clocks ahead settled future epochs and stopped the ledger](bugs/majority-clock-settles-future.md)
+- [A ledger member could be replaced by one with the same node key](bugs/member-replaced-under-its-own-key.md)
+- [A minority run stops a later publisher that reaches every relay](bugs/minority-run-outbids-standby.md)
+- [A subscriber that starts beside a minority's standby misses confirmed messages without a gap](bugs/minority-standby-silent-loss.md)
+- [`stream import` reports an outage when the ledger is of the second release](bugs/new-call-reports-outage.md)
+- [A replaced token with another `sub` stalls the subscription](bugs/new-subject-stalls.md)
+- [A new subscriber gets messages from before its start as if they were new](bugs/new-subscriber-replays-old-messages.md)
+- [`GetNodeStatus` of a closed client does not return `ErrClosed`](bugs/node-status-after-close.md)
+- [A rollback after `activate-rules` undid it silently, and then stopped the ledger](bugs/old-release-reruns-activated-log.md)
+- [A subscriber's old loss report suppresses its new ones](bugs/old-reports-mute-subscribers.md)
+- [One billed subscriber switches off the audit of a free stream](bugs/one-billed-subscriber-stops-audit.md)
+- [One issuer without a closed stream's last route ends the exchange](bugs/one-issuer-ends-closure.md)
+- [The last rate of another sponsor's finished publisher shields a dropper](bugs/other-sponsors-stale-rate-shields-dropper.md)
+- [A relay's outage is paid up to the end of the epoch in which it began](bugs/outage-across-epoch-end-is-paid.md)
+- [A ledger outage across an epoch's end delayed updates by a whole epoch](bugs/outage-delays-pay-update.md)
+- [Service during a ledger outage was charged at the next epoch's price](bugs/outage-service-repriced.md)
+- [Service during a ledger outage was unpaid if the position ended before the report](bugs/outage-service-unpaid-after-position-ends.md)
+- [An outage that is shorter than the grace is often unpaid](bugs/outage-within-grace-is-unpaid.md)
+- [A query over 16 KiB is reported as a ledger outage](bugs/oversized-query-reports-outage.md)
+- [A partition from some publishers gets an honest relay ejected](bugs/partition-convicts-honest-relay.md)
+- [A partition stalls subscribers for over 20 s beside healthy relays](bugs/partition-stalls-subscribers.md)
+- [A statement of a past period changes through a later transfer](bugs/past-statement-changes.md)
+- [A paused ledger node reported keepalives of relays that had since died](bugs/paused-node-reports-stale-keepalives.md)
+- [A stopping ledger node races with a change of its peers](bugs/peer-added-during-close.md)
+- [A statement prints another period than it covers](bugs/printed-period-counts-twice.md)
+- [One proxy's 403 page stops a browser's failover, and is reported as a refused token](bugs/proxy-403-stops-failover.md)
+- [`relay quality --all` lists epoch 1 for a period before the launch](bugs/quality-lists-epoch-outside-period.md)
+- [A hanging relay's loss is not claimed beyond 16 subscriptions of one client](bugs/queued-dials-hide-hanging-relay.md)
+- [A relay that forwards nothing on quiet streams stays and is paid](bugs/quiet-relay-forwards-nothing.md)
+- [A publisher's quiet streams hold its busy stream far below the declared rate](bugs/quiet-streams-throttle-busy-stream.md)
+- [Receipts burn an honest relay's pay for time after its position moved](bugs/receipts-outlast-position.md)
+- [A second reduction of stake postponed the first](bugs/reduction-restarts-unbonding.md)
+- [A relay that joins again after a restore never votes](bugs/rejoined-relay-never-votes.md)
+- [A slow reader loses its backlog when its stream gets more relays](bugs/relay-count-change-drops-backlog.md)
+- [`relay join` accepted the address 0.0.0.0](bugs/relay-joins-with-wildcard-address.md)
+- [`ledger repair` empties the node and reports success](bugs/repair-discards-log.md)
+- [`relay replace-key` finds no relay if the configured node key is the new one](bugs/replace-key-looks-up-new-key.md)
+- [A relay never fills a gap with batches of the replaced publisher key](bugs/replaced-key-gap-stays-open.md)
+- [A ledger outage is unpaid if the publisher key is replaced just after it](bugs/replaced-publisher-outage-unpaid.md)
+- [A retry that follows the command's own advice pays twice](bugs/request-key-retry-pays-twice.md)
+- [One request ID moved money twice](bugs/resent-transfer-applies-twice.md)
+- [A restart during maintenance lifted a suspension](bugs/restart-lifts-suspension.md)
+- [After one relay's restart, `--latest` starts with an outdated message](bugs/restarted-relay-gives-outdated-latest.md)
+- [The guide's restore as root still locks out the service user](bugs/restore-as-root-locks-out-the-node.md)
+- [One wrong clock makes `ledger restore` select an abandoned lineage](bugs/restore-clock-outranks-later-lineage.md)
+- [A restore with `--lost-members` during a key change stops the beacon for good](bugs/restore-during-key-change-stalls.md)
+- [A restore on a node that joined after the backup succeeds, and no ledger starts](bugs/restore-on-newer-member-hangs.md)
+- [A repeated `ledger init` outranks the whole ledger in `restore` and `ledger status`](bugs/restore-selects-empty-lineage.md)
+- [`ledger restore` prefers directories marked `forked` to an intact majority](bugs/restore-selects-fork.md)
+- [`ledger restore` prefers rolled-back directories to a newer backup](bugs/restore-selects-rollback.md)
+- [A restore makes a voter of a member that never started](bugs/restore-waits-for-unstarted-member.md)
+- [The warning of a restore or fork is plain text in a JSON log](bugs/restore-warning-ignores-log-format.md)
+- [After a restore on new addresses, clients replace `members` with the dead addresses](bugs/restored-addresses-forgotten.md)
+- [A restricted sponsor's sentinel address halved the juries' budget](bugs/restricted-sentinel-cuts-budget.md)
+- [A resumed devnet says that it is ready, and refuses every subscription](bugs/resumed-devnet-delivers-nothing.md)
+- [`--after` on a quiet stream stalls, and reports messages that it cannot decrypt](bugs/retained-batch-without-payload-key.md)
+- [A repeated request could stop the ledger for good](bugs/retry-bricks-ledger.md)
+- [A backup taken after a repeated request restored to a history that never verified](bugs/retry-corrupts-backup.md)
+- [After a repeated request, every statement of the account was wrong](bugs/retry-falsifies-past-statement.md)
+- [A rolling restart passes a wrong step of all clocks on to the ledger](bugs/rolling-restart-follows-wrong-clocks.md)
+- [A list by runway omits unchanged streams after a top-up](bugs/runway-page-skips-streams.md)
+- [`ledger salvage` refuses a directory that holds every record, and its advice loses them](bugs/salvage-ignores-records-in-snapshot.md)
+- [`ledger salvage` fails on a full disk, and modifies the only copy](bugs/salvage-needs-writable-disk.md)
+- [A scrub stops at a record that no peer holds, and repairs nothing after it](bugs/scrub-stops-at-shared-damage.md)
+- [A subscriber never tries the second address of the issuers' host name](bugs/second-address-never-tried.md)
+- [A second issuer halves the audience that a stream admits](bugs/second-issuer-halves-audience.md)
+- [A dropper that starts during a sentinel's restart goes unaudited](bugs/sentinel-restart-loses-dropper.md)
+- [A service key that follows a closure withholds the stream's last keys](bugs/service-key-after-closure-loses-messages.md)
+- [Confirmed messages are unreadable after a service key change on an empty issuer](bugs/service-key-empty-issuer.md)
+- [One frozen relay blocks a page's connections to all relays behind the same proxy](bugs/shared-proxy-blocks-page.md)
+- [A publisher's slow uplink burns the pay of the relay that carries most of its streams](bugs/shared-uplink-burns-relay-pay.md)
+- [With epochs of 5 s, juries acquitted a dead relay](bugs/short-epoch-acquits-dead-relay.md)
+- [An epoch's `total_shortfall` wraps around](bugs/shortfall-total-wraps.md)
+- [Two publishers that start together both stop as superseded](bugs/simultaneous-publishers-both-stop.md)
+- [On a slow path, a page aborts its own handshakes with relays behind one proxy](bugs/slow-handshakes-abort-each-other.md)
+- [A subscriber on a slow link abandons its own backlog](bugs/slow-link-loses-backlog.md)
+- [A publisher's slow uplink gets honest relays ejected](bugs/slow-publisher-ejects-relays.md)
+- [A slow reader discards its own backlog when its stream moves](bugs/slow-reader-loses-backlog.md)
+- [After a ledger outage, silent minority nodes cost running relays their pay](bugs/slow-watch-costs-pay-after-outage.md)
+- [One damaged survivor silently restarts the ledger from the genesis](bugs/sole-survivor-restarts-history.md)
+- [A sorted list omits an unchanged stream between pages](bugs/sorted-pages-skip-stream.md)
+- [A home issuer without the ledger stalls its subscribers beside a current issuer](bugs/stale-home-issuer.md)
+- [An issuer that is cut off from the ledger burns honest relays' pay](bugs/stale-issuer-burns-moved-relays.md)
+- [A stale issuer ends a subscription to an open stream as "closed"](bugs/stale-issuer-ends-subscription.md)
+- [A stale second issuer stops a subscription that would survive an outage of all issuers](bugs/stale-issuer-replaces-current-grant.md)
+- [A stale last grant replaces the relays without telling the subscriber core](bugs/stale-last-grant-hides-relays.md)
+- [A finished publisher's last rate voids the receipts against its relays](bugs/stale-rate-voids-receipts.md)
+- [`publish` says that an open stream does not exist while one ledger node hangs](bugs/stale-route-cache-unknown-stream.md)
+- [A relay with a stalled disk never accepts a new publisher](bugs/stalled-relay-disks-stop-stream.md)
+- [A relay that forwards nothing stays and is paid if its streams declare a rate](bugs/stalled-relay-hides-behind-declared-rate.md)
+- [After a sentinel failover, one quality report erases the other](bugs/standby-report-erases-failures.md)
+- [A standby's report voids the report of the earlier part of a ledger outage](bugs/standby-report-voids-earlier-service.md)
+- [A standby's confirmed messages vanish without a gap when its relays restart](bugs/standby-run-vanishes.md)
+- [A statement reconciles even when a movement is missing](bugs/statement-hides-missing-movement.md)
+- [`sponsor statement --stream` loses a past period once the name is reused](bugs/statement-loses-reopened-stream.md)
+- [`ledger status` omits a replaced member that still votes](bugs/status-omits-replaced-voter.md)
+- [A finished publisher's last rate shields every dropper on its relays](bugs/stopped-publisher-shields-dropper.md)
+- [Every URL from `stream url` stops working when the service key is replaced](bugs/stream-url-after-key-change.md)
+- [A subtotal above its section becomes a funded stream](bugs/subtotal-above-its-section.md)
+- [A row of column sums becomes a funded stream](bugs/subtotal-row-becomes-stream.md)
+- [A ticket outlasts its token by up to 5 s](bugs/ticket-outlasts-token.md)
+- [Three paying commands print no request key when the ledger is down](bugs/timeout-prints-no-request-key.md)
+- [A relay answers on two connections of one ticket](bugs/two-connections-of-one-ticket.md)
+- [The removal of a new member brings back a destroyed one](bugs/undo-brings-back-destroyed-member.md)
+- [The documented undo of a replacement removes the healthy old member](bugs/undo-replace-drops-member.md)
+- [`case list --relay` and `stream list --relay` succeed for an unknown relay](bugs/unknown-relay-filter-succeeds.md)
+- [After a ledger outage, a running relay lost pay if an epoch ended before its first keepalive](bugs/unpaid-after-ledger-outage.md)
+- [`unpaid_ms` omits time that is lost just before a ledger outage](bugs/unpaid-time-omits-silence-before-outage.md)
+- [One unreadable block keeps a ledger node from ever starting](bugs/unreadable-block-stops-node.md)
+- [`ledger repair` cannot rewrite a record in an unreadable block](bugs/unreadable-block-stops-repair.md)
+- [One unreadable block makes `ledger salvage` recover nothing](bugs/unreadable-block-stops-salvage.md)
+- [A relay at an address to which nobody has a route is never accused, and is paid in full](bugs/unroutable-relay-is-paid.md)
+- [A relay that never ran sat in the jury pool](bugs/unseen-relay-in-jury-pool.md)
+- [A node that cannot write its membership file stays ready, so founders on old directories still fork](bugs/unwritable-membership-file-permits-fork.md)
+- [A transaction at the end of a ledger outage takes effect from its start](bugs/update-after-outage-is-backdated.md)
+- [`stream update` skips a named stream that is closed, and exits with 0](bugs/update-skips-closed-stream.md)
+- [`verify --checkpoint` always exits with 2](bugs/verify-refuses-checkpoint.md)
+- [A relay's watch never learns that its sponsor was restricted](bugs/watch-misses-restriction.md)
