@@ -19,6 +19,7 @@ the first loss report, and fell due 5 s later. At most two failed, far from a pr
 honest relay fails too.
 
 **Not fixed.** Only subscribers witness a silence that ends before a sample can fall due. The word of free ones must take no pay, or liars could burn
-that of honest relays. For billed ones, a fix needs receipts and claims that say when their outage was; that was not tried.
+that of honest relays. With billed ones the relay kept the same pay, in one run. Shortening the issuer's excuse would charge an honest relay for a
+removal that is still propagating, so a fix needs receipts and claims that say when their outage was. That changes a signed format, and was not tried.
 
 **Test.** [silence-then-maintenance-is-paid.sh](../../test/reproductions/core/silence-then-maintenance-is-paid.sh).
