@@ -220,8 +220,10 @@ type Sponsor struct {
 	Restricted bool `protobuf:"varint,6,opt,name=restricted,proto3" json:"restricted,omitempty"`
 	// For each issuer, the time of its last empty ReportAudiences. Empty until the first. Watches do not follow it.
 	IssuerHeartbeatsMs []int64 `protobuf:"varint,7,rep,packed,name=issuer_heartbeats_ms,json=issuerHeartbeatsMs,proto3" json:"issuer_heartbeats_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The last replacement of the service key under rules 3 or later, if any.
+	ServiceKeyChange *KeyChange `protobuf:"bytes,8,opt,name=service_key_change,json=serviceKeyChange,proto3" json:"service_key_change,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Sponsor) Reset() {
@@ -299,6 +301,13 @@ func (x *Sponsor) GetRestricted() bool {
 func (x *Sponsor) GetIssuerHeartbeatsMs() []int64 {
 	if x != nil {
 		return x.IssuerHeartbeatsMs
+	}
+	return nil
+}
+
+func (x *Sponsor) GetServiceKeyChange() *KeyChange {
+	if x != nil {
+		return x.ServiceKeyChange
 	}
 	return nil
 }
@@ -2204,7 +2213,7 @@ var File_streamjury_v1_records_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1bstreamjury/v1/records.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\"\xff\x01\n" +
+	"\x1bstreamjury/v1/records.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\"\xc7\x02\n" +
 	"\aSponsor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
@@ -2214,7 +2223,8 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"restricted\x18\x06 \x01(\bR\n" +
 	"restricted\x120\n" +
-	"\x14issuer_heartbeats_ms\x18\a \x03(\x03R\x12issuerHeartbeatsMs\"\xae\x01\n" +
+	"\x14issuer_heartbeats_ms\x18\a \x03(\x03R\x12issuerHeartbeatsMs\x12F\n" +
+	"\x12service_key_change\x18\b \x01(\v2\x18.streamjury.v1.KeyChangeR\x10serviceKeyChange\"\xae\x01\n" +
 	"\x0fSponsorServices\x12\x1f\n" +
 	"\vservice_key\x18\x01 \x01(\fR\n" +
 	"serviceKey\x12)\n" +
@@ -2476,26 +2486,27 @@ var file_streamjury_v1_records_proto_goTypes = []any{
 }
 var file_streamjury_v1_records_proto_depIdxs = []int32{
 	4,  // 0: streamjury.v1.Sponsor.services:type_name -> streamjury.v1.SponsorServices
-	0,  // 1: streamjury.v1.Relay.status:type_name -> streamjury.v1.RelayStatus
-	19, // 2: streamjury.v1.Relay.penalties:type_name -> streamjury.v1.RelayPenalties
-	7,  // 3: streamjury.v1.Stream.settings:type_name -> streamjury.v1.StreamSettings
-	1,  // 4: streamjury.v1.Stream.status:type_name -> streamjury.v1.StreamStatus
-	9,  // 5: streamjury.v1.Stream.standing:type_name -> streamjury.v1.StreamStanding
-	11, // 6: streamjury.v1.Stream.last_key_change:type_name -> streamjury.v1.KeyChange
-	2,  // 7: streamjury.v1.StreamStanding.problems:type_name -> streamjury.v1.StreamProblem
-	6,  // 8: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
-	11, // 9: streamjury.v1.StreamRoute.key_change:type_name -> streamjury.v1.KeyChange
-	6,  // 10: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
-	13, // 11: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
-	15, // 12: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
-	17, // 13: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
-	18, // 14: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
-	14, // 15: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 1: streamjury.v1.Sponsor.service_key_change:type_name -> streamjury.v1.KeyChange
+	0,  // 2: streamjury.v1.Relay.status:type_name -> streamjury.v1.RelayStatus
+	19, // 3: streamjury.v1.Relay.penalties:type_name -> streamjury.v1.RelayPenalties
+	7,  // 4: streamjury.v1.Stream.settings:type_name -> streamjury.v1.StreamSettings
+	1,  // 5: streamjury.v1.Stream.status:type_name -> streamjury.v1.StreamStatus
+	9,  // 6: streamjury.v1.Stream.standing:type_name -> streamjury.v1.StreamStanding
+	11, // 7: streamjury.v1.Stream.last_key_change:type_name -> streamjury.v1.KeyChange
+	2,  // 8: streamjury.v1.StreamStanding.problems:type_name -> streamjury.v1.StreamProblem
+	6,  // 9: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
+	11, // 10: streamjury.v1.StreamRoute.key_change:type_name -> streamjury.v1.KeyChange
+	6,  // 11: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
+	13, // 12: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
+	15, // 13: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
+	17, // 14: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
+	18, // 15: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
+	14, // 16: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_records_proto_init() }

@@ -120,7 +120,8 @@ func applyLastKeys(known *apiv1.StreamRoute, record *apiv1.Stream, sponsor *apiv
 	}
 	// The relays have not learned of a service key that came after the closure.
 	serviceKey := sponsor.GetServices().GetServiceKey()
-	if changeCount > 0 && !bytes.Equal(serviceKey, known.GetServiceKey()) && !record.GetLastKeyChange().EqualVT(known.GetKeyChange()) {
+	followsClosure := sponsor.GetServiceKeyChange().GetTimeMs() > record.GetLastKeyChange().GetTimeMs()
+	if changeCount > 0 && !followsClosure && !bytes.Equal(serviceKey, known.GetServiceKey()) && !record.GetLastKeyChange().EqualVT(known.GetKeyChange()) {
 		route.ServiceKey = serviceKey
 		changeCount--
 	}

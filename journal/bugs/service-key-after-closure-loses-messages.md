@@ -18,6 +18,6 @@ subscriber's own ticket still works, but it learns neither the last publisher ke
 **Fix.** The issuer gives the last grant under its own key, which a page needs to authenticate it, and sets `keeps_previous_tickets`. Both
 subscribers take its keys and route, and show the relays the held ticket that expires last.
 
-**Cost.** None. [One order of changes](service-key-mistaken-for-move.md) is still misread.
+**Cost.** None.
 
 **Test.** `TestLastGrantLeadsToTheRemainingMessages` and `TestBrowserFollowsTheLastGrantToTheRemainingMessages` in test/datapath.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/identity"
 )
 
@@ -20,6 +19,13 @@ type unseenClosure struct {
 var unseenClosures = map[string]unseenClosure{
 	"service key follows the closure": {closeStream: func(n *testNetwork) [][]byte {
 		payloads := unseenChanges["publisher key is replaced"](n)
+		n.closeStream()
+		n.restartIssuersWithNextServiceKey()
+		return payloads
+	}},
+	"service key follows a move and the closure": {hasGapAfter: true, closeStream: func(n *testNetwork) [][]byte {
+		payloads := unseenChanges["publisher key is replaced"](n)
+		n.replaceRelay(1)
 		n.closeStream()
 		n.restartIssuersWithNextServiceKey()
 		return payloads
@@ -74,18 +80,4 @@ func TestLastGrantLeadsToTheRemainingMessages(t *testing.T) {
 			n.requireEnd(subscription)
 		})
 	}
-}
-
-func TestServiceKeyThatFollowsAMoveANewPublisherKeyAndTheClosureLosesNoMessage(t *testing.T) {
-	n := startNetwork(t, networkOptions{})
-	subscription, reconnect := n.subscribeAndDisconnect()
-	unseenChanges["publisher key is replaced"](n)
-	n.replaceRelay(1)
-	n.submitClosure()
-	n.stopIssuers()
-	n.sponsor.ServiceKey = identity.GenerateKey()
-	n.startIssuers(2)
-	reconnect()
-	_, err := subscription.Next(n.ledger.NewContext())
-	expectedfailure.Require(t, "service-key-mistaken-for-move", err)
 }

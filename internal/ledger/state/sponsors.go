@@ -80,6 +80,9 @@ func (s *State) setSponsorServices(signer identity.PublicKey, services *apiv1.Sp
 	replacesKey := owner.Services != nil && !bytes.Equal(owner.Services.ServiceKey, services.ServiceKey) && s.rules.keepsPreviousKeys
 	if replacesKey {
 		owner.PreviousServiceKey = owner.Services.ServiceKey
+		if s.rules.datesServiceKeys {
+			owner.ServiceKeyChange = s.newKeyChange()
+		}
 	}
 	deliveries := owner.deliveriesPerEpoch
 	s.addDeliveries(owner, -deliveries)

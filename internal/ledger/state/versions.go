@@ -56,6 +56,8 @@ type ruleSet struct {
 	extendsUnpaidRequests bool
 	// retiresKeys rejects a node key that was replaced, a stream's former publisher key, and the key of a ledger member that is leaving.
 	retiresKeys bool
+	// datesServiceKeys records when a service key was replaced, which tells an issuer whether a closed stream ever had it.
+	datesServiceKeys bool
 	// listsUnpaidRelays names, in a charge, the relays that an empty deposit paid nothing.
 	listsUnpaidRelays bool
 	// pricesServiceByEpoch lets no ledger outage delay an update. Service that is paid later keeps its relay and its price.
@@ -139,6 +141,7 @@ func getRuleSet(version uint32) *ruleSet {
 		rules.defersRepeatFees = false
 		rules.extendsUnpaidRequests = true
 		rules.retiresKeys = true
+		rules.datesServiceKeys = true
 		rules.listsUnpaidRelays = true
 		rules.pricesServiceByEpoch = true
 		rules.decidesSilenceOnContact = true
