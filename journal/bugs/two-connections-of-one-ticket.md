@@ -8,4 +8,4 @@ Found by the scenario `cartel-colluding`, whose forger got a `Pong` on a connect
 
 **Fix:** the replacement marks the connection at once, and a marked one handles no further frame (internal/relay/subscriber.go).
 
-**Test:** `TestReplacedConnectionAnswersNoFurtherPing` in internal/relay.
+**Test:** `TestReplacedConnectionAnswersNoFurtherPing` in internal/relay. A later run of `cartel-colluding` had 965 forgeries, and none was accepted.
