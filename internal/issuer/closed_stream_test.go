@@ -41,3 +41,24 @@ func TestClosureThatTheIssuerSawOutlastsTheLedger(t *testing.T) {
 	_, err = issuer.IssueTicket(t.Context(), &apiv1.IssueTicketRequest{StreamName: "quotes", WireVersion: ticket.WireVersion, PreviousTicket: &apiv1.Ticket{StreamId: uint32(stream)}})
 	require.Equal(t, connect.CodeNotFound, connect.CodeOf(err))
 }
+
+func TestIssuerKeepsTheRouteOfAStreamThatLeavesItsViewBeforeItRuns(t *testing.T) {
+	t.Parallel()
+	cluster, logger := ledgertest.Start(t, ledgertest.Config{}), slog.New(slog.DiscardHandler)
+	sponsor := cluster.AddSponsor("sponsor", "127.0.0.1:9")
+	stream := cluster.AddStream(sponsor, &apiv1.StreamSettings{Name: "quotes", PublisherKey: identity.GenerateKey().Public().Bytes(), RelayCount: 3, PayPerEpoch: 900, DeadlineMs: 5000})
+	ledger := cluster.NewClient(sponsor.ServiceKey)
+	routes := view.New(view.Config{Client: ledger, Filter: view.NewSponsorFilter(sponsor.ServiceKey.Public()), Logger: logger})
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { assert.NoError(t, routes.Run(t.Context())) })
+	cluster.WaitUntil("the view has the route", func() bool { return routes.GetSnapshot().Routes[stream] != nil })
+	issuer, err := New(Config{Ledger: ledger, View: routes, ServiceKey: sponsor.ServiceKey, Access: Access{IsPublic: true}, Logger: logger})
+	require.NoError(t, err)
+
+	cluster.Submit(sponsor.Key, transaction.NewBody(&apiv1.CloseStream{StreamId: uint32(stream)}))
+	cluster.WaitUntil("the view lacks the route", func() bool { return routes.GetSnapshot().Routes[stream] == nil })
+	closed := issuer.findClosedStream(issuer.getRoutes(), &apiv1.IssueTicketRequest{StreamName: "quotes", PreviousTicket: &apiv1.Ticket{StreamId: uint32(stream)}})
+	require.NotNil(t, closed)
+	require.NotNil(t, closed.route)
+}

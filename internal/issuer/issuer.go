@@ -115,6 +115,7 @@ func New(config Config) (*Issuer, error) {
 		issuer.receipts.setFiles(newClaimFiles(config.ClaimFile, config.Logger))
 	}
 	issuer.routes.Store(&routeTable{streamsByName: map[string]protocol.StreamID{}})
+	issuer.getRoutes() // The view's cache may have the last route of a stream that its first update removes.
 	return issuer, nil
 }
 

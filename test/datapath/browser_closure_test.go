@@ -88,8 +88,8 @@ func TestBrowserFollowsTheLastGrantToTheRemainingMessages(t *testing.T) {
 			var payloads [][]byte
 			p.blockPage(func() { payloads = closure.closeStream(p.testNetwork) })
 			p.waitUntil("window.endReason?.startsWith('unknown-stream')")
-			if closure.hasGapBefore {
-				require.Equal(t, "gap", evaluateScript[string](p, "deliveries.shift().kind"))
+			if closure.mayHaveGapBefore {
+				p.runScript("deliveries[0]?.isUncertain && deliveries.shift()")
 			}
 			if closure.hasGapAfter {
 				require.Equal(t, "gap", evaluateScript[string](p, "deliveries.pop()?.kind ?? ''"))

@@ -22,15 +22,20 @@ import (
 // waitForIssuers returns once every issuer grants the ledger's present route.
 func (n *testNetwork) waitForIssuers() {
 	expected := n.getRoute().GetRouteVersion()
+	n.waitForIssuerAnswers("the issuer has the route", func(grant *apiv1.Grant, _ error) bool { return grant.GetRoute().GetRouteVersion() >= expected })
+}
+
+// waitForIssuerAnswers repeats a ticket request at each issuer until isExpected accepts the result.
+func (n *testNetwork) waitForIssuerAnswers(description string, isExpected func(*apiv1.Grant, error) bool) {
 	for _, running := range n.issuers {
 		client := apiv1connect.NewIssuerServiceClient(http.DefaultClient, running.browserURL)
 		request := &apiv1.IssueTicketRequest{
 			StreamName: streamName, SubscriberKey: identity.GenerateKey().Public().Bytes(), Token: n.newToken(issuer.Claims{Subject: "observer"}),
 			WireVersion: ticket.WireVersion, RefusesRedirect: true,
 		}
-		n.ledger.WaitUntil("the issuer has the route", func() bool {
-			response, _ := client.IssueTicket(n.ctx, request) // An issuer that is starting refuses.
-			return response.GetGrant().GetRoute().GetRouteVersion() >= expected
+		n.ledger.WaitUntil(description, func() bool {
+			response, err := client.IssueTicket(n.ctx, request)
+			return isExpected(response.GetGrant(), err)
 		})
 	}
 }

@@ -3,8 +3,10 @@ package datapath_test
 import (
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 )
 
@@ -12,8 +14,8 @@ import (
 type unseenClosure struct {
 	// closeStream returns the payloads that were confirmed meanwhile.
 	closeStream func(*testNetwork) [][]byte
-	// hasGapBefore is true if the last publisher has no witness, and hasGapAfter if no issuer knows the last route.
-	hasGapBefore, hasGapAfter bool
+	// mayHaveGapBefore is true if the last publisher may lack a witness, and hasGapAfter if no issuer knows the last route.
+	mayHaveGapBefore, hasGapAfter bool
 }
 
 var unseenClosures = map[string]unseenClosure{
@@ -30,18 +32,20 @@ var unseenClosures = map[string]unseenClosure{
 		n.restartIssuersWithNextServiceKey()
 		return payloads
 	}},
-	"issuers missed the last move": {hasGapBefore: true, hasGapAfter: true, closeStream: func(n *testNetwork) [][]byte {
+	"issuers missed the last move": {mayHaveGapBefore: true, hasGapAfter: true, closeStream: func(n *testNetwork) [][]byte {
 		payloads := n.moveAndStopIssuers()
 		n.replaceRelay(relayCount + 1)
 		n.submitClosure()
 		n.startIssuers(1)
 		return payloads
 	}},
-	"first issuer lacks the last route":  {hasGapBefore: true, closeStream: func(n *testNetwork) [][]byte { return n.closeWithEmptyIssuer(0) }},
-	"second issuer lacks the last route": {hasGapBefore: true, closeStream: func(n *testNetwork) [][]byte { return n.closeWithEmptyIssuer(1) }},
+	"first issuer lacks the last route":  {mayHaveGapBefore: true, closeStream: func(n *testNetwork) [][]byte { return n.closeWithEmptyIssuer(0) }},
+	"second issuer lacks the last route": {mayHaveGapBefore: true, closeStream: func(n *testNetwork) [][]byte { return n.closeWithEmptyIssuer(1) }},
 }
 
+// restartIssuersWithNextServiceKey first waits until the closed stream has left the issuers' views, and so their caches.
 func (n *testNetwork) restartIssuersWithNextServiceKey() {
+	n.waitForIssuerAnswers("the issuer has seen the closure", func(_ *apiv1.Grant, err error) bool { return connect.CodeOf(err) == connect.CodeNotFound })
 	n.stopIssuers()
 	n.sponsor.ServiceKey = identity.GenerateKey()
 	n.startIssuers(2)
@@ -70,10 +74,11 @@ func TestLastGrantLeadsToTheRemainingMessages(t *testing.T) {
 			subscription, reconnect := n.subscribeAndDisconnect()
 			payloads := closure.closeStream(n)
 			reconnect()
-			if closure.hasGapBefore {
-				require.True(t, n.requireGap(subscription).IsUncertain)
+			if closure.mayHaveGapBefore {
+				n.requireMessagesAcrossCrash(subscription, payloads)
+			} else {
+				n.requireMessages(subscription, payloads)
 			}
-			n.requireMessages(subscription, payloads)
 			if closure.hasGapAfter {
 				require.True(t, n.requireGap(subscription).IsUncertain)
 			}
