@@ -37,6 +37,16 @@ func TestSentinelAllegesTheSilenceOfQuietStreams(t *testing.T) {
 	}
 }
 
+func TestEmptyWindowDoesNotRefuteASilence(t *testing.T) {
+	const failedCount = 20
+	silent := sampler{suspect: &suspect{focus: focus{failedCount: failedCount, totalCount: failedCount, silentCount: failedCount}}}
+	estimate := downtime{firstAt: scriptStart, failedCount: failedCount, servedCount: 1}
+	silent.history = availabilityHistory{{at: scriptStart.Add(time.Second)}}
+	require.True(t, court.AllegesSilence(silent.describeFailures(estimate)))
+	silent.history[0].deliveredAt = silent.history[0].at
+	require.False(t, court.AllegesSilence(silent.describeFailures(estimate)))
+}
+
 func TestSmallestSeatEjectsARelayThatForwardsNothing(t *testing.T) {
 	for _, stream := range []modelStream{quietStream, fastStream} {
 		model := newAuditModel([]modelPosition{{stream: stream, relay: modelRelay{isSilent: true}, subscriberCount: 40}}, 1)

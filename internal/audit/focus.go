@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"slices"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -47,7 +48,9 @@ func (f *focus) addSample(sample *Sample) {
 func (s *sampler) describeFailures(estimate downtime) *apiv1.SamplingHint {
 	f, isAged := &s.suspect.focus, s.index == agedSampler
 	isMostlyDown := estimate.failedCount > minConclusiveCount*(1+estimate.servedCount)
-	isSilent := !isAged && isMostlyDown && estimate.servedCount == 0 && 2*f.silentCount > f.failedCount
+	// A window without a message is served by any relay, so only a batch refutes a silence.
+	hasDelivered := slices.ContainsFunc(s.history, func(observed availability) bool { return observed.deliveredAt.After(estimate.firstAt) })
+	isSilent := !isAged && isMostlyDown && !hasDelivered && 2*f.silentCount > f.failedCount
 	return &apiv1.SamplingHint{
 		IsTotal: 2*f.totalCount >= f.failedCount, IsLate: s.suspect.showsLateness(), IsAged: isAged, SparesBackups: isAged && f.backupCount == 0 || isSilent,
 		IsMostlyDown: isMostlyDown,

@@ -1,12 +1,15 @@
 package audit
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/expectedfailure"
+	"github.com/streamjury/streamjury/internal/subscribercore"
 )
 
 func TestLongSampleOfABurstCostsAboutItsReservation(t *testing.T) {
@@ -17,4 +20,18 @@ func TestLongSampleOfABurstCostsAboutItsReservation(t *testing.T) {
 	sample := sampleModel{stream: stream}.runCustomWindow(planned, 0)
 	require.True(t, sample.isConclusive())
 	require.Less(t, sample.cost.messages, 2*planned.estimateCost().messages)
+}
+
+// The driver shows a head proof on each link that a sample opens after its first frame.
+func TestBackupSampleHasAHeadToProve(t *testing.T) {
+	sample := &Sample{
+		Target: &apiv1.RelayEndpoint{RelayId: uint32(scriptedTarget)}, Ticket: Ticket{Controls: modelControls},
+		window: window{age: testEpochLength / 4, duration: time.Second, isBackup: true},
+		timing: subscribercore.Timing{EpochLength: testEpochLength, Deadline: modelDeadline},
+	}
+	var violation error
+	if first := sample.Tick(scriptStart)[0]; first.Relay == scriptedTarget && first.Mode.Start == subscribercore.StartRepairOnly {
+		violation = errors.New("the sample opens its backup link before it has a frame")
+	}
+	expectedfailure.Require(t, "backup-samples-are-recognizable", violation)
 }

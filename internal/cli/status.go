@@ -67,7 +67,7 @@ func describeStanding(standing *apiv1.NetworkStanding, relayCount uint32) output
 	if figures.HasTooLittleTraffic(standing) {
 		warning = "too little traffic to pay for audits: a dropper may not be ejected within three epochs"
 	} else if figures.IsTooSmallForPathFaults(standing, relayCount) {
-		warning = fmt.Sprintf("below %d deliveries per epoch or %d relays, a silent or late relay is unpaid but may not be ejected within three epochs",
+		warning = fmt.Sprintf("below %d deliveries per epoch or %d relays, a relay that is silent or late, or drops only in bursts or for some subscribers, may not be ejected within three epochs",
 			rules.MinPathFaultDeliveries, rules.MinPathFaultRelayCount)
 	}
 	return output.NewRecord("healthy_stream_count", standing.HealthyStreamCount).

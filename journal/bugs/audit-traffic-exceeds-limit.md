@@ -12,8 +12,18 @@ in four seeds. With 15% billed liars on the busiest streams and a steady load, t
 after a fall. Receipts and subscribers' loss reports have bounds of their own, which come on top of the auditors'
 budgets.
 
-**Not fixed.** No fix was tried. Budgets could follow a fall sooner. Samples that are open when the load stops, and
-reports that nobody asked for, cannot be taken back.
+**Tried and failed.** The budget follows the reports' slope only down to the least load of three epochs. Without that floor:
+
+| four seeds | audit messages | droppers ejected in time |
+|---|---|---|
+| No droppers, as now | 1.5% to 2.1% | |
+| Without the floor | 0.3% to 0.4% | |
+| Five droppers, as now | 7.6% to 8.3% | 12 of 20 |
+| Without the floor | 1.9% | 0 of 20 |
+
+That still breaks this promise, and gives up the ejections. After this fall 1% of three epochs is about 2,700 messages, which is one
+conviction. As the remaining load approaches 0, the samples that are open at the fall exceed any share, so no rule covers every fall.
+One other cause [is fixed](long-samples-empty-the-budget.md). Billed liars were not tried again.
 
 **Test.** `TestOpenBugs/audit-traffic-exceeds-limit` in internal/sim/trials, an expected failure in virtual time.
 `TestSmallNetworkKeepsItsPromises` is its control.

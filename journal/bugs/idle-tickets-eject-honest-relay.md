@@ -11,9 +11,15 @@ were ejected with half as many such accounts as real ones, 0 to 3 with 15%, and 
 
 **Cause.** The audit weighs a stream by its tickets, so the lossy streams become far more than 1% of the weight.
 
-**Not fixed.** [free-accounts](../free-accounts.md) shows that no weighting prevents this: to everyone but the relay,
-idle tickets look like subscribers that it fails, for which it must be ejected. A relay that loses at most 1% on each
-stream is safe.
+**No fix is possible that keeps the promise to eject.** Take one relay that fails every subscription of its small streams, and the
+same accounts in two runs. In the first they never dial it, and report loss. In the second they dial it, and it fails them. The runs
+differ only in packets between that relay and those accounts, and neither side's word is trusted, so every rule ejects equally
+often in both. In the second the relay drops over 10% of its traffic. [free-accounts](../free-accounts.md) has the cases.
+
+A rule for each stream is safe only in this form: eject when *every* stream loses over 1%, because the accounts of all failing
+streams could be idle. A dropper then serves its smallest stream, and forwards nothing else. What does hold is that a relay which
+loses at most 1% on each stream is safe from any number of accounts. The relays of this test fail whole streams, and so fail over 1% of
+the samples.
 
 **Test.** `TestOpenBugs/idle-tickets-eject-honest-relay` in internal/sim/trials, an expected failure in virtual time.
 `TestSmallNetworkKeepsItsPromises` is its control.

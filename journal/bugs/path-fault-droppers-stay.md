@@ -13,7 +13,13 @@ juror needs its own samples and controls. The panels' share of the 1% audit budg
 relays or 20 million deliveries an epoch, or when many relays drop at once.
 
 **Not fixed.** The journal entry above lists what was tried. Telling 1% from 10% at an error of 1e-4 takes about 64
-samples, so the smallest networks cannot keep both promises. Larger ones could, with another design of the jury.
+samples, so the smallest networks cannot keep both promises. Larger ones could, with another design of the jury: each of 21 seats now
+pays for a whole proof.
+
+**Tried since, without a gain.** Jurors give up to half of their samples to streams that are wholly down, and start at once. That
+only pays for the second proof that [a partition's excuse](partition-convicts-honest-relay.md) needs: `silent-droppers` has 8 of 64
+outcomes, as before. `streamjury status` warns below the size above. That size is measured for one dropper, and is no exact limit, which
+would depend on the number of droppers and on their streams.
 
 **Test.** `TestOpenBugs/path-fault-droppers-stay` in internal/sim/trials, an expected failure in virtual time.
 `TestSmallNetworkKeepsItsPromises` is its control.

@@ -194,7 +194,9 @@ func (c *rules2) admitCases() {
 			request.pendingCaseCount = screeningCount
 		}
 		var reserve uint64
-		if isRunning[request.class] || isBackedWaiting && getRank(request.class) > getRank(classBacked) {
+		if request.class == classSuspected && request.countRepeatedSuspicions() == 0 && c.needsSilenceWatch(request.waiting) {
+			reserve = 0 // It costs less than a jury on a record, and lasts for half of the time that P3 allows.
+		} else if isRunning[request.class] || isBackedWaiting && getRank(request.class) > getRank(classBacked) {
 			reserve = c.getReserve(request.class)
 		} else if request.class == classSuspected {
 			reserve = c.getReserve(classBacked) // Its jury could empty a small network's bucket.

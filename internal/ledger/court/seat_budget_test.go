@@ -44,6 +44,23 @@ func TestSmallNetworkHearsSeveralSilentRelaysAtOnce(t *testing.T) {
 	}
 }
 
+func TestSilenceWatchMayUseTheReserves(t *testing.T) {
+	// The bucket holds eight watches, and only seven above the reserve.
+	const silentCount = 8
+	f := newWatchedFixture(t, 3, 1_600_000)
+	for index := range protocol.RelayID(silentCount) {
+		record := newSentinelRecord(100 + index)
+		record.Charge, record.HasPathFaults = apiv1.Charge_CHARGE_UNAVAILABLE, true
+		record.Samples.Hint = &apiv1.SamplingHint{IsTotal: true, IsMostlyDown: true, SparesBackups: true}
+		_, err := f.SubmitSentinelRecord(1, record)
+		require.NoError(t, err)
+	}
+	f.advanceRounds(3)
+	for _, record := range f.ListCases() {
+		require.True(t, court.WatchesSilence(record), "case %d", record.Id)
+	}
+}
+
 func TestSeatsCanAffordSamplesOfTheAccused(t *testing.T) {
 	const fastSampleMessages = 143
 	getSeatBudget := func(f *fixture, messagesPerS uint64, isRecord bool) uint32 {

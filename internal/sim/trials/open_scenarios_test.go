@@ -1,0 +1,56 @@
+package trials
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/expectedfailure"
+	"github.com/streamjury/streamjury/internal/sim/adversary"
+	"github.com/streamjury/streamjury/internal/sim/scenario"
+	"github.com/streamjury/streamjury/internal/sim/trials/world"
+)
+
+// maxScenarioSeeds is the number of runs in which a scenario that breaks P3 must show it.
+const maxScenarioSeeds = 48
+
+// checkScenarioDroppers runs a shipped scenario in virtual time, without the faults that only real processes have. It
+// returns the first dropper that lost a tenth of its deliveries and misses its outcome.
+func checkScenarioDroppers(t *testing.T, name string) error {
+	run, err := scenario.Load(filepath.Join("..", "..", "..", "scenarios", name+".toml"))
+	require.NoError(t, err)
+	run.Events = slices.DeleteFunc(run.Events, func(event scenario.Event) bool { return event.Kind != scenario.EventRateChange })
+	traffic, window := world.NewTraffic(run), adversary.PromiseEpochCount*run.Run.EpochS.Duration()
+	for seed := range uint64(maxScenarioSeeds) {
+		result, err := world.Run(t.Context(), world.Config{Scenario: run, Traffic: traffic, Seed: seed, EndsAtLastEjection: true})
+		require.NoError(t, err)
+		for _, dropper := range result.Droppers {
+			isDue := dropper.FirstDropAt+window <= run.Run.DurationS.Duration()
+			if isDue && dropper.MaxLoss >= adversary.MinDropperLoss && !hasRequiredOutcome(dropper, window) {
+				return fmt.Errorf("with seed %d, dropper %q missed its outcome", seed, getDropperLabel(dropper))
+			}
+		}
+	}
+	return nil
+}
+
+func TestScenariosThatMissDroppers(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{
+		"small-network", "sparse",
+		"adversaries/demo-without-sentinel", "adversaries/droppers-without-sentinel", "adversaries/unlisted",
+		"adversaries/droppers", "adversaries/droppers-recognizing-relays",
+		"adversaries/evasive-droppers", "adversaries/evasive-droppers-recognizing-relays",
+		"adversaries/silent-droppers", "adversaries/silent-droppers-recognizing-relays",
+		"adversaries/unavailable-relays", "adversaries/unavailable-relays-recognizing-relays",
+		"workloads/nearly-idle", "workloads/no-receipts", "workloads/no-subscribers", "workloads/tiny-bursts",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			expectedfailure.Require(t, "scenarios-miss-droppers", checkScenarioDroppers(t, name))
+		})
+	}
+}

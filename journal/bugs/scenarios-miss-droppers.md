@@ -1,0 +1,33 @@
+# Seventeen shipped scenarios miss some of their droppers
+
+Status: open
+
+**Found by.** Runs of the shipped scenarios under the strict judges.
+
+**Symptom.** These are eight runs of each in virtual time, without the faults that only real processes have. The count includes droppers
+whose run ended before their deadline, or whose loss stayed under 10%. No run ejected an honest relay.
+
+| scenario | droppers with their outcome | audit messages | mostly missed |
+|---|---|---|---|
+| `droppers` | 77 of 80 | 0.66% | Selective droppers |
+| `droppers-recognizing-relays` | 72 of 80 | 0.73% | `burst_only`, `subscriber_selective` |
+| `droppers-without-sentinel` | 22 of 32 | 0.47% | `subscriber_selective`, total silence |
+| `demo-without-sentinel` | 22 of 24 | 0.58% | Total silence |
+| `evasive-droppers`; recognizing relays | 68; 59 of 80 | 0.71% | `join_and_leave`, `websocket_only` |
+| `silent-droppers`; recognizing relays | 8; 50 of 64 | 0.85% | All; `close_old` |
+| `unavailable-relays`; recognizing relays | 23; 32 of 80 | 0.76% | `fake_outage`, `late`, `join_and_leave` |
+| `unlisted` | 43 of 80 | 0.78% | `barely_late`, `established_only`, `mixed_faults`, `old_feeds`, `excused_gaps` |
+| `nearly-idle`, `no-receipts`, `no-subscribers` | 20, 22 and 21 of 24 | 0.80% | `subscriber_selective` by silence |
+| `tiny-bursts` | 6 of 24 | 0.84% | All |
+| `sparse` | 5 of 24 | 0.71% | Relays whose whole traffic is a few bursts |
+| `small-network` | 16 of 24 | 0.76% | It has too little traffic, on purpose |
+
+`cartel-abstaining` missed 1 of 16. Honest relays lost pay to [billed liars](billed-liars-burn-honest-pay.md) in `cartel-billed-liars`,
+where the worst kept 3%, and in `cartel-chasing`, 95%.
+
+**Causes.** Most misses are those of [path-fault-droppers-stay](path-fault-droppers-stay.md) and
+[confined-loss-escapes-samples](confined-loss-escapes-samples.md), which list what was tried. Without a sentinel no accusation carries
+the hint of silence, so a relay that forwards nothing gets ordinary juries, which a small network cannot pay for in time. No fix was tried
+for that.
+
+**Test.** `TestScenariosThatMissDroppers` in internal/sim/trials, an expected failure for each scenario of the table.
