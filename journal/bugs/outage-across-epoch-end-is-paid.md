@@ -18,7 +18,8 @@ An absence is unpaid from the missed keepalive, unless a delay of the ledger may
 **Rejected.** Adding that time to the next `unpaid_ms` would let it exceed the epoch's length.
 
 **Cost.** A relay whose keepalive is late at an epoch's end receives up to a grace of its pay one epoch later. The history checker
-now accepts carried service without an earlier outage, if the previous settlement did not charge that time.
+now accepts carried service without an earlier outage, if the previous settlement did not charge that time. Its `stopped_time` no
+longer counts unobserved time toward the grace, which the rules never did.
 
 **Upgrade.** Under rules 3 a relay's unpaid time is the sum of `unpaid_ms` and the new `carried_unpaid_ms`, and any charge can have `carried_service_ms`.
 

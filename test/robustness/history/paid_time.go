@@ -58,7 +58,16 @@ func checkStoppedTime(h *History, report reportFunc) {
 	settlements, uncertainty := h.ListSettlements(), 2*h.getPresenceInterval()
 	for _, outage := range h.RelayOutages {
 		stopped := Interval{outage.Start, outage.StoppedUntil}
-		if stopped.End-stopped.Start <= h.getGrace()+uncertainty || len(settlements) == 0 || h.getEpochInterval(settlements[len(settlements)-1]).End < stopped.End {
+		// Unobserved time is nobody's absence, so it does not count toward the grace.
+		observed := stopped.End - stopped.Start
+		for _, settlement := range settlements {
+			epoch := h.getEpochInterval(settlement)
+			if epoch.overlaps(stopped) {
+				lateTime := h.sumMaxUnobservedTime(Interval{max(epoch.Start, stopped.Start), min(epoch.End, stopped.End)})
+				observed -= min(lateTime, time.Duration(settlement.GetUnobservedMs())*time.Millisecond)
+			}
+		}
+		if observed <= h.getGrace()+uncertainty || len(settlements) == 0 || h.getEpochInterval(settlements[len(settlements)-1]).End < stopped.End {
 			continue
 		}
 		var unpaid, undecided time.Duration

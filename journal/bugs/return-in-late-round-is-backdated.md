@@ -1,0 +1,15 @@
+# A relay that returns during a late round is paid from that round's start
+
+Status: open
+
+**Found by.** The history checker's `served_time`, on an overloaded machine.
+
+**Symptom.** Two relays were dead throughout an epoch of 10 s, and returned 0.6 s after its end, while a round was 3.3 s late. One was paid
+for 1.8 s of that epoch, and the other for a unit. The excess is the round's delay, at most a grace.
+
+**Cause.** `markPresent` (internal/ledger/state/presence.go) dates a keepalive by the last seal. The test shows this cause; that it explains
+the two relays is inferred from the amount, which is one interval and the time from that seal to the epoch's end.
+
+**Not fixed.** No fix was tried. A presence report would have to carry its own time.
+
+**Test.** `TestReturnDuringALateRoundPaysNoEarlierDowntime` in internal/ledger/state, an expected failure.
