@@ -235,6 +235,23 @@ func TestMinorityRunLosesATieWithAPublisherThatReachesAMajority(t *testing.T) {
 	w.startPublisher().publishConfirmed("last")
 }
 
+func TestRelayThatTookAnotherRunsMessageDoesNotConfirmItsSequenceNumber(t *testing.T) {
+	w := newWorld(t)
+	w.startPublisher().closeCleanly()
+	left, right := w.addPublisher(nil, 0), w.addPublisher(nil, 1)
+	w.advanceTime(ProgressTimeout + time.Second)
+	var messages []publishedMessage
+	for payload, p := range map[string]*testPublisher{"left": left, "right": right} {
+		p.publishAll(payload)
+		messages = append(messages, publishedMessage{p, p.confirmation.published, payload})
+	}
+	w.advanceTime(time.Second)
+	left.connectRelays(3, 4)
+	right.connectRelays(2, 4, 0)
+	w.advanceTime(time.Minute)
+	require.NoError(t, checkConfirmed(w, messages))
+}
+
 func TestPublisherThatStartedLastKeepsTheStreamAfterAPartition(t *testing.T) {
 	for _, isEarlierHealedFirst := range []bool{false, true} {
 		w := newWorld(t)

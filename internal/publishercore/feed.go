@@ -37,7 +37,7 @@ type feed struct {
 
 	// The relay has been sent, and has acknowledged, the batches through these messages. It lacks the one at gapEnd.
 	sent, acknowledged, gapEnd protocol.Sequence
-	// resumedAfter is where sending started after the last Attach.
+	// resumedAfter is where sending started after the last Attach, or after the history was empty.
 	resumedAfter protocol.Sequence
 	// discardedUntil bounds the messages that the relay lacks without knowing it, because it followed a higher run.
 	discardedUntil protocol.Sequence
@@ -197,10 +197,24 @@ func (s *Stream) hasOutput(feed *feed) bool {
 	case len(s.listGapBatches(feed)) > 0:
 		return true
 	case feed.sent < s.history.head:
-		return s.hasWindow(feed) || s.needsPing(feed)
+		return s.hasWindow(feed) && s.maySendNextBatch(feed) || s.needsPing(feed)
 	default:
-		return feed.needsStatement || s.needsPing(feed)
+		return feed.needsStatement && s.maySendGeneration(feed, s.getGeneration()) || s.needsPing(feed)
 	}
+}
+
+// maySendGeneration holds back a later run until the relay has answered the batches of the one before. An Ack
+// shows only the relay's highest run, so it would hide that another publisher's run had taken their sequence numbers.
+func (s *Stream) maySendGeneration(feed *feed, generation wire.Generation) bool {
+	return generation <= wire.GetGeneration(feed.sent) || feed.sent <= max(feed.acknowledged, feed.resumedAfter, feed.discardedUntil)
+}
+
+func (s *Stream) maySendNextBatch(feed *feed) bool {
+	if s.maySendGeneration(feed, wire.GetGeneration(s.history.head)) {
+		return true
+	}
+	batches := s.history.listAfter(feed.sent)
+	return len(batches) == 0 || s.maySendGeneration(feed, wire.GetGeneration(batches[0].last))
 }
 
 // listGapBatches returns the unconfirmed batches that the relay may have skipped, and that have not been resent.
@@ -251,15 +265,15 @@ func (s *Stream) AppendFrames(now time.Time, relay protocol.RelayID, buffer []by
 		limit = 0
 	}
 	for _, batch := range s.history.listAfter(feed.sent) {
-		if len(buffer) >= limit {
+		if len(buffer) >= limit || !s.maySendGeneration(feed, wire.GetGeneration(batch.last)) {
 			break
 		}
 		buffer, feed.sent = append(buffer, batch.frame...), batch.last
 	}
 	if len(s.history.batches) == 0 {
-		feed.sent = s.history.head
+		feed.sent, feed.resumedAfter = s.history.head, s.history.head
 	}
-	if feed.sent == s.history.head && feed.needsStatement {
+	if feed.sent == s.history.head && feed.needsStatement && s.maySendGeneration(feed, s.getGeneration()) {
 		buffer, feed.needsStatement = append(buffer, s.ensureStatement()...), false
 	}
 	if !s.needsPing(feed) {
