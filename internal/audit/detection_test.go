@@ -83,6 +83,13 @@ func TestSilenceWatchOfAnIsolatedAuditorHasNoResult(t *testing.T) {
 	require.True(t, model.runCustomWindow(window{duration: testEpochLength, isWatch: true, isBrief: true}, 0).hasLoss())
 }
 
+func TestSchedulingDelayDoesNotVoidASilenceWatch(t *testing.T) {
+	model := sampleModel{stream: quietStream, target: modelRelay{isSilent: true}}
+	sample := model.runCustomWindow(window{duration: testEpochLength, isWatch: true, isBrief: true}, 0)
+	sample.DiscardDowntime()
+	require.True(t, sample.hasLoss())
+}
+
 func TestSentinelFindsADropperThatNobodyReports(t *testing.T) {
 	for seed := range 10 {
 		model := newAuditModel(newPositions(1, modelRelay{refusalRate: 1}), seed)

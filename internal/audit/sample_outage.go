@@ -203,8 +203,12 @@ func (s *Sample) getFailureTime() time.Time {
 	return cmp.Or(s.outage.referenceAt, s.pairing.failedAt, s.gap.declaredAt, s.endedAt)
 }
 
-// DiscardDowntime is called on a done sample whose timing the auditor's own host may have caused. Skips still count.
+// DiscardDowntime is called on a done sample whose timing the auditor's own host may have caused. Skips still count, and
+// so does a silence watch, whose result depends only on the order of the relay's frames.
 func (s *Sample) DiscardDowntime() {
+	if s.window.isWatch {
+		return
+	}
 	for measure := range s.loss {
 		s.loss[measure][classDeclared], s.loss[measure][classPath] = 0, 0
 	}

@@ -25,6 +25,14 @@ whose run ended before their deadline, or whose loss stayed under 10%. No run ej
 `cartel-abstaining` missed 1 of 16. Honest relays lost pay to [billed liars](billed-liars-burn-honest-pay.md) in `cartel-billed-liars`,
 where the worst kept 3%, and in `cartel-chasing`, 95%.
 
+On real processes, at a load average of over 200 on 32 cores, `droppers` ejected only 5 of 10 in time, with audit messages at 0.73%.
+`honest-isolation` ejected nobody, but exited with 1 for 19 of 7.4 million messages that were missing at the ends of subscriptions.
+
+`streamjury-sim trials --divisor 10 --runs 2 --complete-runs 2 --seed 20270109` misses 39 targets in 15 of 47 experiments, and ejects no
+honest relay. Of those, 34 are rows of droppers in the mixed experiments, without a sentinel, or among cartel tactics. Three are
+[pay for confined loss](confined-loss-stays-paid.md). A relay with a poor link kept 98.9% in `no-sentinel-honest`, and 91% in
+`load-change-honest`, where [it exceeds its allowance](allowed-loss-costs-pay.md). The full trials were not run.
+
 **Causes.** Most misses are those of [path-fault-droppers-stay](path-fault-droppers-stay.md) and
 [confined-loss-escapes-samples](confined-loss-escapes-samples.md), which list what was tried. Without a sentinel no accusation carries
 the hint of silence, so a relay that forwards nothing gets ordinary juries, which a small network cannot pay for in time. No fix was tried
