@@ -117,10 +117,12 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
 - [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
+- [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
 - [A relay that joins during a partition confirms a superseded run](bugs/move-during-partition-revives-run.md)
+- [Streams stall on the minority side of a one-way partition that still delivers the ledger's watch](bugs/one-way-partition-stalls-minority.md)
 - [Subscribers of another issuer than the stream's home are not counted, and withhold no pay](bugs/other-issuers-subscribers-uncounted.md)
 - [A relay with an outdated run file vouches for an earlier end](bugs/outdated-run-file-hides-run.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
@@ -128,7 +130,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A running relay can lose pay while a ledger node has a clone](bugs/relay-unpaid-while-node-is-cloned.md)
 - [Retained messages are unreadable once every holder of a replaced secret is gone](bugs/replaced-secret-lost-everywhere.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
-- [An issuer takes a move of a closed stream for a change of its service key](bugs/service-key-mistaken-for-move.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
@@ -137,6 +138,8 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 
 ### Not reproduced
 
+- [A client of over 20,000 messages a second stalls after a relay freezes](bugs/fast-client-stalls-after-freeze.md)
+- [A flash crowd during partitions and relay outages misses messages](bugs/flash-crowd-misses-messages.md)
 - [A follower that hears its leader but cannot reach it holds its commands](bugs/one-way-follower-holds-commands.md)
 - [The window of request IDs took 3 GiB in a benchmark](bugs/request-window-memory.md)
 
@@ -318,6 +321,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A dropper that starts during a sentinel's restart goes unaudited](bugs/sentinel-restart-loses-dropper.md)
 - [A service key that follows a closure withholds the stream's last keys](bugs/service-key-after-closure-loses-messages.md)
 - [Confirmed messages are unreadable after a service key change on an empty issuer](bugs/service-key-empty-issuer.md)
+- [An issuer takes a move of a closed stream for a change of its service key](bugs/service-key-mistaken-for-move.md)
 - [One frozen relay blocks a page's connections to all relays behind the same proxy](bugs/shared-proxy-blocks-page.md)
 - [A publisher's slow uplink burns the pay of the relay that carries most of its streams](bugs/shared-uplink-burns-relay-pay.md)
 - [With epochs of 5 s, juries acquitted a dead relay](bugs/short-epoch-acquits-dead-relay.md)
@@ -342,6 +346,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [After a sentinel failover, one quality report erases the other](bugs/standby-report-erases-failures.md)
 - [A standby's report voids the report of the earlier part of a ledger outage](bugs/standby-report-voids-earlier-service.md)
 - [A standby's confirmed messages vanish without a gap when its relays restart](bugs/standby-run-vanishes.md)
+- [A starting issuer can miss the cached route of a stream that closed while it was down](bugs/starting-issuer-loses-cached-route.md)
 - [A statement reconciles even when a movement is missing](bugs/statement-hides-missing-movement.md)
 - [`sponsor statement --stream` loses a past period once the name is reused](bugs/statement-loses-reopened-stream.md)
 - [`ledger status` omits a replaced member that still votes](bugs/status-omits-replaced-voter.md)
@@ -367,3 +372,4 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [`stream update` skips a named stream that is closed, and exits with 0](bugs/update-skips-closed-stream.md)
 - [`verify --checkpoint` always exits with 2](bugs/verify-refuses-checkpoint.md)
 - [A relay's watch never learns that its sponsor was restricted](bugs/watch-misses-restriction.md)
+- [One wrong clock blocks transactions while one of three nodes is down](bugs/wrong-clock-blocks-transactions.md)

@@ -71,6 +71,7 @@ func (s HTTPServer) Serve(ctx context.Context, listener net.Listener) error {
 		TLSConfig: s.TLS.Clone(), ReadTimeout: 15 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 3 * time.Minute,
 		MaxHeaderBytes: 16 << 10, ErrorLog: slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
 	}
+	defer server.Close() // The call below makes Serve return before it has closed the connections.
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if s.TLS == nil {
 		err = server.Serve(DirectListener{listener})

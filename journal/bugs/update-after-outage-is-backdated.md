@@ -16,7 +16,7 @@ seal while a member is missing, or for ten minutes while a clock contradicts it,
 nodes back, the seal came first in one run. From the code, maintenance, leaving and a lower relay count are dated in the same way.
 
 **Fix.** After the launch, a node holds a transaction back while the ledger's time is more than a round and a grace behind the
-members' median clock, and answers `unavailable` if that lasts. Transfers and the admin's repairs of the ledger pass. The check is
+time that a majority's clocks have reached, and answers `unavailable` if that lasts. Transfers and the admin's repairs of the ledger pass. The check is
 outside the state machine, so it protects networks on rules 2 as well.
 
 **Wrong guess.** The node's last median clock is as old as the ledger's time after a pause, so the check uses its own clock and its offset.

@@ -1,6 +1,6 @@
 # One wrong clock blocks transactions while one of three nodes is down
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the ledger, its pay and the operator's tools.
 
@@ -16,4 +16,8 @@ waits until the ledger's time is within a grace of the members' median clock. `n
 `clocks[len(clocks)/2]`, which is the later of two. `getAgreedTime` (internal/ledger/machine/driver_seal.go) seals at the time that a
 majority has reached, which is the earlier one. The wait therefore mistakes the difference for an outage that never ends.
 
-**Test.** test/reproductions/core/wrong-clock-blocks-transactions.sh; `OFFSET_S=-30` sets the clock behind.
+**Fix.** The wait uses the time that a majority of the voters has reached, as a seal does.
+
+**Cost.** None.
+
+**Test.** `TestOneWrongClockOfTwoRunningNodesBlocksNoTransaction` in internal/ledger/node.

@@ -65,6 +65,7 @@ var unseenChanges = map[string]func(*testNetwork) [][]byte{
 		return n.publishBatches(3)
 	},
 	"every relay is replaced": func(n *testNetwork) [][]byte {
+		require.NoError(n.t, n.publisher.Close()) // Or the new relays may learn its end, and be witnesses.
 		for id := range protocol.RelayID(relayCount) {
 			n.replaceRelay(id + 1)
 		}

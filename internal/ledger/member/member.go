@@ -51,6 +51,8 @@ type Status struct {
 	// MedianClock is that of the running members, and ClockOffset the node's wall clock minus it.
 	MedianClock protocol.Timestamp
 	ClockOffset time.Duration
+	// SealClockOffset is the node's wall clock minus the time that a majority of the voters has reached, which dates a seal.
+	SealClockOffset time.Duration
 	// AwaitsClocks is true while the node, as a leader, would seal no round because a large step of the time is in dispute.
 	AwaitsClocks bool
 	// AgreeingPeerIDs lists, in ascending order, the running peers that are known to hold the same history.
@@ -200,7 +202,25 @@ func (c *Core) newStatus(input Input, now protocol.Timestamp, running []protocol
 	status.MedianClock = clocks[len(clocks)/2]
 	status.AwaitsClocks = c.dispute.update(input.View.Time, clocks, len(input.VoterIDs), input.Uptime, c.driver.GetMaxClockLead())
 	status.ClockOffset = input.WallClock.Sub(status.MedianClock)
+	status.SealClockOffset = input.WallClock.Sub(c.estimateSealTime(input, now, running))
 	return status
+}
+
+// estimateSealTime returns the earliest known clock if fewer than a majority of the voters report.
+func (c *Core) estimateSealTime(input Input, now protocol.Timestamp, running []protocol.ReplicaID) protocol.Timestamp {
+	var clocks []protocol.Timestamp
+	for _, id := range input.VoterIDs {
+		if id == c.config.ID {
+			clocks = append(clocks, now)
+		} else if slices.Contains(running, id) {
+			clocks = append(clocks, c.peers[id].estimateClock(input.Uptime))
+		}
+	}
+	if len(clocks) == 0 {
+		return now
+	}
+	slices.Sort(clocks)
+	return clocks[max(0, len(clocks)-len(input.VoterIDs)/2-1)]
 }
 
 func (c *Core) collectRulesVersions(input Input, running []protocol.ReplicaID) map[protocol.ReplicaID]uint32 {

@@ -59,8 +59,8 @@ func (s *service) waitForFirstSeal(ctx context.Context, transactions []transacti
 		return nil
 	}
 	parameters := s.config.Genesis.Parameters
-	medianClock := s.config.Now().Add(-s.rounds.status.Load().ClockOffset) // MedianClock itself is stale after a pause.
-	return s.waitForLedgerTime(ctx, medianClock.Add(-genesis.GetPresenceGrace(parameters)).UnixMilli()-parameters.RoundMs)
+	sealTime := s.config.Now().Add(-s.rounds.status.Load().SealClockOffset) // An offset stays valid through a pause.
+	return s.waitForLedgerTime(ctx, sealTime.Add(-genesis.GetPresenceGrace(parameters)).UnixMilli()-parameters.RoundMs)
 }
 
 // dependsOnLedgerTime is false for a transfer, and for the actions that can repair a ledger which seals no round.

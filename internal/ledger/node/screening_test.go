@@ -192,7 +192,10 @@ func TestTransactionAfterAnOutageIsNotDatedAtItsStart(t *testing.T) {
 		return err
 	}
 	require.NoError(t, submit(cluster.NewContext(), ledgertest.NewTransfer(sponsor.Key.Public(), 1)))
-	cluster.WaitUntil("node 3 knows the other clocks", func() bool { return cluster.GetNodeStatus(3).GetClockOffsetMs() < -outage.Milliseconds()/2 })
+	cluster.WaitUntil("node 3 knows the other clocks", func() bool {
+		return cluster.GetNodeStatus(3).GetClockOffsetMs() < -outage.Milliseconds()/2 &&
+			cluster.GetNodeStatus(1).GetServing() && cluster.GetNodeStatus(2).GetServing()
+	})
 	closure := transaction.NewBody(&apiv1.CloseStream{StreamId: uint32(streamID)})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
@@ -201,4 +204,17 @@ func TestTransactionAfterAnOutageIsNotDatedAtItsStart(t *testing.T) {
 		require.NoError(t, submit(cluster.NewContext(), closure))
 	}
 	require.Greater(t, cluster.GetStatus().TimeMs, time.Now().Add(outage/2).UnixMilli())
+}
+
+func TestOneWrongClockOfTwoRunningNodesBlocksNoTransaction(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, ledgertest.Config{NodeCount: 3, AdjustNode: func(id protocol.ReplicaID, config *node.Config) {
+		if id == 2 {
+			config.Now = func() time.Time { return time.Now().Add(100 * time.Second) }
+		}
+	}})
+	cluster.Launch()
+	cluster.StopNode(3)
+	cluster.WaitUntil("the median is the wrong clock", func() bool { return cluster.GetNodeStatus(1).GetClockOffsetMs() < -time.Minute.Milliseconds() })
+	cluster.AddSponsor("sponsor", "127.0.0.1:7300")
 }
