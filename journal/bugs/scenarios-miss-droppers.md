@@ -26,6 +26,7 @@ whose run ended before their deadline, or whose loss stayed under 10%. No run ej
 where the worst kept 3%, and in `cartel-chasing`, 95%.
 
 On real processes, at a load average of over 200 on 32 cores, `droppers` ejected only 5 of 10 in time, with audit messages at 0.73%.
+`demo-without-sentinel` ejected none of its three in time, and its silent relay kept all its pay.
 `honest-isolation` ejected nobody, but exited with 1 for 19 of 7.4 million messages that were missing at the ends of subscriptions.
 
 `streamjury-sim trials --divisor 10 --runs 2 --complete-runs 2 --seed 20270109` misses 39 targets in 15 of 47 experiments, and ejects no
