@@ -111,16 +111,22 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Ledger nodes that all start with clocks ahead settle future epochs](bugs/all-clocks-start-ahead.md)
 - [A relay within its allowed 1% of loss loses pay where few accounts are billed](bugs/allowed-loss-costs-pay.md)
 - [Audit messages exceed 1% of deliveries after a fall in load, or among billed liars](bugs/audit-traffic-exceeds-limit.md)
+- [A relay can recognize a sample that ages as a backup link](bugs/backup-samples-are-recognizable.md)
 - [Billed accounts that lie can burn all of an honest relay's pay](bugs/billed-liars-burn-honest-pay.md)
+- [A publisher that corrects a cached stream name stops its standby](bugs/cached-name-supersedes-standby.md)
 - [A clean publisher restart reports a possible gap when one relay is down](bugs/clean-restart-gap.md)
 - [Colluders that refuse the sentinel keep an unreachable relay from being ejected](bugs/colluders-fake-shared-outage.md)
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
 - [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
+- [A relay that missed a run makes `--latest` start with an outdated message](bugs/cut-off-relay-gives-outdated-latest.md)
+- [An earlier publisher's minority run stops the standby that a majority confirms](bugs/earlier-minority-run-supersedes-standby.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
+- [A page with an embedder policy waits 5 s for a frozen relay behind a shared proxy](bugs/isolated-page-waits-for-frozen-relay.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
+- [A relay that leaves a stream just after a ledger outage loses the outage's last part](bugs/maintenance-after-outage-loses-pay.md)
 - [A relay that joins during a partition confirms a superseded run](bugs/move-during-partition-revives-run.md)
 - [Streams stall on the minority side of a one-way partition that still delivers the ledger's watch](bugs/one-way-partition-stalls-minority.md)
 - [Subscribers of another issuer than the stream's home are not counted, and withhold no pay](bugs/other-issuers-subscribers-uncounted.md)
@@ -130,8 +136,13 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A running relay can lose pay while a ledger node has a clone](bugs/relay-unpaid-while-node-is-cloned.md)
 - [Retained messages are unreadable once every holder of a replaced secret is gone](bugs/replaced-secret-lost-everywhere.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
+- [A relay that returns during a late round is paid from that round's start](bugs/return-in-late-round-is-backdated.md)
+- [Seventeen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
+- [After an outage of the relays, the earlier publisher can stop its standby](bugs/simultaneous-claims-ignore-start-order.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
+- [A clean publisher restart reports a gap when one relay answers after a second](bugs/slow-relay-gives-clean-restart-gap.md)
+- [One relay with a slow downlink slows the publisher through a peer](bugs/slow-relay-throttles-publisher.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [A list by runway can omit or repeat a stream that crosses a page boundary](bugs/unequal-runways-cross-pages.md)
@@ -140,6 +151,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 
 - [A client of over 20,000 messages a second stalls after a relay freezes](bugs/fast-client-stalls-after-freeze.md)
 - [A flash crowd during partitions and relay outages misses messages](bugs/flash-crowd-misses-messages.md)
+- [Honest relays are suspended and unpaid under a flooding cartel](bugs/flood-suspends-honest-relays.md)
 - [A follower that hears its leader but cannot reach it holds its commands](bugs/one-way-follower-holds-commands.md)
 - [The window of request IDs took 3 GiB in a benchmark](bugs/request-window-memory.md)
 
@@ -264,6 +276,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A subscriber's old loss report suppresses its new ones](bugs/old-reports-mute-subscribers.md)
 - [One billed subscriber switches off the audit of a free stream](bugs/one-billed-subscriber-stops-audit.md)
 - [One issuer without a closed stream's last route ends the exchange](bugs/one-issuer-ends-closure.md)
+- [A message is confirmed by a relay that has another run's message under its sequence number](bugs/other-runs-message-counts-as-confirmation.md)
 - [The last rate of another sponsor's finished publisher shields a dropper](bugs/other-sponsors-stale-rate-shields-dropper.md)
 - [A relay's outage is paid up to the end of the epoch in which it began](bugs/outage-across-epoch-end-is-paid.md)
 - [A ledger outage across an epoch's end delayed updates by a whole epoch](bugs/outage-delays-pay-update.md)
@@ -326,6 +339,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A publisher's slow uplink burns the pay of the relay that carries most of its streams](bugs/shared-uplink-burns-relay-pay.md)
 - [With epochs of 5 s, juries acquitted a dead relay](bugs/short-epoch-acquits-dead-relay.md)
 - [An epoch's `total_shortfall` wraps around](bugs/shortfall-total-wraps.md)
+- [A relay that forwards nothing waits too long for its jury in a small network](bugs/silent-relay-waits-for-jury.md)
 - [Two publishers that start together both stop as superseded](bugs/simultaneous-publishers-both-stop.md)
 - [On a slow path, a page aborts its own handshakes with relays behind one proxy](bugs/slow-handshakes-abort-each-other.md)
 - [A subscriber on a slow link abandons its own backlog](bugs/slow-link-loses-backlog.md)
