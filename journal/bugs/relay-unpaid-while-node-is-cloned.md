@@ -10,6 +10,10 @@ ledger nodes had a clone, and twice the ledger had just been without a majority.
 **Cause.** Not traced. A relay may keep sending its keepalives to a copy that can no longer replicate them. The two cases after an
 outage may instead be [slow-watch-costs-pay-after-outage](slow-watch-costs-pay-after-outage.md).
 
+An independent test did not reproduce it with about 30 clones among five nodes and 24 relays, at `T` = 20 s. It found
+[silent-minority-costs-relay-pay](silent-minority-costs-relay-pay.md), which may share the cause: a superseded or isolated node
+acknowledges keepalives for `quorumLossTimeout`, 2.5 s, and a silent next node takes 1.5 s more of the grace of 6 s (read).
+
 **Not fixed.** No fix was tried.
 
 **Test.** Only `make robustness` shows it, in some runs.
