@@ -183,6 +183,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A publisher never confirms again after a partition, although all relays have acknowledged](bugs/confirmation-stuck-after-partition.md)
 - [A crashed daemon exits with 2, which the systemd units never restart](bugs/crash-exits-with-2.md)
 - [A crashed sentinel switches off the peer audit too](bugs/crashed-sentinel-stops-peer-audit.md)
+- [A token with a critical header extension is admitted](bugs/critical-header-is-ignored.md)
 - [Importing the names that `stream list --csv` printed funds streams twice](bugs/csv-round-trip-funds-twice.md)
 - [One damaged record keeps an upgraded node from starting](bugs/damaged-record-stops-upgraded-node.md)
 - [The dashboard misreads two filters, a search and a sort order](bugs/dashboard-filters-misread.md)
@@ -199,6 +200,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A publisher that started earlier stops its standby when a partition ends](bugs/earlier-publisher-supersedes-standby.md)
 - [Stake could be withdrawn after little more than three epochs](bugs/early-withdrawal.md)
 - [`relay earnings` gave no reason when a stream's deposit was empty](bugs/earnings-hide-empty-deposit.md)
+- [`subscribe` renews with no token while its token file is rewritten](bugs/emptied-token-file-replaces-token.md)
 - [An issuer without `token_audience` admits a token for another audience](bugs/empty-audience-accepted.md)
 - [An empty path setting means the working directory](bugs/empty-path-selects-working-directory.md)
 - [Two publishers in a partition use the same sequence numbers, and a subscriber misses confirmed messages with no gap for them](bugs/equal-generations-hide-confirmed-run.md)
@@ -222,6 +224,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A subscription that awaits a payload key never ends when its stream closes](bugs/hang-at-close-awaiting-key.md)
 - [A reproduction that crashes counts as showing its bug](bugs/harness-failure-counts-as-bug.md)
 - [Held pay was released between a supported case and its successor](bugs/held-pay-released-in-case.md)
+- [A provider key with a hexadecimal `x5t` verifies no token](bugs/hexadecimal-thumbprint-drops-key.md)
 - [A hidden tab takes up to a minute to leave a frozen primary](bugs/hidden-tab-delays-failover.md)
 - [Relays retain only 8 MiB of a stream, whatever `history_mib` is](bugs/history-capped-below-documented-size.md)
 - [A relay whose streams are all idle stays paid while it serves nobody](bugs/idle-relay-is-never-accused.md)

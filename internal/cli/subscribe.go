@@ -111,7 +111,7 @@ func (c *subscribeCommand) newRequest(s *session) (request subscriber.Request, e
 func followTokenFile(path, lastToken string, newLogger func() *slog.Logger) func(context.Context) (string, error) {
 	return func(context.Context) (string, error) {
 		if token, err := readTokenFile(path); err == nil {
-			lastToken = token
+			lastToken = cmp.Or(token, lastToken) // A shell's redirection empties the file before it writes the next token.
 		} else {
 			newLogger().Warn("cannot read --token-file; the last token applies until it expires", "error", err)
 		}

@@ -30,10 +30,12 @@ func TestDeletedTokenFileLeavesTheLastToken(t *testing.T) {
 	request, err := command.newRequest(&session{globalFlags: &globalFlags{}, streams: Streams{Error: io.Discard}})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, []byte("second"), 0o600))
-	for range 2 {
+	for _, changeFile := range []func() error{
+		func() error { return nil }, func() error { return os.Truncate(path, 0) }, func() error { return os.Remove(path) },
+	} {
+		require.NoError(t, changeFile())
 		token, err := request.RefreshToken(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, "second", token)
-		require.NoError(t, os.RemoveAll(path))
 	}
 }

@@ -131,6 +131,9 @@ func (a Access) verifyToken(token string, now time.Time) (claims encodedClaims, 
 	var claimsErr error
 	usesTokenKeys := false
 	findKeys := func(token *jwt.Token) (any, error) {
+		if extensions, hasExtensions := token.Header["crit"]; hasExtensions {
+			return nil, fmt.Errorf("the header crit requires the extensions %v, and the issuer implements none", extensions)
+		}
 		// Invalid claims refuse a token whichever key signed it.
 		if claimsErr = a.checkClaims(claims, now); claimsErr != nil {
 			return nil, claimsErr

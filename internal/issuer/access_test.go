@@ -56,7 +56,12 @@ func TestInvalidTokensAreRefused(t *testing.T) {
 	signChanged := func(claim string, value any) string {
 		return signToken(t, jwt.SigningMethodHS256, secret, jwt.MapClaims{claim: value})
 	}
+	extended := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"sub": "a", "streams": []string{"scores"}, "exp": time.Now().Unix() + 600})
+	extended.Header["crit"], extended.Header["single_use"] = []string{"single_use"}, true
+	criticalToken, err := extended.SignedString(secret)
+	require.NoError(t, err)
 	for name, token := range map[string]string{
+		"critical extension":         criticalToken,
 		"empty":                      "",
 		"unsigned":                   signToken(t, jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, nil),
 		"other secret":               signToken(t, jwt.SigningMethodHS256, []byte("other"), nil),

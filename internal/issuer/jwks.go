@@ -58,7 +58,7 @@ func fetchJWKS(ctx context.Context, location string, logger *slog.Logger) (keys 
 	}
 	var firstErr error
 	for _, encoded := range set.Keys {
-		key, err := jwkset.NewJWKFromRawJSON(encoded, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
+		key, err := parseProviderKey(encoded)
 		if use := key.Marshal().USE; err == nil && (use == "" || use == jwkset.UseSig) {
 			keys = append(keys, key)
 		} else if firstErr == nil {
@@ -69,4 +69,14 @@ func fetchJWKS(ctx context.Context, location string, logger *slog.Logger) (keys 
 		logger.Warn("token_jwks_url lists an unusable key", "usable_count", len(keys), "key_count", len(set.Keys), "error", firstErr)
 	}
 	return keys, nil
+}
+
+// parseProviderKey ignores the certificate fields. Nothing uses them, and some providers encode a thumbprint in hexadecimal.
+func parseProviderKey(encoded json.RawMessage) (jwkset.JWK, error) {
+	var fields jwkset.JWKMarshal
+	if err := json.Unmarshal(encoded, &fields); err != nil {
+		return jwkset.JWK{}, err
+	}
+	fields.X5C, fields.X5T, fields.X5TS256, fields.X5U = nil, "", "", ""
+	return jwkset.NewJWKFromMarshal(fields, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
 }

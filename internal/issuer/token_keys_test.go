@@ -201,6 +201,16 @@ func TestUnusableProviderKeysAreSkipped(t *testing.T) {
 	require.Equal(t, "signature", keys[0].Marshal().KID)
 }
 
+func TestProviderKeyIsUsableWhateverItsCertificateFields(t *testing.T) {
+	listed := newProviderKey(t, "a").listed.Marshal()
+	listed.X5C, listed.X5T = []string{"AA=="}, strings.Repeat("ab", 20)
+	keys, err := fetchFromHandler(t, func(writer http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(writer).Encode(jwkset.JWKSMarshal{Keys: []jwkset.JWKMarshal{listed}})
+	})
+	require.NoError(t, err)
+	require.Len(t, keys, 1)
+}
+
 func TestInvalidJWKSResponseIsAFailedFetch(t *testing.T) {
 	for expected, body := range map[string]string{
 		"at most 4194304 bytes": `{"keys": [], "padding": "` + strings.Repeat("x", maxJWKSBytes) + `"}`,
