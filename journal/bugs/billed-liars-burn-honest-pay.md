@@ -27,5 +27,8 @@ honest relays from billed accounts, and burning any pay on receipts.
 A sponsor makes that choice with `withholding_limit`. Without one no account burns anything, and below what the account pays, lying costs more
 than it harms. [confined-loss-stays-paid](confined-loss-stays-paid.md) measures both sides at two limits.
 
+**Independent check.** The argument holds, by reading. Proof of delivery does not break it: a liar signs no acknowledgement, and neither
+does an account that the relay fails. It covers only accounts that the sponsor bills, and the burn stays within their limits.
+
 **Test.** `TestOpenBugs/billed-liars-burn-honest-pay` in internal/sim/trials, an expected failure in virtual time.
 `TestSmallNetworkKeepsItsPromises` is its control.

@@ -18,5 +18,8 @@ so the first gets it too.
 `Flush` of a start with two down, and is unsafe beside a publisher of the second release, which confirms with three. Waiting for the relay
 to return delays the report without a bound. See [sequence-numbers](../sequence-numbers.md).
 
+**Independent check.** The argument holds, by reading. It also needs a standby to get messages confirmed without the ledger and the issuers,
+which could otherwise record its run. Streams must flow during a partition, so that option is closed too.
+
 **Test.** `TestCleanRestartWithOneRelayDownIsNoGap` in internal/publishercore builds both histories, requires equal answers of the reachable
 relays and the report in the second, and has the first as an expected failure.

@@ -19,5 +19,11 @@ ejected in time either.
 lasts; see [path-fault-limits](../path-fault-limits.md). No rule can keep both promises at the same 15%. The colluders
 lose nearly all their pay meanwhile.
 
+**Independent check.** By reading, the argument covers colluders that refuse everybody, but not the tested run. There the jurors reach the
+colluders and not the dropper. The honest twin of that run has two separate faults, and the second, a relay that nobody reaches for three
+epochs, ejects by itself. So a rule that counts only stake that jurors cannot reach either contradicts no promise, and why the attempt at it
+failed is unexplained. The general conflict is between two thresholds that the project chose: a shared outage from 20% of the stake would
+leave room for 15% of colluders and under 5% of droppers, and would stop excusing long partitions of 15% to 20%. Neither rule was built.
+
 **Test.** `TestOpenBugs/colluders-fake-shared-outage` in internal/sim/trials, an expected failure in virtual time.
 `TestSmallNetworkKeepsItsPromises` is its control.

@@ -10,5 +10,10 @@ pings, gives it the same input as an idle stream does, until the next heartbeat 
 **No fix is possible** with one feed. A shorter heartbeat interval, or asking a second relay each second, would cost every idle subscription
 that traffic, which `LiveBackup` offers to those that want it. The declared rate is no evidence, because a stream may stay below it.
 
+**Independent check.** By reading, the argument holds for one connection, but omits an option. A second relay could send one signed head
+when the stream leaves its idle state, and nothing else. That costs a standing connection for each subscription and one frame for each
+burst, but no traffic while the stream is idle, and far less than `LiveBackup`. So a fix has a price, and is not impossible. It was not
+built.
+
 **Test.** `TestPrimaryThatConcealsABusyStreamFromItsFirstBatchIsLeftInTime` in internal/subscribercore requires the documented bound, and has
 the second as an expected failure.

@@ -27,5 +27,9 @@ lose at most those accounts' limits. So does the dropper, also when its undelive
 This covers loss whose pay exceeds the limits of the accounts that suffered it. It does not cover a silence that ends before the subscriber
 suspects it, which no receipt states; no further fix was tried for that.
 
+**Independent check.** The argument holds, by reading, for the loss that it names. It rests on a limit for each epoch. Carrying an account's
+unused limit forward would burn more of a dropper that starts late, and equally more of the victim of a liar that waits, so it is the same
+choice.
+
 **Test.** `TestOpenBugs/confined-loss-stays-paid` in internal/sim/trials, an expected failure in virtual time.
 `TestSmallNetworkKeepsItsPromises` is its control.

@@ -21,5 +21,9 @@ streams could be idle. A dropper then serves its smallest stream, and forwards n
 loses at most 1% on each stream is safe from any number of accounts. The relays of this test fail whole streams, and so fail over 1% of
 the samples.
 
+**Independent check.** The argument of free-accounts holds, by reading. Its accounts read from their backups and report loss, while those of
+the test never subscribe. A rule that counts a ticket only once some relay has seen it could therefore pass the test, and would not fix the
+bug.
+
 **Test.** `TestOpenBugs/idle-tickets-eject-honest-relay` in internal/sim/trials, an expected failure in virtual time.
 `TestSmallNetworkKeepsItsPromises` is its control.

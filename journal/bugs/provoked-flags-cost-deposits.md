@@ -15,5 +15,9 @@ It would also let colluders silence their peers.
 **Not fixed.** The ledger sees the same flags and votes when colluders flag an honest relay. A refund for one is a refund for the other, and
 makes a flag storm free. The loss is bounded by half of the stake and is restored from later pay.
 
+**Independent check.** The argument holds, by reading, while the flaggers of one relay hold at most 15% of the stake. Beyond that they
+cannot all collude, so a refund would be safe, but the accused chooses how many peers it fails. Signed proof of a skip would not help,
+because the accused can be silent instead.
+
 **Test.** `TestOpenBugs/provoked-flags-cost-deposits` in internal/sim/trials, an expected failure in virtual time.
 `TestSmallNetworkKeepsItsPromises` is its control.

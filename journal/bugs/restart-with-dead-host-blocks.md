@@ -45,6 +45,10 @@ holds for any time between the loss of node 5 and the restarts. The administrato
 `admin remove-member 5` is the safe form of the demotion: after it, on real processes, nodes 1 and 2 restarted together and served
 with every acknowledged transfer, also from old disks.
 
+**Independent check.** "Why no rule can do both" holds, by reading. A mark in memory that outlasts the process, such as a file in `/run`,
+would tell a restart from an old disk, but a snapshot of the whole machine restores it too. Only a counter that no snapshot includes, in a
+TPM or another service, separates the two runs, and the fault bound assumes none.
+
 **Test.** `TestFourOfFiveVotersServeAfterTwoRestartOnIntactDisks` in internal/ledger/replica/consensus, as an expected
 failure. `TestSilentVoterMayHoldTheOnlyCopyOfAnAcknowledgedCommand` fails with the first attempt, and
 `TestVoterFormsAMajorityAsSoonAsItReturnsFromALongPartition` with the second.
