@@ -1,0 +1,16 @@
+# A sentinel whose resolver is down burns all pay of a relay that has a host name
+
+Status: open
+
+**Found by.** An independent test of audits and verdicts. [ipv6-relay-ejected](ipv6-relay-ejected.md) names it as a cost, but the manuals do not.
+
+**Promise.** A failure on the auditor's own host does not count. A relay that delivers at least 99% suffers no consequence.
+
+**Symptom.** One of eight relays registered a host name, as the operator's manual advises behind a NAT. The name server of the sentinel's host
+refused every query. The relay had no complaint, and a jury acquitted it in each epoch, but the sentinel withheld 97% of its pay for three
+epochs, in two of two runs. With a working resolver it withheld nothing.
+
+**Cause.** `isLocalDialError` (internal/auditnode/host_faults.go) does not cover a `net.DNSError`, and the controls have IP addresses, so each
+sample is a path fault. An acquittal does not stop the withholding. A missing route is as ambiguous, and only accuses.
+
+**Test.** test/reproductions/core/sentinel-without-dns-burns-pay.sh.
