@@ -105,6 +105,19 @@ func TestSlowPageCausesNoBackpressure(t *testing.T) {
 	}
 }
 
+func TestSlowPeerCausesNoBackpressure(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2, withLimits(relay.Limits{StreamHistoryBytes: 1 << 20, TotalHistoryBytes: 20 << 20}))
+	publisher := f.startPublisher(0)
+	batches := publisher.publishMebibytes(8)
+	peer := f.dialAs(0, f.relayKeys[1])
+	peer.sendControl(wire.TypeFetch, &apiv1.Fetch{StreamId: testStream, AfterSequence: uint64(base)})
+	for _, batch := range batches {
+		peer.expectFrames(batch)
+		require.False(t, publisher.requestAck().GetBackpressure())
+	}
+}
+
 func TestFrozenReaderCausesNoBackpressureAndIsClosed(t *testing.T) {
 	runOnBothTransports(t, func(t *testing.T, isWebSocket bool) {
 		const totalBytes = 64 << 20

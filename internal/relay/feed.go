@@ -227,7 +227,8 @@ func (f *feed) sendLiveChunk(chunk streamlog.Chunk) bool {
 	counters.WriteCount++
 	f.cursor = chunk.Last
 	f.sendFrames(chunk.Frames)
-	if chunk.LagBytes > 0 && !f.isPage || !f.laggedAt.IsZero() {
+	// A peer would let one slow relay slow the stream, although a majority and every subscriber keep up.
+	if chunk.LagBytes > 0 && !f.isPage && !f.isPeer || !f.laggedAt.IsZero() {
 		f.updateLagging(chunk)
 	}
 	return true

@@ -1,6 +1,6 @@
 # One relay with a slow downlink slows the publisher through a peer
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the clients.
 
@@ -13,4 +13,8 @@ about 17 s `Publish` falls to the declared rate for a few seconds, and again abo
 head. `sendLiveChunk` (internal/relay/feed.go) exempts only pages from backpressure, so the peer treats that feed as a lagging subscriber. That fix had
 rejected slowing the publisher for a minority.
 
-**Test.** [slow-relay-throttles-publisher.sh](../../test/reproductions/clients/slow-relay-throttles-publisher.sh)
+**Fix.** A peer's feed causes no backpressure.
+
+**Cost.** A relay that follows a peer and cannot keep up falls behind, as one with a slow publisher link does. Its subscribers then need a backup.
+
+**Test.** `TestSlowPeerCausesNoBackpressure` in internal/relay.
