@@ -55,6 +55,8 @@ func (e *Endpoints) startWebSocketServer() {
 }
 
 func upgradeWebSocket(response http.ResponseWriter, request *http.Request) {
+	// A page with a Cross-Origin-Embedder-Policy could otherwise not tell the answer to its probe from a failure.
+	response.Header().Set("Cross-Origin-Resource-Policy", "cross-origin")
 	// Any origin may connect: a ticket and its key authorize a subscriber, never a cookie.
 	upgraded, err := websocket.Accept(response, request, &websocket.AcceptOptions{
 		Subprotocols: []string{wire.ProtocolName, obsoleteProtocolName}, OriginPatterns: []string{"*"},

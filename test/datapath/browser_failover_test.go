@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -71,6 +72,29 @@ func TestBrowserOnASlowPathAbortsNoHandshakeBehindASharedProxy(t *testing.T) {
 	}`)
 	p.startReading(nil)
 	require.True(t, evaluateScript[bool](p, "firstSocket.hasOpened === true"), "the first handshake was aborted")
+}
+
+func TestBrowserWithAnEmbedderPolicyLeavesAFrozenHandshakeAfterAProbe(t *testing.T) {
+	var frozenPath atomic.Value
+	p := openPageBehindProxy(t, func(request *http.Request) bool {
+		frozenPath.CompareAndSwap(nil, request.URL.Path)
+		isFrozen := frozenPath.Load() == request.URL.Path
+		if isFrozen {
+			<-request.Context().Done()
+		}
+		return !isFrozen
+	})
+	p.url = strings.Replace(p.url, "subscriber.html", "isolated.html", 1)
+	p.loadPage()
+	p.runScript(`window.answeredProbeCount = 0`)
+	p.runScript(`window.sendRequest = fetch.bind(window)`)
+	p.runScript(`window.fetch = async (url, options) => {
+		const response = await sendRequest(url, options);
+		if (options?.method === "HEAD") answeredProbeCount++;
+		return response;
+	}`)
+	p.startReading(nil)
+	require.Positive(t, evaluateScript[int](p, "answeredProbeCount"), "the browser blocked the response to every probe")
 }
 
 func TestBrowserReachesTheOnlyRelayThatAnswersBehindASharedProxy(t *testing.T) {

@@ -45,6 +45,10 @@ func openBrowserPage(n *testNetwork) *browserPage {
 	require.FileExists(n.t, "../../web/subscriber/dist/subscriber.js", "run `make test-browser`")
 	routes := http.NewServeMux()
 	routes.Handle("/", http.FileServer(http.Dir("testdata")))
+	routes.HandleFunc("/isolated.html", func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("Cross-Origin-Embedder-Policy", "require-corp")
+		http.ServeFile(response, request, "testdata/subscriber.html")
+	})
 	routes.Handle("/dist/", http.FileServer(http.Dir("../../web/subscriber")))
 	routes.HandleFunc("/short-token", func(response http.ResponseWriter, _ *http.Request) {
 		_, _ = fmt.Fprintln(response, n.newToken(issuer.Claims{Expiry: time.Now().Add(shortLifetime)}))
