@@ -99,7 +99,7 @@ func (s *Subscription) holdsBacklog(relay *relayState) bool {
 
 func (s *Subscription) needsLiveBackup(isPrimaryResponsive bool) bool {
 	switch feeds, primary := &s.feeds, s.relays[0].link; {
-	case s.config.HasLiveBackup, !isPrimaryResponsive, s.needsSecondAck():
+	case s.config.HasLiveBackup, !isPrimaryResponsive, s.needsSecondAck() && s.config.Mode.Start == StartNew:
 		return true
 	case s.order.latest.HasReplacedKey: // The primary may hide the run of the current key.
 		return true

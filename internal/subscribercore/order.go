@@ -44,7 +44,7 @@ type orderState struct {
 	runStart protocol.Sequence
 	// minorityRun is the last one that has been reported.
 	minorityRun wire.Run
-	// optional is the message that StartLatest selects, if the first relay lacks it. It is no gap if all do.
+	// optional is the message that StartLatest selects, if no feed is known to carry it. It is no gap if all relays lack it.
 	optional protocol.Sequence
 }
 
@@ -64,7 +64,8 @@ func (s *Subscription) acceptEvent(relay *relayState, event LinkEvent) (isFirstC
 		}
 	}
 	order.knownHead = max(order.knownHead, passed)
-	if !s.start.isFixed {
+	// StartLatest buffers the batches that arrive while it waits for proofs. A repair of them would count as the primary's loss.
+	if !s.start.isFixed && s.config.Mode.Start != StartLatest {
 		return false
 	}
 	if header.MessageCount > 0 && (event.Kind == LinkFrame || event.Kind == LinkRepairData) {
@@ -72,7 +73,9 @@ func (s *Subscription) acceptEvent(relay *relayState, event LinkEvent) (isFirstC
 		s.countBatch(event, isFirstCopy)
 		s.attributeBatch(relay, event, isFirstCopy)
 	}
-	s.deliverBatches()
+	if s.start.isFixed {
+		s.deliverBatches()
+	}
 	s.evictBatches()
 	return isFirstCopy
 }

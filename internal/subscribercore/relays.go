@@ -34,8 +34,9 @@ type relayState struct {
 	repair         repairState
 	end            relayEnd
 	isDeparted     bool
-	// hasNoProof means that the relay has acknowledged the subscription with no head proof or a restored one, before its start.
-	hasNoProof bool
+	// hasNoProof means that the relay has acknowledged the subscription with no head proof or a restored one, before its
+	// start, and hasProof that it has done so with another.
+	hasProof, hasNoProof bool
 }
 
 func (r *relayState) isOpen() bool { return r.link != nil && r.link.IsOpen() }
@@ -129,16 +130,21 @@ func (s *Subscription) ensureLink(relay *relayState, mode Mode, pass search) boo
 		if !s.pollDeadline(relay.redialAt) || relay != s.relays[0] && !s.isClosed() && !s.mayExceedLinkLimit(relay, mode, pass) && !s.reserveBackupLink(mode) {
 			return false
 		}
-		if s.now.Sub(relay.neededAt) > rules.WindowEpochs*s.route.EpochLength {
-			relay.idleCloseCount = 0
-		}
-		timeout := DefaultConnectTimeout * time.Duration(min(1+relay.failureCount/2, maxTimeoutFactor))
-		relay.link, relay.dialedAt = NewLink(s.now, LinkConfig{Timing: s.route.Timing, Mode: mode, ConnectTimeout: timeout}), s.now
-		s.linkCount++
-		s.emitAction(Action{Kind: ActionDial, Relay: relay.id, Mode: mode})
+		s.dialRelay(relay, mode)
 	}
 	relay.neededAt = s.now
 	return true
+}
+
+func (s *Subscription) dialRelay(relay *relayState, mode Mode) {
+	if s.now.Sub(relay.neededAt) > rules.WindowEpochs*s.route.EpochLength {
+		relay.idleCloseCount = 0
+	}
+	timeout := DefaultConnectTimeout * time.Duration(min(1+relay.failureCount/2, maxTimeoutFactor))
+	relay.link, relay.dialedAt = NewLink(s.now, LinkConfig{Timing: s.route.Timing, Mode: mode, ConnectTimeout: timeout}), s.now
+	s.linkCount++
+	s.emitAction(Action{Kind: ActionDial, Relay: relay.id, Mode: mode})
+	relay.neededAt = s.now
 }
 
 // reserveBackupLink returns true when another backup may be dialed in mode. At the limit it closes an unused link or,

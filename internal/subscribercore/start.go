@@ -7,7 +7,7 @@ import (
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
-// secondAckTimeout bounds the wait for a second relay when the first could not show that it is current.
+// secondAckTimeout bounds the wait for further relays when the first could not show that it is current.
 const secondAckTimeout = 4 * minResponseTimeout
 
 // startState finds the position at which a subscription starts. Only a signed frame can set it, so a relay cannot
@@ -27,12 +27,12 @@ func (s *Subscription) considerStart(relay *relayState, event LinkEvent) {
 	case event.Kind == LinkFrame && link.IsCurrent() && s.config.Mode.Start == StartNew:
 		s.fixStart(event.Header.Previous, event.Header)
 	case event.Kind == LinkAck:
-		relay.hasNoProof = !event.hasCurrentProof()
+		relay.hasProof, relay.hasNoProof = event.hasCurrentProof(), !event.hasCurrentProof()
 		if best := s.start.best; event.Header.IsAfter(best.Header) || best.IsRestored && !best.Header.IsAfter(event.Header) {
 			s.start.best = event
 		}
 		maxAge := wire.GetHeartbeatInterval(s.route.EpochLength) + s.route.Deadline
-		if !relay.hasNoProof && link.fault == FaultNone && link.getDelay(s.now, event.Header) <= maxAge {
+		if s.config.Mode.Start == StartNew && relay.hasProof && link.fault == FaultNone && link.getDelay(s.now, event.Header) <= maxAge {
 			s.startAtBestProof()
 		}
 		s.start.firstAckAt = GetEarliest(s.start.firstAckAt, s.now)
@@ -49,6 +49,12 @@ func (s *Subscription) maintainStart() {
 		s.skipMissing(order.optional)
 	}
 	if !s.needsSecondAck() {
+		return
+	}
+	if s.config.Mode.Start == StartLatest {
+		if s.pollDeadline(s.start.firstAckAt.Add(secondAckTimeout)) || !s.requestMajorityProofs() {
+			s.startAtLatest()
+		}
 		return
 	}
 	openCount := 0
@@ -72,18 +78,52 @@ func (s *Subscription) maintainStart() {
 }
 
 func (s *Subscription) startAtBestProof() {
+	s.fixStart(s.start.best.Header.GetHead(), s.start.best.Header)
+}
+
+// requestMajorityProofs dials relays for their head proofs, and another for each that is overdue. It returns false once a
+// majority has sent one, or no relay is left to ask. Any minority may have missed the latest confirmed message.
+func (s *Subscription) requestMajorityProofs() (isPending bool) {
+	missingCount := len(s.relays)/2 + 1
+	for _, relay := range s.relays {
+		if relay.hasProof {
+			missingCount--
+		}
+	}
+	for _, relay := range s.relays {
+		if missingCount <= 0 || relay.hasProof || relay.hasNoProof || relay.failureCount > 0 || relay.end.hasAnswered {
+			continue
+		}
+		if isPending = true; relay.link == nil && relay != s.relays[0] && !s.isClosed() {
+			s.dialRelay(relay, Mode{Start: StartRepairOnly})
+		}
+		if relay.link != nil && !s.isOverdue(relay.link, relay.link.requestedAt) {
+			missingCount--
+		}
+	}
+	return isPending
+}
+
+// startAtLatest starts below the head of the best proof. It keeps the open links that a repair may need.
+func (s *Subscription) startAtLatest() {
 	ack := s.start.best
 	head := ack.Header.GetHead()
-	if s.config.Mode.Start == StartLatest && head.Sequence > 0 {
+	if head.Sequence > 0 {
 		if ack.After >= head.Sequence {
 			s.order.optional = head.Sequence
 		}
-		if s.relays[0].hasNoProof { // The primary's feed may never have the message.
+		if s.order.optional != 0 || s.relays[0].hasNoProof { // The primary's feed may never have the message.
 			s.order.knownHead = max(s.order.knownHead, head.Sequence)
 		}
 		head.Sequence--
 	}
 	s.fixStart(head, ack.Header)
+	s.deliverBatches()
+	for _, relay := range s.relays[1:] {
+		if relay.link != nil && !relay.link.isLive() && (!relay.isOpen() || !s.order.hasMissing()) {
+			s.closeLink(relay)
+		}
+	}
 }
 
 // fixStart starts above head, which proof shows. Once a majority follows the run of proof, the earlier runs precede the

@@ -41,6 +41,50 @@ func (m *model) startSuccessorOfEmptyRun() {
 	m.publishBatches(2, time.Second)
 }
 
+// requireLatestFromMajority subscribes with StartLatest. The first outdatedCount relays have missed the last run, and the
+// next frozenCount do not answer.
+func (m *model) requireLatestFromMajority(outdatedCount, frozenCount int) {
+	m.t.Helper()
+	m.publishBatches(1, time.Second)
+	m.stopPublisher(false)
+	for _, relay := range m.relays[:outdatedCount] {
+		relay.stalledAt = new(m.latest)
+	}
+	m.setBehaviors(m.relays[outdatedCount:][:frozenCount], behavior{isFrozen: true})
+	m.startPublisher(false)
+	m.publishBatches(1, time.Second)
+	m.stopPublisher(false)
+	m.subscribe(Config{Mode: Mode{Start: StartLatest}})
+	m.advance(2 * deadline)
+	require.Equal(m.t, m.getHead()-1, m.listActions(ActionStart)[0].After)
+	m.requireNoGap()
+	require.Len(m.t, m.listActions(ActionDeliver), 1)
+	require.Zero(m.t, m.getLostCount())
+}
+
+func TestLatestIsFoundBesideEveryMinorityOfOutdatedRelays(t *testing.T) {
+	t.Parallel()
+	for relayCount := 1; relayCount <= maxRelayCount; relayCount++ {
+		newModel(t, 1, relayCount).requireLatestFromMajority((relayCount-1)/2, 0)
+	}
+}
+
+func TestLatestOnABusyStreamIsNoLossOfThePrimary(t *testing.T) {
+	t.Parallel()
+	for frozenCount := range 4 {
+		m := newModel(t, 1, 5)
+		m.publishBatches(20, fastInterval)
+		m.setBehaviors(m.relays[1:][:frozenCount], behavior{isFrozen: true})
+		m.core = NewSubscription(Config{Mode: Mode{Start: StartLatest}, Random: m.random.Float64})
+		m.sendRoute()
+		m.publishBatches(1000, fastInterval)
+		m.advance(2 * deadline)
+		m.requireNoGap()
+		require.Zero(t, m.core.GetCounters().RepairedMessages)
+		require.Zero(t, m.getLostCount())
+	}
+}
+
 func TestStartScenarios(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *model){
 		"first_run_is_hidden": func(_ *testing.T, m *model) {
@@ -105,6 +149,8 @@ func TestStartScenarios(t *testing.T) {
 			require.Len(t, deliveries, 1)
 			require.Equal(t, m.getHead(), deliveries[0].Header.GetHead().Sequence)
 		},
+		"latest_beside_outdated_relays":            func(_ *testing.T, m *model) { m.requireLatestFromMajority(1, 0) },
+		"latest_beside_outdated_and_frozen_relays": func(_ *testing.T, m *model) { m.requireLatestFromMajority(1, 1) },
 		"start_in_minority_run": func(_ *testing.T, m *model) {
 			majorityRun := new(*m.run)
 			m.run = startRun(2, wire.Position{}, true)

@@ -89,7 +89,9 @@ var scenarios = map[string]func(*testing.T, *model){
 		m.subscribe(Config{Mode: Mode{Start: StartLatest}})
 		m.requireNoGap()
 		require.Equal(t, m.getHead()-1, m.listActions(ActionDeliver)[0].After)
-		require.Equal(t, 1, m.countDials())
+		require.Equal(t, len(m.relays)/2+1, m.countDials())
+		require.Equal(t, 1, m.core.linkCount)
+		require.Empty(t, m.listActions(ActionRepair))
 	},
 	"start_before_first_run": func(_ *testing.T, m *model) {
 		m.latest, m.isPublishing = wire.Header{}, false

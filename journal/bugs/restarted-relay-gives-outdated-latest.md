@@ -18,7 +18,8 @@ deadline, and otherwise the better of two proofs. A backup then repairs the outd
 had no proof.
 
 **Fix.** Until it hears a publisher, the relay marks that proof as `head_restored`. A subscription treats it as it does a missing one: it asks the
-other relays in turn, for up to 2 s, and starts at the latest proof. With `--latest` it then requests that message itself.
+other relays in turn, for up to 2 s, and starts at the latest proof. With `--latest` it then requests that message itself; that mode
+now [asks a majority](cut-off-relay-gives-outdated-latest.md).
 
 **Rejected.** Withholding the proof. After a restart of all relays every new subscription would start at 0, and report a gap.
 

@@ -83,7 +83,7 @@ function holdsBacklog(core: Core, relay: RelayState): boolean {
 }
 
 function needsLiveBackup(core: Core, isPrimaryResponsive: boolean): boolean {
-  if (core.config.hasLiveBackup || !isPrimaryResponsive || core.start.needsSecondAck) return true;
+  if (core.config.hasLiveBackup || !isPrimaryResponsive || (core.start.needsSecondAck && core.config.mode.start === Start.NEW)) return true;
   if (core.order.latest.hasReplacedKey) return true; // The primary may hide the run of the current key.
   const primary = core.primary.link;
   if (primary?.fault !== Fault.Late) return core.feeds.primaryFault !== Fault.None || !core.pollDeadline(core.feeds.liveUntil);

@@ -1,3 +1,4 @@
+import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import type { Frame } from "../wire/frame.js";
 import { classifyHeader, type Continuity, emptyHeader, getHead, getUncertaintyEnd, type Header, isAfter, isMinorityRun, isSameRun } from "../wire/header.js";
 import { createPosition, getHigher, getIndexInRun, getLower, maxRunLength, type Sequence } from "../wire/sequence.js";
@@ -43,7 +44,7 @@ export class OrderState {
   runStart: Sequence = 0n;
   /** A frame of the last one that has been reported. */
   minorityRun = emptyHeader;
-  /** The message that Start.LATEST selects, if the first relay lacks it. It is no gap if all do. */
+  /** The message that Start.LATEST selects, if no feed is known to carry it. It is no gap if all relays lack it. */
   optional: Sequence = 0n;
 
   get hasMissing(): boolean {
@@ -83,10 +84,11 @@ export function acceptEvent(core: Core, relay: LinkedRelay, event: LinkEvent): b
   // Without a feed on this link, that of another is about to deliver these messages.
   if (event.kind === LinkEventKind.Ack) passed = relay.link.hasFeed ? getLower(passed, event.after) : 0n;
   order.knownHead = getHigher(order.knownHead, passed);
-  if (!core.start.isFixed) return false;
+  // Start.LATEST buffers the batches that arrive while it waits for proofs. A repair of them would count as the primary's loss.
+  if (!core.start.isFixed && core.config.mode.start !== Start.LATEST) return false;
   const isBatch = (event.kind === LinkEventKind.Frame || event.kind === LinkEventKind.RepairData) && event.header.messageCount > 0;
   const isFirstCopy = isBatch && acceptBatch(core, relay, event);
-  deliverBatches(core);
+  if (core.start.isFixed) deliverBatches(core);
   evictBatches(core);
   return isFirstCopy;
 }
@@ -99,7 +101,7 @@ function acceptBatch(core: Core, relay: LinkedRelay, { kind, header, frame }: Fr
   return isFirstCopy;
 }
 
-function deliverBatches(core: Core): void {
+export function deliverBatches(core: Core): void {
   const { order } = core;
   let takenCount = 0;
   for (const batch of order.buffer) {

@@ -35,6 +35,8 @@ export class RelayState {
   end = new RelayEnd();
   /** The relay has acknowledged the subscription with no head proof or a restored one, before its start. */
   hasNoProof = false;
+  /** It has done so with another proof. */
+  hasProof = false;
 
   constructor(readonly id: RelayId) {}
 
@@ -76,14 +78,19 @@ export function ensureLink(core: Core, relay: RelayState, mode: Mode, pass = new
   if (!relay.link) {
     if (!core.pollDeadline(relay.redialAt)) return false;
     if (relay !== core.primary && !core.end && !mayExceedLinkLimit(core, relay, mode, pass) && !reserveBackupLink(core, mode)) return false;
-    if (core.now - relay.neededAt > windowEpochs * core.timing.epochLength) relay.idleCloseCount = 0;
-    const timeout = defaultConnectTimeout * Math.min(1 + Math.trunc(relay.failureCount / 2), maxTimeoutFactor);
-    relay.link = new Link(core.now, core.timing, mode, timeout);
-    relay.dialedAt = core.now;
-    core.emitAction({ kind: ActionKind.Dial, relay: relay.id, mode });
+    dialRelay(core, relay, mode);
   }
   relay.neededAt = core.now;
   return true;
+}
+
+export function dialRelay(core: Core, relay: RelayState, mode: Mode): void {
+  if (core.now - relay.neededAt > windowEpochs * core.timing.epochLength) relay.idleCloseCount = 0;
+  const timeout = defaultConnectTimeout * Math.min(1 + Math.trunc(relay.failureCount / 2), maxTimeoutFactor);
+  relay.link = new Link(core.now, core.timing, mode, timeout);
+  relay.dialedAt = core.now;
+  core.emitAction({ kind: ActionKind.Dial, relay: relay.id, mode });
+  relay.neededAt = core.now;
 }
 
 /** Returns true when another backup may be dialed. At the limit it closes an unused link or, for a live feed, any that only repairs. */

@@ -7,11 +7,11 @@ import { Fault } from "./fault.js";
 import { findLiveBackup } from "./feeds.js";
 import { minResponseTimeout } from "./link.js";
 import { type LinkEvent, LinkEventKind } from "./link_event.js";
-import { OrderState, reportMinorityRun, skipMissing } from "./order.js";
-import { closeLink, demoteBackup, type LinkedRelay, setRoute } from "./relays.js";
+import { deliverBatches, OrderState, reportMinorityRun, skipMissing } from "./order.js";
+import { closeLink, demoteBackup, dialRelay, isOverdue, type LinkedRelay, setRoute } from "./relays.js";
 import type { Core } from "./state.js";
 
-/** Bounds the wait for a second relay when the first could not show that it is current. */
+/** Bounds the wait for further relays when the first could not show that it is current. */
 const secondAckTimeout = 4 * minResponseTimeout;
 
 /** Finds the position at which a subscription starts. Only a signed frame can set it, so a relay cannot move it above the stream's head. */
@@ -36,10 +36,11 @@ export function considerStart(core: Core, relay: LinkedRelay, event: LinkEvent):
     fixStart(core, event.header.previous, event.header);
   } else if (event.kind === LinkEventKind.Ack) {
     const { best } = core.start;
-    relay.hasNoProof = !hasCurrentProof(event);
+    relay.hasProof = hasCurrentProof(event);
+    relay.hasNoProof = !relay.hasProof;
     if (isAfter(event.header, best.header) || (best.isRestored && !isAfter(best.header, event.header))) core.start.best = event;
     const maxAge = getHeartbeatInterval(core.timing.epochLength) + core.timing.deadline;
-    if (!relay.hasNoProof && link.fault === Fault.None && link.getDelay(core.now, event.header) <= maxAge) startAtBestProof(core);
+    if (mode.start === Start.NEW && relay.hasProof && link.fault === Fault.None && link.getDelay(core.now, event.header) <= maxAge) startAtBestProof(core);
     core.start.firstAckAt = Math.min(core.start.firstAckAt, core.now);
   }
 }
@@ -53,6 +54,10 @@ export function maintainStart(core: Core): void {
   const { optional, buffer } = core.order;
   if (optional > core.head && buffer.length > 0 && core.pollDeadline(core.start.fixedAt + secondAckTimeout)) skipMissing(core, optional);
   if (!core.start.needsSecondAck) return;
+  if (core.config.mode.start === Start.LATEST) {
+    if (core.pollDeadline(core.start.firstAckAt + secondAckTimeout) || !requestMajorityProofs(core)) startAtLatest(core);
+    return;
+  }
   const openCount = core.relays.filter((relay) => relay.isOpen).length;
   // Below the stream's head the subscription would deliver old messages, so it starts at 0, or at a restored proof, only if no relay has a better one.
   const hasAnswer =
@@ -65,13 +70,38 @@ export function maintainStart(core: Core): void {
 }
 
 function startAtBestProof(core: Core): void {
+  fixStart(core, getHead(core.start.best.header), core.start.best.header);
+}
+
+/**
+ * Dials relays for their head proofs, and another for each that is overdue. Returns false once a majority has sent one,
+ * or no relay is left to ask. Any minority may have missed the latest confirmed message.
+ */
+function requestMajorityProofs(core: Core): boolean {
+  let missingCount = Math.trunc(core.relays.length / 2) + 1 - core.relays.filter((relay) => relay.hasProof).length;
+  let isPending = false;
+  for (const relay of core.relays) {
+    if (missingCount <= 0 || relay.hasProof || relay.hasNoProof || relay.failureCount > 0 || relay.end.hasAnswered) continue;
+    isPending = true;
+    if (!relay.link && relay !== core.primary && !core.end) dialRelay(core, relay, { start: Start.REPAIR_ONLY });
+    if (relay.link && !isOverdue(core, relay.link, relay.link.requestedAt)) missingCount--;
+  }
+  return isPending;
+}
+
+/** Starts below the head of the best proof. It keeps the open links that a repair may need. */
+function startAtLatest(core: Core): void {
   const { header, after } = core.start.best;
   const head = getHead(header);
-  const includesLatest = core.config.mode.start === Start.LATEST && head.sequence > 0n;
-  if (includesLatest && after >= head.sequence) core.order.optional = head.sequence;
+  const hasMessage = head.sequence > 0n;
+  if (hasMessage && after >= head.sequence) core.order.optional = head.sequence;
   // The primary's feed may never have the message.
-  if (includesLatest && core.primary.hasNoProof) core.order.knownHead = getHigher(core.order.knownHead, head.sequence);
-  fixStart(core, includesLatest ? { ...head, sequence: head.sequence - 1n } : head, header);
+  if (core.order.optional !== 0n || core.primary.hasNoProof) core.order.knownHead = getHigher(core.order.knownHead, head.sequence);
+  fixStart(core, hasMessage ? { ...head, sequence: head.sequence - 1n } : head, header);
+  deliverBatches(core);
+  for (const relay of core.backups) {
+    if (relay.link && !relay.link.isLive && (!relay.isOpen || !core.order.hasMissing)) closeLink(core, relay);
+  }
 }
 
 /** Starts above head, which proof shows. Once a majority follows the run of proof, the earlier runs precede the subscription and are no gap. */
