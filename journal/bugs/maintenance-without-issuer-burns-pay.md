@@ -8,7 +8,7 @@ Status: open
 grant that shows it.
 
 **Symptom.** A running relay was in maintenance for 20 s of a 60 s epoch, and was paid for 40 s. The sponsor's daemon was down meanwhile.
-Receipts then burned another 2.9 s of pay, in two of two runs, and 8.6 s when the daemon ran and only the subscribers could not reach it.
+Receipts then burned another 2.9 s of pay, in two of two runs, and over 8 s when the daemon ran and only the subscribers could not reach it.
 Without either fault nothing was burned.
 
 **Cause.** Subscribers without a new grant count the whole maintenance as an outage. `recordRoute` (internal/withholding/route_change.go) forgets

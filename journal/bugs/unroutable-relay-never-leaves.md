@@ -1,0 +1,18 @@
+# A relay that nobody can reach is paid without end once it gives notice
+
+Status: open
+
+**Found by.** An independent test of audits and verdicts.
+
+**Promise.** A relay that forwards nothing does not keep collecting its share. A leaving relay can withdraw its stake, and no notice waits
+without limit for service that cannot come.
+
+**Symptom.** The relay of [unroutable-relay-is-paid](unroutable-relay-is-paid.md) was suspended, and its owner ran `relay leave`. It got its
+streams back at once. Eight epochs later it still held them, in a notice that had not ended, and had kept two thirds of its pay. Five
+juries in turn gave the verdict `unpaid`. No publisher or subscriber ever reached it.
+
+**Cause.** `startNotice` (internal/ledger/state/court_rules2.go) lifts the suspension, and `recordDowntime` suspends no unbonding relay. Each
+verdict renews the notice through `RequiresService`. That used to end in an ejection, but jurors without a route report a shared outage, which
+never ejects. The sentinel withholds nothing either, so only the part of the time that juries prove is deducted.
+
+**Test.** test/reproductions/core/unroutable-relay-never-leaves.sh.

@@ -1,0 +1,17 @@
+# In a small network an unroutable relay's suspension lapses, and it keeps most of its pay
+
+Status: open
+
+**Found by.** An independent test of audits and verdicts.
+
+**Promise.** A relay that forwards nothing does not keep collecting its share. A suspended relay loses its streams until it is reachable.
+
+**Symptom.** This is the network of [unroutable-relay-is-paid](unroutable-relay-is-paid.md), with 384,000 deliveries an epoch. Each suspension ended
+after about 6 s, and the next verdict came over two epochs later. The relay served nobody, and kept 71% and 75% of its pay in six epochs,
+in two of two runs. With 1.3 million deliveries an epoch it stayed suspended and kept nothing.
+
+**Cause.** A suspended relay returns with a keepalive after `ResumeRound` if the next jury waits for its budget (`applyVerdict` in
+internal/ledger/state/court_rules2.go). Any other unreachable relay then loses its pay to the sentinel, which withholds nothing without a
+route, even after juries have confirmed the fault. Each jury deducts only the half epoch that it proves.
+
+**Test.** test/reproductions/core/unroutable-relay-regains-streams.sh. `MESSAGES_PER_S=200` gives the larger network.
