@@ -15,11 +15,6 @@ import (
 	"github.com/streamjury/streamjury/internal/view"
 )
 
-const (
-	viewCacheName = "ledger-view"
-	runFileName   = "runs.json"
-)
-
 // Node is a running daemon's parts. They are valid until Run returns.
 type Node struct {
 	Client *client.Client
@@ -36,7 +31,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer config.Listener.Close()
 	node := &Node{address: &addressCheck{Listener: config.Listener, dial: config.Dial, logger: config.Logger, lastFailure: errUnchecked}}
-	if err := node.connectLedger(ctx, config); err != nil {
+	cachePath, runFilePath := config.migrateDataDirectory()
+	if err := node.connectLedger(ctx, config, cachePath); err != nil {
 		return err
 	}
 	defer node.Client.Close()
@@ -51,7 +47,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	node.Server, err = relay.Start(relay.Config{
 		Network: node.Client.NetworkID(), Key: config.Key, EpochLength: config.getEpochLength(), Listener: node.address, Limits: config.Limits,
-		RunFile:      config.getDataPath(runFileName),
+		RunFile:      runFilePath,
 		OnLossReport: func(report relay.LossReport) { auditor.AddReport(report.Route, report.Receipt) },
 		Dial:         config.Dial, Now: node.View.Now, Logger: config.Logger, Metrics: config.Metrics,
 	})
@@ -68,7 +64,7 @@ func Run(ctx context.Context, config Config) error {
 	return tasks.Wait()
 }
 
-func (n *Node) connectLedger(ctx context.Context, config Config) error {
+func (n *Node) connectLedger(ctx context.Context, config Config, cachePath string) error {
 	if config.DataDirectory != "" {
 		if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 			return fmt.Errorf("create DataDirectory: %w", err)
@@ -83,7 +79,7 @@ func (n *Node) connectLedger(ctx context.Context, config Config) error {
 		return err
 	}
 	n.View = view.New(view.Config{
-		Client: n.Client, Filter: view.NewRelayFilter(config.Key.Public()), CachePath: config.getDataPath(viewCacheName),
+		Client: n.Client, Filter: view.NewRelayFilter(config.Key.Public()), CachePath: cachePath,
 		IsAvailable: func() bool { return n.address.confirmAddress(ctx) }, Now: config.Now, Logger: config.Logger,
 	})
 	n.address.view = n.View

@@ -1,18 +1,23 @@
-# A relay with an outdated run file vouches for an earlier end
+# A relay that was rolled back and upgraded again vouches for an earlier end
 
-Status: open
+Status: fixed
 
 **Found by** reading the run file's code, in an independent test of the clients.
 
-**Symptom.** A relay is rolled back to the second release, confirms a run, and is upgraded again; or it starts from an old image of its disk. It
-then shows the `RunEnd` before that run as a witness. If every relay that confirmed the run does so or lies, and the next publisher lacks that run's
-state directory, a subscriber that missed the run reports no gap.
+**Symptom.** A relay is rolled back to the second release, confirms a run, and is upgraded again. It then showed the `RunEnd` before that run as a
+witness, so a subscriber that missed the run could report no gap.
 
 **Cause.** The second release neither updates nor deletes `runs.json`, and nothing in the file shows that it is outdated.
 
-**No fix was built.** The second release writes no file at every start that could date it. Trusting the file only after a clean stop would not
-help, because a rollback follows one. An age limit would give a false gap after each longer outage, and miss a short rollback.
+**Fix.** The view cache is now `ledger-view-2`. An earlier release finds no `ledger-view`, and writes one when it gets its routes. A relay that finds
+that file deletes `runs.json`, and then renames the cache. The earlier release does not wait for that write, so it leaves no mark if its disk fails, or if it
+crashes within the write and has already confirmed a run. An [old disk image](old-disk-image-hides-run.md) stays undetected.
 
-**Upgrade.** Delete `runs.json` from a relay's data directory when you roll it back or restore its disk.
+**Wrong guess.** A mark inside `ledger-view` that the second release drops. That release rewrites a valid cache only when a record changes, so it
+can confirm any number of runs and keep the mark.
 
-**Test.** `TestRelayWithAnOutdatedRunFileIsNoWitness` in internal/relay is an expected failure.
+**Cost.** A relay that is rolled back has no cache, and serves only once it has reached the ledger.
+
+**Upgrade.** Do not roll a relay back during a ledger outage.
+
+**Test.** `TestRunFileSurvivesARestartButNoRollback` in internal/relaynode.
