@@ -31,8 +31,8 @@ of the second release. In two of the five, under 1% still stalled for 31 s.
 
 ## The property test
 `test/datapath/random_history_test.go` draws starts, standbys, replaced publisher and service keys, moves, restarts of relays and issuers, cuts
-and closes. With the second release's code, 3 of the 12 default seeds lose a confirmed message without a gap. It replaces no relay during a
-partition, because of [move-during-partition-revives-run](bugs/move-during-partition-revives-run.md).
+and closes. With the second release's code, 3 of the 12 default seeds lose a confirmed message without a gap. It also replaces relays during
+partitions; see [move-during-partition-revives-run](bugs/move-during-partition-revives-run.md).
 
 ## Real processes under load
 Each run had 180 s of random faults, on a new seed and an overloaded machine: killed, paused and cut relays, publishers, subscribers, issuers and

@@ -133,6 +133,16 @@ func (p *Publisher) applyChangesLocked(changed []*apiv1.StreamRoute, removed []S
 			p.applyRouteLocked(id, route)
 		}
 	}
+	p.closeUnusedLinksLocked()
+}
+
+func (p *Publisher) closeUnusedLinks() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.closeUnusedLinksLocked()
+}
+
+func (p *Publisher) closeUnusedLinksLocked() {
 	for key, link := range p.links {
 		if link.isUnused() {
 			link.cancel()

@@ -1,9 +1,11 @@
 package publisher
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -53,6 +55,13 @@ func (s *stream) executeActionsLocked(now time.Time, startWrite func(*link)) {
 	for _, relay := range actions.Writable {
 		s.links[relay].scheduleStream(s)
 		startWrite(s.links[relay])
+	}
+	if actions.HasChangedRelays {
+		links := maps.Clone(s.links)
+		if maps.DeleteFunc(links, func(relay protocol.RelayID, _ *link) bool { return !s.core.HasRelay(relay) }); len(links) < len(s.links) {
+			s.setLinksLocked(now, links)
+			go s.publisher.closeUnusedLinks() // Publisher.mutex precedes s.mutex in the lock order.
+		}
 	}
 	if actions.HasOpenedBatch && !s.awaitsRound {
 		s.awaitsRound = true
@@ -140,10 +149,13 @@ func (s *stream) waitForConfirmation(ctx context.Context, head Sequence) (err er
 	return nil
 }
 
-// setRoute applies route, whose relays are the keys of links.
+// setRoute applies route, whose relays are the keys of links. The core decides when the previous links are removed.
 func (s *stream) setRoute(route publishercore.Route, links map[protocol.RelayID]*link) {
 	s.applyEvent(func(now time.Time) {
 		s.core.SetRoute(now, route)
+		for relay, link := range s.links {
+			links[relay] = cmp.Or(links[relay], link)
+		}
 		s.setLinksLocked(now, links)
 	})
 }

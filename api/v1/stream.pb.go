@@ -1037,7 +1037,8 @@ type StreamAck struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StreamId uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	// NOT_ASSIGNED or UNAUTHORIZED when the relay discards this connection's frames of the stream. Its view of the
-	// ledger may be behind, so the publisher attaches again later. No other field is then set.
+	// ledger may be behind, so the publisher attaches again later. No other field is then set, except head_proof by a relay
+	// that has left the stream and still has its history.
 	Refusal CloseCode `protobuf:"varint,2,opt,name=refusal,proto3,enum=streamjury.v1.CloseCode" json:"refusal,omitempty"`
 	Head    uint64    `protobuf:"varint,3,opt,name=head,proto3" json:"head,omitempty"`
 	// The relay has received every message in (gap_end, head], and lacks the message at gap_end. The publisher resends

@@ -45,6 +45,9 @@ func (s *Stream) updateConfirmation(now time.Time) {
 		c.heads = c.heads[:0]
 		for _, feed := range s.feeds {
 			c.received = max(c.received, feed.acknowledged)
+			if feed.generation < s.election.requiredGeneration {
+				continue
+			}
 			// A relay counts only once the others have confirmed the messages of this publisher that it lacks.
 			if feed.gapEnd <= c.confirmed || wire.GetGeneration(feed.gapEnd) < s.election.claimed {
 				c.heads = append(c.heads, feed.acknowledged)

@@ -58,6 +58,8 @@ type election struct {
 	// is provisional until the run starts. No subscriber passes that end before the first batch.
 	claimed   wire.Generation
 	isCertain bool
+	// requiredGeneration, unless 0, is the lowest run that a relay must follow to count toward a majority.
+	requiredGeneration wire.Generation
 }
 
 // handleProof records which run a relay follows.
@@ -70,7 +72,7 @@ func (s *Stream) handleProof(now time.Time, feed *feed, state *apiv1.StreamAck) 
 	generation := header.GetRun().Generation
 	if header.RunID == s.config.RunID || header.RunID == s.config.RunID.GetMinorityID() {
 		// A forgery gains nothing here, because a relay can acknowledge what it discards anyway.
-		feed.followsRun, feed.hasRunEnd = generation >= e.claimed, header.Type == wire.TypeRunEnd
+		feed.generation, feed.followsRun, feed.hasRunEnd = generation, generation >= e.claimed, header.Type == wire.TypeRunEnd
 		// Another run may have reached the relay between its proof and the claim.
 		feed.isWitness = feed.isWitness && protocol.Sequence(state.GetHead()) <= e.head.Sequence
 		return nil
@@ -140,7 +142,7 @@ func (s *Stream) isMajorityAttached() bool {
 }
 
 func (s *Stream) isMajorityFollowing() bool {
-	return s.countFeeds((*feed).isFollowing) >= s.getMajority()
+	return s.countFeeds(s.isFollowing) >= s.getMajority()
 }
 
 // advanceElection starts a minority run after ProgressTimeout, so that a stream flows through any relay that is
@@ -182,7 +184,7 @@ func (s *Stream) advanceElection(now time.Time) {
 			return
 		}
 		switch {
-		case s.countFeeds((*feed).isFollowing) < requiredCount:
+		case s.countFeeds(s.isFollowing) < requiredCount:
 		case e.isMinority || s.isMajorityFollowing():
 			s.startPublishing(now)
 		case now.Sub(e.claimedAt) >= minorityTimeout:
@@ -218,7 +220,7 @@ func (s *Stream) claimRun(now time.Time, isMinority bool) {
 	// The majority that confirmed a later run may have only one honest relay, so every relay must be a witness.
 	e.isCertain = !isMinority && e.hasExactHead() && e.latest.GetRun().Generation >= s.config.LastGeneration &&
 		s.countFeeds((*feed).mayBeWitness) == len(s.feeds)
-	for _, feed := range s.feeds {
+	for _, feed := range s.allFeeds {
 		feed.followsRun = false
 	}
 	s.phase = phaseClaiming

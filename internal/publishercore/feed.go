@@ -31,6 +31,11 @@ const (
 type feed struct {
 	relay protocol.RelayID
 	state feedState
+	// isActive is false while only pending routes have the relay, which then gets nothing but Attach.
+	isActive   bool
+	proofState proofState
+	// generation is that of the last run of this publisher that the relay has shown.
+	generation wire.Generation
 	// retryAt is when an attaching feed, or one that awaits an Ack, attaches again.
 	retryAt     time.Time
 	attachCount int
@@ -61,7 +66,9 @@ type feed struct {
 
 func (f *feed) isAttached() bool { return f.state == feedAttached }
 
-func (f *feed) isFollowing() bool { return f.followsRun }
+func (s *Stream) isFollowing(feed *feed) bool {
+	return feed.followsRun && feed.generation >= s.election.requiredGeneration
+}
 
 // isPending reports whether the relay has yet to answer, or to learn of its assignment.
 func (f *feed) isPending() bool {
@@ -82,7 +89,7 @@ func (f *feed) isAwaitingAck() bool { return f.isAttached() && f.sent > f.acknow
 type Requests struct{ Attach, Ping bool }
 
 func (s *Stream) findFeed(relay protocol.RelayID) *feed {
-	for _, feed := range s.feeds {
+	for _, feed := range s.allFeeds {
 		if feed.relay == relay {
 			return feed
 		}
@@ -124,7 +131,7 @@ func (s *Stream) attachFeed(now time.Time, feed *feed) {
 
 // retryFeed starts over with a relay that refused the stream, or that discards its frames.
 func (s *Stream) retryFeed(now time.Time, feed *feed) {
-	if (feed.isAwaitingAttach() || feed.isAwaitingAck()) && !now.Before(feed.retryAt) {
+	if (feed.isActive || !feed.isAttached()) && (feed.isAwaitingAttach() || feed.isAwaitingAck()) && !now.Before(feed.retryAt) {
 		s.attachFeed(now, feed)
 	}
 }
@@ -140,8 +147,11 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 	feed.isUnassigned = state.GetRefusal() == apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED
 	if state.GetRefusal() != apiv1.CloseCode_CLOSE_CODE_UNSPECIFIED {
 		err = fmt.Errorf("refused with %s", state.GetRefusal())
+		s.handleFinalProof(now, feed, state)
 	} else if len(state.GetHeadProof()) > 0 {
-		err = s.handleProof(now, feed, state)
+		if err = s.handleProof(now, feed, state); err == nil {
+			feed.recordProof()
+		}
 	} else if feed.state == feedAttaching {
 		feed.followsRun, feed.isWitness = false, state.GetWitness()
 	}
@@ -192,7 +202,7 @@ func (s *Stream) hasOutput(feed *feed) bool {
 		return false
 	case feed.needsAttach:
 		return true
-	case !feed.isAttached() || s.phase == phaseReading:
+	case !feed.isAttached() || !feed.isActive || s.phase == phaseReading:
 		return false
 	case len(s.listGapBatches(feed)) > 0:
 		return true
@@ -248,7 +258,7 @@ func (s *Stream) AppendFrames(now time.Time, relay protocol.RelayID, buffer []by
 	}
 	defer s.scheduleFeed(feed)
 	if feed.needsAttach {
-		feed.needsAttach = false
+		feed.needsAttach, feed.proofState = false, max(feed.proofState, proofRequested)
 		return buffer, Requests{Attach: true}
 	}
 	if feed.followsRun && !feed.isAwaitingAck() {

@@ -2,22 +2,169 @@ package publishercore
 
 import (
 	"errors"
+	"slices"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/streamjury/streamjury/internal/expectedfailure"
+	"github.com/streamjury/streamjury/internal/wire"
 )
 
-func TestRelayThatJoinsDuringAPartitionConfirmsNoSupersededRun(t *testing.T) {
+func newWorldWithSharedTime(t *testing.T) *world {
 	w := newWorld(t)
+	w.isTimeShared = true
+	return w
+}
+
+// changeRoute connects the relays that are new to p.
+func (p *testPublisher) changeRoute(relays ...int) {
+	route, added := p.route, slices.DeleteFunc(slices.Clone(relays), func(index int) bool { return p.HasRelay(getRelayID(index)) })
+	route.Relays = nil
+	for _, index := range relays {
+		route.Relays = append(route.Relays, getRelayID(index))
+	}
+	p.SetRoute(p.world.now, route)
+	p.connectRelays(added...)
+}
+
+// startStandby returns a publisher that has a message confirmed by relays 0 to 2.
+func (w *world) startStandby() *testPublisher {
+	w.advanceTime(time.Second)
+	standby := w.addPublisher(nil, 0, 1, 2)
+	standby.publishConfirmed("standby")
+	return standby
+}
+
+// requireGapReport requires that a majority of relays shows the subscribers of standby an uncertain run.
+func (w *world) requireGapReport(standby *testPublisher, relays ...int) {
+	for _, index := range relays {
+		require.Equal(w.t, wire.Uncertain, w.relays[index].latest.Classify(standby.signer.GetNextHeader().Previous), "relay %d", index)
+	}
+}
+
+func TestRelayThatJoinsDuringAPartitionConfirmsNoSupersededRun(t *testing.T) {
+	for _, relays := range [][]int{{1, 2, 3, 4, 5}, {3, 4, 5, 6, 7}, {3, 4}, {0, 1, 2, 3, 4, 5, 6}} {
+		w := newWorldWithSharedTime(t)
+		superseded := w.startPublisher()
+		superseded.disconnectRelays(0, 1, 2)
+		standby := w.startStandby()
+		superseded.changeRoute(relays...)
+		superseded.publishAll("superseded")
+		require.NoError(t, superseded.flushMessages())
+		w.requireGapReport(standby, slices.DeleteFunc(relays, func(index int) bool { return index < 3 })...)
+	}
+}
+
+func TestClaimIsRepeatedAfterAMoveDuringAPartition(t *testing.T) {
+	w := newWorldWithSharedTime(t)
+	claimant := w.addPublisher(nil, 0, 1, 2, 3, 4)
+	w.waitUntil(func() bool { return claimant.phase == phaseClaiming })
+	claimant.disconnectRelays(0, 1, 2)
+	standby := w.startStandby()
+	claimant.changeRoute(1, 2, 3, 4, 5)
+	claimant.publishConfirmed("a")
+	require.Greater(t, claimant.getGeneration(), standby.getGeneration())
+}
+
+func TestMoveStopsAPublisherThatReachesARelayOfTheStandby(t *testing.T) {
+	for _, hasLeft := range []bool{false, true} {
+		w := newWorldWithSharedTime(t)
+		superseded := w.startPublisher()
+		superseded.disconnectRelays(0, 1, 2)
+		w.startStandby()
+		w.relays[0].hasLeft = hasLeft
+		superseded.changeRoute(1, 2, 3, 4, 5)
+		superseded.publishAll("superseded")
+		superseded.connectRelays(0)
+		require.ErrorIs(t, superseded.flushMessages(), ErrSuperseded)
+	}
+}
+
+func TestEachOfTwoPendingRoutesMustShowNoTakeover(t *testing.T) {
+	w := newWorldWithSharedTime(t)
 	superseded := w.startPublisher()
 	superseded.disconnectRelays(0, 1, 2)
-	w.addPublisher(nil, 0, 1, 2).publishConfirmed("standby")
-	w.relays[0] = modelRelay{} // Another relay takes the position, on the first publisher's side.
+	w.advanceTime(time.Second)
+	standby := w.addPublisher(nil)
+	standby.changeRoute(1, 2, 3, 4, 5)
+	standby.connectRelays(1, 2)
+	standby.publishConfirmed("standby")
+	superseded.changeRoute(1, 2, 3, 4, 5)
+	superseded.disconnectRelays(5)
+	superseded.changeRoute(2, 3, 4, 5, 6)
+	w.relays[0].hasLeft = true
 	superseded.connectRelays(0)
+	superseded.publishConfirmed("superseded")
+	w.requireGapReport(standby, 3, 4, 6)
+}
+
+func TestEndDuringAPartitionConfirmsNoSupersededRun(t *testing.T) {
+	w := newWorldWithSharedTime(t)
+	superseded := w.startPublisher()
+	superseded.disconnectRelays(0, 1, 2)
+	w.startStandby()
+	superseded.changeRoute(3, 4, 5, 6, 7)
 	superseded.publishAll("superseded")
+	superseded.End(w.now, errClosed)
+	require.ErrorIs(t, superseded.flushMessages(), ErrUnconfirmed)
+	require.Empty(t, w.relays[5].frames, "the relay would be a witness of the superseded run's end")
+}
+
+func TestMoveHasNoGapWhileHalfOfThePreviousRouteAnswers(t *testing.T) {
+	for name, test := range map[string]struct{ dead, left, relays []int }{
+		"healthy":                {relays: []int{1, 2, 3, 4, 5}},
+		"two dead":               {dead: []int{0, 1}, relays: []int{2, 3, 4, 5, 6}},
+		"two dead, one has left": {dead: []int{0, 1}, left: []int{2}, relays: []int{0, 1, 3, 4, 5}},
+		"all have left":          {left: []int{0, 1, 2, 3, 4}, relays: []int{5, 6, 7, 8, 9}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorldWithSharedTime(t)
+			p := w.startPublisher()
+			p.publishConfirmed("a")
+			p.disconnectRelays(test.dead...)
+			for _, index := range test.left {
+				w.relays[index].hasLeft = true
+			}
+			p.changeRoute(test.relays...)
+			p.publishConfirmed("b")
+			w.advanceTime(2 * ProgressTimeout)
+			p.publishConfirmed("c")
+			require.Equal(t, []string{"a", "b", "c"}, w.readStream(5, wire.Position{}))
+			require.Len(t, p.allFeeds, relayCount)
+		})
+	}
+}
+
+func TestStreamSurvivesTheReplacementOfADeadMajority(t *testing.T) {
+	for deadCount := 3; deadCount <= relayCount; deadCount++ {
+		w := newWorldWithSharedTime(t)
+		p, relays := w.startPublisher(), []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}
+		p.disconnectRelays(relays[:deadCount]...)
+		p.publishAll("a")
+		for first := 1; first <= deadCount; first++ {
+			p.changeRoute(relays[first : first+relayCount]...)
+			w.advanceTime(2 * ProgressTimeout)
+		}
+		require.NoError(t, p.flushMessages())
+		p.publishConfirmed("b")
+		require.Equal(t, []string{"a", "<uncertain>", "b"}, w.readStream(5, wire.Position{}))
+		require.False(t, w.relays[5].latest.RunID.IsMinority())
+	}
+}
+
+func TestStandbyOnAnOutdatedRouteSupersedesNoRunSilently(t *testing.T) {
+	w := newWorldWithSharedTime(t)
+	first := w.startPublisher()
+	first.changeRoute(1, 2, 3, 4, 5)
+	first.publishConfirmed("a")
+	first.disconnectRelays(1, 2)
+	standby := w.startStandby() // Neither it nor relay 0 has learned of the move.
+	first.publishAll("superseded")
 	var violation error
-	if superseded.flushMessages() == nil {
+	if first.flushMessages() == nil && first.getGeneration() < standby.getGeneration() {
 		violation = errors.New("a message below the standby's run is confirmed, and that run's subscribers ignore it")
 	}
-	expectedfailure.Require(t, "move-during-partition-revives-run", violation)
+	expectedfailure.Require(t, "outdated-route-confirms-second-run", violation)
 }

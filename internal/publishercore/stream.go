@@ -84,6 +84,8 @@ type Actions struct {
 	HasOpenedBatch bool
 	// HasProgress means that a call which returned ErrWouldBlock may now succeed.
 	HasProgress bool
+	// HasChangedRelays means that HasRelay may have become false for a relay.
+	HasChangedRelays bool
 	// StartedGeneration, when not 0, is to be saved as a lower bound for later runs.
 	StartedGeneration wire.Generation
 	// Warnings are for the log.
@@ -94,8 +96,10 @@ type Actions struct {
 type Stream struct {
 	config  Config
 	route   Route
-	feeds   []*feed
 	actions Actions
+	// feeds are those of the route that confirms messages. allFeeds adds those of the pending routes.
+	feeds, allFeeds []*feed
+	routeChange     routeChange
 
 	phase    phase
 	election election
@@ -138,19 +142,6 @@ func NewStream(now time.Time, config Config, route Route) *Stream {
 	}
 	s.SetRoute(now, route)
 	return s
-}
-
-// SetRoute applies a route. A relay that is new to the stream is connecting.
-func (s *Stream) SetRoute(now time.Time, route Route) {
-	s.route, s.keyID = route, 0
-	feeds := make([]*feed, len(route.Relays))
-	for index, relay := range route.Relays {
-		if feeds[index] = s.findFeed(relay); feeds[index] == nil {
-			feeds[index] = &feed{relay: relay}
-		}
-	}
-	s.feeds = feeds
-	s.reviewFeeds(now)
 }
 
 // TakeActions returns and clears the pending actions. Its slices are valid until the next event.
@@ -254,7 +245,7 @@ func (s *Stream) GetDeadline() time.Time {
 		return s.election.runAt
 	case !s.heldUntil.IsZero():
 		return s.heldUntil
-	case s.phase != phaseRunning || s.hasBackpressure || s.history.isFull() || s.history.getSize() > wire.MaxBatchSize || s.countFeeds((*feed).isAwaitingAttach) > 0:
+	case s.phase != phaseRunning || s.isChangingRoute() || s.hasBackpressure || s.history.isFull() || s.history.getSize() > wire.MaxBatchSize || s.countFeeds((*feed).isAwaitingAttach) > 0:
 		return s.maintainedAt.Add(maintenanceInterval)
 	}
 	deadline := s.heartbeatAt
@@ -281,7 +272,7 @@ func (s *Stream) Tick(now time.Time) {
 		return
 	}
 	s.maintainedAt = now
-	for _, feed := range s.feeds {
+	for _, feed := range s.allFeeds {
 		s.retryFeed(now, feed)
 	}
 	s.reviewFeeds(now)
@@ -291,6 +282,7 @@ func (s *Stream) Tick(now time.Time) {
 
 // reviewFeeds draws the consequences of a change in any feed.
 func (s *Stream) reviewFeeds(now time.Time) {
+	s.advanceRouteChange(now)
 	s.advanceElection(now)
 	s.updateConfirmation(now)
 	s.releaseReserve()
@@ -316,7 +308,7 @@ func (s *Stream) End(now time.Time, cause error) {
 // HasEnded reports whether, after End, every relay has acknowledged the RunEnd, apart from those that the run never
 // reached. One that is restarting must get it too, to show it to the next publisher.
 func (s *Stream) HasEnded() bool {
-	return s.phase == phaseStopped || s.countFeeds(func(feed *feed) bool {
+	return s.phase == phaseStopped || !s.isChangingRoute() && s.countFeeds(func(feed *feed) bool {
 		return !feed.hasRunEnd && (feed.state != feedDisconnected || len(feed.service) > 0)
 	}) == 0
 }

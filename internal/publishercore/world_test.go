@@ -16,7 +16,9 @@ import (
 )
 
 const (
-	relayCount    = 5
+	relayCount = 5
+	// maxRelayCount includes the relays that may join the route.
+	maxRelayCount = 2 * relayCount
 	stepDuration  = 5 * time.Millisecond
 	batchInterval = 2 * stepDuration
 	epochLength   = 10 * time.Minute
@@ -35,7 +37,7 @@ type modelRelay struct {
 	head, gapAfter, gapEnd protocol.Sequence
 	frames                 []wire.Frame
 
-	isRefusing, hasBackpressure, isWitness bool
+	isRefusing, hasLeft, hasBackpressure, isWitness bool
 }
 
 // receiveFrame reports whether the answer must carry a head proof.
@@ -46,7 +48,7 @@ func (r *modelRelay) receiveFrame(header wire.Header, frame wire.Frame) bool {
 			r.gapEnd = 0
 		}
 	}
-	if r.isRefusing || !header.IsAfter(r.latest) || (isOtherRun && header.GetRun().Generation == r.latest.GetRun().Generation) {
+	if r.isRefusing || r.hasLeft || !header.IsAfter(r.latest) || (isOtherRun && header.GetRun().Generation == r.latest.GetRun().Generation) {
 		return isOtherRun || header.Type == wire.TypeRunEnd
 	}
 	if header.Previous.Sequence > r.head {
@@ -58,6 +60,9 @@ func (r *modelRelay) receiveFrame(header wire.Header, frame wire.Frame) bool {
 }
 
 func (r *modelRelay) newAck(hasProof bool) *apiv1.StreamAck {
+	if r.hasLeft {
+		return &apiv1.StreamAck{Refusal: apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, HeadProof: r.proof}
+	}
 	if r.isRefusing {
 		return &apiv1.StreamAck{Refusal: apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED}
 	}
@@ -81,7 +86,7 @@ type modelLink struct {
 type world struct {
 	t            require.TestingT
 	now          time.Time
-	relays       [relayCount]modelRelay
+	relays       [maxRelayCount]modelRelay
 	publishers   []*testPublisher
 	isTimeShared bool
 }
@@ -89,7 +94,7 @@ type world struct {
 type testPublisher struct {
 	*Stream
 	world    *world
-	links    [relayCount]modelLink
+	links    [maxRelayCount]modelLink
 	warnings []error
 	cadence  Cadence
 	// roundAt is zero while no round is scheduled.

@@ -90,6 +90,9 @@ func (l *publisherLink) newStreamAck(id protocol.StreamID, detail ackDetail) *ap
 	switch {
 	case err != nil || st.isClosed:
 		ack.Refusal = apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED
+		if err == nil && st.route.Load().publisherKey == l.key {
+			ack.HeadProof = st.log.ProveRun()
+		}
 	case st.route.Load().publisherKey != l.key || detail&ackInvalidSignature != 0:
 		ack.Refusal = apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED
 	default:

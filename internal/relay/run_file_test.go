@@ -86,6 +86,17 @@ func TestRestartedRelayConfirmsNoSupersededRun(t *testing.T) {
 	require.True(t, f.closeStream().IsHeadUncertain)
 }
 
+func TestRelayThatHasLeftShowsItsHighestRun(t *testing.T) {
+	f := newStoringFixture(t)
+	publisher := f.startPublisher(0)
+	end := publisher.run.SignRunEnd(time.Now())
+	publisher.publishStored(end)
+	f.closeStream()
+	_, ack := f.attachRun(0, nil)
+	require.Equal(t, apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED, ack.GetRefusal())
+	require.EqualValues(t, wire.NewHeadProof(end), ack.GetHeadProof())
+}
+
 func TestRestartAfterARunEndForgetsNothing(t *testing.T) {
 	f := newStoringFixture(t)
 	publisher := f.startPublisher(0)
@@ -143,7 +154,7 @@ func TestRelayWithAnOutdatedRunFileIsNoWitness(t *testing.T) {
 	if f.readState().GetWitness() {
 		violation = errors.New("the relay is a witness, although it has forgotten a run that it acknowledged")
 	}
-	expectedfailure.Require(t, "outdated-run-file-hides-run", violation)
+	expectedfailure.Require(t, "old-disk-image-hides-run", violation)
 }
 
 func TestHeadIsUncertainUntilThePublisherHasResentItsBatches(t *testing.T) {

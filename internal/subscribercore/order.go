@@ -136,12 +136,22 @@ func (s *Subscription) checkContinuity(header wire.Header) wire.Continuity {
 	uncertaintyEnd := header.GetUncertaintyEnd()
 	isReported := order.head.Sequence == order.uncertainAfter && uncertaintyEnd <= order.uncertainBefore
 	if continuity != wire.Missing && continuity != wire.Stale && header.RunID.IsMinority() && header.GetRun() != order.minorityRun {
-		s.reportMinorityRun(order.head.Sequence, header.GetRun())
+		s.reportMinorityRun(order.getGapStart(header), header.GetRun())
 	} else if continuity == wire.Uncertain && !isReported && uncertaintyEnd > order.runStart {
 		order.uncertainAfter, order.uncertainBefore = order.head.Sequence, header.FirstSequence
-		s.emitAction(Action{Kind: ActionGap, After: order.head.Sequence, Until: max(header.FirstSequence-1, order.head.Sequence), IsUncertain: true})
+		s.emitAction(Action{Kind: ActionGap, After: order.getGapStart(header), Until: max(header.FirstSequence-1, order.head.Sequence), IsUncertain: true})
 	}
 	return continuity
+}
+
+// getGapStart returns the sequence number after which a possible gap before header begins. That is 0 if header continues
+// a run below the subscription's first, because that run may have had messages confirmed since the subscription started.
+func (o *orderState) getGapStart(header wire.Header) protocol.Sequence {
+	previous, first := header.Previous.Sequence, wire.GetGeneration(o.runStart).GetFirstSequence()
+	if 0 < previous && previous < first && first <= o.head.Sequence {
+		return 0
+	}
+	return o.head.Sequence
 }
 
 // reportMinorityRun reports a possible gap through the end of the run's generation. The other relays may confirm an earlier

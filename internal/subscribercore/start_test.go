@@ -1,11 +1,13 @@
 package subscribercore
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/wire"
 	"github.com/streamjury/streamjury/internal/wire/wiretest"
@@ -85,6 +87,25 @@ func TestLatestOnABusyStreamIsNoLossOfThePrimary(t *testing.T) {
 	}
 }
 
+func TestGapCoversASupersededRunWhoseSuccessorIsUnseen(t *testing.T) {
+	m := newModel(t, 1, 4)
+	m.publishBatches(1, time.Second)
+	superseded := new(*m.run)
+	m.startPublisher(true)
+	m.publishBatches(1, time.Second)
+	m.subscribe(Config{})
+	hidden := m.hideBatches(superseded) // They are confirmed under generation 3, which reaches none of the model's relays.
+	m.run = startRun(4, m.latest.GetHead(), true)
+	m.publishBatches(2, time.Second)
+	gaps := m.listActions(ActionGap)
+	require.Len(t, gaps, 1)
+	var violation error
+	if gaps[0].After >= hidden.FirstSequence {
+		violation = errors.New("the gap begins above a confirmed message that was not delivered")
+	}
+	expectedfailure.Require(t, "outdated-route-confirms-second-run", violation)
+}
+
 func TestStartScenarios(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *model){
 		"first_run_is_hidden": func(_ *testing.T, m *model) {
@@ -160,6 +181,17 @@ func TestStartScenarios(t *testing.T) {
 			hidden := m.hideBatches(majorityRun)
 			m.publishBatches(2, time.Second)
 			require.Len(m.t, m.listActions(ActionDeliver), 2)
+			m.requireOneGapAround(hidden)
+		},
+		"superseded_run_continues_above_the_first": func(_ *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			superseded := new(*m.run)
+			m.startPublisher(true)
+			m.publishBatches(1, time.Second)
+			m.subscribe(Config{})
+			hidden := m.hideBatches(superseded)
+			m.run = startRun(3, superseded.next.Previous, true)
+			m.publishBatches(2, time.Second)
 			m.requireOneGapAround(hidden)
 		},
 		"minority_run_shares_its_generation": func(_ *testing.T, m *model) {

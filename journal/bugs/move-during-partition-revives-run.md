@@ -1,19 +1,30 @@
 # A relay that joins during a partition confirms a superseded run
 
-Status: open
+Status: fixed
 
 **Found by** the seeded property test of the data path.
 
 **Symptom.** A partition leaves a publisher with two of five relays, and a standby takes over on the other three. One of those three is
-then replaced by a relay on the first publisher's side, which gets its messages confirmed again. A subscriber that started in the standby's
-run ignores them, and reports no gap. One that started earlier has reported a possible gap that covers them.
+then replaced by a relay on the first publisher's side, which got its messages confirmed again. A subscriber that started in the standby's
+run ignored them, and reported no gap.
 
 **Cause.** The majorities of two routes need not share a relay, and the new relay has never heard of the standby.
 
-**Fixes considered; none was built.** Counting a new relay only once a majority of the previous route has acknowledged the run is safe, but a
-stream that has lost that majority would never confirm again. Letting the remaining relays suffice only delays the loss until the third
-replacement. A complete fix records each takeover on the ledger, which stops takeovers during its outages
-([sequence-numbers](../sequence-numbers.md)).
+**Fix.** A publisher keeps its route until half of those relays, rounded up, have shown their highest run since the change. They intersect every
+majority, so a takeover stops the publisher. A relay that has left still shows its run. If too few answer for 5 s while the new route is reachable,
+the publisher moves with an uncertain minority run at the present generation, which is above every earlier takeover. Nothing is confirmed until a
+majority follows that run. A subscriber whose first run it bypasses reports the gap from 0, because the waiting messages lie below that run.
+[Two cases](outdated-route-confirms-second-run.md) remain.
 
-**Test.** `TestRelayThatJoinsDuringAPartitionConfirmsNoSupersededRun` in internal/publishercore is an expected failure. The property test
-replaces no relay during a partition.
+**Wrong guesses.** Asking only the remaining relays gives a false gap when a publisher learns of three healthy moves at once. Sending frames to
+the new relays before counting them makes them witnesses of the superseded run's end. Refusing to confirm the waiting messages is simpler, but
+every later `Flush` would fail after the loss of a majority. All three were rejected on paper.
+
+**Cost.** A new relay hears the publisher one round trip later. After the loss of a majority, confirmation resumes 5 s later, and subscribers report
+a possible gap; a `Close` in those 5 s fails. The first publisher then supersedes a standby that it could not see.
+
+**Upgrade.** Subscribers report a possible gap when a stream moves while its publisher has lost a majority of the relays. A relay of the second release
+that has left shows no run, so it counts as lost.
+
+**Test.** internal/publishercore/route_change_test.go, the scenario `superseded_run_continues_above_the_first` of both subscribers, and
+`TestEveryConfirmedMessageIsDeliveredOrInAGapAfterAMoveDuringAPartition` in test/datapath.

@@ -76,18 +76,20 @@ func (h *randomHistory) listRelays() (relays []*testRelay) {
 	return relays
 }
 
-func (h *randomHistory) addHost() string {
+func (h *randomHistory) addHost(side int) string {
 	host := fmt.Sprint("client ", len(h.clientHosts))
 	h.clientHosts = append(h.clientHosts, host)
-	if side := h.random.IntN(2); h.sides != nil {
+	if h.sides != nil {
 		h.sides[host] = side
 		h.partition.setSides(h.sides)
 	}
 	return host
 }
 
-func (h *randomHistory) addSubscriber() {
-	host, request := h.addHost(), h.newRequest()
+func (h *randomHistory) addSubscriber() { h.addSubscriberOnSide(h.random.IntN(2)) }
+
+func (h *randomHistory) addSubscriberOnSide(side int) {
+	host, request := h.addHost(side), h.newRequest()
 	request.Token = h.newToken(issuer.Claims{Subject: host})
 	subscription, err := h.trySubscribe(h.ledger.NewContext(), subscriber.Config{Dial: h.partition.newDialer(host)}, request)
 	require.NoError(h.t, err)
@@ -105,9 +107,11 @@ func (h *randomHistory) addSubscriber() {
 	})
 }
 
-// addPublisher waits for the run, which without a majority takes ProgressTimeout.
-func (h *randomHistory) addPublisher() {
-	host := h.addHost()
+func (h *randomHistory) addPublisher() { h.addPublisherOnSide(h.random.IntN(2)) }
+
+// addPublisherOnSide waits for the run, which without a majority takes ProgressTimeout.
+func (h *randomHistory) addPublisherOnSide(side int) {
+	host := h.addHost(side)
 	h.publisherConfig.Dial, h.publisherConfig.StateDirectory = h.partition.newDialer(host), ""
 	h.openPublisher()
 	h.publishers = append(h.publishers, historyPublisher{h.publisher, host})
@@ -151,6 +155,20 @@ func (h *randomHistory) healNetwork() {
 	h.partition.setSides(nil)
 }
 
+// moveRelay puts the replacement on the given side of a partition, unless that would leave the other side without a relay.
+func (h *randomHistory) moveRelay(leaving *testRelay, side int) {
+	h.replaceRelayWith(leaving.id, func(added *testRelay) {
+		if h.sides == nil {
+			return
+		}
+		if !slices.ContainsFunc(h.listRelays(), func(other *testRelay) bool { return other != leaving && h.sides[other.listenerConfig.Address] != side }) {
+			side = 1 - side
+		}
+		h.sides[added.listenerConfig.Address] = side
+		h.partition.setSides(h.sides)
+	})
+}
+
 func (h *randomHistory) runFaultStep() {
 	switch h.random.IntN(10) {
 	case 0, 1:
@@ -170,9 +188,7 @@ func (h *randomHistory) runFaultStep() {
 		h.replacePublisherKey()
 		h.setRoutes(h.getRoute())
 	case 9:
-		if h.sides == nil { // See journal/bugs/move-during-partition-revives-run.md.
-			h.replaceRelay(h.listRelays()[h.random.IntN(relayCount)].id)
-		}
+		h.moveRelay(h.listRelays()[h.random.IntN(relayCount)], h.random.IntN(2))
 	}
 	for _, sender := range h.publishers {
 		h.sendMessage(sender.Publisher, attemptTimeout)
@@ -205,6 +221,36 @@ func TestEveryConfirmedMessageIsDeliveredOrInAGap(t *testing.T) {
 	runSeeds(t, func(h *randomHistory) {
 		h.cutNetwork()
 		for range historyStepCount {
+			h.runFaultStep()
+		}
+		h.finishHistory()
+	})
+}
+
+// Uniform steps rarely combine a takeover with a move toward the superseded publisher, so these histories begin with one.
+func TestEveryConfirmedMessageIsDeliveredOrInAGapAfterAMoveDuringAPartition(t *testing.T) {
+	runSeeds(t, func(h *randomHistory) {
+		h.addPublisher()
+		superseded := h.publishers[0]
+		h.cutNetwork()
+		h.sides[superseded.host] = 1
+		h.partition.setSides(h.sides)
+		h.addPublisherOnSide(0)
+		h.addSubscriberOnSide(0)
+		relays := slices.DeleteFunc(h.listRelays(), func(other *testRelay) bool { return h.sides[other.listenerConfig.Address] != 0 })
+		for _, leaving := range relays[:1+h.random.IntN(2)] {
+			h.moveRelay(leaving, 1)
+		}
+		sequence, err := superseded.Publish(h.ledger.NewContext(), h.stream, fmt.Append(nil, len(h.sent)))
+		require.NoError(h.t, err)
+		require.NoError(h.t, superseded.Flush(h.ledger.NewContext()))
+		// After further faults a gap may begin above this message; see journal/bugs/outdated-route-confirms-second-run.md.
+		faultCount := h.random.IntN(2) * historyStepCount / 2
+		h.sent = append(h.sent, sentMessage{sequence: sequence, isConfirmed: faultCount == 0})
+		for _, sender := range h.publishers {
+			h.sendMessage(sender.Publisher, attemptTimeout)
+		}
+		for range faultCount {
 			h.runFaultStep()
 		}
 		h.finishHistory()

@@ -25,8 +25,14 @@ import (
 
 // replaceRelay gives the position of a relay that leaves to a new one.
 func (n *testNetwork) replaceRelay(leaving protocol.RelayID) (replacement protocol.RelayID) {
+	return n.replaceRelayWith(leaving, func(*testRelay) {})
+}
+
+// replaceRelayWith calls prepare before the new relay gets the position.
+func (n *testNetwork) replaceRelayWith(leaving protocol.RelayID, prepare func(*testRelay)) (replacement protocol.RelayID) {
 	n.addRelay()
 	replacement = slices.Max(slices.Collect(maps.Keys(n.relays)))
+	prepare(n.relays[replacement])
 	n.ledger.Submit(n.ledger.AdminKey, transaction.NewBody(&apiv1.LeaveRelay{RelayId: uint32(leaving)}))
 	n.ledger.WaitUntil("the new relay has the position", func() bool {
 		return slices.ContainsFunc(n.getRoute().GetRelays(), func(endpoint *apiv1.RelayEndpoint) bool { return endpoint.GetRelayId() == uint32(replacement) })

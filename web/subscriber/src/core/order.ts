@@ -1,7 +1,7 @@
 import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import type { Frame } from "../wire/frame.js";
 import { classifyHeader, type Continuity, emptyHeader, getHead, getUncertaintyEnd, type Header, isAfter, isMinorityRun, isSameRun } from "../wire/header.js";
-import { createPosition, getHigher, getIndexInRun, getLower, maxRunLength, type Sequence } from "../wire/sequence.js";
+import { createPosition, getFirstSequence, getGeneration, getHigher, getIndexInRun, getLower, maxRunLength, type Sequence } from "../wire/sequence.js";
 import { ActionKind, type RelayId } from "./event.js";
 import { type FrameEvent, type LinkEvent, LinkEventKind } from "./link_event.js";
 import { attributeBatch } from "./loss.js";
@@ -128,13 +128,23 @@ function checkContinuity(core: Core, header: Header): Continuity {
   const uncertaintyEnd = getUncertaintyEnd(header);
   const isReported = head === order.uncertainAfter && uncertaintyEnd <= order.uncertainBefore;
   if (continuity !== "missing" && continuity !== "stale" && isMinorityRun(header) && !isSameRun(header, order.minorityRun)) {
-    reportMinorityRun(core, head, header);
+    reportMinorityRun(core, getGapStart(core, header), header);
   } else if (continuity === "uncertain" && !isReported && uncertaintyEnd > order.runStart) {
     order.uncertainAfter = head;
     order.uncertainBefore = header.firstSequence;
-    core.emitAction({ kind: ActionKind.Gap, after: head, until: getHigher(header.firstSequence - 1n, head), isUncertain: true });
+    core.emitAction({ kind: ActionKind.Gap, after: getGapStart(core, header), until: getHigher(header.firstSequence - 1n, head), isUncertain: true });
   }
   return continuity;
+}
+
+/**
+ * Returns the sequence number after which a possible gap before header begins. That is 0 if header continues a run below the
+ * subscription's first, because that run may have had messages confirmed since the subscription started.
+ */
+function getGapStart({ order, head }: Core, header: Header): Sequence {
+  const previous = header.previous.sequence;
+  const first = getFirstSequence(getGeneration(order.runStart));
+  return 0n < previous && previous < first && first <= head ? 0n : head;
 }
 
 /** Reports a possible gap through the end of the run's generation. The other relays may confirm an earlier run, or another one with the same sequence numbers. */

@@ -1,0 +1,144 @@
+package publishercore
+
+import (
+	"slices"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/wire"
+)
+
+// routeChange delays a change of relays. The majorities of two routes need not intersect, so the next route could
+// confirm a run that a majority of the current one knows to be superseded.
+type routeChange struct {
+	// pending has the relays of each route that follows Stream.feeds, oldest first.
+	pending [][]protocol.RelayID
+	// reachableSince is zero unless the last pending route could serve the stream.
+	reachableSince time.Time
+}
+
+// proofState tracks the request for a relay's highest run during a routeChange.
+type proofState uint8
+
+const (
+	proofUnrequested proofState = iota
+	proofRequested
+	proofReceived
+)
+
+// SetRoute applies a route. A relay that is new to the stream is connecting. The driver keeps the connection to a relay
+// that has left while HasRelay is true.
+func (s *Stream) SetRoute(now time.Time, route Route) {
+	if change := &s.routeChange; !slices.Equal(route.Relays, s.route.Relays) {
+		for _, relay := range route.Relays {
+			if !s.HasRelay(relay) {
+				s.allFeeds = append(s.allFeeds, &feed{relay: relay})
+			}
+		}
+		if change.pending = append(change.pending, route.Relays); s.phase == phaseReading || s.phase == phaseStopped {
+			s.activateRoute(len(change.pending) - 1)
+		} else if len(change.pending) == 1 {
+			s.requestProofs()
+		}
+	}
+	s.route, s.keyID = route, 0
+	s.reviewFeeds(now)
+}
+
+// HasRelay reports whether the stream needs a connection to relay.
+func (s *Stream) HasRelay(relay protocol.RelayID) bool { return s.findFeed(relay) != nil }
+
+func (s *Stream) isChangingRoute() bool { return len(s.routeChange.pending) > 0 }
+
+// requestProofs sends Attach, whose answer has the relay's highest run.
+func (s *Stream) requestProofs() {
+	for _, feed := range s.feeds {
+		feed.proofState, feed.needsAttach = proofUnrequested, feed.state >= feedAttaching
+		s.scheduleFeed(feed)
+	}
+}
+
+// handleFinalProof takes the highest run of a relay that has left the stream, and therefore follows no run.
+func (s *Stream) handleFinalProof(now time.Time, feed *feed, state *apiv1.StreamAck) {
+	if feed.isUnassigned && s.isChangingRoute() && s.handleProof(now, feed, state) == nil {
+		feed.followsRun, feed.isWitness = false, false
+		feed.recordProof()
+	}
+}
+
+func (f *feed) recordProof() {
+	if f.proofState == proofRequested {
+		f.proofState = proofReceived
+	}
+}
+
+// advanceRouteChange activates the next route once the relays that have shown no later run intersect every majority.
+// If they stay too few for ProgressTimeout, it activates the last route with a run above any that the others may follow.
+func (s *Stream) advanceRouteChange(now time.Time) {
+	change := &s.routeChange
+	if s.phase == phaseStopped {
+		return
+	}
+	for s.isChangingRoute() && s.countFeeds(func(feed *feed) bool { return feed.proofState == proofReceived }) > len(s.feeds)-s.getMajority() {
+		s.activateRoute(0)
+	}
+	if !s.isChangingRoute() || !s.isLastRouteReachable() {
+		change.reachableSince = time.Time{}
+		return
+	}
+	if change.reachableSince.IsZero() {
+		change.reachableSince = now
+	}
+	if s.phase == phaseEnding || now.Sub(change.reachableSince) < ProgressTimeout {
+		return
+	}
+	if networkTime, isKnown := s.config.GetSharedTime(); isKnown {
+		s.addWarning("too few of the previous route's %d relays have answered for %s, so a new run starts with a possible gap", len(s.feeds), ProgressTimeout)
+		s.activateRoute(len(change.pending) - 1)
+		s.supersedeUnknownRuns(now, wire.GetMinGeneration(networkTime))
+	}
+}
+
+// isLastRouteReachable reports whether the last route could confirm messages, or has the only attached relays.
+func (s *Stream) isLastRouteReachable() bool {
+	attachedCount := 0
+	for _, relay := range s.route.Relays {
+		if s.findFeed(relay).isAttached() {
+			attachedCount++
+		}
+	}
+	return attachedCount > len(s.route.Relays)/2 || attachedCount > 0 && s.countFeeds((*feed).isAttached) == 0
+}
+
+// activateRoute makes the pending route at index the current one, and drops those before it.
+func (s *Stream) activateRoute(index int) {
+	change := &s.routeChange
+	routes := change.pending[index:]
+	s.allFeeds = slices.DeleteFunc(s.allFeeds, func(feed *feed) bool {
+		return !slices.ContainsFunc(routes, func(relays []protocol.RelayID) bool { return slices.Contains(relays, feed.relay) })
+	})
+	s.feeds, s.actions.HasChangedRelays = nil, true
+	for _, feed := range s.allFeeds {
+		wasActive := feed.isActive
+		if feed.isActive = slices.Contains(routes[0], feed.relay); feed.isActive {
+			s.feeds, feed.needsStatement = append(s.feeds, feed), feed.needsStatement || !wasActive
+			s.scheduleFeed(feed)
+		}
+	}
+	if *change = (routeChange{pending: routes[1:]}); s.isChangingRoute() {
+		s.requestProofs()
+	}
+}
+
+// supersedeUnknownRuns continues at minGeneration or above, which exceeds the generation of every earlier takeover.
+// The run is a minority run, and no message is confirmed, until a majority follows it.
+func (s *Stream) supersedeUnknownRuns(now time.Time, minGeneration wire.Generation) {
+	if s.phase == phaseClaiming {
+		s.claimRun(now, !s.isMajorityAttached())
+		return
+	}
+	e := &s.election
+	e.isMinority, e.isCertain, e.requiredGeneration = true, false, max(minGeneration, s.getGeneration()+1)
+	s.startNextRun(now, e.requiredGeneration, true)
+}
