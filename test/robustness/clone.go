@@ -17,7 +17,7 @@ func (l *ledgerInjector) cloneNode(ctx context.Context, nodes []*ledgerNode) err
 	l.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	original, members := nodes[0], l.listNodes()
 	clone := l.newLedgerProcess(fmt.Sprintf("%s-clone-%d", original.Name, l.injectedCount), original.Name+".key", original.member.GetNodeKey())
-	clone.id = original.id
+	clone.id, clone.ExtraArguments = original.id, original.ExtraArguments
 	if err := original.CopyDisk(clone.DataDirectory); err != nil {
 		return err
 	}

@@ -128,11 +128,16 @@ func (p *Process) waitUntilPaused() {
 	}
 }
 
+// listSocketInodes returns nil after the exit, because the kernel reuses the process ID for other processes' threads.
 func (p *Process) listSocketInodes() map[string]bool {
-	if running := p.current.Load(); running != nil {
-		return listSocketInodes(running.GetID())
+	running := p.current.Load()
+	if running == nil {
+		return nil
 	}
-	return nil
+	if _, exited := running.GetExitCode(); exited {
+		return nil
+	}
+	return listSocketInodes(running.GetID())
 }
 
 func listSocketInodes(processID int) map[string]bool {
