@@ -201,6 +201,21 @@ func (c *Court) isUnreachable(panel *apiv1.Panel) bool {
 	return countSeats(panel, (*apiv1.CastVote).GetIsUnreachable) >= c.getMajority()
 }
 
+// getUnreachableTimeMs returns 0 without a majority. Colluders that vote late cannot move the result past every honest vote.
+func (c *Court) getUnreachableTimeMs(panel *apiv1.Panel) int64 {
+	var timesMs []int64
+	for _, vote := range panel.GetVotes() {
+		if vote.Ballot.GetIsUnreachable() {
+			timesMs = append(timesMs, slices.Repeat([]int64{vote.CastAtMs}, int(vote.SeatCount))...)
+		}
+	}
+	if len(timesMs) < c.getMajority() {
+		return 0
+	}
+	slices.Sort(timesMs)
+	return timesMs[len(timesMs)-c.getMajority()]
+}
+
 // showsSharedOutage reports whether a majority found the accused down, and over half of those seats could not reach many
 // of their control relays either. Under rules 1 no ballot has these fields.
 func (c *Court) showsSharedOutage(panel *apiv1.Panel, tally Tally) bool {

@@ -39,6 +39,8 @@ type Effect struct {
 	Verdict  apiv1.Verdict
 	Downtime *apiv1.DowntimePeriod
 	Round    protocol.Round
+	// UnreachableAtMs is set with VERDICT_SUSPENDED: the latest time from which a majority of seats voted is_unreachable.
+	UnreachableAtMs int64
 }
 
 // TakeEffects returns and clears the pending effects. Apply them in order, before the next call that changes the court.

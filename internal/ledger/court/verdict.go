@@ -130,6 +130,10 @@ func (c *Court) closeCase(openCase *apiv1.Case, verdict apiv1.Verdict) {
 	if !IsEjection(verdict) && len(openCase.Panels) > 0 {
 		c.recordOutcome(accusedID, verdict == apiv1.Verdict_VERDICT_SUSPENDED && openCase.RulesVersion == 0)
 	}
-	c.addEffect(newCaseEffect(CaseClosed, openCase))
+	closed := newCaseEffect(CaseClosed, openCase)
+	if verdict == apiv1.Verdict_VERDICT_SUSPENDED {
+		closed.UnreachableAtMs = c.getUnreachableTimeMs(GetCurrentPanel(openCase))
+	}
+	c.addEffect(closed)
 	c.emitEvent(openCase, &apiv1.Event{Kind: &apiv1.Event_CaseClosed{CaseClosed: openCase}})
 }

@@ -52,7 +52,7 @@ func (s *State) applyCourtEffect(r *relay, effect court.Effect) {
 	case court.CaseOpened:
 		r.Record.OpenCaseId = caseID
 	case court.CaseClosed:
-		s.closeCase(r, caseID, effect.Verdict)
+		s.closeCase(r, effect)
 	case court.DowntimeProved:
 		s.deductDowntime(r, effect.CaseID, effect.Downtime)
 	case court.SuspensionExtended:
@@ -61,13 +61,14 @@ func (s *State) applyCourtEffect(r *relay, effect court.Effect) {
 }
 
 // closeCase burns the held pay of an ejected relay. The court has collected its bond and any slash.
-func (s *State) closeCase(r *relay, caseID uint64, verdict apiv1.Verdict) {
+func (s *State) closeCase(r *relay, closed court.Effect) {
+	caseID, verdict := uint64(closed.CaseID), closed.Verdict
 	r.Record.OpenCaseId = 0
 	if !court.IsEjection(verdict) {
 		if !s.rules.holdsPayForSuccessors {
 			s.releaseHeldPay(r)
 		}
-		s.getCourtRules().applyVerdict(r, verdict)
+		s.getCourtRules().applyVerdict(r, verdict, closed.UnreachableAtMs)
 		return
 	}
 	s.forfeitHeldPay(r, caseID)

@@ -17,7 +17,7 @@ type courtRules interface {
 	// hasAudit reports whether auditors sample the relay's streams, or soon will.
 	hasAudit(r *relay) bool
 	// applyVerdict takes any verdict but an ejection.
-	applyVerdict(r *relay, verdict apiv1.Verdict)
+	applyVerdict(r *relay, verdict apiv1.Verdict, unreachableAtMs int64)
 
 	checkMaintenance(r *relay, isEnabled bool) error
 	// startNotice is the last check of LeaveRelay. advanceNotice runs in each seal, for each relay that serves a notice.

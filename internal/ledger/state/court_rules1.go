@@ -113,7 +113,7 @@ func (s courtRules1) advanceNotice(r *relay) {
 	}
 }
 
-func (s courtRules1) applyVerdict(r *relay, verdict apiv1.Verdict) {
+func (s courtRules1) applyVerdict(r *relay, verdict apiv1.Verdict, _ int64) {
 	s.advanceNotice(r)
 	if verdict == apiv1.Verdict_VERDICT_SUSPENDED && r.Record.Status == statusActive {
 		s.pauseRelay(r, statusSuspended)

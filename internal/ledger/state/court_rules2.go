@@ -52,14 +52,14 @@ func (s courtRules2) hasAudit(r *relay) bool {
 
 // applyVerdict keeps a relay suspended only while juries fail to reach it. If the next jury waits for its budget, the
 // relay returns with a keepalive after ResumeRound.
-func (s courtRules2) applyVerdict(r *relay, verdict apiv1.Verdict) {
+func (s courtRules2) applyVerdict(r *relay, verdict apiv1.Verdict, unreachableAtMs int64) {
 	if verdict != apiv1.Verdict_VERDICT_SUSPENDED {
 		if r.Record.Status == statusSuspended && !r.Record.Absent {
 			s.resumeRelay(r)
 		}
 		return
 	}
-	if r.Record.Status == statusActive && !s.hasJustReturned(r) {
+	if r.Record.Status == statusActive && !s.hasJustReturned(r, unreachableAtMs) {
 		s.pauseRelay(r, statusSuspended)
 	}
 	r.ResumeRound = s.header.SealedRound + s.getRestartRounds()
@@ -68,11 +68,18 @@ func (s courtRules2) applyVerdict(r *relay, verdict apiv1.Verdict) {
 	}
 }
 
-// hasJustReturned reports whether unpaid time of the relay ended so recently that the votes can precede that. If it is
-// still unreachable, the next verdict takes its pay.
-func (s courtRules2) hasJustReturned(r *relay) bool {
+// hasJustReturned reports whether unpaid time of the relay ended so recently that the votes can precede that or, under
+// rules 3, covers the votes at unreachableAtMs. If it is still unreachable, the next verdict takes its pay.
+func (s courtRules2) hasJustReturned(r *relay, unreachableAtMs int64) bool {
 	periods := r.Court.GetUnpaidPeriods()
-	return r.isPaid() && len(periods) > 0 && s.header.TimeMs-periods[len(periods)-1].EndedAtMs <= s.getGraceMs()
+	if !r.isPaid() || len(periods) == 0 {
+		return false
+	}
+	last, votedAtMs := periods[len(periods)-1], s.header.TimeMs
+	if s.rules.datesUnreachableVotes && unreachableAtMs >= last.StartedAtMs {
+		votedAtMs = unreachableAtMs
+	}
+	return votedAtMs-last.EndedAtMs <= s.getGraceMs()
 }
 
 // checkMaintenance lets the owner of a relay that is down announce that, which stops further downtime from counting.

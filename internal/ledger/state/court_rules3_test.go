@@ -306,3 +306,39 @@ func TestSponsorReportsAStoppedPublisherToEveryAuditor(t *testing.T) {
 		return isStopped
 	})
 }
+
+// runSlowJury lets 12 seats fail to reach the accused, calls afterVotes, and lets the other seats abstain after more than a grace.
+func (n *courtNetwork) runSlowJury(afterVotes func()) {
+	n.reportPathFaults(n.accusedID)
+	for n.getOpenCase().GetStatus() != apiv1.CaseStatus_CASE_STATUS_VOTING {
+		n.AdvanceRound()
+	}
+	startMs := int64(n.GetTime())
+	n.AdvanceTime(3 * time.Minute / 2)
+	ballot := newBallot(n.getOpenCase(), apiv1.Finding_FINDING_UNAVAILABLE)
+	ballot.IsUnreachable, ballot.Samples.Downtime = true, &apiv1.DowntimePeriod{StartedAtMs: startMs, EndedAtMs: int64(n.GetTime()), DownMs: 60_000}
+	n.castSeats(n.getOpenCase(), 12, ballot)
+	afterVotes()
+	n.AdvanceTime(45 * time.Second)
+	require.Empty(n.t, n.listVerdicts())
+	n.castFinding(court.JurySize, apiv1.Finding_FINDING_ABSTAIN)
+	require.Equal(n.t, []apiv1.Verdict{apiv1.Verdict_VERDICT_SUSPENDED}, n.listVerdicts())
+}
+
+func TestVotesCastDuringAnAbsenceSuspendNoReturnedRelay(t *testing.T) {
+	requireCourtFixedByRules3(t, func(_ *testing.T, n *courtNetwork) bool {
+		n.Silent[n.accusedID] = true
+		n.runSlowJury(func() { clear(n.Silent) })
+		return n.getAccused().Status == relayActive
+	})
+}
+
+func TestVotesCastAfterAnAbsenceSuspend(t *testing.T) {
+	n := launchCourtNetwork(t)
+	n.Silent[n.accusedID] = true
+	n.AdvanceTime(40 * time.Second)
+	require.True(t, n.getAccused().Absent)
+	clear(n.Silent)
+	n.runSlowJury(func() {})
+	n.requireStatus(relaySuspended)
+}

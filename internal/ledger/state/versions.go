@@ -76,6 +76,8 @@ type ruleSet struct {
 	limitsWaitsForService bool
 	// keepsSuspensions returns a relay from maintenance to the suspension that it interrupted.
 	keepsSuspensions bool
+	// datesUnreachableVotes suspends no relay that has returned from the outage in which the jury voted.
+	datesUnreachableVotes bool
 	// holdsPayForSuccessors releases no held pay between a case and a supported successor.
 	holdsPayForSuccessors bool
 	// ignoresRestrictedSentinels counts the deliveries of a sponsor that may not accuse as unwatched.
@@ -151,6 +153,7 @@ func getRuleSet(version uint32) *ruleSet {
 		rules.exemptsLongAbsences = true
 		rules.limitsWaitsForService = true
 		rules.keepsSuspensions = true
+		rules.datesUnreachableVotes = true
 		rules.holdsPayForSuccessors = true
 		rules.ignoresRestrictedSentinels = true
 		rules.countsWholeUnbondingPeriods = true
