@@ -28,3 +28,14 @@ func (p *Publisher) HasRoute(id StreamID) bool {
 func (p *Publisher) KnowsOfOutage() bool {
 	return len(p.view.GetSnapshot().Status.GetUnobservedPeriods()) > 0
 }
+
+// ListServingRelays returns the relay of each period of service that the next tick would read.
+func (p *Publisher) ListServingRelays(id StreamID) (relayIDs []uint32) {
+	p.mutex.RLock()
+	served := p.streams[id]
+	p.mutex.RUnlock()
+	for _, period := range served.listService() {
+		relayIDs = append(relayIDs, uint32(period.Relay))
+	}
+	return relayIDs
+}

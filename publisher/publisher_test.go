@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -233,6 +234,18 @@ func TestServiceEvidenceSurvivesAPublisherCrash(t *testing.T) {
 		n.config.Dial = func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
 		n.openPublisher()
 	}, func() {})
+}
+
+func TestServiceOfARelayOutlastsItsPosition(t *testing.T) {
+	n := startNetwork(t)
+	sender := n.openPublisher()
+	require.NoError(t, n.publishConfirmed(sender, "a"))
+	leavingID := sender.ListServingRelays(n.stream)[0]
+	route := n.route.CloneVT()
+	route.Relays = slices.DeleteFunc(route.Relays, func(endpoint *apiv1.RelayEndpoint) bool { return endpoint.GetRelayId() == leavingID })
+	sender.ApplyRoute(route)
+	require.NoError(t, n.publishConfirmed(sender, "b"))
+	require.Contains(t, sender.ListServingRelays(n.stream), leavingID)
 }
 
 func requirePaidOutage(t *testing.T, n *testNetwork, beforeRecovery, afterRecovery func()) {

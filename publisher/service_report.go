@@ -15,6 +15,9 @@ import (
 	"github.com/streamjury/streamjury/internal/traffic"
 )
 
+// maxFormerServicePeriods bounds stream.formerService. serviceMemory keeps the older periods that a tick has read.
+const maxFormerServicePeriods = 64
+
 type serviceKey struct {
 	relay          protocol.RelayID
 	startMs, endMs int64
@@ -132,6 +135,23 @@ func (p *Publisher) takeServedStreams() []*stream {
 	return streams
 }
 
+// keepFormerService copies the periods of the relays that route omits, because the core forgets them.
+func (s *stream) keepFormerService(route publishercore.Route) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, period := range s.core.ListService() {
+		if !slices.Contains(route.Relays, period.Relay) {
+			s.formerService = append(s.formerService, period)
+		}
+	}
+	s.formerService = slices.Delete(s.formerService, 0, max(0, len(s.formerService)-maxFormerServicePeriods))
+}
+
+func (s *stream) listService() (periods []publishercore.ServicePeriod) {
+	s.applyEvent(func(time.Time) { periods = append(s.core.ListService(), s.formerService...) })
+	return periods
+}
+
 func (p *Publisher) collectRoutedService(outages []*apiv1.Period) serviceRecords {
 	records, streams := serviceRecords{}, p.takeServedStreams()
 	if len(outages) == 0 {
@@ -139,9 +159,7 @@ func (p *Publisher) collectRoutedService(outages []*apiv1.Period) serviceRecords
 	}
 	now, networkTime := time.Now(), p.getNetworkTime()
 	for _, stream := range streams {
-		var periods []publishercore.ServicePeriod
-		stream.applyEvent(func(time.Time) { periods = stream.core.ListService() })
-		for _, period := range periods {
+		for _, period := range stream.listService() {
 			start, end := networkTime.Add(period.Start.Sub(now)), networkTime.Add(period.End.Sub(now))
 			records.addOverlaps(serviceKey{period.Relay, start.UnixMilli(), end.UnixMilli()}, outages, uint32(stream.id))
 		}

@@ -30,6 +30,8 @@ type stream struct {
 	awaitsRound bool
 	// progress, when not nil, is closed at the core's next progress.
 	progress chan struct{}
+	// formerService holds the periods of relays that have left the route, oldest departure first.
+	formerService []publishercore.ServicePeriod
 }
 
 // applyEvent calls event, which may use the core, and executes the resulting actions.
@@ -151,6 +153,7 @@ func (s *stream) waitForConfirmation(ctx context.Context, head Sequence) (err er
 
 // setRoute applies route, whose relays are the keys of links. The core decides when the previous links are removed.
 func (s *stream) setRoute(route publishercore.Route, links map[protocol.RelayID]*link) {
+	s.keepFormerService(route)
 	s.applyEvent(func(now time.Time) {
 		s.core.SetRoute(now, route)
 		for relay, link := range s.links {

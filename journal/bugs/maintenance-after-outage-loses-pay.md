@@ -1,6 +1,6 @@
 # A relay that leaves a stream just after a ledger outage loses the outage's last part
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the ledger, its pay and the operator's tools.
 
@@ -14,4 +14,8 @@ the same. When the maintenance began 12 s later, all of the time was paid. The l
 (publisher/service_report.go) has only what the last tick read. The fix of [closed-stream-outage-unpaid](closed-stream-outage-unpaid.md) keeps a removed stream's
 evidence up to that moment, but not a removed relay's. Commands that wait for the first seal make this order likely.
 
-**Test.** test/reproductions/core/maintenance-after-outage-loses-pay.sh
+**Fix.** Before a stream applies a route, it copies the periods of the relays that leave.
+
+**Cost.** A stream keeps up to 64 such periods.
+
+**Test.** `TestServiceOfARelayOutlastsItsPosition` in publisher.
