@@ -20,14 +20,22 @@ Status: fixed
 `deductions`. It found [outage-across-epoch-end-is-paid](outage-across-epoch-end-is-paid.md) and
 [assignment-after-ledger-outage-is-unpaid](assignment-after-ledger-outage-is-unpaid.md), and showed
 [late-round-pays-dead-relay](late-round-pays-dead-relay.md) again. A second run had 12 of `stopped_time`, 3 of `epoch_unpaid_time` and none of `withholding`. The
-violations were assigned to those bugs by their times. These were not traced:
+violations were assigned to those bugs by their times. The others were traced later:
 
-- Three relays were unpaid for 1.4 s to 5.3 s while they ran, each while a ledger node had a clone; see
-  [relay-unpaid-while-node-is-cloned](relay-unpaid-while-node-is-cloned.md).
-- A relay was suspended 6.5 s after its return from a kill, and stayed so for 10 s. Another was unpaid for 0.13 s more than its 19 s of downtime.
-- One receipt claimed an outage of 4.7 s in an epoch that had 3.4 s of a partition.
-- `served_time` reported 0.15 s of pay for a relay that was restarted at about the epoch's end.
-- A ledger leader was ended by SIGKILL while no fault was injected, and logged nothing.
+| violation | cause |
+|---|---|
+| Two running relays were unpaid while a ledger node had a clone | [relay-unpaid-while-node-is-cloned](relay-unpaid-while-node-is-cloned.md) |
+| A relay was suspended 6.5 s after its return | [returned-relay-is-suspended](returned-relay-is-suspended.md) |
+| Two relays were unpaid for 1.4 s and 0.13 s more than their downtime | [lost-keepalives-lengthen-unpaid-time](lost-keepalives-lengthen-unpaid-time.md) |
+| `served_time` reported 0.15 s of pay at a restart | The check was wrong. The relay ran and had sent a keepalive, but the checker had not yet seen it ready. The stop now ends when the process starts |
+| Two running relays had deductions in epoch 25 | The check was wrong. Both were down in epoch 28, which counted as one with epoch 25, and a deduction takes the oldest pay first. Its `down_ms` now counts once, for the joined epochs |
+
+Two remain untraced:
+
+- One receipt claimed an outage of 4.7 s in an epoch that had 3.4 s of a partition, and cost 23 units too many. The partition lasted 17 s, and
+  the claim for the previous epoch was 6.2 s of 10 s, so the sum was below the downtime. No link was made half-open during it. The record does not hold the receipt.
+- A ledger leader was ended by SIGKILL while no fault was injected, and logged nothing. The checker marks its own kills and signals no exited process, its children's
+  parent thread is permanent, and the kernel's log shows no lack of memory. Other programs shared the machine.
 
 **Limit.** `withholding` does not judge the other partitions. Their relays have a few billed subscribers, whose receipts are a random
 sample, so no lower bound holds for each.
@@ -47,3 +55,13 @@ each relay the reported and carried service of all of a stream's positions. Four
 
 Carried service no longer needs an earlier ledger outage, because any settlement may leave a silence undecided. `unobserved_time` bounds it by the
 stream's uncharged time, which includes time that was already called unpaid. A planted charge that carries such time therefore passes.
+
+**Second independent check**, of three later changes:
+
+| change | result |
+|---|---|
+| `stopped_time` counts no unobserved time toward the grace | Correct: `hasGracePassed` has the same rule. A planted stop whose observed time is 1 ms over the limit fails |
+| Carried service needs no earlier outage | Needed, because each settlement carries undecided time. Reading the check confirms the limit above, which remains: the export does not say which position an unpaid period concerns |
+| `carried_unpaid_ms` counts as unpaid | Too lenient: an epoch could pay time in full that the next one called unpaid. `served_time` now fails on that |
+
+The short run logs a violation as an expected failure only if it vanishes once each stop is changed by the most that an open bug explains (`FindOpenBug`).

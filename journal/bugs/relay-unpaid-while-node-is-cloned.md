@@ -1,19 +1,18 @@
-# A running relay can lose pay while a ledger node has a clone
+# A running relay lost pay while a ledger node had a clone
 
-Status: open
+Status: fixed
 
 **Found by.** The history checker's `epoch_unpaid_time`, in 3 of 8 networks on an overloaded machine.
 
-**Symptom.** Two running relays were unpaid for 3.6 s and 5.3 s, and a paused one for 1.4 s more than its pause. Each time one of five
-ledger nodes had a clone, and twice the ledger had just been without a majority. One relay's log shows that it was marked absent.
+**Symptom.** Two running relays were unpaid for 3.6 s and 5.3 s, each while one of five ledger nodes had a clone.
 
-**Cause.** Not traced. A relay may keep sending its keepalives to a copy that can no longer replicate them. The two cases after an
-outage may instead be [slow-watch-costs-pay-after-outage](slow-watch-costs-pay-after-outage.md).
+**Cause.** [slow-watch-costs-pay-after-outage](slow-watch-costs-pay-after-outage.md), which those builds still had. Both times a ledger outage of
+over a grace ended 1 s or 2 s before the clone's partition, which left three of the five API addresses without a majority. Each relay had one
+keepalive recorded at the outage's end. The next came over 7 s later, within 0.4 s of the first update in the relay's log. This is inferred from
+the export and the logs; the relays log no withheld keepalive.
 
-An independent test did not reproduce it with about 30 clones among five nodes and 24 relays, at `T` = 20 s. It found
-[silent-minority-costs-relay-pay](silent-minority-costs-relay-pay.md), which may share the cause: a superseded or isolated node
-acknowledges keepalives for `quorumLossTimeout`, 2.5 s, and a silent next node takes 1.5 s more of the grace of 6 s (read).
+A third relay, which was unpaid for 1.4 s more than its pause, shows [lost-keepalives-lengthen-unpaid-time](lost-keepalives-lengthen-unpaid-time.md).
 
-**Not fixed.** No fix was tried.
+**Failed attempts.** The first guess was that a relay keeps sending its keepalives to a copy that cannot replicate them. A node refuses them after 2.5 s, well within the grace.
 
-**Test.** Only `make robustness` shows it, in some runs.
+**Test.** `TestLedgerOutageProvesNoLag` in internal/view.

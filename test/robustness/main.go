@@ -93,6 +93,9 @@ func checkNetworks(ctx context.Context, base options, faultCount, networkCount i
 	printSummaries(os.Stdout, summaries)
 	for _, result := range summaries {
 		for _, violation := range result.violations {
+			if bugName := result.openBugs[violation.Check]; bugName != "" {
+				violation.Detail += " (open bug " + bugName + ")"
+			}
 			errs = append(errs, fmt.Errorf("VIOLATION seed %d, %s: %s", result.seed, violation.Check, violation.Detail))
 		}
 	}

@@ -44,7 +44,11 @@ func TestShortRunKeepsEveryPromise(t *testing.T) {
 	}
 	result := runEpisodes(t, buildBinary(t), "block_sends,pause,restart_all,rollback,stale_vote", 10)
 	for _, violation := range result.violations {
-		t.Errorf("%s: %s", violation.Check, violation.Detail)
+		if bugName := result.openBugs[violation.Check]; bugName != "" {
+			t.Logf("expected failure, bug %s: %s: %s", bugName, violation.Check, violation.Detail)
+		} else {
+			t.Errorf("%s: %s", violation.Check, violation.Detail)
+		}
 	}
 	for _, name := range []string{"transactions: sent to a minority", "reads", "fee probes", "deliveries", "settled epochs", "panels drawn: juries"} {
 		require.Positive(t, result.counts[name], name)

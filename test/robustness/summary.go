@@ -17,10 +17,17 @@ type summary struct {
 	seed       uint64
 	counts     map[string]int
 	violations []history.Violation
+	// openBugs maps a failed check to the open bug that explains it, or to "".
+	openBugs map[string]string
 }
 
 func summarizeHistory(seed uint64, h *history.History) summary {
-	result := summary{seed: seed, violations: history.Check(h)}
+	result := summary{seed: seed, violations: history.Check(h), openBugs: map[string]string{}}
+	for _, violation := range result.violations {
+		if _, isKnown := result.openBugs[violation.Check]; !isKnown {
+			result.openBugs[violation.Check] = h.FindOpenBug(violation.Check)
+		}
+	}
 	counts := map[string]int{
 		"faults":                       len(h.Faults),
 		"transactions":                 len(h.Transactions),

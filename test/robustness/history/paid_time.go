@@ -29,12 +29,12 @@ func checkServedTime(h *History, report reportFunc) {
 // checkEpochsWithoutService requires that a relay earns nothing in an epoch throughout which its process was stopped, once the
 // grace has passed. A publisher's report may concern an earlier epoch.
 func checkEpochsWithoutService(h *History, report reportFunc) {
-	outages := append(slices.Clone(h.RelayOutages), RelayOutage{Interval: Interval{h.DeadRelayKilledAt, math.MaxInt64}, RelayID: h.DeadRelayID})
+	outages := append(slices.Clone(h.RelayOutages), RelayOutage{Interval: Interval{h.DeadRelayKilledAt, math.MaxInt64}, RelayID: h.DeadRelayID, StoppedUntil: math.MaxInt64})
 	reportPeriods := h.listReportPeriods()
 	for _, settlement := range h.ListSettlements() {
 		epoch := h.getEpochInterval(settlement)
 		for _, outage := range outages {
-			if outage.IsRunning || !outage.Contains(Interval{epoch.Start - h.getGrace(), epoch.End}) {
+			if stopped := (Interval{outage.Start, outage.StoppedUntil}); outage.IsRunning || !stopped.Contains(Interval{epoch.Start - h.getGrace(), epoch.End}) {
 				continue
 			}
 			// Reports are accepted for 1.5 epochs.
@@ -109,12 +109,14 @@ func (h *History) computeMaxShare(charge *apiv1.StreamCharge, servedMs int64) in
 	return int64(terms.PayPerEpoch)*paidMs/(int64(max(1, terms.RelayCount))*h.Epoch.Milliseconds()) + 2
 }
 
-// checkShares requires that no share pays for the time that its settlement calls unpaid.
+// checkShares requires that no share pays for the time that its settlement, or the next one, calls unpaid.
 func checkShares(h *History, report reportFunc) {
-	for _, settlement := range h.ListSettlements() {
+	settlements := append(h.ListSettlements(), nil)
+	for settlementIndex, settlement := range settlements {
 		for _, charge := range settlement.GetCharges() {
 			for index, id := range charge.GetRelayIds() {
 				paidMs := h.Epoch.Milliseconds() - settlement.GetUnobservedMs() - findPayment(settlement, id).GetUnpaidMs()
+				paidMs -= min(max(0, paidMs), findPayment(settlements[settlementIndex+1], id).GetCarriedUnpaidMs())
 				if maxAmount := h.computeMaxShare(charge, paidMs); int64(charge.GetRelayAmounts()[index]) > maxAmount {
 					report("epoch %d has the charge {%v}, expected at most %d for the %d ms of relay %d", settlement.GetEpoch(), charge, maxAmount, paidMs, id)
 				}
@@ -123,21 +125,29 @@ func checkShares(h *History, report reportFunc) {
 	}
 }
 
-// sumUnpaidTimes returns the relay's unpaid time by epoch, with the time that verdicts deducted. Carried time counts in the
-// epoch that decided it, which the same outage reaches.
-func (h *History) sumUnpaidTimes(relayID uint32) map[uint64]time.Duration {
-	// Each event states the sum so far for its relay and epoch.
-	unpaid := map[uint64]time.Duration{}
-	for _, deduction := range h.listDeductions() {
-		if epoch := deduction.GetEpoch(); deduction.GetRelayId() == relayID {
-			unpaid[epoch] = max(unpaid[epoch], time.Duration(deduction.GetDownMs())*time.Millisecond)
+// sumDeductedTimes returns the time that verdicts deducted from the relay, by epoch. For joined epochs that is the last one.
+func (h *History) sumDeductedTimes(relayID uint32) map[uint64]time.Duration {
+	deducted := map[uint64]time.Duration{}
+	for _, event := range h.ListEvents() {
+		// Each deduction states the sum so far. Joined epochs share one sum, which an event repeats for each of them, oldest first.
+		deductions := event.GetCourt().GetDeductions()
+		for index, deduction := range deductions {
+			isRepeated := slices.ContainsFunc(deductions[index+1:], func(later *apiv1.PayDeduction) bool {
+				return later.GetRelayId() == relayID && later.GetDownMs() == deduction.GetDownMs() && h.areJoined(deduction.GetEpoch(), later.GetEpoch())
+			})
+			if epoch := deduction.GetEpoch(); deduction.GetRelayId() == relayID && deduction.GetDownMs() > 0 && !isRepeated {
+				deducted[epoch] = max(deducted[epoch], time.Duration(deduction.GetDownMs())*time.Millisecond)
+			}
 		}
 	}
-	for _, settlement := range h.ListSettlements() {
-		payment := findPayment(settlement, relayID)
-		unpaid[settlement.GetEpoch()] += time.Duration(payment.GetUnpaidMs()+payment.GetCarriedUnpaidMs()) * time.Millisecond
-	}
-	return unpaid
+	return deducted
+}
+
+// areJoined reports whether epoch precedes laterEpoch, and both count as one around unobserved time.
+func (h *History) areJoined(epoch, laterEpoch uint64) bool {
+	return epoch < laterEpoch && slices.ContainsFunc(h.groupSettlements(), func(group []*apiv1.Settlement) bool {
+		return group[0].GetEpoch() <= epoch && laterEpoch <= group[len(group)-1].GetEpoch()
+	})
 }
 
 func checkUnpaidTime(h *History, report reportFunc) { compareUnpaidTime(h, report, false) }
@@ -162,9 +172,11 @@ func compareUnpaidTime(h *History, report reportFunc, isByEpoch bool) {
 			}
 			outages = append(outages, outage.Interval)
 		}
-		unpaidTimes, firstIndex, unpaid := h.sumUnpaidTimes(id), 0, time.Duration(0)
+		deductedTimes, firstIndex, unpaid := h.sumDeductedTimes(id), 0, time.Duration(0)
 		for index, settlement := range settlements {
-			unpaid += unpaidTimes[settlement.GetEpoch()]
+			// Carried time counts in the epoch that decided it, which the same outage reaches.
+			payment := findPayment(settlement, id)
+			unpaid += deductedTimes[settlement.GetEpoch()] + time.Duration(payment.GetUnpaidMs()+payment.GetCarriedUnpaidMs())*time.Millisecond
 			period := Interval{h.getEpochInterval(settlements[firstIndex]).Start, h.getEpochInterval(settlement).End}
 			var downtime time.Duration
 			continuesLater := !isByEpoch
@@ -172,6 +184,9 @@ func compareUnpaidTime(h *History, report reportFunc, isByEpoch bool) {
 				if widened := h.widenByGrace(outage); widened.overlaps(period) {
 					downtime, continuesLater = downtime+outage.End-outage.Start, continuesLater || widened.End > period.End
 				}
+			}
+			for epoch := range deductedTimes { // The deduction for an outage names the last of its joined epochs.
+				continuesLater = continuesLater || downtime > 0 && h.areJoined(settlement.GetEpoch(), epoch)
 			}
 			if continuesLater && index+1 < len(settlements) {
 				continue

@@ -22,6 +22,15 @@ func addDeduction(h *History, deduction *apiv1.PayDeduction) {
 	h.Export[5].Events = append(h.Export[5].Events, &apiv1.Event{Kind: &apiv1.Event_Court{Court: &apiv1.CourtEvent{Deductions: []*apiv1.PayDeduction{deduction}}}})
 }
 
+// deductFromJoinedEpochs takes the pay of epochs 1 and 2 for an outage of 4 s in the first.
+func deductFromJoinedEpochs(h *History) {
+	interruptLedger(h, 7_000)
+	h.RelayOutages[0].Interval, h.NetworkReads = newInterval(-1, 3), nil
+	h.ListSettlements()[0].Payments[0].UnpaidMs, h.ListSettlements()[1].Payments[0].UnpaidMs = 0, 0
+	deductions := []*apiv1.PayDeduction{{RelayId: 1, Epoch: 1, DownMs: 4_000}, {RelayId: 1, Epoch: 2, DownMs: 4_000}}
+	h.Export[5].Events = append(h.Export[5].Events, &apiv1.Event{Kind: &apiv1.Event_Court{Court: &apiv1.CourtEvent{Deductions: deductions}}})
+}
+
 func reportService(h *History) {
 	addSecondPosition(h)
 	interruptLedger(h, 7_000)
@@ -267,9 +276,30 @@ var version2Changes = []struct {
 	{"served_time", "dead relay is paid", func(h *History) { h.DeadRelayID, h.DeadRelayKilledAt = 1, 5*time.Second }, func(h *History) { h.DeadRelayKilledAt -= time.Second }},
 	{
 		"served_time", "stopped relay is paid",
-		func(h *History) { h.RelayOutages[0].End, h.RelayOutages[0].IsRunning = 20*time.Second, true },
+		func(h *History) {
+			h.RelayOutages[0].End, h.RelayOutages[0].StoppedUntil, h.RelayOutages[0].IsRunning = 20*time.Second, 20*time.Second, true
+		},
 		func(h *History) { h.RelayOutages[0].IsRunning = false },
 	},
+	{
+		"served_time", "a relay that restarts at the epoch's end is paid",
+		func(h *History) {
+			h.RelayOutages[0].End, h.RelayOutages[0].StoppedUntil = 21*time.Second, 20*time.Second-1
+		},
+		func(h *History) { h.RelayOutages[0].StoppedUntil++ },
+	},
+	{"served_time", "a share includes time that the next epoch calls unpaid", nil, func(h *History) { h.ListSettlements()[1].Payments[0].CarriedUnpaidMs = 1 }},
+	{
+		"stopped_time", "a stop is paid whose observed time exceeds the grace",
+		func(h *History) {
+			h.RelayOutages[0] = RelayOutage{Interval: newInterval(0, 16), RelayID: 1, StoppedUntil: 16 * time.Second}
+			interruptLedger(h, 8_001)
+			h.ListSettlements()[0].UnobservedMs, h.ListSettlements()[0].Payments[0].UnpaidMs = 8_000, 0
+		},
+		func(h *History) { h.ListSettlements()[0].UnobservedMs-- },
+	},
+	{"epoch_unpaid_time", "a verdict on joined epochs exceeds their downtime", deductFromJoinedEpochs, func(h *History) { h.RelayOutages[0].End-- }},
+	{"unpaid_time", "equal verdicts on separate epochs exceed the downtime", deductFromJoinedEpochs, func(h *History) { interruptLedger(h, 0) }},
 	{
 		"withholding", "unreachable relay keeps its pay",
 		func(h *History) {
