@@ -119,33 +119,35 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
 - [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
-- [A relay that missed a run makes `--latest` start with an outdated message](bugs/cut-off-relay-gives-outdated-latest.md)
 - [An earlier publisher's minority run stops the standby that a majority confirms](bugs/earlier-minority-run-supersedes-standby.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
-- [A page with an embedder policy waits 5 s for a frozen relay behind a shared proxy](bugs/isolated-page-waits-for-frozen-relay.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
+- [A relay that stops just after a ledger fault is unpaid from before its stop](bugs/lost-keepalives-lengthen-unpaid-time.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
-- [A relay that leaves a stream just after a ledger outage loses the outage's last part](bugs/maintenance-after-outage-loses-pay.md)
-- [A relay that joins during a partition confirms a superseded run](bugs/move-during-partition-revives-run.md)
+- [A maintenance during an issuer's outage burns pay for time that is already unpaid](bugs/maintenance-without-issuer-burns-pay.md)
+- [A relay that starts from an old disk image vouches for an earlier end](bugs/old-disk-image-hides-run.md)
 - [Streams stall on the minority side of a one-way partition that still delivers the ledger's watch](bugs/one-way-partition-stalls-minority.md)
 - [Subscribers of another issuer than the stream's home are not counted, and withhold no pay](bugs/other-issuers-subscribers-uncounted.md)
-- [A relay with an outdated run file vouches for an earlier end](bugs/outdated-run-file-hides-run.md)
+- [A replaced relay that has not learned of its move lets two runs be confirmed](bugs/outdated-route-confirms-second-run.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
-- [A running relay can lose pay while a ledger node has a clone](bugs/relay-unpaid-while-node-is-cloned.md)
+- [A publisher's restart makes a relay pay for loss within its 1%](bugs/publisher-restart-burns-allowed-loss.md)
 - [Retained messages are unreadable once every holder of a replaced secret is gone](bugs/replaced-secret-lost-everywhere.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [A relay that returns during a late round is paid from that round's start](bugs/return-in-late-round-is-backdated.md)
 - [Seventeen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
+- [A sentinel whose resolver is down burns all pay of a relay that has a host name](bugs/sentinel-without-dns-burns-pay.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
+- [Three silent nodes of seven cost running relays their pay](bugs/silent-minority-costs-relay-pay.md)
 - [After an outage of the relays, the earlier publisher can stop its standby](bugs/simultaneous-claims-ignore-start-order.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [A clean publisher restart reports a gap when one relay answers after a second](bugs/slow-relay-gives-clean-restart-gap.md)
-- [One relay with a slow downlink slows the publisher through a peer](bugs/slow-relay-throttles-publisher.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [A list by runway can omit or repeat a stream that crosses a page boundary](bugs/unequal-runways-cross-pages.md)
+- [A relay that nobody can reach is paid without end once it gives notice](bugs/unroutable-relay-never-leaves.md)
+- [In a small network an unroutable relay's suspension lapses, and it keeps most of its pay](bugs/unroutable-relay-regains-streams.md)
 
 ### Not reproduced
 
@@ -185,6 +187,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A crashed sentinel switches off the peer audit too](bugs/crashed-sentinel-stops-peer-audit.md)
 - [A token with a critical header extension is admitted](bugs/critical-header-is-ignored.md)
 - [Importing the names that `stream list --csv` printed funds streams twice](bugs/csv-round-trip-funds-twice.md)
+- [A relay that missed a run makes `--latest` start with an outdated message](bugs/cut-off-relay-gives-outdated-latest.md)
 - [One damaged record keeps an upgraded node from starting](bugs/damaged-record-stops-upgraded-node.md)
 - [The dashboard misreads two filters, a search and a sort order](bugs/dashboard-filters-misread.md)
 - [An unvisited dashboard never learns a change of members](bugs/dashboard-misses-members.md)
@@ -233,6 +236,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [After `ledger init` as root, the node cannot open its directory](bugs/init-as-root-locks-out-the-node.md)
 - [Ctrl-C makes `ledger restore` fork a running ledger](bugs/interrupt-skips-restore-guard.md)
 - [An honest IPv6 relay is ejected when auditors set `audit_source_ip`](bugs/ipv6-relay-ejected.md)
+- [A page with an embedder policy waits 5 s for a frozen relay behind a shared proxy](bugs/isolated-page-waits-for-frozen-relay.md)
 - [A publisher that started without the ledger stops its standby when the partition ends](bugs/isolated-publisher-supersedes-standby.md)
 - [An issuer's crash loses its receipts, so a dropper is paid](bugs/issuer-crash-pays-dropper.md)
 - [`subscribe NAME` cannot start while one of two issuers is down](bugs/issuer-failover-at-start.md)
@@ -266,11 +270,13 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [With rounds longer than the grace, a relay lost pay for time before its outage](bugs/long-rounds-unpay-served-time.md)
 - [Long samples of a bursty stream empty the sentinel's budget](bugs/long-samples-empty-the-budget.md)
 - [The tests of relays that lie were deleted](bugs/lost-lying-relay-tests.md)
+- [A relay that leaves a stream just after a ledger outage loses the outage's last part](bugs/maintenance-after-outage-loses-pay.md)
 - [A suspended relay lifted its own suspension](bugs/maintenance-lifts-suspension.md)
 - [A majority that started with clocks ahead settled future epochs and stopped the ledger](bugs/majority-clock-settles-future.md)
 - [A ledger member could be replaced by one with the same node key](bugs/member-replaced-under-its-own-key.md)
 - [A minority run stops a later publisher that reaches every relay](bugs/minority-run-outbids-standby.md)
 - [A subscriber that starts beside a minority's standby misses confirmed messages without a gap](bugs/minority-standby-silent-loss.md)
+- [A relay that joins during a partition confirms a superseded run](bugs/move-during-partition-revives-run.md)
 - [`stream import` reports an outage when the ledger is of the second release](bugs/new-call-reports-outage.md)
 - [A replaced token with another `sub` stalls the subscription](bugs/new-subject-stalls.md)
 - [A new subscriber gets messages from before its start as if they were new](bugs/new-subscriber-replays-old-messages.md)
@@ -286,6 +292,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Service during a ledger outage was charged at the next epoch's price](bugs/outage-service-repriced.md)
 - [Service during a ledger outage was unpaid if the position ended before the report](bugs/outage-service-unpaid-after-position-ends.md)
 - [An outage that is shorter than the grace is often unpaid](bugs/outage-within-grace-is-unpaid.md)
+- [A relay that was rolled back and upgraded again vouches for an earlier end](bugs/outdated-run-file-hides-run.md)
 - [A query over 16 KiB is reported as a ledger outage](bugs/oversized-query-reports-outage.md)
 - [A partition from some publishers gets an honest relay ejected](bugs/partition-convicts-honest-relay.md)
 - [A partition stalls subscribers for over 20 s beside healthy relays](bugs/partition-stalls-subscribers.md)
@@ -303,6 +310,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that joins again after a restore never votes](bugs/rejoined-relay-never-votes.md)
 - [A slow reader loses its backlog when its stream gets more relays](bugs/relay-count-change-drops-backlog.md)
 - [`relay join` accepted the address 0.0.0.0](bugs/relay-joins-with-wildcard-address.md)
+- [A running relay lost pay while a ledger node had a clone](bugs/relay-unpaid-while-node-is-cloned.md)
 - [`ledger repair` empties the node and reports success](bugs/repair-discards-log.md)
 - [`relay replace-key` finds no relay if the configured node key is the new one](bugs/replace-key-looks-up-new-key.md)
 - [A relay never fills a gap with batches of the replaced publisher key](bugs/replaced-key-gap-stays-open.md)
@@ -327,6 +335,8 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A repeated request could stop the ledger for good](bugs/retry-bricks-ledger.md)
 - [A backup taken after a repeated request restored to a history that never verified](bugs/retry-corrupts-backup.md)
 - [After a repeated request, every statement of the account was wrong](bugs/retry-falsifies-past-statement.md)
+- [A verdict suspended a relay long after its return](bugs/returned-relay-is-suspended.md)
+- [The history checker's partitions missed a node, and its clone of a new member could not start](bugs/reused-process-id-defeats-partition.md)
 - [A rolling restart passes a wrong step of all clocks on to the ledger](bugs/rolling-restart-follows-wrong-clocks.md)
 - [A list by runway omits unchanged streams after a top-up](bugs/runway-page-skips-streams.md)
 - [`ledger salvage` refuses a directory that holds every record, and its advice loses them](bugs/salvage-ignores-records-in-snapshot.md)
@@ -348,6 +358,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A subscriber on a slow link abandons its own backlog](bugs/slow-link-loses-backlog.md)
 - [A publisher's slow uplink gets honest relays ejected](bugs/slow-publisher-ejects-relays.md)
 - [A slow reader discards its own backlog when its stream moves](bugs/slow-reader-loses-backlog.md)
+- [One relay with a slow downlink slows the publisher through a peer](bugs/slow-relay-throttles-publisher.md)
 - [After a ledger outage, silent minority nodes cost running relays their pay](bugs/slow-watch-costs-pay-after-outage.md)
 - [One damaged survivor silently restarts the ledger from the genesis](bugs/sole-survivor-restarts-history.md)
 - [A sorted list omits an unchanged stream between pages](bugs/sorted-pages-skip-stream.md)
