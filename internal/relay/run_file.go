@@ -50,7 +50,7 @@ type runFile struct {
 	loaded map[protocol.StreamID]runRecord
 	// isStale holds a token while a write is due.
 	isStale chan struct{}
-	// isOverdue is true while a write has exceeded runWriteTimeout.
+	// isOverdue is true while a write has exceeded runWriteTimeout, or has failed and left an outdated file.
 	isOverdue *atomic.Bool
 }
 
@@ -148,7 +148,13 @@ func (s *Server) maintainRunFile() {
 				s.config.Logger.Error("cannot store the streams' runs; a restart will forget them", "path", s.config.RunFile, "error", err)
 			}
 		}
-		hasFailed = err != nil
+		if hasFailed = err != nil; hasFailed {
+			if _, err := os.Lstat(s.config.RunFile); err == nil { // A restart would read the outdated file.
+				s.runFile.isOverdue.Store(true)
+				s.releaseAcks()
+				continue
+			}
+		}
 		for st, state := range states {
 			st.mutex.Lock()
 			if st.stored = state; s.runFile.isOverdue.Load() && st.publisher != nil {

@@ -224,3 +224,17 @@ func TestRelayAcknowledgesWhenItsRunFileIsUnwritable(t *testing.T) {
 	publisher, _ := f.attachRun(0, f.getStream().StartFirstRun())
 	publisher.publishStored(publisher.run.SignClaim(time.Now()))
 }
+
+func TestRelayConfirmsNoRunWhileItCanNeitherWriteNorRemoveItsRunFile(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "runs.json")
+	require.NoError(t, os.MkdirAll(filepath.Join(path, "entry"), 0o700)) // As on a read-only disk, both calls fail.
+	f := newFixture(t, 1, func(config *fixtureConfig) { config.RunFile = path })
+	publisher, _ := f.attachRun(0, f.getStream().StartFirstRun())
+	publisher.publishBatches(1)
+	publisher.waitForAck(func(ack *apiv1.StreamAck) bool { return ack.GetHead() != 0 })
+	require.Equal(t, publisher.lastAck.GetHead(), publisher.lastAck.GetGapEnd())
+
+	require.NoError(t, os.Rename(path, path+".moved"))
+	publisher.waitForAck(func(ack *apiv1.StreamAck) bool { return ack.GetGapEnd() == 0 })
+}
