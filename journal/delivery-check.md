@@ -27,7 +27,7 @@ libraries' is higher in one of two measurements of the same load; neither cause 
 
 With 5,000 subscriptions, a freeze stalled over 1% of the affected ones for 31 s in all four runs, and in one of four before. That led to
 [freeze-after-burst-stalls](bugs/freeze-after-burst-stalls.md). In five more runs of each, after that fix, the p99 was 1.5 to 2.0 s in all, and over 30 s in three
-of the second release. In two of the five, under 1% still stalled for 31 s.
+of the second release. In two of the five, under 1% still stalled for 31 s, which that entry traces to a second cause.
 
 ## The property test
 `test/datapath/random_history_test.go` draws starts, standbys, replaced publisher and service keys, moves, restarts of relays and issuers, cuts

@@ -21,7 +21,7 @@ const (
 	// handshakeRoundTrips is the length of a handshake: TCP, TLS and Subscribe.
 	handshakeRoundTrips = 3
 	// A link pings after a silence of pingIntervalFactor mean batch intervals, and at least minPingDelay. Poisson
-	// arrivals then cause one ping for e^4 = 55 batches.
+	// arrivals then cause one ping for e^4 = 55 batches. It pings again whenever the silence has doubled.
 	pingIntervalFactor = 4
 	minPingDelay       = time.Second
 	// A feed is catching up while its delay falls by 1/catchUpDivisor of the time, over at least catchUpInterval.
@@ -76,6 +76,8 @@ type Link struct {
 	feedStartedAt, silentSince time.Time
 	meanInterval               time.Duration
 	burstLength                int
+	// answeredSilence is the time from silentSince to the answer of the last Ping since then, or 0.
+	answeredSilence time.Duration
 	// queueDelay is how long the latest frame would wait in a queue that drains at the declared rate.
 	queueDelay time.Duration
 	// sampledDelay was the feed's delay at sampledAt.
@@ -119,7 +121,7 @@ func (l *Link) SetMode(now time.Time, mode Mode) {
 
 // RestartTimers is called when the caller reads the connection again after a pause, which was not the relay's fault.
 func (l *Link) RestartTimers(now time.Time) {
-	l.requestedAt, l.feedStartedAt, l.silentSince = now, now, now
+	l.requestedAt, l.feedStartedAt, l.silentSince, l.answeredSilence = now, now, now, 0
 	if l.fault == FaultLate {
 		l.fault = FaultNone
 	}
@@ -134,8 +136,8 @@ func (l *Link) Step(now time.Time, event LinkEvent) Observation {
 	if l.isClosed {
 		return Observation{}
 	}
-	if event.Kind != LinkTick {
-		l.isAwaitingPong = false
+	if event.Kind != LinkTick && l.isAwaitingPong {
+		l.isAwaitingPong, l.answeredSilence = false, now.Sub(l.silentSince)
 	}
 	wasOpen := l.isOpen
 	observation := l.classifyEvent(now, event)
@@ -298,7 +300,7 @@ func (l *Link) advanceFeed(now time.Time, header wire.Header) {
 	if head := header.GetHead(); head.Sequence >= l.head.Sequence {
 		l.head = head
 	}
-	l.latest, l.invalidCount, l.silentSince = header, 0, now
+	l.latest, l.invalidCount, l.silentSince, l.answeredSilence = header, 0, now, 0
 }
 
 func (l *Link) countMissed(header wire.Header) Count {

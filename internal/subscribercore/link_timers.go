@@ -43,7 +43,7 @@ func (l *Link) getPingTime() time.Time {
 	if !l.hasFeed() || !l.mayPing {
 		return time.Time{}
 	}
-	return l.silentSince.Add(max(minPingDelay, pingIntervalFactor*l.meanInterval))
+	return l.silentSince.Add(max(minPingDelay, pingIntervalFactor*l.meanInterval, 2*l.answeredSilence))
 }
 
 func (l *Link) checkTimers(now time.Time) (observation Observation) {
@@ -57,6 +57,7 @@ func (l *Link) checkTimers(now time.Time) (observation Observation) {
 			l.fault = FaultSilence
 		}
 		observation.Fault, l.silentSince, l.burstLength = l.fault, now, 0
+		l.mayPing = false
 	case !isDue(now, l.getPingTime()):
 		return Observation{}
 	}
@@ -68,7 +69,7 @@ func (l *Link) checkTimers(now time.Time) (observation Observation) {
 }
 
 func (l *Link) startPing(now time.Time) {
-	l.isAwaitingPong, l.mayPing, l.requestedAt = true, false, now
+	l.isAwaitingPong, l.requestedAt = true, now
 }
 
 // isDue is false for the zero time, which stands for never.

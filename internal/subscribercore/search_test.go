@@ -30,6 +30,17 @@ var searchScenarios = map[string]func(*testing.T, *model){
 		m.requireNoGap()
 		require.Less(t, m.getMaxDelay(), 2500*time.Millisecond)
 	},
+	"freeze_after_an_answered_ping": func(t *testing.T, m *model) {
+		m.subscribe(Config{})
+		m.publishBatches(20, 200*time.Millisecond)
+		m.advance(3 * time.Second)
+		require.NotEmpty(t, m.listActions(ActionPing))
+		freezeRelay(m.relays[0])
+		m.publishBatches(20, 200*time.Millisecond)
+		m.advance(time.Minute)
+		m.requireNoGap()
+		require.Less(t, m.getMaxDelay(), deadline)
+	},
 	"earlier_pause_does_not_delay_failover": func(t *testing.T, m *model) {
 		m.relays[0].handshakeDelay = 3 * time.Second
 		m.subscribe(Config{})

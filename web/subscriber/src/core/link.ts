@@ -70,6 +70,8 @@ export class Link {
   private mayPing = false;
   private feedStartedAt = distantPast;
   private silentSince = distantPast;
+  /** The time from silentSince to the answer of the last Ping since then, or 0. The link pings again when the silence has doubled. */
+  private answeredSilence: Duration = 0;
   private burstLength = 0;
   /** Lengthens the timeouts after a silence that ended by itself, as silences do on a busy host. */
   private tolerantUntil = distantPast;
@@ -114,13 +116,13 @@ export class Link {
 
   startPing(now: Time): void {
     this.isAwaitingPong = true;
-    this.mayPing = false;
     this.requestedAt = now;
   }
 
   /** Follows a pause of the caller, which was not the relay's fault. */
   restartTimers(now: Time): void {
     this.requestedAt = this.feedStartedAt = this.silentSince = now;
+    this.answeredSilence = 0;
     if (this.fault === Fault.Late) this.fault = Fault.None;
   }
 
@@ -150,6 +152,7 @@ export class Link {
   }
 
   private classifyEvent(now: Time, event: LinkEvent): Fault {
+    if (this.isAwaitingPong) this.answeredSilence = now - this.silentSince;
     this.isAwaitingPong = false;
     if (event.kind === LinkEventKind.Closed) return this.raiseFault(Fault.Disconnected);
     if (event.kind === LinkEventKind.Invalid) return this.raiseFault(Fault.Invalid);
@@ -251,6 +254,7 @@ export class Link {
     if (head.sequence >= this.head.sequence) this.head = head;
     this.latest = header;
     this.silentSince = now;
+    this.answeredSilence = 0;
   }
 
   private checkTimers(now: Time): Observation {
@@ -261,6 +265,7 @@ export class Link {
       if (this.fault !== Fault.Stall) this.fault = Fault.Silence;
       this.silentSince = now;
       this.burstLength = 0;
+      this.mayPing = false;
     }
     const shouldPing = (isSilent || now >= this.getPingTime()) && !this.isAwaitingPong;
     if (shouldPing) this.startPing(now);
@@ -280,7 +285,7 @@ export class Link {
   }
 
   private getPingTime(): Time {
-    return this.hasFeed && this.mayPing ? this.silentSince + Math.max(minPingDelay, pingIntervalFactor * this.meanInterval) : distantFuture;
+    return this.hasFeed && this.mayPing ? this.silentSince + Math.max(minPingDelay, pingIntervalFactor * this.meanInterval, 2 * this.answeredSilence) : distantFuture;
   }
 
   /** Returns when an unanswered Ping becomes a fault of a healthy feed. */
