@@ -164,7 +164,7 @@ func (s *Stream) advanceElection(now time.Time) {
 		case s.hasLaterPublisher(now):
 			s.Stop(fmt.Errorf("%w: it started while this publisher reached no relay", ErrSuperseded))
 			s.addWarning("%w", s.stopCause)
-		case s.countFeeds((*feed).isPending) == 0 || now.Sub(e.answeredAt) >= minorityTimeout:
+		case s.countFeeds((*feed).isPending) == 0 || now.Sub(e.answeredAt) >= s.getProofTimeout():
 			s.stampRunID(now)
 			s.claimRun(now, !s.isMajorityAttached())
 		}
@@ -217,9 +217,7 @@ func (s *Stream) claimRun(now time.Time, isMinority bool) {
 			e.runAt = now.Add(lead)
 		}
 	}
-	// The majority that confirmed a later run may have only one honest relay, so every relay must be a witness.
-	e.isCertain = !isMinority && e.hasExactHead() && e.latest.GetRun().Generation >= s.config.LastGeneration &&
-		s.countFeeds((*feed).mayBeWitness) == len(s.feeds)
+	e.isCertain = !isMinority && s.mayBeCertain()
 	for _, feed := range s.allFeeds {
 		feed.followsRun = false
 	}
@@ -230,6 +228,22 @@ func (s *Stream) claimRun(now time.Time, isMinority bool) {
 		previous.RunID = run.EncodeUncertaintyEnd(wire.GetGeneration(e.latest.GetUncertaintyEnd()))
 	}
 	s.startRun(now, e.claimed, previous, !e.isCertain || inheritsUncertainty)
+}
+
+// mayBeCertain requires every relay as a witness, because the majority that confirmed a later run may have only one
+// honest relay.
+func (s *Stream) mayBeCertain() bool {
+	e := &s.election
+	return e.hasExactHead() && e.latest.GetRun().Generation >= s.config.LastGeneration && s.countFeeds((*feed).mayBeWitness) == len(s.feeds)
+}
+
+// getProofTimeout returns how long the first claim waits for pending relays. A relay that gets the claim from a peer
+// can no longer prove the run before it, so a certain claim waits for every witness.
+func (s *Stream) getProofTimeout() time.Duration {
+	if s.isMajorityAttached() && s.mayBeCertain() {
+		return witnessTimeout
+	}
+	return minorityTimeout
 }
 
 // hasExactHead reports whether the proofs show no earlier run, or a clean end of the last one.

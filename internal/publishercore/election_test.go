@@ -95,9 +95,13 @@ func TestLyingMinorityCannotHideAConfirmedRun(t *testing.T) {
 			successor := w.addPublisher(w.orderByTime, 0, 1, 2, 3, 4)
 			failHonestRelay(w, successor)
 			if hasEmptyRun {
+				w.advanceTime(stepDuration)
+				for index := range successor.links { // No relay answers the claim before End.
+					successor.links[index].nextTurnAt = w.now.Add(witnessTimeout + time.Second)
+				}
 				w.waitUntil(func() bool { return successor.phase == phaseClaiming })
 				successor.End(w.now, errClosed)
-				w.advanceTime(time.Second)
+				w.advanceTime(ProgressTimeout)
 				w.restartRelays(0)
 				successor.connectRelays(0)
 				successor.closeCleanly()

@@ -79,3 +79,16 @@ func TestCleanRestartWithOneRelayDownIsNoGap(t *testing.T) {
 	}
 	expectedfailure.Require(t, "clean-restart-gap", violation)
 }
+
+func TestCleanRestartIsNoGapIfASlowRelayFollowsItsPeer(t *testing.T) {
+	w := newWorld(t)
+	first := w.startPublisher()
+	first.publishAll("a")
+	first.closeCleanly()
+	second := w.addPublisher(nil, 0, 1, 2, 3, 4)
+	second.links[0].nextTurnAt = w.now.Add(2 * minorityTimeout)
+	w.advanceTime(2*minorityTimeout - stepDuration)
+	w.relays[0].latest, w.relays[0].proof = w.relays[1].latest, w.relays[1].proof
+	second.publishConfirmed("b")
+	require.Equal(t, []string{"a", "b"}, w.readStream(4, wire.Position{}))
+}

@@ -1,6 +1,6 @@
 # A clean publisher restart reports a gap when one relay answers after a second
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the clients.
 
@@ -14,4 +14,11 @@ relay cannot reach its peers.
 second, so it follows a peer and gets the claim from it. Its first acknowledgement then proves the publisher's own run. For such a proof `handleProof`
 (internal/publishercore/election.go) can only keep `feed.isWitness`, which `HandleConnect` has cleared.
 
-**Test.** [slow-relay-gives-clean-restart-gap.sh](../../test/reproductions/clients/slow-relay-gives-clean-restart-gap.sh)
+**Fix.** While the run may be certain, the first claim waits for every relay's proof, for up to `witnessTimeout`.
+
+**Failed attempts.** Taking `witness` from an acknowledgement that proves the publisher's own run was rejected: the flag may stem from
+another publisher's empty run, which that proof hides.
+
+**Cost.** With a silent relay, a start after a clean end takes one more round trip than its 3 s.
+
+**Test.** `TestCleanRestartIsNoGapIfASlowRelayFollowsItsPeer` in internal/publishercore.
