@@ -116,7 +116,7 @@ type Publisher struct {
 	relayClocks relayClocks
 	batcher     batcher
 
-	// openedAt is when Open was called, and zero once it has applied the first routes.
+	// openedAt is when Open was called.
 	openedAt time.Time
 	// hasCachedNames is true until the ledger has confirmed the cached routes in which Open found Config.StreamNames.
 	hasCachedNames atomic.Bool
@@ -194,7 +194,6 @@ func Open(ctx context.Context, config Config) (*Publisher, error) {
 		return nil, errors.Join(err, p.Close())
 	}
 	p.applyRoutes(snapshot, nil)
-	p.openedAt = time.Time{}
 	p.tasks.Go(func() { p.followRoutes(snapshot) })
 	p.tasks.Go(func() { p.sendReplacedSecrets(snapshot) })
 	p.tasks.Go(p.watchLiveness)

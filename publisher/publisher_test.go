@@ -20,6 +20,7 @@ import (
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/transaction"
+	"github.com/streamjury/streamjury/internal/publishercore"
 	"github.com/streamjury/streamjury/publisher"
 )
 
@@ -301,8 +302,9 @@ func (d *gatedDialer) dial(ctx context.Context, network, address string) (net.Co
 	return new(net.Dialer).DialContext(ctx, network, address)
 }
 
-func TestCachedNameFollowsItsNewStreamOnceTheLedgerAnswers(t *testing.T) {
-	n := startNetwork(t)
+// recreateCachedStream closes a stream whose route the state directory has, and creates another one with its name.
+func (n *testNetwork) recreateCachedStream() (closedID publisher.StreamID) {
+	t := n.t
 	n.config.StateDirectory = t.TempDir()
 	first, closedID := n.openPublisher(), n.stream
 	require.NoError(t, n.publishConfirmed(first, "a"))
@@ -310,6 +312,32 @@ func TestCachedNameFollowsItsNewStreamOnceTheLedgerAnswers(t *testing.T) {
 	n.ledger.Submit(n.sponsor.Key, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_CloseStream{CloseStream: &apiv1.CloseStream{StreamId: uint32(closedID)}}})
 	n.stream = n.ledger.AddStream(n.sponsor, &apiv1.StreamSettings{Name: streamName, PublisherKey: n.config.Key.Public().Bytes(), RelayCount: relayCount, PayPerEpoch: 1000, DeadlineMs: 2000})
 	n.distributeRoute()
+	return closedID
+}
+
+func TestCorrectedNameIsDatedByOpen(t *testing.T) {
+	n := startNetwork(t)
+	n.recreateCachedStream()
+	var ledgerDialer gatedDialer
+	ledger, err := client.New(client.Config{Genesis: n.ledger.Genesis, Dial: ledgerDialer.dial})
+	require.NoError(t, err)
+	defer ledger.Close()
+	n.config.Ledger = ledger
+	earlier := n.openPublisher()
+	time.Sleep(publishercore.ProgressTimeout) // Closer start times are unordered.
+	n.config.Ledger, n.config.StateDirectory = n.ledger.Client, ""
+	standby := n.openPublisher()
+	require.NoError(t, n.publishConfirmed(standby, "b"))
+
+	ledgerDialer.isOpen.Store(true)
+	n.ledger.WaitUntil("the publisher has the new route", func() bool { return earlier.HasRoute(n.stream) })
+	require.ErrorIs(t, n.publishConfirmed(earlier, "c"), publisher.ErrSuperseded)
+	require.NoError(t, n.publishConfirmed(standby, "d"))
+}
+
+func TestCachedNameFollowsItsNewStreamOnceTheLedgerAnswers(t *testing.T) {
+	n := startNetwork(t)
+	closedID := n.recreateCachedStream()
 	feed := n.openFeed()
 
 	var ledgerDialer, relayDialer gatedDialer

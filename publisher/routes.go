@@ -87,7 +87,12 @@ func (p *Publisher) applyRoutes(snapshot, previous *view.Snapshot) {
 	if hadCachedNames && !p.isClosed {
 		p.selectSuccessorsLocked(changed, removed, selected)
 	}
-	p.applyChangesLocked(changed, removed, selected)
+	// Until the ledger has answered once, every stream is one that Open asked for.
+	requestedAt := time.Now()
+	if previous == nil || hadCachedNames {
+		requestedAt = p.openedAt
+	}
+	p.applyChangesLocked(changed, removed, selected, requestedAt)
 }
 
 // selectSuccessorsLocked corrects the names that cached routes have resolved to a closed stream, unless it has accepted a message.
@@ -110,11 +115,11 @@ func (p *Publisher) selectStreams(name string) {
 	defer p.mutex.Unlock()
 	if slices.Contains(p.config.StreamNames, name) {
 		routes := slices.DeleteFunc(slices.Collect(maps.Values(p.snapshot.Routes)), func(route *apiv1.StreamRoute) bool { return route.GetName() != name })
-		p.applyChangesLocked(routes, nil, map[string]bool{name: true})
+		p.applyChangesLocked(routes, nil, map[string]bool{name: true}, time.Now())
 	}
 }
 
-func (p *Publisher) applyChangesLocked(changed []*apiv1.StreamRoute, removed []StreamID, selected map[string]bool) {
+func (p *Publisher) applyChangesLocked(changed []*apiv1.StreamRoute, removed []StreamID, selected map[string]bool, requestedAt time.Time) {
 	if p.isClosed {
 		return
 	}
@@ -130,7 +135,7 @@ func (p *Publisher) applyChangesLocked(changed []*apiv1.StreamRoute, removed []S
 			p.removeStreamLocked(id)
 		} else if isKnown || len(p.config.StreamNames) == 0 || selected[route.GetName()] {
 			p.scopes[id] = scope
-			p.applyRouteLocked(id, route)
+			p.applyRouteLocked(id, route, requestedAt)
 		}
 	}
 	p.closeUnusedLinksLocked()
@@ -151,7 +156,7 @@ func (p *Publisher) closeUnusedLinksLocked() {
 	}
 }
 
-func (p *Publisher) applyRouteLocked(id StreamID, route *apiv1.StreamRoute) {
+func (p *Publisher) applyRouteLocked(id StreamID, route *apiv1.StreamRoute, requestedAt time.Time) {
 	secret, err := p.deriveSecret(route)
 	if err != nil {
 		p.config.Logger.Error("the sponsor's service key is unusable, so the stream cannot be published", "stream", route.GetName(), "error", err)
@@ -165,7 +170,7 @@ func (p *Publisher) applyRouteLocked(id StreamID, route *apiv1.StreamRoute) {
 		}
 	}
 	if p.streams[id] == nil {
-		p.streams[id] = p.newStreamLocked(id, route)
+		p.streams[id] = p.newStreamLocked(id, route, requestedAt)
 	}
 	p.streams[id].setRoute(publishercore.Route{Relays: slices.Sorted(maps.Keys(links)), Secret: secret, DeclaredRate: route.GetDeclaredMessagesPerS()}, links)
 }
@@ -178,7 +183,7 @@ func (p *Publisher) deriveSecret(route *apiv1.StreamRoute) (payloadkey.Secret, e
 	return payloadkey.NewPublisherSecret(p.config.Key, serviceKey)
 }
 
-func (p *Publisher) newStreamLocked(id StreamID, route *apiv1.StreamRoute) *stream {
+func (p *Publisher) newStreamLocked(id StreamID, route *apiv1.StreamRoute, requestedAt time.Time) *stream {
 	previousKey, _ := identity.NewPublicKey(route.GetPreviousPublisherKey()) // Zero when the key was never replaced.
 	var runID [8]byte
 	_, _ = rand.Read(runID[:]) // crypto/rand.Read never returns an error.
@@ -186,7 +191,7 @@ func (p *Publisher) newStreamLocked(id StreamID, route *apiv1.StreamRoute) *stre
 	created.core = publishercore.NewStream(time.Now(), publishercore.Config{
 		Key: p.config.Key, PreviousKey: previousKey, Network: p.config.Ledger.NetworkID(), Scope: p.scopes[id], Stream: id,
 		RunID: max(1, wire.RunID(binary.BigEndian.Uint64(runID[:])>>1)), MinGeneration: p.getMinGeneration(), LastGeneration: p.state.getLastGeneration(id),
-		RequestedAt: p.openedAt, EpochLength: p.epochLength, Budget: p.budget,
+		RequestedAt: requestedAt, EpochLength: p.epochLength, Budget: p.budget,
 		GetNetworkTime: p.getNetworkTime, GetSharedTime: p.getSharedTime, IsTimeCorroborated: p.isTimeCorroborated,
 	}, publishercore.Route{})
 	created.applyEvent(func(time.Time) { created.timer = time.AfterFunc(0, created.handleTimer) })

@@ -101,10 +101,7 @@ func (s *Stream) discardUnconfirmed(now time.Time) {
 		if oldest.last > c.received || (!c.isStalled(now) && !isLate) {
 			return
 		}
-		if c.firstDiscarded == 0 {
-			c.firstDiscarded = max(c.confirmed+1, s.election.claimed.GetFirstSequence())
-			s.addWarning("%w: the buffer is full, so messages from sequence %d may reach only a minority of relays", ErrUnconfirmed, c.firstDiscarded)
-		}
+		s.recordDiscard("the buffer overflowed")
 		c.confirmed = oldest.last
 	}
 }

@@ -15,6 +15,7 @@ type confirmation struct {
 	published, requested protocol.Sequence
 	// Every message through confirmed was acknowledged by a majority or, from firstDiscarded on, possibly discarded.
 	confirmed, firstDiscarded protocol.Sequence
+	discardReason             string
 	// received is the last message that any relay has acknowledged.
 	received protocol.Sequence
 	// progressAt is when confirmed last advanced, or was last equal to published.
@@ -42,6 +43,7 @@ func (s *Stream) updateConfirmation(now time.Time) {
 	c := &s.confirmation
 	s.hasBackpressure = s.countFeeds(func(feed *feed) bool { return feed.isAttached() && feed.hasBackpressure }) > 0
 	for s.phase != phaseStopped {
+		s.skipDiscardedMessages(now)
 		c.heads = c.heads[:0]
 		for _, feed := range s.feeds {
 			c.received = max(c.received, feed.acknowledged)
@@ -62,6 +64,33 @@ func (s *Stream) updateConfirmation(now time.Time) {
 	}
 }
 
+// skipDiscardedMessages fails the messages that so many relays may have discarded for another run that no majority can
+// confirm them.
+func (s *Stream) skipDiscardedMessages(now time.Time) {
+	c := &s.confirmation
+	for c.isPending() {
+		discardCount, firstEnd := 0, c.published
+		for _, feed := range s.feeds {
+			if feed.discardedUntil > c.confirmed {
+				discardCount, firstEnd = discardCount+1, min(firstEnd, feed.discardedUntil)
+			}
+		}
+		if discardCount == 0 || len(s.feeds)-discardCount >= s.getMajority() {
+			return
+		}
+		s.recordDiscard("the relays followed another publisher")
+		c.confirmed, c.progressAt = firstEnd, now
+	}
+}
+
+// recordDiscard fails every confirmation from the first unconfirmed message on.
+func (s *Stream) recordDiscard(reason string) {
+	if c := &s.confirmation; c.firstDiscarded == 0 {
+		c.firstDiscarded, c.discardReason = max(c.confirmed+1, s.election.claimed.GetFirstSequence()), reason
+		s.addWarning("%w: %s, so messages from sequence %d may reach only a minority of relays", ErrUnconfirmed, reason, c.firstDiscarded)
+	}
+}
+
 // RequestConfirmation sends the open batch, asks the relays to acknowledge at once, and returns the last message
 // published, or 0.
 func (s *Stream) RequestConfirmation(now time.Time) protocol.Sequence {
@@ -78,7 +107,7 @@ func (s *Stream) RequestConfirmation(now time.Time) protocol.Sequence {
 func (s *Stream) CheckConfirmation(sequence protocol.Sequence) (isFinal bool, err error) {
 	switch c := &s.confirmation; {
 	case c.firstDiscarded != 0 && c.firstDiscarded <= sequence:
-		return true, fmt.Errorf("%w: the buffer overflowed while only a minority of relays acknowledged, from sequence %d", ErrUnconfirmed, c.firstDiscarded)
+		return true, fmt.Errorf("%w: %s while only a minority of relays acknowledged, from sequence %d", ErrUnconfirmed, c.discardReason, c.firstDiscarded)
 	case sequence <= c.confirmed:
 		return true, nil
 	case s.phase == phaseStopped:

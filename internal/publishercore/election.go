@@ -37,6 +37,8 @@ const (
 type election struct {
 	verifier  *wire.Verifier
 	startedAt time.Time
+	// startUnixTime is the network time, in seconds, at which the stream was opened; 0 if unknown at the first claim.
+	startUnixTime int64
 	// answeredAt is when enough relays had answered, or zero.
 	answeredAt time.Time
 	// runAt, when not zero, is when network time passes the claimed generation. No batch leaves before that, so a
@@ -52,6 +54,10 @@ type election struct {
 	claimedAt  time.Time
 	// claimMicros is the publish time of the last claim. A relay replaces it only by a heartbeat of a later time.
 	claimMicros int64
+	// publishedBeforeRun is the last message that this publisher accepted in an earlier generation.
+	publishedBeforeRun protocol.Sequence
+	// publishedBeforeTakeover is the last message that it accepted before it superseded an earlier publisher's higher run.
+	publishedBeforeTakeover protocol.Sequence
 	// isMinority means that the run has the minority ID, because no majority follows this publisher yet.
 	isMinority bool
 	// claimed is the generation of the last claim. isCertain means that it names the exact end of the run before, which
@@ -70,16 +76,19 @@ func (s *Stream) handleProof(now time.Time, feed *feed, state *apiv1.StreamAck) 
 		return err
 	}
 	generation := header.GetRun().Generation
-	if header.RunID == s.config.RunID || header.RunID == s.config.RunID.GetMinorityID() {
+	if header.RunID == s.config.RunID || header.RunID == s.getMinorityID(generation) {
 		// A forgery gains nothing here, because a relay can acknowledge what it discards anyway.
 		feed.generation, feed.followsRun, feed.hasRunEnd = generation, generation >= e.claimed, header.Type == wire.TypeRunEnd
+		if last := e.publishedBeforeTakeover; generation > wire.GetGeneration(last) && feed.acknowledged < last {
+			feed.discardedUntil = max(feed.discardedUntil, last) // The run came from a peer, and may hide the superseded one.
+		}
 		// Another run may have reached the relay between its proof and the claim.
 		feed.isWitness = feed.isWitness && protocol.Sequence(state.GetHead()) <= e.head.Sequence
 		return nil
 	}
 	feed.followsRun = false
 	if !bytes.Equal(proof, e.lastProof) {
-		if _, err := e.verifier.VerifyProof(proof); err != nil {
+		if header, err = e.verifier.VerifyProof(proof); err != nil {
 			return s.handleRevokedProof(feed, proof, err)
 		}
 		if limit := wire.GetMaxGeneration(s.config.GetNetworkTime()); generation > limit {
@@ -99,22 +108,35 @@ func (s *Stream) handleProof(now time.Time, feed *feed, state *apiv1.StreamAck) 
 	if s.phase == phaseReading {
 		return nil
 	}
-	if generation >= e.claimed { // The relay's head covers sequence numbers of this publisher, with other messages.
+	// The relay's head covers sequence numbers of this publisher, with other messages.
+	if generation >= s.getGeneration() {
 		feed.discardedUntil = s.confirmation.published
+	} else if generation >= e.claimed {
+		feed.discardedUntil = max(feed.discardedUntil, e.publishedBeforeRun)
 	}
 	winsTie := generation == s.getGeneration() && outranksRun(s.signer.GetNextHeader().RunID, header.RunID)
+	winsByStart := generation >= s.getGeneration() && s.isEarlierPublisher(header.GetRun())
 	switch {
-	case generation >= s.getGeneration() && s.phase == phaseClaiming && (e.claimCount < maxClaimCount || winsTie):
+	case s.mustYield():
+		s.stopAsSuperseded("it started later")
+	case generation >= s.getGeneration() && s.phase == phaseClaiming && (e.claimCount < maxClaimCount || winsTie || winsByStart):
 		s.claimRun(now, !s.isMajorityAttached())
+	case winsByStart && s.phase == phaseRunning:
+		e.publishedBeforeTakeover = s.confirmation.published
+		s.supersedeUnknownRuns(now, generation+1) // The other relays may still confirm the earlier publisher's messages.
 	case winsTie && s.phase == phaseRunning:
 		s.retractCertainty(now)
 	case generation >= s.getGeneration():
-		s.Stop(fmt.Errorf("%w: relay %d follows generation %d, and this publisher has %d", ErrSuperseded, feed.relay, generation, s.getGeneration()))
-		s.addWarning("%w", s.stopCause)
+		s.stopAsSuperseded(fmt.Sprintf("relay %d follows generation %d, and this publisher has %d", feed.relay, generation, s.getGeneration()))
 	case (isNewHead || isNewRun) && e.isCertain && s.phase != phaseEnding:
 		s.retractCertainty(now)
 	}
 	return nil
+}
+
+func (s *Stream) stopAsSuperseded(reason string) {
+	s.Stop(fmt.Errorf("%w: %s", ErrSuperseded, reason))
+	s.addWarning("%w", s.stopCause)
 }
 
 // outranksRun orders the runs of one generation, so that of two publishers only one stops. A minority run ranks lowest.
@@ -160,12 +182,11 @@ func (s *Stream) advanceElection(now time.Time) {
 		if e.answeredAt.IsZero() {
 			e.answeredAt = now
 		}
+		s.stampRunID(now)
 		switch {
-		case s.hasLaterPublisher(now):
-			s.Stop(fmt.Errorf("%w: it started while this publisher reached no relay", ErrSuperseded))
-			s.addWarning("%w", s.stopCause)
+		case s.mustYield():
+			s.stopAsSuperseded("it started while this publisher reached no relay")
 		case s.countFeeds((*feed).isPending) == 0 || now.Sub(e.answeredAt) >= s.getProofTimeout():
-			s.stampRunID(now)
 			s.claimRun(now, !s.isMajorityAttached())
 		}
 	case phaseClaiming:
@@ -265,6 +286,7 @@ func (s *Stream) retractCertainty(now time.Time) {
 // startNextRun continues the stream in a higher generation, without a claim.
 func (s *Stream) startNextRun(now time.Time, generation wire.Generation, isPreviousUncertain bool) {
 	s.SealBatch(now)
+	s.election.publishedBeforeRun = s.confirmation.published
 	next := s.signer.GetNextHeader()
 	s.startRun(now, generation, next.Previous, next.IsPreviousUncertain || isPreviousUncertain)
 }
@@ -272,7 +294,7 @@ func (s *Stream) startNextRun(now time.Time, generation wire.Generation, isPrevi
 func (s *Stream) startRun(now time.Time, generation wire.Generation, previous wire.Position, isPreviousUncertain bool) {
 	run := wire.Run{Generation: generation, ID: s.config.RunID}
 	if s.election.isMinority {
-		run.ID = run.ID.GetMinorityID()
+		run.ID = s.getMinorityID(generation)
 	}
 	s.signer = wire.NewSigner(wire.SignerConfig{
 		Key: s.config.Key, Network: s.config.Network, Scope: s.config.Scope, Stream: s.config.Stream,

@@ -39,6 +39,17 @@ func checkConfirmed(w *world, messages []publishedMessage) error {
 	return nil
 }
 
+// publishFromAll appends one message of each publisher that accepts it.
+func (w *world) publishFromAll(messages []publishedMessage) []publishedMessage {
+	for _, p := range w.publishers {
+		payload := fmt.Sprint(len(messages))
+		if sequence, err := p.Publish(w.now, "", []byte(payload)); err == nil {
+			messages = append(messages, publishedMessage{p, sequence, payload})
+		}
+	}
+	return messages
+}
+
 func TestCheckerFindsALostConfirmedMessage(t *testing.T) {
 	w := newWorld(t)
 	p := w.startPublisher()
@@ -67,12 +78,7 @@ func TestOverlappingPublishersUnderLinkFaults(t *testing.T) {
 			"silence":    func(t *rapid.T) { drawPublisher(t).links[relays.Draw(t, "relays")[0]].isSilent = true },
 			"publish": func(t *rapid.T) {
 				for range 3 {
-					for _, p := range w.publishers {
-						payload := fmt.Sprint(len(messages))
-						if sequence, err := p.Publish(w.now, "", []byte(payload)); err == nil {
-							messages = append(messages, publishedMessage{p, sequence, payload})
-						}
-					}
+					messages = w.publishFromAll(messages)
 					w.advanceTime(rapid.SampledFrom([]time.Duration{stepDuration, 3 * stepDuration, time.Second, ProgressTimeout}).Draw(t, "duration"))
 				}
 			},

@@ -1,6 +1,6 @@
 # A publisher that corrects a cached stream name stops its standby
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the clients.
 
@@ -13,4 +13,8 @@ superseded. Without the cache the standby stays.
 **Cause.** `Open` clears `openedAt` once it has applied the cached routes. `newStreamLocked` (publisher/routes.go) therefore dates the successor that
 `selectSuccessorsLocked` chooses by the end of the partition. By reading, the same holds without `StreamNames` for any stream that the cache lacks.
 
-**Test.** [cached-name-supersedes-standby.sh](../../test/reproductions/clients/cached-name-supersedes-standby.sh)
+**Fix.** Every stream that a publisher learns of up to the ledger's first answer is dated by `Open`.
+
+**Cost.** None.
+
+**Test.** `TestCorrectedNameIsDatedByOpen` in publisher.
