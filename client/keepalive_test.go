@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -36,4 +37,32 @@ func TestKeepAliveBackoffStaysBelowThePresenceInterval(t *testing.T) {
 		require.ErrorIs(t, ledger.KeepAlive(ctx), ErrUnavailable)
 		require.InDelta(t, 4*intervalCount, dialCount.Load(), intervalCount)
 	})
+}
+
+func TestKeepAlivePassesASilentMinorityWithinTheGrace(t *testing.T) {
+	for _, epochLength := range []time.Duration{20 * time.Second, 2 * time.Minute, 10 * time.Minute} {
+		for _, nodeCount := range []int{3, 5, 7} {
+			synctest.Test(t, func(t *testing.T) {
+				initial := &apiv1.Genesis{Parameters: genesis.NewParameters(epochLength)}
+				for index := range nodeCount {
+					initial.Members = append(initial.Members,
+						&apiv1.LedgerMember{Id: uint64(index + 1), NodeKey: GenerateKey().Public().Bytes(), ApiAddress: fmt.Sprint("127.0.0.1:", index+1)})
+				}
+				var reachedCount atomic.Int64
+				ledger, err := New(Config{Genesis: initial, Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
+					reachedCount.Add(1)
+					<-ctx.Done()
+					return nil, ctx.Err()
+				}})
+				require.NoError(t, err)
+				defer ledger.Close()
+
+				// The last recorded keepalive can be two intervals old, because a node acknowledges one before it reports it.
+				ctx, cancel := context.WithTimeout(t.Context(), genesis.GetPresenceGrace(initial.Parameters)-2*genesis.GetPresenceInterval(initial.Parameters))
+				defer cancel()
+				require.ErrorIs(t, ledger.KeepAlive(ctx), ErrUnavailable)
+				require.Greater(t, int(reachedCount.Load()), nodeCount/2, "%d nodes, epochs of %v", nodeCount, epochLength)
+			})
+		}
+	}
 }

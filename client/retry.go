@@ -111,7 +111,9 @@ func call[Request, Response any](
 // callWithin is a daemoncalls.Failover.
 func (c *Client) callWithin(ctx context.Context, limits daemoncalls.RetryLimits, try func(context.Context, service) error) error {
 	return c.retryWithin(ctx, min(cmp.Or(limits.Backoff, maxBackoff), maxBackoff), func(current *attempt) error {
-		ctx, cancel := context.WithTimeout(ctx, min(cmp.Or(limits.AttemptTimeout, current.timeout), current.timeout))
+		_, nodeCount := c.nodes.getCurrent()
+		failoverShare := limits.FailoverTime / time.Duration(nodeCount/2+1)
+		ctx, cancel := context.WithTimeout(ctx, min(cmp.Or(limits.AttemptTimeout, current.timeout), cmp.Or(failoverShare, current.timeout), current.timeout))
 		defer cancel()
 		defer context.AfterFunc(c.lifetime, cancel)()
 		return try(ctx, current.node.getService())

@@ -1,6 +1,6 @@
 # Three silent nodes of seven cost running relays their pay
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the ledger, its pay and the operator's tools.
 
@@ -13,4 +13,8 @@ of unpaid time, although each ran and could reach the majority throughout. With 
 silent nodes. Three take 9 s at `T` = 120 s, which is the whole grace. The silence also includes up to two more intervals, because a node
 acknowledges a keepalive before it reports it. By that sum, epochs of up to about 360 s are affected, and the default is not.
 
-**Test.** test/reproductions/core/silent-minority-costs-relay-pay.sh
+**Fix.** What is left of the grace after two intervals is divided among a minority of the nodes and one more.
+
+**Cost.** With short epochs a keepalive gives up on a slow node sooner: after 1 s with seven nodes and epochs of up to a minute. Nothing changes at the default epoch.
+
+**Test.** `TestKeepAlivePassesASilentMinorityWithinTheGrace` in client.

@@ -13,27 +13,31 @@ import (
 )
 
 // RetryLimits lowers a client's own limits. A field of 0 changes nothing.
-type RetryLimits struct{ AttemptTimeout, Backoff time.Duration }
+type RetryLimits struct {
+	AttemptTimeout, Backoff time.Duration
+	// FailoverTime is shared by the attempts on a silent minority of the nodes, and one more.
+	FailoverTime time.Duration
+}
 
 // Failover runs attempt on one ledger node after another until it succeeds, its error is final, or ctx ends.
 type Failover func(ctx context.Context, limits RetryLimits, attempt func(context.Context, apiv1connect.LedgerServiceClient) error) error
 
 // Calls is safe for concurrent use.
 type Calls struct {
-	failover         Failover
-	presenceInterval time.Duration
+	failover                        Failover
+	presenceInterval, presenceGrace time.Duration
 }
 
 // New returns the calls for a network with parameters.
 func New(parameters *apiv1.Parameters, failover Failover) Calls {
-	return Calls{failover: failover, presenceInterval: genesis.GetPresenceInterval(parameters)}
+	return Calls{failover: failover, presenceInterval: genesis.GetPresenceInterval(parameters), presenceGrace: genesis.GetPresenceGrace(parameters)}
 }
 
 // KeepAlive tells one ledger node that the relay whose node key is the client's key is present.
 func (c Calls) KeepAlive(ctx context.Context) error {
-	// A relay is unpaid after three missed intervals and 3 s. This timeout lets it pass two silent nodes by then,
-	// and this backoff keeps the failures of a ledger outage from using up that time once the ledger is back.
-	limits := RetryLimits{AttemptTimeout: c.presenceInterval * 3 / 2, Backoff: c.presenceInterval / 4}
+	// A relay is unpaid after the grace, and its last recorded keepalive can be two intervals old. It must pass every
+	// silent node in the rest. The backoff keeps the failures of a ledger outage from using up that time.
+	limits := RetryLimits{AttemptTimeout: c.presenceInterval * 3 / 2, Backoff: c.presenceInterval / 4, FailoverTime: c.presenceGrace - 2*c.presenceInterval}
 	return c.failover(ctx, limits, func(ctx context.Context, node apiv1connect.LedgerServiceClient) error {
 		_, err := node.KeepAlive(ctx, &apiv1.KeepAliveRequest{})
 		return err
