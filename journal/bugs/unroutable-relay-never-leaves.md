@@ -8,8 +8,9 @@ Status: open
 without limit for service that cannot come.
 
 **Symptom.** The relay of [unroutable-relay-is-paid](unroutable-relay-is-paid.md) was suspended, and its owner ran `relay leave`. It got its
-streams back at once. Eight epochs later it still held them, in a notice that had not ended, and had kept two thirds of its pay. Five
-juries in turn gave the verdict `unpaid`. No publisher or subscriber ever reached it.
+streams back at once. Eight epochs later it still held them, in a notice that had not ended, and had kept 52% to 74% of its pay. Jury
+after jury gave the verdict `unpaid`. No publisher or subscriber ever reached it. That repeated in five of six runs; in the other, with less traffic,
+the next case expired and the notice ended. Where the others had a route and were refused, the relay was ejected and kept nothing.
 
 **Cause.** `startNotice` (internal/ledger/state/court_rules2.go) lifts the suspension, and `recordDowntime` suspends no unbonding relay. Each
 verdict renews the notice through `RequiresService`. That used to end in an ejection, but jurors without a route report a shared outage, which

@@ -1,4 +1,4 @@
-# In a small network an unroutable relay's suspension lapses, and it keeps most of its pay
+# In a small network an unroutable relay's suspension lapses, and it keeps part of its pay
 
 Status: open
 
@@ -8,7 +8,8 @@ Status: open
 
 **Symptom.** This is the network of [unroutable-relay-is-paid](unroutable-relay-is-paid.md), with 384,000 deliveries an epoch. Each suspension ended
 after about 6 s, and the next verdict came over two epochs later. The relay served nobody, and kept 71% and 75% of its pay in six epochs,
-in two of two runs. With 1.3 million deliveries an epoch it stayed suspended and kept nothing.
+in two of two runs. One run at 0046558 left it 20%, just over the script's threshold.
+With 1.3 million deliveries an epoch it stayed suspended and kept nothing.
 
 **Cause.** A suspended relay returns with a keepalive after `ResumeRound` if the next jury waits for its budget (`applyVerdict` in
 internal/ledger/state/court_rules2.go). Any other unreachable relay then loses its pay to the sentinel, which withholds nothing without a

@@ -2,7 +2,7 @@
 # Expects that the notice of a relay which nobody can reach ends (checked for eight epochs after `relay leave`).
 # Relay 8 runs on a dual-stack host, and registers its IPv6 address. Every other host has only IPv4. It leaves once it is suspended.
 # CONTROL=1 gives the others a route on which they are refused. Needs ip and nsenter.
-PYTHONDONTWRITEBYTECODE=1 PYTHONPATH="$(dirname "$0")" exec python3 - <<'PYTHON'
+MESSAGES_PER_S=${MESSAGES_PER_S:-200} PYTHONDONTWRITEBYTECODE=1 PYTHONPATH="$(dirname "$0")" exec python3 - <<'PYTHON'
 from unroutable_network import *
 
 def run(network: Network) -> tuple[bool, str]:
