@@ -14,5 +14,6 @@ the export and the logs; the relays log no withheld keepalive.
 A third relay, which was unpaid for 1.4 s more than its pause, shows [lost-keepalives-lengthen-unpaid-time](lost-keepalives-lengthen-unpaid-time.md).
 
 **Failed attempts.** The first guess was that a relay keeps sending its keepalives to a copy that cannot replicate them. A node refuses them after 2.5 s, well within the grace.
+[silent-minority-costs-relay-pay](silent-minority-costs-relay-pay.md) needs nodes that do not answer, and these logged that they refused calls.
 
-**Test.** `TestLedgerOutageProvesNoLag` in internal/view.
+**Test.** `TestLedgerOutageProvesNoLag` in internal/view. Two later networks with six clones left no running relay unpaid, which is weak evidence.
