@@ -56,8 +56,6 @@ type election struct {
 	claimMicros int64
 	// publishedBeforeRun is the last message that this publisher accepted in an earlier generation.
 	publishedBeforeRun protocol.Sequence
-	// publishedBeforeTakeover is the last message that it accepted before it superseded an earlier publisher's higher run.
-	publishedBeforeTakeover protocol.Sequence
 	// isMinority means that the run has the minority ID, because no majority follows this publisher yet.
 	isMinority bool
 	// claimed is the generation of the last claim. isCertain means that it names the exact end of the run before, which
@@ -79,7 +77,7 @@ func (s *Stream) handleProof(now time.Time, feed *feed, state *apiv1.StreamAck) 
 	if header.RunID == s.config.RunID || header.RunID == s.getMinorityID(generation) {
 		// A forgery gains nothing here, because a relay can acknowledge what it discards anyway.
 		feed.generation, feed.followsRun, feed.hasRunEnd = generation, generation >= e.claimed, header.Type == wire.TypeRunEnd
-		if last := e.publishedBeforeTakeover; generation > wire.GetGeneration(last) && feed.acknowledged < last {
+		if last := feed.publishedBeforeTakeover; generation > wire.GetGeneration(last) && feed.acknowledged < last {
 			feed.discardedUntil = max(feed.discardedUntil, last) // The run came from a peer, and may hide the superseded one.
 		}
 		// Another run may have reached the relay between its proof and the claim.
@@ -122,9 +120,10 @@ func (s *Stream) handleProof(now time.Time, feed *feed, state *apiv1.StreamAck) 
 	case generation >= s.getGeneration() && s.phase == phaseClaiming && (e.claimCount < maxClaimCount || winsTie || winsByStart):
 		s.claimRun(now, !s.isMajorityAttached())
 	case winsByStart && s.phase == phaseRunning:
-		e.publishedBeforeTakeover = s.confirmation.published
+		s.markTakeover(s.allFeeds)
 		s.supersedeUnknownRuns(now, generation+1) // The other relays may still confirm the earlier publisher's messages.
 	case winsTie && s.phase == phaseRunning:
+		s.markTakeover(s.allFeeds)
 		s.retractCertainty(now)
 	case generation >= s.getGeneration():
 		s.stopAsSuperseded(fmt.Sprintf("relay %d follows generation %d, and this publisher has %d", feed.relay, generation, s.getGeneration()))
@@ -132,6 +131,13 @@ func (s *Stream) handleProof(now time.Time, feed *feed, state *apiv1.StreamAck) 
 		s.retractCertainty(now)
 	}
 	return nil
+}
+
+// markTakeover precedes a run that supersedes another publisher's, which the relays of feeds may follow.
+func (s *Stream) markTakeover(feeds []*feed) {
+	for _, feed := range feeds {
+		feed.publishedBeforeTakeover = s.confirmation.published
+	}
 }
 
 func (s *Stream) stopAsSuperseded(reason string) {

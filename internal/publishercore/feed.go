@@ -46,6 +46,8 @@ type feed struct {
 	resumedAfter protocol.Sequence
 	// discardedUntil bounds the messages that the relay lacks without knowing it, because it followed a higher run.
 	discardedUntil protocol.Sequence
+	// publishedBeforeTakeover is the last message before the publisher superseded a run that the relay may have followed.
+	publishedBeforeTakeover protocol.Sequence
 	// resent is the last message that has been sent a second time, to fill a gap.
 	resent protocol.Sequence
 	// pinged is the last message for which the relay has been asked for an immediate Ack.

@@ -168,3 +168,20 @@ func TestStandbyOnAnOutdatedRouteSupersedesNoRunSilently(t *testing.T) {
 	}
 	expectedfailure.Require(t, "outdated-route-confirms-second-run", violation)
 }
+
+func TestRelayThatLearnsOfAMoveFromAPeerConfirmsNoEarlierMessage(t *testing.T) {
+	w := newWorldWithSharedTime(t)
+	p := w.startPublisher()
+	p.disconnectRelays(0, 1, 2)
+	w.startStandby()
+	p.publishAll("on two relays")
+	p.changeRoute(1, 2, 3, 4, 5)
+	w.advanceTime(ProgressTimeout - time.Second)
+	p.links[5].isSilent = true
+	w.waitUntil(func() bool { return !p.isChangingRoute() })
+	w.advanceTime(time.Second)
+	w.relays[2].latest, w.relays[2].proof = w.relays[3].latest, w.relays[3].proof
+	p.connectRelays(2)
+	require.Empty(t, w.relays[5].frames)
+	require.ErrorIs(t, p.flushMessages(), ErrUnconfirmed)
+}
