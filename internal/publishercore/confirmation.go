@@ -20,8 +20,10 @@ type confirmation struct {
 	received protocol.Sequence
 	// progressAt is when confirmed last advanced, or was last equal to published.
 	progressAt time.Time
-	hasWarned  bool
-	heads      []protocol.Sequence
+	// confirmedAt is when a majority last confirmed a message.
+	confirmedAt time.Time
+	hasWarned   bool
+	heads       []protocol.Sequence
 }
 
 func (c *confirmation) isPending() bool { return c.confirmed < c.published }
@@ -60,7 +62,7 @@ func (s *Stream) updateConfirmation(now time.Time) {
 		if index < 0 || c.heads[index] <= c.confirmed {
 			return
 		}
-		c.confirmed, c.progressAt = c.heads[index], now
+		c.confirmed, c.progressAt, c.confirmedAt = c.heads[index], now, now
 	}
 }
 

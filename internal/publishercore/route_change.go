@@ -90,7 +90,8 @@ func (s *Stream) advanceRouteChange(now time.Time) {
 	if change.reachableSince.IsZero() {
 		change.reachableSince = now
 	}
-	if s.phase == phaseEnding || now.Sub(change.reachableSince) < ProgressTimeout {
+	// While a majority confirms messages, its proofs only wait behind them.
+	if s.phase == phaseEnding || min(now.Sub(change.reachableSince), now.Sub(s.confirmation.confirmedAt)) < ProgressTimeout {
 		return
 	}
 	if networkTime, isKnown := s.config.GetSharedTime(); isKnown {

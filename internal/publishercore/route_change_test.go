@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/expectedfailure"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
@@ -135,6 +137,30 @@ func TestMoveHasNoGapWhileHalfOfThePreviousRouteAnswers(t *testing.T) {
 			require.Len(t, p.allFeeds, relayCount)
 		})
 	}
+}
+
+func TestMoveHasNoGapWhileTheRequestForProofsWaitsBehindABurst(t *testing.T) {
+	w := newWorldWithSharedTime(t)
+	p := w.startPublisher()
+	generation := p.getGeneration()
+	for index := range relayCount {
+		p.links[index].isSilent = true // The test acknowledges for them.
+	}
+	var sequences []protocol.Sequence
+	for range 3 * ProgressTimeout / time.Second {
+		p.publishAll("burst")
+		sequences = append(sequences, p.confirmation.published)
+		w.advanceTime(10 * stepDuration)
+	}
+	p.changeRoute(1, 2, 3, 4, 5)
+	for _, sequence := range sequences {
+		w.advanceTime(time.Second)
+		for index := range relayCount {
+			require.NoError(t, p.HandleAck(w.now, getRelayID(index), &apiv1.StreamAck{Head: uint64(sequence)}))
+		}
+	}
+	require.Equal(t, generation, p.getGeneration())
+	require.NoError(t, p.flushMessages())
 }
 
 func TestStreamSurvivesTheReplacementOfADeadMajority(t *testing.T) {

@@ -1,6 +1,6 @@
 # A move during a burst reports a gap although every relay is healthy
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the publishers and subscribers.
 
@@ -14,4 +14,8 @@ exits with 1. No message is lost. The second release reports no gap.
 **Cause.** The `Attach` that asks for a relay's run waits behind up to 1 MiB of batches on each connection. `advanceRouteChange` starts an uncertain
 run after 5 s without the answers, even while those relays keep acknowledging batches.
 
-**Test.** test/reproductions/clients/move-during-burst-gives-gap.sh.
+**Fix.** The 5 s restart whenever a majority of the previous route confirms a message.
+
+**Cost.** None.
+
+**Test.** `TestMoveHasNoGapWhileTheRequestForProofsWaitsBehindABurst` in internal/publishercore.

@@ -12,4 +12,6 @@ deliver every message. Each subscriber reports a possible gap, so `subscribe` ex
 **Cause.** The publisher cannot exclude that a standby has taken over on the three relays, so it starts an uncertain run. That is the stated cost of
 the fix for [move-during-partition-revives-run](move-during-partition-revives-run.md).
 
+**Not fixed.** Undoing that fix would bring back a silent loss, which is worse. Nothing else was tried.
+
 **Test.** test/reproductions/clients/replaced-majority-gives-gap.sh.
