@@ -113,13 +113,11 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Audit messages exceed 1% of deliveries after a fall in load, or among billed liars](bugs/audit-traffic-exceeds-limit.md)
 - [A relay can recognize a sample that ages as a backup link](bugs/backup-samples-are-recognizable.md)
 - [Billed accounts that lie can burn all of an honest relay's pay](bugs/billed-liars-burn-honest-pay.md)
-- [A publisher that corrects a cached stream name stops its standby](bugs/cached-name-supersedes-standby.md)
 - [A clean publisher restart reports a possible gap when one relay is down](bugs/clean-restart-gap.md)
 - [Colluders that refuse the sentinel keep an unreachable relay from being ejected](bugs/colluders-fake-shared-outage.md)
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
 - [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
-- [An earlier publisher's minority run stops the standby that a majority confirms](bugs/earlier-minority-run-supersedes-standby.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
@@ -133,21 +131,19 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [A publisher's restart makes a relay pay for loss within its 1%](bugs/publisher-restart-burns-allowed-loss.md)
+- [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [Retained messages are unreadable once every holder of a replaced secret is gone](bugs/replaced-secret-lost-everywhere.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [A relay that returns during a late round is paid from that round's start](bugs/return-in-late-round-is-backdated.md)
 - [Seventeen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [A sentinel whose resolver is down burns all pay of a relay that has a host name](bugs/sentinel-without-dns-burns-pay.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
-- [Three silent nodes of seven cost running relays their pay](bugs/silent-minority-costs-relay-pay.md)
-- [After an outage of the relays, the earlier publisher can stop its standby](bugs/simultaneous-claims-ignore-start-order.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
-- [A clean publisher restart reports a gap when one relay answers after a second](bugs/slow-relay-gives-clean-restart-gap.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [A list by runway can omit or repeat a stream that crosses a page boundary](bugs/unequal-runways-cross-pages.md)
 - [A relay that nobody can reach is paid without end once it gives notice](bugs/unroutable-relay-never-leaves.md)
-- [In a small network an unroutable relay's suspension lapses, and it keeps most of its pay](bugs/unroutable-relay-regains-streams.md)
+- [In a small network an unroutable relay's suspension lapses, and it keeps part of its pay](bugs/unroutable-relay-regains-streams.md)
 
 ### Not reproduced
 
@@ -169,6 +165,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A backup cannot be written to a USB disk](bugs/backup-needs-hard-links.md)
 - [Confirmed messages are unreadable when both keys are replaced while the issuer is down](bugs/both-keys-replaced-loses-messages.md)
 - [A slow page slows the publisher](bugs/busy-page-slows-publisher.md)
+- [A publisher that corrects a cached stream name stops its standby](bugs/cached-name-supersedes-standby.md)
 - [The catch-up after a long ledger outage used up open cases' voting periods](bugs/catch-up-consumes-voting-period.md)
 - [Claims named `Streams`, `EXP` or `AUD` replace `streams`, `exp` and `aud`](bugs/claim-names-ignore-case.md)
 - [`Client.Close` leaves its connection open when a call is running](bugs/client-close-leaks-connections.md)
@@ -199,6 +196,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [`subscribe` retries for ever when its token file is deleted](bugs/deleted-token-file-never-denied.md)
 - [Idle anonymous connections stop a ledger node that has 1,024 descriptors](bugs/descriptor-limit-stops-ledger.md)
 - [Under rules 1, a dry run passes for a closed name that the import rejects](bugs/dry-run-ignores-rules-1.md)
+- [An earlier publisher's minority run stops the standby that a majority confirms](bugs/earlier-minority-run-supersedes-standby.md)
 - [One pause of a relay slows its subscribers' later failover](bugs/earlier-pause-delays-failover.md)
 - [A publisher that started earlier stops its standby when a partition ends](bugs/earlier-publisher-supersedes-standby.md)
 - [Stake could be withdrawn after little more than three epochs](bugs/early-withdrawal.md)
@@ -276,6 +274,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A ledger member could be replaced by one with the same node key](bugs/member-replaced-under-its-own-key.md)
 - [A minority run stops a later publisher that reaches every relay](bugs/minority-run-outbids-standby.md)
 - [A subscriber that starts beside a minority's standby misses confirmed messages without a gap](bugs/minority-standby-silent-loss.md)
+- [A move during a burst reports a gap although every relay is healthy](bugs/move-during-burst-gives-gap.md)
 - [A relay that joins during a partition confirms a superseded run](bugs/move-during-partition-revives-run.md)
 - [`stream import` reports an outage when the ledger is of the second release](bugs/new-call-reports-outage.md)
 - [A replaced token with another `sub` stalls the subscription](bugs/new-subject-stalls.md)
@@ -305,6 +304,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A hanging relay's loss is not claimed beyond 16 subscriptions of one client](bugs/queued-dials-hide-hanging-relay.md)
 - [A relay that forwards nothing on quiet streams stays and is paid](bugs/quiet-relay-forwards-nothing.md)
 - [A publisher's quiet streams hold its busy stream far below the declared rate](bugs/quiet-streams-throttle-busy-stream.md)
+- [A relay with a read-only disk confirms runs that its run file denies](bugs/read-only-disk-keeps-run-file.md)
 - [Receipts burn an honest relay's pay for time after its position moved](bugs/receipts-outlast-position.md)
 - [A second reduction of stake postponed the first](bugs/reduction-restarts-unbonding.md)
 - [A relay that joins again after a restore never votes](bugs/rejoined-relay-never-votes.md)
@@ -352,12 +352,15 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A publisher's slow uplink burns the pay of the relay that carries most of its streams](bugs/shared-uplink-burns-relay-pay.md)
 - [With epochs of 5 s, juries acquitted a dead relay](bugs/short-epoch-acquits-dead-relay.md)
 - [An epoch's `total_shortfall` wraps around](bugs/shortfall-total-wraps.md)
+- [Three silent nodes of seven cost running relays their pay](bugs/silent-minority-costs-relay-pay.md)
 - [A relay that forwards nothing waits too long for its jury in a small network](bugs/silent-relay-waits-for-jury.md)
+- [After an outage of the relays, the earlier publisher can stop its standby](bugs/simultaneous-claims-ignore-start-order.md)
 - [Two publishers that start together both stop as superseded](bugs/simultaneous-publishers-both-stop.md)
 - [On a slow path, a page aborts its own handshakes with relays behind one proxy](bugs/slow-handshakes-abort-each-other.md)
 - [A subscriber on a slow link abandons its own backlog](bugs/slow-link-loses-backlog.md)
 - [A publisher's slow uplink gets honest relays ejected](bugs/slow-publisher-ejects-relays.md)
 - [A slow reader discards its own backlog when its stream moves](bugs/slow-reader-loses-backlog.md)
+- [A clean publisher restart reports a gap when one relay answers after a second](bugs/slow-relay-gives-clean-restart-gap.md)
 - [One relay with a slow downlink slows the publisher through a peer](bugs/slow-relay-throttles-publisher.md)
 - [After a ledger outage, silent minority nodes cost running relays their pay](bugs/slow-watch-costs-pay-after-outage.md)
 - [One damaged survivor silently restarts the ledger from the genesis](bugs/sole-survivor-restarts-history.md)
@@ -382,6 +385,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Every URL from `stream url` stops working when the service key is replaced](bugs/stream-url-after-key-change.md)
 - [A subtotal above its section becomes a funded stream](bugs/subtotal-above-its-section.md)
 - [A row of column sums becomes a funded stream](bugs/subtotal-row-becomes-stream.md)
+- [After a tie or a move, a message that only a minority holds can be confirmed](bugs/takeover-confirms-message-on-minority.md)
 - [A ticket outlasts its token by up to 5 s](bugs/ticket-outlasts-token.md)
 - [Three paying commands print no request key when the ledger is down](bugs/timeout-prints-no-request-key.md)
 - [A relay answers on two connections of one ticket](bugs/two-connections-of-one-ticket.md)
