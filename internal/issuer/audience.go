@@ -12,6 +12,7 @@ import (
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/weighting"
+	"github.com/streamjury/streamjury/internal/withholding"
 )
 
 // accountID is a keyed hash of a token's subject, or of the subscriber key for public access.
@@ -29,6 +30,8 @@ type lease struct {
 	// primary is the primary relay of the latest grant, and of every grant from primarySince on.
 	primary      protocol.RelayID
 	primarySince protocol.Timestamp
+	// earlierPrimaries precede primarySince, oldest first. Copies of a lease share the array, so it is never modified.
+	earlierPrimaries []primaryPeriod
 	// accessDuration is the lifetime of the holder's longest ticket.
 	accessDuration time.Duration
 	// billedWeight is the lease's weight in withholding. It is 0 until weighBilledLeases has counted the lease against its
@@ -39,6 +42,15 @@ type lease struct {
 	receiptRightProbability float64
 	// claims is indexed by the epoch's parity, because receipts of two epochs are accepted at once.
 	claims [2]claimedTime
+}
+
+// maxEarlierPrimaries covers the two epochs whose receipts an issuer accepts at once.
+const maxEarlierPrimaries = 2 * maxReceiptsPerEpoch
+
+// primaryPeriod is a period in which a lease's grants named relay as the primary. relay is 0 if it is unknown.
+type primaryPeriod struct {
+	withholding.Period
+	relay protocol.RelayID
 }
 
 type claimedTime struct {
@@ -53,6 +65,22 @@ func (l *lease) getAssignmentEnd(relay protocol.RelayID, now protocol.Timestamp)
 		return now
 	}
 	return l.primarySince
+}
+
+// listPrimaries returns earlierPrimaries and the current primary, up to now, in a new array.
+func (l *lease) listPrimaries(now protocol.Timestamp) []primaryPeriod {
+	recent := l.earlierPrimaries[max(0, len(l.earlierPrimaries)-maxEarlierPrimaries):]
+	return append(slices.Clip(recent), primaryPeriod{withholding.Period{Start: l.primarySince, End: now}, l.primary})
+}
+
+// listAssignedPeriods returns the recent periods, up to now, in which the holder's grant can have named relay as its primary.
+func (l *lease) listAssignedPeriods(relay protocol.RelayID, now protocol.Timestamp) (periods []withholding.Period) {
+	for _, primary := range l.listPrimaries(now) {
+		if primary.relay == relay || primary.relay == 0 {
+			periods = append(periods, primary.Period)
+		}
+	}
+	return periods
 }
 
 func (l *lease) isBilled() bool { return l.withholdingLimit > 0 }

@@ -16,6 +16,7 @@ import (
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/weighting"
+	"github.com/streamjury/streamjury/internal/withholding"
 )
 
 const (
@@ -129,8 +130,13 @@ func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
 		return leaseTerms{}, err
 	}
 	renewed.primary, renewed.primarySince = protocol.RelayID(ticket.GetPrimaryRelay(request.route, renewed.slot).GetRelayId()), request.now
-	if held != nil && held.primary == renewed.primary {
-		renewed.primarySince = held.primarySince
+	switch {
+	case held != nil && held.primary == renewed.primary:
+		renewed.primarySince, renewed.earlierPrimaries = held.primarySince, held.earlierPrimaries
+	case held != nil:
+		renewed.earlierPrimaries = held.listPrimaries(request.now)
+	case request.previous != nil: // This process did not issue the earlier grants, or their lease has expired.
+		renewed.earlierPrimaries = []primaryPeriod{{Period: withholding.Period{End: request.now}}}
 	}
 	if held != nil {
 		renewed.claims, renewed.billedWeight, renewed.receiptRightProbability = held.claims, held.billedWeight, held.receiptRightProbability

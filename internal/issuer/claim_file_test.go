@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -251,4 +252,54 @@ func TestIssuerWithoutTheLedgerWeighsItsReceiptsLater(t *testing.T) {
 	}
 	f.runTicks(1)
 	require.InDelta(t, 60_000+40, f.sumOutageMs(), 1)
+}
+
+func TestOutageDuringMaintenanceClaimsNothingWithoutANewGrant(t *testing.T) {
+	const maintenanceTicks, outageLength = 8, 4 * time.Minute
+	for name, test := range map[string]struct {
+		isIssuerDown, isIssuerCutOff, isRouteUnchanged, startsAfterMaintenance bool
+		// The subscriber renews its lease at renewalTick of the maintenance, unless that is 0.
+		renewalTick int
+		expectedMs  uint64
+	}{
+		"the subscriber has no grant":       {},
+		"the issuer is down":                {isIssuerDown: true},
+		"the issuer has no ledger":          {isIssuerCutOff: true},
+		"the grant is late":                 {renewalTick: 6, expectedMs: 60_000},
+		"the grant is in time":              {renewalTick: 1, expectedMs: 240_000},
+		"the subscription starts later":     {startsAfterMaintenance: true, expectedMs: 240_000},
+		"an issuer's outage, but no change": {isIssuerDown: true, isRouteUnchanged: true, expectedMs: 240_000},
+	} {
+		f := newClaimFixture(t)
+		f.runTicks(traffic.TicksPerEpoch + 2)
+		original := f.audiences.routes[1]
+		if f.isCutOff = test.isIssuerCutOff; !f.isCutOff {
+			f.moveFirstPosition()
+			f.audiences.routes[1].RouteVersion++
+		}
+		for tick := 1; tick <= maintenanceTicks; tick++ {
+			if test.isIssuerDown {
+				f.now = f.now.Add(traffic.GetTickInterval(testEpochLength))
+			} else if f.runTicks(1); tick == test.renewalTick {
+				f.renewLease()
+			}
+		}
+		if f.isCutOff, f.audiences.routes[1] = false, original.CloneVT(); !test.isRouteUnchanged {
+			f.audiences.routes[1].RouteVersion += 2
+		}
+		if test.isIssuerDown {
+			f.crashIssuer()
+			f.request.previous = &apiv1.Ticket{Slot: uint64(f.audiences.audiences[1].leases[f.request.subscriber].slot)}
+		}
+		f.runTicks(1)
+		if test.isIssuerDown || test.startsAfterMaintenance {
+			f.audiences.audiences[1] = newAudience()
+		}
+		f.renewLease()
+		f.runTicks(traffic.TicksPerEpoch / 2)
+		require.NoError(t, f.submitOutage(testEpochLength, outageLength), name)
+		f.crashIssuer()
+		f.runTicks(traffic.TicksPerEpoch)
+		assert.InDelta(t, test.expectedMs, f.sumOutageMs(), 1, name)
+	}
 }

@@ -39,12 +39,13 @@ type logEntry struct {
 
 // loggedSender is a withholding.Subscription.
 type loggedSender struct {
-	Stream           protocol.StreamID  `json:"stream_id"`
-	Account          uint64             `json:"account"`
-	AccountLimit     float64            `json:"account_limit"`
-	BilledCount      float64            `json:"billed_count"`
-	RightProbability float64            `json:"right_probability"`
-	AssignedUntil    protocol.Timestamp `json:"assigned_until_ms"`
+	Stream           protocol.StreamID    `json:"stream_id"`
+	Account          uint64               `json:"account"`
+	AccountLimit     float64              `json:"account_limit"`
+	BilledCount      float64              `json:"billed_count"`
+	RightProbability float64              `json:"right_probability"`
+	AssignedUntil    protocol.Timestamp   `json:"assigned_until_ms"`
+	AssignedPeriods  []withholding.Period `json:"assigned_periods,omitempty"`
 }
 
 type loggedTick struct {
@@ -61,6 +62,7 @@ type loggedLoad struct {
 	MessagesPerEpoch uint64            `json:"rate,omitempty"`
 	PayPerEpoch      uint64            `json:"pay,omitempty"`
 	KeyChange        *apiv1.KeyChange  `json:"key_change,omitempty"`
+	RouteVersion     uint64            `json:"route_version,omitempty"`
 	// Positions holds each relay's ID, subscriber count and billed count.
 	Positions [][3]float64 `json:"positions"`
 }
@@ -72,7 +74,7 @@ func newLoggedTick(tick withholding.Tick, loads []withholding.StreamLoad) *logge
 		for index, position := range load.Positions {
 			positions[index] = [3]float64{float64(position.Relay), position.SubscriberCount, position.BilledCount}
 		}
-		logged.Loads[index] = loggedLoad{load.Stream, load.IsHome, load.MessagesPerEpoch, load.PayPerEpoch, load.KeyChange, positions}
+		logged.Loads[index] = loggedLoad{load.Stream, load.IsHome, load.MessagesPerEpoch, load.PayPerEpoch, load.KeyChange, load.RouteVersion, positions}
 	}
 	return logged
 }
@@ -85,7 +87,8 @@ func (t *loggedTick) decode() (withholding.Tick, []withholding.StreamLoad) {
 			positions[index] = withholding.PositionLoad{Relay: protocol.RelayID(position[0]), SubscriberCount: position[1], BilledCount: position[2]}
 		}
 		loads[index] = withholding.StreamLoad{
-			Stream: load.Stream, IsHome: load.IsHome, MessagesPerEpoch: load.MessagesPerEpoch, PayPerEpoch: load.PayPerEpoch, KeyChange: load.KeyChange, Positions: positions,
+			Stream: load.Stream, IsHome: load.IsHome, MessagesPerEpoch: load.MessagesPerEpoch, PayPerEpoch: load.PayPerEpoch, KeyChange: load.KeyChange,
+			RouteVersion: load.RouteVersion, Positions: positions,
 		}
 	}
 	return withholding.Tick{Now: t.TimeMs, Status: &apiv1.NetworkStatus{TimeMs: t.LedgerTimeMs, LaunchTimeMs: t.LaunchTimeMs, SealedRound: t.SealedRound}}, loads

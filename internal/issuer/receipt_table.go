@@ -140,6 +140,7 @@ func (t *receiptTable) addReceipt(receipt *apiv1.WithholdingReceipt, holder leas
 	sender := withholding.Subscription{
 		Stream: id.stream, Account: uint64(holder.account), AccountLimit: holder.withholdingLimit, BilledCount: cmp.Or(holder.billedWeight, 1),
 		RightProbability: holder.receiptRightProbability, AssignedUntil: holder.getAssignmentEnd(id.relay, now),
+		AssignedPeriods: holder.listAssignedPeriods(id.relay, now),
 	}
 	t.mutex.Lock()
 	err := t.checkReceiptLocked(id, holder.slot, current)

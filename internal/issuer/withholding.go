@@ -100,7 +100,7 @@ func (t *audienceTable) measureStreamLoad(route *apiv1.StreamRoute, isHome bool)
 	stream, relays := protocol.StreamID(route.GetStreamId()), route.GetRelays()
 	load = withholding.StreamLoad{
 		Stream: stream, IsHome: isHome, MessagesPerEpoch: t.reported[stream].messagesPerEpoch, PayPerEpoch: route.GetPayPerEpoch(),
-		KeyChange: route.GetKeyChange(), Positions: make([]withholding.PositionLoad, len(relays)),
+		KeyChange: route.GetKeyChange(), RouteVersion: route.GetRouteVersion(), Positions: make([]withholding.PositionLoad, len(relays)),
 	}
 	for index, relay := range relays {
 		load.Positions[index].Relay = protocol.RelayID(relay.GetRelayId())

@@ -22,6 +22,14 @@ type Subscription struct {
 	RightProbability float64
 	// AssignedUntil is the latest time at which the subscription's grant can have named the relay as its primary.
 	AssignedUntil protocol.Timestamp
+	// AssignedPeriods are the recent periods in which it can have done so.
+	AssignedPeriods []Period
+}
+
+// Period is an interval of network time.
+type Period struct {
+	Start protocol.Timestamp `json:"start_ms"`
+	End   protocol.Timestamp `json:"end_ms"`
 }
 
 type storedReceipt struct {
@@ -81,7 +89,8 @@ func (t *Table) CloseEpochs(last protocol.Epoch) map[protocol.Epoch][]*apiv1.Acc
 				continue
 			}
 			holder, loss := history.findHolder(relay), receipt.loss
-			loss.excuseTime(t.sumPropagationMs(epoch, history.keyChanges...), t.sumPropagationMs(epoch, holder.assignment)+t.measureRemovalMs(epoch, holder.removal, receipt))
+			holderChangeMs := t.sumPropagationMs(epoch, holder.assignment) + t.measureRemovalMs(epoch, holder.removal, receipt) + t.sumAbsenceMs(epoch, holder.absences, receipt)
+			loss.excuseTime(t.sumPropagationMs(epoch, history.keyChanges...), holderChangeMs)
 			if loss.outageMs+loss.otherMs == 0 {
 				continue
 			}

@@ -23,16 +23,28 @@ type routeChange struct {
 
 // routeHistory holds the recent changes of one stream.
 type routeHistory struct {
-	seenAt     protocol.Timestamp
-	keyChanges []routeChange
-	holders    []holderHistory
+	seenAt protocol.Timestamp
+	// sealedRound and routeVersion are those of the tick at seenAt.
+	sealedRound, routeVersion uint64
+	keyChanges                []routeChange
+	holders                   []holderHistory
 }
 
-// holderHistory forgets the removal of a relay that returns, which could otherwise excuse its loss with maintenance.
+// holderHistory turns the removal of a relay that returns into an absence. That excuses no propagation, with which the
+// relay could otherwise excuse its loss by brief maintenance.
 type holderHistory struct {
 	relay               protocol.RelayID
 	seenAt              protocol.Timestamp
 	assignment, removal routeChange
+	// removalSeenAt is the time of the first tick that showed removal.
+	removalSeenAt protocol.Timestamp
+	absences      []absence
+}
+
+// absence is a period that contains a relay's removal from a position, at the latest at removedBy, and its return.
+type absence struct {
+	Period
+	removedBy protocol.Timestamp
 }
 
 // newObservedChange dates a change that tick shows and the last tick did not.
@@ -50,7 +62,10 @@ func (t *Table) recordRoute(load StreamLoad, observed routeChange) {
 		history = new(routeHistory)
 		t.histories[load.Stream] = history
 	}
-	history.seenAt = now
+	// Between two ticks that are far apart in rounds, a changed route can hide the removal and return of any holder.
+	mayHideAbsence := load.RouteVersion != history.routeVersion &&
+		t.measureSealedTime(history.sealedRound) > genesis.GetPresenceGrace(t.parameters)
+	history.seenAt, history.sealedRound, history.routeVersion = now, observed.round, load.RouteVersion
 	keyChange := routeChange{notBefore: protocol.Timestamp(load.KeyChange.GetTimeMs()), round: load.KeyChange.GetRound()}
 	if load.KeyChange != nil && !slices.Contains(history.keyChanges, keyChange) {
 		history.keyChanges = append(history.keyChanges, keyChange)
@@ -61,12 +76,17 @@ func (t *Table) recordRoute(load StreamLoad, observed routeChange) {
 		if holder == nil {
 			history.holders = append(history.holders, holderHistory{relay: position.Relay, assignment: observed})
 			holder = &history.holders[len(history.holders)-1]
+		} else if holder.removal != (routeChange{}) {
+			holder.absences = append(holder.absences, absence{Period{holder.removal.notBefore, now}, holder.removalSeenAt})
+		} else if mayHideAbsence && holder.seenAt != now {
+			holder.absences = append(holder.absences, absence{Period{observed.notBefore, now}, now})
 		}
+		holder.absences = slices.DeleteFunc(holder.absences, func(past absence) bool { return t.isExpired(past.End) })
 		holder.seenAt, holder.removal = now, routeChange{}
 	}
 	for index := range history.holders {
-		if holder := &history.holders[index]; holder.seenAt != now {
-			holder.removal = cmp.Or(holder.removal, observed)
+		if holder := &history.holders[index]; holder.seenAt != now && holder.removal == (routeChange{}) {
+			holder.removal, holder.removalSeenAt = observed, now
 		}
 	}
 	history.holders = slices.DeleteFunc(history.holders, func(holder holderHistory) bool { return t.isExpired(holder.seenAt) })
@@ -82,9 +102,13 @@ func (h *routeHistory) findHolder(relay protocol.RelayID) *holderHistory {
 // getPropagationEnd returns the latest time at which the change can have propagated. It counts back from the last
 // tick in rounds, so an outage of the ledger extends the propagation.
 func (t *Table) getPropagationEnd(change routeChange) protocol.Timestamp {
-	roundCount := int64(t.lastTick.Status.GetSealedRound()) - int64(change.round)
-	sealedTime := time.Duration(roundCount*t.parameters.GetRoundMs()) * time.Millisecond
-	return t.lastTick.Now.Add(-max(0, sealedTime-genesis.GetPresenceGrace(t.parameters)))
+	return t.lastTick.Now.Add(-max(0, t.measureSealedTime(change.round)-genesis.GetPresenceGrace(t.parameters)))
+}
+
+// measureSealedTime returns the length of the rounds that the last tick shows after round.
+func (t *Table) measureSealedTime(round uint64) time.Duration {
+	roundCount := int64(t.lastTick.Status.GetSealedRound()) - int64(round)
+	return time.Duration(roundCount*t.parameters.GetRoundMs()) * time.Millisecond
 }
 
 // sumPropagationMs returns the time in epoch for which changes were propagating.
@@ -109,4 +133,21 @@ func (t *Table) measureRemovalMs(epoch protocol.Epoch, removal routeChange, rece
 	// A duration above the time for which the relay held the position shows a grant that did not arrive.
 	knownAt := max(t.getPropagationEnd(removal), receipt.AssignedUntil, start+protocol.Timestamp(receipt.loss.durationMs))
 	return float64(max(0, min(end, knownAt)-removedAt))
+}
+
+// sumAbsenceMs returns the time in epoch for which the sender of receipt can have expected service from a relay that was
+// off its position and returned. It leaves out an absence for which the sender got a new grant within a presence grace,
+// because the ledger subtracts that time.
+func (t *Table) sumAbsenceMs(epoch protocol.Epoch, absences []absence, receipt storedReceipt) (totalMs float64) {
+	start, end := t.getSchedule().GetEnd(epoch-1), t.getSchedule().GetEnd(epoch)
+	for _, past := range absences {
+		var assignedUntil protocol.Timestamp
+		for _, period := range receipt.AssignedPeriods {
+			if period.Start <= past.removedBy && period.End.Sub(past.Start) > genesis.GetPresenceGrace(t.parameters) {
+				assignedUntil = max(assignedUntil, period.End)
+			}
+		}
+		totalMs += float64(max(0, min(end, past.End, assignedUntil)-max(start, past.Start)))
+	}
+	return totalMs
 }

@@ -29,6 +29,7 @@ type StreamLoad struct {
 	IsHome                        bool
 	MessagesPerEpoch, PayPerEpoch uint64
 	KeyChange                     *apiv1.KeyChange
+	RouteVersion                  uint64
 	Positions                     []PositionLoad
 }
 
