@@ -67,7 +67,7 @@ func TestExpiredRateWeighsReceiptsUntilAMajorityShowsNoRecentFrame(t *testing.T)
 		cluster.WaitUntil(description, func() bool {
 			_, err := issuer.IssueTicket(t.Context(), &apiv1.IssueTicketRequest{StreamName: "match", WireVersion: ticket.WireVersion, SubscriberKey: subscriberKey})
 			load, isKnown := issuer.audiences.measureStreamLoad(route, true)
-			return err == nil && isKnown && load.MessagesPerEpoch == expectedRate
+			return err == nil && isKnown && load.MessagesPerEpoch == expectedRate && load.IsPublisherStopped == (expectedRate == 0)
 		})
 	}
 

@@ -57,12 +57,13 @@ type loggedTick struct {
 }
 
 type loggedLoad struct {
-	Stream           protocol.StreamID `json:"id"`
-	IsHome           bool              `json:"home,omitempty"`
-	MessagesPerEpoch uint64            `json:"rate,omitempty"`
-	PayPerEpoch      uint64            `json:"pay,omitempty"`
-	KeyChange        *apiv1.KeyChange  `json:"key_change,omitempty"`
-	RouteVersion     uint64            `json:"route_version,omitempty"`
+	Stream             protocol.StreamID `json:"id"`
+	IsHome             bool              `json:"home,omitempty"`
+	MessagesPerEpoch   uint64            `json:"rate,omitempty"`
+	PayPerEpoch        uint64            `json:"pay,omitempty"`
+	KeyChange          *apiv1.KeyChange  `json:"key_change,omitempty"`
+	RouteVersion       uint64            `json:"route_version,omitempty"`
+	IsPublisherStopped bool              `json:"publisher_stopped,omitempty"`
 	// Positions holds each relay's ID, subscriber count and billed count.
 	Positions [][3]float64 `json:"positions"`
 }
@@ -74,7 +75,7 @@ func newLoggedTick(tick withholding.Tick, loads []withholding.StreamLoad) *logge
 		for index, position := range load.Positions {
 			positions[index] = [3]float64{float64(position.Relay), position.SubscriberCount, position.BilledCount}
 		}
-		logged.Loads[index] = loggedLoad{load.Stream, load.IsHome, load.MessagesPerEpoch, load.PayPerEpoch, load.KeyChange, load.RouteVersion, positions}
+		logged.Loads[index] = loggedLoad{load.Stream, load.IsHome, load.MessagesPerEpoch, load.PayPerEpoch, load.KeyChange, load.RouteVersion, load.IsPublisherStopped, positions}
 	}
 	return logged
 }
@@ -88,7 +89,7 @@ func (t *loggedTick) decode() (withholding.Tick, []withholding.StreamLoad) {
 		}
 		loads[index] = withholding.StreamLoad{
 			Stream: load.Stream, IsHome: load.IsHome, MessagesPerEpoch: load.MessagesPerEpoch, PayPerEpoch: load.PayPerEpoch, KeyChange: load.KeyChange,
-			RouteVersion: load.RouteVersion, Positions: positions,
+			RouteVersion: load.RouteVersion, IsPublisherStopped: load.IsPublisherStopped, Positions: positions,
 		}
 	}
 	return withholding.Tick{Now: t.TimeMs, Status: &apiv1.NetworkStatus{TimeMs: t.LedgerTimeMs, LaunchTimeMs: t.LaunchTimeMs, SealedRound: t.SealedRound}}, loads

@@ -101,6 +101,7 @@ func (t *audienceTable) measureStreamLoad(route *apiv1.StreamRoute, isHome bool)
 	load = withholding.StreamLoad{
 		Stream: stream, IsHome: isHome, MessagesPerEpoch: t.reported[stream].messagesPerEpoch, PayPerEpoch: route.GetPayPerEpoch(),
 		KeyChange: route.GetKeyChange(), RouteVersion: route.GetRouteVersion(), Positions: make([]withholding.PositionLoad, len(relays)),
+		IsPublisherStopped: t.reported[stream].expiredRate > 0 && t.reported[stream].messagesPerEpoch == 0,
 	}
 	for index, relay := range relays {
 		load.Positions[index].Relay = protocol.RelayID(relay.GetRelayId())

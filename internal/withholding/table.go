@@ -8,6 +8,7 @@ package withholding
 import (
 	"iter"
 	"maps"
+	"math"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -31,6 +32,8 @@ type StreamLoad struct {
 	KeyChange                     *apiv1.KeyChange
 	RouteVersion                  uint64
 	Positions                     []PositionLoad
+	// IsPublisherStopped is true when the stream is known to have had no message for one epoch length.
+	IsPublisherStopped bool
 }
 
 // PositionLoad counts the subscriptions whose primary is Relay, which is 0 for a vacant position.
@@ -61,9 +64,10 @@ type epochRecord struct {
 }
 
 type streamRecord struct {
-	isHome           bool
-	messagesPerEpoch uint64
-	positions        []positionRecord
+	isHome bool
+	// messagesPerEpoch is the sum of lastRate, from the latest tick, and the rates that preceded a reset.
+	messagesPerEpoch, lastRate uint64
+	positions                  []positionRecord
 }
 
 // positionRecord keeps each tick's counts, because the rates that weigh them are known only after the epoch.
@@ -109,7 +113,7 @@ func (t *Table) RecordTick(tick Tick, loads iter.Seq[StreamLoad]) {
 	for load := range loads {
 		record.recordStream(slot, load)
 		if previous := previousStreams[load.Stream]; previous != nil {
-			previous.messagesPerEpoch = load.MessagesPerEpoch
+			previous.recordRate(load.MessagesPerEpoch)
 		}
 		if load.IsHome {
 			t.recordRoute(load, observed)
@@ -130,7 +134,10 @@ func (e *epochRecord) recordStream(slot int, load StreamLoad) {
 		stream = &streamRecord{positions: make([]positionRecord, 0, len(load.Positions))}
 		e.streams[load.Stream] = stream
 	}
-	stream.isHome, stream.messagesPerEpoch = stream.isHome || load.IsHome, load.MessagesPerEpoch
+	stream.isHome = stream.isHome || load.IsHome
+	if stream.recordRate(load.MessagesPerEpoch); load.IsPublisherStopped {
+		stream.messagesPerEpoch = stream.lastRate
+	}
 	for _, position := range load.Positions {
 		index := stream.findPosition(position.Relay)
 		if index < 0 {
@@ -139,6 +146,16 @@ func (e *epochRecord) recordStream(slot int, load StreamLoad) {
 		stream.positions[index].subscriberCounts[slot] = float32(max(position.SubscriberCount, position.BilledCount))
 		stream.positions[index].billedCounts[slot] = float32(position.BilledCount)
 	}
+}
+
+// recordRate takes a rate that halves at once for a reset: a restarted publisher forgets its count. The messages that
+// the previous rate counted may belong to the epoch, so they stay in messagesPerEpoch.
+func (s *streamRecord) recordRate(rate uint64) {
+	if rate > s.lastRate/2 {
+		s.messagesPerEpoch -= s.lastRate
+	}
+	s.messagesPerEpoch += min(rate, math.MaxUint64-s.messagesPerEpoch)
+	s.lastRate = rate
 }
 
 // findPosition returns -1 when relay held no position. It copies no element, unlike slices.IndexFunc.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -285,4 +286,27 @@ func TestStatedOutageRaisesNoOtherClaim(t *testing.T) {
 		}
 	}
 	require.LessOrEqual(t, honestMs[1], honestMs[0])
+}
+
+func TestRateResetKeepsTheDeliveriesOfTheEpoch(t *testing.T) {
+	for name, test := range map[string]struct {
+		resetAt                       time.Duration
+		isPublisherStopped, isAllowed bool
+	}{
+		"a restart in the epoch":                 {resetAt: epochStart + epochLength*17/20, isAllowed: true},
+		"a restart after the epoch":              {resetAt: epochStart + epochLength*11/10, isAllowed: true},
+		"a restart before the epoch":             {resetAt: epochStart - epochLength/10},
+		"no frame since before the epoch":        {resetAt: epochStart + epochLength/2, isPublisherStopped: true},
+		"no frame since the start of this epoch": {resetAt: epochStart + epochLength*6/5, isPublisherStopped: true, isAllowed: true},
+	} {
+		issuer := newTestIssuer().runTicks(0, func(elapsed time.Duration) []StreamLoad {
+			busy := newLoad(2, 30_000, 15)
+			if elapsed >= test.resetAt {
+				busy.MessagesPerEpoch, busy.IsPublisherStopped = 0, test.isPublisherStopped
+			}
+			return []StreamLoad{newLoad(1, 60, 20), busy}
+		})
+		issuer.addReceipts(20, 1, epochLength, newOutage(18, 60, epochLength*3/10))
+		assert.Equal(t, test.isAllowed, issuer.closeEpoch().DeliveryLossMs <= epochMs/100, name)
+	}
 }
