@@ -19,6 +19,6 @@ epoch that the publisher has signed nothing for one epoch length, the epoch has 
 
 **Cost.** The issuer cannot tell a restart from the end of a burst, nor which epoch the forgotten messages belong to. The stream can therefore weigh too much in the
 epoch in which the issuer reads the fall, and in the one before if that is within `T/4` of its end. A restart at a steady rate up to doubles its
-weight, and a dropper then loses less pay.
+weight, and a dropper then loses less pay. In the trial `billed-all`, the median relay that drops 10% keeps 68.9% of its pay instead of 67.5%; the target is 70%.
 
 **Test.** `TestRateResetKeepsTheDeliveriesOfTheEpoch` in internal/withholding.
