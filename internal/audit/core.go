@@ -127,7 +127,7 @@ type HandshakeEnded struct {
 	IsReachable, IsControlReachable bool
 	// IsInconclusive is true when the auditor lacked Relay's address, or its own host failed the dial.
 	IsInconclusive bool
-	// LacksRoute is true when the handshake failed because the auditor's host has no route to Relay's address.
+	// LacksRoute is true when the handshake failed because the auditor's host has no route to Relay's address, or cannot resolve it.
 	LacksRoute bool
 }
 

@@ -144,6 +144,7 @@ func TestRelayWithoutARouteIsAccusedButNeverEjected(t *testing.T) {
 	require.True(t, record.GetHasPathFaults())
 	for _, epoch := range model.core.(*Sentinel).epochs {
 		require.Empty(t, epoch.unclaimed, "the sentinel must withhold nothing")
+		require.Zero(t, epoch.quality[scriptedTarget].GetFailedSampleCount(), "the sentinel must report no failed sample")
 	}
 
 	ballot, _ := newModel().runSeat(newJuryCase(record.GetSamples().GetHint(), rules.OutageSeatMessages))
@@ -154,6 +155,23 @@ func TestRelayWithoutARouteIsAccusedButNeverEjected(t *testing.T) {
 	model = newModel()
 	model.startWatcher(NewPeer(model.newConfig()), NetworkUpdated{UnwatchedDeliveries: 1_000_000}, listTimes(0, testEpochLength, time.Second))
 	require.Nil(t, model.runUntil(testEpochLength, func(*apiv1.TransactionBody) bool { return true }), "a peer must risk no deposit")
+}
+
+func TestSentinelClaimsNoDowntimeThatIncludesAMissingRoute(t *testing.T) {
+	for _, lacksRouteFirst := range []bool{false, true} {
+		model := newAuditModel(newPositions(1, modelRelay{outages: []timeRange{{0, never}}}), 1)
+		network := NetworkUpdated{WatchedDeliveries: 1_000_000, Status: &apiv1.NetworkStatus{LaunchTimeMs: scriptStart.UnixMilli()}}
+		model.startWatcher(NewSentinel(model.newConfig(), 1), network, listTimes(0, testEpochLength, time.Second))
+		for index, lacksRoute := range []bool{lacksRouteFirst, !lacksRouteFirst} {
+			model.lacksRoute = lacksRoute
+			model.runUntil(time.Duration(index+1)*testEpochLength/3, func(*apiv1.TransactionBody) bool { return false })
+		}
+		epochs := model.core.(*Sentinel).epochs
+		require.NotEmpty(t, epochs)
+		for _, epoch := range epochs {
+			require.Empty(t, epoch.unclaimed, "lacksRouteFirst %t", lacksRouteFirst)
+		}
+	}
 }
 
 func TestRateOfAPublisherWithoutALedgerStillCounts(t *testing.T) {

@@ -48,7 +48,7 @@ type Sample struct {
 	Stream       *apiv1.AuditStream
 	Ticket       Ticket
 	UseWebSocket bool
-	// The driver sets LacksRoute when its host has no route to Target's address, and reports the dial as closed.
+	// The driver sets LacksRoute when its host has no route to Target's address or cannot resolve it, and reports the dial as closed.
 	LacksRoute bool
 
 	sampler *sampler

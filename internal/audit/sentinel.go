@@ -26,6 +26,9 @@ type epochRecord struct {
 	quality map[protocol.RelayID]*apiv1.DeliveryQuality
 	// unclaimed holds each relay with a path fault, until its claim is submitted.
 	unclaimed map[protocol.RelayID]struct{}
+	// unroutable holds each relay with a path fault for lack of a route. Its other faults give no claim either,
+	// because the estimate of its downtime includes that one.
+	unroutable map[protocol.RelayID]bool
 }
 
 // complaintMessages is about what one complaint about an honest relay costs.
@@ -66,7 +69,9 @@ func (s *Sentinel) ensureEpochRecord(at time.Time) *epochRecord {
 		epoch = protocol.Epoch(at.Sub(s.launchedAt)/s.config.EpochLength) + 1
 	}
 	if s.epochs[epoch] == nil {
-		s.epochs[epoch] = &epochRecord{quality: map[protocol.RelayID]*apiv1.DeliveryQuality{}, unclaimed: map[protocol.RelayID]struct{}{}}
+		s.epochs[epoch] = &epochRecord{
+			quality: map[protocol.RelayID]*apiv1.DeliveryQuality{}, unclaimed: map[protocol.RelayID]struct{}{}, unroutable: map[protocol.RelayID]bool{},
+		}
 	}
 	return s.epochs[epoch]
 }
@@ -80,16 +85,25 @@ func (r *epochRecord) ensureQuality(relay protocol.RelayID) *apiv1.DeliveryQuali
 
 func (s *Sentinel) recordSample(now time.Time, audited *suspect, sample *Sample) {
 	record := s.ensureEpochRecord(now)
-	quality := record.ensureQuality(audited.relay)
-	if quality.SampleCount++; !sample.hasLoss() {
+	if !sample.LacksRoute {
+		quality := record.ensureQuality(audited.relay)
+		if quality.SampleCount++; sample.hasLoss() {
+			quality.FailedSampleCount++
+		}
+	}
+	if !sample.hasLoss() {
 		return
 	}
-	quality.FailedSampleCount++
-	if sample.getLoss(classPath) > 0 && !sample.LacksRoute { // Only jurors can tell whether the relay or this host is at fault.
+	if sample.getLoss(classPath) > 0 {
 		if failedAt := sample.getFailureTime(); now.Sub(failedAt) < scaleDuration(s.config.EpochLength, accusationEpochs) {
 			record = s.ensureEpochRecord(failedAt) // Its claims are not yet due.
 		}
-		record.unclaimed[audited.relay] = struct{}{}
+		if sample.LacksRoute { // Only jurors can tell whether the relay or this host is at fault.
+			record.unroutable[audited.relay] = true
+			delete(record.unclaimed, audited.relay)
+		} else if !record.unroutable[audited.relay] {
+			record.unclaimed[audited.relay] = struct{}{}
+		}
 	}
 	audited.adaptSamplers(s.config.EpochLength)
 	isRepeat := !audited.accusedAt[classPath].IsZero()

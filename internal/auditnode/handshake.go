@@ -38,9 +38,12 @@ func (a *auditor) dialEndpoint(ctx context.Context, endpoint *apiv1.RelayEndpoin
 	endMeasurement := a.delays.startMeasurement()
 	connection, err := relayclient.Dial(dialContext, a.AuditDial, endpoint)
 	if wasDelayed := endMeasurement() > timeout/delayDivisor; err != nil {
-		if isMissingRoute(err) {
+		switch {
+		case wasDelayed && dialContext.Err() != nil:
+			return err
+		case isMissingRoute(err):
 			return fmt.Errorf("%w: %w", errNoRoute, err)
-		} else if wasDelayed && dialContext.Err() != nil || isLocalDialError(err) {
+		case isLocalDialError(err):
 			return err
 		}
 		return fmt.Errorf("%w: %w", errUnreachable, err)

@@ -33,9 +33,12 @@ func isAnyErrno(err error, errnos ...syscall.Errno) bool {
 	return slices.ContainsFunc(errnos, func(errno syscall.Errno) bool { return errors.Is(err, errno) })
 }
 
-// isMissingRoute reports whether a dial failed because this host has no route to the address, or lacks its family. The
-// relay chooses its address, so such a failure may cost it its streams, but never its membership.
+// isMissingRoute reports whether a dial failed because this host has no route to the address, lacks its family, or cannot
+// resolve its name. The relay chooses its address, so such a failure may cost it its streams, but never its membership.
 func isMissingRoute(err error) bool {
+	if _, isDNSError := errors.AsType[*net.DNSError](err); isDNSError {
+		return true
+	}
 	failure, isOpError := errors.AsType[*net.OpError](err)
 	if !isOpError || failure.Op != "dial" || !isAnyErrno(err, syscall.ENETUNREACH, syscall.EAFNOSUPPORT, syscall.EADDRNOTAVAIL) {
 		return false

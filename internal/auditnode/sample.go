@@ -11,6 +11,7 @@ import (
 	"github.com/streamjury/streamjury/internal/relaylink"
 	"github.com/streamjury/streamjury/internal/subscribercore"
 	"github.com/streamjury/streamjury/internal/ticket"
+	"github.com/streamjury/streamjury/internal/transport"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
@@ -26,6 +27,8 @@ type sampleRun struct {
 	links      map[audit.LinkID]*relaylink.Link
 	events     chan linkEvent
 	sendEvent  eventSender
+	// pendingLookupCount counts the dials of the target that wait for a name server.
+	pendingLookupCount atomic.Int32
 	// runProof is what a subscriber shows on each link that it opens after its first frame.
 	runProof atomic.Pointer[wire.HeadProof]
 }
@@ -116,6 +119,9 @@ func (r *sampleRun) executeActions(ctx context.Context, actions []audit.LinkActi
 		case audit.RepairLink:
 			r.links[action.Link].RequestRepair(action.Mode.After, action.Mode.After+1)
 		case audit.CloseLink:
+			if r.links[action.Link] == r.targetLink && r.pendingLookupCount.Load() > 0 { // The sample's timeout preceded the resolver's.
+				r.sample.LacksRoute = true
+			}
 			r.links[action.Link].Close()
 			delete(r.links, action.Link)
 			continue
@@ -138,6 +144,9 @@ func (r *sampleRun) openLink(ctx context.Context, action audit.LinkAction) *rela
 	var runProof wire.HeadProof
 	if shown := r.runProof.Load(); shown != nil {
 		runProof = *shown
+	}
+	if isTarget {
+		ctx = transport.CountPendingLookups(ctx, &r.pendingLookupCount)
 	}
 	return relaylink.Open(ctx, relaylink.Config{
 		Dial: r.auditor.AuditDial, Relay: relay, UseWebSocket: useWebSocket, Network: network,

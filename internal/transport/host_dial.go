@@ -2,9 +2,9 @@ package transport
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -33,8 +33,19 @@ func newHostResolver(lookUpHost func(context.Context, string) ([]string, error))
 	return &hostResolver{lookUpHost: lookUpHost, lastAddresses: lastAddresses}
 }
 
+type pendingLookupsKey struct{}
+
+// CountPendingLookups returns a context whose dials count toward pendingCount while they wait for a name server.
+func CountPendingLookups(ctx context.Context, pendingCount *atomic.Int32) context.Context {
+	return context.WithValue(ctx, pendingLookupsKey{}, pendingCount)
+}
+
 // resolveHost lets a lookup outlast ctx, until the resolver's own timeout, so that the caller's next attempt has the result.
 func (r *hostResolver) resolveHost(ctx context.Context, host string) ([]string, error) {
+	if pendingCount, exists := ctx.Value(pendingLookupsKey{}).(*atomic.Int32); exists {
+		pendingCount.Add(1)
+		defer pendingCount.Add(-1)
+	}
 	results := r.lookups.DoChan(host, func() (any, error) {
 		addresses, err := r.lookUpHost(context.WithoutCancel(ctx), host)
 		if err == nil {
@@ -47,7 +58,7 @@ func (r *hostResolver) resolveHost(ctx context.Context, host string) ([]string, 
 		case result := <-results:
 			return result.Val.([]string), result.Err
 		case <-ctx.Done():
-			return nil, fmt.Errorf("no answer to the lookup of %s: %w", host, ctx.Err())
+			return nil, &net.DNSError{Name: host, Err: "no answer: " + ctx.Err().Error(), UnwrapErr: ctx.Err()}
 		case <-slow:
 			if addresses, exists := r.lastAddresses.Get(host); exists {
 				return addresses, nil

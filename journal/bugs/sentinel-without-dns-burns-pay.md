@@ -1,6 +1,6 @@
 # A sentinel whose resolver is down burns all pay of a relay that has a host name
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of audits and verdicts. [ipv6-relay-ejected](ipv6-relay-ejected.md) names it as a cost, but the manuals do not.
 
@@ -13,4 +13,13 @@ epochs, in two of two runs. With a working resolver it withheld nothing.
 **Cause.** `isLocalDialError` (internal/auditnode/host_faults.go) does not cover a `net.DNSError`, and the controls have IP addresses, so each
 sample is a path fault. An acquittal does not stop the withholding. A missing route is as ambiguous, and only accuses.
 
-**Test.** test/reproductions/core/sentinel-without-dns-burns-pay.sh.
+**Fix.** A lookup that fails, or is unanswered when the sample gives up, counts as a [missing route](unroutable-relay-is-paid.md): a sentinel
+only accuses, a peer does not flag, and a juror's vote never ejects. A sentinel claims no path faults for an epoch in which one was a missing route,
+and leaves such samples out of the delivery quality.
+
+**Cost.** A relay whose name nobody can resolve is suspended instead of ejected, and keeps pay until a jury votes. Without a sentinel it stays.
+
+**What remains.** With `audit_proxy` the proxy resolves the name, and its failure counts like a refusal.
+
+**Test.** `TestResolverFailureCountsAsAMissingRoute` in internal/auditnode, and `TestSentinelClaimsNoDowntimeThatIncludesAMissingRoute` in
+internal/audit.
