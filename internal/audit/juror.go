@@ -273,7 +273,7 @@ func (j *Juror) submitBallot(held *seat, finding apiv1.Finding, summary *apiv1.S
 		ballot.IsUnreachable = r.outage.failedCount > 0
 		ballot.ControlCount, ballot.UnreachableControlCount = uint32(r.worstSurvey.AttemptCount), uint32(r.worstSurvey.FailedCount)
 		if held.lacksRoute { // Every relay of that network is out of this host's reach. A shared outage suspends, and never ejects.
-			ballot.ControlCount, ballot.UnreachableControlCount = 1, 1
+			court.MarkMissingRoute(ballot)
 		}
 	}
 	j.submitBody(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_CastVote{CastVote: ballot}})

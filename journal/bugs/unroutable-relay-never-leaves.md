@@ -1,6 +1,6 @@
 # A relay that nobody can reach is paid without end once it gives notice
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of audits and verdicts.
 
@@ -16,4 +16,9 @@ the next case expired and the notice ended. Where the others had a route and wer
 verdict renews the notice through `RequiresService`. That used to end in an ejection, but jurors without a route report a shared outage, which
 never ejects. The sentinel withholds nothing either, so only the part of the time that juries prove is deducted.
 
-**Test.** test/reproductions/core/unroutable-relay-never-leaves.sh.
+**Fix.** Under rules 3 a verdict in which most seats have no route ends the notice of a relay that sends keepalives, as it suspends any other.
+A partition ends no notice.
+
+**What remains.** A relay that a panel has seen drop must still become reachable before it can leave, and its pay stays held until then.
+
+**Test.** `TestUnroutableRelayCanLeave` and `TestMissingRouteEndsNoNoticeOfAConfirmedDropper` in internal/ledger/state.

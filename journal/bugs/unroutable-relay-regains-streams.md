@@ -1,4 +1,4 @@
-# In a small network an unroutable relay's suspension lapses, and it keeps part of its pay
+# In a small network an unroutable relay's first suspension lapses, and it is paid until the second
 
 Status: open
 
@@ -15,4 +15,13 @@ With 1.3 million deliveries an epoch it stayed suspended and kept nothing.
 internal/ledger/state/court_rules2.go). Any other unreachable relay then loses its pay to the sentinel, which withholds nothing without a
 route, even after juries have confirmed the fault. Each jury deducts only the half epoch that it proves.
 
-**Test.** test/reproductions/core/unroutable-relay-regains-streams.sh. `MESSAGES_PER_S=200` gives the larger network.
+**Partial fix.** Under rules 3 a suspension waits up to three epochs for the next jury if most seats have no route, and the case before also
+found downtime. In one run the relay then kept 28% of its pay in the six epochs, and nothing after its second verdict, 2.5 epochs after the first.
+
+**Rejected by argument.** Waiting after the first verdict, or in any shared outage, would leave an honest relay unpaid for epochs after one
+excused outage of its name server, or after a partition. Deducting the time between two verdicts would take pay for time that nobody examined.
+
+**Cost.** A relay that is repaired after the second verdict stays suspended until a jury has the budget to reach it.
+
+**Test.** test/reproductions/core/unroutable-relay-regains-streams.sh shows what remains; `MESSAGES_PER_S=200` gives the larger network.
+`TestRepeatedSuspensionForAMissingRouteWaitsForTheJury` in internal/ledger/state covers the partial fix.

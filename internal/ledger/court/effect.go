@@ -41,6 +41,8 @@ type Effect struct {
 	Round    protocol.Round
 	// UnreachableAtMs is set with VERDICT_SUSPENDED: the latest time from which a majority of seats voted is_unreachable.
 	UnreachableAtMs int64
+	// RouteFinding is set in a CaseClosed whose jury has no route to the relay.
+	RouteFinding *RouteFinding
 }
 
 // TakeEffects returns and clears the pending effects. Apply them in order, before the next call that changes the court.

@@ -134,6 +134,7 @@ func (c *Court) closeCase(openCase *apiv1.Case, verdict apiv1.Verdict) {
 	if verdict == apiv1.Verdict_VERDICT_SUSPENDED {
 		closed.UnreachableAtMs = c.getUnreachableTimeMs(GetCurrentPanel(openCase))
 	}
+	closed.RouteFinding = c.getRouteFinding(openCase)
 	c.addEffect(closed)
 	c.emitEvent(openCase, &apiv1.Event{Kind: &apiv1.Event_CaseClosed{CaseClosed: openCase}})
 }

@@ -3,6 +3,7 @@ package state
 import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/court"
+	"github.com/streamjury/streamjury/internal/rules"
 )
 
 func newTreasuryHolding() *apiv1.Holding {
@@ -69,9 +70,23 @@ func (s *State) closeCase(r *relay, closed court.Effect) {
 			s.releaseHeldPay(r)
 		}
 		s.getCourtRules().applyVerdict(r, verdict, closed.UnreachableAtMs)
+		if closed.RouteFinding != nil && !r.Record.Absent {
+			s.applyMissingRoute(r, closed.RouteFinding)
+		}
 		return
 	}
 	s.forfeitHeldPay(r, caseID)
 	r.Slashed = verdict == apiv1.Verdict_VERDICT_EJECTED_AND_SLASHED
 	s.endService(r, statusEjected)
+}
+
+// applyMissingRoute keeps the relay off its streams, because neither an ejection nor a sentinel's claim will end its pay.
+// A leaving relay cannot be suspended, so its notice ends. A first suspension may still lapse, as after any short outage.
+func (s *State) applyMissingRoute(r *relay, finding *court.RouteFinding) {
+	switch {
+	case r.Record.Status == statusUnbonding && r.isTracked() && !finding.HasConfirmedDropping:
+		s.endService(r, statusUnbonding)
+	case r.Record.Status == statusSuspended && finding.IsRepeated:
+		r.ResumeRound = s.header.SealedRound + s.countRounds(rules.WindowEpochs*s.parameters.EpochMs)
+	}
 }

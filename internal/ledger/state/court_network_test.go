@@ -28,6 +28,8 @@ type relayFault struct {
 	// downPercent of the deliveries fail as downtime. With 0 the relay skips batches instead.
 	downPercent   int64
 	isUnreachable bool
+	// lacksRoute makes the jurors' own hosts fail each dial.
+	lacksRoute bool
 }
 
 // courtNetwork has one busy stream, and jurors that vote on the faults which a test sets.
@@ -40,6 +42,7 @@ type courtNetwork struct {
 	observed map[[2]uint64]*apiv1.DowntimePeriod
 	// unreachableControlCount is what each juror finds among its control relays.
 	unreachableControlCount uint32
+	hasNoTraffic            bool
 }
 
 func newCourtNetwork(t require.TestingT, rulesVersion uint32) *courtNetwork {
@@ -73,7 +76,11 @@ func requireCourtFixedByRules3(t *testing.T, isCorrect func(t *testing.T, n *cou
 }
 
 func (n *courtNetwork) reportTraffic() {
-	n.MustSubmit(publisher, &apiv1.ReportPublishRates{StreamIds: []uint32{1}, MessagesPerEpoch: []uint64{60_000}})
+	messagesPerEpoch := uint64(60_000)
+	if n.hasNoTraffic {
+		messagesPerEpoch = 0
+	}
+	n.MustSubmit(publisher, &apiv1.ReportPublishRates{StreamIds: []uint32{1}, MessagesPerEpoch: []uint64{messagesPerEpoch}})
 	n.MustSubmit(service, &apiv1.ReportAudiences{Audiences: []*apiv1.Audience{
 		{StreamId: 1, SubscriberCounts: slices.Repeat([]uint32{100}, courtPositionCount)},
 	}})
@@ -209,6 +216,10 @@ func (n *courtNetwork) auditAccused(voted *apiv1.Case) *apiv1.CastVote {
 	case observed.GetDownMs() >= epochLength.Milliseconds()*3/100 && !isFollowing:
 		if ballot.Samples.Downtime, ballot.IsUnreachable = observed, isFaulty && fault.isUnreachable; fault.isUnreachable || !isFaulty {
 			ballot.ControlCount, ballot.UnreachableControlCount = rules.ControlRelayCount, n.unreachableControlCount
+		}
+		if fault.lacksRoute {
+			court.MarkMissingRoute(ballot)
+			ballot.Samples.MessageCount = court.JurySize * panel.SeatMessageBudget
 		}
 		return ballot
 	case !isFaulty && (isConnecting || uint64(n.GetSealedRound())+2 >= panel.DeadlineRound):

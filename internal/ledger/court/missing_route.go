@@ -1,0 +1,30 @@
+package court
+
+import apiv1 "github.com/streamjury/streamjury/api/v1"
+
+// RouteFinding describes a verdict of a jury whose majority has no route to the accused, or cannot resolve its host
+// name. Such a verdict never leads to an ejection, and no sentinel withholds pay for that fault.
+type RouteFinding struct {
+	// IsRepeated is true if the previous case also ended in a verdict of downtime.
+	IsRepeated bool
+	// HasConfirmedDropping is true if the case leaves a confirmed charge of dropping unanswered.
+	HasConfirmedDropping bool
+}
+
+// MarkMissingRoute states in ballot that the juror has no route to the accused, as a shared outage with one control
+// relay. No survey has that result: it follows a completed handshake with a control, and tries every relay of a small network.
+func MarkMissingRoute(ballot *apiv1.CastVote) {
+	ballot.ControlCount, ballot.UnreachableControlCount = 1, 1
+}
+
+func reportsMissingRoute(ballot *apiv1.CastVote) bool {
+	return ballot.IsUnreachable && ballot.ControlCount == 1 && ballot.UnreachableControlCount == 1
+}
+
+// getRouteFinding returns nil for any other verdict, and before rules 3.
+func (c *Court) getRouteFinding(closed *apiv1.Case) *RouteFinding {
+	if c.rulesVersion < 3 || !isDowntime(closed.Verdict) || countSeats(GetCurrentPanel(closed), reportsMissingRoute) < c.getMajority() {
+		return nil
+	}
+	return &RouteFinding{IsRepeated: isDowntime(closed.PreviousVerdict), HasConfirmedDropping: HasConfirmedDropping(closed)}
+}
