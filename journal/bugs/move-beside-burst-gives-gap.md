@@ -1,0 +1,16 @@
+# A move reports a gap on an idle stream whose publisher has a burst on another
+
+Status: open
+
+**Found by** an independent test of the publishers and subscribers.
+
+**Promise.** A subscriber that keeps up has no gap while one reachable relay is honest. A move causes no gap while half of the previous relays
+answer the publisher.
+
+**Symptom.** One publisher with an uplink of 4 Mbit/s has two streams on the same five healthy relays. One relay starts maintenance while 4 MB of
+one stream are in transit. The subscribers of the other, idle stream report a possible gap. No message is lost. The second release reports no gap.
+
+**Cause.** The idle stream's `Attach` waits behind the other stream's batches on the shared connections. The fix for
+[move-during-burst-gives-gap](move-during-burst-gives-gap.md) restarts the timeout only when the stream itself has a message confirmed.
+
+**Test.** test/reproductions/clients/move-beside-burst-gives-gap.sh.
