@@ -65,3 +65,25 @@ stream's uncharged time, which includes time that was already called unpaid. A p
 | `carried_unpaid_ms` counts as unpaid | Too lenient: an epoch could pay time in full that the next one called unpaid. `served_time` now fails on that |
 
 The short run logs a violation as an expected failure only if it vanishes once each stop is changed by the most that an open bug explains (`FindOpenBug`).
+
+**Third independent check**, of commits 0046558 and bec8da2, with planted violations. The checker was not changed.
+
+| change | result |
+|---|---|
+| A verdict counts once for joined epochs | As strict. Joined epochs that each lose the pay for the same downtime fail `deductions` |
+| `epoch_unpaid_time` sums joined epochs that have a verdict | Weaker by epoch: 3 s unpaid in a joined epoch without an outage fails alone, and passes beside a verdict of 1 ms. The sum stays within the downtime, as promised |
+| `served_time` subtracts the next epoch's `carried_unpaid_ms` | Stricter; 1 ms fails |
+| A stop ends when the process starts | Right for a relay that sends keepalives and serves. Nothing bounds the time until it is ready: pay for a whole epoch in that time passes, and failed before |
+| `FindOpenBug` for [return-in-late-round-is-backdated](return-in-late-round-is-backdated.md) | `served_time` excuses a dead relay's pay for a whole epoch of 10 s where the bug explains 2 s, but `stopped_time` still fails on it |
+| `FindOpenBug` for [lost-keepalives-lengthen-unpaid-time](lost-keepalives-lengthen-unpaid-time.md) | Too lenient; see below |
+| An exited process owns no socket | Stricter: the proxy closes a connection without an owner, so none passes a partition |
+| A clone has its original's arguments | No check changes. The only such argument is `--members` |
+
+`backdateStop` excuses a whole grace for each stop that any ledger fault overlaps or precedes by less than a grace, whatever the fault's kind, node or age. The short run
+would only log each of these planted violations:
+
+- 6 s of excess during a pause of a node that began 61 s before the stop, although a relay leaves a silent node within seconds. 6.001 s fails.
+- The same after a pause that ended 5.9 s before the stop.
+- 7 s unpaid in an epoch that ended 7 s before a stop of 1 s, because the earlier start is widened by another grace.
+
+Unpaid time of a relay that never stopped still fails, and `make robustness` fails on all of them.
