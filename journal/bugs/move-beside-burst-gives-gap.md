@@ -9,6 +9,7 @@ answer the publisher.
 
 **Symptom.** One publisher with an uplink of 4 Mbit/s has two streams on the same five healthy relays. One relay starts maintenance while 4 MB of
 one stream are in transit. The subscribers of the other, idle stream report a possible gap. No message is lost. The second release reports no gap.
+At 1.5 Mbit/s the busy stream had the gap too, in one run: 5 s passed without a confirmation.
 
 **Cause.** The idle stream's `Attach` waits behind the other stream's batches on the shared connections. The fix for
 [move-during-burst-gives-gap](move-during-burst-gives-gap.md) restarts the timeout only when the stream itself has a message confirmed.
