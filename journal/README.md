@@ -127,28 +127,26 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [With a live backup, a subscriber has one feed for as long as its primary is down](bugs/live-backup-keeps-one-feed.md)
 - [A relay that stops just after a ledger fault is unpaid from before its stop](bugs/lost-keepalives-lengthen-unpaid-time.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
-- [A maintenance during an issuer's outage burns pay for time that is already unpaid](bugs/maintenance-without-issuer-burns-pay.md)
+- [A move reports a gap on an idle stream whose publisher has a burst on another](bugs/move-beside-burst-gives-gap.md)
+- [A move while the publisher is cut off fails every later flush](bugs/move-during-cut-fails-flush.md)
 - [A relay that starts from an old disk image vouches for an earlier end](bugs/old-disk-image-hides-run.md)
 - [Streams stall on the minority side of a one-way partition that still delivers the ledger's watch](bugs/one-way-partition-stalls-minority.md)
 - [Subscribers of another issuer than the stream's home are not counted, and withhold no pay](bugs/other-issuers-subscribers-uncounted.md)
 - [A replaced relay that has not learned of its move lets two runs be confirmed](bugs/outdated-route-confirms-second-run.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
-- [A publisher's restart makes a relay pay for loss within its 1%](bugs/publisher-restart-burns-allowed-loss.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [Retained messages are unreadable once every holder of a replaced secret is gone](bugs/replaced-secret-lost-everywhere.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [A relay that returns during a late round is paid from that round's start](bugs/return-in-late-round-is-backdated.md)
 - [Seventeen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
-- [A sentinel whose resolver is down burns all pay of a relay that has a host name](bugs/sentinel-without-dns-burns-pay.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [While a slow clock stops the ledger's time, transactions are dated at the stop](bugs/slow-clock-backdates-closure.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [A list by runway can omit or repeat a stream that crosses a page boundary](bugs/unequal-runways-cross-pages.md)
-- [A relay that nobody can reach is paid without end once it gives notice](bugs/unroutable-relay-never-leaves.md)
-- [In a small network an unroutable relay's suspension lapses, and it keeps part of its pay](bugs/unroutable-relay-regains-streams.md)
+- [In a small network an unroutable relay's first suspension lapses, and it is paid until the second](bugs/unroutable-relay-regains-streams.md)
 
 ### Not reproduced
 
@@ -275,6 +273,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [The tests of relays that lie were deleted](bugs/lost-lying-relay-tests.md)
 - [A relay that leaves a stream just after a ledger outage loses the outage's last part](bugs/maintenance-after-outage-loses-pay.md)
 - [A suspended relay lifted its own suspension](bugs/maintenance-lifts-suspension.md)
+- [A maintenance during an issuer's outage burns pay for time that is already unpaid](bugs/maintenance-without-issuer-burns-pay.md)
 - [A majority that started with clocks ahead settled future epochs and stopped the ledger](bugs/majority-clock-settles-future.md)
 - [A ledger member could be replaced by one with the same node key](bugs/member-replaced-under-its-own-key.md)
 - [A minority run stops a later publisher that reaches every relay](bugs/minority-run-outbids-standby.md)
@@ -305,6 +304,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A stopping ledger node races with a change of its peers](bugs/peer-added-during-close.md)
 - [A statement prints another period than it covers](bugs/printed-period-counts-twice.md)
 - [One proxy's 403 page stops a browser's failover, and is reported as a refused token](bugs/proxy-403-stops-failover.md)
+- [A publisher's restart makes a relay pay for loss within its 1%](bugs/publisher-restart-burns-allowed-loss.md)
 - [`relay quality --all` lists epoch 1 for a period before the launch](bugs/quality-lists-epoch-outside-period.md)
 - [A hanging relay's loss is not claimed beyond 16 subscriptions of one client](bugs/queued-dials-hide-hanging-relay.md)
 - [A relay that forwards nothing on quiet streams stays and is paid](bugs/quiet-relay-forwards-nothing.md)
@@ -350,6 +350,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A subscriber never tries the second address of the issuers' host name](bugs/second-address-never-tried.md)
 - [A second issuer halves the audience that a stream admits](bugs/second-issuer-halves-audience.md)
 - [A dropper that starts during a sentinel's restart goes unaudited](bugs/sentinel-restart-loses-dropper.md)
+- [A sentinel whose resolver is down burns all pay of a relay that has a host name](bugs/sentinel-without-dns-burns-pay.md)
 - [A service key that follows a closure withholds the stream's last keys](bugs/service-key-after-closure-loses-messages.md)
 - [Confirmed messages are unreadable after a service key change on an empty issuer](bugs/service-key-empty-issuer.md)
 - [An issuer takes a move of a closed stream for a change of its service key](bugs/service-key-mistaken-for-move.md)
@@ -403,6 +404,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [`ledger repair` cannot rewrite a record in an unreadable block](bugs/unreadable-block-stops-repair.md)
 - [One unreadable block makes `ledger salvage` recover nothing](bugs/unreadable-block-stops-salvage.md)
 - [A relay at an address to which nobody has a route is never accused, and is paid in full](bugs/unroutable-relay-is-paid.md)
+- [A relay that nobody can reach is paid without end once it gives notice](bugs/unroutable-relay-never-leaves.md)
 - [A relay that never ran sat in the jury pool](bugs/unseen-relay-in-jury-pool.md)
 - [A node that cannot write its membership file stays ready, so founders on old directories still fork](bugs/unwritable-membership-file-permits-fork.md)
 - [A transaction at the end of a ledger outage takes effect from its start](bugs/update-after-outage-is-backdated.md)
