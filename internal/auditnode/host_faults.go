@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/streamjury/streamjury/internal/transport"
 )
 
 // This file detects the failures that the auditor's own host causes. None of them counts toward an ejection.
@@ -16,8 +18,11 @@ import (
 // several goroutines, each of which may wait that long.
 const delayDivisor = 4
 
-// isLocalDialError reports whether a dial failed for lack of a socket, an address or a route on this host.
+// isLocalDialError reports whether a dial failed for lack of a socket, an address or a route on this host, or of its proxy.
 func isLocalDialError(err error) bool {
+	if errors.Is(err, transport.ErrProxyUnreachable) {
+		return true
+	}
 	failure, isOpError := errors.AsType[*net.OpError](err)
 	if !isOpError || failure.Op != "dial" {
 		return false
@@ -34,9 +39,13 @@ func isAnyErrno(err error, errnos ...syscall.Errno) bool {
 }
 
 // isMissingRoute reports whether a dial failed because this host has no route to the address, lacks its family, or cannot
-// resolve its name. The relay chooses its address, so such a failure may cost it its streams, but never its membership.
+// resolve its name, or because the same may hold for its proxy. The relay chooses its address, so such a failure may cost
+// it its streams, but never its membership.
 func isMissingRoute(err error) bool {
-	if _, isDNSError := errors.AsType[*net.DNSError](err); isDNSError {
+	if errors.Is(err, transport.ErrProxyUnreachable) {
+		return false
+	}
+	if _, isDNSError := errors.AsType[*net.DNSError](err); isDNSError || errors.Is(err, transport.ErrProxyLacksRoute) {
 		return true
 	}
 	failure, isOpError := errors.AsType[*net.OpError](err)

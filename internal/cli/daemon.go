@@ -11,7 +11,6 @@ import (
 	"os/signal"
 	"syscall"
 
-	"golang.org/x/net/proxy"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/streamjury/streamjury/internal/monitor"
@@ -106,9 +105,9 @@ func (f auditEgressFlags) newAuditDial() (transport.DialFunc, error) {
 	if err != nil || proxyURL.Scheme != "socks5" || proxyURL.Host == "" {
 		return nil, newUsageError("--audit-proxy does not have the form socks5://[USER:PASSWORD@]HOST:PORT")
 	}
-	proxied, err := proxy.FromURL(proxyURL, dialer)
+	proxyDial, err := transport.NewProxyDial(proxyURL, dialer.DialContext)
 	if err != nil {
 		return nil, newUsageError("--audit-proxy: %w", err)
 	}
-	return proxied.(proxy.ContextDialer).DialContext, nil
+	return proxyDial, nil
 }

@@ -40,12 +40,18 @@ func CountPendingLookups(ctx context.Context, pendingCount *atomic.Int32) contex
 	return context.WithValue(ctx, pendingLookupsKey{}, pendingCount)
 }
 
+func countLookup(ctx context.Context) (endLookup func()) {
+	pendingCount, exists := ctx.Value(pendingLookupsKey{}).(*atomic.Int32)
+	if !exists {
+		return func() {}
+	}
+	pendingCount.Add(1)
+	return func() { pendingCount.Add(-1) }
+}
+
 // resolveHost lets a lookup outlast ctx, until the resolver's own timeout, so that the caller's next attempt has the result.
 func (r *hostResolver) resolveHost(ctx context.Context, host string) ([]string, error) {
-	if pendingCount, exists := ctx.Value(pendingLookupsKey{}).(*atomic.Int32); exists {
-		pendingCount.Add(1)
-		defer pendingCount.Add(-1)
-	}
+	defer countLookup(ctx)()
 	results := r.lookups.DoChan(host, func() (any, error) {
 		addresses, err := r.lookUpHost(context.WithoutCancel(ctx), host)
 		if err == nil {

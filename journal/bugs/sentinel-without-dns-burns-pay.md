@@ -19,7 +19,7 @@ and leaves such samples out of the delivery quality.
 
 **Cost.** A relay whose name nobody can resolve is suspended instead of ejected, and keeps pay until a jury votes. Without a sentinel it stays.
 
-**What remains.** With `audit_proxy` the proxy resolves the name, and its failure counts like a refusal.
+**The same mistake elsewhere.** [proxy-without-dns-burns-pay](proxy-without-dns-burns-pay.md).
 
 **Test.** `TestResolverFailureCountsAsAMissingRoute` in internal/auditnode, and `TestSentinelClaimsNoDowntimeThatIncludesAMissingRoute` in
 internal/audit.
