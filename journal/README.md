@@ -304,6 +304,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A stopping ledger node races with a change of its peers](bugs/peer-added-during-close.md)
 - [A statement prints another period than it covers](bugs/printed-period-counts-twice.md)
 - [One proxy's 403 page stops a browser's failover, and is reported as a refused token](bugs/proxy-403-stops-failover.md)
+- [A failure of the auditor's proxy counts against a relay](bugs/proxy-without-dns-burns-pay.md)
 - [A publisher's restart makes a relay pay for loss within its 1%](bugs/publisher-restart-burns-allowed-loss.md)
 - [`relay quality --all` lists epoch 1 for a period before the launch](bugs/quality-lists-epoch-outside-period.md)
 - [A hanging relay's loss is not claimed beyond 16 subscriptions of one client](bugs/queued-dials-hide-hanging-relay.md)
@@ -392,9 +393,11 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A subtotal above its section becomes a funded stream](bugs/subtotal-above-its-section.md)
 - [A row of column sums becomes a funded stream](bugs/subtotal-row-becomes-stream.md)
 - [After a tie or a move, a message that only a minority holds can be confirmed](bugs/takeover-confirms-message-on-minority.md)
+- [A third maintenance in one epoch counts as loss in receipts](bugs/third-maintenance-burns-pay.md)
 - [A ticket outlasts its token by up to 5 s](bugs/ticket-outlasts-token.md)
 - [Three paying commands print no request key when the ledger is down](bugs/timeout-prints-no-request-key.md)
 - [A relay answers on two connections of one ticket](bugs/two-connections-of-one-ticket.md)
+- [A grant that never arrived makes a maintenance count as an outage](bugs/undelivered-grant-burns-pay.md)
 - [The removal of a new member brings back a destroyed one](bugs/undo-brings-back-destroyed-member.md)
 - [The documented undo of a replacement removes the healthy old member](bugs/undo-replace-drops-member.md)
 - [`case list --relay` and `stream list --relay` succeed for an unknown relay](bugs/unknown-relay-filter-succeeds.md)

@@ -27,9 +27,11 @@ type lease struct {
 	withholdingLimit          float64
 	expiresAt                 protocol.Timestamp
 	isReleased, usesWebSocket bool
-	// primary is the primary relay of the latest grant, and of every grant from primarySince on.
+	// primary is the primary relay of the latest grant, and of every grant from primarySince on. It is 0 if it is unknown.
 	primary      protocol.RelayID
 	primarySince protocol.Timestamp
+	// ticketExpiresAt identifies the latest grant's ticket. It is 0 if the holder's previous ticket has the same expiry.
+	ticketExpiresAt protocol.Timestamp
 	// earlierPrimaries precede primarySince, oldest first. Copies of a lease share the array, so it is never modified.
 	earlierPrimaries []primaryPeriod
 	// accessDuration is the lifetime of the holder's longest ticket.
@@ -59,9 +61,17 @@ type claimedTime struct {
 	receiptCount uint8
 }
 
+// observeTicket takes the ticket that the holder shows. Unless it is the latest, a grant did not arrive or came from another
+// issuer, and the holder's primary is unknown.
+func (l *lease) observeTicket(shown *apiv1.Ticket) {
+	if shown != nil && protocol.Timestamp(shown.GetExpiresAtMs()) != l.ticketExpiresAt {
+		l.primary = 0
+	}
+}
+
 // getAssignmentEnd returns the latest time, up to now, at which the holder's grant can have named relay as its primary.
 func (l *lease) getAssignmentEnd(relay protocol.RelayID, now protocol.Timestamp) protocol.Timestamp {
-	if relay == l.primary {
+	if relay == l.primary || l.primary == 0 {
 		return now
 	}
 	return l.primarySince
@@ -70,13 +80,22 @@ func (l *lease) getAssignmentEnd(relay protocol.RelayID, now protocol.Timestamp)
 // listPrimaries returns earlierPrimaries and the current primary, up to now, in a new array.
 func (l *lease) listPrimaries(now protocol.Timestamp) []primaryPeriod {
 	recent := l.earlierPrimaries[max(0, len(l.earlierPrimaries)-maxEarlierPrimaries):]
-	return append(slices.Clip(recent), primaryPeriod{withholding.Period{Start: l.primarySince, End: now}, l.primary})
+	current := primaryPeriod{withholding.Period{Start: l.primarySince, End: now}, l.primary}
+	if last := len(recent) - 1; last >= 0 && recent[last].relay == l.primary {
+		current.Start, recent = recent[last].Start, recent[:last]
+	}
+	return append(slices.Clip(recent), current)
 }
 
 // listAssignedPeriods returns the recent periods, up to now, in which the holder's grant can have named relay as its primary.
 func (l *lease) listAssignedPeriods(relay protocol.RelayID, now protocol.Timestamp) (periods []withholding.Period) {
 	for _, primary := range l.listPrimaries(now) {
-		if primary.relay == relay || primary.relay == 0 {
+		if primary.relay != relay && primary.relay != 0 {
+			continue
+		}
+		if last := len(periods) - 1; last >= 0 && periods[last].End == primary.Start {
+			periods[last].End = primary.End
+		} else {
 			periods = append(periods, primary.Period)
 		}
 	}

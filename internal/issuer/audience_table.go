@@ -130,6 +130,12 @@ func (t *audienceTable) renewLease(request leaseRequest) (leaseTerms, error) {
 		return leaseTerms{}, err
 	}
 	renewed.primary, renewed.primarySince = protocol.RelayID(ticket.GetPrimaryRelay(request.route, renewed.slot).GetRelayId()), request.now
+	if int64(request.expiresAt) != request.previous.GetExpiresAtMs() {
+		renewed.ticketExpiresAt = request.expiresAt
+	}
+	if held != nil {
+		held.observeTicket(request.previous)
+	}
 	switch {
 	case held != nil && held.primary == renewed.primary:
 		renewed.primarySince, renewed.earlierPrimaries = held.primarySince, held.earlierPrimaries

@@ -78,10 +78,22 @@ func (f *claimFixture) runTicks(count int) {
 
 // submitOutage states that relay 1 was out for the last outageLength of a subscription of duration in epoch 2.
 func (f *claimFixture) submitOutage(duration, outageLength time.Duration) error {
-	receipt := &apiv1.WithholdingReceipt{
-		Ticket: &apiv1.Ticket{StreamId: 1, SubscriberKey: f.request.subscriber.Bytes()}, Epoch: 2, RelayId: 1, DurationMs: duration.Milliseconds(),
+	return f.submitReceipt(f.newOutageReceipt(duration, outageLength))
+}
+
+// newTicket returns the ticket of the latest grant.
+func (f *claimFixture) newTicket() *apiv1.Ticket {
+	return &apiv1.Ticket{StreamId: 1, SubscriberKey: f.request.subscriber.Bytes(), ExpiresAtMs: int64(f.request.expiresAt)}
+}
+
+func (f *claimFixture) newOutageReceipt(duration, outageLength time.Duration) *apiv1.WithholdingReceipt {
+	return &apiv1.WithholdingReceipt{
+		Ticket: f.newTicket(), Epoch: 2, RelayId: 1, DurationMs: duration.Milliseconds(),
 		OutageMillionths: uint32(outageLength * 1_000_000 / duration), OutageMs: uint32(outageLength.Milliseconds()), MinReceiptMillionths: 1_000_000,
 	}
+}
+
+func (f *claimFixture) submitReceipt(receipt *apiv1.WithholdingReceipt) error {
 	holder, err := f.audiences.claimTime(receipt, f.request.subscriber, testEpochLength)
 	require.NoError(f.t, err)
 	return f.issuer.receipts.addReceipt(receipt, holder, f.audiences.routes[1], f.now)

@@ -137,6 +137,7 @@ func (t *receiptTable) checkLoaded() error {
 // addReceipt takes a verified receipt of holder, and the current route of its stream. It returns once the receipt is stored.
 func (t *receiptTable) addReceipt(receipt *apiv1.WithholdingReceipt, holder lease, current *apiv1.StreamRoute, now protocol.Timestamp) error {
 	id := getReceiptID(receipt)
+	holder.observeTicket(receipt.GetTicket())
 	sender := withholding.Subscription{
 		Stream: id.stream, Account: uint64(holder.account), AccountLimit: holder.withholdingLimit, BilledCount: cmp.Or(holder.billedWeight, 1),
 		RightProbability: holder.receiptRightProbability, AssignedUntil: holder.getAssignmentEnd(id.relay, now),

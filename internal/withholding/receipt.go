@@ -89,7 +89,8 @@ func (t *Table) CloseEpochs(last protocol.Epoch) map[protocol.Epoch][]*apiv1.Acc
 				continue
 			}
 			holder, loss := history.findHolder(relay), receipt.loss
-			holderChangeMs := t.sumPropagationMs(epoch, holder.assignment) + t.measureRemovalMs(epoch, holder.removal, receipt) + t.sumAbsenceMs(epoch, holder.absences, receipt)
+			holderChangeMs := t.sumPropagationMs(epoch, holder.assignment) + t.measureRemovalMs(epoch, holder.removal, receipt)
+			loss.excuseAbsences(t.listAbsencesMs(epoch, holder.absences, receipt))
 			loss.excuseTime(t.sumPropagationMs(epoch, history.keyChanges...), holderChangeMs)
 			if loss.outageMs+loss.otherMs == 0 {
 				continue
@@ -153,6 +154,16 @@ func newLostTime(receipt *apiv1.WithholdingReceipt) lostTime {
 		// An outage during a burst has a greater share of the batches than of the time.
 		durationMs: durationMs, outageMs: min(outageMs, float64(receipt.GetOutageMs())), otherMs: otherMs,
 		batchLossMs: outageMs + otherMs, messageCount: float64(receipt.GetLostMessageCount()),
+	}
+}
+
+// excuseAbsences must precede excuseTime. Each absence explains one outage, which is part of otherMs if two others lost
+// more batches.
+func (l *lostTime) excuseAbsences(absencesMs []float64) {
+	maxThirdOutageMs := (l.batchLossMs - l.otherMs) / 2
+	for _, absenceMs := range absencesMs {
+		excusedOtherMs := min(absenceMs, maxThirdOutageMs, l.otherMs)
+		l.outageMs, l.otherMs = max(0, l.outageMs-(absenceMs-excusedOtherMs)), l.otherMs-excusedOtherMs
 	}
 }
 

@@ -135,10 +135,10 @@ func (t *Table) measureRemovalMs(epoch protocol.Epoch, removal routeChange, rece
 	return float64(max(0, min(end, knownAt)-removedAt))
 }
 
-// sumAbsenceMs returns the time in epoch for which the sender of receipt can have expected service from a relay that was
+// listAbsencesMs returns each time in epoch for which the sender of receipt can have expected service from a relay that was
 // off its position and returned. It leaves out an absence for which the sender got a new grant within a presence grace,
 // because the ledger subtracts that time.
-func (t *Table) sumAbsenceMs(epoch protocol.Epoch, absences []absence, receipt storedReceipt) (totalMs float64) {
+func (t *Table) listAbsencesMs(epoch protocol.Epoch, absences []absence, receipt storedReceipt) (lengthsMs []float64) {
 	start, end := t.getSchedule().GetEnd(epoch-1), t.getSchedule().GetEnd(epoch)
 	for _, past := range absences {
 		var assignedUntil protocol.Timestamp
@@ -147,7 +147,7 @@ func (t *Table) sumAbsenceMs(epoch protocol.Epoch, absences []absence, receipt s
 				assignedUntil = max(assignedUntil, period.End)
 			}
 		}
-		totalMs += float64(max(0, min(end, past.End, assignedUntil)-max(start, past.Start)))
+		lengthsMs = append(lengthsMs, float64(max(0, min(end, past.End, assignedUntil)-max(start, past.Start))))
 	}
-	return totalMs
+	return lengthsMs
 }

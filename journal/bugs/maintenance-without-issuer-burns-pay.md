@@ -23,7 +23,7 @@ restart are unknown, and count as naming the relay.
 Subtracting the whole maintenance in the ledger was rejected: a relay could then drop for as long as it had been in maintenance.
 
 **Cost.** A relay that was really out keeps that pay, up to the length of the issuer's outage, if its stream's route changed meanwhile. An absence
-is known to a tick (`T/20`) at each end. Only a receipt's two longest outages are excused, so a third maintenance in one epoch without any new
-grant still counts as loss. A grant that was issued and did not arrive counts as received.
+is known to a tick (`T/20`) at each end. This fix left [a third maintenance](third-maintenance-burns-pay.md) and
+[an undelivered grant](undelivered-grant-burns-pay.md).
 
 **Test.** `TestOutageDuringMaintenanceClaimsNothingWithoutANewGrant` in internal/issuer.
