@@ -222,6 +222,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Relays with a full history never slow the publisher, so a slow reader loses messages](bugs/full-history-disables-backpressure.md)
 - [After a genesis from the future, a statement prints a period that excludes its movements](bugs/future-genesis-misdates-statement.md)
 - [A clean publisher restart repeats the gap of an earlier crash](bugs/gap-after-clean-close-of-idle-run.md)
+- [After a move during a partition, a gap begins above confirmed messages](bugs/gap-begins-above-confirmed-message.md)
 - [`subscribe` does not exit with 1 after a gap](bugs/gap-exit-code.md)
 - [With unreachable relays, a gap stalls a subscriber for over a minute](bugs/gap-report-stall.md)
 - [One wrong clock at `genesis create` stopped the new ledger](bugs/genesis-clock-stops-ledger.md)

@@ -101,7 +101,7 @@ func (s *Subscription) maintainDrain() {
 	if s.start.isFixed {
 		s.skipMissing(max(s.order.knownHead, s.order.latest.GetHead().Sequence))
 		if !isProven {
-			s.emitAction(Action{Kind: ActionGap, After: s.GetHead(), Until: math.MaxInt64, IsUncertain: true})
+			s.reportPossibleGap(math.MaxInt64)
 		}
 	}
 	s.endSubscription()

@@ -45,7 +45,7 @@ func (m *model) requireUnknownEnd() {
 	m.t.Helper()
 	m.advance(2 * drainTimeout)
 	m.requireDelivery()
-	require.Equal(m.t, []Action{{Kind: ActionGap, After: m.core.GetHead(), Until: math.MaxInt64, IsUncertain: true}, {Kind: ActionEnd}}, m.listActions(ActionGap, ActionEnd))
+	require.Equal(m.t, []Action{{Kind: ActionGap, Until: math.MaxInt64, IsUncertain: true}, {Kind: ActionEnd}}, m.listActions(ActionGap, ActionEnd))
 }
 
 // forgetBatchesAfter leaves the reachable relays with nothing after the batch earlier.

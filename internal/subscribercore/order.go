@@ -136,30 +136,30 @@ func (s *Subscription) checkContinuity(header wire.Header) wire.Continuity {
 	uncertaintyEnd := header.GetUncertaintyEnd()
 	isReported := order.head.Sequence == order.uncertainAfter && uncertaintyEnd <= order.uncertainBefore
 	if continuity != wire.Missing && continuity != wire.Stale && header.RunID.IsMinority() && header.GetRun() != order.minorityRun {
-		s.reportMinorityRun(order.getGapStart(header), header.GetRun())
+		s.reportMinorityRun(header.GetRun())
 	} else if continuity == wire.Uncertain && !isReported && uncertaintyEnd > order.runStart {
 		order.uncertainAfter, order.uncertainBefore = order.head.Sequence, header.FirstSequence
-		s.emitAction(Action{Kind: ActionGap, After: order.getGapStart(header), Until: max(header.FirstSequence-1, order.head.Sequence), IsUncertain: true})
+		s.reportPossibleGap(max(header.FirstSequence-1, order.head.Sequence))
 	}
 	return continuity
 }
 
-// getGapStart returns the sequence number after which a possible gap before header begins. That is 0 if header continues
-// a run below the subscription's first, because that run may have had messages confirmed since the subscription started.
-func (o *orderState) getGapStart(header wire.Header) protocol.Sequence {
-	previous, first := header.Previous.Sequence, wire.GetGeneration(o.runStart).GetFirstSequence()
-	if 0 < previous && previous < first && first <= o.head.Sequence {
-		return 0
+// reportPossibleGap reports the range from the head through until. The first such gap includes the runs before the start,
+// because the subscription may never see the run under which their last messages were confirmed.
+func (s *Subscription) reportPossibleGap(until protocol.Sequence) {
+	after := s.GetHead()
+	if s.start.unreportedUntil > 0 {
+		after, s.start.unreportedUntil = 0, 0
 	}
-	return o.head.Sequence
+	s.emitAction(Action{Kind: ActionGap, After: after, Until: until, IsUncertain: true})
 }
 
 // reportMinorityRun reports a possible gap through the end of the run's generation. The other relays may confirm an earlier
 // run, or another one with the same sequence numbers.
-func (s *Subscription) reportMinorityRun(after protocol.Sequence, run wire.Run) {
+func (s *Subscription) reportMinorityRun(run wire.Run) {
 	order, until := &s.order, (run.Generation+1).GetFirstSequence()-1
 	order.minorityRun, order.uncertainAfter, order.uncertainBefore = run, order.head.Sequence, until
-	s.emitAction(Action{Kind: ActionGap, After: after, Until: until, IsUncertain: true})
+	s.reportPossibleGap(until)
 }
 
 // evictBatches discards the highest batches, so that those which can be delivered first always fit.
@@ -204,11 +204,22 @@ func (s *Subscription) skipMissing(limit protocol.Sequence) {
 		if len(order.buffer) > 0 {
 			until = min(until, order.buffer[0].header.Previous.Sequence)
 		}
-		// At head 0 no relay knew the stream when the subscription started, so the range may precede it.
 		if after := max(order.head.Sequence, order.optional); until > after {
-			s.emitAction(Action{Kind: ActionGap, After: after, Until: until, IsUncertain: after == 0})
+			s.reportLostRange(after, until)
 		}
 		order.head = wire.Position{Sequence: until}
 		s.deliverBatches()
 	}
+}
+
+func (s *Subscription) reportLostRange(after, until protocol.Sequence) {
+	if after == 0 { // No relay knew the stream when the subscription started, so the range may precede it.
+		s.reportPossibleGap(until)
+		return
+	}
+	// The range includes the first batch of a later run, which may have been uncertain.
+	if s.start.unreportedUntil > 0 && wire.GetGeneration(until).GetFirstSequence() > max(after, s.order.runStart) {
+		s.reportPossibleGap(s.start.unreportedUntil)
+	}
+	s.emitAction(Action{Kind: ActionGap, After: after, Until: until})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
@@ -18,6 +19,9 @@ type startState struct {
 	best       LinkEvent
 	firstAckAt time.Time
 	fixedAt    time.Time
+	// unreportedUntil ends the runs before the start, until a gap has covered them. A publisher of such a run may still
+	// get messages confirmed, if the stream moves during a partition.
+	unreportedUntil protocol.Sequence
 }
 
 func (s *Subscription) considerStart(relay *relayState, event LinkEvent) {
@@ -132,8 +136,11 @@ func (s *Subscription) fixStart(head wire.Position, proof wire.Header) {
 	s.start.isFixed, s.start.fixedAt = true, s.now
 	s.order.head, s.order.knownHead = head, max(s.order.knownHead, head.Sequence)
 	s.emitAction(Action{Kind: ActionStart, After: head.Sequence})
+	if proof.RunID != 0 && (head.Sequence > 0 || proof.IsPreviousUncertain) {
+		s.start.unreportedUntil = max(head.Sequence, proof.FirstSequence-1)
+	}
 	if s.order.runStart = proof.FirstSequence; proof.RunID.IsMinority() {
-		s.reportMinorityRun(0, proof.GetRun())
+		s.reportMinorityRun(proof.GetRun())
 	} else if proof.IsClaim() {
 		s.order.runStart--
 	}
@@ -146,6 +153,7 @@ func (s *Subscription) rewindToRun(run wire.Run) {
 	if head.Sequence >= first {
 		head = wire.Position{Sequence: first - 1}
 		s.order.uncertainAfter, s.order.uncertainBefore = head.Sequence, first
+		s.start.unreportedUntil = 0
 		s.emitAction(Action{Kind: ActionGap, Until: head.Sequence, IsUncertain: true, IsRewind: true})
 	}
 	s.order.head, s.order.knownHead = head, head.Sequence

@@ -1,13 +1,11 @@
 package subscribercore
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/wire"
 	"github.com/streamjury/streamjury/internal/wire/wiretest"
@@ -87,23 +85,24 @@ func TestLatestOnABusyStreamIsNoLossOfThePrimary(t *testing.T) {
 	}
 }
 
-func TestGapCoversASupersededRunWhoseSuccessorIsUnseen(t *testing.T) {
-	m := newModel(t, 1, 4)
+// subscribeAboveHiddenRun subscribes in a standby's run, and returns a later batch of the superseded one. That batch is confirmed
+// under generation 3, which reaches none of the model's relays.
+func (m *model) subscribeAboveHiddenRun(config Config) (hidden wire.Header) {
 	m.publishBatches(1, time.Second)
 	superseded := new(*m.run)
 	m.startPublisher(true)
 	m.publishBatches(1, time.Second)
-	m.subscribe(Config{})
-	hidden := m.hideBatches(superseded) // They are confirmed under generation 3, which reaches none of the model's relays.
-	m.run = startRun(4, m.latest.GetHead(), true)
-	m.publishBatches(2, time.Second)
-	gaps := m.listActions(ActionGap)
-	require.Len(t, gaps, 1)
-	var violation error
-	if gaps[0].After >= hidden.FirstSequence {
-		violation = errors.New("the gap begins above a confirmed message that was not delivered")
-	}
-	expectedfailure.Require(t, "outdated-route-confirms-second-run", violation)
+	m.subscribe(config)
+	return m.hideBatches(superseded)
+}
+
+func (m *model) requireGapFromHeadAfterCrash() {
+	m.t.Helper()
+	m.publishBatches(1, time.Second)
+	head := m.getHead()
+	m.startPublisher(true)
+	m.advance(time.Second)
+	require.Equal(m.t, []Action{{Kind: ActionGap, After: head, Until: m.latest.FirstSequence - 1, IsUncertain: true}}, m.listActions(ActionGap))
 }
 
 func TestStartScenarios(t *testing.T) {
@@ -192,6 +191,40 @@ func TestStartScenarios(t *testing.T) {
 			hidden := m.hideBatches(superseded)
 			m.run = startRun(3, superseded.next.Previous, true)
 			m.publishBatches(2, time.Second)
+			m.requireOneGapAround(hidden)
+		},
+		"only_the_first_possible_gap_covers_earlier_runs": func(t *testing.T, m *model) {
+			hidden := m.subscribeAboveHiddenRun(Config{})
+			m.run = startRun(4, m.latest.GetHead(), true)
+			m.publishBatches(1, time.Second)
+			m.requireOneGapAround(hidden)
+			head := m.getHead()
+			m.startPublisher(true)
+			m.advance(time.Second)
+			require.Equal(t, head, m.listActions(ActionGap)[1].After)
+		},
+		"gap_begins_at_the_head_after_a_resumed_start": func(_ *testing.T, m *model) {
+			m.publishBatches(1, time.Second)
+			m.subscribe(Config{Mode: Mode{Start: StartAfter, After: m.getHead()}})
+			m.requireGapFromHeadAfterCrash()
+		},
+		"gap_begins_at_the_head_without_an_earlier_run": func(_ *testing.T, m *model) {
+			m.startPublisher(false)
+			m.subscribe(Config{})
+			m.requireGapFromHeadAfterCrash()
+		},
+		"lost_run_start_reports_earlier_runs": func(t *testing.T, m *model) {
+			m.subscribeAboveHiddenRun(Config{})
+			head := m.getHead()
+			m.run = startRun(4, m.latest.GetHead(), true)
+			lost := m.hideBatches(m.run).GetHead().Sequence
+			m.publishBatches(1, 3*deadline)
+			require.Equal(t, []Action{{Kind: ActionGap, Until: head, IsUncertain: true}, {Kind: ActionGap, After: head, Until: lost}}, m.listActions(ActionGap))
+		},
+		"unproven_end_covers_earlier_runs": func(_ *testing.T, m *model) {
+			hidden := m.subscribeAboveHiddenRun(Config{Mode: Mode{Start: StartLatest}})
+			m.step(Event{Kind: EventStreamClosed})
+			m.advance(2 * drainTimeout)
 			m.requireOneGapAround(hidden)
 		},
 		"minority_run_shares_its_generation": func(_ *testing.T, m *model) {

@@ -58,14 +58,13 @@ var scenarios = map[string]func(*testing.T, *model){
 	"crash_is_one_possible_gap": func(t *testing.T, m *model) {
 		m.subscribe(Config{})
 		m.publishBatches(2, time.Second)
-		head := m.getHead()
 		m.stopPublisher(true)
 		m.advance(time.Second)
 		m.startPublisher(true)
 		m.advance(time.Minute)
 		m.publishBatches(2, time.Second)
 		require.Zero(t, m.requireDelivery())
-		require.Equal(t, []Action{{Kind: ActionGap, After: head, Until: m.batches[2].FirstSequence - 1, IsUncertain: true}}, m.listActions(ActionGap))
+		require.Equal(t, []Action{{Kind: ActionGap, Until: m.batches[2].FirstSequence - 1, IsUncertain: true}}, m.listActions(ActionGap))
 		require.Zero(t, m.getLostCount())
 	},
 	"earlier_crash_is_no_gap": func(_ *testing.T, m *model) {

@@ -14,7 +14,7 @@ run ignored them, and reported no gap.
 majority, so a takeover stops the publisher. A relay that has left still shows its run. If too few answer for 5 s while the new route is reachable,
 the publisher moves with an uncertain minority run at the present generation, which is above every earlier takeover. Nothing is confirmed until a
 majority follows that run. A subscriber whose first run it bypasses reports the gap from 0, because the waiting messages lie below that run.
-[Two cases](outdated-route-confirms-second-run.md) remain.
+Two cases remained: [a gap that began too late](gap-begins-above-confirmed-message.md), and [an outdated route](outdated-route-confirms-second-run.md).
 
 **Wrong guesses.** Asking only the remaining relays gives a false gap when a publisher learns of three healthy moves at once. Sending frames to
 the new relays before counting them makes them witnesses of the superseded run's end. Refusing to confirm the waiting messages is simpler, but

@@ -2,7 +2,6 @@ package datapath_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,6 +22,21 @@ type receivedEvent struct {
 	payload  string
 }
 
+// isInGap does not count a gap for a message that the subscriber had skipped before it, between two that it received.
+func isInGap(sequence subscriber.Sequence, events []receivedEvent) bool {
+	var head subscriber.Sequence
+	isSkipped := false
+	for _, event := range events {
+		switch gap := event.gap; {
+		case gap == nil:
+			head, isSkipped = event.sequence, isSkipped || 0 < head && head < sequence && sequence < event.sequence
+		case gap.After < sequence && sequence <= gap.Through && (!isSkipped || gap.IsRewind):
+			return true
+		}
+	}
+	return false
+}
+
 // checkHistory verifies that each confirmed message from firstIndex on was received once and in order, or lies in a gap.
 func checkHistory(sent []sentMessage, firstIndex int, events []receivedEvent) error {
 	var head subscriber.Sequence
@@ -40,10 +54,7 @@ func checkHistory(sent []sentMessage, firstIndex int, events []receivedEvent) er
 	}
 	for index := firstIndex; index < len(sent); index++ {
 		message := sent[index]
-		isInGap := slices.ContainsFunc(events, func(event receivedEvent) bool {
-			return event.gap != nil && event.gap.After < message.sequence && message.sequence <= event.gap.Through
-		})
-		if message.isConfirmed && !isReceived[fmt.Sprint(index)] && !isInGap {
+		if message.isConfirmed && !isReceived[fmt.Sprint(index)] && !isInGap(message.sequence, events) {
 			return fmt.Errorf("confirmed message %d with sequence %d was neither received nor in a gap", index, message.sequence)
 		}
 	}
@@ -61,4 +72,7 @@ func TestHistoryCheckFindsEachViolation(t *testing.T) {
 	} {
 		require.Error(t, checkHistory(sent, 1, events), name)
 	}
+	lateGap := receivedEvent{gap: &subscriber.GapError{Through: 20}}
+	require.NoError(t, checkHistory(sent, 1, []receivedEvent{last, lateGap}))
+	require.Error(t, checkHistory(sent, 1, []receivedEvent{{sequence: 10, payload: "0"}, last, lateGap}))
 }

@@ -244,9 +244,8 @@ func TestEveryConfirmedMessageIsDeliveredOrInAGapAfterAMoveDuringAPartition(t *t
 		sequence, err := superseded.Publish(h.ledger.NewContext(), h.stream, fmt.Append(nil, len(h.sent)))
 		require.NoError(h.t, err)
 		require.NoError(h.t, superseded.Flush(h.ledger.NewContext()))
-		// After further faults a gap may begin above this message; see journal/bugs/outdated-route-confirms-second-run.md.
 		faultCount := h.random.IntN(2) * historyStepCount / 2
-		h.sent = append(h.sent, sentMessage{sequence: sequence, isConfirmed: faultCount == 0})
+		h.sent = append(h.sent, sentMessage{sequence: sequence, isConfirmed: true})
 		for _, sender := range h.publishers {
 			h.sendMessage(sender.Publisher, attemptTimeout)
 		}

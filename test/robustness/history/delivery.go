@@ -75,8 +75,12 @@ func (h *History) countPublishedLines(run *PublisherRun) (lineCount, requiredCou
 	return min(lineCount, len(run.WriteTimes)), requiredCount, firstSequence
 }
 
+// hasGapAt does not count a gap for a message that the subscription had skipped before it, between two deliveries.
 func (s *Subscription) hasGapAt(sequence uint64) bool {
-	return slices.ContainsFunc(s.Gaps, func(gap Gap) bool { return gap.After < sequence && sequence <= gap.Through })
+	return slices.ContainsFunc(s.Gaps, func(gap Gap) bool {
+		isSkipped := gap.DeliveryCount > 0 && s.Deliveries[0].Sequence < sequence && sequence < s.Deliveries[gap.DeliveryCount-1].Sequence
+		return gap.After < sequence && sequence <= gap.Through && !isSkipped
+	})
 }
 
 func (s *Subscription) isOwed(run *PublisherRun, line int) bool {

@@ -47,7 +47,10 @@ export interface Gap {
   kind: "gap";
   after: bigint;
   through: bigint;
-  /** The range may have had no message, as after a publisher's crash. */
+  /**
+   * The range may have had no message, as after a publisher's crash. It may also include delivered messages: a subscription's
+   * first such gap begins at 0 if a run may precede its start, unless it resumes after a sequence number.
+   */
   isUncertain: boolean;
   /** A replaced publisher key signed the messages received above through, which may be forged. The next sequence number is below theirs. */
   isRewind?: true;

@@ -2,11 +2,10 @@ import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { distantPast } from "../time.js";
 import { emptyHeader, getHead, isSameRun } from "../wire/header.js";
 import { getHigher, maxSequence } from "../wire/sequence.js";
-import { ActionKind } from "./event.js";
 import { ensureFeed } from "./feeds.js";
 import { defaultConnectTimeout } from "./link.js";
 import { type LinkEvent, LinkEventKind } from "./link_event.js";
-import { skipMissing } from "./order.js";
+import { reportPossibleGap, skipMissing } from "./order.js";
 import { closeLink, ensureLink, type RelayState } from "./relays.js";
 import type { Core } from "./state.js";
 
@@ -73,7 +72,7 @@ export function maintainDrain(core: Core): boolean {
   if (!isComplete && !core.pollDeadline(core.end.progressAt + drainTimeout)) return false;
   if (core.start.isFixed) {
     skipMissing(core, getHigher(core.order.knownHead, getHead(core.order.latest).sequence));
-    if (!isProven) core.emitAction({ kind: ActionKind.Gap, after: core.head, until: maxSequence, isUncertain: true });
+    if (!isProven) reportPossibleGap(core, maxSequence);
   }
   return true;
 }

@@ -128,32 +128,32 @@ function checkContinuity(core: Core, header: Header): Continuity {
   const uncertaintyEnd = getUncertaintyEnd(header);
   const isReported = head === order.uncertainAfter && uncertaintyEnd <= order.uncertainBefore;
   if (continuity !== "missing" && continuity !== "stale" && isMinorityRun(header) && !isSameRun(header, order.minorityRun)) {
-    reportMinorityRun(core, getGapStart(core, header), header);
+    reportMinorityRun(core, header);
   } else if (continuity === "uncertain" && !isReported && uncertaintyEnd > order.runStart) {
     order.uncertainAfter = head;
     order.uncertainBefore = header.firstSequence;
-    core.emitAction({ kind: ActionKind.Gap, after: getGapStart(core, header), until: getHigher(header.firstSequence - 1n, head), isUncertain: true });
+    reportPossibleGap(core, getHigher(header.firstSequence - 1n, head));
   }
   return continuity;
 }
 
 /**
- * Returns the sequence number after which a possible gap before header begins. That is 0 if header continues a run below the
- * subscription's first, because that run may have had messages confirmed since the subscription started.
+ * Reports the range from the head through until. The first such gap includes the runs before the start, because the
+ * subscription may never see the run under which their last messages were confirmed.
  */
-function getGapStart({ order, head }: Core, header: Header): Sequence {
-  const previous = header.previous.sequence;
-  const first = getFirstSequence(getGeneration(order.runStart));
-  return 0n < previous && previous < first && first <= head ? 0n : head;
+export function reportPossibleGap(core: Core, until: Sequence): void {
+  const after = core.start.unreportedUntil > 0n ? 0n : core.head;
+  core.start.unreportedUntil = 0n;
+  core.emitAction({ kind: ActionKind.Gap, after, until, isUncertain: true });
 }
 
 /** Reports a possible gap through the end of the run's generation. The other relays may confirm an earlier run, or another one with the same sequence numbers. */
-export function reportMinorityRun(core: Core, after: Sequence, header: Header): void {
+export function reportMinorityRun(core: Core, header: Header): void {
   const until = header.firstSequence - getIndexInRun(header.firstSequence) + maxRunLength + 2n;
   core.order.minorityRun = header;
   core.order.uncertainAfter = core.head;
   core.order.uncertainBefore = until;
-  core.emitAction({ kind: ActionKind.Gap, after, until, isUncertain: true });
+  reportPossibleGap(core, until);
 }
 
 /** Discards the highest batches, so that those which can be delivered first always fit. */
@@ -174,10 +174,18 @@ function evictBatches({ order, relays }: Core): void {
 export function skipMissing(core: Core, limit: Sequence): void {
   while (core.head < limit) {
     const until = getLower(limit, core.order.buffer[0]?.header.previous.sequence ?? limit);
-    // At head 0 no relay knew the stream when the subscription started, so the range may precede it.
     const after = getHigher(core.head, core.order.optional);
-    if (until > after) core.emitAction({ kind: ActionKind.Gap, after, until, isUncertain: after === 0n });
+    if (until > after) reportLostRange(core, after, until);
     core.order.head = createPosition(until);
     deliverBatches(core);
   }
+}
+
+function reportLostRange(core: Core, after: Sequence, until: Sequence): void {
+  // No relay knew the stream when the subscription started, so the range may precede it.
+  if (after === 0n) return reportPossibleGap(core, until);
+  // The range includes the first batch of a later run, which may have been uncertain.
+  const { unreportedUntil } = core.start;
+  if (unreportedUntil > 0n && getFirstSequence(getGeneration(until)) > getHigher(after, core.order.runStart)) reportPossibleGap(core, unreportedUntil);
+  core.emitAction({ kind: ActionKind.Gap, after, until, isUncertain: false });
 }

@@ -1,7 +1,7 @@
 import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { distantFuture, getHeartbeatInterval } from "../time.js";
 import { emptyHeader, getHead, type Header, isAfter, isClaim, isMinorityRun } from "../wire/header.js";
-import { createPosition, getHigher, getIndexInRun, type Position } from "../wire/sequence.js";
+import { createPosition, getHigher, getIndexInRun, type Position, type Sequence } from "../wire/sequence.js";
 import { ActionKind } from "./event.js";
 import { Fault } from "./fault.js";
 import { findLiveBackup } from "./feeds.js";
@@ -21,6 +21,11 @@ export class StartState {
   best: { header: Header; after: bigint; isRestored?: boolean } = { header: emptyHeader, after: 0n };
   firstAckAt = distantFuture;
   fixedAt = distantFuture;
+  /**
+   * Ends the runs before the start, until a gap has covered them. A publisher of such a run may still get messages confirmed,
+   * if the stream moves during a partition.
+   */
+  unreportedUntil: Sequence = 0n;
 
   get needsSecondAck(): boolean {
     return !this.isFixed && this.firstAckAt !== distantFuture;
@@ -112,8 +117,9 @@ function fixStart(core: Core, head: Position, proof: Header): void {
   order.head = head;
   order.knownHead = getHigher(order.knownHead, head.sequence);
   core.emitAction({ kind: ActionKind.Start, after: head.sequence });
+  if (proof.runId !== 0n && (head.sequence > 0n || proof.isPreviousUncertain)) core.start.unreportedUntil = getHigher(head.sequence, proof.firstSequence - 1n);
   order.runStart = proof.firstSequence;
-  if (isMinorityRun(proof)) reportMinorityRun(core, 0n, proof);
+  if (isMinorityRun(proof)) reportMinorityRun(core, proof);
   else if (isClaim(proof)) order.runStart--;
 }
 
@@ -129,6 +135,7 @@ export function rewindToRun(core: Core, header: Header): void {
     head = createPosition(first - 1n);
     core.order.uncertainAfter = head.sequence;
     core.order.uncertainBefore = first;
+    core.start.unreportedUntil = 0n;
     core.emitAction({ kind: ActionKind.Gap, after: 0n, until: head.sequence, isUncertain: true, isRewind: true });
   }
   core.order.head = head;
