@@ -141,7 +141,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that returns during a late round is paid from that round's start](bugs/return-in-late-round-is-backdated.md)
 - [Seventeen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
-- [While a slow clock stops the ledger's time, transactions are dated at the stop](bugs/slow-clock-backdates-closure.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
@@ -364,6 +363,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that forwards nothing waits too long for its jury in a small network](bugs/silent-relay-waits-for-jury.md)
 - [After an outage of the relays, the earlier publisher can stop its standby](bugs/simultaneous-claims-ignore-start-order.md)
 - [Two publishers that start together both stop as superseded](bugs/simultaneous-publishers-both-stop.md)
+- [While a slow clock stops the ledger's time, transactions are dated at the stop](bugs/slow-clock-backdates-closure.md)
 - [On a slow path, a page aborts its own handshakes with relays behind one proxy](bugs/slow-handshakes-abort-each-other.md)
 - [A subscriber on a slow link abandons its own backlog](bugs/slow-link-loses-backlog.md)
 - [A publisher's slow uplink gets honest relays ejected](bugs/slow-publisher-ejects-relays.md)

@@ -917,8 +917,10 @@ type MemberReport struct {
 	Repair *RepairMessage `protobuf:"bytes,8,opt,name=repair,proto3" json:"repair,omitempty"`
 	// The sender's NodeStatus.membership_file_unwritable.
 	MembershipFileUnwritable bool `protobuf:"varint,9,opt,name=membership_file_unwritable,json=membershipFileUnwritable,proto3" json:"membership_file_unwritable,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The ledger's time, continued with the sender's monotonic clock, and at most clock_ms. 0 if clock_ms is far ahead of it.
+	ExtrapolatedTimeMs int64 `protobuf:"varint,10,opt,name=extrapolated_time_ms,json=extrapolatedTimeMs,proto3" json:"extrapolated_time_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *MemberReport) Reset() {
@@ -1012,6 +1014,13 @@ func (x *MemberReport) GetMembershipFileUnwritable() bool {
 		return x.MembershipFileUnwritable
 	}
 	return false
+}
+
+func (x *MemberReport) GetExtrapolatedTimeMs() int64 {
+	if x != nil {
+		return x.ExtrapolatedTimeMs
+	}
+	return 0
 }
 
 // RepairMessage requests or carries the frames of the history from one record on.
@@ -1199,7 +1208,7 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\x0esubtree_hashes\x18\x06 \x03(\fR\rsubtreeHashes\x12R\n" +
 	"\x14unsigned_checkpoints\x18\a \x03(\v2\x1f.streamjury.v1.LedgerCheckpointR\x13unsignedCheckpoints\x12L\n" +
 	"\x11signed_checkpoint\x18\b \x01(\v2\x1f.streamjury.v1.LedgerCheckpointR\x10signedCheckpoint\x122\n" +
-	"\blineages\x18\t \x03(\v2\x16.streamjury.v1.LineageR\blineages\"\xa1\x03\n" +
+	"\blineages\x18\t \x03(\v2\x16.streamjury.v1.LineageR\blineages\"\xd3\x03\n" +
 	"\fMemberReport\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x1d\n" +
 	"\n" +
@@ -1210,7 +1219,9 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"\x13awaits_confirmation\x18\x06 \x01(\bR\x12awaitsConfirmation\x12*\n" +
 	"\x11max_rules_version\x18\a \x01(\rR\x0fmaxRulesVersion\x124\n" +
 	"\x06repair\x18\b \x01(\v2\x1c.streamjury.v1.RepairMessageR\x06repair\x12<\n" +
-	"\x1amembership_file_unwritable\x18\t \x01(\bR\x18membershipFileUnwritable\"^\n" +
+	"\x1amembership_file_unwritable\x18\t \x01(\bR\x18membershipFileUnwritable\x120\n" +
+	"\x14extrapolated_time_ms\x18\n" +
+	" \x01(\x03R\x12extrapolatedTimeMs\"^\n" +
 	"\rRepairMessage\x12!\n" +
 	"\frecord_index\x18\x01 \x01(\x04R\vrecordIndex\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +

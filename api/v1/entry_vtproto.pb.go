@@ -398,6 +398,7 @@ func (m *MemberReport) CloneVT() *MemberReport {
 	r.MaxRulesVersion = m.MaxRulesVersion
 	r.Repair = m.Repair.CloneVT()
 	r.MembershipFileUnwritable = m.MembershipFileUnwritable
+	r.ExtrapolatedTimeMs = m.ExtrapolatedTimeMs
 	if rhs := m.Shares; rhs != nil {
 		tmpContainer := make([]*RoundShare, len(rhs))
 		for k, v := range rhs {
@@ -1032,6 +1033,9 @@ func (this *MemberReport) EqualVT(that *MemberReport) bool {
 		return false
 	}
 	if this.MembershipFileUnwritable != that.MembershipFileUnwritable {
+		return false
+	}
+	if this.ExtrapolatedTimeMs != that.ExtrapolatedTimeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1932,6 +1936,11 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExtrapolatedTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExtrapolatedTimeMs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.MembershipFileUnwritable {
 		i--
 		if m.MembershipFileUnwritable {
@@ -2484,6 +2493,9 @@ func (m *MemberReport) SizeVT() (n int) {
 	}
 	if m.MembershipFileUnwritable {
 		n += 2
+	}
+	if m.ExtrapolatedTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExtrapolatedTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4742,6 +4754,25 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MembershipFileUnwritable = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtrapolatedTimeMs", wireType)
+			}
+			m.ExtrapolatedTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtrapolatedTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

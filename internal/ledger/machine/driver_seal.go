@@ -63,8 +63,11 @@ func (d *Driver) getAgreedTime(now protocol.Timestamp, view View) (agreedTime pr
 	}
 	slices.Sort(clocks)
 	majorityTime := clocks[len(clocks)-majority] // A majority's clocks have reached it.
-	return min(max(now, majorityTime), majorityTime.Add(d.GetMaxClockLead())), true
+	return max(d.minSealTime, min(max(now, majorityTime), majorityTime.Add(d.GetMaxClockLead()))), true
 }
+
+// SetMinSealTime gives the next Step a time that is known to have passed, even if no majority's clocks show it.
+func (d *Driver) SetMinSealTime(minSealTime protocol.Timestamp) { d.minSealTime = minSealTime }
 
 // GetMaxClockLead returns how far the ledger's time may lead the clocks of a majority.
 func (d *Driver) GetMaxClockLead() time.Duration { return 2*d.roundLength + clockSkewTolerance }

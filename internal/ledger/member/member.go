@@ -51,7 +51,7 @@ type Status struct {
 	// MedianClock is that of the running members, and ClockOffset the node's wall clock minus it.
 	MedianClock protocol.Timestamp
 	ClockOffset time.Duration
-	// SealClockOffset is the node's wall clock minus the time that a majority of the voters has reached, which dates a seal.
+	// SealClockOffset is the node's wall clock minus the time of the next seal, as of the last Step in which a majority reported.
 	SealClockOffset time.Duration
 	// AwaitsClocks is true while the node, as a leader, would seal no round because a large step of the time is in dispute.
 	AwaitsClocks bool
@@ -94,6 +94,8 @@ type Core struct {
 	dispute clockDispute
 	peers   map[protocol.ReplicaID]*peer
 	status  Status
+
+	ledgerClock extrapolatedClock
 
 	// startPeriodEnd is the uptime until which the peers' clocks can lower this node's; 0 before the first Step.
 	startPeriodEnd time.Duration
@@ -146,6 +148,12 @@ func (c *Core) Step(input Input) (actions machine.Actions, err error) {
 	now = c.limitStartingClock(input, now, running)
 	isConfirmed, err := c.compareHistories(input, running)
 	c.status = c.newStatus(input, now, running, isConfirmed)
+	c.ledgerClock.advance(input.View.Time, now, input.Uptime)
+	bounds, hasMajority := c.computeSealTimeBounds(input, now, running)
+	if hasMajority {
+		c.status.SealClockOffset = input.WallClock.Sub(bounds.estimateSealTime(input.View.Time, c.driver.GetMaxClockLead()))
+	}
+	c.driver.SetMinSealTime(bounds.extrapolated)
 	if err != nil {
 		return actions, err
 	}
@@ -170,6 +178,7 @@ func (c *Core) encodeReport(input Input, now protocol.Timestamp) []byte {
 	own, _ := (&apiv1.MemberReport{
 		ClockMs: int64(now), Head: input.Head, AppliedIndex: input.AppliedIndex, AwaitsConfirmation: !c.status.IsConfirmed,
 		MaxRulesVersion: c.config.MaxRulesVersion, MembershipFileUnwritable: input.IsMembershipFileUnwritable,
+		ExtrapolatedTimeMs: int64(c.ledgerClock.getConfirmedTime(now, c.driver.GetMaxClockLead())),
 	}).MarshalVT() // The generated encoder has no failure path.
 	return slices.Concat(c.driverReport, own)
 }
@@ -202,25 +211,8 @@ func (c *Core) newStatus(input Input, now protocol.Timestamp, running []protocol
 	status.MedianClock = clocks[len(clocks)/2]
 	status.AwaitsClocks = c.dispute.update(input.View.Time, clocks, len(input.VoterIDs), input.Uptime, c.driver.GetMaxClockLead())
 	status.ClockOffset = input.WallClock.Sub(status.MedianClock)
-	status.SealClockOffset = input.WallClock.Sub(c.estimateSealTime(input, now, running))
+	status.SealClockOffset = c.status.SealClockOffset
 	return status
-}
-
-// estimateSealTime returns the earliest known clock if fewer than a majority of the voters report.
-func (c *Core) estimateSealTime(input Input, now protocol.Timestamp, running []protocol.ReplicaID) protocol.Timestamp {
-	var clocks []protocol.Timestamp
-	for _, id := range input.VoterIDs {
-		if id == c.config.ID {
-			clocks = append(clocks, now)
-		} else if slices.Contains(running, id) {
-			clocks = append(clocks, c.peers[id].estimateClock(input.Uptime))
-		}
-	}
-	if len(clocks) == 0 {
-		return now
-	}
-	slices.Sort(clocks)
-	return clocks[max(0, len(clocks)-len(input.VoterIDs)/2-1)]
 }
 
 func (c *Core) collectRulesVersions(input Input, running []protocol.ReplicaID) map[protocol.ReplicaID]uint32 {

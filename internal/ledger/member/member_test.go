@@ -139,3 +139,22 @@ func FuzzReceive(f *testing.F) {
 		require.NotErrorIs(t, err, history.ErrDiverged, "one member is no majority")
 	})
 }
+
+func TestExtrapolatedTimeDecidesBetweenTwoClocks(t *testing.T) {
+	f := newFixture(t)
+	f.input.View.Time = f.input.WallClock
+	reportClock := func(from protocol.ReplicaID, offset time.Duration, isExtrapolated bool) time.Duration {
+		report := &apiv1.MemberReport{ClockMs: int64(f.input.WallClock.Add(offset))}
+		if isExtrapolated {
+			report.ExtrapolatedTimeMs = report.ClockMs
+		}
+		require.NoError(t, f.deliverReport(from, report))
+		return -f.GetStatus().SealClockOffset
+	}
+	f.advanceTime(0)
+	f.advanceTime(time.Hour)
+	require.Zero(t, reportClock(2, -time.Minute, true), "the peer's clock is behind")
+	require.Zero(t, reportClock(2, time.Minute, false), "the peer's clock is ahead")
+	require.Equal(t, time.Minute, reportClock(2, time.Minute, true), "this node's clock is behind")
+	require.Zero(t, reportClock(3, 0, false), "a majority's clocks outvote an extrapolated time")
+}
