@@ -136,9 +136,11 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Streams stall on the minority side of a one-way partition that still delivers the ledger's watch](bugs/one-way-partition-stalls-minority.md)
 - [Subscribers of another issuer than the stream's home are not counted, and withhold no pay](bugs/other-issuers-subscribers-uncounted.md)
 - [A replaced relay that has not learned of its move lets two runs be confirmed](bugs/outdated-route-confirms-second-run.md)
+- [A page that pins the URL's key trusts every replaced service key](bugs/page-trusts-replaced-service-key.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [`admin activate-rules` reports a rejection, and the rules are activated](bugs/refused-activation-is-applied.md)
+- [After a repeated registration, a new URL refuses an issuer with the current key](bugs/repeated-registration-distrusts-issuer.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [Retained messages are unreadable once every holder of a replaced secret is gone](bugs/replaced-secret-lost-everywhere.md)
 - [A silent issuer ends a subscription whose token was replaced in time](bugs/replaced-token-ends-subscription.md)
