@@ -121,7 +121,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A presence report that waits through a partition pays a stopped relay](bugs/delayed-report-pays-stopped-relay.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Grouped digits hide a misspelled title from an import](bugs/grouped-digits-hide-misspelled-title.md)
-- [A verdict suspends a relay after its partition has ended](bugs/healed-relay-is-suspended.md)
 - [A relay that leaves an idle stream just after a ledger outage loses the outage's last part](bugs/idle-stream-loses-outage-pay.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
@@ -235,6 +234,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [One wrong clock at `genesis create` stopped the new ledger](bugs/genesis-clock-stops-ledger.md)
 - [A subscription that awaits a payload key never ends when its stream closes](bugs/hang-at-close-awaiting-key.md)
 - [A reproduction that crashes counts as showing its bug](bugs/harness-failure-counts-as-bug.md)
+- [A verdict suspends a relay after its partition has ended](bugs/healed-relay-is-suspended.md)
 - [Held pay was released between a supported case and its successor](bugs/held-pay-released-in-case.md)
 - [A provider key with a hexadecimal `x5t` verifies no token](bugs/hexadecimal-thumbprint-drops-key.md)
 - [A hidden tab takes up to a minute to leave a frozen primary](bugs/hidden-tab-delays-failover.md)

@@ -24,7 +24,8 @@ const (
 // Juror serves a relay's seats on screening panels and juries.
 type Juror struct {
 	engine
-	seats []*seat
+	seats       []*seat
+	retractions []*retraction
 }
 
 // seat is the juror's duty on one panel, for all of its seats there.
@@ -71,6 +72,9 @@ func (j *Juror) GetWakeTime() time.Time {
 			wakeAt = subscribercore.GetEarliest(wakeAt, subscribercore.GetEarliest(held.getVoteTime(), held.reachability.handshakeAt))
 		}
 	}
+	for _, pending := range j.retractions {
+		wakeAt = subscribercore.GetEarliest(wakeAt, pending.handshakeAt)
+	}
 	return wakeAt
 }
 
@@ -80,7 +84,9 @@ func (j *Juror) Step(now time.Time, event Event) []Action {
 	switch event := event.(type) {
 	case CaseUpdated:
 		j.applyCase(now, event)
+		j.updateRetraction(now, event.Case)
 	case LedgerStalled:
+		j.retractions = nil // The next CaseUpdated restores them.
 		for _, held := range j.seats {
 			held.stalledAt = subscribercore.GetEarliest(held.stalledAt, event.Since)
 			j.scheduleSuspect(now, held.suspect)
@@ -92,6 +98,7 @@ func (j *Juror) Step(now time.Time, event Event) []Action {
 			}
 		}
 	case HandshakeEnded:
+		j.applyRetractionHandshake(now, event)
 		if held := j.findSeat(event.Relay); held.awaitsHandshakes() {
 			j.applyHandshake(now, held, event)
 			j.decideVote(now, held)
@@ -116,6 +123,7 @@ func (j *Juror) Step(now time.Time, event Event) []Action {
 			j.attemptDueHandshake(now, held)
 		}
 	}
+	j.advanceRetractions(now)
 	return j.actions
 }
 

@@ -152,7 +152,7 @@ func estimateSpending(panel *apiv1.Panel) uint64 {
 }
 
 // CastVote records the juror's vote for all of its seats on the case's current panel, and decides the panel when
-// the remaining seats cannot change its outcome. An identical repeat succeeds without effect.
+// the remaining seats cannot change its outcome. An identical repeat succeeds without effect, and a NewRetraction replaces the ballot.
 func (c *Court) CastVote(jurorID protocol.RelayID, ballot *apiv1.CastVote) error {
 	if err := checkBallot(ballot); err != nil {
 		return err
@@ -175,6 +175,11 @@ func (c *Court) CastVote(jurorID protocol.RelayID, ballot *apiv1.CastVote) error
 			continue
 		}
 		if vote.Ballot.EqualVT(ballot) {
+			return nil
+		}
+		if IsRetraction(openCase, jurorID, ballot) {
+			vote.Ballot = ballot.CloneVT()
+			c.markChanged(openCase)
 			return nil
 		}
 		return transaction.Reject(transaction.Conflict, "relay %d already voted %v on panel %d of case %d",

@@ -307,8 +307,8 @@ func TestSponsorReportsAStoppedPublisherToEveryAuditor(t *testing.T) {
 	})
 }
 
-// runSlowJury lets 12 seats fail to reach the accused, calls afterVotes, and lets the other seats abstain after more than a grace.
-func (n *courtNetwork) runSlowJury(afterVotes func()) {
+// castUnreachableSeats obtains a jury in which 12 seats fail to reach the accused, and returns their ballot.
+func (n *courtNetwork) castUnreachableSeats() *apiv1.CastVote {
 	n.reportPathFaults(n.accusedID)
 	for n.getOpenCase().GetStatus() != apiv1.CaseStatus_CASE_STATUS_VOTING {
 		n.AdvanceRound()
@@ -318,6 +318,12 @@ func (n *courtNetwork) runSlowJury(afterVotes func()) {
 	ballot := newBallot(n.getOpenCase(), apiv1.Finding_FINDING_UNAVAILABLE)
 	ballot.IsUnreachable, ballot.Samples.Downtime = true, &apiv1.DowntimePeriod{StartedAtMs: startMs, EndedAtMs: int64(n.GetTime()), DownMs: 60_000}
 	n.castSeats(n.getOpenCase(), 12, ballot)
+	return ballot
+}
+
+// runSlowJury lets 12 seats fail to reach the accused, calls afterVotes, and lets the other seats abstain after more than a grace.
+func (n *courtNetwork) runSlowJury(afterVotes func()) {
+	n.castUnreachableSeats()
 	afterVotes()
 	n.AdvanceTime(45 * time.Second)
 	require.Empty(n.t, n.listVerdicts())

@@ -121,7 +121,8 @@ func (s *State) isExemptIfAccepted(checked transaction.Checked) bool {
 		return true
 	case *apiv1.TransactionBody_CastVote:
 		openCase := s.court.GetCase(protocol.CaseID(action.CastVote.GetCaseId()))
-		return openCase != nil && !court.HasVoted(court.GetCurrentPanel(openCase), s.GetRelayIDByNodeKey(checked.Signer))
+		jurorID := s.GetRelayIDByNodeKey(checked.Signer)
+		return openCase != nil && (!court.HasVoted(court.GetCurrentPanel(openCase), jurorID) || court.IsRetraction(openCase, jurorID, action.CastVote))
 	case *apiv1.TransactionBody_FlagRelay:
 		accused, flaggerID := lookUp(s.relays, action.FlagRelay.GetAccusedId()), uint32(s.GetRelayIDByNodeKey(checked.Signer))
 		return accused != nil && !slices.ContainsFunc(s.court.GetCase(protocol.CaseID(accused.Record.OpenCaseId)).GetFlags(),
