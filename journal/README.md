@@ -127,7 +127,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [With a live backup, a subscriber has one feed for as long as its primary is down](bugs/live-backup-keeps-one-feed.md)
 - [A relay that stops just after a ledger fault is unpaid from before its stop](bugs/lost-keepalives-lengthen-unpaid-time.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
-- [A move reports a gap on an idle stream whose publisher has a burst on another](bugs/move-beside-burst-gives-gap.md)
 - [A move while the publisher is cut off fails every later flush](bugs/move-during-cut-fails-flush.md)
 - [A column of notes absorbs the thousands of an unquoted amount](bugs/notes-column-absorbs-digit-group.md)
 - [A relay that starts from an old disk image vouches for an earlier end](bugs/old-disk-image-hides-run.md)
@@ -286,6 +285,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A ledger member could be replaced by one with the same node key](bugs/member-replaced-under-its-own-key.md)
 - [A minority run stops a later publisher that reaches every relay](bugs/minority-run-outbids-standby.md)
 - [A subscriber that starts beside a minority's standby misses confirmed messages without a gap](bugs/minority-standby-silent-loss.md)
+- [A move reports a gap on an idle stream whose publisher has a burst on another](bugs/move-beside-burst-gives-gap.md)
 - [A move during a burst reports a gap although every relay is healthy](bugs/move-during-burst-gives-gap.md)
 - [A relay that joins during a partition confirms a superseded run](bugs/move-during-partition-revives-run.md)
 - [`stream import` reports an outage when the ledger is of the second release](bugs/new-call-reports-outage.md)
@@ -321,6 +321,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay with a read-only disk confirms runs that its run file denies](bugs/read-only-disk-keeps-run-file.md)
 - [Receipts burn an honest relay's pay for time after its position moved](bugs/receipts-outlast-position.md)
 - [A second reduction of stake postponed the first](bugs/reduction-restarts-unbonding.md)
+- [A relay that has left and restarted hides a takeover](bugs/refusal-without-proof-hides-takeover.md)
 - [A relay that joins again after a restore never votes](bugs/rejoined-relay-never-votes.md)
 - [A slow reader loses its backlog when its stream gets more relays](bugs/relay-count-change-drops-backlog.md)
 - [`relay join` accepted the address 0.0.0.0](bugs/relay-joins-with-wildcard-address.md)

@@ -61,6 +61,8 @@ type feed struct {
 	isWitness bool
 	// isUnassigned means that the relay's last answer was NOT_ASSIGNED.
 	isUnassigned bool
+	// hasFailedAttach means that the relay's last answer, on any connection, was a refusal or invalid.
+	hasFailedAttach bool
 
 	followsRun, hasRunEnd, hasBackpressure   bool
 	needsAttach, needsStatement, isScheduled bool
@@ -157,7 +159,7 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 	} else if feed.state == feedAttaching {
 		feed.followsRun, feed.isWitness = false, state.GetWitness()
 	}
-	if err != nil {
+	if feed.hasFailedAttach = err != nil; err != nil {
 		feed.state = feedAttaching
 		return err
 	}

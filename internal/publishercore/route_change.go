@@ -9,6 +9,9 @@ import (
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
+// maxProofDelay bounds the wait for relays that keep their connections alive and withhold their proofs.
+const maxProofDelay = time.Minute
+
 // routeChange delays a change of relays. The majorities of two routes need not intersect, so the next route could
 // confirm a run that a majority of the current one knows to be superseded.
 type routeChange struct {
@@ -59,9 +62,10 @@ func (s *Stream) requestProofs() {
 	}
 }
 
-// handleFinalProof takes the highest run of a relay that has left the stream, and therefore follows no run.
+// handleFinalProof takes the highest run of a relay that has left the stream, and therefore follows no run. One that
+// sends no proof may have forgotten a takeover.
 func (s *Stream) handleFinalProof(now time.Time, feed *feed, state *apiv1.StreamAck) {
-	if feed.isUnassigned && s.isChangingRoute() && s.handleProof(now, feed, state) == nil {
+	if feed.isUnassigned && s.isChangingRoute() && len(state.GetHeadProof()) > 0 && s.handleProof(now, feed, state) == nil {
 		feed.followsRun, feed.isWitness = false, false
 		feed.recordProof()
 	}
@@ -73,14 +77,26 @@ func (f *feed) recordProof() {
 	}
 }
 
+func (f *feed) hasProof() bool { return f.proofState == proofReceived }
+
+// mayHaveProof includes a relay whose Attach may wait behind the batches of any stream on its connection. Liveness
+// closes a connection that makes no progress.
+func (f *feed) mayHaveProof() bool {
+	return f.hasProof() || f.state >= feedAttaching && !f.hasFailedAttach
+}
+
+func (s *Stream) intersectsEveryMajority(isCounted func(*feed) bool) bool {
+	return s.countFeeds(isCounted) > len(s.feeds)-s.getMajority()
+}
+
 // advanceRouteChange activates the next route once the relays that have shown no later run intersect every majority.
-// If they stay too few for ProgressTimeout, it activates the last route with a run above any that the others may follow.
+// If too few can answer after ProgressTimeout, it activates the last route with a run above any that the others may follow.
 func (s *Stream) advanceRouteChange(now time.Time) {
 	change := &s.routeChange
 	if s.phase == phaseStopped {
 		return
 	}
-	for s.isChangingRoute() && s.countFeeds(func(feed *feed) bool { return feed.proofState == proofReceived }) > len(s.feeds)-s.getMajority() {
+	for s.isChangingRoute() && s.intersectsEveryMajority((*feed).hasProof) {
 		s.activateRoute(0)
 	}
 	if !s.isChangingRoute() || !s.isLastRouteReachable() {
@@ -94,9 +110,12 @@ func (s *Stream) advanceRouteChange(now time.Time) {
 	if s.phase == phaseEnding || min(now.Sub(change.reachableSince), now.Sub(s.confirmation.confirmedAt)) < ProgressTimeout {
 		return
 	}
+	if s.intersectsEveryMajority((*feed).mayHaveProof) && now.Sub(change.reachableSince) < maxProofDelay {
+		return
+	}
 	if networkTime, isKnown := s.config.GetSharedTime(); isKnown {
 		s.addWarning("too few of the previous route's %d relays have answered for %s, so a new run starts with a possible gap", len(s.feeds), ProgressTimeout)
-		s.markTakeover(slices.DeleteFunc(slices.Clone(s.feeds), func(feed *feed) bool { return feed.proofState == proofReceived }))
+		s.markTakeover(slices.DeleteFunc(slices.Clone(s.feeds), (*feed).hasProof))
 		s.activateRoute(len(change.pending) - 1)
 		s.supersedeUnknownRuns(now, wire.GetMinGeneration(networkTime))
 	}

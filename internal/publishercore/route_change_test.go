@@ -84,6 +84,18 @@ func TestMoveStopsAPublisherThatReachesARelayOfTheStandby(t *testing.T) {
 	}
 }
 
+func TestRefusalWithoutAProofExcludesNoTakeover(t *testing.T) {
+	w := newWorldWithSharedTime(t)
+	superseded := w.startPublisher()
+	superseded.disconnectRelays(0, 1, 2)
+	standby := w.startStandby()
+	w.relays[0] = modelRelay{hasLeft: true}
+	superseded.changeRoute(1, 2, 3, 4, 5)
+	superseded.connectRelays(0)
+	superseded.publishConfirmed("superseded")
+	w.requireGapReport(standby, 3, 4, 5)
+}
+
 func TestEachOfTwoPendingRoutesMustShowNoTakeover(t *testing.T) {
 	w := newWorldWithSharedTime(t)
 	superseded := w.startPublisher()
@@ -161,6 +173,50 @@ func TestMoveHasNoGapWhileTheRequestForProofsWaitsBehindABurst(t *testing.T) {
 	}
 	require.Equal(t, generation, p.getGeneration())
 	require.NoError(t, p.flushMessages())
+}
+
+// delayTurns holds back the stream's frames on the previous route's connections, as the batches of another stream do.
+func (p *testPublisher) delayTurns(delay time.Duration) {
+	for index := range relayCount {
+		p.links[index].nextTurnAt = p.world.now.Add(delay)
+	}
+}
+
+func TestMoveHasNoGapWhileTheRequestForProofsWaitsBehindAnotherStream(t *testing.T) {
+	for _, dead := range [][]int{nil, {0, 1}} {
+		w := newWorldWithSharedTime(t)
+		p := w.startPublisher()
+		p.publishConfirmed("a")
+		p.disconnectRelays(dead...)
+		p.delayTurns(4 * ProgressTimeout)
+		p.changeRoute(1, 2, 3, 4, 5)
+		w.advanceTime(5 * ProgressTimeout)
+		p.publishConfirmed("b")
+		require.Equal(t, []string{"a", "b"}, w.readStream(5, wire.Position{}))
+	}
+}
+
+func TestMoveContinuesWithoutTheProofsOfAMajority(t *testing.T) {
+	for name, test := range map[string]struct {
+		applyFault    func(p *testPublisher, index int)
+		expectedDelay time.Duration
+	}{
+		"disconnected": {func(p *testPublisher, index int) { p.disconnectRelays(index) }, ProgressTimeout},
+		"refusing":     {func(p *testPublisher, index int) { p.world.relays[index].isRefusing = true }, ProgressTimeout},
+		"withholding":  {func(p *testPublisher, index int) { p.links[index].isSilent = true }, time.Minute},
+	} {
+		w := newWorldWithSharedTime(t)
+		p := w.startPublisher()
+		for index := range 3 {
+			test.applyFault(p, index)
+		}
+		p.changeRoute(3, 4, 5, 6, 7)
+		w.advanceTime(test.expectedDelay - time.Second)
+		require.True(t, p.isChangingRoute(), name)
+		w.advanceTime(2 * time.Second)
+		require.False(t, p.isChangingRoute(), name)
+		p.publishConfirmed("a")
+	}
 }
 
 func TestStreamSurvivesTheReplacementOfADeadMajority(t *testing.T) {
