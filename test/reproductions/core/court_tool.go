@@ -44,6 +44,7 @@ var (
 	subscriptionCount = flag.Int("count", 1, "number of subscriptions")
 	withholdingLimit  = flag.Float64("limit", 0, "withholding limit of each account")
 	sendsReports      = flag.Bool("reports", false, "send loss reports also without a withholding limit")
+	usesWebSocket     = flag.Bool("websocket", false, "subscribe over WebSocket")
 	messagesPerS      = flag.Int("rate", 10, "messages a second on each stream")
 	keyPath           = flag.String("key", "", "file of a node key, a publisher key, or the service key for a record")
 	listenAddress     = flag.String("address", "", "listen address")
@@ -75,6 +76,7 @@ func runSubscriptions(ctx context.Context) {
 		go func() {
 			claims := issuer.Claims{Subject: fmt.Sprint("account", index), Streams: []string{source.StreamName}, Expiry: time.Now().Add(time.Hour), WithholdingLimit: *withholdingLimit}
 			request := subscriber.Request{Source: source, Token: requireValue(issuer.NewToken(secret, claims)), DisableReceipts: *withholdingLimit == 0 && !*sendsReports}
+			request.UseWebSocket = *usesWebSocket
 			subscription := requireValue(subscribers.Subscribe(ctx, request))
 			for {
 				_, err := subscription.Next(ctx)
