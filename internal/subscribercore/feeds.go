@@ -32,7 +32,8 @@ type feedState struct {
 	// failedBackupCount counts those of them that had a fault.
 	failedBackupCount int
 	// lateRetryAt is the next comparison of a late primary with a backup.
-	lateRetryAt time.Time
+	lateRetryAt  time.Time
+	secondBackup secondBackupState
 }
 
 func (s *Subscription) updatePrimaryHealth(link *Link, isFirstCopy bool) {
@@ -58,21 +59,26 @@ func (s *Subscription) keepBackupLive(duration time.Duration) {
 	}
 }
 
-// maintainFeeds keeps the primary live, and one backup while that is needed. When a backup is slow to answer, the next
-// is tried beside it, and the first to answer stays.
+// maintainFeeds keeps the primary live, and one or two backups while they are needed. When a backup is slow to answer, the
+// next is tried beside it, and the first to answer stays.
 func (s *Subscription) maintainFeeds() {
 	s.rotateFailingBackup()
 	s.redialUnresponsivePrimary()
-	needsBackup := s.needsLiveBackup(s.ensureFeed(s.relays[0], search{}))
+	isPrimaryResponsive := s.ensureFeed(s.relays[0], search{})
+	needsBackup := s.needsLiveBackup(isPrimaryResponsive)
+	second, needsSecond := s.maintainSecondBackup(isPrimaryResponsive)
 	if !needsBackup && len(s.listActiveRelays()) == 1 {
 		return
 	}
 	live, pass := s.findLiveBackup(), s.startSearch(s.isFeedOverdue)
-	if live != nil {
+	isSearching := live == nil || needsSecond && second == nil
+	if !isSearching {
 		s.demoteOverdueBackups()
 	}
 	for _, relay := range s.relays[1:] {
-		if needsBackup && pass.needsRelay() && (live == nil || relay == live) {
+		if needsBackup && (relay == live || relay == second) {
+			relay.neededAt = s.now
+		} else if needsBackup && isSearching && pass.needsRelay() {
 			if s.ensureFeed(relay, pass) {
 				pass.pendingCount++
 			} else {
@@ -197,7 +203,7 @@ func (s *Subscription) rotateFailingBackup() {
 		return
 	}
 	feeds.backupFailingSince = GetEarliest(feeds.backupFailingSince, s.now)
-	delay := getBackoff(firstRotationDelay, feeds.rotationCount, wire.GetRetentionTime(s.route.EpochLength)/time.Duration(2*len(s.relays)))
+	delay := s.getRotationDelay(feeds.rotationCount)
 	if backup.link.fault == FaultLate {
 		delay = s.getLateDelay()
 	} else if feeds.failedBackupCount < len(s.relays)-2 {
@@ -211,6 +217,10 @@ func (s *Subscription) rotateFailingBackup() {
 		s.relays = append(removeRelay(s.relays, backup), backup)
 		s.retireBackup(backup)
 	}
+}
+
+func (s *Subscription) getRotationDelay(rotationCount int) time.Duration {
+	return getBackoff(firstRotationDelay, rotationCount, wire.GetRetentionTime(s.route.EpochLength)/time.Duration(2*len(s.relays)))
 }
 
 func (s *Subscription) getLateDelay() time.Duration {

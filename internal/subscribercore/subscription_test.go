@@ -154,6 +154,15 @@ var scenarios = map[string]func(*testing.T, *model){
 		m.failPrimary(Config{HasLiveBackup: true}, behavior{isFrozen: true})
 		require.Equal(t, oneWayDelay, m.getMaxDelay())
 	},
+	"second_backup_replaces_a_dead_primary": func(t *testing.T, m *model) {
+		m.failPrimary(Config{HasLiveBackup: true}, behavior{isDown: true})
+		for _, index := range []int{2, 1} {
+			m.publishBatches(20, fastInterval)
+			m.relays[index].setBehavior(behavior{isFrozen: true})
+			m.publishBatches(10, time.Second)
+		}
+		require.Equal(t, oneWayDelay, m.getMaxDelay())
+	},
 	"frozen_backup_is_hedged": func(t *testing.T, m *model) {
 		m.relays[1].setBehavior(behavior{isFrozen: true})
 		m.failPrimary(Config{}, behavior{isDown: true})

@@ -8,10 +8,11 @@ import type { Mode } from "./link_event.js";
 import { closeLink, demoteBackup, ensureLink, isOverdue, type LinkedRelay, type RelayState } from "./relays.js";
 import { repairTimeout } from "./repair.js";
 import { demoteOverdueBackups, isFeedOverdue, Search, startSearch } from "./search.js";
+import { findSecondBackup, maintainSecondBackup, type SecondBackupState } from "./second_backup.js";
 import type { Core } from "./state.js";
 
 /** Keeps a primary that alternates between failing and serving from exceeding a backup's frame limit. */
-const minLiveTime = second;
+export const minLiveTime = second;
 /** How long the first failing backup is kept. */
 const firstRotationDelay = minResponseTimeout;
 /** Spaces the attempts to replace a late feed, each of which can waste one deadline of capacity. */
@@ -32,6 +33,8 @@ export class FeedState {
   failedBackupCount = 0;
   /** The next comparison of a late primary with a backup. */
   lateRetryAt = distantPast;
+  /** Undefined unless a second backup is needed. */
+  secondBackup: SecondBackupState | undefined;
 }
 
 export function updatePrimaryHealth(core: Core, link: Link, isFirstCopy: boolean): void {
@@ -52,16 +55,22 @@ export function keepBackupLive(core: Core, duration: Duration): void {
   core.feeds.liveUntil = Math.max(core.feeds.liveUntil, core.now + duration);
 }
 
-/** Keeps the primary live, and one backup while that is needed. Beside a slow backup the next is tried, and the first to answer stays. */
+/** Keeps the primary live, and one or two backups while they are needed. Beside a slow backup the next is tried, and the first to answer stays. */
 export function maintainFeeds(core: Core): void {
   rotateFailingBackup(core);
   redialUnresponsivePrimary(core);
-  const needsBackup = needsLiveBackup(core, ensureFeed(core, core.primary));
+  const isPrimaryResponsive = ensureFeed(core, core.primary);
+  const needsBackup = needsLiveBackup(core, isPrimaryResponsive);
+  const needsSecond = maintainSecondBackup(core, isPrimaryResponsive);
+  const secondLive = needsSecond ? findSecondBackup(core) : undefined;
   const live = findLiveBackup(core);
   const pass = startSearch(core, isFeedOverdue);
-  if (live) demoteOverdueBackups(core);
+  const isSearching = !live || (needsSecond && !secondLive);
+  if (!isSearching) demoteOverdueBackups(core);
   for (const relay of core.backups) {
-    if (needsBackup && pass.needsRelay && (!live || relay === live)) {
+    if (needsBackup && (relay === live || relay === secondLive)) {
+      relay.neededAt = core.now;
+    } else if (needsBackup && isSearching && pass.needsRelay) {
       if (ensureFeed(core, relay, pass)) pass.pendingCount++;
       else core.loss.currentAt = undefined;
     } else if (holdsBacklog(core, relay) || (!core.primary.link?.hasFeed && isAdvancingHead(core, relay))) {
@@ -78,7 +87,7 @@ function isAdvancingHead(core: Core, { link, repair }: RelayState): boolean {
 }
 
 /** Reports whether the relay's feed is supplying messages that another feed has passed. The relay may retain them only for that feed. */
-function holdsBacklog(core: Core, relay: RelayState): boolean {
+export function holdsBacklog(core: Core, relay: RelayState): boolean {
   return core.order.hasMissing && isAdvancingHead(core, relay);
 }
 
@@ -99,7 +108,7 @@ function stopFeed(core: Core, relay: LinkedRelay): void {
 }
 
 /** Closes a live backup that did not help. */
-function retireBackup(core: Core, relay: LinkedRelay): void {
+export function retireBackup(core: Core, relay: LinkedRelay): void {
   if (core.feeds.primaryFault === Fault.Late && (relay.link.fault === Fault.None || relay.link.fault === Fault.Late)) {
     core.feeds.lateRetryAt = core.now + core.addJitter(getLateDelay(core));
   }
@@ -160,8 +169,7 @@ function rotateFailingBackup(core: Core): void {
   }
   feeds.backupFailingSince ??= core.now;
   const isLate = backup.link.fault === Fault.Late;
-  const maxDelay = getRetentionTime(core.timing.epochLength) / (2 * relays.length);
-  const rotationDelay = feeds.failedBackupCount < relays.length - 2 ? firstRotationDelay : getBackoff(firstRotationDelay, feeds.rotationCount, maxDelay);
+  const rotationDelay = feeds.failedBackupCount < relays.length - 2 ? firstRotationDelay : getRotationDelay(core, feeds.rotationCount);
   const delay = isLate ? getLateDelay(core) : rotationDelay;
   // A second late feed only adds load to a path that may be congested.
   const isRedundant = isLate && feeds.primaryFault === Fault.Late && !core.config.hasLiveBackup;
@@ -171,6 +179,10 @@ function rotateFailingBackup(core: Core): void {
     demoteBackup(core, backup);
     retireBackup(core, backup);
   }
+}
+
+export function getRotationDelay({ timing, relays }: Core, rotationCount: number): Duration {
+  return getBackoff(firstRotationDelay, rotationCount, getRetentionTime(timing.epochLength) / (2 * relays.length));
 }
 
 function getLateDelay({ timing, feeds }: Core): Duration {
