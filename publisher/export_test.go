@@ -1,6 +1,8 @@
 package publisher
 
 import (
+	"time"
+
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/view"
 )
@@ -27,6 +29,19 @@ func (p *Publisher) HasRoute(id StreamID) bool {
 // KnowsOfOutage reports whether the publisher's view lists unobserved time.
 func (p *Publisher) KnowsOfOutage() bool {
 	return len(p.view.GetSnapshot().Status.GetUnobservedPeriods()) > 0
+}
+
+// CountServiceAfter returns the number of the stream's periods of service that end after limit.
+func (p *Publisher) CountServiceAfter(id StreamID, limit time.Time) (count int) {
+	p.mutex.RLock()
+	served := p.streams[id]
+	p.mutex.RUnlock()
+	for _, period := range served.listService() {
+		if period.End.After(limit) {
+			count++
+		}
+	}
+	return count
 }
 
 // ListServingRelays returns the relay of each period of service that the next tick would read.

@@ -45,7 +45,9 @@ type testNetwork struct {
 	keyPath string
 }
 
-func startNetwork(t *testing.T) *testNetwork {
+func startNetwork(t *testing.T) *testNetwork { return startNetworkWithEpochLength(t, epochLength) }
+
+func startNetworkWithEpochLength(t *testing.T, epochLength time.Duration) *testNetwork {
 	t.Parallel()
 	ledger := ledgertest.Start(t, ledgertest.Config{EpochLength: epochLength})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)

@@ -249,6 +249,19 @@ func TestServiceOfARelayOutlastsItsPosition(t *testing.T) {
 	require.Contains(t, sender.ListServingRelays(n.stream), leavingID)
 }
 
+func TestIdleStreamHasEvidenceOfServiceBetweenHeartbeats(t *testing.T) {
+	n := startNetworkWithEpochLength(t, 2*time.Hour) // The test ends before the next heartbeat.
+	sender := n.openPublisher()
+	require.NoError(t, n.publishConfirmed(sender, "a"))
+	for _, id := range n.ledger.GetRunningIDs() {
+		n.ledger.StopNode(id)
+	}
+	for range 4 { // Late Acks of the run's first frames can satisfy the first waits.
+		now := time.Now()
+		n.ledger.WaitUntil("every relay's service grows", func() bool { return sender.CountServiceAfter(n.stream, now) >= relayCount })
+	}
+}
+
 func requirePaidOutage(t *testing.T, n *testNetwork, beforeRecovery, afterRecovery func()) {
 	n.ledger.Launch()
 	nodes := n.ledger.GetRunningIDs()

@@ -28,6 +28,8 @@ type session struct {
 	// socket is nil when writes to connection block.
 	socket    *transport.BacklogConn
 	needsPing atomic.Bool
+	// awaitsServicePong means that the next Pong is evidence of the relay's service.
+	awaitsServicePong atomic.Bool
 	// hasRelayTime belongs to the reader.
 	hasRelayTime bool
 
@@ -72,11 +74,15 @@ func (s *session) run(ctx context.Context) error {
 
 // watchLiveness checks all sessions in one wake-up.
 func (p *Publisher) watchLiveness() {
+	var detector outageDetector
 	for retry.Sleep(p.lifetime, publishercore.LivenessInterval) == nil {
+		needsServicePing := detector.pollOutage(p)
 		p.mutex.RLock()
 		for _, link := range p.links {
 			if current := link.session.Load(); current != nil {
-				current.checkLiveness()
+				if current.checkLiveness(); needsServicePing {
+					current.sendServicePing()
+				}
 			}
 		}
 		p.mutex.RUnlock()
@@ -191,6 +197,7 @@ func (s *session) readFrames() error {
 		case wire.TypePing:
 			err = s.completeWrite(func() error { return s.connection.AnswerPing(frame) })
 		case wire.TypePong:
+			s.handlePong()
 		default:
 			err = fmt.Errorf("%w: unexpected type %d on a publisher link", wire.ErrMalformedFrame, frame.Type())
 		}

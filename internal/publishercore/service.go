@@ -10,7 +10,7 @@ import (
 // maxServicePeriods bounds the periods kept for a relay that keeps reconnecting.
 const maxServicePeriods = 16
 
-// ServicePeriod is the time from a relay's first to its last acknowledgement of the run, with no failure between.
+// ServicePeriod is the time from a relay's first Ack of the run to its last Ack or Pong, with no failure between.
 // The ledger pays relays for its own outages on this evidence.
 type ServicePeriod struct {
 	Relay      protocol.RelayID
@@ -23,6 +23,13 @@ func (f *feed) recordService(now time.Time) {
 		f.service = slices.Delete(f.service, 0, max(0, len(f.service)-maxServicePeriods))
 	}
 	f.service[len(f.service)-1].End = now
+}
+
+// HandlePong extends the service of a relay that follows the run and has acknowledged every batch sent to it.
+func (s *Stream) HandlePong(now time.Time, relay protocol.RelayID) {
+	if feed := s.findFeed(relay); s.phase != phaseStopped && feed != nil && feed.isAttached() && feed.followsRun && !feed.isAwaitingAck() {
+		feed.recordService(now)
+	}
 }
 
 // ListService returns the recent periods of the stream's relays, on the driver's clock.

@@ -1,6 +1,6 @@
 # With a live backup, a subscriber has one feed for as long as its primary is down
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the promises under load and faults.
 
@@ -12,4 +12,15 @@ and with the second release. Without the dead relay, no delay exceeded 0.01 s. N
 **Cause.** `maintainFeeds` (internal/subscribercore/feeds.go) keeps the primary and at most one backup live. A dead primary keeps its role until the route changes,
 which takes an absence of `T/4`, so the backup is the only feed meanwhile.
 
-**Test.** test/reproductions/core/live-backup-keeps-one-feed.sh
+**Fix.** Once the primary has failed for a second while a backup has no fault, a second backup carries the feed too (second_backup.go, and its
+port for browsers). It stops when the primary recovers. A late primary starts none, because its feed still loads the subscriber's path.
+
+**Rejected by reading.** Sharing the first backup's rotation: failing second backups would be dialed without a backoff, or would delay the
+replacement of the first. Keeping both backups live during every repair: they hold both backup links, so the link to a third relay would be closed
+after its first batch. The second backup therefore stops while a backup has failed a repair.
+
+**Cost.** One more connection while the primary fails, and three times the traffic if that primary sends only invalid frames. There is still one
+feed for the second or two after a failure, and for up to 5 s more if the next relay is frozen.
+
+**Test.** `TestLiveBackupHasTwoFeedsWhileThePrimaryFails` in internal/subscribercore, and the vector `second_backup_replaces_a_dead_primary`, which the
+browser's core replays.
