@@ -70,6 +70,11 @@ func (c *Client) GetSponsorByName(ctx context.Context, name string) (*apiv1.Spon
 	return call(ctx, c, service.GetSponsor, &apiv1.GetSponsorRequest{Selector: &apiv1.GetSponsorRequest_Name{Name: name}})
 }
 
+// GetKeyEscrow returns the ciphertexts that the sponsor with the given id and its issuers have stored.
+func (c *Client) GetKeyEscrow(ctx context.Context, id SponsorID) (*apiv1.KeyEscrow, error) {
+	return call(ctx, c, service.GetKeyEscrow, &apiv1.GetKeyEscrowRequest{SponsorId: uint32(id)})
+}
+
 // ListSponsors returns one page of sponsors.
 func (c *Client) ListSponsors(ctx context.Context, request *apiv1.ListSponsorsRequest) (*apiv1.ListSponsorsResponse, error) {
 	return call(ctx, c, service.ListSponsors, request)

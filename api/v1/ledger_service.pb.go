@@ -996,6 +996,50 @@ func (*GetSponsorRequest_Key) isGetSponsorRequest_Selector() {}
 
 func (*GetSponsorRequest_Name) isGetSponsorRequest_Selector() {}
 
+type GetKeyEscrowRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SponsorId     uint32                 `protobuf:"varint,1,opt,name=sponsor_id,json=sponsorId,proto3" json:"sponsor_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetKeyEscrowRequest) Reset() {
+	*x = GetKeyEscrowRequest{}
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetKeyEscrowRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetKeyEscrowRequest) ProtoMessage() {}
+
+func (x *GetKeyEscrowRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetKeyEscrowRequest.ProtoReflect.Descriptor instead.
+func (*GetKeyEscrowRequest) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetKeyEscrowRequest) GetSponsorId() uint32 {
+	if x != nil {
+		return x.SponsorId
+	}
+	return 0
+}
+
 // Page selects a part of a list.
 type Page struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1009,7 +1053,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[13]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1065,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[13]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1078,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Page) GetSize() uint32 {
@@ -1060,7 +1104,7 @@ type ListSponsorsRequest struct {
 
 func (x *ListSponsorsRequest) Reset() {
 	*x = ListSponsorsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[14]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1116,7 @@ func (x *ListSponsorsRequest) String() string {
 func (*ListSponsorsRequest) ProtoMessage() {}
 
 func (x *ListSponsorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[14]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1129,7 @@ func (x *ListSponsorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSponsorsRequest.ProtoReflect.Descriptor instead.
 func (*ListSponsorsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListSponsorsRequest) GetPage() *Page {
@@ -1106,7 +1150,7 @@ type ListSponsorsResponse struct {
 
 func (x *ListSponsorsResponse) Reset() {
 	*x = ListSponsorsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[15]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1162,7 @@ func (x *ListSponsorsResponse) String() string {
 func (*ListSponsorsResponse) ProtoMessage() {}
 
 func (x *ListSponsorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[15]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1175,7 @@ func (x *ListSponsorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSponsorsResponse.ProtoReflect.Descriptor instead.
 func (*ListSponsorsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListSponsorsResponse) GetSponsors() []*Sponsor {
@@ -1161,7 +1205,7 @@ type GetRelayRequest struct {
 
 func (x *GetRelayRequest) Reset() {
 	*x = GetRelayRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[16]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1217,7 @@ func (x *GetRelayRequest) String() string {
 func (*GetRelayRequest) ProtoMessage() {}
 
 func (x *GetRelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[16]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1230,7 @@ func (x *GetRelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRelayRequest.ProtoReflect.Descriptor instead.
 func (*GetRelayRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetRelayRequest) GetSelector() isGetRelayRequest_Selector {
@@ -1244,7 +1288,7 @@ type ListRelaysRequest struct {
 
 func (x *ListRelaysRequest) Reset() {
 	*x = ListRelaysRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[17]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1300,7 @@ func (x *ListRelaysRequest) String() string {
 func (*ListRelaysRequest) ProtoMessage() {}
 
 func (x *ListRelaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[17]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1313,7 @@ func (x *ListRelaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRelaysRequest.ProtoReflect.Descriptor instead.
 func (*ListRelaysRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListRelaysRequest) GetPage() *Page {
@@ -1319,7 +1363,7 @@ type ListRelaysResponse struct {
 
 func (x *ListRelaysResponse) Reset() {
 	*x = ListRelaysResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[18]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1375,7 @@ func (x *ListRelaysResponse) String() string {
 func (*ListRelaysResponse) ProtoMessage() {}
 
 func (x *ListRelaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[18]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1388,7 @@ func (x *ListRelaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRelaysResponse.ProtoReflect.Descriptor instead.
 func (*ListRelaysResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListRelaysResponse) GetRelays() []*Relay {
@@ -1381,7 +1425,7 @@ type GetStreamRequest struct {
 
 func (x *GetStreamRequest) Reset() {
 	*x = GetStreamRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[19]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1437,7 @@ func (x *GetStreamRequest) String() string {
 func (*GetStreamRequest) ProtoMessage() {}
 
 func (x *GetStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[19]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1450,7 @@ func (x *GetStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStreamRequest.ProtoReflect.Descriptor instead.
 func (*GetStreamRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetStreamRequest) GetId() uint32 {
@@ -1450,7 +1494,7 @@ type ListStreamsRequest struct {
 
 func (x *ListStreamsRequest) Reset() {
 	*x = ListStreamsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[20]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1506,7 @@ func (x *ListStreamsRequest) String() string {
 func (*ListStreamsRequest) ProtoMessage() {}
 
 func (x *ListStreamsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[20]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1519,7 @@ func (x *ListStreamsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStreamsRequest.ProtoReflect.Descriptor instead.
 func (*ListStreamsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{20}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListStreamsRequest) GetPage() *Page {
@@ -1552,7 +1596,7 @@ type ListStreamsResponse struct {
 
 func (x *ListStreamsResponse) Reset() {
 	*x = ListStreamsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[21]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1608,7 @@ func (x *ListStreamsResponse) String() string {
 func (*ListStreamsResponse) ProtoMessage() {}
 
 func (x *ListStreamsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[21]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1621,7 @@ func (x *ListStreamsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStreamsResponse.ProtoReflect.Descriptor instead.
 func (*ListStreamsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{21}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListStreamsResponse) GetStreams() []*Stream {
@@ -1610,7 +1654,7 @@ type GetAuditTargetRequest struct {
 
 func (x *GetAuditTargetRequest) Reset() {
 	*x = GetAuditTargetRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[22]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1666,7 @@ func (x *GetAuditTargetRequest) String() string {
 func (*GetAuditTargetRequest) ProtoMessage() {}
 
 func (x *GetAuditTargetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[22]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1679,7 @@ func (x *GetAuditTargetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditTargetRequest.ProtoReflect.Descriptor instead.
 func (*GetAuditTargetRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{22}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetAuditTargetRequest) GetRelayId() uint32 {
@@ -1654,7 +1698,7 @@ type GetCaseRequest struct {
 
 func (x *GetCaseRequest) Reset() {
 	*x = GetCaseRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[23]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1710,7 @@ func (x *GetCaseRequest) String() string {
 func (*GetCaseRequest) ProtoMessage() {}
 
 func (x *GetCaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[23]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1723,7 @@ func (x *GetCaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCaseRequest.ProtoReflect.Descriptor instead.
 func (*GetCaseRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{23}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetCaseRequest) GetId() uint64 {
@@ -1705,7 +1749,7 @@ type ListCasesRequest struct {
 
 func (x *ListCasesRequest) Reset() {
 	*x = ListCasesRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[24]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1761,7 @@ func (x *ListCasesRequest) String() string {
 func (*ListCasesRequest) ProtoMessage() {}
 
 func (x *ListCasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[24]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1774,7 @@ func (x *ListCasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCasesRequest.ProtoReflect.Descriptor instead.
 func (*ListCasesRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{24}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListCasesRequest) GetPage() *Page {
@@ -1780,7 +1824,7 @@ type ListCasesResponse struct {
 
 func (x *ListCasesResponse) Reset() {
 	*x = ListCasesResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[25]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1836,7 @@ func (x *ListCasesResponse) String() string {
 func (*ListCasesResponse) ProtoMessage() {}
 
 func (x *ListCasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[25]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1849,7 @@ func (x *ListCasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCasesResponse.ProtoReflect.Descriptor instead.
 func (*ListCasesResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{25}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListCasesResponse) GetCases() []*Case {
@@ -1841,7 +1885,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[26]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1897,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[26]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1910,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{26}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SearchRequest) GetQuery() string {
@@ -1895,7 +1939,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[27]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +1951,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[27]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +1964,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{27}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SearchResponse) GetRelays() []*Relay {
@@ -1960,7 +2004,7 @@ type GetMembershipRequest struct {
 
 func (x *GetMembershipRequest) Reset() {
 	*x = GetMembershipRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[28]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2016,7 @@ func (x *GetMembershipRequest) String() string {
 func (*GetMembershipRequest) ProtoMessage() {}
 
 func (x *GetMembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[28]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2029,7 @@ func (x *GetMembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMembershipRequest.ProtoReflect.Descriptor instead.
 func (*GetMembershipRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{28}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetMembershipRequest) GetEpoch() uint64 {
@@ -2006,7 +2050,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[29]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2062,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[29]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2075,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{29}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetSettlementRequest) GetEpoch() uint64 {
@@ -2059,7 +2103,7 @@ type EpochRange struct {
 
 func (x *EpochRange) Reset() {
 	*x = EpochRange{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[30]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2115,7 @@ func (x *EpochRange) String() string {
 func (*EpochRange) ProtoMessage() {}
 
 func (x *EpochRange) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[30]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2128,7 @@ func (x *EpochRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRange.ProtoReflect.Descriptor instead.
 func (*EpochRange) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{30}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *EpochRange) GetFirstEpoch() uint64 {
@@ -2111,7 +2155,7 @@ type ListEpochSummariesRequest struct {
 
 func (x *ListEpochSummariesRequest) Reset() {
 	*x = ListEpochSummariesRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[31]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2167,7 @@ func (x *ListEpochSummariesRequest) String() string {
 func (*ListEpochSummariesRequest) ProtoMessage() {}
 
 func (x *ListEpochSummariesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[31]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2180,7 @@ func (x *ListEpochSummariesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochSummariesRequest.ProtoReflect.Descriptor instead.
 func (*ListEpochSummariesRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{31}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListEpochSummariesRequest) GetPage() *Page {
@@ -2180,7 +2224,7 @@ type EpochSummary struct {
 
 func (x *EpochSummary) Reset() {
 	*x = EpochSummary{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[32]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2236,7 @@ func (x *EpochSummary) String() string {
 func (*EpochSummary) ProtoMessage() {}
 
 func (x *EpochSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[32]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2249,7 @@ func (x *EpochSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochSummary.ProtoReflect.Descriptor instead.
 func (*EpochSummary) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{32}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *EpochSummary) GetEpoch() uint64 {
@@ -2317,7 +2361,7 @@ type ListEpochSummariesResponse struct {
 
 func (x *ListEpochSummariesResponse) Reset() {
 	*x = ListEpochSummariesResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[33]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2373,7 @@ func (x *ListEpochSummariesResponse) String() string {
 func (*ListEpochSummariesResponse) ProtoMessage() {}
 
 func (x *ListEpochSummariesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[33]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2386,7 @@ func (x *ListEpochSummariesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochSummariesResponse.ProtoReflect.Descriptor instead.
 func (*ListEpochSummariesResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{33}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListEpochSummariesResponse) GetSummaries() []*EpochSummary {
@@ -2373,7 +2417,7 @@ type ListEarningsRequest struct {
 
 func (x *ListEarningsRequest) Reset() {
 	*x = ListEarningsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[34]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2429,7 @@ func (x *ListEarningsRequest) String() string {
 func (*ListEarningsRequest) ProtoMessage() {}
 
 func (x *ListEarningsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[34]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2442,7 @@ func (x *ListEarningsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEarningsRequest.ProtoReflect.Descriptor instead.
 func (*ListEarningsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{34}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListEarningsRequest) GetPage() *Page {
@@ -2471,7 +2515,7 @@ type Earning struct {
 
 func (x *Earning) Reset() {
 	*x = Earning{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[35]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2527,7 @@ func (x *Earning) String() string {
 func (*Earning) ProtoMessage() {}
 
 func (x *Earning) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[35]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2540,7 @@ func (x *Earning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Earning.ProtoReflect.Descriptor instead.
 func (*Earning) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{35}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Earning) GetEpoch() uint64 {
@@ -2629,7 +2673,7 @@ type ListEarningsResponse struct {
 
 func (x *ListEarningsResponse) Reset() {
 	*x = ListEarningsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[36]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2685,7 @@ func (x *ListEarningsResponse) String() string {
 func (*ListEarningsResponse) ProtoMessage() {}
 
 func (x *ListEarningsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[36]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2698,7 @@ func (x *ListEarningsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEarningsResponse.ProtoReflect.Descriptor instead.
 func (*ListEarningsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{36}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListEarningsResponse) GetEarnings() []*Earning {
@@ -2684,7 +2728,7 @@ type ListStatementLinesRequest struct {
 
 func (x *ListStatementLinesRequest) Reset() {
 	*x = ListStatementLinesRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[37]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2740,7 @@ func (x *ListStatementLinesRequest) String() string {
 func (*ListStatementLinesRequest) ProtoMessage() {}
 
 func (x *ListStatementLinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[37]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2753,7 @@ func (x *ListStatementLinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStatementLinesRequest.ProtoReflect.Descriptor instead.
 func (*ListStatementLinesRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{37}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListStatementLinesRequest) GetPage() *Page {
@@ -2752,7 +2796,7 @@ type StatementLine struct {
 
 func (x *StatementLine) Reset() {
 	*x = StatementLine{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[38]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2808,7 @@ func (x *StatementLine) String() string {
 func (*StatementLine) ProtoMessage() {}
 
 func (x *StatementLine) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[38]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2821,7 @@ func (x *StatementLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementLine.ProtoReflect.Descriptor instead.
 func (*StatementLine) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{38}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StatementLine) GetEpoch() uint64 {
@@ -2812,7 +2856,7 @@ type ListStatementLinesResponse struct {
 
 func (x *ListStatementLinesResponse) Reset() {
 	*x = ListStatementLinesResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[39]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +2868,7 @@ func (x *ListStatementLinesResponse) String() string {
 func (*ListStatementLinesResponse) ProtoMessage() {}
 
 func (x *ListStatementLinesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[39]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +2881,7 @@ func (x *ListStatementLinesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStatementLinesResponse.ProtoReflect.Descriptor instead.
 func (*ListStatementLinesResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{39}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListStatementLinesResponse) GetLines() []*StatementLine {
@@ -2871,7 +2915,7 @@ type StatementColumns struct {
 
 func (x *StatementColumns) Reset() {
 	*x = StatementColumns{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[40]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +2927,7 @@ func (x *StatementColumns) String() string {
 func (*StatementColumns) ProtoMessage() {}
 
 func (x *StatementColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[40]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +2940,7 @@ func (x *StatementColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementColumns.ProtoReflect.Descriptor instead.
 func (*StatementColumns) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{40}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StatementColumns) GetEpochs() []uint64 {
@@ -2966,7 +3010,7 @@ type GetAccountStatementRequest struct {
 
 func (x *GetAccountStatementRequest) Reset() {
 	*x = GetAccountStatementRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[41]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2978,7 +3022,7 @@ func (x *GetAccountStatementRequest) String() string {
 func (*GetAccountStatementRequest) ProtoMessage() {}
 
 func (x *GetAccountStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[41]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2991,7 +3035,7 @@ func (x *GetAccountStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountStatementRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{41}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetAccountStatementRequest) GetKey() []byte {
@@ -3022,7 +3066,7 @@ type ListMovementsRequest struct {
 
 func (x *ListMovementsRequest) Reset() {
 	*x = ListMovementsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +3078,7 @@ func (x *ListMovementsRequest) String() string {
 func (*ListMovementsRequest) ProtoMessage() {}
 
 func (x *ListMovementsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[42]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3091,7 @@ func (x *ListMovementsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovementsRequest.ProtoReflect.Descriptor instead.
 func (*ListMovementsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{42}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListMovementsRequest) GetPage() *Page {
@@ -3089,7 +3133,7 @@ type ListMovementsResponse struct {
 
 func (x *ListMovementsResponse) Reset() {
 	*x = ListMovementsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3101,7 +3145,7 @@ func (x *ListMovementsResponse) String() string {
 func (*ListMovementsResponse) ProtoMessage() {}
 
 func (x *ListMovementsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[43]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +3158,7 @@ func (x *ListMovementsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovementsResponse.ProtoReflect.Descriptor instead.
 func (*ListMovementsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{43}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListMovementsResponse) GetMovements() []*DatedMovement {
@@ -3146,7 +3190,7 @@ type ListRelayQualityRequest struct {
 
 func (x *ListRelayQualityRequest) Reset() {
 	*x = ListRelayQualityRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3158,7 +3202,7 @@ func (x *ListRelayQualityRequest) String() string {
 func (*ListRelayQualityRequest) ProtoMessage() {}
 
 func (x *ListRelayQualityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[44]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3171,7 +3215,7 @@ func (x *ListRelayQualityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRelayQualityRequest.ProtoReflect.Descriptor instead.
 func (*ListRelayQualityRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{44}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListRelayQualityRequest) GetPage() *Page {
@@ -3212,7 +3256,7 @@ type ListRelayQualityResponse struct {
 
 func (x *ListRelayQualityResponse) Reset() {
 	*x = ListRelayQualityResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3224,7 +3268,7 @@ func (x *ListRelayQualityResponse) String() string {
 func (*ListRelayQualityResponse) ProtoMessage() {}
 
 func (x *ListRelayQualityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[45]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3237,7 +3281,7 @@ func (x *ListRelayQualityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRelayQualityResponse.ProtoReflect.Descriptor instead.
 func (*ListRelayQualityResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{45}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListRelayQualityResponse) GetQualities() []*RelayQuality {
@@ -3262,7 +3306,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3274,7 +3318,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[46]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3287,7 +3331,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{46}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{47}
 }
 
 type GetInclusionProofRequest struct {
@@ -3299,7 +3343,7 @@ type GetInclusionProofRequest struct {
 
 func (x *GetInclusionProofRequest) Reset() {
 	*x = GetInclusionProofRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3311,7 +3355,7 @@ func (x *GetInclusionProofRequest) String() string {
 func (*GetInclusionProofRequest) ProtoMessage() {}
 
 func (x *GetInclusionProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[47]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3324,7 +3368,7 @@ func (x *GetInclusionProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInclusionProofRequest.ProtoReflect.Descriptor instead.
 func (*GetInclusionProofRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{47}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetInclusionProofRequest) GetRecordIndex() uint64 {
@@ -3342,7 +3386,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3354,7 +3398,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[48]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3367,7 +3411,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{48}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{49}
 }
 
 type ExportRequest struct {
@@ -3378,7 +3422,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3390,7 +3434,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[49]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3403,7 +3447,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{49}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{50}
 }
 
 // FileChunk is the next part of a file.
@@ -3416,7 +3460,7 @@ type FileChunk struct {
 
 func (x *FileChunk) Reset() {
 	*x = FileChunk{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3428,7 +3472,7 @@ func (x *FileChunk) String() string {
 func (*FileChunk) ProtoMessage() {}
 
 func (x *FileChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[50]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3441,7 +3485,7 @@ func (x *FileChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChunk.ProtoReflect.Descriptor instead.
 func (*FileChunk) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{50}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *FileChunk) GetData() []byte {
@@ -3470,7 +3514,7 @@ type WatchFilter struct {
 
 func (x *WatchFilter) Reset() {
 	*x = WatchFilter{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3482,7 +3526,7 @@ func (x *WatchFilter) String() string {
 func (*WatchFilter) ProtoMessage() {}
 
 func (x *WatchFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[51]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3495,7 +3539,7 @@ func (x *WatchFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchFilter.ProtoReflect.Descriptor instead.
 func (*WatchFilter) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{51}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *WatchFilter) GetRole() isWatchFilter_Role {
@@ -3585,7 +3629,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3597,7 +3641,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[52]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3610,7 +3654,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{52}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *WatchRequest) GetFilter() *WatchFilter {
@@ -3662,7 +3706,7 @@ type WatchUpdate struct {
 
 func (x *WatchUpdate) Reset() {
 	*x = WatchUpdate{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3674,7 +3718,7 @@ func (x *WatchUpdate) String() string {
 func (*WatchUpdate) ProtoMessage() {}
 
 func (x *WatchUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[53]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3687,7 +3731,7 @@ func (x *WatchUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchUpdate.ProtoReflect.Descriptor instead.
 func (*WatchUpdate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{53}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *WatchUpdate) GetVersion() uint64 {
@@ -3784,7 +3828,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3796,7 +3840,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[54]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3809,7 +3853,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{54}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Selection) GetStreamIds() []uint32 {
@@ -3838,7 +3882,7 @@ type WatchEventsRequest struct {
 
 func (x *WatchEventsRequest) Reset() {
 	*x = WatchEventsRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3850,7 +3894,7 @@ func (x *WatchEventsRequest) String() string {
 func (*WatchEventsRequest) ProtoMessage() {}
 
 func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[55]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3863,7 +3907,7 @@ func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsRequest.ProtoReflect.Descriptor instead.
 func (*WatchEventsRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{55}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *WatchEventsRequest) GetFirstSequence() uint64 {
@@ -3892,7 +3936,7 @@ type WatchEventsResponse struct {
 
 func (x *WatchEventsResponse) Reset() {
 	*x = WatchEventsResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3904,7 +3948,7 @@ func (x *WatchEventsResponse) String() string {
 func (*WatchEventsResponse) ProtoMessage() {}
 
 func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[56]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3917,7 +3961,7 @@ func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsResponse.ProtoReflect.Descriptor instead.
 func (*WatchEventsResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{56}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *WatchEventsResponse) GetEvents() []*Event {
@@ -3942,7 +3986,7 @@ type KeepAliveRequest struct {
 
 func (x *KeepAliveRequest) Reset() {
 	*x = KeepAliveRequest{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3954,7 +3998,7 @@ func (x *KeepAliveRequest) String() string {
 func (*KeepAliveRequest) ProtoMessage() {}
 
 func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[57]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3967,7 +4011,7 @@ func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveRequest.ProtoReflect.Descriptor instead.
 func (*KeepAliveRequest) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{57}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{58}
 }
 
 type KeepAliveResponse struct {
@@ -3978,7 +4022,7 @@ type KeepAliveResponse struct {
 
 func (x *KeepAliveResponse) Reset() {
 	*x = KeepAliveResponse{}
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3990,7 +4034,7 @@ func (x *KeepAliveResponse) String() string {
 func (*KeepAliveResponse) ProtoMessage() {}
 
 func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[58]
+	mi := &file_streamjury_v1_ledger_service_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4003,7 +4047,7 @@ func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveResponse.ProtoReflect.Descriptor instead.
 func (*KeepAliveResponse) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{58}
+	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{59}
 }
 
 var File_streamjury_v1_ledger_service_proto protoreflect.FileDescriptor
@@ -4074,7 +4118,10 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\fH\x00R\x03key\x12\x14\n" +
 	"\x04name\x18\x03 \x01(\tH\x00R\x04nameB\n" +
 	"\n" +
-	"\bselector\"0\n" +
+	"\bselector\"4\n" +
+	"\x13GetKeyEscrowRequest\x12\x1d\n" +
+	"\n" +
+	"sponsor_id\x18\x01 \x01(\rR\tsponsorId\"0\n" +
 	"\x04Page\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\">\n" +
@@ -4325,7 +4372,7 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x13STREAM_SORT_DEPOSIT\x10\x05\x12\x16\n" +
 	"\x12STREAM_SORT_RUNWAY\x10\x06\x12\x1b\n" +
 	"\x17STREAM_SORT_SUBSCRIBERS\x10\a\x12\x1a\n" +
-	"\x16STREAM_SORT_DELIVERIES\x10\b2\xc0\x16\n" +
+	"\x16STREAM_SORT_DELIVERIES\x10\b2\x8e\x17\n" +
 	"\rLedgerService\x12E\n" +
 	"\x06Submit\x12\x1c.streamjury.v1.SubmitRequest\x1a\x1d.streamjury.v1.SubmitResponse\x12O\n" +
 	"\rGetNodeStatus\x12#.streamjury.v1.GetNodeStatusRequest\x1a\x19.streamjury.v1.NodeStatus\x12F\n" +
@@ -4338,7 +4385,8 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\n" +
 	"GetAccount\x12 .streamjury.v1.GetAccountRequest\x1a\x16.streamjury.v1.Account\x12F\n" +
 	"\n" +
-	"GetSponsor\x12 .streamjury.v1.GetSponsorRequest\x1a\x16.streamjury.v1.Sponsor\x12W\n" +
+	"GetSponsor\x12 .streamjury.v1.GetSponsorRequest\x1a\x16.streamjury.v1.Sponsor\x12L\n" +
+	"\fGetKeyEscrow\x12\".streamjury.v1.GetKeyEscrowRequest\x1a\x18.streamjury.v1.KeyEscrow\x12W\n" +
 	"\fListSponsors\x12\".streamjury.v1.ListSponsorsRequest\x1a#.streamjury.v1.ListSponsorsResponse\x12@\n" +
 	"\bGetRelay\x12\x1e.streamjury.v1.GetRelayRequest\x1a\x14.streamjury.v1.Relay\x12Q\n" +
 	"\n" +
@@ -4381,7 +4429,7 @@ func file_streamjury_v1_ledger_service_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_ledger_service_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_streamjury_v1_ledger_service_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_streamjury_v1_ledger_service_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(RelaySort)(0),                     // 0: streamjury.v1.RelaySort
 	(StreamSort)(0),                    // 1: streamjury.v1.StreamSort
@@ -4398,149 +4446,151 @@ var file_streamjury_v1_ledger_service_proto_goTypes = []any{
 	(*StreamQuote)(nil),                // 12: streamjury.v1.StreamQuote
 	(*GetAccountRequest)(nil),          // 13: streamjury.v1.GetAccountRequest
 	(*GetSponsorRequest)(nil),          // 14: streamjury.v1.GetSponsorRequest
-	(*Page)(nil),                       // 15: streamjury.v1.Page
-	(*ListSponsorsRequest)(nil),        // 16: streamjury.v1.ListSponsorsRequest
-	(*ListSponsorsResponse)(nil),       // 17: streamjury.v1.ListSponsorsResponse
-	(*GetRelayRequest)(nil),            // 18: streamjury.v1.GetRelayRequest
-	(*ListRelaysRequest)(nil),          // 19: streamjury.v1.ListRelaysRequest
-	(*ListRelaysResponse)(nil),         // 20: streamjury.v1.ListRelaysResponse
-	(*GetStreamRequest)(nil),           // 21: streamjury.v1.GetStreamRequest
-	(*ListStreamsRequest)(nil),         // 22: streamjury.v1.ListStreamsRequest
-	(*ListStreamsResponse)(nil),        // 23: streamjury.v1.ListStreamsResponse
-	(*GetAuditTargetRequest)(nil),      // 24: streamjury.v1.GetAuditTargetRequest
-	(*GetCaseRequest)(nil),             // 25: streamjury.v1.GetCaseRequest
-	(*ListCasesRequest)(nil),           // 26: streamjury.v1.ListCasesRequest
-	(*ListCasesResponse)(nil),          // 27: streamjury.v1.ListCasesResponse
-	(*SearchRequest)(nil),              // 28: streamjury.v1.SearchRequest
-	(*SearchResponse)(nil),             // 29: streamjury.v1.SearchResponse
-	(*GetMembershipRequest)(nil),       // 30: streamjury.v1.GetMembershipRequest
-	(*GetSettlementRequest)(nil),       // 31: streamjury.v1.GetSettlementRequest
-	(*EpochRange)(nil),                 // 32: streamjury.v1.EpochRange
-	(*ListEpochSummariesRequest)(nil),  // 33: streamjury.v1.ListEpochSummariesRequest
-	(*EpochSummary)(nil),               // 34: streamjury.v1.EpochSummary
-	(*ListEpochSummariesResponse)(nil), // 35: streamjury.v1.ListEpochSummariesResponse
-	(*ListEarningsRequest)(nil),        // 36: streamjury.v1.ListEarningsRequest
-	(*Earning)(nil),                    // 37: streamjury.v1.Earning
-	(*ListEarningsResponse)(nil),       // 38: streamjury.v1.ListEarningsResponse
-	(*ListStatementLinesRequest)(nil),  // 39: streamjury.v1.ListStatementLinesRequest
-	(*StatementLine)(nil),              // 40: streamjury.v1.StatementLine
-	(*ListStatementLinesResponse)(nil), // 41: streamjury.v1.ListStatementLinesResponse
-	(*StatementColumns)(nil),           // 42: streamjury.v1.StatementColumns
-	(*GetAccountStatementRequest)(nil), // 43: streamjury.v1.GetAccountStatementRequest
-	(*ListMovementsRequest)(nil),       // 44: streamjury.v1.ListMovementsRequest
-	(*ListMovementsResponse)(nil),      // 45: streamjury.v1.ListMovementsResponse
-	(*ListRelayQualityRequest)(nil),    // 46: streamjury.v1.ListRelayQualityRequest
-	(*ListRelayQualityResponse)(nil),   // 47: streamjury.v1.ListRelayQualityResponse
-	(*GetCheckpointRequest)(nil),       // 48: streamjury.v1.GetCheckpointRequest
-	(*GetInclusionProofRequest)(nil),   // 49: streamjury.v1.GetInclusionProofRequest
-	(*BackupRequest)(nil),              // 50: streamjury.v1.BackupRequest
-	(*ExportRequest)(nil),              // 51: streamjury.v1.ExportRequest
-	(*FileChunk)(nil),                  // 52: streamjury.v1.FileChunk
-	(*WatchFilter)(nil),                // 53: streamjury.v1.WatchFilter
-	(*WatchRequest)(nil),               // 54: streamjury.v1.WatchRequest
-	(*WatchUpdate)(nil),                // 55: streamjury.v1.WatchUpdate
-	(*Selection)(nil),                  // 56: streamjury.v1.Selection
-	(*WatchEventsRequest)(nil),         // 57: streamjury.v1.WatchEventsRequest
-	(*WatchEventsResponse)(nil),        // 58: streamjury.v1.WatchEventsResponse
-	(*KeepAliveRequest)(nil),           // 59: streamjury.v1.KeepAliveRequest
-	(*KeepAliveResponse)(nil),          // 60: streamjury.v1.KeepAliveResponse
-	(*Transaction)(nil),                // 61: streamjury.v1.Transaction
-	(*TransactionResult)(nil),          // 62: streamjury.v1.TransactionResult
-	(*NetworkStatus)(nil),              // 63: streamjury.v1.NetworkStatus
-	(*Lineage)(nil),                    // 64: streamjury.v1.Lineage
-	(*HistoryHead)(nil),                // 65: streamjury.v1.HistoryHead
-	(*LedgerMember)(nil),               // 66: streamjury.v1.LedgerMember
-	(*Parameters)(nil),                 // 67: streamjury.v1.Parameters
-	(*Sponsor)(nil),                    // 68: streamjury.v1.Sponsor
-	(RelayStatus)(0),                   // 69: streamjury.v1.RelayStatus
-	(*Relay)(nil),                      // 70: streamjury.v1.Relay
-	(StreamStatus)(0),                  // 71: streamjury.v1.StreamStatus
-	(*Stream)(nil),                     // 72: streamjury.v1.Stream
-	(Verdict)(0),                       // 73: streamjury.v1.Verdict
-	(CaseStatus)(0),                    // 74: streamjury.v1.CaseStatus
-	(*Case)(nil),                       // 75: streamjury.v1.Case
-	(*Payment)(nil),                    // 76: streamjury.v1.Payment
-	(*PayDeduction)(nil),               // 77: streamjury.v1.PayDeduction
-	(*StreamCharge)(nil),               // 78: streamjury.v1.StreamCharge
-	(*Period)(nil),                     // 79: streamjury.v1.Period
-	(*DatedMovement)(nil),              // 80: streamjury.v1.DatedMovement
-	(QualityAssessment)(0),             // 81: streamjury.v1.QualityAssessment
-	(*RelayQuality)(nil),               // 82: streamjury.v1.RelayQuality
-	(*StreamRoute)(nil),                // 83: streamjury.v1.StreamRoute
-	(*Event)(nil),                      // 84: streamjury.v1.Event
-	(*Genesis)(nil),                    // 85: streamjury.v1.Genesis
-	(*NetworkStanding)(nil),            // 86: streamjury.v1.NetworkStanding
-	(*Account)(nil),                    // 87: streamjury.v1.Account
-	(*AuditTarget)(nil),                // 88: streamjury.v1.AuditTarget
-	(*CaseLoss)(nil),                   // 89: streamjury.v1.CaseLoss
-	(*Membership)(nil),                 // 90: streamjury.v1.Membership
-	(*Settlement)(nil),                 // 91: streamjury.v1.Settlement
-	(*AccountStatement)(nil),           // 92: streamjury.v1.AccountStatement
-	(*LedgerCheckpoint)(nil),           // 93: streamjury.v1.LedgerCheckpoint
-	(*InclusionProof)(nil),             // 94: streamjury.v1.InclusionProof
+	(*GetKeyEscrowRequest)(nil),        // 15: streamjury.v1.GetKeyEscrowRequest
+	(*Page)(nil),                       // 16: streamjury.v1.Page
+	(*ListSponsorsRequest)(nil),        // 17: streamjury.v1.ListSponsorsRequest
+	(*ListSponsorsResponse)(nil),       // 18: streamjury.v1.ListSponsorsResponse
+	(*GetRelayRequest)(nil),            // 19: streamjury.v1.GetRelayRequest
+	(*ListRelaysRequest)(nil),          // 20: streamjury.v1.ListRelaysRequest
+	(*ListRelaysResponse)(nil),         // 21: streamjury.v1.ListRelaysResponse
+	(*GetStreamRequest)(nil),           // 22: streamjury.v1.GetStreamRequest
+	(*ListStreamsRequest)(nil),         // 23: streamjury.v1.ListStreamsRequest
+	(*ListStreamsResponse)(nil),        // 24: streamjury.v1.ListStreamsResponse
+	(*GetAuditTargetRequest)(nil),      // 25: streamjury.v1.GetAuditTargetRequest
+	(*GetCaseRequest)(nil),             // 26: streamjury.v1.GetCaseRequest
+	(*ListCasesRequest)(nil),           // 27: streamjury.v1.ListCasesRequest
+	(*ListCasesResponse)(nil),          // 28: streamjury.v1.ListCasesResponse
+	(*SearchRequest)(nil),              // 29: streamjury.v1.SearchRequest
+	(*SearchResponse)(nil),             // 30: streamjury.v1.SearchResponse
+	(*GetMembershipRequest)(nil),       // 31: streamjury.v1.GetMembershipRequest
+	(*GetSettlementRequest)(nil),       // 32: streamjury.v1.GetSettlementRequest
+	(*EpochRange)(nil),                 // 33: streamjury.v1.EpochRange
+	(*ListEpochSummariesRequest)(nil),  // 34: streamjury.v1.ListEpochSummariesRequest
+	(*EpochSummary)(nil),               // 35: streamjury.v1.EpochSummary
+	(*ListEpochSummariesResponse)(nil), // 36: streamjury.v1.ListEpochSummariesResponse
+	(*ListEarningsRequest)(nil),        // 37: streamjury.v1.ListEarningsRequest
+	(*Earning)(nil),                    // 38: streamjury.v1.Earning
+	(*ListEarningsResponse)(nil),       // 39: streamjury.v1.ListEarningsResponse
+	(*ListStatementLinesRequest)(nil),  // 40: streamjury.v1.ListStatementLinesRequest
+	(*StatementLine)(nil),              // 41: streamjury.v1.StatementLine
+	(*ListStatementLinesResponse)(nil), // 42: streamjury.v1.ListStatementLinesResponse
+	(*StatementColumns)(nil),           // 43: streamjury.v1.StatementColumns
+	(*GetAccountStatementRequest)(nil), // 44: streamjury.v1.GetAccountStatementRequest
+	(*ListMovementsRequest)(nil),       // 45: streamjury.v1.ListMovementsRequest
+	(*ListMovementsResponse)(nil),      // 46: streamjury.v1.ListMovementsResponse
+	(*ListRelayQualityRequest)(nil),    // 47: streamjury.v1.ListRelayQualityRequest
+	(*ListRelayQualityResponse)(nil),   // 48: streamjury.v1.ListRelayQualityResponse
+	(*GetCheckpointRequest)(nil),       // 49: streamjury.v1.GetCheckpointRequest
+	(*GetInclusionProofRequest)(nil),   // 50: streamjury.v1.GetInclusionProofRequest
+	(*BackupRequest)(nil),              // 51: streamjury.v1.BackupRequest
+	(*ExportRequest)(nil),              // 52: streamjury.v1.ExportRequest
+	(*FileChunk)(nil),                  // 53: streamjury.v1.FileChunk
+	(*WatchFilter)(nil),                // 54: streamjury.v1.WatchFilter
+	(*WatchRequest)(nil),               // 55: streamjury.v1.WatchRequest
+	(*WatchUpdate)(nil),                // 56: streamjury.v1.WatchUpdate
+	(*Selection)(nil),                  // 57: streamjury.v1.Selection
+	(*WatchEventsRequest)(nil),         // 58: streamjury.v1.WatchEventsRequest
+	(*WatchEventsResponse)(nil),        // 59: streamjury.v1.WatchEventsResponse
+	(*KeepAliveRequest)(nil),           // 60: streamjury.v1.KeepAliveRequest
+	(*KeepAliveResponse)(nil),          // 61: streamjury.v1.KeepAliveResponse
+	(*Transaction)(nil),                // 62: streamjury.v1.Transaction
+	(*TransactionResult)(nil),          // 63: streamjury.v1.TransactionResult
+	(*NetworkStatus)(nil),              // 64: streamjury.v1.NetworkStatus
+	(*Lineage)(nil),                    // 65: streamjury.v1.Lineage
+	(*HistoryHead)(nil),                // 66: streamjury.v1.HistoryHead
+	(*LedgerMember)(nil),               // 67: streamjury.v1.LedgerMember
+	(*Parameters)(nil),                 // 68: streamjury.v1.Parameters
+	(*Sponsor)(nil),                    // 69: streamjury.v1.Sponsor
+	(RelayStatus)(0),                   // 70: streamjury.v1.RelayStatus
+	(*Relay)(nil),                      // 71: streamjury.v1.Relay
+	(StreamStatus)(0),                  // 72: streamjury.v1.StreamStatus
+	(*Stream)(nil),                     // 73: streamjury.v1.Stream
+	(Verdict)(0),                       // 74: streamjury.v1.Verdict
+	(CaseStatus)(0),                    // 75: streamjury.v1.CaseStatus
+	(*Case)(nil),                       // 76: streamjury.v1.Case
+	(*Payment)(nil),                    // 77: streamjury.v1.Payment
+	(*PayDeduction)(nil),               // 78: streamjury.v1.PayDeduction
+	(*StreamCharge)(nil),               // 79: streamjury.v1.StreamCharge
+	(*Period)(nil),                     // 80: streamjury.v1.Period
+	(*DatedMovement)(nil),              // 81: streamjury.v1.DatedMovement
+	(QualityAssessment)(0),             // 82: streamjury.v1.QualityAssessment
+	(*RelayQuality)(nil),               // 83: streamjury.v1.RelayQuality
+	(*StreamRoute)(nil),                // 84: streamjury.v1.StreamRoute
+	(*Event)(nil),                      // 85: streamjury.v1.Event
+	(*Genesis)(nil),                    // 86: streamjury.v1.Genesis
+	(*NetworkStanding)(nil),            // 87: streamjury.v1.NetworkStanding
+	(*Account)(nil),                    // 88: streamjury.v1.Account
+	(*KeyEscrow)(nil),                  // 89: streamjury.v1.KeyEscrow
+	(*AuditTarget)(nil),                // 90: streamjury.v1.AuditTarget
+	(*CaseLoss)(nil),                   // 91: streamjury.v1.CaseLoss
+	(*Membership)(nil),                 // 92: streamjury.v1.Membership
+	(*Settlement)(nil),                 // 93: streamjury.v1.Settlement
+	(*AccountStatement)(nil),           // 94: streamjury.v1.AccountStatement
+	(*LedgerCheckpoint)(nil),           // 95: streamjury.v1.LedgerCheckpoint
+	(*InclusionProof)(nil),             // 96: streamjury.v1.InclusionProof
 }
 var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
-	61, // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
+	62, // 0: streamjury.v1.SubmitRequest.transactions:type_name -> streamjury.v1.Transaction
 	4,  // 1: streamjury.v1.SubmitResponse.acknowledgements:type_name -> streamjury.v1.Acknowledgement
-	62, // 2: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
-	63, // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
-	64, // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
-	65, // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
-	66, // 6: streamjury.v1.NodeStatus.participants:type_name -> streamjury.v1.LedgerMember
-	63, // 7: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
-	67, // 8: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
-	66, // 9: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
-	64, // 10: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
-	62, // 11: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
-	15, // 12: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
-	68, // 13: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	15, // 14: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
-	69, // 15: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
+	63, // 2: streamjury.v1.Acknowledgement.result:type_name -> streamjury.v1.TransactionResult
+	64, // 3: streamjury.v1.NodeStatus.network_status:type_name -> streamjury.v1.NetworkStatus
+	65, // 4: streamjury.v1.NodeStatus.lineage:type_name -> streamjury.v1.Lineage
+	66, // 5: streamjury.v1.NodeStatus.head:type_name -> streamjury.v1.HistoryHead
+	67, // 6: streamjury.v1.NodeStatus.participants:type_name -> streamjury.v1.LedgerMember
+	64, // 7: streamjury.v1.Network.status:type_name -> streamjury.v1.NetworkStatus
+	68, // 8: streamjury.v1.Network.parameters:type_name -> streamjury.v1.Parameters
+	67, // 9: streamjury.v1.Network.members:type_name -> streamjury.v1.LedgerMember
+	65, // 10: streamjury.v1.Network.lineages:type_name -> streamjury.v1.Lineage
+	63, // 11: streamjury.v1.StreamQuote.rejection:type_name -> streamjury.v1.TransactionResult
+	16, // 12: streamjury.v1.ListSponsorsRequest.page:type_name -> streamjury.v1.Page
+	69, // 13: streamjury.v1.ListSponsorsResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	16, // 14: streamjury.v1.ListRelaysRequest.page:type_name -> streamjury.v1.Page
+	70, // 15: streamjury.v1.ListRelaysRequest.status:type_name -> streamjury.v1.RelayStatus
 	0,  // 16: streamjury.v1.ListRelaysRequest.order:type_name -> streamjury.v1.RelaySort
-	70, // 17: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
-	15, // 18: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
-	71, // 19: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
+	71, // 17: streamjury.v1.ListRelaysResponse.relays:type_name -> streamjury.v1.Relay
+	16, // 18: streamjury.v1.ListStreamsRequest.page:type_name -> streamjury.v1.Page
+	72, // 19: streamjury.v1.ListStreamsRequest.status:type_name -> streamjury.v1.StreamStatus
 	1,  // 20: streamjury.v1.ListStreamsRequest.order:type_name -> streamjury.v1.StreamSort
-	72, // 21: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
-	15, // 22: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
-	73, // 23: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
-	74, // 24: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
-	75, // 25: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
-	70, // 26: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
-	72, // 27: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
-	68, // 28: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
-	75, // 29: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
-	15, // 30: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
-	32, // 31: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	63, // 32: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
-	34, // 33: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
-	15, // 34: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
-	32, // 35: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
-	76, // 36: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
-	77, // 37: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
-	73, // 38: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
-	37, // 39: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
-	15, // 40: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
-	32, // 41: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
-	78, // 42: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
-	40, // 43: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
-	79, // 44: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
-	15, // 45: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
-	79, // 46: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
-	80, // 47: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
-	15, // 48: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
-	32, // 49: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
-	81, // 50: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
-	82, // 51: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
-	53, // 52: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
-	63, // 53: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
-	66, // 54: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
-	70, // 55: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
-	68, // 56: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
-	83, // 57: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
-	75, // 58: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
-	56, // 59: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
-	84, // 60: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
+	73, // 21: streamjury.v1.ListStreamsResponse.streams:type_name -> streamjury.v1.Stream
+	16, // 22: streamjury.v1.ListCasesRequest.page:type_name -> streamjury.v1.Page
+	74, // 23: streamjury.v1.ListCasesRequest.verdict:type_name -> streamjury.v1.Verdict
+	75, // 24: streamjury.v1.ListCasesRequest.status:type_name -> streamjury.v1.CaseStatus
+	76, // 25: streamjury.v1.ListCasesResponse.cases:type_name -> streamjury.v1.Case
+	71, // 26: streamjury.v1.SearchResponse.relays:type_name -> streamjury.v1.Relay
+	73, // 27: streamjury.v1.SearchResponse.streams:type_name -> streamjury.v1.Stream
+	69, // 28: streamjury.v1.SearchResponse.sponsors:type_name -> streamjury.v1.Sponsor
+	76, // 29: streamjury.v1.SearchResponse.cases:type_name -> streamjury.v1.Case
+	16, // 30: streamjury.v1.ListEpochSummariesRequest.page:type_name -> streamjury.v1.Page
+	33, // 31: streamjury.v1.ListEpochSummariesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	64, // 32: streamjury.v1.EpochSummary.status:type_name -> streamjury.v1.NetworkStatus
+	35, // 33: streamjury.v1.ListEpochSummariesResponse.summaries:type_name -> streamjury.v1.EpochSummary
+	16, // 34: streamjury.v1.ListEarningsRequest.page:type_name -> streamjury.v1.Page
+	33, // 35: streamjury.v1.ListEarningsRequest.epochs:type_name -> streamjury.v1.EpochRange
+	77, // 36: streamjury.v1.Earning.payment:type_name -> streamjury.v1.Payment
+	78, // 37: streamjury.v1.Earning.deductions:type_name -> streamjury.v1.PayDeduction
+	74, // 38: streamjury.v1.Earning.ejection_verdict:type_name -> streamjury.v1.Verdict
+	38, // 39: streamjury.v1.ListEarningsResponse.earnings:type_name -> streamjury.v1.Earning
+	16, // 40: streamjury.v1.ListStatementLinesRequest.page:type_name -> streamjury.v1.Page
+	33, // 41: streamjury.v1.ListStatementLinesRequest.epochs:type_name -> streamjury.v1.EpochRange
+	79, // 42: streamjury.v1.StatementLine.charge:type_name -> streamjury.v1.StreamCharge
+	41, // 43: streamjury.v1.ListStatementLinesResponse.lines:type_name -> streamjury.v1.StatementLine
+	80, // 44: streamjury.v1.GetAccountStatementRequest.period:type_name -> streamjury.v1.Period
+	16, // 45: streamjury.v1.ListMovementsRequest.page:type_name -> streamjury.v1.Page
+	80, // 46: streamjury.v1.ListMovementsRequest.period:type_name -> streamjury.v1.Period
+	81, // 47: streamjury.v1.ListMovementsResponse.movements:type_name -> streamjury.v1.DatedMovement
+	16, // 48: streamjury.v1.ListRelayQualityRequest.page:type_name -> streamjury.v1.Page
+	33, // 49: streamjury.v1.ListRelayQualityRequest.epochs:type_name -> streamjury.v1.EpochRange
+	82, // 50: streamjury.v1.ListRelayQualityRequest.assessments:type_name -> streamjury.v1.QualityAssessment
+	83, // 51: streamjury.v1.ListRelayQualityResponse.qualities:type_name -> streamjury.v1.RelayQuality
+	54, // 52: streamjury.v1.WatchRequest.filter:type_name -> streamjury.v1.WatchFilter
+	64, // 53: streamjury.v1.WatchUpdate.status:type_name -> streamjury.v1.NetworkStatus
+	67, // 54: streamjury.v1.WatchUpdate.members:type_name -> streamjury.v1.LedgerMember
+	71, // 55: streamjury.v1.WatchUpdate.relay:type_name -> streamjury.v1.Relay
+	69, // 56: streamjury.v1.WatchUpdate.sponsors:type_name -> streamjury.v1.Sponsor
+	84, // 57: streamjury.v1.WatchUpdate.routes:type_name -> streamjury.v1.StreamRoute
+	76, // 58: streamjury.v1.WatchUpdate.cases:type_name -> streamjury.v1.Case
+	57, // 59: streamjury.v1.WatchUpdate.selection:type_name -> streamjury.v1.Selection
+	85, // 60: streamjury.v1.WatchEventsResponse.events:type_name -> streamjury.v1.Event
 	2,  // 61: streamjury.v1.LedgerService.Submit:input_type -> streamjury.v1.SubmitRequest
 	5,  // 62: streamjury.v1.LedgerService.GetNodeStatus:input_type -> streamjury.v1.GetNodeStatusRequest
 	7,  // 63: streamjury.v1.LedgerService.GetGenesis:input_type -> streamjury.v1.GetGenesisRequest
@@ -4549,70 +4599,72 @@ var file_streamjury_v1_ledger_service_proto_depIdxs = []int32{
 	11, // 66: streamjury.v1.LedgerService.QuoteStreams:input_type -> streamjury.v1.QuoteStreamsRequest
 	13, // 67: streamjury.v1.LedgerService.GetAccount:input_type -> streamjury.v1.GetAccountRequest
 	14, // 68: streamjury.v1.LedgerService.GetSponsor:input_type -> streamjury.v1.GetSponsorRequest
-	16, // 69: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
-	18, // 70: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
-	19, // 71: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
-	21, // 72: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
-	21, // 73: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
-	22, // 74: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
-	24, // 75: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
-	25, // 76: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
-	25, // 77: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
-	26, // 78: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
-	28, // 79: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
-	30, // 80: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
-	31, // 81: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
-	33, // 82: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
-	36, // 83: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
-	39, // 84: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
-	39, // 85: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
-	43, // 86: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
-	44, // 87: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
-	46, // 88: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
-	48, // 89: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
-	49, // 90: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
-	50, // 91: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
-	51, // 92: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
-	54, // 93: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
-	57, // 94: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
-	59, // 95: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
-	3,  // 96: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
-	6,  // 97: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
-	85, // 98: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
-	9,  // 99: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
-	86, // 100: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
-	12, // 101: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
-	87, // 102: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
-	68, // 103: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
-	17, // 104: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
-	70, // 105: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
-	20, // 106: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
-	72, // 107: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
-	83, // 108: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
-	23, // 109: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
-	88, // 110: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
-	75, // 111: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
-	89, // 112: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
-	27, // 113: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
-	29, // 114: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
-	90, // 115: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
-	91, // 116: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
-	35, // 117: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
-	38, // 118: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
-	41, // 119: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
-	42, // 120: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
-	92, // 121: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
-	45, // 122: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
-	47, // 123: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
-	93, // 124: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
-	94, // 125: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
-	52, // 126: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
-	52, // 127: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
-	55, // 128: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
-	58, // 129: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
-	60, // 130: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
-	96, // [96:131] is the sub-list for method output_type
-	61, // [61:96] is the sub-list for method input_type
+	15, // 69: streamjury.v1.LedgerService.GetKeyEscrow:input_type -> streamjury.v1.GetKeyEscrowRequest
+	17, // 70: streamjury.v1.LedgerService.ListSponsors:input_type -> streamjury.v1.ListSponsorsRequest
+	19, // 71: streamjury.v1.LedgerService.GetRelay:input_type -> streamjury.v1.GetRelayRequest
+	20, // 72: streamjury.v1.LedgerService.ListRelays:input_type -> streamjury.v1.ListRelaysRequest
+	22, // 73: streamjury.v1.LedgerService.GetStream:input_type -> streamjury.v1.GetStreamRequest
+	22, // 74: streamjury.v1.LedgerService.GetStreamRoute:input_type -> streamjury.v1.GetStreamRequest
+	23, // 75: streamjury.v1.LedgerService.ListStreams:input_type -> streamjury.v1.ListStreamsRequest
+	25, // 76: streamjury.v1.LedgerService.GetAuditTarget:input_type -> streamjury.v1.GetAuditTargetRequest
+	26, // 77: streamjury.v1.LedgerService.GetCase:input_type -> streamjury.v1.GetCaseRequest
+	26, // 78: streamjury.v1.LedgerService.GetCaseLoss:input_type -> streamjury.v1.GetCaseRequest
+	27, // 79: streamjury.v1.LedgerService.ListCases:input_type -> streamjury.v1.ListCasesRequest
+	29, // 80: streamjury.v1.LedgerService.Search:input_type -> streamjury.v1.SearchRequest
+	31, // 81: streamjury.v1.LedgerService.GetMembership:input_type -> streamjury.v1.GetMembershipRequest
+	32, // 82: streamjury.v1.LedgerService.GetSettlement:input_type -> streamjury.v1.GetSettlementRequest
+	34, // 83: streamjury.v1.LedgerService.ListEpochSummaries:input_type -> streamjury.v1.ListEpochSummariesRequest
+	37, // 84: streamjury.v1.LedgerService.ListEarnings:input_type -> streamjury.v1.ListEarningsRequest
+	40, // 85: streamjury.v1.LedgerService.ListStatementLines:input_type -> streamjury.v1.ListStatementLinesRequest
+	40, // 86: streamjury.v1.LedgerService.ListStatementColumns:input_type -> streamjury.v1.ListStatementLinesRequest
+	44, // 87: streamjury.v1.LedgerService.GetAccountStatement:input_type -> streamjury.v1.GetAccountStatementRequest
+	45, // 88: streamjury.v1.LedgerService.ListMovements:input_type -> streamjury.v1.ListMovementsRequest
+	47, // 89: streamjury.v1.LedgerService.ListRelayQuality:input_type -> streamjury.v1.ListRelayQualityRequest
+	49, // 90: streamjury.v1.LedgerService.GetCheckpoint:input_type -> streamjury.v1.GetCheckpointRequest
+	50, // 91: streamjury.v1.LedgerService.GetInclusionProof:input_type -> streamjury.v1.GetInclusionProofRequest
+	51, // 92: streamjury.v1.LedgerService.Backup:input_type -> streamjury.v1.BackupRequest
+	52, // 93: streamjury.v1.LedgerService.Export:input_type -> streamjury.v1.ExportRequest
+	55, // 94: streamjury.v1.LedgerService.Watch:input_type -> streamjury.v1.WatchRequest
+	58, // 95: streamjury.v1.LedgerService.WatchEvents:input_type -> streamjury.v1.WatchEventsRequest
+	60, // 96: streamjury.v1.LedgerService.KeepAlive:input_type -> streamjury.v1.KeepAliveRequest
+	3,  // 97: streamjury.v1.LedgerService.Submit:output_type -> streamjury.v1.SubmitResponse
+	6,  // 98: streamjury.v1.LedgerService.GetNodeStatus:output_type -> streamjury.v1.NodeStatus
+	86, // 99: streamjury.v1.LedgerService.GetGenesis:output_type -> streamjury.v1.Genesis
+	9,  // 100: streamjury.v1.LedgerService.GetNetwork:output_type -> streamjury.v1.Network
+	87, // 101: streamjury.v1.LedgerService.GetNetworkStanding:output_type -> streamjury.v1.NetworkStanding
+	12, // 102: streamjury.v1.LedgerService.QuoteStreams:output_type -> streamjury.v1.StreamQuote
+	88, // 103: streamjury.v1.LedgerService.GetAccount:output_type -> streamjury.v1.Account
+	69, // 104: streamjury.v1.LedgerService.GetSponsor:output_type -> streamjury.v1.Sponsor
+	89, // 105: streamjury.v1.LedgerService.GetKeyEscrow:output_type -> streamjury.v1.KeyEscrow
+	18, // 106: streamjury.v1.LedgerService.ListSponsors:output_type -> streamjury.v1.ListSponsorsResponse
+	71, // 107: streamjury.v1.LedgerService.GetRelay:output_type -> streamjury.v1.Relay
+	21, // 108: streamjury.v1.LedgerService.ListRelays:output_type -> streamjury.v1.ListRelaysResponse
+	73, // 109: streamjury.v1.LedgerService.GetStream:output_type -> streamjury.v1.Stream
+	84, // 110: streamjury.v1.LedgerService.GetStreamRoute:output_type -> streamjury.v1.StreamRoute
+	24, // 111: streamjury.v1.LedgerService.ListStreams:output_type -> streamjury.v1.ListStreamsResponse
+	90, // 112: streamjury.v1.LedgerService.GetAuditTarget:output_type -> streamjury.v1.AuditTarget
+	76, // 113: streamjury.v1.LedgerService.GetCase:output_type -> streamjury.v1.Case
+	91, // 114: streamjury.v1.LedgerService.GetCaseLoss:output_type -> streamjury.v1.CaseLoss
+	28, // 115: streamjury.v1.LedgerService.ListCases:output_type -> streamjury.v1.ListCasesResponse
+	30, // 116: streamjury.v1.LedgerService.Search:output_type -> streamjury.v1.SearchResponse
+	92, // 117: streamjury.v1.LedgerService.GetMembership:output_type -> streamjury.v1.Membership
+	93, // 118: streamjury.v1.LedgerService.GetSettlement:output_type -> streamjury.v1.Settlement
+	36, // 119: streamjury.v1.LedgerService.ListEpochSummaries:output_type -> streamjury.v1.ListEpochSummariesResponse
+	39, // 120: streamjury.v1.LedgerService.ListEarnings:output_type -> streamjury.v1.ListEarningsResponse
+	42, // 121: streamjury.v1.LedgerService.ListStatementLines:output_type -> streamjury.v1.ListStatementLinesResponse
+	43, // 122: streamjury.v1.LedgerService.ListStatementColumns:output_type -> streamjury.v1.StatementColumns
+	94, // 123: streamjury.v1.LedgerService.GetAccountStatement:output_type -> streamjury.v1.AccountStatement
+	46, // 124: streamjury.v1.LedgerService.ListMovements:output_type -> streamjury.v1.ListMovementsResponse
+	48, // 125: streamjury.v1.LedgerService.ListRelayQuality:output_type -> streamjury.v1.ListRelayQualityResponse
+	95, // 126: streamjury.v1.LedgerService.GetCheckpoint:output_type -> streamjury.v1.LedgerCheckpoint
+	96, // 127: streamjury.v1.LedgerService.GetInclusionProof:output_type -> streamjury.v1.InclusionProof
+	53, // 128: streamjury.v1.LedgerService.Backup:output_type -> streamjury.v1.FileChunk
+	53, // 129: streamjury.v1.LedgerService.Export:output_type -> streamjury.v1.FileChunk
+	56, // 130: streamjury.v1.LedgerService.Watch:output_type -> streamjury.v1.WatchUpdate
+	59, // 131: streamjury.v1.LedgerService.WatchEvents:output_type -> streamjury.v1.WatchEventsResponse
+	61, // 132: streamjury.v1.LedgerService.KeepAlive:output_type -> streamjury.v1.KeepAliveResponse
+	97, // [97:133] is the sub-list for method output_type
+	61, // [61:97] is the sub-list for method input_type
 	61, // [61:61] is the sub-list for extension type_name
 	61, // [61:61] is the sub-list for extension extendee
 	0,  // [0:61] is the sub-list for field type_name
@@ -4635,11 +4687,11 @@ func file_streamjury_v1_ledger_service_proto_init() {
 		(*GetSponsorRequest_Key)(nil),
 		(*GetSponsorRequest_Name)(nil),
 	}
-	file_streamjury_v1_ledger_service_proto_msgTypes[16].OneofWrappers = []any{
+	file_streamjury_v1_ledger_service_proto_msgTypes[17].OneofWrappers = []any{
 		(*GetRelayRequest_Id)(nil),
 		(*GetRelayRequest_NodeKey)(nil),
 	}
-	file_streamjury_v1_ledger_service_proto_msgTypes[51].OneofWrappers = []any{
+	file_streamjury_v1_ledger_service_proto_msgTypes[52].OneofWrappers = []any{
 		(*WatchFilter_RelayNodeKey)(nil),
 		(*WatchFilter_SponsorKey)(nil),
 		(*WatchFilter_PublisherKey)(nil),
@@ -4650,7 +4702,7 @@ func file_streamjury_v1_ledger_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_ledger_service_proto_rawDesc), len(file_streamjury_v1_ledger_service_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   59,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -222,8 +222,12 @@ type Sponsor struct {
 	IssuerHeartbeatsMs []int64 `protobuf:"varint,7,rep,packed,name=issuer_heartbeats_ms,json=issuerHeartbeatsMs,proto3" json:"issuer_heartbeats_ms,omitempty"`
 	// The last replacement of the service key under rules 3 or later, if any.
 	ServiceKeyChange *KeyChange `protobuf:"bytes,8,opt,name=service_key_change,json=serviceKeyChange,proto3" json:"service_key_change,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// True when the KeyEscrow has the current service key.
+	ServiceKeyEscrowed bool `protobuf:"varint,9,opt,name=service_key_escrowed,json=serviceKeyEscrowed,proto3" json:"service_key_escrowed,omitempty"`
+	// Increases with each StoreReplacedSecrets.
+	ReplacedSecretsVersion uint64 `protobuf:"varint,10,opt,name=replaced_secrets_version,json=replacedSecretsVersion,proto3" json:"replaced_secrets_version,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Sponsor) Reset() {
@@ -312,6 +316,145 @@ func (x *Sponsor) GetServiceKeyChange() *KeyChange {
 	return nil
 }
 
+func (x *Sponsor) GetServiceKeyEscrowed() bool {
+	if x != nil {
+		return x.ServiceKeyEscrowed
+	}
+	return false
+}
+
+func (x *Sponsor) GetReplacedSecretsVersion() uint64 {
+	if x != nil {
+		return x.ReplacedSecretsVersion
+	}
+	return 0
+}
+
+// KeyEscrow keeps a sponsor's retained messages readable when every holder of a replaced service key's payload secrets is
+// gone. The ledger cannot decrypt it.
+type KeyEscrow struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	SponsorId uint32                 `protobuf:"varint,1,opt,name=sponsor_id,json=sponsorId,proto3" json:"sponsor_id,omitempty"`
+	// The last four that were escrowed.
+	Keys []*EscrowedKey `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The ciphertexts of StoreReplacedSecrets for the current service key.
+	ReplacedSecrets [][]byte `protobuf:"bytes,3,rep,name=replaced_secrets,json=replacedSecrets,proto3" json:"replaced_secrets,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *KeyEscrow) Reset() {
+	*x = KeyEscrow{}
+	mi := &file_streamjury_v1_records_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyEscrow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyEscrow) ProtoMessage() {}
+
+func (x *KeyEscrow) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_records_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyEscrow.ProtoReflect.Descriptor instead.
+func (*KeyEscrow) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *KeyEscrow) GetSponsorId() uint32 {
+	if x != nil {
+		return x.SponsorId
+	}
+	return 0
+}
+
+func (x *KeyEscrow) GetKeys() []*EscrowedKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *KeyEscrow) GetReplacedSecrets() [][]byte {
+	if x != nil {
+		return x.ReplacedSecrets
+	}
+	return nil
+}
+
+type EscrowedKey struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ServiceKey []byte                 `protobuf:"bytes,1,opt,name=service_key,json=serviceKey,proto3" json:"service_key,omitempty"`
+	Ciphertext []byte                 `protobuf:"bytes,2,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
+	// 0 until the key is first replaced.
+	ReplacedAtMs  int64 `protobuf:"varint,3,opt,name=replaced_at_ms,json=replacedAtMs,proto3" json:"replaced_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EscrowedKey) Reset() {
+	*x = EscrowedKey{}
+	mi := &file_streamjury_v1_records_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EscrowedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EscrowedKey) ProtoMessage() {}
+
+func (x *EscrowedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_records_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EscrowedKey.ProtoReflect.Descriptor instead.
+func (*EscrowedKey) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EscrowedKey) GetServiceKey() []byte {
+	if x != nil {
+		return x.ServiceKey
+	}
+	return nil
+}
+
+func (x *EscrowedKey) GetCiphertext() []byte {
+	if x != nil {
+		return x.Ciphertext
+	}
+	return nil
+}
+
+func (x *EscrowedKey) GetReplacedAtMs() int64 {
+	if x != nil {
+		return x.ReplacedAtMs
+	}
+	return 0
+}
+
 // SponsorServices locates a sponsor's daemons. One service key signs tickets, audience reports and sentinel
 // records; it cannot move money.
 type SponsorServices struct {
@@ -330,7 +473,7 @@ type SponsorServices struct {
 
 func (x *SponsorServices) Reset() {
 	*x = SponsorServices{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[1]
+	mi := &file_streamjury_v1_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +485,7 @@ func (x *SponsorServices) String() string {
 func (*SponsorServices) ProtoMessage() {}
 
 func (x *SponsorServices) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[1]
+	mi := &file_streamjury_v1_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +498,7 @@ func (x *SponsorServices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SponsorServices.ProtoReflect.Descriptor instead.
 func (*SponsorServices) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{1}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SponsorServices) GetServiceKey() []byte {
@@ -435,7 +578,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[2]
+	mi := &file_streamjury_v1_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +590,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[2]
+	mi := &file_streamjury_v1_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +603,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{2}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Relay) GetId() uint32 {
@@ -653,7 +796,7 @@ type RelayEndpoint struct {
 
 func (x *RelayEndpoint) Reset() {
 	*x = RelayEndpoint{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[3]
+	mi := &file_streamjury_v1_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +808,7 @@ func (x *RelayEndpoint) String() string {
 func (*RelayEndpoint) ProtoMessage() {}
 
 func (x *RelayEndpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[3]
+	mi := &file_streamjury_v1_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +821,7 @@ func (x *RelayEndpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayEndpoint.ProtoReflect.Descriptor instead.
 func (*RelayEndpoint) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{3}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RelayEndpoint) GetRelayId() uint32 {
@@ -738,7 +881,7 @@ type StreamSettings struct {
 
 func (x *StreamSettings) Reset() {
 	*x = StreamSettings{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[4]
+	mi := &file_streamjury_v1_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +893,7 @@ func (x *StreamSettings) String() string {
 func (*StreamSettings) ProtoMessage() {}
 
 func (x *StreamSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[4]
+	mi := &file_streamjury_v1_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +906,7 @@ func (x *StreamSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSettings.ProtoReflect.Descriptor instead.
 func (*StreamSettings) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{4}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StreamSettings) GetName() string {
@@ -868,7 +1011,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[5]
+	mi := &file_streamjury_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +1023,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[5]
+	mi := &file_streamjury_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +1036,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Stream) GetId() uint32 {
@@ -1083,7 +1226,7 @@ type StreamStanding struct {
 
 func (x *StreamStanding) Reset() {
 	*x = StreamStanding{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[6]
+	mi := &file_streamjury_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1238,7 @@ func (x *StreamStanding) String() string {
 func (*StreamStanding) ProtoMessage() {}
 
 func (x *StreamStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[6]
+	mi := &file_streamjury_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1251,7 @@ func (x *StreamStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStanding.ProtoReflect.Descriptor instead.
 func (*StreamStanding) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StreamStanding) GetProblems() []StreamProblem {
@@ -1207,7 +1350,7 @@ type StreamRoute struct {
 
 func (x *StreamRoute) Reset() {
 	*x = StreamRoute{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[7]
+	mi := &file_streamjury_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1362,7 @@ func (x *StreamRoute) String() string {
 func (*StreamRoute) ProtoMessage() {}
 
 func (x *StreamRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[7]
+	mi := &file_streamjury_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1375,7 @@ func (x *StreamRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRoute.ProtoReflect.Descriptor instead.
 func (*StreamRoute) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StreamRoute) GetStreamId() uint32 {
@@ -1365,7 +1508,7 @@ type KeyChange struct {
 
 func (x *KeyChange) Reset() {
 	*x = KeyChange{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[8]
+	mi := &file_streamjury_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1520,7 @@ func (x *KeyChange) String() string {
 func (*KeyChange) ProtoMessage() {}
 
 func (x *KeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[8]
+	mi := &file_streamjury_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1533,7 @@ func (x *KeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
 func (*KeyChange) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyChange) GetTimeMs() int64 {
@@ -1418,7 +1561,7 @@ type AuditTarget struct {
 
 func (x *AuditTarget) Reset() {
 	*x = AuditTarget{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[9]
+	mi := &file_streamjury_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1573,7 @@ func (x *AuditTarget) String() string {
 func (*AuditTarget) ProtoMessage() {}
 
 func (x *AuditTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[9]
+	mi := &file_streamjury_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1586,7 @@ func (x *AuditTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditTarget.ProtoReflect.Descriptor instead.
 func (*AuditTarget) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AuditTarget) GetRelay() *RelayEndpoint {
@@ -1483,7 +1626,7 @@ type AuditStream struct {
 
 func (x *AuditStream) Reset() {
 	*x = AuditStream{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[10]
+	mi := &file_streamjury_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1638,7 @@ func (x *AuditStream) String() string {
 func (*AuditStream) ProtoMessage() {}
 
 func (x *AuditStream) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[10]
+	mi := &file_streamjury_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1651,7 @@ func (x *AuditStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditStream.ProtoReflect.Descriptor instead.
 func (*AuditStream) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AuditStream) GetStreamId() uint32 {
@@ -1639,7 +1782,7 @@ type NetworkStatus struct {
 
 func (x *NetworkStatus) Reset() {
 	*x = NetworkStatus{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[11]
+	mi := &file_streamjury_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1794,7 @@ func (x *NetworkStatus) String() string {
 func (*NetworkStatus) ProtoMessage() {}
 
 func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[11]
+	mi := &file_streamjury_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1807,7 @@ func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus.ProtoReflect.Descriptor instead.
 func (*NetworkStatus) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NetworkStatus) GetTimeMs() int64 {
@@ -1839,7 +1982,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[12]
+	mi := &file_streamjury_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1994,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[12]
+	mi := &file_streamjury_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +2007,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Period) GetStartMs() int64 {
@@ -1907,7 +2050,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[13]
+	mi := &file_streamjury_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2062,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[13]
+	mi := &file_streamjury_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2075,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Settlement) GetEpoch() uint64 {
@@ -2023,7 +2166,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[14]
+	mi := &file_streamjury_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2178,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[14]
+	mi := &file_streamjury_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2191,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Payment) GetRelayId() uint32 {
@@ -2111,7 +2254,7 @@ type StreamCharge struct {
 
 func (x *StreamCharge) Reset() {
 	*x = StreamCharge{}
-	mi := &file_streamjury_v1_records_proto_msgTypes[15]
+	mi := &file_streamjury_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2266,7 @@ func (x *StreamCharge) String() string {
 func (*StreamCharge) ProtoMessage() {}
 
 func (x *StreamCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_records_proto_msgTypes[15]
+	mi := &file_streamjury_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2279,7 @@ func (x *StreamCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCharge.ProtoReflect.Descriptor instead.
 func (*StreamCharge) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StreamCharge) GetStreamId() uint32 {
@@ -2213,7 +2356,7 @@ var File_streamjury_v1_records_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1bstreamjury/v1/records.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\"\xc7\x02\n" +
+	"\x1bstreamjury/v1/records.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\"\xb3\x03\n" +
 	"\aSponsor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
@@ -2224,7 +2367,22 @@ const file_streamjury_v1_records_proto_rawDesc = "" +
 	"restricted\x18\x06 \x01(\bR\n" +
 	"restricted\x120\n" +
 	"\x14issuer_heartbeats_ms\x18\a \x03(\x03R\x12issuerHeartbeatsMs\x12F\n" +
-	"\x12service_key_change\x18\b \x01(\v2\x18.streamjury.v1.KeyChangeR\x10serviceKeyChange\"\xae\x01\n" +
+	"\x12service_key_change\x18\b \x01(\v2\x18.streamjury.v1.KeyChangeR\x10serviceKeyChange\x120\n" +
+	"\x14service_key_escrowed\x18\t \x01(\bR\x12serviceKeyEscrowed\x128\n" +
+	"\x18replaced_secrets_version\x18\n" +
+	" \x01(\x04R\x16replacedSecretsVersion\"\x85\x01\n" +
+	"\tKeyEscrow\x12\x1d\n" +
+	"\n" +
+	"sponsor_id\x18\x01 \x01(\rR\tsponsorId\x12.\n" +
+	"\x04keys\x18\x02 \x03(\v2\x1a.streamjury.v1.EscrowedKeyR\x04keys\x12)\n" +
+	"\x10replaced_secrets\x18\x03 \x03(\fR\x0freplacedSecrets\"t\n" +
+	"\vEscrowedKey\x12\x1f\n" +
+	"\vservice_key\x18\x01 \x01(\fR\n" +
+	"serviceKey\x12\x1e\n" +
+	"\n" +
+	"ciphertext\x18\x02 \x01(\fR\n" +
+	"ciphertext\x12$\n" +
+	"\x0ereplaced_at_ms\x18\x03 \x01(\x03R\freplacedAtMs\"\xae\x01\n" +
 	"\x0fSponsorServices\x12\x1f\n" +
 	"\vservice_key\x18\x01 \x01(\fR\n" +
 	"serviceKey\x12)\n" +
@@ -2461,52 +2619,55 @@ func file_streamjury_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_streamjury_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_streamjury_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_streamjury_v1_records_proto_goTypes = []any{
 	(RelayStatus)(0),        // 0: streamjury.v1.RelayStatus
 	(StreamStatus)(0),       // 1: streamjury.v1.StreamStatus
 	(StreamProblem)(0),      // 2: streamjury.v1.StreamProblem
 	(*Sponsor)(nil),         // 3: streamjury.v1.Sponsor
-	(*SponsorServices)(nil), // 4: streamjury.v1.SponsorServices
-	(*Relay)(nil),           // 5: streamjury.v1.Relay
-	(*RelayEndpoint)(nil),   // 6: streamjury.v1.RelayEndpoint
-	(*StreamSettings)(nil),  // 7: streamjury.v1.StreamSettings
-	(*Stream)(nil),          // 8: streamjury.v1.Stream
-	(*StreamStanding)(nil),  // 9: streamjury.v1.StreamStanding
-	(*StreamRoute)(nil),     // 10: streamjury.v1.StreamRoute
-	(*KeyChange)(nil),       // 11: streamjury.v1.KeyChange
-	(*AuditTarget)(nil),     // 12: streamjury.v1.AuditTarget
-	(*AuditStream)(nil),     // 13: streamjury.v1.AuditStream
-	(*NetworkStatus)(nil),   // 14: streamjury.v1.NetworkStatus
-	(*Period)(nil),          // 15: streamjury.v1.Period
-	(*Settlement)(nil),      // 16: streamjury.v1.Settlement
-	(*Payment)(nil),         // 17: streamjury.v1.Payment
-	(*StreamCharge)(nil),    // 18: streamjury.v1.StreamCharge
-	(*RelayPenalties)(nil),  // 19: streamjury.v1.RelayPenalties
+	(*KeyEscrow)(nil),       // 4: streamjury.v1.KeyEscrow
+	(*EscrowedKey)(nil),     // 5: streamjury.v1.EscrowedKey
+	(*SponsorServices)(nil), // 6: streamjury.v1.SponsorServices
+	(*Relay)(nil),           // 7: streamjury.v1.Relay
+	(*RelayEndpoint)(nil),   // 8: streamjury.v1.RelayEndpoint
+	(*StreamSettings)(nil),  // 9: streamjury.v1.StreamSettings
+	(*Stream)(nil),          // 10: streamjury.v1.Stream
+	(*StreamStanding)(nil),  // 11: streamjury.v1.StreamStanding
+	(*StreamRoute)(nil),     // 12: streamjury.v1.StreamRoute
+	(*KeyChange)(nil),       // 13: streamjury.v1.KeyChange
+	(*AuditTarget)(nil),     // 14: streamjury.v1.AuditTarget
+	(*AuditStream)(nil),     // 15: streamjury.v1.AuditStream
+	(*NetworkStatus)(nil),   // 16: streamjury.v1.NetworkStatus
+	(*Period)(nil),          // 17: streamjury.v1.Period
+	(*Settlement)(nil),      // 18: streamjury.v1.Settlement
+	(*Payment)(nil),         // 19: streamjury.v1.Payment
+	(*StreamCharge)(nil),    // 20: streamjury.v1.StreamCharge
+	(*RelayPenalties)(nil),  // 21: streamjury.v1.RelayPenalties
 }
 var file_streamjury_v1_records_proto_depIdxs = []int32{
-	4,  // 0: streamjury.v1.Sponsor.services:type_name -> streamjury.v1.SponsorServices
-	11, // 1: streamjury.v1.Sponsor.service_key_change:type_name -> streamjury.v1.KeyChange
-	0,  // 2: streamjury.v1.Relay.status:type_name -> streamjury.v1.RelayStatus
-	19, // 3: streamjury.v1.Relay.penalties:type_name -> streamjury.v1.RelayPenalties
-	7,  // 4: streamjury.v1.Stream.settings:type_name -> streamjury.v1.StreamSettings
-	1,  // 5: streamjury.v1.Stream.status:type_name -> streamjury.v1.StreamStatus
-	9,  // 6: streamjury.v1.Stream.standing:type_name -> streamjury.v1.StreamStanding
-	11, // 7: streamjury.v1.Stream.last_key_change:type_name -> streamjury.v1.KeyChange
-	2,  // 8: streamjury.v1.StreamStanding.problems:type_name -> streamjury.v1.StreamProblem
-	6,  // 9: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
-	11, // 10: streamjury.v1.StreamRoute.key_change:type_name -> streamjury.v1.KeyChange
-	6,  // 11: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
-	13, // 12: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
-	15, // 13: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
-	17, // 14: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
-	18, // 15: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
-	14, // 16: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	6,  // 0: streamjury.v1.Sponsor.services:type_name -> streamjury.v1.SponsorServices
+	13, // 1: streamjury.v1.Sponsor.service_key_change:type_name -> streamjury.v1.KeyChange
+	5,  // 2: streamjury.v1.KeyEscrow.keys:type_name -> streamjury.v1.EscrowedKey
+	0,  // 3: streamjury.v1.Relay.status:type_name -> streamjury.v1.RelayStatus
+	21, // 4: streamjury.v1.Relay.penalties:type_name -> streamjury.v1.RelayPenalties
+	9,  // 5: streamjury.v1.Stream.settings:type_name -> streamjury.v1.StreamSettings
+	1,  // 6: streamjury.v1.Stream.status:type_name -> streamjury.v1.StreamStatus
+	11, // 7: streamjury.v1.Stream.standing:type_name -> streamjury.v1.StreamStanding
+	13, // 8: streamjury.v1.Stream.last_key_change:type_name -> streamjury.v1.KeyChange
+	2,  // 9: streamjury.v1.StreamStanding.problems:type_name -> streamjury.v1.StreamProblem
+	8,  // 10: streamjury.v1.StreamRoute.relays:type_name -> streamjury.v1.RelayEndpoint
+	13, // 11: streamjury.v1.StreamRoute.key_change:type_name -> streamjury.v1.KeyChange
+	8,  // 12: streamjury.v1.AuditTarget.relay:type_name -> streamjury.v1.RelayEndpoint
+	15, // 13: streamjury.v1.AuditTarget.streams:type_name -> streamjury.v1.AuditStream
+	17, // 14: streamjury.v1.NetworkStatus.unobserved_periods:type_name -> streamjury.v1.Period
+	19, // 15: streamjury.v1.Settlement.payments:type_name -> streamjury.v1.Payment
+	20, // 16: streamjury.v1.Settlement.charges:type_name -> streamjury.v1.StreamCharge
+	16, // 17: streamjury.v1.Settlement.status:type_name -> streamjury.v1.NetworkStatus
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_records_proto_init() }
@@ -2521,7 +2682,7 @@ func file_streamjury_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_records_proto_rawDesc), len(file_streamjury_v1_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -195,6 +195,8 @@ type TransactionBody struct {
 	//	*TransactionBody_SubmitSentinelRecord
 	//	*TransactionBody_WithholdPay
 	//	*TransactionBody_ReportDeliveryQuality
+	//	*TransactionBody_EscrowServiceKey
+	//	*TransactionBody_StoreReplacedSecrets
 	Action        isTransactionBody_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -503,6 +505,24 @@ func (x *TransactionBody) GetReportDeliveryQuality() *ReportDeliveryQuality {
 	return nil
 }
 
+func (x *TransactionBody) GetEscrowServiceKey() *EscrowServiceKey {
+	if x != nil {
+		if x, ok := x.Action.(*TransactionBody_EscrowServiceKey); ok {
+			return x.EscrowServiceKey
+		}
+	}
+	return nil
+}
+
+func (x *TransactionBody) GetStoreReplacedSecrets() *StoreReplacedSecrets {
+	if x != nil {
+		if x, ok := x.Action.(*TransactionBody_StoreReplacedSecrets); ok {
+			return x.StoreReplacedSecrets
+		}
+	}
+	return nil
+}
+
 type isTransactionBody_Action interface {
 	isTransactionBody_Action()
 }
@@ -619,6 +639,14 @@ type TransactionBody_ReportDeliveryQuality struct {
 	ReportDeliveryQuality *ReportDeliveryQuality `protobuf:"bytes,44,opt,name=report_delivery_quality,json=reportDeliveryQuality,proto3,oneof"`
 }
 
+type TransactionBody_EscrowServiceKey struct {
+	EscrowServiceKey *EscrowServiceKey `protobuf:"bytes,50,opt,name=escrow_service_key,json=escrowServiceKey,proto3,oneof"`
+}
+
+type TransactionBody_StoreReplacedSecrets struct {
+	StoreReplacedSecrets *StoreReplacedSecrets `protobuf:"bytes,51,opt,name=store_replaced_secrets,json=storeReplacedSecrets,proto3,oneof"`
+}
+
 func (*TransactionBody_Transfer) isTransactionBody_Action() {}
 
 func (*TransactionBody_LaunchNetwork) isTransactionBody_Action() {}
@@ -674,6 +702,10 @@ func (*TransactionBody_SubmitSentinelRecord) isTransactionBody_Action() {}
 func (*TransactionBody_WithholdPay) isTransactionBody_Action() {}
 
 func (*TransactionBody_ReportDeliveryQuality) isTransactionBody_Action() {}
+
+func (*TransactionBody_EscrowServiceKey) isTransactionBody_Action() {}
+
+func (*TransactionBody_StoreReplacedSecrets) isTransactionBody_Action() {}
 
 type Transfer struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1007,6 +1039,116 @@ func (x *ChangeLedgerMembers) GetApprovals() [][]byte {
 	return nil
 }
 
+// EscrowServiceKey is signed by the service key, and needs rules 3. Only a key's first one has an effect.
+type EscrowServiceKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The service key's X25519 private key, encrypted for the sponsor key. At most 256 bytes.
+	Ciphertext    []byte `protobuf:"bytes,1,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EscrowServiceKey) Reset() {
+	*x = EscrowServiceKey{}
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EscrowServiceKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EscrowServiceKey) ProtoMessage() {}
+
+func (x *EscrowServiceKey) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EscrowServiceKey.ProtoReflect.Descriptor instead.
+func (*EscrowServiceKey) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *EscrowServiceKey) GetCiphertext() []byte {
+	if x != nil {
+		return x.Ciphertext
+	}
+	return nil
+}
+
+// StoreReplacedSecrets is signed by the sponsor key, and needs rules 3.
+type StoreReplacedSecrets struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sponsor's current service key.
+	ServiceKey []byte `protobuf:"bytes,1,opt,name=service_key,json=serviceKey,proto3" json:"service_key,omitempty"`
+	// The ciphertext replaces KeyEscrow.replaced_secrets from this index on.
+	Index uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// Payload secrets of a replaced service key, encrypted for service_key.
+	Ciphertext    []byte `protobuf:"bytes,3,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreReplacedSecrets) Reset() {
+	*x = StoreReplacedSecrets{}
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreReplacedSecrets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreReplacedSecrets) ProtoMessage() {}
+
+func (x *StoreReplacedSecrets) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreReplacedSecrets.ProtoReflect.Descriptor instead.
+func (*StoreReplacedSecrets) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StoreReplacedSecrets) GetServiceKey() []byte {
+	if x != nil {
+		return x.ServiceKey
+	}
+	return nil
+}
+
+func (x *StoreReplacedSecrets) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *StoreReplacedSecrets) GetCiphertext() []byte {
+	if x != nil {
+		return x.Ciphertext
+	}
+	return nil
+}
+
 // CreateStreams is safe to repeat: an existing stream with equal settings is only funded up to total_funding.
 type CreateStreams struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1017,7 +1159,7 @@ type CreateStreams struct {
 
 func (x *CreateStreams) Reset() {
 	*x = CreateStreams{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[8]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1171,7 @@ func (x *CreateStreams) String() string {
 func (*CreateStreams) ProtoMessage() {}
 
 func (x *CreateStreams) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[8]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1184,7 @@ func (x *CreateStreams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateStreams.ProtoReflect.Descriptor instead.
 func (*CreateStreams) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateStreams) GetStreams() []*StreamOrder {
@@ -1065,7 +1207,7 @@ type StreamOrder struct {
 
 func (x *StreamOrder) Reset() {
 	*x = StreamOrder{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[9]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1219,7 @@ func (x *StreamOrder) String() string {
 func (*StreamOrder) ProtoMessage() {}
 
 func (x *StreamOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[9]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1232,7 @@ func (x *StreamOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamOrder.ProtoReflect.Descriptor instead.
 func (*StreamOrder) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StreamOrder) GetSettings() *StreamSettings {
@@ -1124,7 +1266,7 @@ type TopUpStream struct {
 
 func (x *TopUpStream) Reset() {
 	*x = TopUpStream{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[10]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1278,7 @@ func (x *TopUpStream) String() string {
 func (*TopUpStream) ProtoMessage() {}
 
 func (x *TopUpStream) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[10]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1291,7 @@ func (x *TopUpStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopUpStream.ProtoReflect.Descriptor instead.
 func (*TopUpStream) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TopUpStream) GetStreamId() uint32 {
@@ -1175,7 +1317,7 @@ type CloseStream struct {
 
 func (x *CloseStream) Reset() {
 	*x = CloseStream{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[11]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1329,7 @@ func (x *CloseStream) String() string {
 func (*CloseStream) ProtoMessage() {}
 
 func (x *CloseStream) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[11]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1342,7 @@ func (x *CloseStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseStream.ProtoReflect.Descriptor instead.
 func (*CloseStream) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CloseStream) GetStreamId() uint32 {
@@ -1220,7 +1362,7 @@ type CloseStreams struct {
 
 func (x *CloseStreams) Reset() {
 	*x = CloseStreams{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[12]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1374,7 @@ func (x *CloseStreams) String() string {
 func (*CloseStreams) ProtoMessage() {}
 
 func (x *CloseStreams) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[12]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1387,7 @@ func (x *CloseStreams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseStreams.ProtoReflect.Descriptor instead.
 func (*CloseStreams) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CloseStreams) GetStreamIds() []uint32 {
@@ -1265,7 +1407,7 @@ type UpdateStreams struct {
 
 func (x *UpdateStreams) Reset() {
 	*x = UpdateStreams{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[13]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1419,7 @@ func (x *UpdateStreams) String() string {
 func (*UpdateStreams) ProtoMessage() {}
 
 func (x *UpdateStreams) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[13]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1432,7 @@ func (x *UpdateStreams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateStreams.ProtoReflect.Descriptor instead.
 func (*UpdateStreams) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UpdateStreams) GetUpdates() []*StreamUpdate {
@@ -1317,7 +1459,7 @@ type StreamUpdate struct {
 
 func (x *StreamUpdate) Reset() {
 	*x = StreamUpdate{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[14]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1471,7 @@ func (x *StreamUpdate) String() string {
 func (*StreamUpdate) ProtoMessage() {}
 
 func (x *StreamUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[14]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1484,7 @@ func (x *StreamUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamUpdate.ProtoReflect.Descriptor instead.
 func (*StreamUpdate) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StreamUpdate) GetStreamId() uint32 {
@@ -1400,7 +1542,7 @@ type ReportService struct {
 
 func (x *ReportService) Reset() {
 	*x = ReportService{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[15]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1554,7 @@ func (x *ReportService) String() string {
 func (*ReportService) ProtoMessage() {}
 
 func (x *ReportService) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[15]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1567,7 @@ func (x *ReportService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportService.ProtoReflect.Descriptor instead.
 func (*ReportService) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReportService) GetRecords() []*ServiceRecord {
@@ -1447,7 +1589,7 @@ type ServiceRecord struct {
 
 func (x *ServiceRecord) Reset() {
 	*x = ServiceRecord{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[16]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1601,7 @@ func (x *ServiceRecord) String() string {
 func (*ServiceRecord) ProtoMessage() {}
 
 func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[16]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1614,7 @@ func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRecord.ProtoReflect.Descriptor instead.
 func (*ServiceRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ServiceRecord) GetRelayId() uint32 {
@@ -1509,7 +1651,7 @@ type ReportPublishRates struct {
 
 func (x *ReportPublishRates) Reset() {
 	*x = ReportPublishRates{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[17]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1663,7 @@ func (x *ReportPublishRates) String() string {
 func (*ReportPublishRates) ProtoMessage() {}
 
 func (x *ReportPublishRates) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[17]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1676,7 @@ func (x *ReportPublishRates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportPublishRates.ProtoReflect.Descriptor instead.
 func (*ReportPublishRates) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReportPublishRates) GetStreamIds() []uint32 {
@@ -1564,7 +1706,7 @@ type ReportAudiences struct {
 
 func (x *ReportAudiences) Reset() {
 	*x = ReportAudiences{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[18]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1718,7 @@ func (x *ReportAudiences) String() string {
 func (*ReportAudiences) ProtoMessage() {}
 
 func (x *ReportAudiences) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[18]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1731,7 @@ func (x *ReportAudiences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportAudiences.ProtoReflect.Descriptor instead.
 func (*ReportAudiences) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReportAudiences) GetAudiences() []*Audience {
@@ -1621,7 +1763,7 @@ type Audience struct {
 
 func (x *Audience) Reset() {
 	*x = Audience{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[19]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1775,7 @@ func (x *Audience) String() string {
 func (*Audience) ProtoMessage() {}
 
 func (x *Audience) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[19]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1788,7 @@ func (x *Audience) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audience.ProtoReflect.Descriptor instead.
 func (*Audience) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Audience) GetStreamId() uint32 {
@@ -1701,7 +1843,7 @@ type JoinRelay struct {
 
 func (x *JoinRelay) Reset() {
 	*x = JoinRelay{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[20]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1855,7 @@ func (x *JoinRelay) String() string {
 func (*JoinRelay) ProtoMessage() {}
 
 func (x *JoinRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[20]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1868,7 @@ func (x *JoinRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRelay.ProtoReflect.Descriptor instead.
 func (*JoinRelay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{20}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *JoinRelay) GetNodeKey() []byte {
@@ -1781,7 +1923,7 @@ type AddStake struct {
 
 func (x *AddStake) Reset() {
 	*x = AddStake{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[21]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1935,7 @@ func (x *AddStake) String() string {
 func (*AddStake) ProtoMessage() {}
 
 func (x *AddStake) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[21]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1948,7 @@ func (x *AddStake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddStake.ProtoReflect.Descriptor instead.
 func (*AddStake) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{21}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AddStake) GetRelayId() uint32 {
@@ -1834,7 +1976,7 @@ type ReduceStake struct {
 
 func (x *ReduceStake) Reset() {
 	*x = ReduceStake{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[22]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1988,7 @@ func (x *ReduceStake) String() string {
 func (*ReduceStake) ProtoMessage() {}
 
 func (x *ReduceStake) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[22]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +2001,7 @@ func (x *ReduceStake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReduceStake.ProtoReflect.Descriptor instead.
 func (*ReduceStake) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{22}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReduceStake) GetRelayId() uint32 {
@@ -1889,7 +2031,7 @@ type ReplaceNodeKey struct {
 
 func (x *ReplaceNodeKey) Reset() {
 	*x = ReplaceNodeKey{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[23]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +2043,7 @@ func (x *ReplaceNodeKey) String() string {
 func (*ReplaceNodeKey) ProtoMessage() {}
 
 func (x *ReplaceNodeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[23]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2056,7 @@ func (x *ReplaceNodeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceNodeKey.ProtoReflect.Descriptor instead.
 func (*ReplaceNodeKey) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{23}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplaceNodeKey) GetRelayId() uint32 {
@@ -1955,7 +2097,7 @@ type UpdateRelay struct {
 
 func (x *UpdateRelay) Reset() {
 	*x = UpdateRelay{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[24]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2109,7 @@ func (x *UpdateRelay) String() string {
 func (*UpdateRelay) ProtoMessage() {}
 
 func (x *UpdateRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[24]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2122,7 @@ func (x *UpdateRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRelay.ProtoReflect.Descriptor instead.
 func (*UpdateRelay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{24}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *UpdateRelay) GetRelayId() uint32 {
@@ -2043,7 +2185,7 @@ type SetMaintenance struct {
 
 func (x *SetMaintenance) Reset() {
 	*x = SetMaintenance{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[25]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2197,7 @@ func (x *SetMaintenance) String() string {
 func (*SetMaintenance) ProtoMessage() {}
 
 func (x *SetMaintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[25]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2210,7 @@ func (x *SetMaintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenance.ProtoReflect.Descriptor instead.
 func (*SetMaintenance) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{25}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetMaintenance) GetRelayId() uint32 {
@@ -2094,7 +2236,7 @@ type LeaveRelay struct {
 
 func (x *LeaveRelay) Reset() {
 	*x = LeaveRelay{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[26]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2248,7 @@ func (x *LeaveRelay) String() string {
 func (*LeaveRelay) ProtoMessage() {}
 
 func (x *LeaveRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[26]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2261,7 @@ func (x *LeaveRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRelay.ProtoReflect.Descriptor instead.
 func (*LeaveRelay) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{26}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LeaveRelay) GetRelayId() uint32 {
@@ -2138,7 +2280,7 @@ type WithdrawStake struct {
 
 func (x *WithdrawStake) Reset() {
 	*x = WithdrawStake{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[27]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2292,7 @@ func (x *WithdrawStake) String() string {
 func (*WithdrawStake) ProtoMessage() {}
 
 func (x *WithdrawStake) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[27]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2305,7 @@ func (x *WithdrawStake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawStake.ProtoReflect.Descriptor instead.
 func (*WithdrawStake) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{27}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WithdrawStake) GetRelayId() uint32 {
@@ -2187,7 +2329,7 @@ type TransactionResult struct {
 
 func (x *TransactionResult) Reset() {
 	*x = TransactionResult{}
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[28]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2341,7 @@ func (x *TransactionResult) String() string {
 func (*TransactionResult) ProtoMessage() {}
 
 func (x *TransactionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_transaction_proto_msgTypes[28]
+	mi := &file_streamjury_v1_transaction_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2354,7 @@ func (x *TransactionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionResult.ProtoReflect.Descriptor instead.
 func (*TransactionResult) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{28}
+	return file_streamjury_v1_transaction_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TransactionResult) GetRejectionCode() RejectionCode {
@@ -2245,7 +2387,7 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1d\n" +
 	"\n" +
 	"signer_key\x18\x02 \x01(\fR\tsignerKey\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x9d\x10\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xcb\x11\n" +
 	"\x0fTransactionBody\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\"\n" +
@@ -2281,7 +2423,9 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\tcast_vote\x18) \x01(\v2\x17.streamjury.v1.CastVoteH\x00R\bcastVote\x12U\n" +
 	"\x16submit_sentinel_record\x18* \x01(\v2\x1d.streamjury.v1.SentinelRecordH\x00R\x14submitSentinelRecord\x12?\n" +
 	"\fwithhold_pay\x18+ \x01(\v2\x1a.streamjury.v1.WithholdPayH\x00R\vwithholdPay\x12^\n" +
-	"\x17report_delivery_quality\x18, \x01(\v2$.streamjury.v1.ReportDeliveryQualityH\x00R\x15reportDeliveryQualityB\b\n" +
+	"\x17report_delivery_quality\x18, \x01(\v2$.streamjury.v1.ReportDeliveryQualityH\x00R\x15reportDeliveryQuality\x12O\n" +
+	"\x12escrow_service_key\x182 \x01(\v2\x1f.streamjury.v1.EscrowServiceKeyH\x00R\x10escrowServiceKey\x12[\n" +
+	"\x16store_replaced_secrets\x183 \x01(\v2#.streamjury.v1.StoreReplacedSecretsH\x00R\x14storeReplacedSecretsB\b\n" +
 	"\x06action\"t\n" +
 	"\bTransfer\x12#\n" +
 	"\rrecipient_key\x18\x01 \x01(\fR\frecipientKey\x12\x16\n" +
@@ -2304,7 +2448,18 @@ const file_streamjury_v1_transaction_proto_rawDesc = "" +
 	"\x13ChangeLedgerMembers\x12-\n" +
 	"\x03add\x18\x01 \x01(\v2\x1b.streamjury.v1.LedgerMemberR\x03add\x12\x1b\n" +
 	"\tremove_id\x18\x02 \x01(\x04R\bremoveId\x12\x1c\n" +
-	"\tapprovals\x18\x03 \x03(\fR\tapprovals\"E\n" +
+	"\tapprovals\x18\x03 \x03(\fR\tapprovals\"2\n" +
+	"\x10EscrowServiceKey\x12\x1e\n" +
+	"\n" +
+	"ciphertext\x18\x01 \x01(\fR\n" +
+	"ciphertext\"m\n" +
+	"\x14StoreReplacedSecrets\x12\x1f\n" +
+	"\vservice_key\x18\x01 \x01(\fR\n" +
+	"serviceKey\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1e\n" +
+	"\n" +
+	"ciphertext\x18\x03 \x01(\fR\n" +
+	"ciphertext\"E\n" +
 	"\rCreateStreams\x124\n" +
 	"\astreams\x18\x01 \x03(\v2\x1a.streamjury.v1.StreamOrderR\astreams\"\xa9\x01\n" +
 	"\vStreamOrder\x129\n" +
@@ -2420,7 +2575,7 @@ func file_streamjury_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_streamjury_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_streamjury_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_streamjury_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_streamjury_v1_transaction_proto_goTypes = []any{
 	(RejectionCode)(0),            // 0: streamjury.v1.RejectionCode
 	(*Transaction)(nil),           // 1: streamjury.v1.Transaction
@@ -2431,36 +2586,38 @@ var file_streamjury_v1_transaction_proto_goTypes = []any{
 	(*LaunchNetwork)(nil),         // 6: streamjury.v1.LaunchNetwork
 	(*AdmitSponsor)(nil),          // 7: streamjury.v1.AdmitSponsor
 	(*ChangeLedgerMembers)(nil),   // 8: streamjury.v1.ChangeLedgerMembers
-	(*CreateStreams)(nil),         // 9: streamjury.v1.CreateStreams
-	(*StreamOrder)(nil),           // 10: streamjury.v1.StreamOrder
-	(*TopUpStream)(nil),           // 11: streamjury.v1.TopUpStream
-	(*CloseStream)(nil),           // 12: streamjury.v1.CloseStream
-	(*CloseStreams)(nil),          // 13: streamjury.v1.CloseStreams
-	(*UpdateStreams)(nil),         // 14: streamjury.v1.UpdateStreams
-	(*StreamUpdate)(nil),          // 15: streamjury.v1.StreamUpdate
-	(*ReportService)(nil),         // 16: streamjury.v1.ReportService
-	(*ServiceRecord)(nil),         // 17: streamjury.v1.ServiceRecord
-	(*ReportPublishRates)(nil),    // 18: streamjury.v1.ReportPublishRates
-	(*ReportAudiences)(nil),       // 19: streamjury.v1.ReportAudiences
-	(*Audience)(nil),              // 20: streamjury.v1.Audience
-	(*JoinRelay)(nil),             // 21: streamjury.v1.JoinRelay
-	(*AddStake)(nil),              // 22: streamjury.v1.AddStake
-	(*ReduceStake)(nil),           // 23: streamjury.v1.ReduceStake
-	(*ReplaceNodeKey)(nil),        // 24: streamjury.v1.ReplaceNodeKey
-	(*UpdateRelay)(nil),           // 25: streamjury.v1.UpdateRelay
-	(*SetMaintenance)(nil),        // 26: streamjury.v1.SetMaintenance
-	(*LeaveRelay)(nil),            // 27: streamjury.v1.LeaveRelay
-	(*WithdrawStake)(nil),         // 28: streamjury.v1.WithdrawStake
-	(*TransactionResult)(nil),     // 29: streamjury.v1.TransactionResult
-	(*SponsorServices)(nil),       // 30: streamjury.v1.SponsorServices
-	(*FlagRelay)(nil),             // 31: streamjury.v1.FlagRelay
-	(*CastVote)(nil),              // 32: streamjury.v1.CastVote
-	(*SentinelRecord)(nil),        // 33: streamjury.v1.SentinelRecord
-	(*WithholdPay)(nil),           // 34: streamjury.v1.WithholdPay
-	(*ReportDeliveryQuality)(nil), // 35: streamjury.v1.ReportDeliveryQuality
-	(*LedgerMember)(nil),          // 36: streamjury.v1.LedgerMember
-	(*StreamSettings)(nil),        // 37: streamjury.v1.StreamSettings
-	(*Period)(nil),                // 38: streamjury.v1.Period
+	(*EscrowServiceKey)(nil),      // 9: streamjury.v1.EscrowServiceKey
+	(*StoreReplacedSecrets)(nil),  // 10: streamjury.v1.StoreReplacedSecrets
+	(*CreateStreams)(nil),         // 11: streamjury.v1.CreateStreams
+	(*StreamOrder)(nil),           // 12: streamjury.v1.StreamOrder
+	(*TopUpStream)(nil),           // 13: streamjury.v1.TopUpStream
+	(*CloseStream)(nil),           // 14: streamjury.v1.CloseStream
+	(*CloseStreams)(nil),          // 15: streamjury.v1.CloseStreams
+	(*UpdateStreams)(nil),         // 16: streamjury.v1.UpdateStreams
+	(*StreamUpdate)(nil),          // 17: streamjury.v1.StreamUpdate
+	(*ReportService)(nil),         // 18: streamjury.v1.ReportService
+	(*ServiceRecord)(nil),         // 19: streamjury.v1.ServiceRecord
+	(*ReportPublishRates)(nil),    // 20: streamjury.v1.ReportPublishRates
+	(*ReportAudiences)(nil),       // 21: streamjury.v1.ReportAudiences
+	(*Audience)(nil),              // 22: streamjury.v1.Audience
+	(*JoinRelay)(nil),             // 23: streamjury.v1.JoinRelay
+	(*AddStake)(nil),              // 24: streamjury.v1.AddStake
+	(*ReduceStake)(nil),           // 25: streamjury.v1.ReduceStake
+	(*ReplaceNodeKey)(nil),        // 26: streamjury.v1.ReplaceNodeKey
+	(*UpdateRelay)(nil),           // 27: streamjury.v1.UpdateRelay
+	(*SetMaintenance)(nil),        // 28: streamjury.v1.SetMaintenance
+	(*LeaveRelay)(nil),            // 29: streamjury.v1.LeaveRelay
+	(*WithdrawStake)(nil),         // 30: streamjury.v1.WithdrawStake
+	(*TransactionResult)(nil),     // 31: streamjury.v1.TransactionResult
+	(*SponsorServices)(nil),       // 32: streamjury.v1.SponsorServices
+	(*FlagRelay)(nil),             // 33: streamjury.v1.FlagRelay
+	(*CastVote)(nil),              // 34: streamjury.v1.CastVote
+	(*SentinelRecord)(nil),        // 35: streamjury.v1.SentinelRecord
+	(*WithholdPay)(nil),           // 36: streamjury.v1.WithholdPay
+	(*ReportDeliveryQuality)(nil), // 37: streamjury.v1.ReportDeliveryQuality
+	(*LedgerMember)(nil),          // 38: streamjury.v1.LedgerMember
+	(*StreamSettings)(nil),        // 39: streamjury.v1.StreamSettings
+	(*Period)(nil),                // 40: streamjury.v1.Period
 }
 var file_streamjury_v1_transaction_proto_depIdxs = []int32{
 	3,  // 0: streamjury.v1.TransactionBody.transfer:type_name -> streamjury.v1.Transfer
@@ -2469,41 +2626,43 @@ var file_streamjury_v1_transaction_proto_depIdxs = []int32{
 	8,  // 3: streamjury.v1.TransactionBody.change_ledger_members:type_name -> streamjury.v1.ChangeLedgerMembers
 	4,  // 4: streamjury.v1.TransactionBody.activate_rules:type_name -> streamjury.v1.ActivateRules
 	5,  // 5: streamjury.v1.TransactionBody.replace_admin_key:type_name -> streamjury.v1.ReplaceAdminKey
-	30, // 6: streamjury.v1.TransactionBody.set_sponsor_services:type_name -> streamjury.v1.SponsorServices
-	9,  // 7: streamjury.v1.TransactionBody.create_streams:type_name -> streamjury.v1.CreateStreams
-	11, // 8: streamjury.v1.TransactionBody.top_up_stream:type_name -> streamjury.v1.TopUpStream
-	12, // 9: streamjury.v1.TransactionBody.close_stream:type_name -> streamjury.v1.CloseStream
-	18, // 10: streamjury.v1.TransactionBody.report_publish_rates:type_name -> streamjury.v1.ReportPublishRates
-	19, // 11: streamjury.v1.TransactionBody.report_audiences:type_name -> streamjury.v1.ReportAudiences
-	14, // 12: streamjury.v1.TransactionBody.update_streams:type_name -> streamjury.v1.UpdateStreams
-	13, // 13: streamjury.v1.TransactionBody.close_streams:type_name -> streamjury.v1.CloseStreams
-	16, // 14: streamjury.v1.TransactionBody.report_service:type_name -> streamjury.v1.ReportService
-	21, // 15: streamjury.v1.TransactionBody.join_relay:type_name -> streamjury.v1.JoinRelay
-	22, // 16: streamjury.v1.TransactionBody.add_stake:type_name -> streamjury.v1.AddStake
-	25, // 17: streamjury.v1.TransactionBody.update_relay:type_name -> streamjury.v1.UpdateRelay
-	26, // 18: streamjury.v1.TransactionBody.set_maintenance:type_name -> streamjury.v1.SetMaintenance
-	27, // 19: streamjury.v1.TransactionBody.leave_relay:type_name -> streamjury.v1.LeaveRelay
-	28, // 20: streamjury.v1.TransactionBody.withdraw_stake:type_name -> streamjury.v1.WithdrawStake
-	24, // 21: streamjury.v1.TransactionBody.replace_node_key:type_name -> streamjury.v1.ReplaceNodeKey
-	23, // 22: streamjury.v1.TransactionBody.reduce_stake:type_name -> streamjury.v1.ReduceStake
-	31, // 23: streamjury.v1.TransactionBody.flag_relay:type_name -> streamjury.v1.FlagRelay
-	32, // 24: streamjury.v1.TransactionBody.cast_vote:type_name -> streamjury.v1.CastVote
-	33, // 25: streamjury.v1.TransactionBody.submit_sentinel_record:type_name -> streamjury.v1.SentinelRecord
-	34, // 26: streamjury.v1.TransactionBody.withhold_pay:type_name -> streamjury.v1.WithholdPay
-	35, // 27: streamjury.v1.TransactionBody.report_delivery_quality:type_name -> streamjury.v1.ReportDeliveryQuality
-	36, // 28: streamjury.v1.ChangeLedgerMembers.add:type_name -> streamjury.v1.LedgerMember
-	10, // 29: streamjury.v1.CreateStreams.streams:type_name -> streamjury.v1.StreamOrder
-	37, // 30: streamjury.v1.StreamOrder.settings:type_name -> streamjury.v1.StreamSettings
-	15, // 31: streamjury.v1.UpdateStreams.updates:type_name -> streamjury.v1.StreamUpdate
-	17, // 32: streamjury.v1.ReportService.records:type_name -> streamjury.v1.ServiceRecord
-	38, // 33: streamjury.v1.ServiceRecord.period:type_name -> streamjury.v1.Period
-	20, // 34: streamjury.v1.ReportAudiences.audiences:type_name -> streamjury.v1.Audience
-	0,  // 35: streamjury.v1.TransactionResult.rejection_code:type_name -> streamjury.v1.RejectionCode
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	32, // 6: streamjury.v1.TransactionBody.set_sponsor_services:type_name -> streamjury.v1.SponsorServices
+	11, // 7: streamjury.v1.TransactionBody.create_streams:type_name -> streamjury.v1.CreateStreams
+	13, // 8: streamjury.v1.TransactionBody.top_up_stream:type_name -> streamjury.v1.TopUpStream
+	14, // 9: streamjury.v1.TransactionBody.close_stream:type_name -> streamjury.v1.CloseStream
+	20, // 10: streamjury.v1.TransactionBody.report_publish_rates:type_name -> streamjury.v1.ReportPublishRates
+	21, // 11: streamjury.v1.TransactionBody.report_audiences:type_name -> streamjury.v1.ReportAudiences
+	16, // 12: streamjury.v1.TransactionBody.update_streams:type_name -> streamjury.v1.UpdateStreams
+	15, // 13: streamjury.v1.TransactionBody.close_streams:type_name -> streamjury.v1.CloseStreams
+	18, // 14: streamjury.v1.TransactionBody.report_service:type_name -> streamjury.v1.ReportService
+	23, // 15: streamjury.v1.TransactionBody.join_relay:type_name -> streamjury.v1.JoinRelay
+	24, // 16: streamjury.v1.TransactionBody.add_stake:type_name -> streamjury.v1.AddStake
+	27, // 17: streamjury.v1.TransactionBody.update_relay:type_name -> streamjury.v1.UpdateRelay
+	28, // 18: streamjury.v1.TransactionBody.set_maintenance:type_name -> streamjury.v1.SetMaintenance
+	29, // 19: streamjury.v1.TransactionBody.leave_relay:type_name -> streamjury.v1.LeaveRelay
+	30, // 20: streamjury.v1.TransactionBody.withdraw_stake:type_name -> streamjury.v1.WithdrawStake
+	26, // 21: streamjury.v1.TransactionBody.replace_node_key:type_name -> streamjury.v1.ReplaceNodeKey
+	25, // 22: streamjury.v1.TransactionBody.reduce_stake:type_name -> streamjury.v1.ReduceStake
+	33, // 23: streamjury.v1.TransactionBody.flag_relay:type_name -> streamjury.v1.FlagRelay
+	34, // 24: streamjury.v1.TransactionBody.cast_vote:type_name -> streamjury.v1.CastVote
+	35, // 25: streamjury.v1.TransactionBody.submit_sentinel_record:type_name -> streamjury.v1.SentinelRecord
+	36, // 26: streamjury.v1.TransactionBody.withhold_pay:type_name -> streamjury.v1.WithholdPay
+	37, // 27: streamjury.v1.TransactionBody.report_delivery_quality:type_name -> streamjury.v1.ReportDeliveryQuality
+	9,  // 28: streamjury.v1.TransactionBody.escrow_service_key:type_name -> streamjury.v1.EscrowServiceKey
+	10, // 29: streamjury.v1.TransactionBody.store_replaced_secrets:type_name -> streamjury.v1.StoreReplacedSecrets
+	38, // 30: streamjury.v1.ChangeLedgerMembers.add:type_name -> streamjury.v1.LedgerMember
+	12, // 31: streamjury.v1.CreateStreams.streams:type_name -> streamjury.v1.StreamOrder
+	39, // 32: streamjury.v1.StreamOrder.settings:type_name -> streamjury.v1.StreamSettings
+	17, // 33: streamjury.v1.UpdateStreams.updates:type_name -> streamjury.v1.StreamUpdate
+	19, // 34: streamjury.v1.ReportService.records:type_name -> streamjury.v1.ServiceRecord
+	40, // 35: streamjury.v1.ServiceRecord.period:type_name -> streamjury.v1.Period
+	22, // 36: streamjury.v1.ReportAudiences.audiences:type_name -> streamjury.v1.Audience
+	0,  // 37: streamjury.v1.TransactionResult.rejection_code:type_name -> streamjury.v1.RejectionCode
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_transaction_proto_init() }
@@ -2543,16 +2702,18 @@ func file_streamjury_v1_transaction_proto_init() {
 		(*TransactionBody_SubmitSentinelRecord)(nil),
 		(*TransactionBody_WithholdPay)(nil),
 		(*TransactionBody_ReportDeliveryQuality)(nil),
+		(*TransactionBody_EscrowServiceKey)(nil),
+		(*TransactionBody_StoreReplacedSecrets)(nil),
 	}
-	file_streamjury_v1_transaction_proto_msgTypes[9].OneofWrappers = []any{}
-	file_streamjury_v1_transaction_proto_msgTypes[14].OneofWrappers = []any{}
+	file_streamjury_v1_transaction_proto_msgTypes[11].OneofWrappers = []any{}
+	file_streamjury_v1_transaction_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_transaction_proto_rawDesc), len(file_streamjury_v1_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"strings"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -62,8 +63,12 @@ func (c *sponsorRegisterCommand) Run(s *session) error {
 		return err
 	}
 	registered, err := query(s, (*client.Client).GetSponsorByKey, key.Public())
+	if err == nil {
+		err = s.storeReplacedSecrets(key, protocol.SponsorID(registered.GetId()), c.Service)
+	}
 	if err != nil {
-		return err
+		s.isApplied = false
+		return incompleteError{fmt.Errorf("%w\nthe service key is registered, but may lack the payload secrets of a replaced one; repeat the command", err)}
 	}
 	return s.printRecord(describeSponsor(registered).Add("service_key", c.Service))
 }

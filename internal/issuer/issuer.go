@@ -140,6 +140,7 @@ func (i *Issuer) Run(ctx context.Context) {
 	if store := i.config.SecretStore; store != nil {
 		tasks.Go(func() { store.Run(ctx, i.config.View, wire.GetRetentionTime(i.epochLength), i.config.Logger) })
 		tasks.Go(func() { i.fetchMissingSecrets(ctx) })
+		tasks.Go(func() { i.maintainKeyEscrow(ctx) })
 	}
 	if err := i.receipts.loadClaims(); err != nil {
 		i.config.Logger.Warn("some receipts from before the restart withhold no pay", "error", err)

@@ -10,31 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/streamjury/streamjury/internal/expectedfailure"
-	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/issuer"
 	"github.com/streamjury/streamjury/internal/traffic"
 	"github.com/streamjury/streamjury/subscriber"
 )
-
-func TestRetainedMessagesOutlastEveryHolderOfTheReplacedSecret(t *testing.T) {
-	n := startNetwork(t, networkOptions{epochLength: 10 * time.Minute})
-	n.publishToAllRelays(1, 8)
-	request := n.newRequest()
-	request.AfterSequence, request.Source.ServiceKey = n.lastSequence, n.sponsor.Key.Public()
-	n.publishBatches(1)
-	require.NoError(t, n.publisher.Close())
-	n.stopIssuers()
-	n.discardIssuerDirectories()
-	n.sponsor.ServiceKey = identity.GenerateKey()
-	n.startIssuers(2)
-	n.setRoutes(n.getRoute())
-
-	_, violation := n.subscribeWith(request).Next(n.ctx)
-	if violation != nil {
-		require.ErrorAs(t, violation, new(*subscriber.GapError))
-	}
-	expectedfailure.Require(t, "replaced-secret-lost-everywhere", violation)
-}
 
 func TestSubscriberOfAnotherIssuerCountsTowardTheAudience(t *testing.T) {
 	n := startNetwork(t, networkOptions{})

@@ -56,6 +56,9 @@ const (
 	// LedgerServiceGetSponsorProcedure is the fully-qualified name of the LedgerService's GetSponsor
 	// RPC.
 	LedgerServiceGetSponsorProcedure = "/streamjury.v1.LedgerService/GetSponsor"
+	// LedgerServiceGetKeyEscrowProcedure is the fully-qualified name of the LedgerService's
+	// GetKeyEscrow RPC.
+	LedgerServiceGetKeyEscrowProcedure = "/streamjury.v1.LedgerService/GetKeyEscrow"
 	// LedgerServiceListSponsorsProcedure is the fully-qualified name of the LedgerService's
 	// ListSponsors RPC.
 	LedgerServiceListSponsorsProcedure = "/streamjury.v1.LedgerService/ListSponsors"
@@ -145,6 +148,7 @@ type LedgerServiceClient interface {
 	QuoteStreams(context.Context, *v1.QuoteStreamsRequest) (*v1.StreamQuote, error)
 	GetAccount(context.Context, *v1.GetAccountRequest) (*v1.Account, error)
 	GetSponsor(context.Context, *v1.GetSponsorRequest) (*v1.Sponsor, error)
+	GetKeyEscrow(context.Context, *v1.GetKeyEscrowRequest) (*v1.KeyEscrow, error)
 	ListSponsors(context.Context, *v1.ListSponsorsRequest) (*v1.ListSponsorsResponse, error)
 	GetRelay(context.Context, *v1.GetRelayRequest) (*v1.Relay, error)
 	ListRelays(context.Context, *v1.ListRelaysRequest) (*v1.ListRelaysResponse, error)
@@ -242,6 +246,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceGetSponsorProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetSponsor")),
+			connect.WithClientOptions(opts...),
+		),
+		getKeyEscrow: connect.NewClient[v1.GetKeyEscrowRequest, v1.KeyEscrow](
+			httpClient,
+			baseURL+LedgerServiceGetKeyEscrowProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetKeyEscrow")),
 			connect.WithClientOptions(opts...),
 		),
 		listSponsors: connect.NewClient[v1.ListSponsorsRequest, v1.ListSponsorsResponse](
@@ -419,6 +429,7 @@ type ledgerServiceClient struct {
 	quoteStreams         *connect.Client[v1.QuoteStreamsRequest, v1.StreamQuote]
 	getAccount           *connect.Client[v1.GetAccountRequest, v1.Account]
 	getSponsor           *connect.Client[v1.GetSponsorRequest, v1.Sponsor]
+	getKeyEscrow         *connect.Client[v1.GetKeyEscrowRequest, v1.KeyEscrow]
 	listSponsors         *connect.Client[v1.ListSponsorsRequest, v1.ListSponsorsResponse]
 	getRelay             *connect.Client[v1.GetRelayRequest, v1.Relay]
 	listRelays           *connect.Client[v1.ListRelaysRequest, v1.ListRelaysResponse]
@@ -514,6 +525,15 @@ func (c *ledgerServiceClient) GetAccount(ctx context.Context, req *v1.GetAccount
 // GetSponsor calls streamjury.v1.LedgerService.GetSponsor.
 func (c *ledgerServiceClient) GetSponsor(ctx context.Context, req *v1.GetSponsorRequest) (*v1.Sponsor, error) {
 	response, err := c.getSponsor.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetKeyEscrow calls streamjury.v1.LedgerService.GetKeyEscrow.
+func (c *ledgerServiceClient) GetKeyEscrow(ctx context.Context, req *v1.GetKeyEscrowRequest) (*v1.KeyEscrow, error) {
+	response, err := c.getKeyEscrow.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -762,6 +782,7 @@ type LedgerServiceHandler interface {
 	QuoteStreams(context.Context, *v1.QuoteStreamsRequest) (*v1.StreamQuote, error)
 	GetAccount(context.Context, *v1.GetAccountRequest) (*v1.Account, error)
 	GetSponsor(context.Context, *v1.GetSponsorRequest) (*v1.Sponsor, error)
+	GetKeyEscrow(context.Context, *v1.GetKeyEscrowRequest) (*v1.KeyEscrow, error)
 	ListSponsors(context.Context, *v1.ListSponsorsRequest) (*v1.ListSponsorsResponse, error)
 	GetRelay(context.Context, *v1.GetRelayRequest) (*v1.Relay, error)
 	ListRelays(context.Context, *v1.ListRelaysRequest) (*v1.ListRelaysResponse, error)
@@ -855,6 +876,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceGetSponsorProcedure,
 		svc.GetSponsor,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetSponsor")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetKeyEscrowHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetKeyEscrowProcedure,
+		svc.GetKeyEscrow,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetKeyEscrow")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceListSponsorsHandler := connect.NewUnaryHandlerSimple(
@@ -1037,6 +1064,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetAccountHandler.ServeHTTP(w, r)
 		case LedgerServiceGetSponsorProcedure:
 			ledgerServiceGetSponsorHandler.ServeHTTP(w, r)
+		case LedgerServiceGetKeyEscrowProcedure:
+			ledgerServiceGetKeyEscrowHandler.ServeHTTP(w, r)
 		case LedgerServiceListSponsorsProcedure:
 			ledgerServiceListSponsorsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetRelayProcedure:
@@ -1130,6 +1159,10 @@ func (UnimplementedLedgerServiceHandler) GetAccount(context.Context, *v1.GetAcco
 
 func (UnimplementedLedgerServiceHandler) GetSponsor(context.Context, *v1.GetSponsorRequest) (*v1.Sponsor, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.LedgerService.GetSponsor is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetKeyEscrow(context.Context, *v1.GetKeyEscrowRequest) (*v1.KeyEscrow, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("streamjury.v1.LedgerService.GetKeyEscrow is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) ListSponsors(context.Context, *v1.ListSponsorsRequest) (*v1.ListSponsorsResponse, error) {

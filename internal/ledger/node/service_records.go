@@ -55,6 +55,12 @@ func (s *service) GetSponsor(ctx context.Context, request *apiv1.GetSponsorReque
 	})
 }
 
+func (s *service) GetKeyEscrow(ctx context.Context, request *apiv1.GetKeyEscrowRequest) (*apiv1.KeyEscrow, error) {
+	return queryState(ctx, s, func(ledger *state.State) (*apiv1.KeyEscrow, error) {
+		return requireFound(ledger.GetKeyEscrow(protocol.SponsorID(request.GetSponsorId())), "sponsor %d", request.GetSponsorId())
+	})
+}
+
 func (s *service) GetRelay(ctx context.Context, request *apiv1.GetRelayRequest) (*apiv1.Relay, error) {
 	return queryState(ctx, s, func(ledger *state.State) (*apiv1.Relay, error) {
 		if selector, isNodeKey := request.Selector.(*apiv1.GetRelayRequest_NodeKey); isNodeKey {

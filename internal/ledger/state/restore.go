@@ -76,6 +76,8 @@ func (s *State) restoreRecord(index int, record *statepb.SnapshotRecord) (err er
 		return err
 	case *statepb.SnapshotRecord_Sponsor:
 		return s.restoreSponsor(kind.Sponsor)
+	case *statepb.SnapshotRecord_KeyEscrow:
+		return s.restoreKeyEscrow(kind.KeyEscrow)
 	case *statepb.SnapshotRecord_Relay:
 		return s.restoreRelay(kind.Relay)
 	case *statepb.SnapshotRecord_Stream:

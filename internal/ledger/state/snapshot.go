@@ -117,7 +117,10 @@ func (s *State) iterateRecords() iter.Seq[*statepb.SnapshotRecord] {
 		}
 		for _, stored := range s.sponsors {
 			record.Kind = &statepb.SnapshotRecord_Sponsor{Sponsor: stored.Sponsor}
-			emit()
+			if emit(); stored.keyEscrow != nil {
+				record.Kind = &statepb.SnapshotRecord_KeyEscrow{KeyEscrow: stored.keyEscrow}
+				emit()
+			}
 		}
 		for _, stored := range s.relays {
 			record.Kind = &statepb.SnapshotRecord_Relay{Relay: stored.RelayState}

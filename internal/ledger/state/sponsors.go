@@ -21,6 +21,8 @@ type sponsor struct {
 	streamsByName      map[string]*stream
 	liveStreamCount    int
 	deliveriesPerEpoch uint64
+	// keyEscrow is nil until the first EscrowServiceKey.
+	keyEscrow *apiv1.KeyEscrow
 }
 
 func (s *State) addSponsor(record *apiv1.Sponsor) *sponsor {
@@ -80,6 +82,7 @@ func (s *State) setSponsorServices(signer identity.PublicKey, services *apiv1.Sp
 	replacesKey := owner.Services != nil && !bytes.Equal(owner.Services.ServiceKey, services.ServiceKey) && s.rules.keepsPreviousKeys
 	if replacesKey {
 		owner.PreviousServiceKey = owner.Services.ServiceKey
+		s.replaceEscrowedKey(owner, services.ServiceKey)
 		if s.rules.datesServiceKeys {
 			owner.ServiceKeyChange = s.newKeyChange()
 		}

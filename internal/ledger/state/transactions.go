@@ -106,6 +106,10 @@ func (s *State) applyAction(signer identity.PublicKey, body *apiv1.TransactionBo
 		return nil, s.replaceAdminKey(signer, action.ReplaceAdminKey)
 	case *apiv1.TransactionBody_SetSponsorServices:
 		return nil, s.setSponsorServices(signer, action.SetSponsorServices)
+	case *apiv1.TransactionBody_EscrowServiceKey:
+		return nil, s.escrowServiceKey(signer, action.EscrowServiceKey.GetCiphertext())
+	case *apiv1.TransactionBody_StoreReplacedSecrets:
+		return nil, s.storeReplacedSecrets(signer, action.StoreReplacedSecrets)
 	case *apiv1.TransactionBody_CreateStreams:
 		return s.createStreams(signer, action.CreateStreams.GetStreams())
 	case *apiv1.TransactionBody_TopUpStream:

@@ -112,7 +112,7 @@ func getRuleSet(version uint32) *ruleSet {
 		return &ruleSet{
 			version:             2,
 			activate:            (*State).activateCourtRules,
-			parseTransaction:    transaction.ParseStrictly,
+			parseTransaction:    transaction.ParseAsVersion2,
 			prepareAssignment:   (*State).prepareDraw,
 			completeAssignment:  (*State).completeDraw,
 			checkStreamLimit:    (*State).checkLiveStreamLimit,
@@ -140,6 +140,7 @@ func getRuleSet(version uint32) *ruleSet {
 		rules := getRuleSet(2)
 		rules.version = 3
 		rules.activate = (*State).activateRules3
+		rules.parseTransaction = transaction.ParseStrictly
 		rules.defersRepeatFees = false
 		rules.extendsUnpaidRequests = true
 		rules.retiresKeys = true
@@ -170,7 +171,7 @@ func getRuleSet(version uint32) *ruleSet {
 func parseVersion1Transaction(checked transaction.Checked) (transaction.Checked, error) {
 	parsed, err := transaction.ParseAsVersion1(checked)
 	if err != nil && checked.Body.GetActivateRules() != nil {
-		return transaction.ParseStrictly(checked)
+		return transaction.ParseAsVersion2(checked)
 	}
 	return parsed, err
 }

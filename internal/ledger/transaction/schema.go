@@ -42,13 +42,19 @@ var version1Fields = map[protoreflect.Name][]protowire.Number{
 	"WithdrawStake":       {1},
 }
 
+// version3Fields lists the field numbers that rules 2 do not know.
+var version3Fields = map[protoreflect.Name][]protowire.Number{
+	"TransactionBody": {50, 51},
+}
+
 // messageSchema indexes a message's fields by number, which is faster than its descriptor.
 type messageSchema map[protowire.Number]fieldSchema
 
 type fieldSchema struct {
-	descriptor   protoreflect.FieldDescriptor // Nil for an unknown field.
-	isInVersion1 bool
-	message      messageSchema // Nil unless the field is a message.
+	descriptor    protoreflect.FieldDescriptor // Nil for an unknown field.
+	isInVersion1  bool
+	needsVersion3 bool
+	message       messageSchema // Nil unless the field is a message.
 }
 
 var bodySchema = newMessageSchema(new(apiv1.TransactionBody).ProtoReflect().Descriptor())
@@ -58,6 +64,7 @@ func newMessageSchema(message protoreflect.MessageDescriptor) messageSchema {
 	for index := range message.Fields().Len() {
 		descriptor := message.Fields().Get(index)
 		field := fieldSchema{descriptor: descriptor, isInVersion1: slices.Contains(version1Fields[message.Name()], descriptor.Number())}
+		field.needsVersion3 = slices.Contains(version3Fields[message.Name()], descriptor.Number())
 		if descriptor.Message() != nil {
 			field.message = newMessageSchema(descriptor.Message())
 		}
@@ -99,8 +106,9 @@ func readVarint(encoded []byte) (value uint64, size int) {
 
 // fieldUsage classifies the fields of a transaction, at any depth.
 type fieldUsage struct {
-	hasUnknownField bool // A field that this release does not know.
-	hasLaterField   bool // A field that it knows and rules 1 do not.
+	hasUnknownField  bool // A field that this release does not know.
+	hasLaterField    bool // A field that it knows and rules 1 do not.
+	hasVersion3Field bool // A field that it knows and rules 2 do not.
 }
 
 // scanFields stops at a malformed field, which decoding reports.
@@ -114,6 +122,7 @@ func (u *fieldUsage) scanFields(encoded []byte, schema messageSchema) {
 		known := schema[field.number]
 		u.hasUnknownField = u.hasUnknownField || known.descriptor == nil
 		u.hasLaterField = u.hasLaterField || known.descriptor != nil && !known.isInVersion1
+		u.hasVersion3Field = u.hasVersion3Field || known.needsVersion3
 		if known.message != nil {
 			u.scanFields(field.payload, known.message)
 		}
@@ -172,6 +181,14 @@ func ParseAsVersion1(checked Checked) (Checked, error) {
 		return Checked{}, Reject(WrongState, "the action needs rules 2, which the admin has not activated on this network")
 	}
 	return checked, nil
+}
+
+// ParseAsVersion2 is ParseStrictly for rules 2, whose release refused every later field as unknown.
+func ParseAsVersion2(checked Checked) (Checked, error) {
+	if checked.usage.hasVersion3Field {
+		return Checked{}, Reject(Malformed, "the transaction needs rules 3, which the admin has not activated on this network")
+	}
+	return ParseStrictly(checked)
 }
 
 // ParseStrictly returns a *Rejection for a transaction with an unknown field at any depth. A history without such

@@ -50,6 +50,15 @@ func TestLaterActionDoesNotReplaceAVersion1Action(t *testing.T) {
 	require.EqualValues(t, 5, checked.Body.GetTransfer().GetAmount())
 }
 
+func TestVersion2RefusesALaterActionThatAnotherReplaces(t *testing.T) {
+	const escrowServiceKeyNumber = 50
+	checked, err := decodeFields(encodeBytesField(escrowServiceKeyNumber), encodeBytesField(transferNumber, amountField))
+	require.NoError(t, err)
+	require.NotNil(t, checked.Body.GetTransfer())
+	_, err = ParseAsVersion2(checked)
+	require.ErrorContains(t, err, "needs rules 3")
+}
+
 func FuzzUnmarshalVersion1(f *testing.F) {
 	f.Add(encodeBytesField(transferNumber, amountField))
 	f.Add(encodeBytesField(21, encodeBytesField(1, encodeBytesField(1, encodeBytesField(1, []byte("name"))), amountField)))

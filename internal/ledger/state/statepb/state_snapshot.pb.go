@@ -1861,6 +1861,7 @@ type SnapshotRecord struct {
 	//	*SnapshotRecord_UsedAllowance
 	//	*SnapshotRecord_Publisher
 	//	*SnapshotRecord_Sponsor
+	//	*SnapshotRecord_KeyEscrow
 	//	*SnapshotRecord_Relay
 	//	*SnapshotRecord_Stream
 	//	*SnapshotRecord_Request
@@ -1961,6 +1962,15 @@ func (x *SnapshotRecord) GetSponsor() *v1.Sponsor {
 	return nil
 }
 
+func (x *SnapshotRecord) GetKeyEscrow() *v1.KeyEscrow {
+	if x != nil {
+		if x, ok := x.Kind.(*SnapshotRecord_KeyEscrow); ok {
+			return x.KeyEscrow
+		}
+	}
+	return nil
+}
+
 func (x *SnapshotRecord) GetRelay() *RelayState {
 	if x != nil {
 		if x, ok := x.Kind.(*SnapshotRecord_Relay); ok {
@@ -2025,6 +2035,10 @@ type SnapshotRecord_Sponsor struct {
 	Sponsor *v1.Sponsor `protobuf:"bytes,4,opt,name=sponsor,proto3,oneof"`
 }
 
+type SnapshotRecord_KeyEscrow struct {
+	KeyEscrow *v1.KeyEscrow `protobuf:"bytes,11,opt,name=key_escrow,json=keyEscrow,proto3,oneof"`
+}
+
 type SnapshotRecord_Relay struct {
 	Relay *RelayState `protobuf:"bytes,5,opt,name=relay,proto3,oneof"`
 }
@@ -2053,6 +2067,8 @@ func (*SnapshotRecord_UsedAllowance) isSnapshotRecord_Kind() {}
 func (*SnapshotRecord_Publisher) isSnapshotRecord_Kind() {}
 
 func (*SnapshotRecord_Sponsor) isSnapshotRecord_Kind() {}
+
+func (*SnapshotRecord_KeyEscrow) isSnapshotRecord_Kind() {}
 
 func (*SnapshotRecord_Relay) isSnapshotRecord_Kind() {}
 
@@ -2342,7 +2358,7 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\rUsedAllowance\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
-	"unit_count\x18\x02 \x01(\x04R\tunitCount\"\xd5\x04\n" +
+	"unit_count\x18\x02 \x01(\x04R\tunitCount\"\x90\x05\n" +
 	"\x0eSnapshotRecord\x12=\n" +
 	"\bpreamble\x18\x01 \x01(\v2\x1f.streamjury.v1.SnapshotPreambleH\x00R\bpreamble\x124\n" +
 	"\x06header\x18\x02 \x01(\v2\x1a.streamjury.v1.StateHeaderH\x00R\x06header\x122\n" +
@@ -2350,7 +2366,9 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\x0eused_allowance\x18\t \x01(\v2\x1c.streamjury.v1.UsedAllowanceH\x00R\rusedAllowance\x12>\n" +
 	"\tpublisher\x18\n" +
 	" \x01(\v2\x1e.streamjury.v1.PublisherRecordH\x00R\tpublisher\x122\n" +
-	"\asponsor\x18\x04 \x01(\v2\x16.streamjury.v1.SponsorH\x00R\asponsor\x121\n" +
+	"\asponsor\x18\x04 \x01(\v2\x16.streamjury.v1.SponsorH\x00R\asponsor\x129\n" +
+	"\n" +
+	"key_escrow\x18\v \x01(\v2\x18.streamjury.v1.KeyEscrowH\x00R\tkeyEscrow\x121\n" +
 	"\x05relay\x18\x05 \x01(\v2\x19.streamjury.v1.RelayStateH\x00R\x05relay\x124\n" +
 	"\x06stream\x18\x06 \x01(\v2\x1a.streamjury.v1.StreamStateH\x00R\x06stream\x128\n" +
 	"\arequest\x18\a \x01(\v2\x1c.streamjury.v1.RequestRecordH\x00R\arequest\x124\n" +
@@ -2412,8 +2430,9 @@ var file_streamjury_v1_state_snapshot_proto_goTypes = []any{
 	(*v1.TransactionResult)(nil), // 31: streamjury.v1.TransactionResult
 	(*v1.Account)(nil),           // 32: streamjury.v1.Account
 	(*v1.Sponsor)(nil),           // 33: streamjury.v1.Sponsor
-	(*v1.CourtSnapshot)(nil),     // 34: streamjury.v1.CourtSnapshot
-	(*v1.Movement)(nil),          // 35: streamjury.v1.Movement
+	(*v1.KeyEscrow)(nil),         // 34: streamjury.v1.KeyEscrow
+	(*v1.CourtSnapshot)(nil),     // 35: streamjury.v1.CourtSnapshot
+	(*v1.Movement)(nil),          // 36: streamjury.v1.Movement
 }
 var file_streamjury_v1_state_snapshot_proto_depIdxs = []int32{
 	24, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
@@ -2450,17 +2469,18 @@ var file_streamjury_v1_state_snapshot_proto_depIdxs = []int32{
 	20, // 31: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
 	19, // 32: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
 	33, // 33: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
-	7,  // 34: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
-	13, // 35: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
-	18, // 36: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
-	34, // 37: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
-	23, // 38: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
-	35, // 39: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	34, // 34: streamjury.v1.SnapshotRecord.key_escrow:type_name -> streamjury.v1.KeyEscrow
+	7,  // 35: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
+	13, // 36: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
+	18, // 37: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
+	35, // 38: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
+	23, // 39: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
+	36, // 40: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_state_snapshot_proto_init() }
@@ -2475,6 +2495,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 		(*SnapshotRecord_UsedAllowance)(nil),
 		(*SnapshotRecord_Publisher)(nil),
 		(*SnapshotRecord_Sponsor)(nil),
+		(*SnapshotRecord_KeyEscrow)(nil),
 		(*SnapshotRecord_Relay)(nil),
 		(*SnapshotRecord_Stream)(nil),
 		(*SnapshotRecord_Request)(nil),

@@ -681,6 +681,15 @@ func (m *SnapshotRecord_Sponsor) CloneVT() isSnapshotRecord_Kind {
 	return r
 }
 
+func (m *SnapshotRecord_KeyEscrow) CloneVT() isSnapshotRecord_Kind {
+	if m == nil {
+		return (*SnapshotRecord_KeyEscrow)(nil)
+	}
+	r := new(SnapshotRecord_KeyEscrow)
+	r.KeyEscrow = m.KeyEscrow.CloneVT()
+	return r
+}
+
 func (m *SnapshotRecord_Relay) CloneVT() isSnapshotRecord_Kind {
 	if m == nil {
 		return (*SnapshotRecord_Relay)(nil)
@@ -1962,6 +1971,31 @@ func (this *SnapshotRecord_Publisher) EqualVT(thatIface isSnapshotRecord_Kind) b
 		}
 		if q == nil {
 			q = &PublisherRecord{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *SnapshotRecord_KeyEscrow) EqualVT(thatIface isSnapshotRecord_Kind) bool {
+	that, ok := thatIface.(*SnapshotRecord_KeyEscrow)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.KeyEscrow, that.KeyEscrow; p != q {
+		if p == nil {
+			p = &v1.KeyEscrow{}
+		}
+		if q == nil {
+			q = &v1.KeyEscrow{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -3915,6 +3949,25 @@ func (m *SnapshotRecord_Publisher) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	}
 	return len(dAtA) - i, nil
 }
+func (m *SnapshotRecord_KeyEscrow) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SnapshotRecord_KeyEscrow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.KeyEscrow != nil {
+		size, err := m.KeyEscrow.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
+	}
+	return len(dAtA) - i, nil
+}
 func (m *SnapshotPreamble) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4809,6 +4862,18 @@ func (m *SnapshotRecord_Publisher) SizeVT() (n int) {
 	_ = l
 	if m.Publisher != nil {
 		l = m.Publisher.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *SnapshotRecord_KeyEscrow) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.KeyEscrow != nil {
+		l = m.KeyEscrow.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -9502,6 +9567,47 @@ func (m *SnapshotRecord) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &SnapshotRecord_Publisher{Publisher: v}
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyEscrow", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*SnapshotRecord_KeyEscrow); ok {
+				if err := oneof.KeyEscrow.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &v1.KeyEscrow{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &SnapshotRecord_KeyEscrow{KeyEscrow: v}
 			}
 			iNdEx = postIndex
 		default:
