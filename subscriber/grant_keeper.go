@@ -127,7 +127,7 @@ func (s *Subscription) applyGrant(message *apiv1.Grant, err error) {
 		s.endErr = cmp.Or(s.endErr, err)
 		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventStreamClosed})
 	case (errors.Is(err, ErrDenied) || errors.Is(err, ErrUntrusted)) && now.After(s.grant.getExpiry()):
-		s.endErr = cmp.Or(s.endErr, err)
+		s.endErr = err // A closure's error would state that the remaining messages were delivered.
 		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventClose})
 	default:
 		s.logger.Warn("ticket renewal failed; retrying", "error", err, "access_ends_in", max(s.grant.getExpiry().Sub(now), 0).Round(time.Second))

@@ -1,6 +1,6 @@
 # A token that expires after a closure truncates the stream without a gap
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients.
 
@@ -14,4 +14,8 @@ loses the lines too.
 **Cause.** After a denial past the ticket's expiry, `applyGrant` (subscriber/grant_keeper.go) keeps the closure as `endErr` and sends `EventClose`,
 which ends the core without the checks of `maintainDrain`. `handleRefusal` (web/subscriber/src/driver/driver.ts) has the same two steps.
 
-**Test.** test/reproductions/clients/token-expiry-truncates-closed-stream.sh.
+**Fix.** In both subscribers the denial replaces the closure as the last error.
+
+**Cost.** A reader that has queued every message, but has not yet proven the end, gets `ErrDenied` too.
+
+**Test.** `TestDenialAfterAClosureEndsTheSubscriptionAsDenied` and its browser version in test/datapath.

@@ -100,3 +100,14 @@ func TestBrowserFollowsTheLastGrantToTheRemainingMessages(t *testing.T) {
 		})
 	}
 }
+
+func TestBrowserDenialAfterAClosureEndsTheSubscriptionAsDenied(t *testing.T) {
+	p := openBrowserPage(startNetwork(t, shortTicketOptions))
+	p.publishToAllRelays(1, 8)
+	require.Empty(t, p.tryOpen(nil))
+	p.denyAfterClosure(func() int { return p.getStatistic("byteCount") }, func() int { return p.getStatistic("grantCount") })
+	p.waitUntil("subscription.status.state === 'ended'")
+	p.runScript("readSubscription()")
+	p.waitUntil("window.endReason")
+	require.Regexp(t, "^denied", evaluateScript[string](p, "endReason"))
+}

@@ -157,7 +157,8 @@ export class Driver {
   }
 
   private handleRefusal(refusal: AccessError): void {
-    this.refusal ??= refusal;
+    if (this.core.hasEnded) return;
+    this.refusal = refusal; // After a denial, a closure's error would state that the remaining messages were delivered.
     this.handleEvent({ kind: this.keeper.hasGrant && refusal.reason === "unknown-stream" ? EventKind.StreamClosed : EventKind.Close });
   }
 
