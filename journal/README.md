@@ -121,10 +121,8 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A presence report that waits through a partition pays a stopped relay](bugs/delayed-report-pays-stopped-relay.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Grouped digits hide a misspelled title from an import](bugs/grouped-digits-hide-misspelled-title.md)
-- [A relay that leaves an idle stream just after a ledger outage loses the outage's last part](bugs/idle-stream-loses-outage-pay.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
-- [With a live backup, a subscriber has one feed for as long as its primary is down](bugs/live-backup-keeps-one-feed.md)
 - [A relay that stops just after a ledger fault is unpaid from before its stop](bugs/lost-keepalives-lengthen-unpaid-time.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
 - [A move while the publisher is cut off fails every later flush](bugs/move-during-cut-fails-flush.md)
@@ -140,7 +138,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [`admin activate-rules` reports a rejection, and the rules are activated](bugs/refused-activation-is-applied.md)
 - [After a repeated registration, a new URL refuses an issuer with the current key](bugs/repeated-registration-distrusts-issuer.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
-- [Retained messages are unreadable once every holder of a replaced secret is gone](bugs/replaced-secret-lost-everywhere.md)
 - [A silent issuer ends a subscription whose token was replaced in time](bugs/replaced-token-ends-subscription.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [A relay that returns during a late round is paid from that round's start](bugs/return-in-late-round-is-backdated.md)
@@ -150,7 +147,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
-- [A token that expires after a closure truncates the stream without a gap](bugs/token-expiry-truncates-closed-stream.md)
 - [A list by runway can omit or repeat a stream that crosses a page boundary](bugs/unequal-runways-cross-pages.md)
 - [A relay whose WebSocket host name does not resolve is neither ejected nor suspended](bugs/unresolvable-websocket-url-stays-paid.md)
 - [In a small network an unroutable relay's first suspension lapses, and it is paid until the second](bugs/unroutable-relay-regains-streams.md)
@@ -241,6 +237,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A hidden tab takes up to a minute to leave a frozen primary](bugs/hidden-tab-delays-failover.md)
 - [Relays retain only 8 MiB of a stream, whatever `history_mib` is](bugs/history-capped-below-documented-size.md)
 - [A relay whose streams are all idle stays paid while it serves nobody](bugs/idle-relay-is-never-accused.md)
+- [A relay that leaves an idle stream just after a ledger outage loses the outage's last part](bugs/idle-stream-loses-outage-pay.md)
 - [An import's check and cost leave out the fee for stream IDs](bugs/import-misses-registration-fee.md)
 - [An import with a bad row passes its dry run, spends money and exits with 3](bugs/import-partial-on-foreign-publisher.md)
 - [After `ledger init` as root, the node cannot open its directory](bugs/init-as-root-locks-out-the-node.md)
@@ -276,6 +273,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [The history checker judged pay only over whole epochs and whole runs](bugs/lenient-pay-checks.md)
 - [The history checker's workload avoided three hard moments](bugs/lenient-robustness-workload.md)
 - [The trials had rows without a target, and omitted the cartel's tactics](bugs/lenient-trial-targets.md)
+- [With a live backup, a subscriber has one feed for as long as its primary is down](bugs/live-backup-keeps-one-feed.md)
 - [A pause of four epochs, or a lost machine, ejected an honest relay](bugs/long-pause-ejects.md)
 - [With rounds longer than the grace, a relay lost pay for time before its outage](bugs/long-rounds-unpay-served-time.md)
 - [Long samples of a bursty stream empty the sentinel's budget](bugs/long-samples-empty-the-budget.md)
@@ -332,6 +330,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [`relay replace-key` finds no relay if the configured node key is the new one](bugs/replace-key-looks-up-new-key.md)
 - [A relay never fills a gap with batches of the replaced publisher key](bugs/replaced-key-gap-stays-open.md)
 - [A ledger outage is unpaid if the publisher key is replaced just after it](bugs/replaced-publisher-outage-unpaid.md)
+- [Retained messages are unreadable once every holder of a replaced secret is gone](bugs/replaced-secret-lost-everywhere.md)
 - [A retry that follows the command's own advice pays twice](bugs/request-key-retry-pays-twice.md)
 - [One request ID moved money twice](bugs/resent-transfer-applies-twice.md)
 - [A restart during maintenance lifted a suspension](bugs/restart-lifts-suspension.md)
@@ -408,6 +407,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A third maintenance in one epoch counts as loss in receipts](bugs/third-maintenance-burns-pay.md)
 - [A ticket outlasts its token by up to 5 s](bugs/ticket-outlasts-token.md)
 - [Three paying commands print no request key when the ledger is down](bugs/timeout-prints-no-request-key.md)
+- [A token that expires after a closure truncates the stream without a gap](bugs/token-expiry-truncates-closed-stream.md)
 - [A relay answers on two connections of one ticket](bugs/two-connections-of-one-ticket.md)
 - [A grant that never arrived makes a maintenance count as an outage](bugs/undelivered-grant-burns-pay.md)
 - [The removal of a new member brings back a destroyed one](bugs/undo-brings-back-destroyed-member.md)
