@@ -369,6 +369,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A publisher's slow uplink burns the pay of the relay that carries most of its streams](bugs/shared-uplink-burns-relay-pay.md)
 - [With epochs of 5 s, juries acquitted a dead relay](bugs/short-epoch-acquits-dead-relay.md)
 - [An epoch's `total_shortfall` wraps around](bugs/shortfall-total-wraps.md)
+- [Without a sentinel, a relay that forwards nothing outlasts three epochs in a small network](bugs/silence-without-sentinel-stays.md)
 - [Three silent nodes of seven cost running relays their pay](bugs/silent-minority-costs-relay-pay.md)
 - [A relay that forwards nothing waits too long for its jury in a small network](bugs/silent-relay-waits-for-jury.md)
 - [After an outage of the relays, the earlier publisher can stop its standby](bugs/simultaneous-claims-ignore-start-order.md)

@@ -3,6 +3,7 @@ package audit
 import (
 	"time"
 
+	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/rules"
 )
 
@@ -37,7 +38,7 @@ func (w *watcher) takeAccusation(now time.Time, audited *suspect) (proof, bool) 
 		return proof{}, false
 	case found.class == classRelay:
 		audited.pausedUntil = now.Add(interval)
-	case found.downtime.getSpan() <= rules.GetExcusedRestart(epochLength):
+	case !audited.outlastsRestart(found, epochLength):
 		return proof{}, false
 	default:
 		for index := range audited.samplers {
@@ -49,6 +50,15 @@ func (w *watcher) takeAccusation(now time.Time, audited *suspect) (proof, bool) 
 	audited.accusedAt[found.class] = now
 	w.budget.spendMessages(now, exchangeMessages)
 	return found, true
+}
+
+// outlastsRestart reports whether found's failures span more than a restart. One sample of a total silence can show that.
+func (s *suspect) outlastsRestart(found proof, epochLength time.Duration) bool {
+	span := found.downtime.getSpan()
+	if court.AllegesSilence(found.sampler.describeFailures(found.downtime)) {
+		span = max(span, s.focus.longestSilence)
+	}
+	return span > rules.GetExcusedRestart(epochLength)
 }
 
 // takeIntermittentRecord returns a proof of declared faults that no outage explains, once they have outlasted one.

@@ -20,8 +20,9 @@ type focus struct {
 
 	// Of the failedCount samples with downtime, totalCount did not get their first batch in time, and backupCount aged as a backup link.
 	failedCount, totalCount, backupCount int
-	// silentCount of them got no frame at all.
-	silentCount int
+	// silentCount of them got no frame at all. longestSilence is the longest time for which one lacked a control's frame.
+	silentCount    int
+	longestSilence time.Duration
 	// lateCount is the number of samples with a late frame, whether or not a control confirmed it.
 	lateCount int
 }
@@ -40,7 +41,7 @@ func (f *focus) addSample(sample *Sample) {
 		f.backupCount++
 	}
 	if sample.isSilent {
-		f.silentCount++
+		f.silentCount, f.longestSilence = f.silentCount+1, max(f.longestSilence, sample.outage.confirmAt.Sub(sample.outage.referenceAt))
 	}
 }
 
@@ -104,4 +105,11 @@ func (s *suspect) adaptSamplers(epochLength time.Duration) {
 		}
 		current.setHint(hint, epochLength)
 	}
+}
+
+// showsOnlySilence reports whether a sample got no frame, and no new subscription has got a batch since the first failure.
+// It needs fewer samples than describeFailures, so it only obtains a panel.
+func (s *suspect) showsOnlySilence() bool {
+	return s.focus.silentCount > 0 && s.focus.totalCount == int(s.countFailed()) &&
+		!slices.ContainsFunc(s.samplers[freshSampler].history, func(observed availability) bool { return !observed.deliveredAt.IsZero() })
 }

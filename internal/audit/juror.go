@@ -201,6 +201,8 @@ func (j *Juror) addSeat(now time.Time, update CaseUpdated, panelIndex int) *seat
 	} else if hint := record.GetSamplingHint(); hint != nil && parameters == &jurorPolicy {
 		added.followHint(hint, j.config.EpochLength)
 		added.paceSamples(now, true, j.config.EpochLength)
+	} else if added.isScreening() && panelIndex == 0 && court.HasSilenceBacking(record) {
+		added.samplers[freshSampler].setHint(court.NewSilenceHint(), j.config.EpochLength) // Brief samples confirm a silence sooner.
 	}
 	j.seats = append(j.seats, added)
 	return added
@@ -253,6 +255,9 @@ func (j *Juror) decideVote(now time.Time, held *seat) {
 			court.ExceedsExcuse(held.record, held.record.GetPriorDowntime(), summary, epochLength)
 		if now.Sub(time.UnixMilli(summary.GetDowntime().GetEndedAtMs())) >= rules.GetDowntimeWatch(epochLength) {
 			summary.Hint = nil
+		}
+		if held.isScreening() && held.watch.servedCount == 0 && held.showsOnlySilence() {
+			summary.Hint = court.NewSilenceHint() // A screening votes on fewer samples than describeFailures needs.
 		}
 		if isLastChance || isDecided && !held.awaitsHandshakes() {
 			j.submitBallot(held, apiv1.Finding_FINDING_UNAVAILABLE, summary)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/court"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/rules"
 )
@@ -118,11 +119,18 @@ func (p *Peer) continueCheck(now time.Time, audited *suspect, sample *Sample) {
 	if !sample.hasLoss() {
 		return
 	}
+	if audited.showsOnlySilence() { // The next samples then confirm a silence without waiting for a skip.
+		audited.adaptSamplers(p.config.EpochLength)
+	}
 	share := 1 - audited.budget.refill(now)
 	if found, isDue := p.takeAccusation(now, audited); isDue {
 		share--
+		summary := audited.summarizeSamples(now, found)
+		if audited.showsOnlySilence() {
+			summary.Hint = court.NewSilenceHint()
+		}
 		p.submitBody(&apiv1.TransactionBody{Action: &apiv1.TransactionBody_FlagRelay{FlagRelay: &apiv1.FlagRelay{
-			AccusedId: uint32(audited.relay), Charge: found.getCharge(), Samples: audited.summarizeSamples(now, found),
+			AccusedId: uint32(audited.relay), Charge: found.getCharge(), Samples: summary,
 		}}})
 	}
 	audited.budget.spendMessages(now, -p.budget.spendMessages(now, share*audited.budget.capacity.messages))

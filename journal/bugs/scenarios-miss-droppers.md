@@ -11,8 +11,6 @@ whose run ended before their deadline, or whose loss stayed under 10%. No run ej
 |---|---|---|---|
 | `droppers` | 77 of 80 | 0.66% | Selective droppers |
 | `droppers-recognizing-relays` | 72 of 80 | 0.73% | `burst_only`, `subscriber_selective` |
-| `droppers-without-sentinel` | 22 of 32 | 0.47% | `subscriber_selective`, total silence |
-| `demo-without-sentinel` | 22 of 24 | 0.58% | Total silence |
 | `evasive-droppers`; recognizing relays | 68; 59 of 80 | 0.71% | `join_and_leave`, `websocket_only` |
 | `silent-droppers`; recognizing relays | 8; 50 of 64 | 0.85% | All; `close_old` |
 | `unavailable-relays`; recognizing relays | 23; 32 of 80 | 0.76% | `fake_outage`, `late`, `join_and_leave` |
@@ -22,11 +20,14 @@ whose run ended before their deadline, or whose loss stayed under 10%. No run ej
 | `sparse` | 5 of 24 | 0.71% | Relays whose whole traffic is a few bursts |
 | `small-network` | 16 of 24 | 0.76% | It has too little traffic, on purpose |
 
+Since [silence-without-sentinel-stays](silence-without-sentinel-stays.md) was fixed, `droppers-without-sentinel` misses only its
+`subscriber_selective` dropper, 26 times of 26. `demo-without-sentinel` misses 6 of 307 droppers of 10%, and 2 of 300 silent relays.
+
 `cartel-abstaining` missed 1 of 16. Honest relays lost pay to [billed liars](billed-liars-burn-honest-pay.md) in `cartel-billed-liars`,
 where the worst kept 3%, and in `cartel-chasing`, 95%.
 
 On real processes, at a load average of over 200 on 32 cores, `droppers` ejected only 5 of 10 in time, with audit messages at 0.73%.
-`demo-without-sentinel` ejected none of its three in time, and its silent relay kept all its pay.
+Before that fix `demo-without-sentinel` ejected none of its three in time, and its silent relay kept all its pay.
 `honest-isolation` ejected nobody, but exited with 1 for 19 of 7.4 million messages that were missing at the ends of subscriptions.
 
 `streamjury-sim trials --divisor 10 --runs 2 --complete-runs 2 --seed 20270109` misses 39 targets in 15 of 47 experiments, and ejects no
@@ -35,8 +36,7 @@ honest relay. Of those, 34 are rows of droppers in the mixed experiments, withou
 `load-change-honest`, where [it exceeds its allowance](allowed-loss-costs-pay.md). The full trials were not run.
 
 **Causes.** Most misses are those of [path-fault-droppers-stay](path-fault-droppers-stay.md) and
-[confined-loss-escapes-samples](confined-loss-escapes-samples.md), which list what was tried. Without a sentinel no accusation carries
-the hint of silence, so a relay that forwards nothing gets ordinary juries, which a small network cannot pay for in time. No fix was tried
-for that.
+[confined-loss-escapes-samples](confined-loss-escapes-samples.md), which list what was tried.
 
-**Test.** `TestScenariosThatMissDroppers` in internal/sim/trials, an expected failure for each scenario of the table.
+**Test.** `TestScenariosThatMissDroppers` in internal/sim/trials, an expected failure for each scenario of the table and for
+`droppers-without-sentinel`. The misses of `demo-without-sentinel` are too rare for its 48 seeds.

@@ -69,6 +69,7 @@ func (c *rules2) advanceCases() {
 	c.advanceBucket()
 	c.endOverdueCases()
 	if len(c.pools) > 0 {
+		c.admitSilenceScreenings()
 		c.admitCases()
 	}
 }
@@ -100,7 +101,7 @@ func (c *rules2) requestPanel(waiting *apiv1.Case) (panelRequest, bool) {
 func (c *rules2) requestSampling(waiting *apiv1.Case) panelRequest {
 	request := panelRequest{waiting: waiting, kind: c.selectPanelKind(waiting), task: taskSample, seatMessages: rules.JurySeatMessages}
 	// A repeat screening lasts longer. Further juries are rare, and set the tail of the ejection delay.
-	isRepeat := request.kind == apiv1.PanelKind_PANEL_KIND_SECOND_JURY || waiting.RedrawCount > 0
+	isRepeat := request.kind == apiv1.PanelKind_PANEL_KIND_SECOND_JURY || waiting.RedrawCount > 0 && !followsScreenedWatch(waiting)
 	if request.kind == apiv1.PanelKind_PANEL_KIND_SCREENING {
 		request.seatMessages, isRepeat = rules.ScreeningSeatMessages, waiting.PriorCaseCount > 0
 	}

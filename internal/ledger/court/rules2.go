@@ -150,6 +150,7 @@ func (c *rules2) noteQueued(waiting *apiv1.Case) {
 		}
 		return
 	}
+	c.updateSilenceHint(waiting)
 	tally := CountVotes(panel)
 	if panel.Task == taskSample && tally.countAdverse() >= max(1, int(c.parameters.ScreeningPassSeats)) {
 		waiting.IsConfirmed = true

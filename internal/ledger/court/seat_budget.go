@@ -46,8 +46,11 @@ func AllegesSilence(hint *apiv1.SamplingHint) bool {
 
 // needsSilenceWatch reports whether the bucket is too small for the ordinary first jury on a silent relay.
 func (c *rules2) needsSilenceWatch(waiting *apiv1.Case) bool {
-	return c.ledger.GetRulesVersion() >= 3 && AllegesSilence(waiting.SamplingHint) && !slices.ContainsFunc(waiting.Panels, isJury) &&
-		c.getCapacity() < ordinaryJuryCount*uint64(c.parameters.JurySize)*rules.OutageSeatMessages/2
+	return c.ledger.GetRulesVersion() >= 3 && AllegesSilence(waiting.SamplingHint) && !slices.ContainsFunc(waiting.Panels, isJury) && c.isTooSmallToSampleSilence()
+}
+
+func (c *rules2) isTooSmallToSampleSilence() bool {
+	return c.getCapacity() < ordinaryJuryCount*uint64(c.parameters.JurySize)*rules.OutageSeatMessages/2
 }
 
 // WatchesSilence reports whether the jurors of the case's current panel hold a few subscriptions open, for longer than

@@ -41,7 +41,7 @@ func TestScenariosThatMissDroppers(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{
 		"small-network", "sparse",
-		"adversaries/demo-without-sentinel", "adversaries/droppers-without-sentinel", "adversaries/unlisted",
+		"adversaries/droppers-without-sentinel", "adversaries/unlisted",
 		"adversaries/droppers", "adversaries/droppers-recognizing-relays",
 		"adversaries/evasive-droppers", "adversaries/evasive-droppers-recognizing-relays",
 		"adversaries/silent-droppers", "adversaries/silent-droppers-recognizing-relays",
@@ -53,4 +53,9 @@ func TestScenariosThatMissDroppers(t *testing.T) {
 			expectedfailure.Require(t, "scenarios-miss-droppers", checkScenarioDroppers(t, name))
 		})
 	}
+}
+
+func TestDemoWithoutASentinelEjectsItsDroppers(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkScenarioDroppers(t, "adversaries/demo-without-sentinel"))
 }

@@ -57,6 +57,30 @@ func TestRelayThatForwardsNothingIsEjectedFromTheDemoNetwork(t *testing.T) {
 	}
 }
 
+func TestRelayThatForwardsNothingIsEjectedWithoutASentinel(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"demo-without-sentinel", "droppers-without-sentinel"} {
+		run, err := scenario.Load("../../../scenarios/adversaries/" + name + ".toml")
+		require.NoError(t, err)
+		run.Events = slices.DeleteFunc(run.Events, func(event scenario.Event) bool { return event.Kind != scenario.EventRateChange })
+		silentCount, window := 0, adversary.PromiseEpochCount*run.Run.EpochS.Duration()
+		for seed := range uint64(8) {
+			result, err := world.Run(t.Context(), world.Config{Scenario: run, Traffic: world.NewTraffic(run), Seed: seed})
+			require.NoError(t, err)
+			for _, dropper := range result.Droppers {
+				if dropper.ShowsOnlyPathFaults && dropper.Table.DropFraction == 1 {
+					silentCount++
+					require.True(t, isEjectedWithin(dropper, window), "%s, seed %d", name, seed)
+				}
+			}
+			auditShare, _ := result.GetAuditShares(window)
+			require.Less(t, auditShare, maxAuditShare)
+			require.NoError(t, checkHonestMembership(result))
+		}
+		require.Positive(t, silentCount, name)
+	}
+}
+
 func TestRunIsReproducibleFromItsSeed(t *testing.T) {
 	config := loadQuickScenario(t)
 	config.Subscribers.BilledFraction = 1
