@@ -83,9 +83,9 @@ func New(config Config) (*Client, error) {
 		certificates = append(certificates, certificate)
 	}
 	client := &Client{config: config, networkID: genesis.GetNetworkID(config.Genesis)}
-	client.daemonCalls = daemoncalls.New(config.Genesis.Parameters, client.callWithin)
 	client.lifetime, client.cancel = context.WithCancel(context.Background())
 	client.nodes = newNodePool(client.lifetime, config.Dial, certificates, newSeenHistory(cmp.Or(config.Logger, slog.Default())))
+	client.daemonCalls = daemoncalls.New(config.Genesis.Parameters, client.callWithin, client.nodes.listStandbyServices)
 	members := config.Members
 	if len(members) == 0 {
 		members = config.Genesis.Members

@@ -62,6 +62,7 @@ func TestKeepAlivePassesASilentMinorityWithinTheGrace(t *testing.T) {
 				defer cancel()
 				require.ErrorIs(t, ledger.KeepAlive(ctx), ErrUnavailable)
 				require.Greater(t, int(reachedCount.Load()), nodeCount/2, "%d nodes, epochs of %v", nodeCount, epochLength)
+				require.GreaterOrEqual(t, ledger.nodes.failoverCount, nodeCount/2, "%d nodes, epochs of %v", nodeCount, epochLength)
 			})
 		}
 	}

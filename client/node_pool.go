@@ -157,6 +157,16 @@ func (p *nodePool) getCurrent() (*nodeConnection, int) {
 	return p.nodes[0], len(p.nodes)
 }
 
+// listStandbyServices returns the next nodes in the order of failover, as many as form a majority with the node in use.
+func (p *nodePool) listStandbyServices() (services []apiv1connect.LedgerServiceClient) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, node := range p.nodes[1 : len(p.nodes)/2+1] {
+		services = append(services, node.getService())
+	}
+	return services
+}
+
 // findNode returns nil for an unknown id.
 func (p *nodePool) findNode(id ReplicaID) *nodeConnection {
 	p.mutex.Lock()

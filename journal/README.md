@@ -118,7 +118,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
 - [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
-- [A presence report that waits through a partition pays a stopped relay](bugs/delayed-report-pays-stopped-relay.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Grouped digits hide a misspelled title from an import](bugs/grouped-digits-hide-misspelled-title.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
@@ -199,6 +198,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Long-dead relays blocked every ejection for downtime](bugs/dead-relays-excuse-for-ever.md)
 - [Dead stake excuses for ever a relay whose downtime began within three epochs of its loss](bugs/dead-stake-excuses-unreachable-relay.md)
 - [A stream's only WebSocket relay serves nobody and is paid in full](bugs/dead-websocket-endpoint-is-paid.md)
+- [A presence report that waits through a partition pays a stopped relay](bugs/delayed-report-pays-stopped-relay.md)
 - [`subscribe` retries for ever when its token file is deleted](bugs/deleted-token-file-never-denied.md)
 - [Idle anonymous connections stop a ledger node that has 1,024 descriptors](bugs/descriptor-limit-stops-ledger.md)
 - [Under rules 1, a dry run passes for a closed name that the import rejects](bugs/dry-run-ignores-rules-1.md)

@@ -425,7 +425,9 @@ type Presence struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	MemberId uint64                 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	// Bit id % 8 of byte id / 8 is set for each relay ID.
-	RelayBitmap   []byte `protobuf:"bytes,2,opt,name=relay_bitmap,json=relayBitmap,proto3" json:"relay_bitmap,omitempty"`
+	RelayBitmap []byte `protobuf:"bytes,2,opt,name=relay_bitmap,json=relayBitmap,proto3" json:"relay_bitmap,omitempty"`
+	// Rules 3. Without it the report counts as made at the last seal.
+	Date          *ReportDate `protobuf:"bytes,3,opt,name=date,proto3" json:"date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +476,76 @@ func (x *Presence) GetRelayBitmap() []byte {
 	return nil
 }
 
+func (x *Presence) GetDate() *ReportDate {
+	if x != nil {
+		return x.Date
+	}
+	return nil
+}
+
+// ReportDate says when a ledger node made a report.
+type ReportDate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Bounds of the time that a seal would have had then.
+	MinTimeMs int64 `protobuf:"varint,1,opt,name=min_time_ms,json=minTimeMs,proto3" json:"min_time_ms,omitempty"`
+	MaxTimeMs int64 `protobuf:"varint,2,opt,name=max_time_ms,json=maxTimeMs,proto3" json:"max_time_ms,omitempty"`
+	// The last round that the node had applied.
+	SealedRound   uint64 `protobuf:"varint,3,opt,name=sealed_round,json=sealedRound,proto3" json:"sealed_round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportDate) Reset() {
+	*x = ReportDate{}
+	mi := &file_streamjury_v1_entry_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportDate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportDate) ProtoMessage() {}
+
+func (x *ReportDate) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_entry_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportDate.ProtoReflect.Descriptor instead.
+func (*ReportDate) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReportDate) GetMinTimeMs() int64 {
+	if x != nil {
+		return x.MinTimeMs
+	}
+	return 0
+}
+
+func (x *ReportDate) GetMaxTimeMs() int64 {
+	if x != nil {
+		return x.MaxTimeMs
+	}
+	return 0
+}
+
+func (x *ReportDate) GetSealedRound() uint64 {
+	if x != nil {
+		return x.SealedRound
+	}
+	return 0
+}
+
 // LedgerCheckpoint commits to the history up to and including the record that sealed a round.
 type LedgerCheckpoint struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -492,7 +564,7 @@ type LedgerCheckpoint struct {
 
 func (x *LedgerCheckpoint) Reset() {
 	*x = LedgerCheckpoint{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[6]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +576,7 @@ func (x *LedgerCheckpoint) String() string {
 func (*LedgerCheckpoint) ProtoMessage() {}
 
 func (x *LedgerCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[6]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +589,7 @@ func (x *LedgerCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCheckpoint.ProtoReflect.Descriptor instead.
 func (*LedgerCheckpoint) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{6}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LedgerCheckpoint) GetRound() uint64 {
@@ -575,7 +647,7 @@ type HistoryRecord struct {
 
 func (x *HistoryRecord) Reset() {
 	*x = HistoryRecord{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[7]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +659,7 @@ func (x *HistoryRecord) String() string {
 func (*HistoryRecord) ProtoMessage() {}
 
 func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[7]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +672,7 @@ func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRecord.ProtoReflect.Descriptor instead.
 func (*HistoryRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{7}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HistoryRecord) GetEntry() []byte {
@@ -629,7 +701,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[8]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +713,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[8]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +726,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{8}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Outcome) GetResult() *TransactionResult {
@@ -686,7 +758,7 @@ type InclusionProof struct {
 
 func (x *InclusionProof) Reset() {
 	*x = InclusionProof{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[9]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +770,7 @@ func (x *InclusionProof) String() string {
 func (*InclusionProof) ProtoMessage() {}
 
 func (x *InclusionProof) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[9]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +783,7 @@ func (x *InclusionProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InclusionProof.ProtoReflect.Descriptor instead.
 func (*InclusionProof) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{9}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *InclusionProof) GetRecordIndex() uint64 {
@@ -753,7 +825,7 @@ type ExportHeader struct {
 
 func (x *ExportHeader) Reset() {
 	*x = ExportHeader{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[10]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +837,7 @@ func (x *ExportHeader) String() string {
 func (*ExportHeader) ProtoMessage() {}
 
 func (x *ExportHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[10]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +850,7 @@ func (x *ExportHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportHeader.ProtoReflect.Descriptor instead.
 func (*ExportHeader) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExportHeader) GetGenesis() *Genesis {
@@ -815,7 +887,7 @@ type MachineSnapshot struct {
 
 func (x *MachineSnapshot) Reset() {
 	*x = MachineSnapshot{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[11]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +899,7 @@ func (x *MachineSnapshot) String() string {
 func (*MachineSnapshot) ProtoMessage() {}
 
 func (x *MachineSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[11]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +912,7 @@ func (x *MachineSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineSnapshot.ProtoReflect.Descriptor instead.
 func (*MachineSnapshot) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MachineSnapshot) GetFormatVersion() uint32 {
@@ -925,7 +997,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1009,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[12]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1022,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MemberReport) GetClockMs() int64 {
@@ -1037,7 +1109,7 @@ type RepairMessage struct {
 
 func (x *RepairMessage) Reset() {
 	*x = RepairMessage{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1121,7 @@ func (x *RepairMessage) String() string {
 func (*RepairMessage) ProtoMessage() {}
 
 func (x *RepairMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[13]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1134,7 @@ func (x *RepairMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairMessage.ProtoReflect.Descriptor instead.
 func (*RepairMessage) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RepairMessage) GetRecordIndex() uint64 {
@@ -1097,7 +1169,7 @@ type RoundShare struct {
 
 func (x *RoundShare) Reset() {
 	*x = RoundShare{}
-	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1181,7 @@ func (x *RoundShare) String() string {
 func (*RoundShare) ProtoMessage() {}
 
 func (x *RoundShare) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_entry_proto_msgTypes[14]
+	mi := &file_streamjury_v1_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1194,7 @@ func (x *RoundShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundShare.ProtoReflect.Descriptor instead.
 func (*RoundShare) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RoundShare) GetRound() uint64 {
@@ -1169,10 +1241,16 @@ const file_streamjury_v1_entry_proto_rawDesc = "" +
 	"new_leader\x18\x03 \x01(\bR\tnewLeader\"A\n" +
 	"\vRevealRound\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"J\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"y\n" +
 	"\bPresence\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12!\n" +
-	"\frelay_bitmap\x18\x02 \x01(\fR\vrelayBitmap\"\xbe\x01\n" +
+	"\frelay_bitmap\x18\x02 \x01(\fR\vrelayBitmap\x12-\n" +
+	"\x04date\x18\x03 \x01(\v2\x19.streamjury.v1.ReportDateR\x04date\"o\n" +
+	"\n" +
+	"ReportDate\x12\x1e\n" +
+	"\vmin_time_ms\x18\x01 \x01(\x03R\tminTimeMs\x12\x1e\n" +
+	"\vmax_time_ms\x18\x02 \x01(\x03R\tmaxTimeMs\x12!\n" +
+	"\fsealed_round\x18\x03 \x01(\x04R\vsealedRound\"\xbe\x01\n" +
 	"\x10LedgerCheckpoint\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12!\n" +
@@ -1243,7 +1321,7 @@ func file_streamjury_v1_entry_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_entry_proto_rawDescData
 }
 
-var file_streamjury_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_streamjury_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_streamjury_v1_entry_proto_goTypes = []any{
 	(*Entry)(nil),             // 0: streamjury.v1.Entry
 	(*Lineage)(nil),           // 1: streamjury.v1.Lineage
@@ -1251,46 +1329,48 @@ var file_streamjury_v1_entry_proto_goTypes = []any{
 	(*SealRound)(nil),         // 3: streamjury.v1.SealRound
 	(*RevealRound)(nil),       // 4: streamjury.v1.RevealRound
 	(*Presence)(nil),          // 5: streamjury.v1.Presence
-	(*LedgerCheckpoint)(nil),  // 6: streamjury.v1.LedgerCheckpoint
-	(*HistoryRecord)(nil),     // 7: streamjury.v1.HistoryRecord
-	(*Outcome)(nil),           // 8: streamjury.v1.Outcome
-	(*InclusionProof)(nil),    // 9: streamjury.v1.InclusionProof
-	(*ExportHeader)(nil),      // 10: streamjury.v1.ExportHeader
-	(*MachineSnapshot)(nil),   // 11: streamjury.v1.MachineSnapshot
-	(*MemberReport)(nil),      // 12: streamjury.v1.MemberReport
-	(*RepairMessage)(nil),     // 13: streamjury.v1.RepairMessage
-	(*RoundShare)(nil),        // 14: streamjury.v1.RoundShare
-	(*Transaction)(nil),       // 15: streamjury.v1.Transaction
-	(*KeygenMessage)(nil),     // 16: streamjury.v1.KeygenMessage
-	(*TransactionResult)(nil), // 17: streamjury.v1.TransactionResult
-	(*Event)(nil),             // 18: streamjury.v1.Event
-	(*Genesis)(nil),           // 19: streamjury.v1.Genesis
-	(*BeaconState)(nil),       // 20: streamjury.v1.BeaconState
+	(*ReportDate)(nil),        // 6: streamjury.v1.ReportDate
+	(*LedgerCheckpoint)(nil),  // 7: streamjury.v1.LedgerCheckpoint
+	(*HistoryRecord)(nil),     // 8: streamjury.v1.HistoryRecord
+	(*Outcome)(nil),           // 9: streamjury.v1.Outcome
+	(*InclusionProof)(nil),    // 10: streamjury.v1.InclusionProof
+	(*ExportHeader)(nil),      // 11: streamjury.v1.ExportHeader
+	(*MachineSnapshot)(nil),   // 12: streamjury.v1.MachineSnapshot
+	(*MemberReport)(nil),      // 13: streamjury.v1.MemberReport
+	(*RepairMessage)(nil),     // 14: streamjury.v1.RepairMessage
+	(*RoundShare)(nil),        // 15: streamjury.v1.RoundShare
+	(*Transaction)(nil),       // 16: streamjury.v1.Transaction
+	(*KeygenMessage)(nil),     // 17: streamjury.v1.KeygenMessage
+	(*TransactionResult)(nil), // 18: streamjury.v1.TransactionResult
+	(*Event)(nil),             // 19: streamjury.v1.Event
+	(*Genesis)(nil),           // 20: streamjury.v1.Genesis
+	(*BeaconState)(nil),       // 21: streamjury.v1.BeaconState
 }
 var file_streamjury_v1_entry_proto_depIdxs = []int32{
-	15, // 0: streamjury.v1.Entry.transaction:type_name -> streamjury.v1.Transaction
+	16, // 0: streamjury.v1.Entry.transaction:type_name -> streamjury.v1.Transaction
 	3,  // 1: streamjury.v1.Entry.seal_round:type_name -> streamjury.v1.SealRound
 	4,  // 2: streamjury.v1.Entry.reveal_round:type_name -> streamjury.v1.RevealRound
 	5,  // 3: streamjury.v1.Entry.presence:type_name -> streamjury.v1.Presence
-	16, // 4: streamjury.v1.Entry.keygen:type_name -> streamjury.v1.KeygenMessage
+	17, // 4: streamjury.v1.Entry.keygen:type_name -> streamjury.v1.KeygenMessage
 	1,  // 5: streamjury.v1.Entry.start_lineage:type_name -> streamjury.v1.Lineage
-	17, // 6: streamjury.v1.Outcome.result:type_name -> streamjury.v1.TransactionResult
-	18, // 7: streamjury.v1.Outcome.events:type_name -> streamjury.v1.Event
-	6,  // 8: streamjury.v1.InclusionProof.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	19, // 9: streamjury.v1.ExportHeader.genesis:type_name -> streamjury.v1.Genesis
-	6,  // 10: streamjury.v1.ExportHeader.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	20, // 11: streamjury.v1.MachineSnapshot.beacon:type_name -> streamjury.v1.BeaconState
-	6,  // 12: streamjury.v1.MachineSnapshot.unsigned_checkpoints:type_name -> streamjury.v1.LedgerCheckpoint
-	6,  // 13: streamjury.v1.MachineSnapshot.signed_checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
-	1,  // 14: streamjury.v1.MachineSnapshot.lineages:type_name -> streamjury.v1.Lineage
-	14, // 15: streamjury.v1.MemberReport.shares:type_name -> streamjury.v1.RoundShare
-	2,  // 16: streamjury.v1.MemberReport.head:type_name -> streamjury.v1.HistoryHead
-	13, // 17: streamjury.v1.MemberReport.repair:type_name -> streamjury.v1.RepairMessage
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	6,  // 6: streamjury.v1.Presence.date:type_name -> streamjury.v1.ReportDate
+	18, // 7: streamjury.v1.Outcome.result:type_name -> streamjury.v1.TransactionResult
+	19, // 8: streamjury.v1.Outcome.events:type_name -> streamjury.v1.Event
+	7,  // 9: streamjury.v1.InclusionProof.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	20, // 10: streamjury.v1.ExportHeader.genesis:type_name -> streamjury.v1.Genesis
+	7,  // 11: streamjury.v1.ExportHeader.checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	21, // 12: streamjury.v1.MachineSnapshot.beacon:type_name -> streamjury.v1.BeaconState
+	7,  // 13: streamjury.v1.MachineSnapshot.unsigned_checkpoints:type_name -> streamjury.v1.LedgerCheckpoint
+	7,  // 14: streamjury.v1.MachineSnapshot.signed_checkpoint:type_name -> streamjury.v1.LedgerCheckpoint
+	1,  // 15: streamjury.v1.MachineSnapshot.lineages:type_name -> streamjury.v1.Lineage
+	15, // 16: streamjury.v1.MemberReport.shares:type_name -> streamjury.v1.RoundShare
+	2,  // 17: streamjury.v1.MemberReport.head:type_name -> streamjury.v1.HistoryHead
+	14, // 18: streamjury.v1.MemberReport.repair:type_name -> streamjury.v1.RepairMessage
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_entry_proto_init() }
@@ -1316,7 +1396,7 @@ func file_streamjury_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_entry_proto_rawDesc), len(file_streamjury_v1_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

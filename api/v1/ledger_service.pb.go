@@ -3979,9 +3979,11 @@ func (x *WatchEventsResponse) GetNextSequence() uint64 {
 }
 
 type KeepAliveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The uptime_ms of this node's last response, plus the time since its request was sent; 0 if there was none.
+	SentAtUptimeMs int64 `protobuf:"varint,1,opt,name=sent_at_uptime_ms,json=sentAtUptimeMs,proto3" json:"sent_at_uptime_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *KeepAliveRequest) Reset() {
@@ -4014,8 +4016,19 @@ func (*KeepAliveRequest) Descriptor() ([]byte, []int) {
 	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{58}
 }
 
+func (x *KeepAliveRequest) GetSentAtUptimeMs() int64 {
+	if x != nil {
+		return x.SentAtUptimeMs
+	}
+	return 0
+}
+
 type KeepAliveResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node's monotonic clock when the request arrived.
+	UptimeMs int64 `protobuf:"varint,1,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	// The node ignored the request, because it was over one presence interval old.
+	IsStale       bool `protobuf:"varint,2,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4048,6 +4061,20 @@ func (x *KeepAliveResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use KeepAliveResponse.ProtoReflect.Descriptor instead.
 func (*KeepAliveResponse) Descriptor() ([]byte, []int) {
 	return file_streamjury_v1_ledger_service_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *KeepAliveResponse) GetUptimeMs() int64 {
+	if x != nil {
+		return x.UptimeMs
+	}
+	return 0
+}
+
+func (x *KeepAliveResponse) GetIsStale() bool {
+	if x != nil {
+		return x.IsStale
+	}
+	return false
 }
 
 var File_streamjury_v1_ledger_service_proto protoreflect.FileDescriptor
@@ -4351,9 +4378,12 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\x0finclude_charges\x18\x02 \x01(\bR\x0eincludeCharges\"h\n" +
 	"\x13WatchEventsResponse\x12,\n" +
 	"\x06events\x18\x01 \x03(\v2\x14.streamjury.v1.EventR\x06events\x12#\n" +
-	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\"\x12\n" +
-	"\x10KeepAliveRequest\"\x13\n" +
-	"\x11KeepAliveResponse*\xbd\x01\n" +
+	"\rnext_sequence\x18\x02 \x01(\x04R\fnextSequence\"=\n" +
+	"\x10KeepAliveRequest\x12)\n" +
+	"\x11sent_at_uptime_ms\x18\x01 \x01(\x03R\x0esentAtUptimeMs\"K\n" +
+	"\x11KeepAliveResponse\x12\x1b\n" +
+	"\tuptime_ms\x18\x01 \x01(\x03R\buptimeMs\x12\x19\n" +
+	"\bis_stale\x18\x02 \x01(\bR\aisStale*\xbd\x01\n" +
 	"\tRelaySort\x12\x1a\n" +
 	"\x16RELAY_SORT_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11RELAY_SORT_STATUS\x10\x01\x12\x16\n" +

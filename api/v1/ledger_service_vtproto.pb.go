@@ -1485,6 +1485,7 @@ func (m *KeepAliveRequest) CloneVT() *KeepAliveRequest {
 		return (*KeepAliveRequest)(nil)
 	}
 	r := new(KeepAliveRequest)
+	r.SentAtUptimeMs = m.SentAtUptimeMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1501,6 +1502,8 @@ func (m *KeepAliveResponse) CloneVT() *KeepAliveResponse {
 		return (*KeepAliveResponse)(nil)
 	}
 	r := new(KeepAliveResponse)
+	r.UptimeMs = m.UptimeMs
+	r.IsStale = m.IsStale
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3594,6 +3597,9 @@ func (this *KeepAliveRequest) EqualVT(that *KeepAliveRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
+	if this.SentAtUptimeMs != that.SentAtUptimeMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3608,6 +3614,12 @@ func (this *KeepAliveResponse) EqualVT(that *KeepAliveResponse) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.UptimeMs != that.UptimeMs {
+		return false
+	}
+	if this.IsStale != that.IsStale {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7296,6 +7308,11 @@ func (m *KeepAliveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SentAtUptimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentAtUptimeMs))
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -7328,6 +7345,21 @@ func (m *KeepAliveResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsStale {
+		i--
+		if m.IsStale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.UptimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UptimeMs))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -8741,6 +8773,9 @@ func (m *KeepAliveRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.SentAtUptimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SentAtUptimeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8751,6 +8786,12 @@ func (m *KeepAliveResponse) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.UptimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UptimeMs))
+	}
+	if m.IsStale {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -17451,6 +17492,25 @@ func (m *KeepAliveRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: KeepAliveRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAtUptimeMs", wireType)
+			}
+			m.SentAtUptimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SentAtUptimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17502,6 +17562,45 @@ func (m *KeepAliveResponse) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: KeepAliveResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UptimeMs", wireType)
+			}
+			m.UptimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UptimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -87,3 +87,10 @@ would only log each of these planted violations:
 - 7 s unpaid in an epoch that ended 7 s before a stop of 1 s, because the earlier start is widened by another grace.
 
 Unpaid time of a relay that never stopped still fails, and `make robustness` fails on all of them.
+
+`backdateStop` now ignores the list of faults. It needs a late round in the export, and no keepalive of the relay between that round and the stop, and excuses only the time in
+between. It no longer moves the stop, so no further epoch is reached. `TestLostKeepalivesExplainOnlyUnpaidTimeBetweenALateRoundAndAStop` has the three planted cases, and
+each limit to the millisecond. `backdateReturn` needs a report of the relay in the late round, and excuses only what its date explains.
+
+`TestStateAgainstModel` failed now and then, because its model lacked carried service: a relay that was silent across an epoch's end was paid in the next epoch, above that epoch's
+assigned time. The model now allows `carried_service_ms`, up to what the same relay was assigned and not paid on that stream before.

@@ -13,8 +13,16 @@ Status: open
 off from the majority acknowledges keepalives for up to 2.5 s, and loses them. The first relay used such a node, as far as the export's presence
 reports show. A relay that keeps running reaches another node within the grace and loses nothing, so the excess is below one grace for each stop.
 
-**Not fixed.** No fix was tried. An acknowledgement after the commit would shorten the excess but not remove it, and a later start of the unpaid
-time would pay every stop for longer.
+**Fixed in part.** A relay sends each keepalive to a majority of the nodes, so one of them belongs to the majority that works. A fault of a minority, as in the first
+case, no longer loses it. This applies under all rules. An acknowledgement after the commit would only have shortened the excess.
 
-**Test.** `TestAcknowledgedKeepaliveIsRecorded` in internal/ledger/node is an expected failure that shows the lost keepalive.
-`TestShortRunKeepsEveryPromise` logs unpaid time that this bug explains.
+**What remains.** The second case: the whole ledger was interrupted, and the relay stopped before its first keepalive afterwards. The time from the interruption's end to the
+stop is unpaid, normally under an interval. So is the last interval or two of a round that was late by almost a grace. The log is the same as if the relay had died during the interruption.
+
+**Failed attempt.** Paying every relay until its first keepalive is due after an outage made the test pass, but paid dead relays an interval and a round for each outage.
+A sponsor paid 560 for service worth 500 in `TestUnobservedTimeCostsTheSponsorNothingWithoutEvidence`, and four other tests failed.
+
+**Cost.** The ledger's nodes get twice the keepalives and relay connections with three members, and three times with five.
+
+**Test.** `TestMajorityOfNodesReportsAKeepaliveWithItsDate` in internal/ledger/node replaces `TestAcknowledgedKeepaliveIsRecorded`, because one node's loss no longer matters.
+`TestRelayThatStopsJustAfterALedgerOutageIsPaidUntilItsStop` in internal/ledger/state is an expected failure. `TestShortRunKeepsEveryPromise` logs unpaid time that this case explains.

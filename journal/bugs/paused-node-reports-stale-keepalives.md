@@ -9,7 +9,7 @@ reported its collection whenever it resumed, which made an absent relay present,
 
 **Fix.** The node notes when it heard each relay, and leaves out those that are more than two intervals old.
 
-**What remains.** A pause between that check and the proposal still delays one report.
+A pause between that check and the proposal was left to [delayed-report-pays-stopped-relay](delayed-report-pays-stopped-relay.md).
 
 **Cost.** None.
 

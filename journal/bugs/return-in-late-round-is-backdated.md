@@ -10,8 +10,14 @@ for 1.8 s of that epoch, and the other for a unit. The excess is the round's del
 **Cause.** `markPresent` (internal/ledger/state/presence.go) dates a keepalive by the last seal. In the export, both relays' keepalives lie
 between the two seals of the late round.
 
-**Not fixed.** No fix was tried. Dating the keepalive by the next seal would leave a relay that returned early in the round unpaid while it ran, which breaks
-the stronger promise. A presence report would have to carry its own time, and this round was late because a majority of the clocks was wrong.
+**Fixed in part.** Under rules 3 a [report carries its date](delayed-report-pays-stopped-relay.md), from the node's monotonic clock, and the next seal leaves the time up to one interval
+before it unpaid. That covers a round that is late for wrong clocks, as here, or for a stalled beacon.
 
-**Test.** `TestReturnDuringALateRoundPaysNoEarlierDowntime` in internal/ledger/state, an expected failure. `TestShortRunKeepsEveryPromise`
-logs pay that this bug explains.
+**What remains.** A node that has been paused or without a majority since the last seal may have missed the relay's earlier keepalives. A relay that returned at the start of
+such a round then looks like one that returned at its end, and both are paid from the start. Dating both by the report would leave the first unpaid while it served,
+which breaks the stronger promise.
+
+**Cost.** In a round that is on time, a return is paid from up to a round later than before, which is still before the keepalive arrived.
+
+**Test.** `TestReturnDuringALateRoundPaysNoEarlierDowntime` in internal/ledger/state passes. `TestReturnDuringALossOfTheMajorityPaysNoEarlierDowntime` is an expected failure.
+`TestShortRunKeepsEveryPromise` logs pay that the date in the relay's report explains.

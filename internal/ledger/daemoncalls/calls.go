@@ -4,6 +4,7 @@ package daemoncalls
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -26,22 +27,17 @@ type Failover func(ctx context.Context, limits RetryLimits, attempt func(context
 type Calls struct {
 	failover                        Failover
 	presenceInterval, presenceGrace time.Duration
+	listStandbyNodes                func() []apiv1connect.LedgerServiceClient
+	// nodeStartTimes maps a node's stub to a lower bound of the local time.Time at which its uptime was 0.
+	nodeStartTimes *sync.Map
 }
 
-// New returns the calls for a network with parameters.
-func New(parameters *apiv1.Parameters, failover Failover) Calls {
-	return Calls{failover: failover, presenceInterval: genesis.GetPresenceInterval(parameters), presenceGrace: genesis.GetPresenceGrace(parameters)}
-}
-
-// KeepAlive tells one ledger node that the relay whose node key is the client's key is present.
-func (c Calls) KeepAlive(ctx context.Context) error {
-	// A relay is unpaid after the grace, and its last recorded keepalive can be two intervals old. It must pass every
-	// silent node in the rest. The backoff keeps the failures of a ledger outage from using up that time.
-	limits := RetryLimits{AttemptTimeout: c.presenceInterval * 3 / 2, Backoff: c.presenceInterval / 4, FailoverTime: c.presenceGrace - 2*c.presenceInterval}
-	return c.failover(ctx, limits, func(ctx context.Context, node apiv1connect.LedgerServiceClient) error {
-		_, err := node.KeepAlive(ctx, &apiv1.KeepAliveRequest{})
-		return err
-	})
+// New returns the calls for a network with parameters. listStandbyNodes returns nodes that form a majority with the one in use.
+func New(parameters *apiv1.Parameters, failover Failover, listStandbyNodes func() []apiv1connect.LedgerServiceClient) Calls {
+	return Calls{
+		failover: failover, listStandbyNodes: listStandbyNodes, nodeStartTimes: new(sync.Map),
+		presenceInterval: genesis.GetPresenceInterval(parameters), presenceGrace: genesis.GetPresenceGrace(parameters),
+	}
 }
 
 // GetAuditTarget returns the streams and traffic that a relay owes.

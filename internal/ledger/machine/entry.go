@@ -60,6 +60,11 @@ func EncodeTransaction(signed *apiv1.Transaction) []byte {
 
 // EncodePresence returns the entry in which member reports that it heard from relayIDs.
 func EncodePresence(member protocol.ReplicaID, relayIDs []protocol.RelayID) []byte {
+	return EncodeDatedPresence(member, relayIDs, nil)
+}
+
+// EncodeDatedPresence is EncodePresence with the report's date, which may be nil.
+func EncodeDatedPresence(member protocol.ReplicaID, relayIDs []protocol.RelayID, date *apiv1.ReportDate) []byte {
 	var bitmap []byte
 	for _, id := range relayIDs {
 		if missingCount := int(id/8) + 1 - len(bitmap); missingCount > 0 {
@@ -67,7 +72,7 @@ func EncodePresence(member protocol.ReplicaID, relayIDs []protocol.RelayID) []by
 		}
 		bitmap[id/8] |= 1 << (id % 8)
 	}
-	presence := &apiv1.Presence{MemberId: uint64(member), RelayBitmap: bitmap}
+	presence := &apiv1.Presence{MemberId: uint64(member), RelayBitmap: bitmap, Date: date}
 	return encodeMessage(&apiv1.Entry{Kind: &apiv1.Entry_Presence{Presence: presence}})
 }
 

@@ -124,7 +124,7 @@ func (m *Machine) executeEntry(entry Entry) (state.Outcome, error) {
 	case *apiv1.Entry_RevealRound:
 		return m.revealRound(kind.RevealRound)
 	case *apiv1.Entry_Presence:
-		return m.state.RecordPresence(decodeRelayBitmap(kind.Presence.GetRelayBitmap(), m.state.GetRelayCount())), nil
+		return m.state.RecordDatedPresence(decodeRelayBitmap(kind.Presence.GetRelayBitmap(), m.state.GetRelayCount()), kind.Presence.GetDate()), nil
 	case *apiv1.Entry_Keygen:
 		beaconState, err := m.scheme.ApplyKeygen(m.beaconState, kind.Keygen)
 		if err == nil {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -59,8 +60,12 @@ func (s *service) waitForFirstSeal(ctx context.Context, transactions []transacti
 		return nil
 	}
 	parameters := s.config.Genesis.Parameters
-	sealTime := s.config.Now().Add(-s.rounds.status.Load().SealClockOffset) // An offset stays valid through a pause.
-	return s.waitForLedgerTime(ctx, sealTime.Add(-genesis.GetPresenceGrace(parameters)).UnixMilli()-parameters.RoundMs)
+	return s.waitForLedgerTime(ctx, s.estimateSealTime().Add(-genesis.GetPresenceGrace(parameters)).UnixMilli()-parameters.RoundMs)
+}
+
+// estimateSealTime uses an offset, which stays valid through a pause.
+func (s *service) estimateSealTime() time.Time {
+	return s.config.Now().Add(-s.rounds.status.Load().SealClockOffset)
 }
 
 // dependsOnLedgerTime is false for a transfer, and for the actions that can repair a ledger which seals no round.

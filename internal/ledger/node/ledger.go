@@ -5,6 +5,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/archive"
@@ -51,6 +52,8 @@ type summary struct {
 	lineage      *apiv1.Lineage
 	lastMemberID protocol.ReplicaID
 	superseded   chan struct{}
+	// sealAppliedAt is when this node first had the view's sealed round.
+	sealAppliedAt time.Time
 }
 
 func newSharedLedger(id protocol.ReplicaID, store *durable.Machine, events *archive.Archive, onEvents func([]*apiv1.Event)) *sharedLedger {
@@ -143,6 +146,10 @@ func (l *sharedLedger) computeHead() member.Head {
 
 func (l *sharedLedger) publishSummary() {
 	current := l.GetMachine()
+	sealAppliedAt := time.Now()
+	if previous := l.summary.Load(); previous != nil && previous.view.SealedRound == current.GetState().GetSealedRound() {
+		sealAppliedAt = previous.sealAppliedAt
+	}
 	previous := l.summary.Swap(&summary{
 		view:         current.GetView(),
 		status:       current.GetState().GetStatus(),
@@ -150,6 +157,8 @@ func (l *sharedLedger) publishSummary() {
 		lineage:      current.GetLineage(),
 		lastMemberID: current.GetState().GetLastMemberID(),
 		superseded:   make(chan struct{}),
+
+		sealAppliedAt: sealAppliedAt,
 	})
 	if previous != nil {
 		close(previous.superseded)

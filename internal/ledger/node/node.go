@@ -110,7 +110,7 @@ func serve(ctx context.Context, api *service) error {
 	tasks.Go(func() { api.quorum.run(ctx, api.confirmState, newContactReporter(config)) })
 	tasks.Go(func() {
 		api.presence.run(ctx, genesis.GetPresenceInterval(config.Genesis.Parameters), func(relayIDs []protocol.RelayID, onDone func(error)) {
-			api.replica.Submit(machine.EncodePresence(api.id, relayIDs), func(_ any, err error) { onDone(err) })
+			api.replica.Submit(machine.EncodeDatedPresence(api.id, relayIDs, api.getReportDate()), func(_ any, err error) { onDone(err) })
 		})
 	})
 

@@ -2,15 +2,12 @@ package node
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -30,21 +27,18 @@ func TestPausedNodeReportsNoStaleKeepalive(t *testing.T) {
 	})
 }
 
-func TestAcknowledgedKeepaliveIsRecorded(t *testing.T) {
+func TestContactIsContinuousOnlyWithoutAGapBetweenProbes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		collector := newPresenceCollector()
-		var lostIDs []protocol.RelayID
-		go collector.run(t.Context(), time.Second, func(relayIDs []protocol.RelayID, onDone func(error)) {
-			lostIDs = relayIDs
-			onDone(errors.New("the node is cut off from the majority"))
-		})
-		err := collector.record(t.Context(), 1, false)
-		time.Sleep(2 * time.Second)
-		synctest.Wait()
-		var violation error
-		if err == nil && len(lostIDs) > 0 {
-			violation = fmt.Errorf("the keepalives of relays %v were acknowledged, and their report failed", lostIDs)
+		monitor, start := newQuorumMonitor(), time.Now()
+		for range 10 {
+			monitor.recordProbe(time.Now())
+			time.Sleep(quorumProbeInterval)
 		}
-		expectedfailure.Require(t, "lost-keepalives-lengthen-unpaid-time", violation)
+		require.True(t, monitor.hasContinuousContact(start))
+		time.Sleep(maxProbeGap)
+		require.False(t, monitor.hasContinuousContact(start))
+		monitor.recordProbe(time.Now())
+		require.False(t, monitor.hasContinuousContact(start))
+		require.True(t, monitor.hasContinuousContact(time.Now()))
 	})
 }

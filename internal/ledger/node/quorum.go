@@ -12,6 +12,8 @@ const (
 	quorumProbeInterval = 250 * time.Millisecond
 	// quorumLossTimeout outlasts a leader election, so that an election does not disconnect every watcher.
 	quorumLossTimeout = 2500 * time.Millisecond
+	// maxProbeGap is the shortest presence interval. A return is paid for one interval back, which covers such a gap.
+	maxProbeGap = time.Second
 )
 
 // quorumMonitor tells whether this node's state is current, by passing a read barrier a few times a second. Calls
@@ -20,6 +22,8 @@ type quorumMonitor struct {
 	mutex sync.Mutex
 	// lost is closed while the node is out of contact, and replaced when contact returns.
 	lost chan struct{}
+	// firstProbeAt and lastProbeAt bound the latest series of passed barriers that were at most maxProbeGap apart.
+	firstProbeAt, lastProbeAt time.Time
 }
 
 func newQuorumMonitor() *quorumMonitor {
@@ -57,6 +61,7 @@ func (m *quorumMonitor) run(ctx context.Context, readBarrier func(context.Contex
 		cancel()
 		if err == nil {
 			contactedAt = time.Now()
+			m.recordProbe(contactedAt)
 		}
 		inContact := time.Since(contactedAt) < quorumLossTimeout
 		if inContact != m.isInContact() {
@@ -69,6 +74,22 @@ func (m *quorumMonitor) run(ctx context.Context, readBarrier func(context.Contex
 		}
 		_ = retry.Sleep(ctx, delay) // The next iteration checks ctx.
 	}
+}
+
+func (m *quorumMonitor) recordProbe(passedAt time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if passedAt.Sub(m.lastProbeAt) > maxProbeGap {
+		m.firstProbeAt = passedAt
+	}
+	m.lastProbeAt = passedAt
+}
+
+// hasContinuousContact reports whether this node has run and reached a majority from start until now.
+func (m *quorumMonitor) hasContinuousContact(start time.Time) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return !m.firstProbeAt.After(start) && time.Since(m.lastProbeAt) <= maxProbeGap
 }
 
 func (m *quorumMonitor) setContact(inContact bool) {

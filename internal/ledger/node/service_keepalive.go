@@ -2,21 +2,32 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/ledger/state"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
-func (s *service) KeepAlive(ctx context.Context, _ *apiv1.KeepAliveRequest) (*apiv1.KeepAliveResponse, error) {
+// datedPresenceRulesVersion is the first version of the rules that reads the date of a presence report.
+const datedPresenceRulesVersion = 3
+
+func (s *service) KeepAlive(ctx context.Context, request *apiv1.KeepAliveRequest) (*apiv1.KeepAliveResponse, error) {
 	nodeKey, err := getCaller(ctx).getKey()
 	if err != nil {
 		return nil, newError(connect.CodeUnauthenticated, "KeepAlive needs the relay's node key as the TLS client certificate: %w", err)
 	}
 	if err := s.requireQuorum(); err != nil {
 		return nil, err
+	}
+	// A request can wait in a socket through a partition or a pause of this node, and outlive its relay.
+	response := &apiv1.KeepAliveResponse{UptimeMs: time.Since(s.rounds.startTime).Milliseconds()}
+	oldestMs := response.UptimeMs - genesis.GetPresenceInterval(s.config.Genesis.Parameters).Milliseconds()
+	if response.IsStale = request.SentAtUptimeMs != 0 && request.SentAtUptimeMs < oldestMs; response.IsStale {
+		return response, nil
 	}
 	var relay *apiv1.Relay
 	var isOverdue bool
@@ -33,5 +44,22 @@ func (s *service) KeepAlive(ctx context.Context, _ *apiv1.KeepAliveRequest) (*ap
 	if err := s.presence.record(ctx, protocol.RelayID(relay.Id), isOverdue || relay.Absent); err != nil {
 		return nil, newError(connect.CodeUnavailable, "node %d could not report relay %d: %w", s.id, relay.Id, err)
 	}
-	return &apiv1.KeepAliveResponse{}, nil
+	return response, nil
+}
+
+// getReportDate returns the date of a presence report that is made now, or nil under rules that read none.
+func (s *service) getReportDate() *apiv1.ReportDate {
+	current := s.ledger.summary.Load()
+	if current.status.GetRulesVersion() < datedPresenceRulesVersion {
+		return nil
+	}
+	extrapolatedMs := int64(current.view.Time.Add(time.Since(current.sealAppliedAt)))
+	date := &apiv1.ReportDate{
+		MinTimeMs: int64(current.view.Time), MaxTimeMs: max(extrapolatedMs, s.estimateSealTime().UnixMilli()), SealedRound: uint64(current.view.SealedRound),
+	}
+	// Otherwise this node may have missed or refused the earlier keepalives of a relay that has returned since the seal.
+	if s.quorum.hasContinuousContact(current.sealAppliedAt) {
+		date.MinTimeMs = extrapolatedMs
+	}
+	return date
 }

@@ -39,6 +39,8 @@ type payModel struct {
 	isSlashed         map[uint32]bool
 	deposits          map[uint32]uint64
 	assignedMs        map[uint32]map[uint32]int64 // By stream, then by relay.
+	// uncharged has the value of the assigned time of settled epochs, less the pay so far; by stream and relay.
+	uncharged map[[2]uint32]float64
 }
 
 func (m *payModel) advanceTime(timeMs int64) {
@@ -113,6 +115,13 @@ func (m *payModel) checkCharge(streamID uint32, assignedMs map[uint32]int64, cha
 		payPerMs = big.NewRat(int64(deposit), totalMs)
 	}
 	var sum uint64
+	var carriedSum float64
+	carriedValue, _ := new(big.Rat).Mul(payPerMs, big.NewRat(charge.GetCarriedServiceMs(), 1)).Float64()
+	for _, relayID := range charge.GetRelayIds() { // Undecided time is also paid to a relay that has since lost its position.
+		if _, wasAssigned := m.uncharged[[2]uint32{streamID, relayID}]; wasAssigned && m.hasAbsences && carriedValue > 0 && assignedMs[relayID] == 0 {
+			assignedMs[relayID] = 0
+		}
+	}
 	for relayID, durationMs := range assignedMs {
 		var amount uint64
 		if index := slices.Index(charge.GetRelayIds(), relayID); index >= 0 {
@@ -120,6 +129,11 @@ func (m *payModel) checkCharge(streamID uint32, assignedMs map[uint32]int64, cha
 		}
 		sum += amount
 		expected, _ := new(big.Rat).Mul(payPerMs, big.NewRat(durationMs, 1)).Float64()
+		key := [2]uint32{streamID, relayID}
+		if carried := min(carriedValue, max(0, m.uncharged[key])); m.hasAbsences {
+			m.uncharged[key] += expected - float64(amount)
+			expected, carriedSum = expected+carried, carriedSum+carried
+		}
 		switch {
 		case m.isSlashed[relayID]:
 			require.Zero(m.t, amount)
@@ -131,7 +145,7 @@ func (m *payModel) checkCharge(streamID uint32, assignedMs map[uint32]int64, cha
 		}
 	}
 	total, _ := new(big.Rat).Mul(payPerMs, big.NewRat(totalMs, 1)).Float64()
-	require.Less(m.t, float64(sum), total+1, "the charge of stream %d is rounded only once", streamID)
+	require.Less(m.t, float64(sum), total+min(carriedValue, carriedSum)+1, "the charge of stream %d is rounded only once", streamID)
 	require.Equal(m.t, charge.GetAmount(), sum, "only assigned relays may be paid")
 }
 
@@ -143,7 +157,7 @@ func TestStateAgainstModel(t *testing.T) {
 		model := &payModel{
 			t: t, network: network, hasAbsences: rapid.Bool().Draw(t, "hasAbsences"), timeMs: int64(network.GetTime()),
 			routes: map[protocol.StreamID][]uint32{}, isSlashed: map[uint32]bool{}, deposits: map[uint32]uint64{},
-			assignedMs: map[uint32]map[uint32]int64{},
+			assignedMs: map[uint32]map[uint32]int64{}, uncharged: map[[2]uint32]float64{},
 		}
 		network.Observe = model.observe
 		network.JoinRelays(rapid.IntRange(1, 10).Draw(t, "relayCount"), 2000)

@@ -82,12 +82,12 @@ func (s *State) hasGracePassed(heardAtMs int64, contactRound uint64) bool {
 }
 
 // decideSilence runs at the keepalive of a present relay. A silence beyond the grace costs what an absence would.
-func (s *State) decideSilence(r *relay) {
+func (s *State) decideSilence(r *relay, date contactDate) {
 	if s.hasMissedGrace(r) {
 		s.forfeitSilence(r, s.header.TimeMs)
-		r.advanceClock(s.header.TimeMs - s.getPresenceIntervalMs())
+		r.advanceClock(s.scheduleReturn(r, date))
 	} else {
-		s.decideUndecidedTime(r, s.header.TimeMs, s.header.TimeMs)
+		s.confirmUndecidedTime(r, s.getKeepaliveDeadlineMs(date.heardAtMs))
 	}
 }
 

@@ -49,6 +49,8 @@ type faultModel struct {
 	// rates has, for each stream, its pay for one position and millisecond in this epoch, and nextRates in later ones.
 	rates, nextRates map[uint32]int64
 	records          []*apiv1.ServiceRecord
+	// delayedReports holds, by round, the presence reports that arrive after it. It is nil if every report arrives at once.
+	delayedReports map[protocol.Round][]func()
 }
 
 func (m *faultModel) createStream(relayCount uint32) {
@@ -97,10 +99,22 @@ func (m *faultModel) runStep(durationMs int64, isInterrupted bool) {
 			relay.nextKeepaliveMs = endMs + m.random.Int64N(payIntervalMs)
 		}
 		if relay.stoppedUntilMs <= endMs && relay.nextKeepaliveMs <= endMs {
-			m.RecordPresence([]protocol.RelayID{protocol.RelayID(relayID)})
+			m.reportKeepalive(protocol.RelayID(relayID))
 			relay.nextKeepaliveMs = endMs + payIntervalMs
 			relay.endSilence()
 		}
+	}
+	for _, applyReport := range m.delayedReports[m.GetSealedRound()] {
+		applyReport()
+	}
+}
+
+// reportKeepalive adds a second node's report of the keepalive to delayedReports, with a delay of up to two graces.
+func (m *faultModel) reportKeepalive(relayID protocol.RelayID) {
+	m.RecordPresence([]protocol.RelayID{relayID})
+	if m.delayedReports != nil {
+		date, round := getReportDate(m.Network, 0), m.GetSealedRound()+protocol.Round(m.random.IntN(2*payGraceMs/payRoundMs))
+		m.delayedReports[round] = append(m.delayedReports[round], func() { m.RecordDatedPresence([]protocol.RelayID{relayID}, date) })
 	}
 }
 
@@ -252,13 +266,20 @@ func (m *faultModel) checkPay(t *testing.T) {
 	}
 }
 
-func TestPayMatchesTheModelUnderRandomFaults(t *testing.T) {
+func TestPayMatchesTheModelUnderRandomFaults(t *testing.T) { checkFaultModels(t, false) }
+
+func TestPayMatchesTheModelWithDelayedReports(t *testing.T) { checkFaultModels(t, true) }
+
+func checkFaultModels(t *testing.T, delaysReports bool) {
 	for seed := range uint64(paySeedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			m := &faultModel{
 				Network: statetest.NewNetwork(t, epochLength), random: rand.New(rand.NewPCG(seed, 0)),
 				relays: map[uint32]*payRelay{}, rates: map[uint32]int64{}, nextRates: map[uint32]int64{},
+			}
+			if delaysReports {
+				m.delayedReports = map[protocol.Round][]func(){}
 			}
 			m.JoinRelays(payRelayCount, largeStake)
 			m.MustSubmit(sponsor, &apiv1.Transfer{RecipientKey: publisher.Public().Bytes(), Amount: 1 << 30, RecipientChecked: true})

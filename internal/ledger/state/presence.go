@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/ledger/genesis"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
@@ -11,8 +12,18 @@ import (
 // A seal that is over interruptionDelayMs late follows an interruption, also under the same leader.
 const interruptionDelayMs = 2000
 
-// RecordPresence notes that a ledger node heard from each of relayIDs. It ignores unknown and departed relays.
+// RecordPresence is RecordDatedPresence for a report without a date.
 func (s *State) RecordPresence(relayIDs []protocol.RelayID) Outcome {
+	return s.RecordDatedPresence(relayIDs, nil)
+}
+
+// RecordDatedPresence notes that a ledger node heard from each of relayIDs. It ignores unknown and departed relays, and a
+// report that is older than the grace.
+func (s *State) RecordDatedPresence(relayIDs []protocol.RelayID, reported *apiv1.ReportDate) Outcome {
+	date := s.convertReportDate(reported)
+	if s.hasGracePassed(date.heardAtMs, date.round) {
+		return s.takeOutcome()
+	}
 	heard := make([]*relay, 0, len(relayIDs))
 	for _, relayID := range relayIDs {
 		if r := lookUp(s.relays, relayID); r != nil {
@@ -20,21 +31,21 @@ func (s *State) RecordPresence(relayIDs []protocol.RelayID) Outcome {
 		}
 	}
 	for r := range iteratePrefetched(heard, prefetchRelays) {
-		if !r.isTracked() {
+		if !r.isTracked() || date.heardAtMs < min(r.HeardAtMs, s.header.TimeMs) {
 			continue
 		}
 		s.closeExemptPeriod(r)
 		if r.Record.Absent {
-			s.markPresent(r)
+			s.markPresent(r, date)
 		} else if s.rules.decidesSilenceOnContact {
-			s.decideSilence(r)
+			s.decideSilence(r, date)
 		}
-		s.recordContact(r)
+		s.recordContact(r, date)
 		if s.rules.decidesSilenceOnContact {
 			s.header.LastContactAtMs, s.header.LastContactRound = s.header.TimeMs, s.header.SealedRound
 		}
 		r.AwaitsFirstKeepalive = false
-		if r.Record.Status == statusSuspended && s.header.SealedRound >= r.ResumeRound {
+		if r.Record.Status == statusSuspended && date.round >= r.ResumeRound {
 			s.resumeRelay(r)
 		}
 	}
@@ -49,9 +60,12 @@ func (s *State) IsPresenceOverdue(relayID protocol.RelayID) bool {
 		(r.Record.Absent || s.header.TimeMs-r.HeardAtMs > 2*s.getPresenceIntervalMs()+s.parameters.RoundMs)
 }
 
-func (s *State) recordContact(r *relay) {
-	r.HeardRound, r.ContactRound, r.HeardAtMs = s.header.SealedRound, s.header.SealedRound, s.header.TimeMs
-	r.AwaitsContact, r.ExcusedUntilMs = false, 0
+func (s *State) recordContact(r *relay, date contactDate) {
+	r.HeardRound, r.ContactRound, r.HeardAtMs = s.header.SealedRound, max(r.ContactRound, date.round), date.heardAtMs
+	r.AwaitsContact = false
+	if date.heardAtMs == s.header.TimeMs { // An interruption after a delayed report may still have lost the next keepalive.
+		r.ExcusedUntilMs = 0
+	}
 	if r.presence == nil {
 		r.presence = s.presentRelays.PushBack(r)
 	} else {
@@ -66,9 +80,9 @@ func (s *State) stopTrackingPresence(r *relay) {
 	}
 }
 
-// markPresent ends the unpaid time one interval back, the earliest time at which the keepalive can have arrived.
-func (s *State) markPresent(r *relay) {
-	s.mutateRelayAt(s.header.TimeMs-s.getPresenceIntervalMs(), r, func() { r.Record.Absent, r.NeverSeen = false, false })
+// markPresent ends the unpaid time at the earliest time at which the keepalive can have arrived.
+func (s *State) markPresent(r *relay, date contactDate) {
+	s.mutateRelayAt(s.scheduleReturn(r, date), r, func() { r.Record.Absent, r.NeverSeen = false, false })
 	if r.SuspendedWhilePresent && r.Record.OpenCaseId != 0 {
 		s.extendSuspension(r)
 	} else {
@@ -76,7 +90,7 @@ func (s *State) markPresent(r *relay) {
 	}
 	s.endOutage(r)
 	if s.rules.decidesSilenceOnContact { // An assignment advances the pay clock, which must not see the old silence.
-		s.recordContact(r)
+		s.recordContact(r, date)
 	}
 	s.reclaimPositions(r)
 }

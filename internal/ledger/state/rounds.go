@@ -30,6 +30,7 @@ func (s *State) SealRound(now protocol.Timestamp) Outcome {
 	if int64(now)-s.header.TimeMs > 2*s.parameters.RoundMs {
 		s.excuseDueKeepalives(int64(now))
 	}
+	s.limitPendingReturns(int64(now))
 	previousTimeMs := s.header.TimeMs
 	for endedCount := 0; ; endedCount++ {
 		if s.rules.excludesUnobservedTime {
@@ -46,6 +47,7 @@ func (s *State) SealRound(now protocol.Timestamp) Outcome {
 		s.advanceTime(int64(epochEnd))
 		s.endEpoch(now)
 	}
+	s.header.PendingReturns = nil
 	s.renewFreeUnits(previousTimeMs)
 	s.expireUnobservedPeriods()
 	s.requests.removeExpired(s.header.TimeMs)

@@ -81,7 +81,7 @@ func (s *State) joinRelay(signer identity.PublicKey, join *apiv1.JoinRelay) ([]u
 	s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_STAKING, join.Stake, newBalanceHolding(signer[:]), newStakeHolding(joined))
 	s.recordMovement(apiv1.MovementKind_MOVEMENT_KIND_STAKING, bond, newBalanceHolding(signer[:]), newBondHolding(joined))
 	if !neverSeen {
-		s.recordContact(joined)
+		s.recordContact(joined, s.getCurrentDate())
 	}
 	return []uint64{uint64(joined.Record.Id)}, nil
 }

@@ -80,7 +80,7 @@ func (s *State) decideTimeAfterStatusChange(r *relay) {
 	case status == statusSuspended, status == statusEjected:
 		s.decideUndecidedTime(r, 0, nowMs)
 	case !r.isTracked():
-		s.decideSilence(r)
+		s.decideSilence(r, s.getCurrentDate())
 	}
 }
 

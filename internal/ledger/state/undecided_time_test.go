@@ -1,14 +1,12 @@
 package state_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/expectedfailure"
 	"github.com/streamjury/streamjury/internal/ledger/state/statetest"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
@@ -93,20 +91,4 @@ func TestReportsOfAnOutageArePaidInAnyOrder(t *testing.T) {
 	}
 	network.AdvanceEpochs(1)
 	require.EqualValues(t, 600, network.GetRelay(1).TotalPaid)
-}
-
-func TestReturnDuringALateRoundPaysNoEarlierDowntime(t *testing.T) {
-	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
-	network.Silent[1] = true
-	network.AdvanceTime(time.Minute)
-	// The relay returns 20 s after the last seal, and the ledger records that just before the next one.
-	clear(network.Silent)
-	network.ReportPresence()
-	network.SealAndReveal(network.GetTime().Add(20 * time.Second))
-	network.AdvanceEpochs(1)
-	var violation error
-	if unpaidMs, expectedMs := sumUnpaidMs(network, 1), int64(80_000-12_000-10_000); unpaidMs < expectedMs {
-		violation = fmt.Errorf("an outage of 80 s left %d ms unpaid, expected %d", unpaidMs, expectedMs)
-	}
-	expectedfailure.Require(t, "return-in-late-round-is-backdated", violation)
 }

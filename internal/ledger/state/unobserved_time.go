@@ -76,6 +76,7 @@ func (s *State) advanceTime(timeMs int64) {
 		}
 	}
 	s.header.TimeMs = max(s.header.TimeMs, timeMs)
+	s.advanceReturningClocks()
 }
 
 // getServiceReportDelayMs is enough time for a publisher to reconnect and report.

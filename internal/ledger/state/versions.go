@@ -64,6 +64,8 @@ type ruleSet struct {
 	pricesServiceByEpoch bool
 	// decidesSilenceOnContact lets the keepalive that ends a silence decide its pay, whatever interrupted the ledger in it.
 	decidesSilenceOnContact bool
+	// datesPresenceReports dates a keepalive by the time in its report, not by the report's position in the log.
+	datesPresenceReports bool
 	// countsJoinedEpochsOnce keeps the epochs before a ledger outage open to claims and verdicts, however long it lasts.
 	countsJoinedEpochsOnce bool
 	// correctsGenesisTime lets the first seal precede created_at_ms.
@@ -148,6 +150,7 @@ func getRuleSet(version uint32) *ruleSet {
 		rules.listsUnpaidRelays = true
 		rules.pricesServiceByEpoch = true
 		rules.decidesSilenceOnContact = true
+		rules.datesPresenceReports = true
 		rules.countsJoinedEpochsOnce = true
 		rules.correctsGenesisTime = true
 		rules.undoesReplacements = true

@@ -24,6 +24,7 @@ type Record struct {
 	Events        []*apiv1.Event
 	// SealTimeMs is 0 for a record that seals no round.
 	SealTimeMs int64
+	Presence   *apiv1.Presence
 }
 
 // GetTransactionID identifies a transaction by its signature.
@@ -77,6 +78,7 @@ func parseRecord(encoded []byte) (Record, error) {
 	err := errors.Join(proto.Unmarshal(encoded, &stored), proto.Unmarshal(stored.GetEntry(), &entry),
 		proto.Unmarshal(stored.GetOutcome(), &outcome), proto.Unmarshal(entry.GetTransaction().GetBody(), &body))
 	record := Record{Code: outcome.GetResult().GetRejectionCode(), TopUp: body.GetTopUpStream(), Events: outcome.GetEvents(), SealTimeMs: entry.GetSealRound().GetTimeMs()}
+	record.Presence = entry.GetPresence()
 	if transaction := entry.GetTransaction(); transaction != nil {
 		record.TransactionID, record.SignerKey, record.IsTransfer = GetTransactionID(transaction), transaction.GetSignerKey(), body.GetTransfer() != nil
 	}

@@ -2,7 +2,9 @@ package history
 
 import (
 	"slices"
-	"strings"
+	"time"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
 )
 
 // openBugs lists the open bugs that can cause a violation. adjust changes an outage by the most that the bug explains.
@@ -33,24 +35,64 @@ func (h *History) FindOpenBug(check string) string {
 	return ""
 }
 
-// backdateReturn ends a stop at the start of the round in which it ended, if that round was late by at most the grace.
+func containsRelay(presence *apiv1.Presence, relayID uint32) bool {
+	bitmap := presence.GetRelayBitmap()
+	return int(relayID/8) < len(bitmap) && bitmap[relayID/8]&(1<<(relayID%8)) != 0
+}
+
+// backdateReturn applies to a stop that ended in a round that was late by at most the grace. It ends the stop one interval
+// before the earliest date of the relay's first report in that round, and not before the round.
 func (h *History) backdateReturn(outage *RelayOutage) {
 	var previousMs int64
+	var firstReport *apiv1.Presence
 	for _, record := range h.Export {
-		start, end := h.convertLedgerTime(previousMs), h.convertLedgerTime(record.SealTimeMs)
-		if delay := end - start - h.getRoundLength(); start < outage.StoppedUntil && outage.StoppedUntil < end && h.getRoundLength() < delay && delay <= h.getGrace() {
-			outage.StoppedUntil = max(start, outage.Start)
+		if firstReport == nil && containsRelay(record.Presence, outage.RelayID) {
+			firstReport = record.Presence
 		}
-		previousMs = max(previousMs, record.SealTimeMs)
+		if record.SealTimeMs <= previousMs {
+			continue
+		}
+		start, end := h.convertLedgerTime(previousMs), h.convertLedgerTime(record.SealTimeMs)
+		delay := end - start - h.getRoundLength()
+		if firstReport != nil && start < outage.StoppedUntil && outage.StoppedUntil < end && h.getRoundLength() < delay && delay <= h.getGrace() {
+			returnedAt := h.convertLedgerTime(max(previousMs, firstReport.GetDate().GetMinTimeMs()-h.getPresenceInterval().Milliseconds()))
+			outage.StoppedUntil = min(outage.StoppedUntil, max(returnedAt, outage.Start))
+		}
+		previousMs, firstReport = record.SealTimeMs, nil
 	}
 }
 
-// backdateStop starts a stop at the last keepalive before a ledger fault, but at most a grace earlier.
+// backdateStop applies to a stop that began in or after a late round, and before a keepalive after that round was
+// recorded. It excuses the time in between that the ledger can have called unpaid, and at most a grace.
 func (h *History) backdateStop(outage *RelayOutage) {
-	preceding := Interval{outage.Start - h.getGrace(), outage.Start}
-	for _, fault := range h.Faults {
-		if !outage.IsRunning && strings.HasPrefix(fault.Kind, "ledger ") && fault.overlaps(preceding) {
-			outage.Start = min(outage.Start, max(preceding.Start, fault.Start-h.getPresenceInterval()))
-		}
+	if outage.IsRunning {
+		return
 	}
+	// lateSealMs is the time of the last late seal, or 0 once a later keepalive is recorded.
+	var previousMs, lateSealMs int64
+	var excused time.Duration
+	for _, record := range h.Export {
+		round := Interval{h.convertLedgerTime(previousMs), h.convertLedgerTime(record.SealTimeMs)}
+		if round.Start >= outage.Start {
+			break
+		}
+		if date := record.Presence.GetDate(); containsRelay(record.Presence, outage.RelayID) && (date == nil || date.GetMaxTimeMs() >= lateSealMs) {
+			lateSealMs, excused = 0, 0
+		}
+		if record.SealTimeMs <= previousMs {
+			continue
+		}
+		delay := round.End - round.Start - h.getRoundLength()
+		if previousMs > 0 && delay > h.getRoundLength() {
+			if lateSealMs == 0 { // The last keepalive before the round pays for this part of it.
+				round.Start += h.getGrace() - 2*h.getPresenceInterval() - h.getRoundLength()
+			}
+			lateSealMs = record.SealTimeMs
+		}
+		if lateSealMs != 0 && delay <= h.getGrace() {
+			excused += max(0, min(round.End, outage.Start)-round.Start)
+		}
+		previousMs = record.SealTimeMs
+	}
+	outage.excusedUnpaidTime = min(excused, h.getGrace())
 }

@@ -162,7 +162,7 @@ func compareUnpaidTime(h *History, report reportFunc, isByEpoch bool) {
 		if id == h.DeadRelayID {
 			continue
 		}
-		var outages []Interval
+		var outages []RelayOutage
 		for _, outage := range h.RelayOutages {
 			if outage.RelayID != id {
 				continue
@@ -170,7 +170,7 @@ func compareUnpaidTime(h *History, report reportFunc, isByEpoch bool) {
 			if read, found := h.findFirstNetworkRead(outage.End); found {
 				outage.End = read.End
 			}
-			outages = append(outages, outage.Interval)
+			outages = append(outages, outage)
 		}
 		deductedTimes, firstIndex, unpaid := h.sumDeductedTimes(id), 0, time.Duration(0)
 		for index, settlement := range settlements {
@@ -181,8 +181,8 @@ func compareUnpaidTime(h *History, report reportFunc, isByEpoch bool) {
 			var downtime time.Duration
 			continuesLater := !isByEpoch
 			for _, outage := range outages {
-				if widened := h.widenByGrace(outage); widened.overlaps(period) {
-					downtime, continuesLater = downtime+outage.End-outage.Start, continuesLater || widened.End > period.End
+				if widened := h.widenByGrace(outage.Interval); widened.overlaps(period) {
+					downtime, continuesLater = downtime+outage.End-outage.Start+outage.excusedUnpaidTime, continuesLater || widened.End > period.End
 				}
 			}
 			for epoch := range deductedTimes { // The deduction for an outage names the last of its joined epochs.

@@ -56,8 +56,10 @@ type StateHeader struct {
 	// Rules 3. The time and the round of the last keepalive of any relay.
 	LastContactAtMs  int64  `protobuf:"varint,50,opt,name=last_contact_at_ms,json=lastContactAtMs,proto3" json:"last_contact_at_ms,omitempty"`
 	LastContactRound uint64 `protobuf:"varint,51,opt,name=last_contact_round,json=lastContactRound,proto3" json:"last_contact_round,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Rules 3. The absent relays that have returned after time_ms.
+	PendingReturns []*PendingReturn `protobuf:"bytes,60,rep,name=pending_returns,json=pendingReturns,proto3" json:"pending_returns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StateHeader) Reset() {
@@ -249,6 +251,13 @@ func (x *StateHeader) GetLastContactRound() uint64 {
 		return x.LastContactRound
 	}
 	return 0
+}
+
+func (x *StateHeader) GetPendingReturns() []*PendingReturn {
+	if x != nil {
+		return x.PendingReturns
+	}
+	return nil
 }
 
 // PendingReplacement is the last change of ledger members, while it is a replacement whose new member has approved no key.
@@ -1077,6 +1086,59 @@ func (x *UndecidedTime) GetStreams() []*StreamPrice {
 	return nil
 }
 
+type PendingReturn struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RelayId uint32                 `protobuf:"varint,1,opt,name=relay_id,json=relayId,proto3" json:"relay_id,omitempty"`
+	// The end of the relay's unpaid time.
+	TimeMs        int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingReturn) Reset() {
+	*x = PendingReturn{}
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingReturn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingReturn) ProtoMessage() {}
+
+func (x *PendingReturn) ProtoReflect() protoreflect.Message {
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingReturn.ProtoReflect.Descriptor instead.
+func (*PendingReturn) Descriptor() ([]byte, []int) {
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PendingReturn) GetRelayId() uint32 {
+	if x != nil {
+		return x.RelayId
+	}
+	return 0
+}
+
+func (x *PendingReturn) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 type StreamPrice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StreamId      uint32                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
@@ -1087,7 +1149,7 @@ type StreamPrice struct {
 
 func (x *StreamPrice) Reset() {
 	*x = StreamPrice{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1161,7 @@ func (x *StreamPrice) String() string {
 func (*StreamPrice) ProtoMessage() {}
 
 func (x *StreamPrice) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[10]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1174,7 @@ func (x *StreamPrice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPrice.ProtoReflect.Descriptor instead.
 func (*StreamPrice) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StreamPrice) GetStreamId() uint32 {
@@ -1140,7 +1202,7 @@ type Outage struct {
 
 func (x *Outage) Reset() {
 	*x = Outage{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1214,7 @@ func (x *Outage) String() string {
 func (*Outage) ProtoMessage() {}
 
 func (x *Outage) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[11]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1227,7 @@ func (x *Outage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outage.ProtoReflect.Descriptor instead.
 func (*Outage) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Outage) GetStartRound() uint64 {
@@ -1199,7 +1261,7 @@ type StreamPosition struct {
 
 func (x *StreamPosition) Reset() {
 	*x = StreamPosition{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1273,7 @@ func (x *StreamPosition) String() string {
 func (*StreamPosition) ProtoMessage() {}
 
 func (x *StreamPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[12]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1286,7 @@ func (x *StreamPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPosition.ProtoReflect.Descriptor instead.
 func (*StreamPosition) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StreamPosition) GetStreamId() uint32 {
@@ -1275,7 +1337,7 @@ type StreamState struct {
 
 func (x *StreamState) Reset() {
 	*x = StreamState{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1349,7 @@ func (x *StreamState) String() string {
 func (*StreamState) ProtoMessage() {}
 
 func (x *StreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[13]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1362,7 @@ func (x *StreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamState.ProtoReflect.Descriptor instead.
 func (*StreamState) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StreamState) GetRecord() *v1.Stream {
@@ -1421,7 +1483,7 @@ type Price struct {
 
 func (x *Price) Reset() {
 	*x = Price{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1495,7 @@ func (x *Price) String() string {
 func (*Price) ProtoMessage() {}
 
 func (x *Price) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[14]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1508,7 @@ func (x *Price) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Price.ProtoReflect.Descriptor instead.
 func (*Price) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Price) GetPayPerEpoch() uint64 {
@@ -1483,7 +1545,7 @@ type UnreportedService struct {
 
 func (x *UnreportedService) Reset() {
 	*x = UnreportedService{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1557,7 @@ func (x *UnreportedService) String() string {
 func (*UnreportedService) ProtoMessage() {}
 
 func (x *UnreportedService) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[15]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1570,7 @@ func (x *UnreportedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreportedService.ProtoReflect.Descriptor instead.
 func (*UnreportedService) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{15}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UnreportedService) GetRelayId() uint32 {
@@ -1543,7 +1605,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1617,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[16]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1630,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{16}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Reservation) GetRelayId() uint32 {
@@ -1598,7 +1660,7 @@ type EndedPeriod struct {
 
 func (x *EndedPeriod) Reset() {
 	*x = EndedPeriod{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1672,7 @@ func (x *EndedPeriod) String() string {
 func (*EndedPeriod) ProtoMessage() {}
 
 func (x *EndedPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[17]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1685,7 @@ func (x *EndedPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedPeriod.ProtoReflect.Descriptor instead.
 func (*EndedPeriod) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{17}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EndedPeriod) GetRelayId() uint32 {
@@ -1663,7 +1725,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1737,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[18]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1750,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{18}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RequestRecord) GetKey() []byte {
@@ -1741,7 +1803,7 @@ type PublisherRecord struct {
 
 func (x *PublisherRecord) Reset() {
 	*x = PublisherRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1815,7 @@ func (x *PublisherRecord) String() string {
 func (*PublisherRecord) ProtoMessage() {}
 
 func (x *PublisherRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[19]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1828,7 @@ func (x *PublisherRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublisherRecord.ProtoReflect.Descriptor instead.
 func (*PublisherRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{19}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PublisherRecord) GetKey() []byte {
@@ -1808,7 +1870,7 @@ type UsedAllowance struct {
 
 func (x *UsedAllowance) Reset() {
 	*x = UsedAllowance{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1882,7 @@ func (x *UsedAllowance) String() string {
 func (*UsedAllowance) ProtoMessage() {}
 
 func (x *UsedAllowance) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[20]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1895,7 @@ func (x *UsedAllowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedAllowance.ProtoReflect.Descriptor instead.
 func (*UsedAllowance) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{20}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UsedAllowance) GetKey() []byte {
@@ -1873,7 +1935,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1947,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[21]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1960,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{21}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SnapshotRecord) GetKind() isSnapshotRecord_Kind {
@@ -2090,7 +2152,7 @@ type SnapshotPreamble struct {
 
 func (x *SnapshotPreamble) Reset() {
 	*x = SnapshotPreamble{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[22]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2164,7 @@ func (x *SnapshotPreamble) String() string {
 func (*SnapshotPreamble) ProtoMessage() {}
 
 func (x *SnapshotPreamble) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[22]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2177,7 @@ func (x *SnapshotPreamble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPreamble.ProtoReflect.Descriptor instead.
 func (*SnapshotPreamble) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{22}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SnapshotPreamble) GetFormatVersion() uint32 {
@@ -2149,7 +2211,7 @@ type DeferredFees struct {
 
 func (x *DeferredFees) Reset() {
 	*x = DeferredFees{}
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[23]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2223,7 @@ func (x *DeferredFees) String() string {
 func (*DeferredFees) ProtoMessage() {}
 
 func (x *DeferredFees) ProtoReflect() protoreflect.Message {
-	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[23]
+	mi := &file_streamjury_v1_state_snapshot_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2236,7 @@ func (x *DeferredFees) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeferredFees.ProtoReflect.Descriptor instead.
 func (*DeferredFees) Descriptor() ([]byte, []int) {
-	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{23}
+	return file_streamjury_v1_state_snapshot_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeferredFees) GetMovements() []*v1.Movement {
@@ -2188,7 +2250,7 @@ var File_streamjury_v1_state_snapshot_proto protoreflect.FileDescriptor
 
 const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\x8b\b\n" +
+	"\"streamjury/v1/state_snapshot.proto\x12\rstreamjury.v1\x1a\x19streamjury/v1/court.proto\x1a\x19streamjury/v1/event.proto\x1a\x1bstreamjury/v1/genesis.proto\x1a\x1bstreamjury/v1/records.proto\x1a\x1fstreamjury/v1/transaction.proto\"\xd2\b\n" +
 	"\vStateHeader\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12$\n" +
 	"\x0elaunch_time_ms\x18\x02 \x01(\x03R\flaunchTimeMs\x12\x14\n" +
@@ -2216,7 +2278,8 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\rjoined_epochs\x18\x14 \x03(\v2\x1b.streamjury.v1.JoinedEpochsR\fjoinedEpochs\x12R\n" +
 	"\x13pending_replacement\x18\x15 \x01(\v2!.streamjury.v1.PendingReplacementR\x12pendingReplacement\x12+\n" +
 	"\x12last_contact_at_ms\x182 \x01(\x03R\x0flastContactAtMs\x12,\n" +
-	"\x12last_contact_round\x183 \x01(\x04R\x10lastContactRound\"h\n" +
+	"\x12last_contact_round\x183 \x01(\x04R\x10lastContactRound\x12E\n" +
+	"\x0fpending_returns\x18< \x03(\v2\x1c.streamjury.v1.PendingReturnR\x0ependingReturns\"h\n" +
 	"\x12PendingReplacement\x12\x19\n" +
 	"\badded_id\x18\x01 \x01(\x04R\aaddedId\x127\n" +
 	"\breplaced\x18\x02 \x01(\v2\x1b.streamjury.v1.LedgerMemberR\breplaced\"N\n" +
@@ -2296,7 +2359,10 @@ const file_streamjury_v1_state_snapshot_proto_rawDesc = "" +
 	"\rUndecidedTime\x12-\n" +
 	"\x06period\x18\x01 \x01(\v2\x15.streamjury.v1.PeriodR\x06period\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x124\n" +
-	"\astreams\x18\x03 \x03(\v2\x1a.streamjury.v1.StreamPriceR\astreams\"V\n" +
+	"\astreams\x18\x03 \x03(\v2\x1a.streamjury.v1.StreamPriceR\astreams\"C\n" +
+	"\rPendingReturn\x12\x19\n" +
+	"\brelay_id\x18\x01 \x01(\rR\arelayId\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"V\n" +
 	"\vStreamPrice\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12*\n" +
 	"\x05price\x18\x02 \x01(\v2\x14.streamjury.v1.PriceR\x05price\"j\n" +
@@ -2394,7 +2460,7 @@ func file_streamjury_v1_state_snapshot_proto_rawDescGZIP() []byte {
 	return file_streamjury_v1_state_snapshot_proto_rawDescData
 }
 
-var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_streamjury_v1_state_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_streamjury_v1_state_snapshot_proto_goTypes = []any{
 	(*StateHeader)(nil),          // 0: streamjury.v1.StateHeader
 	(*PendingReplacement)(nil),   // 1: streamjury.v1.PendingReplacement
@@ -2406,81 +2472,83 @@ var file_streamjury_v1_state_snapshot_proto_goTypes = []any{
 	(*RelayState)(nil),           // 7: streamjury.v1.RelayState
 	(*StakeReduction)(nil),       // 8: streamjury.v1.StakeReduction
 	(*UndecidedTime)(nil),        // 9: streamjury.v1.UndecidedTime
-	(*StreamPrice)(nil),          // 10: streamjury.v1.StreamPrice
-	(*Outage)(nil),               // 11: streamjury.v1.Outage
-	(*StreamPosition)(nil),       // 12: streamjury.v1.StreamPosition
-	(*StreamState)(nil),          // 13: streamjury.v1.StreamState
-	(*Price)(nil),                // 14: streamjury.v1.Price
-	(*UnreportedService)(nil),    // 15: streamjury.v1.UnreportedService
-	(*Reservation)(nil),          // 16: streamjury.v1.Reservation
-	(*EndedPeriod)(nil),          // 17: streamjury.v1.EndedPeriod
-	(*RequestRecord)(nil),        // 18: streamjury.v1.RequestRecord
-	(*PublisherRecord)(nil),      // 19: streamjury.v1.PublisherRecord
-	(*UsedAllowance)(nil),        // 20: streamjury.v1.UsedAllowance
-	(*SnapshotRecord)(nil),       // 21: streamjury.v1.SnapshotRecord
-	(*SnapshotPreamble)(nil),     // 22: streamjury.v1.SnapshotPreamble
-	(*DeferredFees)(nil),         // 23: streamjury.v1.DeferredFees
-	(*v1.LedgerMember)(nil),      // 24: streamjury.v1.LedgerMember
-	(*v1.Membership)(nil),        // 25: streamjury.v1.Membership
-	(*v1.Period)(nil),            // 26: streamjury.v1.Period
-	(*v1.Relay)(nil),             // 27: streamjury.v1.Relay
-	(*v1.RelayCourtState)(nil),   // 28: streamjury.v1.RelayCourtState
-	(*v1.Stream)(nil),            // 29: streamjury.v1.Stream
-	(*v1.KeyChange)(nil),         // 30: streamjury.v1.KeyChange
-	(*v1.TransactionResult)(nil), // 31: streamjury.v1.TransactionResult
-	(*v1.Account)(nil),           // 32: streamjury.v1.Account
-	(*v1.Sponsor)(nil),           // 33: streamjury.v1.Sponsor
-	(*v1.KeyEscrow)(nil),         // 34: streamjury.v1.KeyEscrow
-	(*v1.CourtSnapshot)(nil),     // 35: streamjury.v1.CourtSnapshot
-	(*v1.Movement)(nil),          // 36: streamjury.v1.Movement
+	(*PendingReturn)(nil),        // 10: streamjury.v1.PendingReturn
+	(*StreamPrice)(nil),          // 11: streamjury.v1.StreamPrice
+	(*Outage)(nil),               // 12: streamjury.v1.Outage
+	(*StreamPosition)(nil),       // 13: streamjury.v1.StreamPosition
+	(*StreamState)(nil),          // 14: streamjury.v1.StreamState
+	(*Price)(nil),                // 15: streamjury.v1.Price
+	(*UnreportedService)(nil),    // 16: streamjury.v1.UnreportedService
+	(*Reservation)(nil),          // 17: streamjury.v1.Reservation
+	(*EndedPeriod)(nil),          // 18: streamjury.v1.EndedPeriod
+	(*RequestRecord)(nil),        // 19: streamjury.v1.RequestRecord
+	(*PublisherRecord)(nil),      // 20: streamjury.v1.PublisherRecord
+	(*UsedAllowance)(nil),        // 21: streamjury.v1.UsedAllowance
+	(*SnapshotRecord)(nil),       // 22: streamjury.v1.SnapshotRecord
+	(*SnapshotPreamble)(nil),     // 23: streamjury.v1.SnapshotPreamble
+	(*DeferredFees)(nil),         // 24: streamjury.v1.DeferredFees
+	(*v1.LedgerMember)(nil),      // 25: streamjury.v1.LedgerMember
+	(*v1.Membership)(nil),        // 26: streamjury.v1.Membership
+	(*v1.Period)(nil),            // 27: streamjury.v1.Period
+	(*v1.Relay)(nil),             // 28: streamjury.v1.Relay
+	(*v1.RelayCourtState)(nil),   // 29: streamjury.v1.RelayCourtState
+	(*v1.Stream)(nil),            // 30: streamjury.v1.Stream
+	(*v1.KeyChange)(nil),         // 31: streamjury.v1.KeyChange
+	(*v1.TransactionResult)(nil), // 32: streamjury.v1.TransactionResult
+	(*v1.Account)(nil),           // 33: streamjury.v1.Account
+	(*v1.Sponsor)(nil),           // 34: streamjury.v1.Sponsor
+	(*v1.KeyEscrow)(nil),         // 35: streamjury.v1.KeyEscrow
+	(*v1.CourtSnapshot)(nil),     // 36: streamjury.v1.CourtSnapshot
+	(*v1.Movement)(nil),          // 37: streamjury.v1.Movement
 }
 var file_streamjury_v1_state_snapshot_proto_depIdxs = []int32{
-	24, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
-	25, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
+	25, // 0: streamjury.v1.StateHeader.members:type_name -> streamjury.v1.LedgerMember
+	26, // 1: streamjury.v1.StateHeader.membership:type_name -> streamjury.v1.Membership
 	3,  // 2: streamjury.v1.StateHeader.unobserved_periods:type_name -> streamjury.v1.UnobservedPeriod
 	4,  // 3: streamjury.v1.StateHeader.pending_draw:type_name -> streamjury.v1.PendingDraw
 	2,  // 4: streamjury.v1.StateHeader.joined_epochs:type_name -> streamjury.v1.JoinedEpochs
 	1,  // 5: streamjury.v1.StateHeader.pending_replacement:type_name -> streamjury.v1.PendingReplacement
-	24, // 6: streamjury.v1.PendingReplacement.replaced:type_name -> streamjury.v1.LedgerMember
-	26, // 7: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
-	5,  // 8: streamjury.v1.PendingDraw.candidates:type_name -> streamjury.v1.DrawCandidate
-	6,  // 9: streamjury.v1.PendingDraw.streams:type_name -> streamjury.v1.DrawStream
-	27, // 10: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
-	12, // 11: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
-	11, // 12: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
-	28, // 13: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
-	9,  // 14: streamjury.v1.RelayState.undecided:type_name -> streamjury.v1.UndecidedTime
-	8,  // 15: streamjury.v1.RelayState.earlier_reductions:type_name -> streamjury.v1.StakeReduction
-	26, // 16: streamjury.v1.UndecidedTime.period:type_name -> streamjury.v1.Period
-	10, // 17: streamjury.v1.UndecidedTime.streams:type_name -> streamjury.v1.StreamPrice
-	14, // 18: streamjury.v1.StreamPrice.price:type_name -> streamjury.v1.Price
-	29, // 19: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
-	17, // 20: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
-	16, // 21: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
-	30, // 22: streamjury.v1.StreamState.key_change:type_name -> streamjury.v1.KeyChange
-	15, // 23: streamjury.v1.StreamState.unreported_service:type_name -> streamjury.v1.UnreportedService
-	26, // 24: streamjury.v1.UnreportedService.period:type_name -> streamjury.v1.Period
-	14, // 25: streamjury.v1.UnreportedService.price:type_name -> streamjury.v1.Price
-	14, // 26: streamjury.v1.EndedPeriod.price:type_name -> streamjury.v1.Price
-	31, // 27: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
-	22, // 28: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
-	0,  // 29: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
-	32, // 30: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
-	20, // 31: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
-	19, // 32: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
-	33, // 33: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
-	34, // 34: streamjury.v1.SnapshotRecord.key_escrow:type_name -> streamjury.v1.KeyEscrow
-	7,  // 35: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
-	13, // 36: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
-	18, // 37: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
-	35, // 38: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
-	23, // 39: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
-	36, // 40: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	10, // 6: streamjury.v1.StateHeader.pending_returns:type_name -> streamjury.v1.PendingReturn
+	25, // 7: streamjury.v1.PendingReplacement.replaced:type_name -> streamjury.v1.LedgerMember
+	27, // 8: streamjury.v1.UnobservedPeriod.period:type_name -> streamjury.v1.Period
+	5,  // 9: streamjury.v1.PendingDraw.candidates:type_name -> streamjury.v1.DrawCandidate
+	6,  // 10: streamjury.v1.PendingDraw.streams:type_name -> streamjury.v1.DrawStream
+	28, // 11: streamjury.v1.RelayState.record:type_name -> streamjury.v1.Relay
+	13, // 12: streamjury.v1.RelayState.former_positions:type_name -> streamjury.v1.StreamPosition
+	12, // 13: streamjury.v1.RelayState.outages:type_name -> streamjury.v1.Outage
+	29, // 14: streamjury.v1.RelayState.court:type_name -> streamjury.v1.RelayCourtState
+	9,  // 15: streamjury.v1.RelayState.undecided:type_name -> streamjury.v1.UndecidedTime
+	8,  // 16: streamjury.v1.RelayState.earlier_reductions:type_name -> streamjury.v1.StakeReduction
+	27, // 17: streamjury.v1.UndecidedTime.period:type_name -> streamjury.v1.Period
+	11, // 18: streamjury.v1.UndecidedTime.streams:type_name -> streamjury.v1.StreamPrice
+	15, // 19: streamjury.v1.StreamPrice.price:type_name -> streamjury.v1.Price
+	30, // 20: streamjury.v1.StreamState.record:type_name -> streamjury.v1.Stream
+	18, // 21: streamjury.v1.StreamState.ended_periods:type_name -> streamjury.v1.EndedPeriod
+	17, // 22: streamjury.v1.StreamState.reservations:type_name -> streamjury.v1.Reservation
+	31, // 23: streamjury.v1.StreamState.key_change:type_name -> streamjury.v1.KeyChange
+	16, // 24: streamjury.v1.StreamState.unreported_service:type_name -> streamjury.v1.UnreportedService
+	27, // 25: streamjury.v1.UnreportedService.period:type_name -> streamjury.v1.Period
+	15, // 26: streamjury.v1.UnreportedService.price:type_name -> streamjury.v1.Price
+	15, // 27: streamjury.v1.EndedPeriod.price:type_name -> streamjury.v1.Price
+	32, // 28: streamjury.v1.RequestRecord.result:type_name -> streamjury.v1.TransactionResult
+	23, // 29: streamjury.v1.SnapshotRecord.preamble:type_name -> streamjury.v1.SnapshotPreamble
+	0,  // 30: streamjury.v1.SnapshotRecord.header:type_name -> streamjury.v1.StateHeader
+	33, // 31: streamjury.v1.SnapshotRecord.account:type_name -> streamjury.v1.Account
+	21, // 32: streamjury.v1.SnapshotRecord.used_allowance:type_name -> streamjury.v1.UsedAllowance
+	20, // 33: streamjury.v1.SnapshotRecord.publisher:type_name -> streamjury.v1.PublisherRecord
+	34, // 34: streamjury.v1.SnapshotRecord.sponsor:type_name -> streamjury.v1.Sponsor
+	35, // 35: streamjury.v1.SnapshotRecord.key_escrow:type_name -> streamjury.v1.KeyEscrow
+	7,  // 36: streamjury.v1.SnapshotRecord.relay:type_name -> streamjury.v1.RelayState
+	14, // 37: streamjury.v1.SnapshotRecord.stream:type_name -> streamjury.v1.StreamState
+	19, // 38: streamjury.v1.SnapshotRecord.request:type_name -> streamjury.v1.RequestRecord
+	36, // 39: streamjury.v1.SnapshotRecord.court:type_name -> streamjury.v1.CourtSnapshot
+	24, // 40: streamjury.v1.SnapshotPreamble.deferred_fees:type_name -> streamjury.v1.DeferredFees
+	37, // 41: streamjury.v1.DeferredFees.movements:type_name -> streamjury.v1.Movement
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_streamjury_v1_state_snapshot_proto_init() }
@@ -2488,7 +2556,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 	if File_streamjury_v1_state_snapshot_proto != nil {
 		return
 	}
-	file_streamjury_v1_state_snapshot_proto_msgTypes[21].OneofWrappers = []any{
+	file_streamjury_v1_state_snapshot_proto_msgTypes[22].OneofWrappers = []any{
 		(*SnapshotRecord_Preamble)(nil),
 		(*SnapshotRecord_Header)(nil),
 		(*SnapshotRecord_Account)(nil),
@@ -2507,7 +2575,7 @@ func file_streamjury_v1_state_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_streamjury_v1_state_snapshot_proto_rawDesc), len(file_streamjury_v1_state_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

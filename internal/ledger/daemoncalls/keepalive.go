@@ -1,0 +1,60 @@
+package daemoncalls
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/api/v1/apiv1connect"
+	"github.com/streamjury/streamjury/internal/retry"
+)
+
+// KeepAlive tells the ledger that the relay whose node key is the client's key is present. It returns when one node has
+// answered. A node that then fails or is cut off loses the keepalive, so a majority of the nodes gets it.
+func (c Calls) KeepAlive(ctx context.Context) error {
+	c.sendCopies(ctx)
+	pending, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() { // A silent node can delay the call beyond the time of the next keepalive.
+		for retry.Sleep(pending, c.presenceInterval*4/5) == nil {
+			c.sendCopies(ctx)
+		}
+	}()
+	// A relay is unpaid after the grace, and its last recorded keepalive can be two intervals old. It must pass every
+	// silent node in the rest. The backoff keeps the failures of a ledger outage from using up that time.
+	limits := RetryLimits{AttemptTimeout: c.getAttemptTimeout(), Backoff: c.presenceInterval / 4, FailoverTime: c.presenceGrace - 2*c.presenceInterval}
+	return c.failover(ctx, limits, c.sendKeepAlive)
+}
+
+func (c Calls) getAttemptTimeout() time.Duration { return c.presenceInterval * 3 / 2 }
+
+// sendCopies does not wait for the responses.
+func (c Calls) sendCopies(ctx context.Context) {
+	for _, node := range c.listStandbyNodes() {
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, c.getAttemptTimeout())
+			defer cancel()
+			_ = c.sendKeepAlive(ctx, node) // The call with failover reports errors.
+		}()
+	}
+}
+
+// sendKeepAlive dates the request by the node's own monotonic clock, so it depends on no wall clock.
+func (c Calls) sendKeepAlive(ctx context.Context, node apiv1connect.LedgerServiceClient) error {
+	request, sentAt := new(apiv1.KeepAliveRequest), time.Now()
+	if startTime, isKnown := c.nodeStartTimes.Load(node); isKnown {
+		request.SentAtUptimeMs = sentAt.Sub(startTime.(time.Time)).Milliseconds()
+	}
+	response, err := node.KeepAlive(ctx, request)
+	if err != nil || response.UptimeMs == 0 { // A node of an earlier release sends no uptime.
+		return err
+	}
+	c.nodeStartTimes.Store(node, sentAt.Add(-time.Duration(response.UptimeMs)*time.Millisecond))
+	if response.IsStale {
+		return connect.NewError(connect.CodeUnavailable, errors.New("the keepalive reached the node over one presence interval after it was sent"))
+	}
+	return nil
+}

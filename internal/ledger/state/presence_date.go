@@ -1,0 +1,80 @@
+package state
+
+import (
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/state/statepb"
+)
+
+// A presence report can reach the log long after a node made it, or long after the last seal. Under rules 3 it carries
+// that node's estimate of the ledger's time.
+
+// contactDate dates the keepalives of one report.
+type contactDate struct {
+	// heardAtMs and round are at most the ledger's time and sealed round.
+	heardAtMs int64
+	round     uint64
+	// minTimeMs is at least heardAtMs, and had passed when the report was made.
+	minTimeMs int64
+}
+
+func (s *State) getCurrentDate() contactDate {
+	return contactDate{heardAtMs: s.header.TimeMs, round: s.header.SealedRound, minTimeMs: s.header.TimeMs}
+}
+
+// convertReportDate returns the date of the last seal for a nil reported.
+func (s *State) convertReportDate(reported *apiv1.ReportDate) contactDate {
+	date := s.getCurrentDate()
+	if reported == nil || !s.rules.datesPresenceReports {
+		return date
+	}
+	date.heardAtMs = min(max(reported.MaxTimeMs, 0), s.header.TimeMs)
+	date.minTimeMs = max(date.heardAtMs, reported.MinTimeMs)
+	// Both operands are upper bounds: a late round raises the first, and a node that is cut off the second.
+	date.round -= min(uint64((s.header.TimeMs-date.heardAtMs)/s.parameters.RoundMs), date.round-min(reported.SealedRound, date.round))
+	return date
+}
+
+// confirmUndecidedTime pays the relay's undecided time up to endMs. The rest stays undecided.
+func (s *State) confirmUndecidedTime(r *relay, endMs int64) {
+	var remaining []*statepb.UndecidedTime
+	for _, undecided := range r.Undecided {
+		period := undecided.Period
+		if paidMs := min(endMs, period.EndMs) - period.StartMs; paidMs > 0 {
+			s.creditUndecidedTime(r, undecided.CloneVT(), paidMs)
+			period.StartMs += paidMs
+		}
+		if period.StartMs < period.EndMs {
+			remaining = append(remaining, undecided)
+		}
+	}
+	r.Undecided = remaining
+}
+
+// scheduleReturn returns the end of an absent relay's unpaid time, limited to the ledger's time. The next seal accounts the rest.
+// A keepalive arrives at most one interval before its report.
+func (s *State) scheduleReturn(r *relay, date contactDate) (endMs int64) {
+	endMs = date.minTimeMs - s.getPresenceIntervalMs()
+	if endMs > s.header.TimeMs {
+		s.header.PendingReturns = append(s.header.PendingReturns, &statepb.PendingReturn{RelayId: r.Record.Id, TimeMs: endMs})
+	}
+	return min(endMs, s.header.TimeMs)
+}
+
+// limitPendingReturns corrects each report's date that is after sealTimeMs, the time of the seal that follows the report.
+func (s *State) limitPendingReturns(sealTimeMs int64) {
+	for _, pending := range s.header.PendingReturns {
+		pending.TimeMs = min(pending.TimeMs, sealTimeMs-s.getPresenceIntervalMs())
+	}
+}
+
+// advanceReturningClocks accounts the observed time before each pending return as unpaid.
+func (s *State) advanceReturningClocks() {
+	for _, pending := range s.header.PendingReturns {
+		if r := lookUp(s.relays, pending.RelayId); r != nil {
+			awaitedContact := r.AwaitsContact
+			r.AwaitsContact = true
+			r.advanceClock(min(pending.TimeMs, s.header.TimeMs))
+			r.AwaitsContact = awaitedContact
+		}
+	}
+}
