@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -73,14 +74,23 @@ func (c *sponsorRegisterCommand) Run(s *session) error {
 	return s.printRecord(describeSponsor(registered).Add("service_key", c.Service))
 }
 
-// describeServices endorses the service key, with the ledger's time as the serial, unless rules 1 are in force.
+// describeServices endorses the service key, with the ledger's time as the serial, unless rules 1 are in force. An unchanged
+// key keeps its serial, because a URL with a higher one refuses each issuer that has not seen it.
 func (c *sponsorRegisterCommand) describeServices(ledger *client.Client, ctx context.Context, sponsorKey identity.PrivateKey) (*apiv1.SponsorServices, error) {
 	services := &apiv1.SponsorServices{ServiceKey: c.Service.Bytes(), IssuerAddresses: c.Issuer, SentinelAddresses: c.Sentinel}
 	network, err := ledger.GetNetwork(ctx)
-	if status := network.GetStatus(); status.GetRulesVersion() >= 2 {
-		services.Endorsement = ticket.EndorseServiceKey(sponsorKey, ledger.NetworkID(), c.Service, uint64(status.GetTimeMs()))
+	if err != nil || network.GetStatus().GetRulesVersion() < 2 {
+		return services, err
 	}
-	return services, err
+	registered, err := ledger.GetSponsorByKey(ctx, sponsorKey.Public())
+	if err != nil && !errors.Is(err, client.ErrNotFound) { // The transaction's rejection explains an unknown key.
+		return nil, err
+	}
+	services.Endorsement = registered.GetServices().GetEndorsement()
+	if _, err := ticket.VerifyEndorsement(services.Endorsement, sponsorKey.Public(), c.Service); err != nil {
+		services.Endorsement = ticket.EndorseServiceKey(sponsorKey, ledger.NetworkID(), c.Service, uint64(network.GetStatus().GetTimeMs()))
+	}
+	return services, nil
 }
 
 func describeSponsor(sponsor *apiv1.Sponsor) output.Record {

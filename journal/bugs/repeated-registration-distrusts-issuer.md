@@ -1,6 +1,6 @@
 # After a repeated registration, a new URL refuses an issuer with the current key
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients.
 
@@ -12,4 +12,9 @@ does the second release.
 
 **Cause.** `describeServices` (internal/cli/sponsor.go) gives an unchanged key a new serial, which the URL requires.
 
-**Test.** test/reproductions/clients/repeated-registration-distrusts-issuer.sh.
+**Fix.** The command keeps the endorsement that the ledger has for the same key.
+
+**Cost.** One query. After a restore to before a replacement, subscribers that saw the lost key refuse the restored one, and repeating the command no
+longer changes that. Registering the lost key, or a new one, does.
+
+**Test.** `TestOnlyANewServiceKeyRaisesTheSerial` in internal/cli.

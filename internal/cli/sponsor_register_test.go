@@ -1,0 +1,31 @@
+package cli_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/streamjury/streamjury/internal/identity"
+	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+	"github.com/streamjury/streamjury/internal/ticket"
+)
+
+func TestOnlyANewServiceKeyRaisesTheSerial(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, ledgertest.Config{})
+	registerKey := func(serviceKey identity.PublicKey) (serial uint64) {
+		previousTimeMs := f.GetStatus().GetTimeMs()
+		f.WaitUntil("the ledger's time advances", func() bool { return f.GetStatus().GetTimeMs() > previousTimeMs })
+		f.mustRun("sponsor", "register", "--service", serviceKey.String(), "--issuer", "127.0.0.1:2")
+		registered, err := f.Client.GetSponsorByKey(f.NewContext(), f.sponsor.Public())
+		require.NoError(t, err)
+		serial, err = ticket.VerifyEndorsement(registered.GetServices().GetEndorsement(), f.sponsor.Public(), serviceKey)
+		require.NoError(t, err)
+		return serial
+	}
+	firstSerial := registerKey(f.service.Public())
+	require.Equal(t, firstSerial, registerKey(f.service.Public()))
+	secondSerial := registerKey(identity.GenerateKey().Public())
+	require.Greater(t, secondSerial, firstSerial)
+	require.Greater(t, registerKey(f.service.Public()), secondSerial)
+}
