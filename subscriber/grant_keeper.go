@@ -27,6 +27,8 @@ type renewalState struct {
 	// requestedAt is the end of the last request, and err its result.
 	requestedAt time.Time
 	err         error
+	// startedAt is the start of the latest request, which reads the token.
+	startedAt time.Time
 	// attemptCount counts consecutive requests that failed, or came early and changed nothing.
 	attemptCount int
 	// isRefreshDue is true after a fault that a changed route or key would explain.
@@ -70,6 +72,9 @@ func (s *Subscription) scheduleRenewals() {
 	defer s.mutex.Unlock()
 	if !s.hasEnded {
 		s.renewal.timer = time.AfterFunc(s.getRenewalTimeLocked().Sub(s.getTime()), func() {
+			s.mutex.Lock()
+			s.renewal.startedAt = s.getTime()
+			s.mutex.Unlock()
 			s.applyGrant(s.requestGrant(s.lifetime))
 			s.scheduleRenewals()
 		})
@@ -100,7 +105,8 @@ func (s *Subscription) refreshGrantLocked(isUrgent bool) {
 	}
 }
 
-// applyGrant takes the result of a request. After a refusal of the token the present tickets serve until they expire.
+// applyGrant takes the result of a request. After a refusal of the token the present tickets serve until they expire,
+// and only the refusal of a token that was read after that is final.
 func (s *Subscription) applyGrant(message *apiv1.Grant, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -126,7 +132,7 @@ func (s *Subscription) applyGrant(message *apiv1.Grant, err error) {
 	case errors.Is(err, ErrUnknownStream):
 		s.endErr = cmp.Or(s.endErr, err)
 		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventStreamClosed})
-	case (errors.Is(err, ErrDenied) || errors.Is(err, ErrUntrusted)) && now.After(s.grant.getExpiry()):
+	case errors.Is(err, ErrDenied) && s.renewal.startedAt.After(s.grant.getExpiry()), errors.Is(err, ErrUntrusted) && now.After(s.grant.getExpiry()):
 		s.endErr = err // A closure's error would state that the remaining messages were delivered.
 		s.stepLocked(subscribercore.Event{Kind: subscribercore.EventClose})
 	default:

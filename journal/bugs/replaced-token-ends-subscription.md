@@ -1,6 +1,6 @@
 # A silent issuer ends a subscription whose token was replaced in time
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients.
 
@@ -13,4 +13,8 @@ exit with 3, "token is expired", although the file held a valid token at all tim
 `applyGrant` takes a denial as final if it arrives after the ticket's expiry, even if its request read the token before then. `handleFailure`
 (web/subscriber/src/driver/grant_keeper.ts) has the same rule.
 
-**Test.** test/reproductions/clients/replaced-token-ends-subscription.sh.
+**Fix.** In both subscribers a denial is final only if its request began after the ticket's expiry.
+
+**Cost.** `ErrDenied` can come one request later. Relays end the access at the expiry as before.
+
+**Test.** `TestDenialOfATokenFromBeforeTheExpiryIsNotFinal` and its browser version in test/datapath.

@@ -185,3 +185,26 @@ func TestBrowserErrorsNameTheirCause(t *testing.T) {
 	p.stopIssuers()
 	require.Contains(t, p.tryOpen(browserOptions{"openTimeoutMs": 5000}), p.issuers[0].browserURL)
 }
+
+func TestBrowserDenialOfATokenFromBeforeTheExpiryIsNotFinal(t *testing.T) {
+	p := openBrowserPage(startNetwork(t, lateDenialOptions))
+	p.publishToAllRelays(1, 8)
+	getToken := p.newLateDenialSource()
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Access-Control-Allow-Origin", "*")
+		_, _ = response.Write([]byte(getToken()))
+	}))
+	defer server.Close()
+	p.startReading(browserOptions{"tokenUrl": server.URL})
+	p.waitUntil("subscription.statistics.grantCount > 1 || window.endReason")
+	require.Empty(t, evaluateScript[string](p, "window.endReason ?? ''"))
+	p.exchangeBatches(1)
+}
+
+func TestBrowserRefusesAServiceKeyBelowThePinnedSerial(t *testing.T) {
+	p := openBrowserPage(startNetwork(t, longEpochOptions))
+	key := p.sponsor.Key.Public().String()
+	require.Regexp(t, "^untrusted", p.tryOpen(browserOptions{"pinnedKey": key + ":serial=2,issuer=a%3A1"}))
+	require.Regexp(t, "^TypeError: pinnedKey", p.tryOpen(browserOptions{"pinnedKey": key + ":serial=x"}))
+	require.Empty(t, p.tryOpen(browserOptions{"pinnedKey": key + ":serial=1,issuer=a%3A1"}))
+}

@@ -4,7 +4,10 @@ export interface SubscribeOptions {
   streamName: string;
   /** The sponsor's access token, or a function that is called before each ticket request. */
   token?: string | (() => string | Promise<string>);
-  /** The sponsor key or the service key, in hexadecimal. Without it, whoever answers at issuerUrl is trusted. */
+  /**
+   * The part of the stream's URL between "//" and "@": the sponsor key or the service key in hexadecimal, and any ":serial=N",
+   * which refuses replaced service keys. Without it, whoever answers at issuerUrl is trusted.
+   */
   pinnedKey?: string;
   /** Selects the messages whose subject matches a pattern, such as "eq.*" or "fx.>". The whole stream is still received. */
   subjects?: string[];

@@ -108,6 +108,7 @@ export class GrantKeeper {
 
   private async requestGrant(): Promise<void> {
     this.isRequesting = true;
+    const startedAt = getTime();
     const result = await this.issuer.requestGrant(this.lifetime.signal).catch(convertToError);
     this.isRequesting = false;
     if (this.lifetime.signal.aborted) return;
@@ -115,18 +116,19 @@ export class GrantKeeper {
     if (this.error && !(result instanceof Error)) this.attemptCount = 0; // Routes change again when a partition ends.
     this.attemptCount++;
     if (result instanceof ClosedStreamError) this.replaceGrant(result.grant, new AccessError("unknown-stream", result.message));
-    else if (result instanceof Error) this.handleFailure(result);
+    else if (result instanceof Error) this.handleFailure(result, startedAt);
     else this.replaceGrant(result);
     this.scheduleRenewal();
   }
 
-  /** After a refusal of the token the present tickets serve until they expire. */
-  private handleFailure(error: Error): void {
+  /** After a refusal of the token the present tickets serve until they expire, and only the refusal of a token that was read after that is final. */
+  private handleFailure(error: Error, startedAt: Time): void {
     this.error = error;
     if (!(error instanceof AccessError) || error.reason !== "unknown-stream") this.listener.handleIssuerFailure();
     if (!(error instanceof AccessError)) return;
     const endsAtExpiry = error.reason === "denied" || error.reason === "untrusted";
-    if (!this.current || error.reason === "unknown-stream" || (endsAtExpiry && this.answeredAt > this.current.grant.expiresAt)) {
+    const refusedAt = error.reason === "denied" ? startedAt : this.answeredAt;
+    if (!this.current || error.reason === "unknown-stream" || (endsAtExpiry && refusedAt > this.current.grant.expiresAt)) {
       this.listener.handleRefusal(error);
     }
   }

@@ -98,7 +98,7 @@ export class IssuerSession {
     private readonly key: SubscriberKey,
   ) {
     this.issuers = settings.issuerUrls.map(createIssuer);
-    this.trust = settings.pinnedKey && createTrust(settings.pinnedKey);
+    this.trust = settings.pinnedKey && createTrust(settings.pinnedKey, settings.minSerial);
   }
 
   /** Tries each issuer, and returns a grant whose route is no older than the last. */

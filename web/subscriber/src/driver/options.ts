@@ -11,6 +11,8 @@ const defaultOpenTimeoutMs = 20_000;
 export interface Settings extends Pick<SubscribeOptions, "streamName" | "token" | "liveBackup" | "disableReceipts" | "onStatus" | "signal"> {
   issuerUrls: string[];
   pinnedKey: Uint8Array | undefined;
+  /** Refuses the service keys that pinnedKey endorsed before the one with this serial. */
+  minSerial: bigint;
   patterns: Pattern[];
   mode: Mode;
   openTimeout: Duration;
@@ -21,17 +23,24 @@ export function parseOptions(options: SubscribeOptions): Settings {
   const issuerUrls = [issuerUrl].flat();
   checkOption(issuerUrls.length > 0 && issuerUrls.every(isText), "issuerUrl", issuerUrl, "one or more URLs");
   checkOption(isText(streamName), "streamName", streamName, "a name");
-  checkOption(pinnedKey === undefined || /^[0-9a-f]{64}$/i.test(pinnedKey), "pinnedKey", pinnedKey, "64 hexadecimal digits");
   checkOption(Array.isArray(subjects), "subjects", subjects, "an array of patterns");
   checkOption(openTimeoutMs > 0, "openTimeoutMs", openTimeoutMs, "a positive number");
   return {
     ...options,
     issuerUrls,
-    pinnedKey: pinnedKey === undefined ? undefined : Uint8Array.from(pinnedKey.matchAll(/../g), ([digits]) => parseInt(digits, 16)),
+    ...parsePinnedKey(pinnedKey),
     patterns: (subjects.length > 0 ? subjects : [""]).map(parsePattern),
     mode: parseMode(options),
     openTimeout: openTimeoutMs * millisecond,
   };
+}
+
+/** Ignores the issuer addresses of a stream's URL, which a page cannot dial. */
+function parsePinnedKey(text: string | undefined): Pick<Settings, "pinnedKey" | "minSerial"> {
+  if (text === undefined) return { pinnedKey: undefined, minSerial: 0n };
+  const [, key = "", serial = "0"] = /^([0-9a-f]{64})(?::(?:serial=(\d+)|issuer=[^,@]+)(?:,issuer=[^,@]+)*)?$/i.exec(text) ?? [];
+  checkOption(key !== "", "pinnedKey", text, 'the part of a stream\'s URL between "//" and "@", or 64 hexadecimal digits');
+  return { pinnedKey: Uint8Array.from(key.matchAll(/../g), ([digits]) => parseInt(digits, 16)), minSerial: BigInt(serial) };
 }
 
 function parseMode({ afterSequence = 0n, startAtLatest }: SubscribeOptions): Mode {

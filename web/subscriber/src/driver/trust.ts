@@ -11,8 +11,8 @@ export interface Trust {
   minSerial: bigint;
 }
 
-export function createTrust(pinnedKey: Uint8Array): Trust {
-  return { serviceKey: pinnedKey, sponsorKey: pinnedKey, minSerial: 0n };
+export function createTrust(pinnedKey: Uint8Array, minSerial = 0n): Trust {
+  return { serviceKey: pinnedKey, sponsorKey: pinnedKey, minSerial };
 }
 
 /** Returns the trust that grant establishes. A page cannot see the issuer's TLS key, so it checks signatures in the grant. */
