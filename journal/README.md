@@ -131,13 +131,10 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Streams stall on the minority side of a one-way partition that still delivers the ledger's watch](bugs/one-way-partition-stalls-minority.md)
 - [Subscribers of another issuer than the stream's home are not counted, and withhold no pay](bugs/other-issuers-subscribers-uncounted.md)
 - [A replaced relay that has not learned of its move lets two runs be confirmed](bugs/outdated-route-confirms-second-run.md)
-- [A page that pins the URL's key trusts every replaced service key](bugs/page-trusts-replaced-service-key.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [`admin activate-rules` reports a rejection, and the rules are activated](bugs/refused-activation-is-applied.md)
-- [After a repeated registration, a new URL refuses an issuer with the current key](bugs/repeated-registration-distrusts-issuer.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
-- [A silent issuer ends a subscription whose token was replaced in time](bugs/replaced-token-ends-subscription.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [A relay that returns during a late round is paid from that round's start](bugs/return-in-late-round-is-backdated.md)
 - [Seventeen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
@@ -305,6 +302,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [An outage that is shorter than the grace is often unpaid](bugs/outage-within-grace-is-unpaid.md)
 - [A relay that was rolled back and upgraded again vouches for an earlier end](bugs/outdated-run-file-hides-run.md)
 - [A query over 16 KiB is reported as a ledger outage](bugs/oversized-query-reports-outage.md)
+- [A page that pins the URL's key trusts every replaced service key](bugs/page-trusts-replaced-service-key.md)
 - [A partition from some publishers gets an honest relay ejected](bugs/partition-convicts-honest-relay.md)
 - [A partition stalls subscribers for over 20 s beside healthy relays](bugs/partition-stalls-subscribers.md)
 - [A statement of a past period changes through a later transfer](bugs/past-statement-changes.md)
@@ -327,10 +325,12 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [`relay join` accepted the address 0.0.0.0](bugs/relay-joins-with-wildcard-address.md)
 - [A running relay lost pay while a ledger node had a clone](bugs/relay-unpaid-while-node-is-cloned.md)
 - [`ledger repair` empties the node and reports success](bugs/repair-discards-log.md)
+- [After a repeated registration, a new URL refuses an issuer with the current key](bugs/repeated-registration-distrusts-issuer.md)
 - [`relay replace-key` finds no relay if the configured node key is the new one](bugs/replace-key-looks-up-new-key.md)
 - [A relay never fills a gap with batches of the replaced publisher key](bugs/replaced-key-gap-stays-open.md)
 - [A ledger outage is unpaid if the publisher key is replaced just after it](bugs/replaced-publisher-outage-unpaid.md)
 - [Retained messages are unreadable once every holder of a replaced secret is gone](bugs/replaced-secret-lost-everywhere.md)
+- [A silent issuer ends a subscription whose token was replaced in time](bugs/replaced-token-ends-subscription.md)
 - [A retry that follows the command's own advice pays twice](bugs/request-key-retry-pays-twice.md)
 - [One request ID moved money twice](bugs/resent-transfer-applies-twice.md)
 - [A restart during maintenance lifted a suspension](bugs/restart-lifts-suspension.md)
