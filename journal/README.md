@@ -138,6 +138,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [A relay that returns during a late round is paid from that round's start](bugs/return-in-late-round-is-backdated.md)
 - [Seventeen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
+- [Short `publish` commands get a relay ejected that loses under 1%](bugs/short-publish-runs-convict-honest-relay.md)
 - [A stream that short `publish` commands feed is never audited](bugs/short-publish-runs-report-no-rate.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
