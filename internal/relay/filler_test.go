@@ -131,5 +131,14 @@ func TestRelayFillsAGapWithTheReplacedKeyOnlyUpToTheRunThatItFollowed(t *testing
 	repairing.expectRepair(1, append(batches, current...)...)
 
 	f.replacePublisherKey()
-	f.subscribeAt(0, startAfter(0)).expectFramesAmongStatuses(current...)
+	// Until the last peer has answered the filler, a feed starts below the gap and declares it.
+	var subscriber *client
+	for ctx := f.newContext(); subscriber == nil || subscriber.ack.GetAfterSequence() == uint64(base+3); time.Sleep(10 * time.Millisecond) {
+		require.NoError(t, ctx.Err())
+		if subscriber != nil {
+			subscriber.Close()
+		}
+		subscriber = f.subscribeAt(0, startAfter(0))
+	}
+	subscriber.expectFramesAmongStatuses(current...)
 }
