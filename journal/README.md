@@ -130,7 +130,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A group of one stream hides every later subtotal and the grand total](bugs/one-row-section-hides-sums.md)
 - [Streams stall on the minority side of a one-way partition that still delivers the ledger's watch](bugs/one-way-partition-stalls-minority.md)
 - [Subscribers of another issuer than the stream's home are not counted, and withhold no pay](bugs/other-issuers-subscribers-uncounted.md)
-- [A replaced relay that has not learned of its move lets two runs be confirmed](bugs/outdated-route-confirms-second-run.md)
+- [A majority that has not learned of a move lets two runs be confirmed](bugs/outdated-route-confirms-second-run.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [`admin activate-rules` reports a rejection, and the rules are activated](bugs/refused-activation-is-applied.md)
@@ -238,6 +238,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that leaves an idle stream just after a ledger outage loses the outage's last part](bugs/idle-stream-loses-outage-pay.md)
 - [An import's check and cost leave out the fee for stream IDs](bugs/import-misses-registration-fee.md)
 - [An import with a bad row passes its dry run, spends money and exits with 3](bugs/import-partial-on-foreign-publisher.md)
+- [A relay that knows of a move confirms a second run on the previous route](bugs/informed-relay-confirms-outdated-route.md)
 - [After `ledger init` as root, the node cannot open its directory](bugs/init-as-root-locks-out-the-node.md)
 - [Ctrl-C makes `ledger restore` fork a running ledger](bugs/interrupt-skips-restore-guard.md)
 - [An honest IPv6 relay is ejected when auditors set `audit_source_ip`](bugs/ipv6-relay-ejected.md)

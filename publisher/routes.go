@@ -172,7 +172,9 @@ func (p *Publisher) applyRouteLocked(id StreamID, route *apiv1.StreamRoute, requ
 	if p.streams[id] == nil {
 		p.streams[id] = p.newStreamLocked(id, route, requestedAt)
 	}
-	p.streams[id].setRoute(publishercore.Route{Relays: slices.Sorted(maps.Keys(links)), Secret: secret, DeclaredRate: route.GetDeclaredMessagesPerS()}, links)
+	p.streams[id].setRoute(publishercore.Route{
+		Version: route.GetRouteVersion(), Relays: slices.Sorted(maps.Keys(links)), Secret: secret, DeclaredRate: route.GetDeclaredMessagesPerS(),
+	}, links)
 }
 
 func (p *Publisher) deriveSecret(route *apiv1.StreamRoute) (payloadkey.Secret, error) {

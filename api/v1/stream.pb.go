@@ -1055,7 +1055,11 @@ type StreamAck struct {
 	// True when, since the stream was new or the relay last took a frame from a publisher, it has forgotten nothing and
 	// neither it nor a peer has left the stream. A restart after a RunEnd forgets nothing, because the relay stores it. A
 	// head_proof from a peer or subscriber does not show that no later run was forgotten.
-	Witness       bool `protobuf:"varint,8,opt,name=witness,proto3" json:"witness,omitempty"`
+	Witness bool `protobuf:"varint,8,opt,name=witness,proto3" json:"witness,omitempty"`
+	// The relay's view of the route, without vacant positions. Both are set with head_proof, and after the route has changed.
+	// A publisher with an earlier route counts this relay only together with half of relay_ids, rounded up.
+	RouteVersion  uint64   `protobuf:"varint,9,opt,name=route_version,json=routeVersion,proto3" json:"route_version,omitempty"`
+	RelayIds      []uint32 `protobuf:"varint,10,rep,packed,name=relay_ids,json=relayIds,proto3" json:"relay_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1144,6 +1148,20 @@ func (x *StreamAck) GetWitness() bool {
 		return x.Witness
 	}
 	return false
+}
+
+func (x *StreamAck) GetRouteVersion() uint64 {
+	if x != nil {
+		return x.RouteVersion
+	}
+	return 0
+}
+
+func (x *StreamAck) GetRelayIds() []uint32 {
+	if x != nil {
+		return x.RelayIds
+	}
+	return nil
 }
 
 // Fetch asks a stream peer for a live feed above after_sequence, without a SubscribeAck. A peer that does not hear the
@@ -1334,7 +1352,7 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"stream_ids\x18\x01 \x03(\rR\tstreamIds\"R\n" +
 	"\x03Ack\x122\n" +
 	"\astreams\x18\x01 \x03(\v2\x18.streamjury.v1.StreamAckR\astreams\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x80\x02\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xc2\x02\n" +
 	"\tStreamAck\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x122\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x18.streamjury.v1.CloseCodeR\arefusal\x12\x12\n" +
@@ -1344,7 +1362,10 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"head_proof\x18\x05 \x01(\fR\theadProof\x12\x18\n" +
 	"\astalled\x18\x06 \x01(\bR\astalled\x12\"\n" +
 	"\fbackpressure\x18\a \x01(\bR\fbackpressure\x12\x18\n" +
-	"\awitness\x18\b \x01(\bR\awitness\"r\n" +
+	"\awitness\x18\b \x01(\bR\awitness\x12#\n" +
+	"\rroute_version\x18\t \x01(\x04R\frouteVersion\x12\x1b\n" +
+	"\trelay_ids\x18\n" +
+	" \x03(\rR\brelayIds\"r\n" +
 	"\x05Fetch\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12%\n" +

@@ -345,10 +345,16 @@ func (m *StreamAck) CloneVT() *StreamAck {
 	r.Stalled = m.Stalled
 	r.Backpressure = m.Backpressure
 	r.Witness = m.Witness
+	r.RouteVersion = m.RouteVersion
 	if rhs := m.HeadProof; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.HeadProof = tmpBytes
+	}
+	if rhs := m.RelayIds; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RelayIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -797,6 +803,18 @@ func (this *StreamAck) EqualVT(that *StreamAck) bool {
 	}
 	if this.Witness != that.Witness {
 		return false
+	}
+	if this.RouteVersion != that.RouteVersion {
+		return false
+	}
+	if len(this.RelayIds) != len(that.RelayIds) {
+		return false
+	}
+	for i, vx := range this.RelayIds {
+		vy := that.RelayIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1636,6 +1654,31 @@ func (m *StreamAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RelayIds) > 0 {
+		var pksize2 int
+		for _, num := range m.RelayIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.RelayIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x52
+	}
+	if m.RouteVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RouteVersion))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Witness {
 		i--
 		if m.Witness {
@@ -2098,6 +2141,16 @@ func (m *StreamAck) SizeVT() (n int) {
 	}
 	if m.Witness {
 		n += 2
+	}
+	if m.RouteVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RouteVersion))
+	}
+	if len(m.RelayIds) > 0 {
+		l = 0
+		for _, e := range m.RelayIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4017,6 +4070,101 @@ func (m *StreamAck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Witness = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RouteVersion", wireType)
+			}
+			m.RouteVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RouteVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.RelayIds = append(m.RelayIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.RelayIds) == 0 {
+					m.RelayIds = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.RelayIds = append(m.RelayIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

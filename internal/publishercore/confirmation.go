@@ -49,12 +49,8 @@ func (s *Stream) updateConfirmation(now time.Time) {
 		c.heads = c.heads[:0]
 		for _, feed := range s.feeds {
 			c.received = max(c.received, feed.acknowledged)
-			if feed.generation < s.election.requiredGeneration {
-				continue
-			}
-			// A relay counts only once the others have confirmed the messages of this publisher that it lacks.
-			if feed.gapEnd <= c.confirmed || wire.GetGeneration(feed.gapEnd) < s.election.claimed {
-				c.heads = append(c.heads, feed.acknowledged)
+			if s.mayConfirm(feed) {
+				c.heads = append(c.heads, s.getCountedHead(feed))
 			}
 		}
 		slices.Sort(c.heads)
@@ -64,6 +60,11 @@ func (s *Stream) updateConfirmation(now time.Time) {
 		}
 		c.confirmed, c.progressAt, c.confirmedAt = c.heads[index], now, now
 	}
+}
+
+// mayConfirm counts a relay only once the others have confirmed the messages of this publisher that it lacks.
+func (s *Stream) mayConfirm(feed *feed) bool {
+	return feed.generation >= s.election.requiredGeneration && (feed.gapEnd <= s.confirmation.confirmed || wire.GetGeneration(feed.gapEnd) < s.election.claimed)
 }
 
 // skipDiscardedMessages fails the messages that so many relays may have discarded for another run that no majority can
@@ -115,8 +116,8 @@ func (s *Stream) CheckConfirmation(sequence protocol.Sequence) (isFinal bool, er
 	case s.phase == phaseStopped:
 		return true, fmt.Errorf("%w: %w", ErrUnconfirmed, s.stopCause)
 	default:
-		return false, fmt.Errorf("%w: %d of %d relays have acknowledged sequence %d, and %d must", ErrUnconfirmed,
-			s.countFeeds(func(feed *feed) bool { return feed.acknowledged >= sequence }), len(s.feeds), sequence, s.getMajority())
+		return false, fmt.Errorf("%w: %d of %d relays have acknowledged sequence %d, and %d must%s", ErrUnconfirmed,
+			s.countFeeds(func(feed *feed) bool { return feed.acknowledged >= sequence }), len(s.feeds), sequence, s.getMajority(), s.describeLaterRoutes())
 	}
 }
 
@@ -128,7 +129,7 @@ func (s *Stream) warnOfStall(now time.Time) {
 	case s.phase == phaseReading && s.countFeeds((*feed).isAttached) > 0 && !s.config.IsTimeCorroborated():
 		s.addWarning("network time is unknown: the ledger does not answer, and this host's clock agrees with no relay's")
 	default:
-		s.addWarning("no majority has answered for %s: %d of %d relays are attached", ProgressTimeout, s.countFeeds((*feed).isAttached), len(s.feeds))
+		s.addWarning("no majority has answered for %s: %d of %d relays are attached%s", ProgressTimeout, s.countFeeds((*feed).isAttached), len(s.feeds), s.describeLaterRoutes())
 	}
 	s.confirmation.hasWarned = isStalled
 }

@@ -170,7 +170,7 @@ func (s *Stream) isMajorityAttached() bool {
 }
 
 func (s *Stream) isMajorityFollowing() bool {
-	return s.countFeeds(s.isFollowing) >= s.getMajority()
+	return s.countFeeds(func(feed *feed) bool { return s.isFollowing(feed) && s.intersectsLaterRoute(feed, s.isFollowing) }) >= s.getMajority()
 }
 
 // advanceElection starts a minority run after ProgressTimeout, so that a stream flows through any relay that is

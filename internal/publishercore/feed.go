@@ -34,6 +34,7 @@ type feed struct {
 	// isActive is false while only pending routes have the relay, which then gets nothing but Attach.
 	isActive   bool
 	proofState proofState
+	route      statedRoute
 	// generation is that of the last run of this publisher that the relay has shown.
 	generation wire.Generation
 	// retryAt is when an attaching feed, or one that awaits an Ack, attaches again.
@@ -148,6 +149,7 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 	}
 	defer s.reviewFeeds(now)
 	var err error
+	feed.recordRoute(state)
 	feed.isUnassigned = state.GetRefusal() == apiv1.CloseCode_CLOSE_CODE_NOT_ASSIGNED
 	if state.GetRefusal() != apiv1.CloseCode_CLOSE_CODE_UNSPECIFIED {
 		err = fmt.Errorf("refused with %s", state.GetRefusal())

@@ -15,8 +15,9 @@ const maxProofDelay = time.Minute
 // routeChange delays a change of relays. The majorities of two routes need not intersect, so the next route could
 // confirm a run that a majority of the current one knows to be superseded.
 type routeChange struct {
-	// pending has the relays of each route that follows Stream.feeds, oldest first.
-	pending [][]protocol.RelayID
+	// activeVersion is that of the route of Stream.feeds, and pending has the routes that follow it, oldest first.
+	activeVersion uint64
+	pending       []Route
 	// reachableSince is zero unless the last pending route could serve the stream.
 	reachableSince time.Time
 }
@@ -39,11 +40,15 @@ func (s *Stream) SetRoute(now time.Time, route Route) {
 				s.allFeeds = append(s.allFeeds, &feed{relay: relay})
 			}
 		}
-		if change.pending = append(change.pending, route.Relays); s.phase == phaseReading || s.phase == phaseStopped {
+		if change.pending = append(change.pending, route); s.phase == phaseReading || s.phase == phaseStopped {
 			s.activateRoute(len(change.pending) - 1)
 		} else if len(change.pending) == 1 {
 			s.requestProofs()
 		}
+	} else if s.isChangingRoute() {
+		change.pending[len(change.pending)-1] = route
+	} else {
+		change.activeVersion = route.Version
 	}
 	s.route, s.keyID = route, 0
 	s.reviewFeeds(now)
@@ -137,17 +142,17 @@ func (s *Stream) activateRoute(index int) {
 	change := &s.routeChange
 	routes := change.pending[index:]
 	s.allFeeds = slices.DeleteFunc(s.allFeeds, func(feed *feed) bool {
-		return !slices.ContainsFunc(routes, func(relays []protocol.RelayID) bool { return slices.Contains(relays, feed.relay) })
+		return !slices.ContainsFunc(routes, func(route Route) bool { return slices.Contains(route.Relays, feed.relay) })
 	})
 	s.feeds, s.actions.HasChangedRelays = nil, true
 	for _, feed := range s.allFeeds {
 		wasActive := feed.isActive
-		if feed.isActive = slices.Contains(routes[0], feed.relay); feed.isActive {
+		if feed.isActive = slices.Contains(routes[0].Relays, feed.relay); feed.isActive {
 			s.feeds, feed.needsStatement = append(s.feeds, feed), feed.needsStatement || !wasActive
 			s.scheduleFeed(feed)
 		}
 	}
-	if *change = (routeChange{pending: routes[1:]}); s.isChangingRoute() {
+	if *change = (routeChange{activeVersion: routes[0].Version, pending: routes[1:]}); s.isChangingRoute() {
 		s.requestProofs()
 	}
 }

@@ -23,7 +23,7 @@ func newWorldWithSharedTime(t *testing.T) *world {
 // changeRoute connects the relays that are new to p.
 func (p *testPublisher) changeRoute(relays ...int) {
 	route, added := p.route, slices.DeleteFunc(slices.Clone(relays), func(index int) bool { return p.HasRelay(getRelayID(index)) })
-	route.Relays = nil
+	route.Version, route.Relays = route.Version+1, nil
 	for _, index := range relays {
 		route.Relays = append(route.Relays, getRelayID(index))
 	}
@@ -242,7 +242,7 @@ func TestStandbyOnAnOutdatedRouteSupersedesNoRunSilently(t *testing.T) {
 	first.changeRoute(1, 2, 3, 4, 5)
 	first.publishConfirmed("a")
 	first.disconnectRelays(1, 2)
-	standby := w.startStandby() // Neither it nor relay 0 has learned of the move.
+	standby := w.startStandby() // Neither it nor any of its three relays has learned of the move.
 	first.publishAll("superseded")
 	var violation error
 	if first.flushMessages() == nil && first.getGeneration() < standby.getGeneration() {

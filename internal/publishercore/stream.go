@@ -70,8 +70,9 @@ type Config struct {
 
 // Route is what the ledger may change while a Stream runs.
 type Route struct {
-	Relays []protocol.RelayID
-	Secret payloadkey.Secret
+	Version uint64
+	Relays  []protocol.RelayID
+	Secret  payloadkey.Secret
 	// DeclaredRate is in messages per second; 0 when the stream declares none.
 	DeclaredRate uint32
 }

@@ -36,6 +36,8 @@ type modelRelay struct {
 	proof                  wire.HeadProof
 	head, gapAfter, gapEnd protocol.Sequence
 	frames                 []wire.Frame
+	// route is zero unless the relay has learned of a move.
+	route Route
 
 	isRefusing, hasLeft, hasBackpressure, isWitness bool
 }
@@ -69,6 +71,9 @@ func (r *modelRelay) newAck(hasProof bool) *apiv1.StreamAck {
 	ack := &apiv1.StreamAck{Head: uint64(r.head), GapEnd: uint64(r.gapEnd), Backpressure: r.hasBackpressure, Witness: r.isWitness}
 	if hasProof {
 		ack.HeadProof = r.proof
+	}
+	for _, relay := range r.route.Relays {
+		ack.RouteVersion, ack.RelayIds = r.route.Version, append(ack.RelayIds, uint32(relay))
 	}
 	return ack
 }

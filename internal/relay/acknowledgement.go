@@ -106,9 +106,26 @@ func (l *publisherLink) newStreamAck(id protocol.StreamID, detail ackDetail) *ap
 			}
 		}
 		ack.Stalled, ack.Backpressure, ack.Witness = st.isStalled, st.laggingCount > 0, st.isWitness
-		if detail&ackWithProof != 0 || st.publisher != l {
+		needsProof := detail&ackWithProof != 0 || st.publisher != l
+		if needsProof {
 			ack.HeadProof = st.log.ProveRun()
+		}
+		current := st.route.Load()
+		if needsProof || st.statedRouteVersion != current.GetRouteVersion() {
+			ack.RouteVersion, ack.RelayIds = current.GetRouteVersion(), current.listRelayIDs()
+		}
+		if st.publisher == l {
+			st.statedRouteVersion = current.GetRouteVersion()
 		}
 	}
 	return ack
+}
+
+func (r *route) listRelayIDs() (ids []uint32) {
+	for _, endpoint := range r.GetRelays() {
+		if endpoint.GetRelayId() != 0 {
+			ids = append(ids, endpoint.GetRelayId())
+		}
+	}
+	return ids
 }

@@ -28,6 +28,20 @@ func TestRelayAcknowledgesWithoutAPing(t *testing.T) {
 	publisher.waitForAck(func(ack *apiv1.StreamAck) bool { return ack.GetHead() == uint64(base+3) })
 }
 
+func TestAckStatesTheRouteAtAttachAndOnceAfterAChange(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 3)
+	_, ack := f.attachRun(0, nil)
+	require.Equal(t, []uint32{1, 2, 3}, ack.GetRelayIds())
+	publisher := f.startPublisher(0)
+	f.updateRoute(func(route *apiv1.StreamRoute) { route.RouteVersion, route.Relays[1] = 9, new(apiv1.RelayEndpoint) })
+	_, ack = f.attachRun(0, nil)
+	require.Equal(t, []uint32{1, 3}, ack.GetRelayIds())
+	require.NoError(t, publisher.WriteFrames(publisher.run.SignPayloads(time.Now(), "a")))
+	publisher.waitForAck(func(ack *apiv1.StreamAck) bool { return ack.GetRouteVersion() == 9 })
+	require.Empty(t, publisher.publishFrames(publisher.run.SignPayloads(time.Now(), "b")).GetRelayIds())
+}
+
 func TestHighestRunTakesTheStreamAndIsShownToTheLoser(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)

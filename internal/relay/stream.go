@@ -49,6 +49,8 @@ type stream struct {
 	// publisher is the link that last sent a frame of the highest run, at publisherSeenAt, or nil.
 	publisher       *publisherLink
 	publisherSeenAt time.Time
+	// statedRouteVersion is the last StreamAck.route_version that publisher was sent.
+	statedRouteVersion uint64
 	// acceptedAt is when the log last accepted a frame.
 	acceptedAt time.Time
 	follower   followerState
