@@ -121,6 +121,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Grouped digits hide a misspelled title from an import](bugs/grouped-digits-hide-misspelled-title.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
+- [Under rules 1, a declared rate passes the dry run and stops the import part-way](bugs/import-misses-rules-1-column.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
 - [A relay that stops just after a ledger fault is unpaid from before its stop](bugs/lost-keepalives-lengthen-unpaid-time.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
@@ -136,6 +137,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [`admin activate-rules` reports a rejection, and the rules are activated](bugs/refused-activation-is-applied.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
+- [After a restore, a publisher confirms the backup's message rate as current](bugs/restore-keeps-outdated-rate.md)
 - [A relay that returns during a late round is paid from that round's start](bugs/return-in-late-round-is-backdated.md)
 - [Seventeen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [Short `publish` commands get a relay ejected that loses under 1%](bugs/short-publish-runs-convict-honest-relay.md)
