@@ -93,4 +93,5 @@ between. It no longer moves the stop, so no further epoch is reached. `TestLostK
 each limit to the millisecond. `backdateReturn` needs a report of the relay in the late round, and excuses only what its date explains.
 
 `TestStateAgainstModel` failed now and then, because its model lacked carried service: a relay that was silent across an epoch's end was paid in the next epoch, above that epoch's
-assigned time. The model now allows `carried_service_ms`, up to what the same relay was assigned and not paid on that stream before.
+assigned time. The model now allows `carried_service_ms`, up to what the same relay was assigned and not paid on that stream before. In histories without absences it computes
+the time that a late round carries, and still requires equality. Only a charge with carried time gets a third unit for rounding.

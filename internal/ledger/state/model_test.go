@@ -2,7 +2,6 @@ package state_test
 
 import (
 	"fmt"
-	"math/big"
 	"slices"
 	"testing"
 	"time"
@@ -23,6 +22,8 @@ const (
 	modelEpochMs = 20_000
 	// modelGrace is one round and the presence grace at that epoch length.
 	modelGrace = 6250 * time.Millisecond
+	// modelKeepaliveDeadlineMs is one presence interval and one round.
+	modelKeepaliveDeadlineMs = 1250
 )
 
 // payModel recomputes every settlement in exact arithmetic. It sees only what a watcher sees: it reads a route
@@ -39,6 +40,7 @@ type payModel struct {
 	isSlashed         map[uint32]bool
 	deposits          map[uint32]uint64
 	assignedMs        map[uint32]map[uint32]int64 // By stream, then by relay.
+	carriedMs         map[uint32]map[uint32]int64 // The previous epoch's undecided time.
 	// uncharged has the value of the assigned time of settled epochs, less the pay so far; by stream and relay.
 	uncharged map[[2]uint32]float64
 }
@@ -55,11 +57,30 @@ func (m *payModel) advanceTime(timeMs int64) {
 	m.timeMs = timeMs
 }
 
+// takeUndecidedTime advances to epochEndMs. Without absences it returns the assigned time after the keepalives that a late
+// round made overdue, and leaves that out of assignedMs.
+func (m *payModel) takeUndecidedTime(epochEndMs int64) map[uint32]map[uint32]int64 {
+	if m.hasAbsences {
+		m.advanceTime(epochEndMs)
+		return nil
+	}
+	m.advanceTime(min(epochEndMs, m.timeMs+modelKeepaliveDeadlineMs))
+	decidedMs, undecidedMs := m.assignedMs, map[uint32]map[uint32]int64{}
+	for streamID := range decidedMs {
+		undecidedMs[streamID] = map[uint32]int64{}
+	}
+	m.assignedMs = undecidedMs
+	m.advanceTime(epochEndMs)
+	m.assignedMs = decidedMs
+	return undecidedMs
+}
+
 func (m *payModel) observe(outcome state.Outcome) {
 	for _, event := range outcome.Events {
 		if settlement := event.GetEpochSettled(); settlement != nil {
-			m.advanceTime(settlement.EpochEndMs)
+			undecidedMs := m.takeUndecidedTime(settlement.EpochEndMs)
 			m.checkSettlement(settlement)
+			m.carriedMs = undecidedMs
 		}
 		if event.GetMembershipFrozen() != nil {
 			m.advanceTime(event.TimeMs)
@@ -106,47 +127,68 @@ func (m *payModel) checkCharge(streamID uint32, assignedMs map[uint32]int64, cha
 	settings, deposit := m.network.GetStream(protocol.StreamID(streamID)).Settings, m.deposits[streamID]
 	require.LessOrEqual(m.t, charge.GetAmount(), deposit)
 	m.deposits[streamID] -= charge.GetAmount()
-	var totalMs int64
-	for _, durationMs := range assignedMs {
-		totalMs += durationMs
+	payPerMs := float64(settings.PayPerEpoch) / (float64(settings.RelayCount) * modelEpochMs)
+	// The stream's pay and the relay's share of it are each rounded by less than one unit. Carried time is a second share.
+	values, total, tolerance := map[uint32]float64{}, 0.0, 2.0
+	if charge.GetCarriedServiceMs() > 0 {
+		tolerance++
 	}
-	payPerMs := big.NewRat(int64(settings.PayPerEpoch), int64(settings.RelayCount)*modelEpochMs)
-	if !m.hasAbsences && totalMs > 0 && payPerMs.Cmp(big.NewRat(int64(deposit), totalMs)) > 0 {
-		payPerMs = big.NewRat(int64(deposit), totalMs)
+	for _, durationsMs := range []map[uint32]int64{m.carriedMs[streamID], assignedMs} { // The deposit covers carried time first.
+		var totalMs int64
+		for _, durationMs := range durationsMs {
+			totalMs += durationMs
+		}
+		coveredPayPerMs := payPerMs
+		if !m.hasAbsences && totalMs > 0 {
+			coveredPayPerMs = min(payPerMs, (float64(deposit)-total)/float64(totalMs))
+		}
+		for relayID, durationMs := range durationsMs {
+			values[relayID] += coveredPayPerMs * float64(durationMs)
+		}
+		total += coveredPayPerMs * float64(totalMs)
+	}
+	if m.hasAbsences {
+		total += m.addCarriedValues(streamID, values, charge, payPerMs)
 	}
 	var sum uint64
-	var carriedSum float64
-	carriedValue, _ := new(big.Rat).Mul(payPerMs, big.NewRat(charge.GetCarriedServiceMs(), 1)).Float64()
-	for _, relayID := range charge.GetRelayIds() { // Undecided time is also paid to a relay that has since lost its position.
-		if _, wasAssigned := m.uncharged[[2]uint32{streamID, relayID}]; wasAssigned && m.hasAbsences && carriedValue > 0 && assignedMs[relayID] == 0 {
-			assignedMs[relayID] = 0
-		}
-	}
-	for relayID, durationMs := range assignedMs {
-		var amount uint64
-		if index := slices.Index(charge.GetRelayIds(), relayID); index >= 0 {
-			amount = charge.RelayAmounts[index]
-		}
+	for relayID, expected := range values {
+		amount := getShare(charge, relayID)
 		sum += amount
-		expected, _ := new(big.Rat).Mul(payPerMs, big.NewRat(durationMs, 1)).Float64()
-		key := [2]uint32{streamID, relayID}
-		if carried := min(carriedValue, max(0, m.uncharged[key])); m.hasAbsences {
-			m.uncharged[key] += expected - float64(amount)
-			expected, carriedSum = expected+carried, carriedSum+carried
-		}
 		switch {
 		case m.isSlashed[relayID]:
 			require.Zero(m.t, amount)
 		case m.hasAbsences:
-			// The stream's pay and the relay's share of it are each rounded by less than one unit.
-			require.Less(m.t, float64(amount), expected+2)
+			require.Less(m.t, float64(amount), expected+tolerance)
 		default:
-			require.InDelta(m.t, expected, amount, 2, "stream %d, relay %d", streamID, relayID)
+			require.InDelta(m.t, expected, amount, tolerance, "stream %d, relay %d", streamID, relayID)
 		}
 	}
-	total, _ := new(big.Rat).Mul(payPerMs, big.NewRat(totalMs, 1)).Float64()
-	require.Less(m.t, float64(sum), total+min(carriedValue, carriedSum)+1, "the charge of stream %d is rounded only once", streamID)
+	require.Less(m.t, float64(sum), total+1, "the charge of stream %d is rounded only once", streamID)
 	require.Equal(m.t, charge.GetAmount(), sum, "only assigned relays may be paid")
+}
+
+func getShare(charge *apiv1.StreamCharge, relayID uint32) uint64 {
+	if index := slices.Index(charge.GetRelayIds(), relayID); index >= 0 {
+		return charge.RelayAmounts[index]
+	}
+	return 0
+}
+
+// addCarriedValues raises each relay's element of values by the charge's carried service, up to the relay's uncharged
+// value. It returns the most that they can add in all.
+func (m *payModel) addCarriedValues(streamID uint32, values map[uint32]float64, charge *apiv1.StreamCharge, payPerMs float64) (sum float64) {
+	carriedValue := payPerMs * float64(charge.GetCarriedServiceMs())
+	for relayID := uint32(1); int(relayID) <= m.network.GetRelayCount(); relayID++ {
+		key := [2]uint32{streamID, relayID}
+		uncharged, wasAssigned := m.uncharged[key]
+		value, isAssigned := values[relayID]
+		if isAssigned || wasAssigned && carriedValue > 0 {
+			carried := min(carriedValue, max(0, uncharged))
+			m.uncharged[key] = max(0, uncharged) + value - float64(getShare(charge, relayID))
+			values[relayID], sum = value+carried, sum+carried
+		}
+	}
+	return min(carriedValue, sum)
 }
 
 // TestStateAgainstModel runs random histories on a network, and on a replica that is restored from a snapshot at
