@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"encoding/base64"
+	"encoding/binary"
 	"encoding/json"
 	"iter"
 	"slices"
@@ -40,6 +41,52 @@ type sortedElement struct {
 type pageBoundary struct {
 	Last sortedElement `json:"last"`
 	Next sortedElement `json:"next"`
+	// ListedIDs is the encodeIDSet of the listed elements around Last. Last.ID is 0 if it has every listed element.
+	ListedIDs []byte `json:"listed,omitempty"`
+}
+
+// maxOverlapCount limits ListedIDs, so that a token fits a URL. Keys count down at different rates, so the elements near
+// a boundary cross it. The boundary therefore lies in the middle of elements that the token names.
+const maxOverlapCount = 500
+
+// encodeIDSet returns the differences of the sorted IDs as varints.
+func encodeIDSet(elements []sortedElement) (encoded []byte) {
+	ids := getRecords(elements, func(element sortedElement) uint32 { return element.ID })
+	slices.Sort(ids)
+	var previousID uint32
+	for _, id := range ids {
+		encoded, previousID = binary.AppendUvarint(encoded, uint64(id-previousID)), id
+	}
+	return encoded
+}
+
+// decodeIDSet stops at a malformed varint.
+func decodeIDSet(encoded []byte) map[uint32]bool {
+	ids := map[uint32]bool{}
+	var id uint32
+	for difference, size := binary.Uvarint(encoded); size > 0; difference, size = binary.Uvarint(encoded) {
+		id, encoded = id+uint32(difference), encoded[size:]
+		ids[id] = true
+	}
+	return ids
+}
+
+// newPageBoundary describes a list whose first unlisted element is elements[end]. isListed covers the later ones.
+func newPageBoundary(elements []sortedElement, end int, isListed map[uint32]bool) (boundary pageBoundary) {
+	start := end
+	if slices.ContainsFunc(elements, func(element sortedElement) bool { return element.Revision != 0 }) {
+		overlap := slices.DeleteFunc(slices.Clone(elements[end:]), func(element sortedElement) bool { return !isListed[element.ID] })
+		overlap = overlap[:min(len(overlap), maxOverlapCount)]
+		start = max(0, end-(maxOverlapCount-len(overlap)))
+		boundary.ListedIDs = encodeIDSet(append(overlap, elements[start:end]...))
+		if start > 0 { // Elements cross in both directions.
+			start += (end - start) / 2
+		}
+	}
+	if start > 0 {
+		boundary.Last, boundary.Next = elements[start-1], elements[start]
+	}
+	return boundary
 }
 
 // findStart returns the index in elements of the first one after the boundary. Keys that count down have all moved since
@@ -95,14 +142,22 @@ func cutOrderedPage[ID ~uint32](selected orderedPage, ids iter.Seq[ID], getKey f
 		elements = append(elements, sortedElement{getKey(id), uint32(id)})
 	}
 	slices.SortFunc(elements, selected.compareElements)
-	rest := elements
-	if selected.boundary != nil {
-		rest = rest[selected.findStart(elements, func(id uint32) sortKey { return getKey(ID(id)) }):]
+	var start int
+	var isListed map[uint32]bool
+	if boundary := selected.boundary; boundary != nil {
+		if isListed = decodeIDSet(boundary.ListedIDs); boundary.Last.ID != 0 {
+			start = selected.findStart(elements, func(id uint32) sortKey { return getKey(ID(id)) })
+		}
 	}
-	if len(rest) > selected.Size {
-		encoded, _ := json.Marshal(pageBoundary{rest[selected.Size-1], rest[selected.Size]}) // Integers and strings always encode.
-		rest = rest[:selected.Size]
-		nextToken = base64.RawURLEncoding.EncodeToString(encoded)
+	for index := start; index < len(elements) && nextToken == ""; index++ {
+		switch id := elements[index].ID; {
+		case isListed[id]:
+		case len(pageIDs) < selected.Size:
+			pageIDs = append(pageIDs, ID(id))
+		default:
+			encoded, _ := json.Marshal(newPageBoundary(elements, index, isListed)) // Integers, strings and bytes always encode.
+			nextToken = base64.RawURLEncoding.EncodeToString(encoded)
+		}
 	}
-	return getRecords(rest, func(sorted sortedElement) ID { return ID(sorted.ID) }), nextToken, uint32(len(elements))
+	return pageIDs, nextToken, uint32(len(elements))
 }

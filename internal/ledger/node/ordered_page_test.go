@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -9,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
-	"github.com/streamjury/streamjury/internal/expectedfailure"
+	"github.com/streamjury/streamjury/internal/ledger/rpc"
 )
 
 func countDown(keys map[uint32]sortKey, _ uint32) {
@@ -39,11 +38,33 @@ func listAcrossChange(t *testing.T, isDescending bool, changeKeys func(keys map[
 
 func TestSortedPagesHoldAnElementThatCountsDownPastTheirBoundary(t *testing.T) {
 	_, listedIDs := listAcrossChange(t, false, func(keys map[uint32]sortKey, _ uint32) { keys[6] = sortKey{Number: 900, Revision: 1} })
-	var violation error
-	if !slices.Contains(listedIDs, 6) {
-		violation = fmt.Errorf("the pages hold %v, expected element 6 too", listedIDs)
+	require.ElementsMatch(t, []uint32{1, 2, 3, 4, 5, 6}, listedIDs)
+}
+
+func TestLongListHoldsEachElementOnceWhileKeysCountDownAtDifferentRates(t *testing.T) {
+	const idStride = 400_000 // Sparse IDs give the longest tokens.
+	for _, isDescending := range []bool{false, true} {
+		for _, pageSize := range []uint32{300, rpc.MaxPageSize} {
+			keys := map[uint32]sortKey{}
+			for index := range uint32(10_000) {
+				keys[(index+1)*idStride] = sortKey{Number: 1_000_000 + uint64(index)*7919%10_000, Revision: 1}
+			}
+			var listedIDs []uint32
+			for token := ""; token != "" || listedIDs == nil; {
+				selected, err := parseOrderedPage(&apiv1.Page{Size: pageSize, Token: token}, apiv1.StreamSort_STREAM_SORT_RUNWAY, isDescending)
+				require.NoError(t, err)
+				var ids []uint32
+				ids, token, _ = cutOrderedPage(selected, maps.Keys(keys), func(id uint32) sortKey { return keys[id] })
+				require.Less(t, len(token), rpc.MaxQueryBytes/4)
+				listedIDs = append(listedIDs, ids...)
+				for id, key := range keys {
+					keys[id] = sortKey{Number: key.Number - uint64(id/idStride%3*4), Revision: 1}
+				}
+			}
+			slices.Sort(listedIDs)
+			require.True(t, slices.Equal(slices.Sorted(maps.Keys(keys)), listedIDs), "page size %d, descending %v", pageSize, isDescending)
+		}
 	}
-	expectedfailure.Require(t, "unequal-runways-cross-pages", violation)
 }
 
 func TestSortedPagesHoldEachUnchangedElementOnce(t *testing.T) {
