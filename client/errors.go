@@ -17,8 +17,8 @@ var (
 	ErrInvalidRequest = errors.New("invalid request")
 	// ErrUnavailable reports that the context ended before any node answered. A transaction may still be applied.
 	ErrUnavailable = errors.New("ledger unavailable")
-	// ErrOutcomeUnknown reports a transaction that expired, or could not pay its fee, while it was being resent.
-	// An earlier attempt may have been applied; query the state to find out.
+	// ErrOutcomeUnknown reports a transaction that expired, could not pay its fee, or was refused without a record, while it
+	// was being resent. An earlier attempt may have been applied, or may still be; query the state to find out.
 	ErrOutcomeUnknown = errors.New("transaction outcome unknown")
 	// ErrHistoryChanged reports a ledger that lacks what this client has seen. It accompanies ErrUnavailable after a fork
 	// or a rollback, and ends WatchEvents after a restore from a backup.

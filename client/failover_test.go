@@ -117,6 +117,25 @@ func TestExpiryIsARejectionOnlyWhenNoEarlierAttemptCanHaveApplied(t *testing.T) 
 	require.Zero(t, client.GetRejectionCode(err))
 }
 
+func TestUnrecordedRejectionIsFinalOnlyIfNoEarlierCopyWasSent(t *testing.T) {
+	t.Parallel()
+	rejecting := fakeNode{submit: func(context.Context, *apiv1.SubmitRequest) (*apiv1.SubmitResponse, error) {
+		return &apiv1.SubmitResponse{Acknowledgements: []*apiv1.Acknowledgement{
+			{Result: &apiv1.TransactionResult{RejectionCode: transaction.Conflict}, IsUnrecorded: true},
+		}}, nil
+	}}
+	require.Equal(t, transaction.Conflict, client.GetRejectionCode(getError(submitTransfer(t.Context(), newClient(t, rejecting), 1))))
+	require.ErrorIs(t, getError(submitTransfer(t.Context(), newClient(t, fakeNode{submit: refuse}, rejecting), 1)), client.ErrOutcomeUnknown)
+
+	// Node 1 has the wrong key, so no handshake with it succeeds.
+	initial := newClient(t, rejecting, rejecting).Genesis().CloneVT()
+	initial.Members[0].NodeKey = client.GenerateKey().Public().Bytes()
+	ledger, err := client.New(client.Config{Genesis: initial, PreferredNode: 1})
+	require.NoError(t, err)
+	defer ledger.Close()
+	require.Equal(t, transaction.Conflict, client.GetRejectionCode(getError(submitTransfer(t.Context(), ledger, 1))))
+}
+
 func TestConcurrentCallersReceiveTheirOwnAcknowledgements(t *testing.T) {
 	t.Parallel()
 	ledger := newClient(t, fakeNode{submit: refuse}, fakeNode{submit: answerWith(0)})

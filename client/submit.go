@@ -55,10 +55,12 @@ func (c *Client) SubmitSigned(ctx context.Context, signed *apiv1.Transaction) (*
 		return nil, transaction.Reject(transaction.LimitExceeded, "transaction has %d bytes, limit of its body is %d", size, transaction.MaxBodySize)
 	}
 	var acknowledgement *apiv1.Acknowledgement
-	var wasResent bool
+	var wasResent, hasPendingCopy bool
 	err := c.retry(ctx, func(current *attempt) (err error) {
 		wasResent = current.failureCount > 0
-		acknowledgement, err = current.node.submit(ctx, c.lifetime, &submission{transaction: signed, size: size, timeout: current.timeout})
+		request := &submission{transaction: signed, size: size, timeout: current.timeout}
+		acknowledgement, err = current.node.submit(ctx, c.lifetime, request)
+		hasPendingCopy = hasPendingCopy || err != nil && request.wasSent.Load()
 		return err
 	})
 	if err != nil {
@@ -67,7 +69,8 @@ func (c *Client) SubmitSigned(ctx context.Context, signed *apiv1.Transaction) (*
 	switch result := acknowledgement.GetResult(); {
 	case result.GetRejectionCode() == apiv1.RejectionCode_REJECTION_CODE_UNSPECIFIED:
 		return acknowledgement, nil
-	case wasResent && (result.RejectionCode == transaction.Expired || result.RejectionCode == transaction.FeeUnpaid):
+	case wasResent && (result.RejectionCode == transaction.Expired || result.RejectionCode == transaction.FeeUnpaid),
+		hasPendingCopy && acknowledgement.IsUnrecorded:
 		return nil, fmt.Errorf("%w: %s", ErrOutcomeUnknown, result.RejectionReason)
 	default:
 		return nil, transaction.GetResultError(result)

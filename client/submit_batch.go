@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"fmt"
+	"net/http/httptrace"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -34,6 +36,8 @@ type submission struct {
 	done            chan struct{}
 	acknowledgement *apiv1.Acknowledgement
 	err             error
+	// wasSent is true if a connection to the node existed for this submission's batch.
+	wasSent atomic.Bool
 }
 
 // batchSubmitter queues the submissions for one node. The queue holds one element for each waiting caller.
@@ -91,6 +95,11 @@ func (n *nodeConnection) sendBatch(lifetime context.Context, batch []*submission
 	}
 	ctx, cancel := context.WithTimeout(lifetime, timeout)
 	defer cancel()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
+		for _, element := range batch {
+			element.wasSent.Store(true)
+		}
+	}})
 	response, err := n.getService().Submit(ctx, request)
 	if err != nil {
 		return nil, err

@@ -248,7 +248,9 @@ type Acknowledgement struct {
 	Result *TransactionResult     `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
 	// Index of the history record that holds the transaction; 0 for a repeat, and for a transaction that was
 	// rejected before it reached the log.
-	RecordIndex   uint64 `protobuf:"varint,2,opt,name=record_index,json=recordIndex,proto3" json:"record_index,omitempty"`
+	RecordIndex uint64 `protobuf:"varint,2,opt,name=record_index,json=recordIndex,proto3" json:"record_index,omitempty"`
+	// The ledger does not remember this rejection, so another copy of the transaction may still be applied.
+	IsUnrecorded  bool `protobuf:"varint,3,opt,name=is_unrecorded,json=isUnrecorded,proto3" json:"is_unrecorded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +297,13 @@ func (x *Acknowledgement) GetRecordIndex() uint64 {
 		return x.RecordIndex
 	}
 	return 0
+}
+
+func (x *Acknowledgement) GetIsUnrecorded() bool {
+	if x != nil {
+		return x.IsUnrecorded
+	}
+	return false
 }
 
 type GetNodeStatusRequest struct {
@@ -4085,10 +4094,11 @@ const file_streamjury_v1_ledger_service_proto_rawDesc = "" +
 	"\rSubmitRequest\x12>\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1a.streamjury.v1.TransactionR\ftransactions\"\\\n" +
 	"\x0eSubmitResponse\x12J\n" +
-	"\x10acknowledgements\x18\x01 \x03(\v2\x1e.streamjury.v1.AcknowledgementR\x10acknowledgements\"n\n" +
+	"\x10acknowledgements\x18\x01 \x03(\v2\x1e.streamjury.v1.AcknowledgementR\x10acknowledgements\"\x93\x01\n" +
 	"\x0fAcknowledgement\x128\n" +
 	"\x06result\x18\x01 \x01(\v2 .streamjury.v1.TransactionResultR\x06result\x12!\n" +
-	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndex\"@\n" +
+	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndex\x12#\n" +
+	"\ris_unrecorded\x18\x03 \x01(\bR\fisUnrecorded\"@\n" +
 	"\x14GetNodeStatusRequest\x12(\n" +
 	"\x10max_record_count\x18\x01 \x01(\x04R\x0emaxRecordCount\"\xe5\x05\n" +
 	"\n" +

@@ -72,6 +72,7 @@ func (m *Acknowledgement) CloneVT() *Acknowledgement {
 	r := new(Acknowledgement)
 	r.Result = m.Result.CloneVT()
 	r.RecordIndex = m.RecordIndex
+	r.IsUnrecorded = m.IsUnrecorded
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1591,6 +1592,9 @@ func (this *Acknowledgement) EqualVT(that *Acknowledgement) bool {
 		return false
 	}
 	if this.RecordIndex != that.RecordIndex {
+		return false
+	}
+	if this.IsUnrecorded != that.IsUnrecorded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3751,6 +3755,16 @@ func (m *Acknowledgement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUnrecorded {
+		i--
+		if m.IsUnrecorded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.RecordIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordIndex))
@@ -7409,6 +7423,9 @@ func (m *Acknowledgement) SizeVT() (n int) {
 	if m.RecordIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecordIndex))
 	}
+	if m.IsUnrecorded {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9050,6 +9067,26 @@ func (m *Acknowledgement) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnrecorded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnrecorded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -51,6 +51,7 @@ func (s *service) screenOnState(batch *submission, isCurrent bool) (provisionalR
 			batch.classes[index] = classifySigner(ledger, checked.Signer)
 			if refusal := s.findRefusal(ledger, checked, batch.classes[index], now); refusal != nil && isCurrent && !errors.Is(refusal, errSlowClocks) {
 				batch.reject(index, refusal)
+				batch.acknowledgements[index].IsUnrecorded = true
 			} else if refusal != nil {
 				provisionalRefusal = refusal
 			}

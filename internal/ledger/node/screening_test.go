@@ -218,3 +218,21 @@ func TestOneWrongClockOfTwoRunningNodesBlocksNoTransaction(t *testing.T) {
 	cluster.WaitUntil("the median is the wrong clock", func() bool { return cluster.GetNodeStatus(1).GetClockOffsetMs() < -time.Minute.Milliseconds() })
 	cluster.AddSponsor("sponsor", "127.0.0.1:7300")
 }
+
+func TestAcknowledgementSaysWhetherARejectionIsRecorded(t *testing.T) {
+	t.Parallel()
+	cluster := ledgertest.Start(t, ledgertest.Config{})
+	submitClosure := func(signer identity.PrivateKey) *apiv1.Acknowledgement {
+		signed, err := cluster.Client.Sign(signer, transaction.NewBody(&apiv1.CloseStream{StreamId: 1}))
+		require.NoError(t, err)
+		var response *apiv1.SubmitResponse
+		cluster.WaitUntil("the node answers", func() bool {
+			response, err = newRawClient(cluster, 1).Submit(cluster.NewContext(), &apiv1.SubmitRequest{Transactions: []*apiv1.Transaction{signed}})
+			return err == nil
+		})
+		require.NotZero(t, response.Acknowledgements[0].Result.RejectionCode)
+		return response.Acknowledgements[0]
+	}
+	require.True(t, submitClosure(identity.GenerateKey()).IsUnrecorded)
+	require.False(t, submitClosure(cluster.AddSponsor("sponsor", "127.0.0.1:7300").Key).IsUnrecorded)
+}

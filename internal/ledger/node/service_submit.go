@@ -145,7 +145,9 @@ func (s *service) replicate(ctx context.Context, batch *submission) error {
 				failure.Store(new(err))
 			} else {
 				applied := result.(machine.Applied)
-				batch.acknowledgements[index] = &apiv1.Acknowledgement{Result: applied.Result, RecordIndex: applied.RecordIndex}
+				batch.acknowledgements[index] = &apiv1.Acknowledgement{
+					Result: applied.Result, RecordIndex: applied.RecordIndex, IsUnrecorded: applied.Record == nil && applied.Result.GetRejectionCode() != 0,
+				}
 				if applied.Result.GetRejectionCode() == transaction.FeeUnpaid {
 					wasUnpaid.Store(true)
 				}
