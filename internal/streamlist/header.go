@@ -67,11 +67,12 @@ func (l *layout) newUnknownColumn(title string) *column {
 	})
 	hasWarned := false
 	return &column{name: fmt.Sprintf("unknown column %.40q", title), assign: func(_ *apiv1.StreamOrder, value cell) error {
-		if _, keyErr := identity.ParsePublicKey(value.text); hasWarned || keyErr != nil && !numberPattern.MatchString(value.text) {
-			return nil
-		}
-		if similarIndex >= 0 {
+		_, keyErr := identity.ParsePublicKey(value.text)
+		if similarIndex >= 0 && (keyErr == nil || settingPattern.MatchString(value.text)) {
 			return fmt.Errorf("%q could be a setting; rename the column to %s, or to notes", value.text, knownColumns[similarIndex].name)
+		}
+		if hasWarned || keyErr != nil && !numberPattern.MatchString(value.text) && !wholeNumberPattern.MatchString(value.text) {
+			return nil
 		}
 		l.warnings, hasWarned = append(l.warnings, fmt.Sprintf("column %.40q is not a setting and is ignored", title)), true
 		return nil

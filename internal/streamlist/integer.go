@@ -19,7 +19,10 @@ var (
 		`(\d{1,3}(?:,\d{3})+)(?:\.0+)?|(\d{1,3}(?:\.\d{3})+)(?:,0+)?|(\d{1,3}(?:[ \x{a0}\x{202f}'’_]\d{3})+)(?:[.,]0+)?)$`)
 	ambiguousPattern = regexp.MustCompile(`^\+?\d{1,3}[.,]\d{3}$`)
 	numberPattern    = regexp.MustCompile(`^\d[\d., ]*[A-Za-z]{0,2}$`)
-	nonDigitPattern  = regexp.MustCompile(`\D`)
+	// settingPattern matches a number in any format or with any unit, and a key with any prefix or length.
+	settingPattern     = regexp.MustCompile(`^\PL*\d|[[:xdigit:]]{32}`)
+	digitGroupsPattern = regexp.MustCompile(`^\+?\d{1,3},\d{3}(?:\.\d+)?$`)
+	nonDigitPattern    = regexp.MustCompile(`\D`)
 )
 
 // parseInteger accepts digit grouping and a fraction of zeros. "5.000" and "5,000" are five or five thousand

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -107,6 +108,9 @@ func (l *layout) parseRow(cells []string, defaults *apiv1.StreamSettings) (*apiv
 			}
 		}
 	}
+	if err := l.checkSplitNumbers(cells); err != nil {
+		return nil, err
+	}
 	if name := strings.ToLower(strings.TrimSuffix(order.Settings.Name, ":")); name == "total" || name == "totals" || name == "grand total" || name == "sum" {
 		return nil, fmt.Errorf("name %q looks like a spreadsheet's totals row; delete the row, or create that stream with `stream create`", order.Settings.Name)
 	}
@@ -114,4 +118,26 @@ func (l *layout) parseRow(cells []string, defaults *apiv1.StreamSettings) (*apiv
 		return nil, errors.New("publisher_key is missing; add that column, or pass --publisher or --publisher-key")
 	}
 	return order, state.ValidateStreamSettings(order.Settings)
+}
+
+// checkSplitNumbers refuses a setting whose unquoted thousands separator may have shifted the following cells. Adjacent
+// values such as 300,900 are common, so it needs further evidence of a shift.
+func (l *layout) checkSplitNumbers(cells []string) error {
+	if l.separator != ',' {
+		return nil
+	}
+	lastIndex := len(l.columns) - 1
+	isLastOptional := l.columns[lastIndex] == nil || !l.columns[lastIndex].isRequired
+	hasSurplusCell := len(cells) > len(l.columns) && isLastOptional && wholeNumberPattern.MatchString(strings.TrimSpace(cells[lastIndex]))
+	for index := min(len(cells)-1, lastIndex) - 1; index >= 0; index-- {
+		current, next := l.columns[index], l.columns[index+1]
+		joined := cells[index] + "," + strings.TrimSpace(cells[index+1])
+		if !slices.Contains(knownColumns, current) || current.name == "name" || !digitGroupsPattern.MatchString(joined) {
+			continue
+		}
+		if hasSurplusCell || next == nil || cells[index+1][0] == '0' && slices.Contains(knownColumns, next) {
+			return fmt.Errorf("%s: %.40q may be one number or two cells; write digits only, or separate the columns with semicolons", current.name, joined)
+		}
+	}
+	return nil
 }

@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	header = "name,pay_per_epoch,funding,relay_count\n"
-	clean  = header + "quotes,5000,1500000,7\nZürich,300,900,\n"
+	header      = "name,pay_per_epoch,funding,relay_count\n"
+	notesHeader = "name,pay_per_epoch,funding,notes\n"
+	clean       = header + "quotes,5000,1500000,7\nZürich,300,900,\n"
 )
 
 var defaults = &apiv1.StreamSettings{RelayCount: 5, DeadlineMs: 5000, PublisherKey: make([]byte, 32)}
@@ -50,6 +51,13 @@ func TestUnknownNumericColumnIsAWarningUnlessItResemblesASetting(t *testing.T) {
 	}
 }
 
+func TestMisspelledTitleIsAnErrorInEveryNumberFormat(t *testing.T) {
+	for _, value := range []string{"50'000", "50\u00a0000", "50\u202f000", "50_000", "+5", "$50", ".5", "2 seconds", "5E+04", "0x" + strings.Repeat("ab", 32), strings.Repeat("ab", 31)} {
+		_, err := readList(t, "name;pay_per_epoch;funding;min_stake\na;1;1;"+value)
+		assert.ErrorContains(t, err, "could be a setting", value)
+	}
+}
+
 func TestVariantsGiveTheSameOrders(t *testing.T) {
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(clean, ",", "\t"))
 	require.NoError(t, err)
@@ -58,6 +66,7 @@ func TestVariantsGiveTheSameOrders(t *testing.T) {
 		"BOM and CRLF":      "\ufeff" + strings.ReplaceAll(clean, "\n", "\r\n"),
 		"decomposed accent": strings.ReplaceAll(clean, "ü", "u\u0308"),
 		"own text column":   "Remarks," + header + "renew in May,quotes,5000,1500000,7\n,Zürich,300,900,\n",
+		"trailing commas":   strings.ReplaceAll(clean[:len(clean)-1], "7\n", "7,\n") + ",\n",
 		"CR":                strings.ReplaceAll(clean, "\n", "\r"),
 		"UTF-16 with tabs":  utf16,
 		"semicolons":        "sep=;\nName;Pay per epoch;FUNDING;Relay-count\nquotes;5000,00;1.500.000;7\nZürich;300;900;\n",
@@ -91,6 +100,10 @@ func TestErrorNamesLineAndCause(t *testing.T) {
 		header + "a,2.5,1\n":                         "line 2: pay_per_epoch: \"2.5\" is not a whole number",
 		header + "a,,1\n":                            "line 2: pay_per_epoch is empty",
 		header + "a,5,000,900,7\n":                   "line 2: value \"7\" is beyond the header's 4 columns",
+		notesHeader + "a,300,30,000,\n":              `line 2: funding: "30,000" may be one number`,
+		notesHeader + "a,300,30,500\n":               `line 2: funding: "30,500" may be one number`,
+		notesHeader + "a,5,000,9000\n":               `line 2: pay_per_epoch: "5,000" may be one number`,
+		header + "a,1,500,7,\n":                      `line 2: pay_per_epoch: "1,500" may be one number`,
 		header + "a,1,1,4294967301\n":                "line 2: relay_count: 4294967301 is above the limit",
 		header + "Z\xfcrich,1,1\n":                   `line 2 is not UTF-8 text; save the file with the type "CSV UTF-8"`,
 		header + "a,1,1\n\"b,1,1\nc,1,1\n":           "line 3: extraneous or missing \"",
@@ -108,7 +121,13 @@ func TestSumRowsAreNamedWhateverTheirLabel(t *testing.T) {
 		"Summe,3,30\n" + twoRows:                                     {2},
 		twoRows + "x,3,30\nc,5,1\nd,6,1\ny,11,2\ne,1,1\n":            {4, 7},
 		"c,9,9\n\n" + twoRows + "x,3,30\nd,7,7\n":                    {6},
-		"c,9,9\nx,9,9\n" + twoRows + "y,3,30\n":                      {6},
+		"c,9,9\nx,9,9\n" + twoRows + "y,3,30\n":                      {3, 6},
+		"c,9,9\nx,9,9\n" + twoRows + "y,3,30\nz,12,39\n":             {3, 6, 7},
+		"c,9,9\nx,9,9\n" + twoRows + "y,3,30\nd,7,7\nz,7,7\n":        {3, 6, 8},
+		"x,9,9\nc,9,9\ny,3,30\n" + twoRows + "z,12,39\n":             {2, 4, 7},
+		"z,12,39\nx,3,30\n" + twoRows + "y,9,9\nc,9,9\n":             {2, 3, 6},
+		"c,9,9\nx,9,9\nd,7,7\ny,7,7\nz,16,16\n":                      {3, 5, 6},
+		"a,1,10\nb,1,10\nc,1,10\nd,1,10\ne,7,7\nf,7,7\n":             nil,
 		"x,3,30\n" + twoRows + "y,11,2\nc,5,1\nd,6,1\n":              {2, 5},
 		"x,3,30\n" + twoRows + "\nd,7,7\n":                           {2},
 		twoRows + "c,3,31\n":                                         nil,

@@ -46,7 +46,10 @@ type amountRow struct {
 // checkSumRows looks where spreadsheets put sums: below or above a section, which ends at the header, an empty row or a sum;
 // in the last row; and in the first. Any run of rows would also match most long lists that have price tiers.
 func checkSumRows(rows []amountRow) error {
-	found := findSectionSums(rows)
+	found := findGroupSums(rows)
+	if len(found) == 0 {
+		found = findSectionSums(rows)
+	}
 	if len(found) == 0 {
 		found = findSectionSums(reverseRows(rows))
 		slices.Reverse(found)
@@ -55,6 +58,55 @@ func checkSumRows(rows []amountRow) error {
 		return nil
 	}
 	return &SumRowError{found}
+}
+
+// findGroupSums returns every sum of a list that consists only of groups with a subtotal each, and perhaps a grand total at
+// one end. The subtotal of one stream looks like a second stream, so only the whole list shows it.
+func findGroupSums(rows []amountRow) []SumRow {
+	var total amounts
+	for _, row := range rows {
+		total = total.add(row.amounts)
+	}
+	lastIndex := len(rows) - 1
+	for _, split := range []struct{ grouped, grandTotals []amountRow }{{rows[:lastIndex], rows[lastIndex:]}, {rows[1:], rows[:1]}, {rows, nil}} {
+		// The streams, the subtotals and the grand total each add up to the same amounts.
+		if slices.ContainsFunc(split.grandTotals, func(row amountRow) bool { return row.add(row.amounts).add(row.amounts) != total }) {
+			continue
+		}
+		for _, ordered := range [][]amountRow{split.grouped, reverseRows(split.grouped)} {
+			found := findSubtotals(ordered)
+			hasLargerGroup := len(found) > 0 && 2*len(found) < len(ordered)
+			if !hasLargerGroup && (len(found) < 2 || len(split.grandTotals) == 0) {
+				continue
+			}
+			for _, row := range split.grandTotals {
+				found = append(found, row.SumRow)
+			}
+			slices.SortFunc(found, func(left, right SumRow) int { return left.Line - right.Line })
+			return found
+		}
+	}
+	return nil
+}
+
+// findSubtotals returns nil unless rows consist of groups that each end with their sum.
+func findSubtotals(rows []amountRow) (found []SumRow) {
+	// A group can start at index 0, and after each possible subtotal. startsBySum has those indexes by the sum of all earlier rows.
+	startsBySum, startsByEnd := map[amounts]int{{}: 0}, map[int]int{}
+	var sum amounts
+	for index, row := range rows {
+		start, isSubtotal := startsBySum[amounts{sum.pay - row.pay, sum.funding - row.funding}]
+		if sum = sum.add(row.amounts); isSubtotal && start < index {
+			startsBySum[sum], startsByEnd[index+1] = index+1, start
+		}
+	}
+	if _, isComplete := startsByEnd[len(rows)]; !isComplete {
+		return nil
+	}
+	for end := len(rows); end > 0; end = startsByEnd[end] {
+		found = append(found, rows[end-1].SumRow)
+	}
+	return found
 }
 
 // findSectionSums returns the rows that equal the sum of the section before them.

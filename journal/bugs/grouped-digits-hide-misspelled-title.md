@@ -1,6 +1,6 @@
 # Grouped digits hide a misspelled title from an import
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the operator's tools, commands and books.
 
@@ -12,4 +12,9 @@ Status: open
 **Cause.** `newUnknownColumn` (internal/streamlist/header.go) treats a value as text unless it matches `numberPattern`, which lacks separators that
 `parseInteger` accepts. A `deadline` of `2 seconds` and a `publisher` with a `0x` prefix are ignored in the same way.
 
-**Test.** test/reproductions/tools/grouped-digits-hide-misspelled-title.sh
+**Fix.** Under a title that resembles a missing setting, any value is an error that has a digit before its first letter, or 32 hexadecimal digits in a row. Other unknown columns
+warn for every number that a setting accepts.
+
+**Cost.** Such a column with dates or numbered text must be renamed.
+
+**Test.** `TestMisspelledTitleIsAnErrorInEveryNumberFormat` in internal/streamlist.

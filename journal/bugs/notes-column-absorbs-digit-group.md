@@ -1,6 +1,6 @@
 # A column of notes absorbs the thousands of an unquoted amount
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the operator's tools, commands and books.
 
@@ -11,4 +11,11 @@ warning. Without the column of notes the import refuses the row. The second rele
 
 **Cause.** `parseRow` (internal/streamlist/streamlist.go) accepts a row with more cells than the header if the surplus is empty, and a note may hold `000`.
 
-**Test.** test/reproductions/tools/notes-column-absorbs-digit-group.sh
+**Fix.** In a comma-separated file, a setting of up to three digits and a following cell of three are refused if there is evidence of a shift: that cell is a note, or a setting with a
+leading zero, or the row has a surplus cell and a number in its last, optional column.
+
+**Rejected option.** Refusing every surplus cell would refuse rows with a trailing comma, and miss `30,500` before an omitted note.
+
+**Cost.** A note of exactly three digits after a small amount needs another separator.
+
+**Test.** `TestErrorNamesLineAndCause` in internal/streamlist.
