@@ -119,22 +119,18 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
 - [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
-- [Grouped digits hide a misspelled title from an import](bugs/grouped-digits-hide-misspelled-title.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
 - [Under rules 1, a declared rate passes the dry run and stops the import part-way](bugs/import-misses-rules-1-column.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
 - [A relay that stops just after a ledger fault is unpaid from before its stop](bugs/lost-keepalives-lengthen-unpaid-time.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
 - [A move while the publisher is cut off fails every later flush](bugs/move-during-cut-fails-flush.md)
-- [A column of notes absorbs the thousands of an unquoted amount](bugs/notes-column-absorbs-digit-group.md)
 - [A relay that starts from an old disk image vouches for an earlier end](bugs/old-disk-image-hides-run.md)
-- [A group of one stream hides every later subtotal and the grand total](bugs/one-row-section-hides-sums.md)
 - [Streams stall on the minority side of a one-way partition that still delivers the ledger's watch](bugs/one-way-partition-stalls-minority.md)
 - [Subscribers of another issuer than the stream's home are not counted, and withhold no pay](bugs/other-issuers-subscribers-uncounted.md)
 - [A majority that has not learned of a move lets two runs be confirmed](bugs/outdated-route-confirms-second-run.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
-- [`admin activate-rules` reports a rejection, and the rules are activated](bugs/refused-activation-is-applied.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [After a restore, a publisher confirms the backup's message rate as current](bugs/restore-keeps-outdated-rate.md)
@@ -146,7 +142,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
-- [A list by runway can omit or repeat a stream that crosses a page boundary](bugs/unequal-runways-cross-pages.md)
 - [A relay whose WebSocket host name does not resolve is neither ejected nor suspended](bugs/unresolvable-websocket-url-stays-paid.md)
 - [In a small network an unroutable relay's first suspension lapses, and it is paid until the second](bugs/unroutable-relay-regains-streams.md)
 
@@ -229,6 +224,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [`subscribe` does not exit with 1 after a gap](bugs/gap-exit-code.md)
 - [With unreachable relays, a gap stalls a subscriber for over a minute](bugs/gap-report-stall.md)
 - [One wrong clock at `genesis create` stopped the new ledger](bugs/genesis-clock-stops-ledger.md)
+- [Grouped digits hide a misspelled title from an import](bugs/grouped-digits-hide-misspelled-title.md)
 - [A subscription that awaits a payload key never ends when its stream closes](bugs/hang-at-close-awaiting-key.md)
 - [A reproduction that crashes counts as showing its bug](bugs/harness-failure-counts-as-bug.md)
 - [A verdict suspends a relay after its partition has ended](bugs/healed-relay-is-suspended.md)
@@ -293,10 +289,12 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A replaced token with another `sub` stalls the subscription](bugs/new-subject-stalls.md)
 - [A new subscriber gets messages from before its start as if they were new](bugs/new-subscriber-replays-old-messages.md)
 - [`GetNodeStatus` of a closed client does not return `ErrClosed`](bugs/node-status-after-close.md)
+- [A column of notes absorbs the thousands of an unquoted amount](bugs/notes-column-absorbs-digit-group.md)
 - [A rollback after `activate-rules` undid it silently, and then stopped the ledger](bugs/old-release-reruns-activated-log.md)
 - [A subscriber's old loss report suppresses its new ones](bugs/old-reports-mute-subscribers.md)
 - [One billed subscriber switches off the audit of a free stream](bugs/one-billed-subscriber-stops-audit.md)
 - [One issuer without a closed stream's last route ends the exchange](bugs/one-issuer-ends-closure.md)
+- [A group of one stream hides every later subtotal and the grand total](bugs/one-row-section-hides-sums.md)
 - [A message is confirmed by a relay that has another run's message under its sequence number](bugs/other-runs-message-counts-as-confirmation.md)
 - [The last rate of another sponsor's finished publisher shields a dropper](bugs/other-sponsors-stale-rate-shields-dropper.md)
 - [A relay's outage is paid up to the end of the epoch in which it began](bugs/outage-across-epoch-end-is-paid.md)
@@ -324,6 +322,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Receipts burn an honest relay's pay for time after its position moved](bugs/receipts-outlast-position.md)
 - [A second reduction of stake postponed the first](bugs/reduction-restarts-unbonding.md)
 - [A relay that has left and restarted hides a takeover](bugs/refusal-without-proof-hides-takeover.md)
+- [`admin activate-rules` reports a rejection, and the rules are activated](bugs/refused-activation-is-applied.md)
 - [A relay that joins again after a restore never votes](bugs/rejoined-relay-never-votes.md)
 - [A slow reader loses its backlog when its stream gets more relays](bugs/relay-count-change-drops-backlog.md)
 - [`relay join` accepted the address 0.0.0.0](bugs/relay-joins-with-wildcard-address.md)
@@ -417,6 +416,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A grant that never arrived makes a maintenance count as an outage](bugs/undelivered-grant-burns-pay.md)
 - [The removal of a new member brings back a destroyed one](bugs/undo-brings-back-destroyed-member.md)
 - [The documented undo of a replacement removes the healthy old member](bugs/undo-replace-drops-member.md)
+- [A list by runway can omit or repeat a stream that crosses a page boundary](bugs/unequal-runways-cross-pages.md)
 - [`case list --relay` and `stream list --relay` succeed for an unknown relay](bugs/unknown-relay-filter-succeeds.md)
 - [After a ledger outage, a running relay lost pay if an epoch ended before its first keepalive](bugs/unpaid-after-ledger-outage.md)
 - [`unpaid_ms` omits time that is lost just before a ledger outage](bugs/unpaid-time-omits-silence-before-outage.md)
