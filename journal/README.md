@@ -124,7 +124,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
 - [A relay that stops just after a ledger fault is unpaid from before its stop](bugs/lost-keepalives-lengthen-unpaid-time.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
-- [A move while the publisher is cut off fails every later flush](bugs/move-during-cut-fails-flush.md)
 - [A relay that starts from an old disk image vouches for an earlier end](bugs/old-disk-image-hides-run.md)
 - [Streams stall on the minority side of a one-way partition that still delivers the ledger's watch](bugs/one-way-partition-stalls-minority.md)
 - [Subscribers of another issuer than the stream's home are not counted, and withhold no pay](bugs/other-issuers-subscribers-uncounted.md)
@@ -284,6 +283,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A subscriber that starts beside a minority's standby misses confirmed messages without a gap](bugs/minority-standby-silent-loss.md)
 - [A move reports a gap on an idle stream whose publisher has a burst on another](bugs/move-beside-burst-gives-gap.md)
 - [A move during a burst reports a gap although every relay is healthy](bugs/move-during-burst-gives-gap.md)
+- [A move while the publisher is cut off fails every later flush](bugs/move-during-cut-fails-flush.md)
 - [A relay that joins during a partition confirms a superseded run](bugs/move-during-partition-revives-run.md)
 - [`stream import` reports an outage when the ledger is of the second release](bugs/new-call-reports-outage.md)
 - [A replaced token with another `sub` stalls the subscription](bugs/new-subject-stalls.md)

@@ -1058,8 +1058,11 @@ type StreamAck struct {
 	Witness bool `protobuf:"varint,8,opt,name=witness,proto3" json:"witness,omitempty"`
 	// The relay's view of the route, without vacant positions. Both are set with head_proof, and after the route has changed.
 	// A publisher with an earlier route counts this relay only together with half of relay_ids, rounded up.
-	RouteVersion  uint64   `protobuf:"varint,9,opt,name=route_version,json=routeVersion,proto3" json:"route_version,omitempty"`
-	RelayIds      []uint32 `protobuf:"varint,10,rep,packed,name=relay_ids,json=relayIds,proto3" json:"relay_ids,omitempty"`
+	RouteVersion uint64   `protobuf:"varint,9,opt,name=route_version,json=routeVersion,proto3" json:"route_version,omitempty"`
+	RelayIds     []uint32 `protobuf:"varint,10,rep,packed,name=relay_ids,json=relayIds,proto3" json:"relay_ids,omitempty"`
+	// Up to fork_end the relay may lack messages without a gap, because it has taken another run's instead. Above both
+	// fork_end and gap_end it has every predecessor of its latest frame. A relay of the second release does not set it.
+	ForkEnd       *uint64 `protobuf:"varint,11,opt,name=fork_end,json=forkEnd,proto3,oneof" json:"fork_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1162,6 +1165,13 @@ func (x *StreamAck) GetRelayIds() []uint32 {
 		return x.RelayIds
 	}
 	return nil
+}
+
+func (x *StreamAck) GetForkEnd() uint64 {
+	if x != nil && x.ForkEnd != nil {
+		return *x.ForkEnd
+	}
+	return 0
 }
 
 // Fetch asks a stream peer for a live feed above after_sequence, without a SubscribeAck. A peer that does not hear the
@@ -1352,7 +1362,7 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"stream_ids\x18\x01 \x03(\rR\tstreamIds\"R\n" +
 	"\x03Ack\x122\n" +
 	"\astreams\x18\x01 \x03(\v2\x18.streamjury.v1.StreamAckR\astreams\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xc2\x02\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xef\x02\n" +
 	"\tStreamAck\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x122\n" +
 	"\arefusal\x18\x02 \x01(\x0e2\x18.streamjury.v1.CloseCodeR\arefusal\x12\x12\n" +
@@ -1365,7 +1375,9 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\awitness\x18\b \x01(\bR\awitness\x12#\n" +
 	"\rroute_version\x18\t \x01(\x04R\frouteVersion\x12\x1b\n" +
 	"\trelay_ids\x18\n" +
-	" \x03(\rR\brelayIds\"r\n" +
+	" \x03(\rR\brelayIds\x12\x1e\n" +
+	"\bfork_end\x18\v \x01(\x04H\x00R\aforkEnd\x88\x01\x01B\v\n" +
+	"\t_fork_end\"r\n" +
 	"\x05Fetch\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12%\n" +
@@ -1453,6 +1465,7 @@ func file_streamjury_v1_stream_proto_init() {
 		return
 	}
 	file_streamjury_v1_ticket_proto_init()
+	file_streamjury_v1_stream_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -356,6 +356,10 @@ func (m *StreamAck) CloneVT() *StreamAck {
 		copy(tmpContainer, rhs)
 		r.RelayIds = tmpContainer
 	}
+	if rhs := m.ForkEnd; rhs != nil {
+		tmpVal := *rhs
+		r.ForkEnd = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -815,6 +819,9 @@ func (this *StreamAck) EqualVT(that *StreamAck) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if p, q := this.ForkEnd, that.ForkEnd; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1654,6 +1661,11 @@ func (m *StreamAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForkEnd != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ForkEnd))
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.RelayIds) > 0 {
 		var pksize2 int
 		for _, num := range m.RelayIds {
@@ -2151,6 +2163,9 @@ func (m *StreamAck) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ForkEnd != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ForkEnd))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4165,6 +4180,26 @@ func (m *StreamAck) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RelayIds", wireType)
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForkEnd", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForkEnd = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

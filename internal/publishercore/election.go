@@ -77,7 +77,7 @@ func (s *Stream) handleProof(now time.Time, feed *feed, state *apiv1.StreamAck) 
 	if header.RunID == s.config.RunID || header.RunID == s.getMinorityID(generation) {
 		// A forgery gains nothing here, because a relay can acknowledge what it discards anyway.
 		feed.generation, feed.followsRun, feed.hasRunEnd = generation, generation >= e.claimed, header.Type == wire.TypeRunEnd
-		if last := feed.publishedBeforeTakeover; generation > wire.GetGeneration(last) && feed.acknowledged < last {
+		if last := feed.publishedBeforeTakeover; state.ForkEnd == nil && generation > wire.GetGeneration(last) && feed.acknowledged < last {
 			feed.discardedUntil = max(feed.discardedUntil, last) // The run came from a peer, and may hide the superseded one.
 		}
 		// Another run may have reached the relay between its proof and the claim.
@@ -133,7 +133,8 @@ func (s *Stream) handleProof(now time.Time, feed *feed, state *apiv1.StreamAck) 
 	return nil
 }
 
-// markTakeover precedes a run that supersedes another publisher's, which the relays of feeds may follow.
+// markTakeover precedes a run that supersedes another publisher's, which the relays of feeds may follow. It affects only
+// those that state no fork_end.
 func (s *Stream) markTakeover(feeds []*feed) {
 	for _, feed := range feeds {
 		feed.publishedBeforeTakeover = s.confirmation.published

@@ -230,20 +230,25 @@ func TestOfTwoPublishersThatKeepTyingOnlyTheLowerRunIDStops(t *testing.T) {
 }
 
 func TestRelayThatLearnsOfAWonTieFromAPeerConfirmsNoEarlierMessage(t *testing.T) {
-	w := newWorld(t)
-	p := w.startConfiguredPublisher(func(config *Config, _ *Route) { config.RunID = 5 })
-	p.disconnectRelays(3, 4)
-	p.links[0].isSilent = true
-	p.publishAll("on two relays")
-	w.advanceTime(time.Second)
-	showTie(p, 4)
-	w.advanceTime(time.Second)
-	w.relays[4].latest, w.relays[4].proof = w.relays[2].latest, w.relays[2].proof
-	w.relays[4].head = p.confirmation.published // The other run's first message.
-	p.connectRelays(4)
-	require.ErrorIs(t, p.flushMessages(), ErrUnconfirmed)
-	p.connectRelays(3)
-	require.NoError(t, p.flushMessages())
+	for _, omitsForkEnd := range []bool{false, true} {
+		w := newWorld(t)
+		p := w.startConfiguredPublisher(func(config *Config, _ *Route) { config.RunID = 5 })
+		p.disconnectRelays(3, 4)
+		other := wiretest.Stream{Key: publisherKey}.StartRun(wire.Run{Generation: p.getGeneration(), ID: 4}, wire.Position{}, true)
+		w.relays[4] = modelRelay{omitsForkEnd: omitsForkEnd}
+		w.relays[5].frames = []wire.Frame{other.SignPayloads(w.now, "other")}
+		w.copyFrames(5, 4)
+		p.links[0].isSilent = true
+		p.publishAll("on two relays")
+		w.advanceTime(time.Second)
+		showTie(p, 4)
+		w.advanceTime(time.Second)
+		w.copyFrames(2, 4)
+		p.connectRelays(4)
+		require.ErrorIs(t, p.flushMessages(), ErrUnconfirmed)
+		p.connectRelays(3)
+		require.NoError(t, p.flushMessages())
+	}
 }
 
 func TestMinorityRunLosesATieWithAPublisherThatReachesAMajority(t *testing.T) {

@@ -165,6 +165,7 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 		feed.state = feedAttaching
 		return err
 	}
+	s.recordFork(feed, protocol.Sequence(state.GetForkEnd()))
 	head := min(protocol.Sequence(state.GetHead()), s.history.head)
 	if feed.state == feedAttaching {
 		feed.state, feed.sent, feed.resent, feed.pinged, feed.needsStatement = feedAttached, s.getResumePoint(head), 0, 0, true
@@ -179,6 +180,15 @@ func (s *Stream) HandleAck(now time.Time, relay protocol.RelayID, state *apiv1.S
 	feed.gapEnd, feed.hasBackpressure = max(protocol.Sequence(state.GetGapEnd()), feed.discardedUntil), state.GetBackpressure()
 	s.scheduleFeed(feed)
 	return nil
+}
+
+// recordFork takes the fork_end of an Ack, before its head. A fork below this publisher's messages, or among those that the
+// relay has acknowledged without a gap, hides none of them.
+func (s *Stream) recordFork(feed *feed, forkEnd protocol.Sequence) {
+	forkEnd = min(forkEnd, s.election.publishedBeforeRun)
+	if wire.GetGeneration(forkEnd) >= s.election.claimed && (forkEnd > feed.acknowledged || feed.gapEnd > s.confirmation.confirmed) {
+		feed.discardedUntil = max(feed.discardedUntil, forkEnd)
+	}
 }
 
 // getResumePoint returns the message after which sending resumes for a relay at head.

@@ -252,18 +252,44 @@ func TestStandbyOnAnOutdatedRouteSupersedesNoRunSilently(t *testing.T) {
 }
 
 func TestRelayThatLearnsOfAMoveFromAPeerConfirmsNoEarlierMessage(t *testing.T) {
-	w := newWorldWithSharedTime(t)
-	p := w.startPublisher()
-	p.disconnectRelays(0, 1, 2)
-	w.startStandby()
-	p.publishAll("on two relays")
-	p.changeRoute(1, 2, 3, 4, 5)
-	w.advanceTime(ProgressTimeout - time.Second)
-	p.links[5].isSilent = true
-	w.waitUntil(func() bool { return !p.isChangingRoute() })
-	w.advanceTime(time.Second)
-	w.relays[2].latest, w.relays[2].proof = w.relays[3].latest, w.relays[3].proof
-	p.connectRelays(2)
-	require.Empty(t, w.relays[5].frames)
-	require.ErrorIs(t, p.flushMessages(), ErrUnconfirmed)
+	for _, omitsForkEnd := range []bool{false, true} {
+		w := newWorldWithSharedTime(t)
+		w.relays[2].omitsForkEnd = omitsForkEnd
+		p := w.startPublisher()
+		p.disconnectRelays(0, 1, 2)
+		w.startStandby()
+		p.publishAll("on two relays")
+		p.changeRoute(1, 2, 3, 4, 5)
+		w.advanceTime(ProgressTimeout - time.Second)
+		p.links[5].isSilent = true
+		w.waitUntil(func() bool { return !p.isChangingRoute() })
+		w.advanceTime(time.Second)
+		w.copyFrames(3, 2)
+		p.connectRelays(2)
+		require.Empty(t, w.relays[5].frames)
+		require.ErrorIs(t, p.flushMessages(), ErrUnconfirmed)
+		require.Equal(t, phaseRunning, p.phase)
+	}
+}
+
+func TestMoveDuringAPartitionFailsAFlushOnlyAfterATakeover(t *testing.T) {
+	for _, expected := range []error{nil, ErrUnconfirmed} {
+		w := newWorldWithSharedTime(t)
+		p := w.startPublisher()
+		p.publishConfirmed("a")
+		p.disconnectRelays(0, 1, 2, 3, 4)
+		if expected != nil {
+			w.startStandby().Stop(errClosed)
+		}
+		for _, relays := range [][]int{{0, 1, 2, 3, 5}, {0, 1, 2, 5, 6}} {
+			p.publishAll("waiting")
+			p.changeRoute(relays...)
+			w.advanceTime(2 * ProgressTimeout)
+		}
+		w.copyFrames(5, 0, 1, 2)
+		p.connectRelays(0, 1, 2)
+		p.links[6].isSilent = true
+		p.publishAll("b")
+		require.ErrorIs(t, p.flushMessages(), expected)
+	}
 }

@@ -103,18 +103,21 @@ func TestMessagesThatAMajorityDiscardedFailWithoutStoppingTheStandby(t *testing.
 }
 
 func TestRelayThatLearnsOfATakeoverFromAPeerConfirmsNoEarlierMessage(t *testing.T) {
-	w := newWorld(t)
-	_, later := startPartitionedRuns(w)
-	later.disconnectRelays(2)
-	later.publishAll("on two relays")
-	w.advanceTime(time.Second)
-	later.connectRelays(3)
-	w.advanceTime(time.Second)
-	w.relays[4].latest, w.relays[4].proof = w.relays[3].latest, w.relays[3].proof
-	later.connectRelays(4)
-	require.ErrorIs(t, later.flushMessages(), ErrUnconfirmed)
-	later.connectRelays(2)
-	require.NoError(t, later.flushMessages())
+	for _, omitsForkEnd := range []bool{false, true} {
+		w := newWorld(t)
+		w.relays[4].omitsForkEnd = omitsForkEnd
+		_, later := startPartitionedRuns(w)
+		later.disconnectRelays(2)
+		later.publishAll("on two relays")
+		w.advanceTime(time.Second)
+		later.connectRelays(3)
+		w.advanceTime(time.Second)
+		w.copyFrames(3, 4)
+		later.connectRelays(4)
+		require.ErrorIs(t, later.flushMessages(), ErrUnconfirmed)
+		later.connectRelays(2)
+		require.NoError(t, later.flushMessages())
+	}
 }
 
 func TestRunWithoutAValidStartTimeSupersedesByGeneration(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/payloadkey"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/relay/streamlog"
 	"github.com/streamjury/streamjury/internal/wire"
 	"github.com/streamjury/streamjury/internal/wire/wiretest"
 )
@@ -38,12 +39,18 @@ type modelRelay struct {
 	frames                 []wire.Frame
 	// route is zero unless the relay has learned of a move.
 	route Route
+	// log supplies fork_end, unless omitsForkEnd is set as for a relay of the second release.
+	log          streamlog.Log
+	omitsForkEnd bool
 
 	isRefusing, hasLeft, hasBackpressure, isWitness bool
 }
 
 // receiveFrame reports whether the answer must carry a head proof.
 func (r *modelRelay) receiveFrame(header wire.Header, frame wire.Frame) bool {
+	if !r.isRefusing && !r.hasLeft {
+		r.log.Append(header, frame, protocol.NewTimestamp(header.GetPublishTime()))
+	}
 	isOtherRun := header.GetRun() != r.latest.GetRun()
 	if header.Type == wire.TypeBatch && header.Previous.Sequence == r.gapAfter && header.FirstSequence <= r.gapEnd {
 		if r.gapAfter = header.GetHead().Sequence; r.gapAfter == r.gapEnd {
@@ -71,6 +78,9 @@ func (r *modelRelay) newAck(hasProof bool) *apiv1.StreamAck {
 	ack := &apiv1.StreamAck{Head: uint64(r.head), GapEnd: uint64(r.gapEnd), Backpressure: r.hasBackpressure, Witness: r.isWitness}
 	if hasProof {
 		ack.HeadProof = r.proof
+	}
+	if !r.omitsForkEnd {
+		ack.ForkEnd = new(uint64(r.log.GetForkEnd()))
 	}
 	for _, relay := range r.route.Relays {
 		ack.RouteVersion, ack.RelayIds = r.route.Version, append(ack.RelayIds, uint32(relay))
@@ -146,6 +156,17 @@ func (w *world) restartRelays(relays ...int) {
 				p.disconnectRelays(index)
 				p.connectRelays(index)
 			}
+		}
+	}
+}
+
+// copyFrames lets the relays follow the peer at index source.
+func (w *world) copyFrames(source int, relays ...int) {
+	for _, frame := range w.relays[source].frames {
+		header, err := frame.DecodeHeader()
+		require.NoError(w.t, err)
+		for _, index := range relays {
+			w.relays[index].receiveFrame(header, frame)
 		}
 	}
 }

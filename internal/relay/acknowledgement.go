@@ -96,7 +96,7 @@ func (l *publisherLink) newStreamAck(id protocol.StreamID, detail ackDetail) *ap
 	case st.route.Load().publisherKey != l.key || detail&ackInvalidSignature != 0:
 		ack.Refusal = apiv1.CloseCode_CLOSE_CODE_UNAUTHORIZED
 	default:
-		ack.Head, ack.GapEnd = uint64(st.log.GetHead()), uint64(st.log.GetGapEnd())
+		ack.Head, ack.GapEnd, ack.ForkEnd = uint64(st.log.GetHead()), uint64(st.log.GetGapEnd()), new(uint64(st.log.GetForkEnd()))
 		if runFile := &l.shard.server.runFile; !st.isRunStoredLocked() {
 			if runFile.requestWrite(); !runFile.isOverdue.Load() {
 				return nil

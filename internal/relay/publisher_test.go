@@ -42,6 +42,17 @@ func TestAckStatesTheRouteAtAttachAndOnceAfterAChange(t *testing.T) {
 	require.Empty(t, publisher.publishFrames(publisher.run.SignPayloads(time.Now(), "b")).GetRelayIds())
 }
 
+func TestAckStatesTheEndOfAFork(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	first := f.startPublisher(0)
+	require.Equal(t, new(uint64), first.requestAck().ForkEnd)
+	f.startRun(0, first.run.StartNextRun(true)).publishBatches(1)
+	signBatches(first.run, 2, 20)
+	next := f.getStream().StartRun(wire.Run{Generation: wire.MinGeneration + 2, ID: 1}, first.run.GetNextHeader().Previous, true)
+	require.EqualValues(t, base+2, f.startRun(0, next).requestAck().GetForkEnd())
+}
+
 func TestHighestRunTakesTheStreamAndIsShownToTheLoser(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)

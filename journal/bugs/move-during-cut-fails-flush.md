@@ -1,6 +1,6 @@
 # A move while the publisher is cut off fails every later flush
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the publishers and subscribers.
 
@@ -14,4 +14,15 @@ The second release exits with 0.
 messages for a standby's, so it counts none of them. That is the stated cost of the fix for
 [takeover-confirms-message-on-minority](takeover-confirms-message-on-minority.md).
 
-**Test.** test/reproductions/clients/move-during-cut-fails-flush.sh.
+**Fix.** The relay can tell. Each acknowledgement states `fork_end`, the last sequence number at which its frames do not form one chain. The publisher
+counts the relay for every message above it. That now applies to added relays too, and after a tie or a takeover from an earlier publisher.
+
+**Rejected options.** Counting the relays anyway confirms a message that only a minority has. A list of the runs that a relay has followed misses
+another run's batch that fills a gap later.
+
+**Cost.** Two to ten bytes in each `StreamAck`, and 16 bytes for each of a stream's last 16 generations at a relay. With a majority of relays of the second
+release the flush still fails. So it does after a real standby, and then every later one does, as documented. Subscribers still report the possible gap of
+[replaced-majority-gives-gap](replaced-majority-gives-gap.md).
+
+**Test.** `TestMoveDuringAPartitionFailsAFlushOnlyAfterATakeover` in internal/publishercore, internal/relay/streamlog/fork_test.go, and
+`TestAckStatesTheEndOfAFork` in internal/relay. The three tests `TestRelayThatLearnsOf*FromAPeer*` now copy real frames, with and without the field.

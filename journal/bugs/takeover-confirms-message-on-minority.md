@@ -14,7 +14,8 @@ relays of the previous route that showed no proof.
 **Rejected option.** Applying it to the added relays too would fail the waiting messages whenever those hear from a peer first. An added relay
 that followed a standby on the new route belongs to [outdated-route-confirms-second-run](outdated-route-confirms-second-run.md).
 
-**Cost.** If a majority of the previous route returns that way, `Flush` fails although they may have the messages from their peers.
+**Cost.** If a majority of the previous route returns that way, `Flush` fails although they may have the messages from their peers. Since
+[move-during-cut-fails-flush](move-during-cut-fails-flush.md) that rule applies only to relays of the second release.
 
 **Test.** `TestRelayThatLearnsOfAWonTieFromAPeerConfirmsNoEarlierMessage` and `TestRelayThatLearnsOfAMoveFromAPeerConfirmsNoEarlierMessage` in
 internal/publishercore.

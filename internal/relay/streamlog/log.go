@@ -12,6 +12,7 @@ import (
 // Log is empty as its zero value. It is not safe for concurrent use, but never modifies bytes that it has returned.
 type Log struct {
 	history
+	forkDetector
 	head protocol.Sequence
 	// latestFrame is the last accepted frame, and latest is its header.
 	latest      wire.Header
@@ -70,12 +71,14 @@ func (l *Log) Append(header wire.Header, frame wire.Frame, now protocol.Timestam
 	case Duplicate, Superseded:
 		return outcome
 	case Filled:
+		l.recordFrame(header, l.gaps[l.searchGaps(header.GetHead().Sequence-1)].After)
 		l.shrinkGap(header)
 		l.insertBatch(header, frame, now)
 		return outcome
 	case AcceptedAfterGap:
 		l.appendGap(Gap{After: l.head, Until: header.Previous.Sequence})
 	}
+	l.recordFrame(header, l.head)
 	if header.Type == wire.TypeBatch {
 		l.latestFrame = l.insertBatch(header, frame, now)
 	} else {
