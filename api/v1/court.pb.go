@@ -3082,8 +3082,10 @@ type SponsorPay struct {
 	Subtotals []*PaySubtotal `protobuf:"bytes,9,rep,name=subtotals,proto3" json:"subtotals,omitempty"`
 	// Rules 3. The start of the service that reported_ms counts.
 	ReportedFromMs int64 `protobuf:"varint,20,opt,name=reported_from_ms,json=reportedFromMs,proto3" json:"reported_from_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Rules 3. The share of the sponsor's deliveries, as time, for which other sponsors' audiences left the relay no capacity.
+	OverloadMs    uint64 `protobuf:"varint,30,opt,name=overload_ms,json=overloadMs,proto3" json:"overload_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SponsorPay) Reset() {
@@ -3182,6 +3184,13 @@ func (x *SponsorPay) GetSubtotals() []*PaySubtotal {
 func (x *SponsorPay) GetReportedFromMs() int64 {
 	if x != nil {
 		return x.ReportedFromMs
+	}
+	return 0
+}
+
+func (x *SponsorPay) GetOverloadMs() uint64 {
+	if x != nil {
+		return x.OverloadMs
 	}
 	return 0
 }
@@ -3487,7 +3496,7 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\tunpaid_ms\x18\x03 \x01(\x03R\bunpaidMs\x12\x17\n" +
 	"\adown_ms\x18\x04 \x01(\x03R\x06downMs\x12\x17\n" +
 	"\acase_id\x18\x05 \x01(\x04R\x06caseId\x125\n" +
-	"\bsponsors\x18\x06 \x03(\v2\x19.streamjury.v1.SponsorPayR\bsponsors\"\xb9\x03\n" +
+	"\bsponsors\x18\x06 \x03(\v2\x19.streamjury.v1.SponsorPayR\bsponsors\"\xda\x03\n" +
 	"\n" +
 	"SponsorPay\x12\x1d\n" +
 	"\n" +
@@ -3502,7 +3511,9 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"reportedMs\x12*\n" +
 	"\x11reported_until_ms\x18\b \x01(\x03R\x0freportedUntilMs\x128\n" +
 	"\tsubtotals\x18\t \x03(\v2\x1a.streamjury.v1.PaySubtotalR\tsubtotals\x12(\n" +
-	"\x10reported_from_ms\x18\x14 \x01(\x03R\x0ereportedFromMs\";\n" +
+	"\x10reported_from_ms\x18\x14 \x01(\x03R\x0ereportedFromMs\x12\x1f\n" +
+	"\voverload_ms\x18\x1e \x01(\x04R\n" +
+	"overloadMs\";\n" +
 	"\vPaySubtotal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount*M\n" +

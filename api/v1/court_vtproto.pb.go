@@ -804,6 +804,7 @@ func (m *SponsorPay) CloneVT() *SponsorPay {
 	r.ReportedMs = m.ReportedMs
 	r.ReportedUntilMs = m.ReportedUntilMs
 	r.ReportedFromMs = m.ReportedFromMs
+	r.OverloadMs = m.OverloadMs
 	if rhs := m.BatchIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2186,6 +2187,9 @@ func (this *SponsorPay) EqualVT(that *SponsorPay) bool {
 		}
 	}
 	if this.ReportedFromMs != that.ReportedFromMs {
+		return false
+	}
+	if this.OverloadMs != that.OverloadMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4513,6 +4517,13 @@ func (m *SponsorPay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OverloadMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverloadMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.ReportedFromMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedFromMs))
 		i--
@@ -5599,6 +5610,9 @@ func (m *SponsorPay) SizeVT() (n int) {
 	}
 	if m.ReportedFromMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReportedFromMs))
+	}
+	if m.OverloadMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverloadMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11859,6 +11873,25 @@ func (m *SponsorPay) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReportedFromMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverloadMs", wireType)
+			}
+			m.OverloadMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverloadMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

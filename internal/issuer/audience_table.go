@@ -14,6 +14,7 @@ import (
 	apiv1 "github.com/streamjury/streamjury/api/v1"
 	"github.com/streamjury/streamjury/internal/identity"
 	"github.com/streamjury/streamjury/internal/protocol"
+	"github.com/streamjury/streamjury/internal/rules"
 	"github.com/streamjury/streamjury/internal/ticket"
 	"github.com/streamjury/streamjury/internal/weighting"
 	"github.com/streamjury/streamjury/internal/withholding"
@@ -27,7 +28,7 @@ const (
 	heldLeasesPerLease = 2 * newLeasesPerLease
 	// The shares of a relay's declared capacity. Audit tickets have the last quarter, and where the sponsor bills, free
 	// accounts leave a quarter to billed ones.
-	subscriberCapacityShare = 0.75
+	subscriberCapacityShare = rules.SubscriberCapacityPercent / 100.0
 	freeCapacityShare       = 0.5
 	auditCapacityShare      = 1 - subscriberCapacityShare
 )

@@ -28,6 +28,9 @@ const (
 	RecordLogEvidenceMillis = 16_118
 )
 
+// SubscriberCapacityPercent is the share of a relay's declared capacity that one sponsor's issuers fill with subscribers.
+const SubscriberCapacityPercent = 75
+
 // Withholding.
 const (
 	// WithholdingMultiplier is the pay that a subscription withholds for each unit of pay that its loss stands for.

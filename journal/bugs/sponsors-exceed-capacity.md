@@ -10,8 +10,32 @@ rest, and their receipts can withhold its pay. It still admits every sample, so 
 **Cause.** Each sponsor admits up to 75% of the declared capacity, and sees no other's tickets. The ledger moves positions off a relay whose reported
 audiences exceed its capacity, but only afterwards, and only if another relay has room.
 
-**Not fixed.** No fix was tried. Issuers would need each relay's load from the ledger, which is a new part of the protocol and lags behind their
-admissions. Fixed shares would refuse a large sponsor's subscribers while the relay is idle. If the ledger excused an overloaded relay, a dropper
-could obtain that excuse with idle tickets.
+**Fixed in part: the pay.** Under rules 3 the ledger computes from the reported audiences which share of each sponsor's deliveries a full relay must
+refuse, and subtracts it from the receipts' lost deliveries (internal/ledger/state/overload.go). With real processes, `T` = 30 s, and 75 billed
+subscribers of each of two sponsors on a relay with a capacity of 100:
 
-**Test.** `TestSponsorsTogetherKeepToARelaysCapacity` in internal/issuer, an expected failure.
+| One run each, three epochs | Pay withheld |
+|---|---|
+| Before | 51%, 63%, 50% |
+| After | none |
+| After, with pay of 3 to 10 and the subscribers arriving during the first epoch | none |
+
+**Rejected by reading.**
+
+| Option | Why not |
+|---|---|
+| Excuse all loss of an overloaded relay | A dropper obtains that with idle tickets, or by declaring a capacity just below its audience. |
+| Excuse whatever exceeds the capacity | A relay that lowers its capacity to 1 keeps its pay until its positions have moved. Each sponsor therefore counts only up to its 75%. |
+| Admit each sponsor up to its share of the pay | A sponsor with 1% of it is refused at 120 subscribers while the relay is idle. |
+| Admit up to what other sponsors have left | One public sponsor's idle tickets lock every other out. With a guaranteed share beside it, the sum exceeds the capacity again. |
+
+**Cost.** With two sponsors or more, the ledger visits every stream and relay twenty times an epoch. Idle tickets that exceed a relay's capacity
+at two sponsors let it refuse, without loss of pay, the share of real subscribers that they would have displaced. An honest relay under
+real connections gives the same reports.
+
+**What remains.** Issuers still admit more than the capacity, and the refused subscribers read from their backups. Nothing is excused for subscribers that the
+ledger does not count: those of [another issuer](other-issuers-subscribers-uncounted.md), of the time before a report, and of a long ledger outage.
+If the refused ones are billed more often than the rest, the difference is withheld too.
+
+**Test.** `TestSponsorsTogetherKeepToARelaysCapacity` in internal/issuer is an expected failure. `TestFullRelayKeepsItsPayForSubscribersThatItMustRefuse` and
+`TestOverloadExcusesNoOtherLoss` in internal/ledger/state cover the pay.

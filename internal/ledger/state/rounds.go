@@ -38,12 +38,14 @@ func (s *State) SealRound(now protocol.Timestamp) Outcome {
 		}
 		epochEnd := s.GetNextEpochEnd()
 		if epochEnd == 0 || now < epochEnd {
+			s.recordOverload(int64(now))
 			s.advanceTime(int64(now))
 			break
 		}
 		if endedCount == maxEpochsPerSeal || len(s.pendingMovements) > maxMovementsPerSeal {
 			break
 		}
+		s.recordOverload(int64(epochEnd))
 		s.advanceTime(int64(epochEnd))
 		s.endEpoch(now)
 	}

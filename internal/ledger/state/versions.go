@@ -58,6 +58,8 @@ type ruleSet struct {
 	retiresKeys bool
 	// datesServiceKeys records when a service key was replaced, which tells an issuer whether a closed stream ever had it.
 	datesServiceKeys bool
+	// excusesOverload withholds no pay for subscribers that a relay refuses because several sponsors exceed its capacity.
+	excusesOverload bool
 	// listsUnpaidRelays names, in a charge, the relays that an empty deposit paid nothing.
 	listsUnpaidRelays bool
 	// pricesServiceByEpoch lets no ledger outage delay an update. Service that is paid later keeps its relay and its price.
@@ -147,6 +149,7 @@ func getRuleSet(version uint32) *ruleSet {
 		rules.extendsUnpaidRequests = true
 		rules.retiresKeys = true
 		rules.datesServiceKeys = true
+		rules.excusesOverload = true
 		rules.listsUnpaidRelays = true
 		rules.pricesServiceByEpoch = true
 		rules.decidesSilenceOnContact = true

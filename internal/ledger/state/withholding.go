@@ -173,6 +173,9 @@ func computeDeduction(earned *apiv1.EpochPay, pay *apiv1.SponsorPay, claim *apiv
 	withheldMs := addSaturating(subtractSaturating(claim.GetLossMs(), deductibleMs), outageMs)
 	// A relay may spend its allowed loss on any of its subscriptions (P2).
 	excessLossMs := subtractSaturating(claim.GetDeliveryLossMs(), paidMs*rules.AllowedLossPercent/100)
+	if claim == pay.Receipts { // A full relay still admits every sample.
+		excessLossMs = subtractSaturating(excessLossMs, pay.OverloadMs)
+	}
 	withheldMs = min(withheldMs, scaleSaturating(excessLossMs, 100, rules.WithholdingRangePercent), paidMs-downMs)
 	return scaleSaturating(pay.Amount, downMs+withheldMs, paidMs)
 }
