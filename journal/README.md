@@ -143,7 +143,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
-- [A relay whose WebSocket host name does not resolve is neither ejected nor suspended](bugs/unresolvable-websocket-url-stays-paid.md)
 - [In a small network an unroutable relay's first suspension lapses, and it is paid until the second](bugs/unroutable-relay-regains-streams.md)
 
 ### Not reproduced
@@ -425,6 +424,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [One unreadable block keeps a ledger node from ever starting](bugs/unreadable-block-stops-node.md)
 - [`ledger repair` cannot rewrite a record in an unreadable block](bugs/unreadable-block-stops-repair.md)
 - [One unreadable block makes `ledger salvage` recover nothing](bugs/unreadable-block-stops-salvage.md)
+- [A relay whose WebSocket host name does not resolve is neither ejected nor suspended](bugs/unresolvable-websocket-url-stays-paid.md)
 - [A relay at an address to which nobody has a route is never accused, and is paid in full](bugs/unroutable-relay-is-paid.md)
 - [A relay that nobody can reach is paid without end once it gives notice](bugs/unroutable-relay-never-leaves.md)
 - [A relay that never ran sat in the jury pool](bugs/unseen-relay-in-jury-pool.md)

@@ -1069,7 +1069,8 @@ type CastVote struct {
 	// True when the juror observed loss first-hand. A slash needs a majority of such seats.
 	ObservedLoss bool           `protobuf:"varint,4,opt,name=observed_loss,json=observedLoss,proto3" json:"observed_loss,omitempty"`
 	Samples      *SampleSummary `protobuf:"bytes,5,opt,name=samples,proto3" json:"samples,omitempty"`
-	// Rules 2, with FINDING_UNAVAILABLE. The juror's last attempts completed no handshake with the accused.
+	// Rules 2, with FINDING_UNAVAILABLE. The juror's last attempts completed no handshake with the accused. Under rules 3
+	// a juror that completes one before the verdict repeats its ballot without this field.
 	IsUnreachable bool `protobuf:"varint,6,opt,name=is_unreachable,json=isUnreachable,proto3" json:"is_unreachable,omitempty"`
 	// Rules 2, with FINDING_UNAVAILABLE. Distinct other relays, drawn by stake and by this juror alone, with which it
 	// attempted a handshake while the accused completed none, and those that failed too. They show an outage that is
@@ -1608,8 +1609,11 @@ type Case struct {
 	// The earliest of the case's opening and of the downtime that juries proved or a sentinel alleges. Intermittent
 	// downtime ejects only once it has outlasted an excused outage that began then.
 	SuspectedSinceMs int64 `protobuf:"varint,30,opt,name=suspected_since_ms,json=suspectedSinceMs,proto3" json:"suspected_since_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Rules 3. Most seats of the last jury had no route to an address of the accused, or could not resolve its name. A jury
+	// with PANEL_TASK_CONNECT then also needs a route to its WebSocket URL.
+	FollowsMissingRoute bool `protobuf:"varint,31,opt,name=follows_missing_route,json=followsMissingRoute,proto3" json:"follows_missing_route,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Case) Reset() {
@@ -1850,6 +1854,13 @@ func (x *Case) GetSuspectedSinceMs() int64 {
 		return x.SuspectedSinceMs
 	}
 	return 0
+}
+
+func (x *Case) GetFollowsMissingRoute() bool {
+	if x != nil {
+		return x.FollowsMissingRoute
+	}
+	return false
 }
 
 // AbsenceEvidence states the absence that the ledger recorded, shared outages excluded.
@@ -3357,8 +3368,7 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\n" +
 	"sponsor_id\x18\x01 \x01(\rR\tsponsorId\x12\x1e\n" +
 	"\vfiled_at_ms\x18\x02 \x01(\x03R\tfiledAtMs\x125\n" +
-	"\x06record\x18\x03 \x01(\v2\x1d.streamjury.v1.SentinelRecordR\x06record\"\xf7\n" +
-	"\n" +
+	"\x06record\x18\x03 \x01(\v2\x1d.streamjury.v1.SentinelRecordR\x06record\"\xab\v\n" +
 	"\x04Case\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -3394,7 +3404,8 @@ const file_streamjury_v1_court_proto_rawDesc = "" +
 	"\x0eis_interrupted\x18\x1b \x01(\bR\risInterrupted\x122\n" +
 	"\x15needs_connection_test\x18\x1c \x01(\bR\x13needsConnectionTest\x12@\n" +
 	"\rsampling_hint\x18\x1d \x01(\v2\x1b.streamjury.v1.SamplingHintR\fsamplingHint\x12,\n" +
-	"\x12suspected_since_ms\x18\x1e \x01(\x03R\x10suspectedSinceMs\"\x86\x01\n" +
+	"\x12suspected_since_ms\x18\x1e \x01(\x03R\x10suspectedSinceMs\x122\n" +
+	"\x15follows_missing_route\x18\x1f \x01(\bR\x13followsMissingRoute\"\x86\x01\n" +
 	"\x0fAbsenceEvidence\x12+\n" +
 	"\x12first_absent_at_ms\x18\x01 \x01(\x03R\x0ffirstAbsentAtMs\x12)\n" +
 	"\x11last_absent_at_ms\x18\x02 \x01(\x03R\x0elastAbsentAtMs\x12\x1b\n" +

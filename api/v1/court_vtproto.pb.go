@@ -326,6 +326,7 @@ func (m *Case) CloneVT() *Case {
 	r.NeedsConnectionTest = m.NeedsConnectionTest
 	r.SamplingHint = m.SamplingHint.CloneVT()
 	r.SuspectedSinceMs = m.SuspectedSinceMs
+	r.FollowsMissingRoute = m.FollowsMissingRoute
 	if rhs := m.Flags; rhs != nil {
 		tmpContainer := make([]*Flag, len(rhs))
 		for k, v := range rhs {
@@ -1423,6 +1424,9 @@ func (this *Case) EqualVT(that *Case) bool {
 		return false
 	}
 	if this.SuspectedSinceMs != that.SuspectedSinceMs {
+		return false
+	}
+	if this.FollowsMissingRoute != that.FollowsMissingRoute {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3141,6 +3145,18 @@ func (m *Case) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FollowsMissingRoute {
+		i--
+		if m.FollowsMissingRoute {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.SuspectedSinceMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuspectedSinceMs))
@@ -5113,6 +5129,9 @@ func (m *Case) SizeVT() (n int) {
 	}
 	if m.SuspectedSinceMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SuspectedSinceMs))
+	}
+	if m.FollowsMissingRoute {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8652,6 +8671,26 @@ func (m *Case) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsMissingRoute", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsMissingRoute = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,6 +36,8 @@ type auditModel struct {
 	lacksTickets    bool
 	// lacksRoute makes the auditor's own host the cause of each failed dial.
 	lacksRoute bool
+	// isTLSReachable confines the outages to the WebSocket URL, which every sample uses.
+	isTLSReachable bool
 	// observeStep, when set, is called after each step.
 	observeStep func()
 
@@ -101,6 +103,7 @@ func (m *auditModel) stepCore(event Event) {
 			m.sendEventAt(run.now, SampleEnded(action))
 		case AttemptHandshake:
 			_, isDown := findRange(m.positions[0].relay.outages, m.now)
+			isDown = isDown && (!m.isTLSReachable || action.NeedsWebSocketRoute)
 			m.sendEventAt(answeredAt, HandshakeEnded{Relay: action.Relay, IsReachable: !isDown, IsControlReachable: isDown && len(action.Controls) > 0, LacksRoute: m.lacksRoute})
 		case SurveyRelays:
 			m.sendEventAt(answeredAt, SurveyEnded{Accused: action.Accused, AttemptCount: action.Count})

@@ -176,6 +176,8 @@ type SendProbe struct{ Position }
 type AttemptHandshake struct {
 	Relay    protocol.RelayID
 	Controls []protocol.RelayID
+	// With NeedsWebSocketRoute, the attempt also fails if the auditor's host has no route to Relay's WebSocket URL, or cannot resolve it.
+	NeedsWebSocketRoute bool
 }
 
 // SurveyRelays attempts a handshake, concurrently, with up to Count distinct relays. The driver draws them at random by

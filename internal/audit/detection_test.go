@@ -157,6 +157,19 @@ func TestRelayWithoutARouteIsAccusedButNeverEjected(t *testing.T) {
 	require.Nil(t, model.runUntil(testEpochLength, func(*apiv1.TransactionBody) bool { return true }), "a peer must risk no deposit")
 }
 
+func TestRelayWithoutARouteToItsWebSocketURLIsUnreachable(t *testing.T) {
+	isUnreachable := func(task apiv1.PanelTask, followsMissingRoute bool) bool {
+		model, record := newAuditModel(newPositions(1, modelRelay{outages: []timeRange{{0, never}}}), 1), newJuryCase(nil, rules.JurySeatMessages)
+		model.lacksRoute, model.isTLSReachable, record.Panels[0].Task, record.FollowsMissingRoute = true, true, task, followsMissingRoute
+		ballot, isEjecting := model.runSeat(record)
+		require.True(t, !isEjecting || court.HasMissingRouteMark(ballot))
+		return ballot.GetIsUnreachable()
+	}
+	require.True(t, isUnreachable(apiv1.PanelTask_PANEL_TASK_SAMPLE, false))
+	require.True(t, isUnreachable(apiv1.PanelTask_PANEL_TASK_CONNECT, true))
+	require.False(t, isUnreachable(apiv1.PanelTask_PANEL_TASK_CONNECT, false), "an unused URL must not prolong another suspension")
+}
+
 func TestSentinelClaimsNoDowntimeThatIncludesAMissingRoute(t *testing.T) {
 	for _, lacksRouteFirst := range []bool{false, true} {
 		model := newAuditModel(newPositions(1, modelRelay{outages: []timeRange{{0, never}}}), 1)

@@ -53,6 +53,11 @@ func (s *seat) needsHandshakes() bool {
 		s.panel.GetTask() == apiv1.PanelTask_PANEL_TASK_SAMPLE && (isOffStreams || s.reachability.hasDisconnection)
 }
 
+// needsWebSocketRoute is false until samples prove more than the allowed loss, because few subscribers may use that URL.
+func (s *seat) needsWebSocketRoute() bool {
+	return s.lacksRoute && s.watch.provingSampler != nil || s.panel.GetTask() == apiv1.PanelTask_PANEL_TASK_CONNECT && s.record.GetFollowsMissingRoute()
+}
+
 // noteDisconnection makes the first handshake precede any vote on a failed connection.
 func (s *seat) noteDisconnection(now time.Time) {
 	r := &s.reachability
@@ -69,7 +74,7 @@ func (j *Juror) attemptDueHandshake(now time.Time, held *seat) {
 		j.scheduleHandshake(now, held)
 		return
 	}
-	attempt, holders := AttemptHandshake{Relay: held.relay}, held.panel.GetSeats()
+	attempt, holders := AttemptHandshake{Relay: held.relay, NeedsWebSocketRoute: held.needsWebSocketRoute()}, held.panel.GetSeats()
 	// A handshake without a control counts as no failure, but can still end the outage.
 	if outage := held.reachability.outage; held.reachability.needsSurvey && len(held.record.GetPriorDowntime()) == 0 &&
 		outage.failedCount >= minConclusiveCount-1 && now.Sub(outage.firstAt) < rules.GetExcusedOutage(j.config.EpochLength) {

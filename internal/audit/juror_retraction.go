@@ -55,7 +55,8 @@ func (j *Juror) applyRetractionHandshake(now time.Time, result HandshakeEnded) {
 func (j *Juror) advanceRetractions(now time.Time) {
 	for _, pending := range j.retractions {
 		if isDue(now, pending.handshakeAt) {
-			pending.handshakeAt, j.actions = time.Time{}, append(j.actions, AttemptHandshake{Relay: pending.accused})
+			attempt := AttemptHandshake{Relay: pending.accused, NeedsWebSocketRoute: court.HasMissingRouteMark(pending.ballot)}
+			pending.handshakeAt, j.actions = time.Time{}, append(j.actions, attempt)
 		}
 	}
 }

@@ -20,23 +20,44 @@ var errUnreachable = errors.New("relay is unreachable")
 
 var errNoRoute = errors.New("this host has no route to the relay")
 
-func (a *auditor) attemptHandshake(ctx context.Context, relay protocol.RelayID) error {
+func (a *auditor) attemptHandshake(ctx context.Context, relay protocol.RelayID, needsWebSocketRoute bool) error {
 	queryContext, cancelQuery := context.WithTimeout(ctx, requestTimeout)
 	defer cancelQuery()
 	record, err := a.Client.GetRelay(queryContext, relay)
 	if err != nil {
 		return err
 	}
-	return a.dialEndpoint(ctx, &apiv1.RelayEndpoint{RelayId: record.GetId(), NodeKey: record.GetNodeKey(), Address: record.GetAddress()})
+	endpoint := &apiv1.RelayEndpoint{RelayId: record.GetId(), NodeKey: record.GetNodeKey(), Address: record.GetAddress()}
+	if needsWebSocketRoute {
+		endpoint.WebsocketUrl = record.GetWebsocketUrl()
+	}
+	return a.dialEndpoint(ctx, endpoint)
 }
 
+// dialEndpoint needs only a route to the endpoint's WebSocket URL, if it has one. Samples prove any other fault of that URL.
 func (a *auditor) dialEndpoint(ctx context.Context, endpoint *apiv1.RelayEndpoint) error {
+	err := a.testConnection(ctx, func(ctx context.Context) (*relayclient.Connection, error) {
+		return relayclient.Dial(ctx, a.AuditDial, endpoint)
+	})
+	if err != nil || endpoint.GetWebsocketUrl() == "" {
+		return err
+	}
+	err = a.testConnection(ctx, func(ctx context.Context) (*relayclient.Connection, error) {
+		return relayclient.DialWebSocket(ctx, a.AuditDial, endpoint)
+	})
+	if errors.Is(err, errNoRoute) {
+		return err
+	}
+	return nil
+}
+
+func (a *auditor) testConnection(ctx context.Context, dial func(context.Context) (*relayclient.Connection, error)) error {
 	timeout := min(max(a.epochLength/40, time.Second), requestTimeout) // Jurors try every T/40.
 	dialContext, cancelDial := context.WithTimeout(ctx, timeout)
 	defer cancelDial()
 	a.meter.addMessages(kindSubscription, 2)
 	endMeasurement := a.delays.startMeasurement()
-	connection, err := relayclient.Dial(dialContext, a.AuditDial, endpoint)
+	connection, err := dial(dialContext)
 	if wasDelayed := endMeasurement() > timeout/delayDivisor; err != nil {
 		switch {
 		case wasDelayed && dialContext.Err() != nil:
@@ -53,10 +74,10 @@ func (a *auditor) dialEndpoint(ctx context.Context, endpoint *apiv1.RelayEndpoin
 }
 
 func (a *auditor) compareHandshakes(ctx context.Context, attempt audit.AttemptHandshake) audit.HandshakeEnded {
-	err := a.attemptHandshake(ctx, attempt.Relay)
+	err := a.attemptHandshake(ctx, attempt.Relay, attempt.NeedsWebSocketRoute)
 	ended := audit.HandshakeEnded{Relay: attempt.Relay, IsReachable: err == nil, LacksRoute: errors.Is(err, errNoRoute)}
 	if ended.IsInconclusive = err != nil && !ended.LacksRoute && !errors.Is(err, errUnreachable); err != nil && !ended.IsInconclusive {
-		ended.IsControlReachable = slices.ContainsFunc(attempt.Controls, func(control protocol.RelayID) bool { return a.attemptHandshake(ctx, control) == nil })
+		ended.IsControlReachable = slices.ContainsFunc(attempt.Controls, func(control protocol.RelayID) bool { return a.attemptHandshake(ctx, control, false) == nil })
 	}
 	return ended
 }
@@ -79,7 +100,7 @@ func (a *auditor) surveyRelays(ctx context.Context, survey audit.SurveyRelays) a
 	members, results, drawnCount := sampleuv.NewWeighted(weights, nil), make(chan error), 0
 	for index, isDrawn := members.Take(); isDrawn && drawnCount < survey.Count; index, isDrawn = members.Take() {
 		drawnCount++
-		go func() { results <- a.attemptHandshake(ctx, protocol.RelayID(membership.GetRelayIds()[index])) }()
+		go func() { results <- a.attemptHandshake(ctx, protocol.RelayID(membership.GetRelayIds()[index]), false) }()
 	}
 	for range drawnCount {
 		if err := <-results; err == nil {

@@ -1,6 +1,6 @@
 # A relay whose WebSocket host name does not resolve is neither ejected nor suspended
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the core's promises.
 
@@ -17,4 +17,14 @@ was with the unresolvable name in the second release. After `relay leave` it sti
 leaves the sample out of the quality. The suspension that should follow needs failed handshakes, but `attemptHandshake`
 (internal/auditnode/handshake.go) dials only the TLS address.
 
-**Test.** test/reproductions/core/unresolvable-websocket-url-stays-paid.sh, also with `WEBSOCKET_PERCENT=100` or `LEAVE=1`.
+**Fix.** Once a juror's samples prove more than the allowed loss, and one lacked a route, its handshakes also need a route to the WebSocket URL.
+Under rules 3 the next case has `follows_missing_route`, so the juries on the suspended relay need one too. In the reproduction the relay was suspended at
+the end of its second epoch, and stayed so. With a notice it lost its position then.
+
+Trying the URL in every handshake was rejected: one that nobody uses would then keep a relay suspended after any outage.
+
+**Cost.** The relay is suspended and not ejected, as for its TLS address. It kept 73% of its pay until then, and `relay quality` still counts no failed sample.
+A relay that is suspended for its TLS address needs a route to both of its addresses to return.
+
+**Test.** `TestRelayWithoutARouteToItsWebSocketURLIsUnreachable` in internal/audit, `TestHandshakeNeedsOnlyARouteToTheWebSocketURL` in internal/auditnode,
+and `TestOnlyTheSuccessorOfAMissingRouteFollowsOne` in internal/ledger/state.

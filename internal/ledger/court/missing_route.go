@@ -17,8 +17,13 @@ func MarkMissingRoute(ballot *apiv1.CastVote) {
 	ballot.ControlCount, ballot.UnreachableControlCount = 1, 1
 }
 
+// HasMissingRouteMark reports whether ballot has the counts of MarkMissingRoute.
+func HasMissingRouteMark(ballot *apiv1.CastVote) bool {
+	return ballot.ControlCount == 1 && ballot.UnreachableControlCount == 1
+}
+
 func reportsMissingRoute(ballot *apiv1.CastVote) bool {
-	return ballot.IsUnreachable && ballot.ControlCount == 1 && ballot.UnreachableControlCount == 1
+	return ballot.IsUnreachable && HasMissingRouteMark(ballot)
 }
 
 // getRouteFinding returns nil for any other verdict, and before rules 3.

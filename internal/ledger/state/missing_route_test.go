@@ -66,3 +66,13 @@ func TestRepeatedSuspensionForAMissingRouteWaitsForTheJury(t *testing.T) {
 		return activeRoundCount == 0
 	})
 }
+
+func TestOnlyTheSuccessorOfAMissingRouteFollowsOne(t *testing.T) {
+	requireCourtFixedByRules3(t, func(_ *testing.T, n *courtNetwork) bool {
+		n.suspendForMissingRoute()
+		return n.getOpenCase().FollowsMissingRoute
+	})
+	n := launchCourtNetwork(t)
+	n.runSlowJury(func() {})
+	require.False(t, n.getOpenCase().FollowsMissingRoute)
+}
