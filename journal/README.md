@@ -143,6 +143,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
+- [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
 - [In a small network an unroutable relay's first suspension lapses, and it is paid until the second](bugs/unroutable-relay-regains-streams.md)
 
 ### Not reproduced

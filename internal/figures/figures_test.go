@@ -142,6 +142,15 @@ func TestNetworkStatesCoveredPayAndTooLittleTraffic(t *testing.T) {
 	require.True(t, figures.IsTooSmallForPathFaults(fullScale, 100))
 }
 
+func TestMoreRelaysNeedMoreTraffic(t *testing.T) {
+	n := newNetwork(t, 2, 60_000)
+	n.AdvanceRound()
+	n.MustSubmit(statetest.Publisher, &apiv1.ReportPublishRates{StreamIds: []uint32{1}, MessagesPerEpoch: []uint64{210_000}})
+	require.False(t, figures.HasTooLittleTraffic(n.getStanding()))
+	n.JoinRelays(595, 10_000)
+	require.True(t, figures.HasTooLittleTraffic(n.getStanding()), "3,150,000 deliveries on 600 relays")
+}
+
 func TestFillEpochsKeepsEpochsThatPaidNothing(t *testing.T) {
 	paid := &apiv1.Earning{Epoch: 4}
 	require.Equal(t, []*apiv1.Earning{nil, paid, nil, nil}, figures.FillEpochs([]*apiv1.Earning{{Epoch: 2}, paid}, 3, 6))

@@ -14,7 +14,8 @@ import (
 
 // AssessNetwork sums the standing of the open streams among ids.
 func AssessNetwork(ledger *state.State, ids iter.Seq[protocol.StreamID]) *apiv1.NetworkStanding {
-	sum := &apiv1.NetworkStanding{TimeMs: int64(ledger.GetTime()), MinAuditedDeliveriesPerEpoch: rules.GetMinAuditedDeliveries(true)}
+	relayCount := ledger.GetStatus().ActiveRelayCount
+	sum := &apiv1.NetworkStanding{TimeMs: int64(ledger.GetTime()), MinAuditedDeliveriesPerEpoch: rules.GetMinAuditedDeliveries(true, relayCount)}
 	problemCounts, hasDeliveries := make([]uint32, len(apiv1.StreamProblem_name)), make([]bool, ledger.GetSponsorCount()+1)
 	var coveredPay float64
 	for id := range ids {
@@ -44,7 +45,7 @@ func AssessNetwork(ledger *state.State, ids iter.Seq[protocol.StreamID]) *apiv1.
 			continue
 		}
 		if sponsor := ledger.GetSponsor(protocol.SponsorID(id)); sponsor.Restricted || len(sponsor.Services.GetSentinelAddresses()) == 0 {
-			sum.MinAuditedDeliveriesPerEpoch = rules.GetMinAuditedDeliveries(false)
+			sum.MinAuditedDeliveriesPerEpoch = rules.GetMinAuditedDeliveries(false, relayCount)
 		}
 	}
 	return sum

@@ -50,12 +50,15 @@ const (
 
 // GetMinAuditedDeliveries returns the deliveries per epoch that a network needs to eject one random dropper at a time
 // (P3). A conviction costs the same number of messages at any size: about 3,000 for a sentinel, and 20,000 for peers
-// and panels. docs/guarantees.md has the measurements. The ledger does not read this value.
-func GetMinAuditedDeliveries(hasSentinel bool) uint64 {
+// and panels. Finding the dropper needs traffic for each relay. docs/guarantees.md has the measurements of the pilot.
+// The ledger does not read this value.
+func GetMinAuditedDeliveries(hasSentinel bool, relayCount uint32) uint64 {
+	const pilotDeliveries, pilotRelayCount = 240_000, 40
+	deliveries := pilotDeliveries * uint64(max(relayCount, pilotRelayCount)) / pilotRelayCount
 	if hasSentinel {
-		return 240_000
+		return deliveries
 	}
-	return 3_000_000
+	return max(deliveries, 3_000_000)
 }
 
 // A network needs both of these to eject in time one dropper that shows only path faults. Every juror must prove those itself,

@@ -54,7 +54,7 @@ func (t *takeover) startTraffic(ctx context.Context) error {
 		return err
 	})
 
-	deliveriesPerS := trafficMargin * float64(rules.GetMinAuditedDeliveries(true)) / protocol.GetEpochLength(network.Parameters).Seconds()
+	deliveriesPerS := trafficMargin * float64(rules.GetMinAuditedDeliveries(true, network.GetStatus().GetActiveRelayCount())) / protocol.GetEpochLength(network.Parameters).Seconds()
 	messagesPerS := math.Ceil(deliveriesPerS / subscriberCount)
 	t.startTask(ctx, func() error { return t.publishMessages(ctx, key, id, messagesPerS) })
 	subscribers := subscriber.NewClient(subscriber.Config{})
