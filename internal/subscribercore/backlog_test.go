@@ -37,6 +37,16 @@ func TestBacklogScenarios(t *testing.T) {
 			require.Nil(t, m.relays[0].connection)
 			require.Zero(t, m.getLostCount(), "the new primary does not owe the backlog")
 		},
+		"departed_primary_outlasts_a_failed_fill": func(t *testing.T, m *model) {
+			m.startBacklog()
+			m.advance(time.Second)
+			m.relays[1].awaitsFill, m.route.Relays = true, m.route.Relays[1:]
+			m.sendRoute()
+			m.advance(time.Minute)
+			m.requireNoGap()
+			require.Nil(t, m.relays[0].connection)
+			require.Zero(t, m.getLostCount(), "the new primary does not owe the backlog")
+		},
 		"former_primary_completes_its_backlog": func(t *testing.T, m *model) {
 			m.startBacklog()
 			m.advance(time.Second)

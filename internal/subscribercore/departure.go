@@ -45,7 +45,7 @@ func (s *Subscription) takeRelay(id protocol.RelayID) *relayState {
 // maintainDeparted closes the feeds that have stopped advancing the head, and all once the primary continues from there.
 func (s *Subscription) maintainDeparted() {
 	for _, relay := range slices.Clone(s.departed) {
-		isReplaced := len(s.relays) > 0 && s.relays[0].hasFeed() && s.relays[0].link.fault == FaultNone && !s.order.hasMissing()
+		isReplaced := len(s.relays) > 0 && s.relays[0].link != nil && s.relays[0].link.isDelivering() && !s.order.hasMissing()
 		if isReplaced || s.pollDeadline(relay.repair.readyAt.Add(repairTimeout)) {
 			s.closeDepartedLink(relay)
 		}

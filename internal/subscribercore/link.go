@@ -131,6 +131,10 @@ func (l *Link) isLive() bool             { return l.config.Mode.Start != StartRe
 func (l *Link) hasFeed() bool            { return l.isLive() && l.pendingAckCount == 0 }
 func (l *Link) isAwaitingResponse() bool { return l.pendingAckCount > 0 || l.isAwaitingPong }
 
+// isDelivering needs a signed frame or proof at the feed's position. An acknowledgement alone shows nothing, because a relay
+// accepts a start before its history while it asks its peers for that range.
+func (l *Link) isDelivering() bool { return l.hasFeed() && l.fault == FaultNone && l.latest.RunID != 0 }
+
 // Step classifies one event. After FaultDisconnected the caller closes the connection, and events are ignored.
 func (l *Link) Step(now time.Time, event LinkEvent) Observation {
 	if l.isClosed {

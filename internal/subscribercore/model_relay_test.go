@@ -39,6 +39,8 @@ type modelRelay struct {
 	isEmpty bool
 	// restored, when set, is the outdated RunEnd that an empty relay has read from its disk.
 	restored wire.Header
+	// awaitsFill means that the relay acknowledges a start before its history, because it asks its peers for that range.
+	awaitsFill bool
 }
 
 type modelConnection struct {
@@ -197,7 +199,10 @@ func (r *modelRelay) startFeed(connection *modelConnection, mode Mode) {
 		after = m.batches[len(m.batches)-1].Previous.Sequence
 	}
 	connection.isLive, connection.position = mode.Start != StartRepairOnly, max(after, r.retainedAfter)
-	r.sendEvent(connection, LinkEvent{Kind: LinkAck, Header: m.latest, After: connection.position, IsStalled: !m.isPublishing}, 0)
+	if !r.awaitsFill {
+		after = connection.position
+	}
+	r.sendEvent(connection, LinkEvent{Kind: LinkAck, Header: m.latest, After: after, IsStalled: !m.isPublishing}, 0)
 	for _, header := range m.listBatches(connection.position, math.MaxInt64) {
 		r.forwardFrame(header)
 	}

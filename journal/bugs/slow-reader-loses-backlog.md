@@ -12,6 +12,12 @@ lines, and a gap.
 **Fix:** Such a feed stays open while it advances the head, or until the new primary continues from there. No gap is reported
 meanwhile, and its batches do not count against the new primary.
 
+**Incomplete first fix:** It took the new primary's acknowledgement as proof that it continues from the head. A relay also
+acknowledges a start before its history while it asks its peers for that range, and declares the gap only afterwards. The model
+relay of the test never did that, so the test passed while the reproduction lost about 1,900 lines in five of five runs. The
+first guess, a ticket that expired on the departed link, was wrong: a trace showed the subscriber closing that link at the
+acknowledgement. The primary must now show a signed frame or proof at that position, in both subscribers.
+
 **Cost:** A departed relay that is frozen delays a gap by up to 5 s.
 
-**Test:** `departed_primary_completes_its_backlog` of `TestBacklogScenarios` in internal/subscribercore.
+**Tests:** `departed_primary_completes_its_backlog` and `departed_primary_outlasts_a_failed_fill` of `TestBacklogScenarios` in internal/subscribercore.

@@ -2,7 +2,6 @@
 // Core.departed, and neither primary nor backup, while that feed is of use.
 
 import type { RelayId } from "./event.js";
-import { Fault } from "./fault.js";
 import { type LinkEvent, LinkEventKind } from "./link_event.js";
 import { acceptEvent } from "./order.js";
 import { closeLink, type LinkedRelay, RelayState } from "./relays.js";
@@ -36,7 +35,7 @@ export function takeRelay(core: Core, id: RelayId): RelayState {
 export function maintainDeparted(core: Core): void {
   for (const relay of core.departed.values()) {
     const primary = core.relays[0]?.link;
-    const isReplaced = primary?.hasFeed && primary.fault === Fault.None && !core.order.hasMissing;
+    const isReplaced = primary?.isDelivering && !core.order.hasMissing;
     if (isReplaced || core.pollDeadline(relay.repair.readyAt + repairTimeout)) closeDepartedLink(core, relay);
   }
 }

@@ -92,6 +92,14 @@ export class Link {
     return this.isLive && this.pendingAckCount === 0;
   }
 
+  /**
+   * Needs a signed frame or proof at the feed's position. An acknowledgement alone shows nothing, because a relay accepts a
+   * start before its history while it asks its peers for that range.
+   */
+  get isDelivering(): boolean {
+    return this.hasFeed && this.fault === Fault.None && this.latest.runId !== 0n;
+  }
+
   get isAwaitingResponse(): boolean {
     return this.pendingAckCount > 0 || this.isAwaitingPong;
   }
