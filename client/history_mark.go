@@ -41,6 +41,9 @@ func (h *seenHistory) getRestoreCount() int {
 	return h.restoreCount
 }
 
+// GetRestoreCount returns how many restores from a backup this client has noticed. Each may have lost acknowledged transactions.
+func (c *Client) GetRestoreCount() int { return c.nodes.history.getRestoreCount() }
+
 func (h *seenHistory) observeHeader(header string) {
 	mark, err := rpc.ParseHistoryMark(header)
 	if err != nil {

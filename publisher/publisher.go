@@ -281,7 +281,8 @@ func (p *Publisher) Flush(ctx context.Context) error {
 
 // Close tells subscribers where each stream's run ends, so that the next publisher continues without a gap. It waits up
 // to 5 s for confirmation, and fails as Flush does. Call Flush first to wait longer. It then waits up to 10 s while no
-// relay has acknowledged the end, and up to 5 s to report the service during a recent ledger outage.
+// relay has acknowledged the end, and up to 5 s to report the service during a recent ledger outage. Meanwhile it
+// takes up to 2 s to report the message rates.
 func (p *Publisher) Close() error { return p.close() }
 
 func (p *Publisher) endStreams() error {
@@ -292,6 +293,8 @@ func (p *Publisher) endStreams() error {
 	for _, stream := range streams {
 		stream.applyEvent(func(now time.Time) { stream.core.End(now, ErrClosed) })
 	}
+	var rateReport sync.WaitGroup
+	rateReport.Go(func() { p.reportLastRates(streams) })
 	ctx, cancel := context.WithTimeout(p.lifetime, publishercore.ProgressTimeout)
 	defer cancel()
 	err := p.Flush(ctx)
@@ -305,6 +308,7 @@ func (p *Publisher) endStreams() error {
 		_ = stream.waitUntil(ctx, func(time.Time) bool { return stream.core.HasEnded() })
 		stream.stopPublishing(ErrClosed)
 	}
+	rateReport.Wait()
 	hasLedger := p.view.IsConnected()
 	p.cancel()
 	p.batcher.timer.close()

@@ -14,6 +14,8 @@ type rateWindow struct {
 	buckets   [traffic.TicksPerEpoch]uint64
 	tickCount int
 	current   uint64
+	// measured is the rate at the last tick.
+	measured uint64
 }
 
 func (w *rateWindow) recordMessage() { w.current++ }
@@ -29,17 +31,26 @@ func (w *rateWindow) closeBucket() uint64 {
 	return total * traffic.TicksPerEpoch / uint64(min(w.tickCount, len(w.buckets)))
 }
 
+// measureRate returns at least the rate of the earlier publishers, until the window is full.
 func (s *stream) measureRate() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.rate.closeBucket()
+	if s.rate.measured = s.rate.closeBucket(); s.rate.tickCount < traffic.TicksPerEpoch {
+		_, inherited := s.core.GetRates()
+		s.rate.measured = max(s.rate.measured, uint64(inherited))
+	}
+	return s.rate.measured
 }
 
 // reportRates gives the ledger the message rates from which it derives relay loads and audit weights. Under rules 2 it
 // also confirms them at intervals, which is how the ledger tells a steady publisher from a stopped one.
 func (p *Publisher) reportRates() {
-	reported, confirmedTick := map[StreamID]uint64{}, 0
+	reported, confirmedTick, restoreCount := map[StreamID]uint64{}, 0, 0
 	for tick := range traffic.IterateTicks(p.lifetime, p.epochLength) {
+		if count := p.config.Ledger.GetRestoreCount(); count != restoreCount {
+			restoreCount = count
+			clear(reported)
+		}
 		snapshot, streams := p.view.GetSnapshot(), p.listStreams()
 		isConfirmationDue := snapshot.Status.GetRulesVersion() >= 2 && tick-confirmedTick >= traffic.ConfirmationTicks && len(streams) > 0
 		// An empty report confirms every stream of the key, including those that another process may have stopped publishing.
@@ -56,7 +67,7 @@ func (p *Publisher) reportRates() {
 		if isConfirmationDue && hasAllStreams {
 			batches = append(batches, nil)
 		}
-		if err := p.submitRates(batches, rates, reported); err != nil {
+		if err := p.submitRates(p.lifetime, batches, rates, reported); err != nil {
 			p.config.Logger.Debug("rate report failed; a later tick repeats it", "error", err)
 		} else if isConfirmationDue {
 			confirmedTick = tick
@@ -65,8 +76,8 @@ func (p *Publisher) reportRates() {
 }
 
 // submitRates copies each rate that the ledger accepts to reported.
-func (p *Publisher) submitRates(batches [][]StreamID, rates, reported map[StreamID]uint64) error {
-	ctx, cancel := context.WithTimeout(p.lifetime, traffic.GetTickInterval(p.epochLength))
+func (p *Publisher) submitRates(ctx context.Context, batches [][]StreamID, rates, reported map[StreamID]uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, traffic.GetTickInterval(p.epochLength))
 	defer cancel()
 	for _, batch := range batches {
 		report := new(apiv1.ReportPublishRates)

@@ -1,11 +1,15 @@
 package publisher_test
 
 import (
+	"bytes"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/machine/durable"
+	"github.com/streamjury/streamjury/internal/ledger/node"
 	"github.com/streamjury/streamjury/internal/protocol"
 )
 
@@ -42,4 +46,37 @@ func TestPublisherConfirmsOnlyItsOwnStreamsOfASharedKey(t *testing.T) {
 	n.openPublisher()
 	n.waitForRateReports(3)
 	require.Zero(t, n.queryStream(other).RateReportedAtMs)
+}
+
+func TestPublishersThatCloseBeforeTheirFirstTickReportTheirCommonRate(t *testing.T) {
+	const messageCount = 100
+	n := startNetworkWithEpochLength(t, 24*time.Hour)
+	// A report may time out, and the next publisher then repeats it.
+	for runCount := 1; n.queryStream(n.stream).MessagesPerEpoch < 5*messageCount; runCount++ {
+		require.Less(t, runCount, 20)
+		opened := n.openPublisher()
+		require.NoError(t, n.publishConfirmed(opened, make([]string, messageCount)...))
+		require.NoError(t, opened.Close())
+		require.LessOrEqual(t, n.queryStream(n.stream).MessagesPerEpoch, uint64(2*runCount*messageCount))
+	}
+}
+
+func TestPublisherReplacesTheRateOfARestoredBackup(t *testing.T) {
+	n := startNetwork(t)
+	n.ledger.Submit(n.config.Key, &apiv1.TransactionBody{Action: &apiv1.TransactionBody_ReportPublishRates{
+		ReportPublishRates: &apiv1.ReportPublishRates{StreamIds: []uint32{uint32(n.stream)}, MessagesPerEpoch: []uint64{5000}},
+	}})
+	var backup bytes.Buffer
+	require.NoError(t, n.ledger.Client.Backup(n.ctx, &backup))
+	n.openPublisher()
+	isIdle := func() bool { return n.queryStream(n.stream).MessagesPerEpoch == 0 }
+	n.ledger.WaitUntil("the rate is 0", isIdle)
+	n.waitForRateReports(1)
+
+	n.ledger.StopNode(1)
+	n.ledger.WipeNode(1)
+	_, err := node.RestoreBackup(n.ledger.Genesis, n.ledger.GetDirectory(1), durable.LineageOptions{Name: "restored", Backup: &backup})
+	require.NoError(t, err)
+	n.ledger.StartNode(1)
+	n.ledger.WaitUntil("the rate is 0 after the restore", isIdle)
 }

@@ -245,6 +245,7 @@ func (s *Stream) claimRun(now time.Time, isMinority bool) {
 			e.runAt = now.Add(lead)
 		}
 	}
+	s.inheritRate()
 	e.isCertain = !isMinority && s.mayBeCertain()
 	for _, feed := range s.allFeeds {
 		feed.followsRun = false

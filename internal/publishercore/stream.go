@@ -128,6 +128,8 @@ type Stream struct {
 	// hasBackpressure means that an attached relay asks the publisher to slow down.
 	hasBackpressure bool
 
+	ownRate, inheritedRate Rate
+
 	maintainedAt time.Time
 	stopCause    error
 }
@@ -199,6 +201,7 @@ func (s *Stream) SealBatch(now time.Time) {
 	if hour := payloadkey.GetHour(networkTime); s.keyID == 0 || s.keyID.GetHour() != hour {
 		s.keyID, s.key = s.route.Secret.DeriveKey(s.config.Scope, hour)
 	}
+	s.ownRate.addMessages(networkTime, s.config.EpochLength, s.builder.GetMessageCount())
 	frame := s.signer.SignBatch(&s.builder, networkTime, s.keyID, s.key)
 	s.history.appendBatch(now, frame, s.confirmation.published)
 	s.averagePacer.recordBatch(now, len(frame))
@@ -301,7 +304,8 @@ func (s *Stream) End(now time.Time, cause error) {
 		}
 		s.SealBatch(now)
 		s.phase, s.stopCause = phaseEnding, cause
-		s.broadcastStatement(now, s.signer.SignRunEnd(s.config.GetNetworkTime()))
+		own, inherited := s.GetRates()
+		s.broadcastStatement(now, s.signer.SignRunEndWithRate(s.config.GetNetworkTime(), own+inherited))
 		s.actions.HasProgress = true
 	}
 }

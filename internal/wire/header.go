@@ -30,6 +30,8 @@ const (
 	previousUncertainFlag = 1
 	// claimKeyID marks a Heartbeat as a claim. Receivers of wire version 2 accept any key ID in a frame without messages.
 	claimKeyID payloadkey.ID = 1
+	// rateScale is the key ID of a RunEnd that states one message per epoch.
+	rateScale = 1024
 )
 
 // Header is the clear, signed part of a Batch, Heartbeat or RunEnd frame. A Heartbeat or RunEnd is a batch without
@@ -60,6 +62,14 @@ func (h Header) GetRun() Run { return Run{Generation: GetGeneration(h.FirstSeque
 
 // IsClaim reports whether the frame was signed before a majority of the relays had left every earlier run.
 func (h Header) IsClaim() bool { return h.Type == TypeHeartbeat && h.KeyID == claimKeyID }
+
+// GetRate returns the stream's recent messages per epoch that a RunEnd states, and otherwise 0.
+func (h Header) GetRate() float64 {
+	if h.Type != TypeRunEnd {
+		return 0
+	}
+	return float64(h.KeyID) / rateScale
+}
 
 // GetHead returns the stream's last message as of this frame.
 func (h Header) GetHead() Position {

@@ -66,7 +66,14 @@ func (s *Signer) SignClaim(publishTime time.Time) Frame {
 
 // SignRunEnd states that the run has no further message. The caller signs nothing after it.
 func (s *Signer) SignRunEnd(publishTime time.Time) Frame {
-	return s.signFrame(newFrame(TypeRunEnd, ciphertextOffset), s.next, publishTime)
+	return s.SignRunEndWithRate(publishTime, 0)
+}
+
+// SignRunEndWithRate is SignRunEnd with a message rate for the next publisher; see Header.GetRate.
+func (s *Signer) SignRunEndWithRate(publishTime time.Time, messagesPerEpoch float64) Frame {
+	header := s.next
+	header.KeyID = payloadkey.ID(messagesPerEpoch * rateScale)
+	return s.signFrame(newFrame(TypeRunEnd, ciphertextOffset), header, publishTime)
 }
 
 func (s *Signer) signFrame(frame Frame, header Header, publishTime time.Time) Frame {

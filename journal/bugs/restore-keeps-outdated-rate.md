@@ -1,6 +1,6 @@
 # After a restore, a publisher confirms the backup's message rate as current
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the operator's tools, commands and books.
 
@@ -13,4 +13,9 @@ ejections was not measured. The second release has the fault too.
 **Cause.** `reportRates` (publisher/rate_report.go) compares each rate with its own record of what it has reported, which a new lineage does not clear.
 Its empty report then confirms whatever the restored ledger holds, until the rate changes by a tenth or the publisher restarts.
 
-**Test.** test/reproductions/tools/restore-keeps-outdated-rate.sh
+**Fix.** The publisher clears that record when its client has seen a new lineage, and reports every rate at the next tick. An issuer already compares its
+audiences with the ledger's.
+
+**Cost.** One report after a restore, and the method `GetRestoreCount` in the Go client.
+
+**Test.** `TestPublisherReplacesTheRateOfARestoredBackup` in publisher.

@@ -1,6 +1,6 @@
 # Short `publish` commands get a relay ejected that loses under 1%
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the core's promises.
 
@@ -12,4 +12,4 @@ got six verdicts of `unpaid`. With the same lines through one command it had no 
 
 **Cause.** [Such commands report no rate](short-publish-runs-report-no-rate.md), so the auditors take the quiet stream for all of the relay's deliveries.
 
-**Test.** test/reproductions/core/short-publish-runs-convict-honest-relay.sh.
+**Fix, cost and test.** Those of [short-publish-runs-report-no-rate](short-publish-runs-report-no-rate.md).
