@@ -129,18 +129,14 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that starts from an old disk image vouches for an earlier end](bugs/old-disk-image-hides-run.md)
 - [Streams stall on the minority side of a one-way partition that still delivers the ledger's watch](bugs/one-way-partition-stalls-minority.md)
 - [Subscribers of another issuer than the stream's home are not counted, and withhold no pay](bugs/other-issuers-subscribers-uncounted.md)
-- [After a move, a relay's outdated proof confirms a message that only one relay has](bugs/outdated-proof-confirms-message-on-minority.md)
 - [A majority that has not learned of a move lets two runs be confirmed](bugs/outdated-route-confirms-second-run.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [A publisher's restart soon after a burst makes a relay pay for loss within its 1%](bugs/restart-after-burst-burns-allowed-loss.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
-- [After a restore, a publisher confirms the backup's message rate as current](bugs/restore-keeps-outdated-rate.md)
 - [A relay that returns during a late round is paid from that round's start](bugs/return-in-late-round-is-backdated.md)
 - [Seventeen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
-- [Short `publish` commands get a relay ejected that loses under 1%](bugs/short-publish-runs-convict-honest-relay.md)
-- [A stream that short `publish` commands feed is never audited](bugs/short-publish-runs-report-no-rate.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
@@ -307,6 +303,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Service during a ledger outage was charged at the next epoch's price](bugs/outage-service-repriced.md)
 - [Service during a ledger outage was unpaid if the position ended before the report](bugs/outage-service-unpaid-after-position-ends.md)
 - [An outage that is shorter than the grace is often unpaid](bugs/outage-within-grace-is-unpaid.md)
+- [After a move, a relay's outdated proof confirms a message that only one relay has](bugs/outdated-proof-confirms-message-on-minority.md)
 - [A relay that was rolled back and upgraded again vouches for an earlier end](bugs/outdated-run-file-hides-run.md)
 - [A query over 16 KiB is reported as a ledger outage](bugs/oversized-query-reports-outage.md)
 - [A page that pins the URL's key trusts every replaced service key](bugs/page-trusts-replaced-service-key.md)
@@ -346,6 +343,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [The guide's restore as root still locks out the service user](bugs/restore-as-root-locks-out-the-node.md)
 - [One wrong clock makes `ledger restore` select an abandoned lineage](bugs/restore-clock-outranks-later-lineage.md)
 - [A restore with `--lost-members` during a key change stops the beacon for good](bugs/restore-during-key-change-stalls.md)
+- [After a restore, a publisher confirms the backup's message rate as current](bugs/restore-keeps-outdated-rate.md)
 - [A restore on a node that joined after the backup succeeds, and no ledger starts](bugs/restore-on-newer-member-hangs.md)
 - [A repeated `ledger init` outranks the whole ledger in `restore` and `ledger status`](bugs/restore-selects-empty-lineage.md)
 - [`ledger restore` prefers directories marked `forked` to an intact majority](bugs/restore-selects-fork.md)
@@ -376,6 +374,8 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [One frozen relay blocks a page's connections to all relays behind the same proxy](bugs/shared-proxy-blocks-page.md)
 - [A publisher's slow uplink burns the pay of the relay that carries most of its streams](bugs/shared-uplink-burns-relay-pay.md)
 - [With epochs of 5 s, juries acquitted a dead relay](bugs/short-epoch-acquits-dead-relay.md)
+- [Short `publish` commands get a relay ejected that loses under 1%](bugs/short-publish-runs-convict-honest-relay.md)
+- [A stream that short `publish` commands feed is never audited](bugs/short-publish-runs-report-no-rate.md)
 - [An epoch's `total_shortfall` wraps around](bugs/shortfall-total-wraps.md)
 - [Without a sentinel, a relay that forwards nothing outlasts three epochs in a small network](bugs/silence-without-sentinel-stays.md)
 - [Three silent nodes of seven cost running relays their pay](bugs/silent-minority-costs-relay-pay.md)

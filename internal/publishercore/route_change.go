@@ -120,7 +120,7 @@ func (s *Stream) advanceRouteChange(now time.Time) {
 	}
 	if networkTime, isKnown := s.config.GetSharedTime(); isKnown {
 		s.addWarning("too few of the previous route's %d relays have answered for %s, so a new run starts with a possible gap", len(s.feeds), ProgressTimeout)
-		s.markTakeover(slices.DeleteFunc(slices.Clone(s.feeds), (*feed).hasProof))
+		s.markTakeover(s.feeds)
 		s.activateRoute(len(change.pending) - 1)
 		s.supersedeUnknownRuns(now, wire.GetMinGeneration(networkTime))
 	}

@@ -293,3 +293,22 @@ func TestMoveDuringAPartitionFailsAFlushOnlyAfterATakeover(t *testing.T) {
 		require.ErrorIs(t, p.flushMessages(), expected)
 	}
 }
+
+func TestRelayThatFollowedAStandbyAfterItsProofConfirmsNoEarlierMessage(t *testing.T) {
+	for _, omitsForkEnd := range []bool{false, true} {
+		w := newWorldWithSharedTime(t)
+		w.relays[0].omitsForkEnd, w.relays[1].omitsForkEnd = omitsForkEnd, omitsForkEnd
+		p := w.startPublisher()
+		p.disconnectRelays(2, 3, 4)
+		p.changeRoute(0, 1, 2, 3, 5)
+		w.advanceTime(time.Second)
+		p.disconnectRelays(0, 1, 5)
+		p.publishAll("on one relay")
+		w.startStandby().Stop(errClosed)
+		p.connectRelays(5)
+		w.advanceTime(2 * ProgressTimeout)
+		w.copyFrames(5, 0, 1)
+		p.connectRelays(0, 1)
+		require.ErrorContains(t, p.flushMessages(), "followed another publisher", "omitsForkEnd is %t", omitsForkEnd)
+	}
+}

@@ -1,6 +1,6 @@
 # After a move, a relay's outdated proof confirms a message that only one relay has
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the fix for [takeover-confirms-message-on-minority](takeover-confirms-message-on-minority.md).
 
@@ -12,4 +12,9 @@ reaches the added relay, and later all. It exits with 0, but four of the five re
 **Cause.** `advanceRouteChange` (internal/publishercore/route_change.go) does not call `markTakeover` for a relay that has shown a proof, however
 long ago. Those two relays followed the standby since, and learned of the publisher's next run from the added relay, so their heads cover the line.
 
-**Test.** test/reproductions/clients/outdated-proof-confirms-message-on-minority.sh.
+**Fix.** Relays state what another run has hidden; see [move-during-cut-fails-flush](move-during-cut-fails-flush.md). For relays of the second release, a
+proof no longer exempts from `markTakeover`.
+
+**Cost.** Such a relay confirms none of the waiting messages if it learns of the next run from a peer.
+
+**Test.** `TestRelayThatFollowedAStandbyAfterItsProofConfirmsNoEarlierMessage` in internal/publishercore.
