@@ -17,8 +17,8 @@ result. The relay's network can cause `ENETUNREACH` with an ICMP message, so tha
 fails too.
 
 **Cost.** A relay in a family for which an auditor has no route is not audited by it; see
-[unroutable-relay-is-paid](unroutable-relay-is-paid.md). A failure of the auditor's proxy
-still counts, because the relay's own network can cause the same error. For its resolver, see
+[unroutable-relay-is-paid](unroutable-relay-is-paid.md). For the auditor's proxy, see
+[proxy-without-dns-burns-pay](proxy-without-dns-burns-pay.md). For its resolver, see
 [sentinel-without-dns-burns-pay](sentinel-without-dns-burns-pay.md).
 
 **Tests.** `TestAuditDialReachesTheOtherAddressFamily` in internal/cli, and `TestHandshakeFailureOfTheAuditorsHostDoesNotCount`

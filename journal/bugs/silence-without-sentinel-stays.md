@@ -36,6 +36,8 @@ Both late silent relays needed a second jury. Eight runs of each of 32 scenarios
 relay. The five `honest-*` scenarios gave the same figures as before, with audit messages of at most 0.79%. The highest share is still that of
 `tiny-bursts`, 0.99%.
 
+One run of `demo-without-sentinel` on real processes exited with 0. It ejected the silent relay after 73 s, and audit messages were at most 0.55%.
+
 **Failed attempt.** The small screening with ordinary samples ejected 260 of 300 in time. Its seats often finished too few samples, and it was redrawn.
 
 **Cost.** Heavy false flags of silence are heard before other cases, for a third of an ordinary screening's budget and the same deposit. Colluders

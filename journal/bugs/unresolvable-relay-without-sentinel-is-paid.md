@@ -11,4 +11,9 @@ of its pay, in two of two runs. With a name that resolved to a closed port it wa
 
 **Cause.** A failed lookup counts as a missing route, and a peer discards such a sample (`applySample` in internal/audit/engine.go).
 
+**Rejected by argument.** No fix was run. A peer cannot tell this relay from a fault of its own resolver or routes, and a dismissed flag costs its deposit.
+A subscriber's report does not decide it, because subscribers without IPv6 also report an honest IPv6 relay. `TestRelayWithoutARouteIsAccusedButNeverEjected`
+requires that a peer risks nothing there. A flag of a missing route without a deposit would make false flags free. A fix probably needs the ledger itself to
+order connection tests of relays that are present.
+
 **Test.** test/reproductions/core/unresolvable-relay-without-sentinel-is-paid.sh.
