@@ -307,8 +307,8 @@ func TestRelayThatFollowedAStandbyAfterItsProofConfirmsNoEarlierMessage(t *testi
 		w.startStandby().Stop(errClosed)
 		p.connectRelays(5)
 		w.advanceTime(2 * ProgressTimeout)
-		w.copyFrames(5, 0, 1)
-		p.connectRelays(0, 1)
+		w.copyFrames(5, 0, 1, 2)
+		p.connectRelays(0, 1, 2)
 		require.ErrorContains(t, p.flushMessages(), "followed another publisher", "omitsForkEnd is %t", omitsForkEnd)
 	}
 }
