@@ -31,11 +31,11 @@ func (c Calls) KeepAlive(ctx context.Context) error {
 
 func (c Calls) getAttemptTimeout() time.Duration { return c.presenceInterval * 3 / 2 }
 
-// sendCopies does not wait for the responses.
+// sendCopies does not wait for the responses. A copy outlives ctx, which the caller of KeepAlive may cancel on its return.
 func (c Calls) sendCopies(ctx context.Context) {
 	for _, node := range c.listStandbyNodes() {
 		go func() {
-			ctx, cancel := context.WithTimeout(ctx, c.getAttemptTimeout())
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.getAttemptTimeout())
 			defer cancel()
 			_ = c.sendKeepAlive(ctx, node) // The call with failover reports errors.
 		}()
