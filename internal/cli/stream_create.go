@@ -183,6 +183,11 @@ func planImport(s *session, sponsorKey identity.PublicKey, orders []*apiv1.Strea
 	if err != nil {
 		return nil, err
 	}
+	if index := slices.IndexFunc(orders, func(order *apiv1.StreamOrder) bool { return order.Settings.DeclaredMessagesPerS != 0 }); index >= 0 {
+		if err := s.checkRules2Flag(fmt.Sprintf("declared_messages_per_s of stream %q", orders[index].Settings.Name), true); err != nil {
+			return nil, err
+		}
+	}
 	plan := new(importPlan)
 	for _, order := range orders {
 		stream := existing[order.Settings.Name]

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -99,4 +100,12 @@ func TestDryRunRefusesAClosedNameUnderRules1(t *testing.T) {
 	f.mustRun("stream", "import", path)
 	f.mustRun("stream", "close", "s0")
 	require.Contains(t, f.run("stream", "import", path, "--dry-run").error, "its name cannot be reused")
+}
+
+func TestDryRunRefusesADeclaredRateUnderRules1(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, ledgertest.Config{AdjustGenesis: func(initial *apiv1.Genesis) { initial.FormatVersion = 1 }})
+	path := f.writeStreamList(1, "")
+	require.NoError(t, os.WriteFile(path, []byte("name,pay_per_epoch,funding,declared_messages_per_s\na,1,1,\nb,2,2,5\n"), 0o600))
+	require.Contains(t, f.run("stream", "import", path, "--dry-run").error, `declared_messages_per_s of stream "b" needs rules 2`)
 }

@@ -1,6 +1,6 @@
 # Under rules 1, a declared rate passes the dry run and stops the import part-way
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the operator's tools, commands and books.
 
@@ -11,4 +11,8 @@ Status: open
 
 **Cause.** `planImport` (internal/cli/stream_create.go) does not check that setting against the rules in force, as `checkRules2Flag` does for other commands.
 
-**Test.** test/reproductions/tools/import-misses-rules-1-column.sh
+**Fix.** The plan makes that check. No other column is newer than rules 1.
+
+**Cost.** One more query for a file with that column.
+
+**Test.** `TestDryRunRefusesADeclaredRateUnderRules1` in internal/cli.
