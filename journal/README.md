@@ -239,6 +239,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that knows of a move confirms a second run on the previous route](bugs/informed-relay-confirms-outdated-route.md)
 - [After `ledger init` as root, the node cannot open its directory](bugs/init-as-root-locks-out-the-node.md)
 - [Ctrl-C makes `ledger restore` fork a running ledger](bugs/interrupt-skips-restore-guard.md)
+- [Three commands mishandle an invalid argument](bugs/invalid-arguments-pass.md)
 - [An honest IPv6 relay is ejected when auditors set `audit_source_ip`](bugs/ipv6-relay-ejected.md)
 - [A page with an embedder policy waits 5 s for a frozen relay behind a shared proxy](bugs/isolated-page-waits-for-frozen-relay.md)
 - [A publisher that started without the ledger stops its standby when the partition ends](bugs/isolated-publisher-supersedes-standby.md)
@@ -417,6 +418,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A ticket outlasts its token by up to 5 s](bugs/ticket-outlasts-token.md)
 - [Three paying commands print no request key when the ledger is down](bugs/timeout-prints-no-request-key.md)
 - [A token that expires after a closure truncates the stream without a gap](bugs/token-expiry-truncates-closed-stream.md)
+- [A retried top-up is rejected after its stream's name was reused](bugs/top-up-retry-misses-reused-name.md)
 - [A relay answers on two connections of one ticket](bugs/two-connections-of-one-ticket.md)
 - [A grant that never arrived makes a maintenance count as an outage](bugs/undelivered-grant-burns-pay.md)
 - [The removal of a new member brings back a destroyed one](bugs/undo-brings-back-destroyed-member.md)

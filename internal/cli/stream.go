@@ -110,21 +110,49 @@ type streamTopUpCommand struct {
 
 func (c *streamTopUpCommand) Run(s *session) error {
 	action := &apiv1.TopUpStream{Amount: c.Amount}
-	if err := c.submitOnce(s, func() (key identity.PrivateKey, _ transaction.Action, err error) {
+	var key identity.PrivateKey
+	err := c.submitOnce(s, func() (_ identity.PrivateKey, _ transaction.Action, err error) {
 		key, action.StreamId, err = c.findOwnStream(s)
 		return key, action, err
-	}); err != nil {
+	})
+	if c.RequestKey != "" && client.GetRejectionCode(err) == transaction.Conflict {
+		action.StreamId, err = c.findEarlierTopUp(s, key, err)
+	}
+	if err != nil {
 		return err
 	}
 	return s.printChangedStream(action.StreamId)
 }
 
+// findEarlierTopUp returns the stream and the result of a first attempt that preceded a reuse of the name, or conflict.
+func (c *streamTopUpCommand) findEarlierTopUp(s *session, key identity.PrivateKey, conflict error) (streamID uint32, _ error) {
+	sponsor, err := query(s, (*client.Client).GetSponsorByKey, key.Public())
+	if err != nil {
+		return 0, err
+	}
+	for stream, err := range listItems(s, (*client.Client).ListStreams, &apiv1.ListStreamsRequest{SponsorId: sponsor.Id}, (*apiv1.ListStreamsResponse).GetStreams) {
+		if err != nil {
+			return 0, err
+		}
+		if stream.Settings.Name != streamlist.NormalizeName(c.Name) {
+			continue
+		}
+		// An expired copy is never applied, and only reads the first result.
+		body := transaction.NewBody(&apiv1.TopUpStream{StreamId: stream.Id, Amount: c.Amount})
+		body.RequestId, body.ExpiresAtMs = transaction.DeriveRequestID(c.RequestKey), 1
+		if _, err := s.submitBody(key, body); client.GetRejectionCode(err) != transaction.Conflict {
+			return stream.Id, err
+		}
+	}
+	return 0, conflict
+}
+
 type streamListCommand struct {
 	sponsorSelector
 	listFlags
-	RunwayBelow uint32 `placeholder:"EPOCHS" help:"List only streams whose deposit covers fewer epochs than this."`
-	Unhealthy   bool   `help:"List only open streams with a problem."`
-	Relay       uint32 `placeholder:"ID" help:"List only the streams of this relay."`
+	RunwayBelow *uint32 `placeholder:"EPOCHS" help:"List only streams whose deposit covers fewer epochs than this."`
+	Unhealthy   bool    `help:"List only open streams with a problem."`
+	Relay       uint32  `placeholder:"ID" help:"List only the streams of this relay."`
 }
 
 func (c *streamListCommand) Run(s *session) error {
@@ -139,7 +167,12 @@ func (c *streamListCommand) Run(s *session) error {
 	if err := s.checkRelayFilter(c.Relay); err != nil {
 		return err
 	}
-	request := &apiv1.ListStreamsRequest{SponsorId: uint32(sponsorID), RelayId: c.Relay, RunwayBelowEpochs: c.RunwayBelow, Unhealthy: c.Unhealthy}
+	request := &apiv1.ListStreamsRequest{SponsorId: uint32(sponsorID), RelayId: c.Relay, Unhealthy: c.Unhealthy}
+	if c.RunwayBelow != nil {
+		if request.RunwayBelowEpochs = *c.RunwayBelow; request.RunwayBelowEpochs == 0 {
+			return newUsageError("--runway-below is 0, expected at least 1")
+		}
+	}
 	return c.printList(s, listRecords(s, (*client.Client).ListStreams, request, (*apiv1.ListStreamsResponse).GetStreams,
 		func(stream *apiv1.Stream) output.Record { return describeStream(stream, network) }))
 }

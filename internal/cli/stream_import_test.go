@@ -109,3 +109,20 @@ func TestDryRunRefusesADeclaredRateUnderRules1(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("name,pay_per_epoch,funding,declared_messages_per_s\na,1,1,\nb,2,2,5\n"), 0o600))
 	require.Contains(t, f.run("stream", "import", path, "--dry-run").error, `declared_messages_per_s of stream "b" needs rules 2`)
 }
+
+func TestTopUpRetryFindsItsFirstResultAfterTheNameIsReused(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, ledgertest.Config{})
+	path := f.writeStreamList(1, "")
+	f.mustRun("stream", "import", path)
+	f.mustRun("stream", "top-up", "s0", "7", "--request-key", "first")
+	f.mustRun("stream", "close", "s0")
+	f.mustRun("stream", "import", path)
+	f.mustRun("stream", "top-up", "s0", "7", "--request-key", "first")
+	require.Equal(t, 3, f.run("stream", "top-up", "s0", "8", "--request-key", "first").exitCode)
+	closed, err := f.Client.GetStream(f.NewContext(), 1)
+	require.NoError(t, err)
+	reopened, err := f.Client.GetStream(f.NewContext(), 2)
+	require.NoError(t, err)
+	require.Equal(t, closed.TotalFunded-7, reopened.TotalFunded)
+}

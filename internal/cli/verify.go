@@ -59,7 +59,7 @@ func (f genesisHashFlag) verifyExport(s *session, path string, callbacks verifie
 	}
 	export, err := os.Open(path)
 	if err != nil {
-		return nil, false, err
+		return nil, false, usageError{err}
 	}
 	defer export.Close()
 	reportProgress := s.newProgressReporter()

@@ -40,6 +40,11 @@ func (m *Machine) StartLineage(store *storage.Store, options LineageOptions) (vo
 	if err != nil {
 		return nil, err
 	}
+	for _, id := range options.LostMemberIDs {
+		if lastID := m.machine.GetState().GetLastMemberID(); id == 0 || id > lastID {
+			return nil, fmt.Errorf("lost member %d is not in this history, whose last member ID is %d; correct or omit it", id, lastID)
+		}
+	}
 	lineage := &apiv1.Lineage{
 		Id: options.ID, Name: options.Name, FirstRecordIndex: m.machine.GetRecordCount(),
 		StartedAtMs: max(int64(options.Now), m.machine.GetLineage().GetStartedAtMs()+1),

@@ -102,3 +102,12 @@ func TestLineageStartsWithVotersThatCanRunAndSign(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoreRefusesALostMemberThatNeverExisted(t *testing.T) {
+	initial, fileSystem := machinetest.NewGenesis(3, time.Minute), vfs.NewMem()
+	store, err := storage.Open(fileSystem, "/replica", genesis.GetNetworkID(initial))
+	require.NoError(t, err)
+	defer store.Close()
+	_, err = openMachine(t, initial, fileSystem).StartLineage(store, durable.LineageOptions{ID: 1, Name: "restored", LostMemberIDs: []protocol.ReplicaID{4}})
+	require.ErrorContains(t, err, "lost member 4")
+}

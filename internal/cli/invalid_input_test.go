@@ -1,0 +1,17 @@
+package cli_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/streamjury/streamjury/internal/ledger/ledgertest"
+)
+
+func TestMissingExportAndZeroRunwayAreUsageErrors(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, ledgertest.Config{})
+	assert.Equal(t, 2, f.run("verify", filepath.Join(t.TempDir(), "missing")).exitCode)
+	assert.Equal(t, 2, f.run("stream", "list", "--runway-below", "0").exitCode)
+}
