@@ -136,11 +136,15 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [A relay that returns during a late round is paid from that round's start](bugs/return-in-late-round-is-backdated.md)
 - [Seventeen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
+- [A second optional column hides a number that an unquoted comma splits](bugs/second-optional-column-hides-split-number.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
+- [A node with a slow clock gives a statement of a past period that later changes](bugs/slow-clock-changes-past-statement.md)
+- [A relay whose link to the ledger becomes slow loses all pay](bugs/slow-ledger-link-burns-pay.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
+- [A stream outside any group hides every subtotal and the grand total](bugs/ungrouped-stream-hides-sums.md)
 - [Without a sentinel, a relay whose name nobody resolves is paid in full](bugs/unresolvable-relay-without-sentinel-is-paid.md)
 - [In a small network an unroutable relay's first suspension lapses, and it is paid until the second](bugs/unroutable-relay-regains-streams.md)
 
