@@ -95,3 +95,17 @@ each limit to the millisecond. `backdateReturn` needs a report of the relay in t
 `TestStateAgainstModel` failed now and then, because its model lacked carried service: a relay that was silent across an epoch's end was paid in the next epoch, above that epoch's
 assigned time. The model now allows `carried_service_ms`, up to what the same relay was assigned and not paid on that stream before. In histories without absences it computes
 the time that a late round carries, and still requires equality. Only a charge with carried time gets a third unit for rounding.
+
+**Fourth independent check**, of commits 1e12942 and 18ec48e. The same planted histories went through the checker before and after them.
+
+| change | result |
+|---|---|
+| `hasGapAt` ignores a gap for a message that was skipped before it | Stricter: a message between two earlier deliveries is no longer covered |
+| `compareUnpaidTime` adds `excusedUnpaidTime` | `Check` is unchanged: all 11 planted excesses are violations, down to 1 ms |
+| `backdateReturn` needs the relay's report | Stricter: pay without a report, or before the report's date, now fails. An undated report excuses as much as before |
+| `backdateStop` needs a late round and no later keepalive | Stricter in three planted cases, each of 1 ms |
+| `backdateStop` ignores the faults | Weaker: it excused 2.25 s after a late round without any fault, and 6 s after a round of 0.75 s that ended 9 s before the stop. Both had failed |
+
+The excuse now also has its former limit (`computeMaxLostTime`), so those two fail again, and `TestLostKeepalivesExplainOnlyUnpaidTimeBetweenALateRoundAndAStop` has both kinds.
+Two limits remain, and neither is new. After a late round with a ledger fault, a grace of lost keepalives is excused, although the open bug normally explains one interval.
+`backdateReturn` trusts the report's date, so it excuses a node that dates too early. Both concern only the short run.

@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
@@ -63,7 +64,7 @@ func (h *History) backdateReturn(outage *RelayOutage) {
 }
 
 // backdateStop applies to a stop that began in or after a late round, and before a keepalive after that round was
-// recorded. It excuses the time in between that the ledger can have called unpaid, and at most a grace.
+// recorded. It excuses the time in between that the ledger can have called unpaid, and at most computeMaxLostTime.
 func (h *History) backdateStop(outage *RelayOutage) {
 	if outage.IsRunning {
 		return
@@ -94,5 +95,17 @@ func (h *History) backdateStop(outage *RelayOutage) {
 		}
 		previousMs = record.SealTimeMs
 	}
-	outage.excusedUnpaidTime = min(excused, h.getGrace())
+	outage.excusedUnpaidTime = min(excused, h.computeMaxLostTime(outage.Start))
+}
+
+// computeMaxLostTime returns the time from the last keepalive before a ledger fault to stoppedAt, and at most a grace.
+// It is 0 if no ledger fault reaches into that grace.
+func (h *History) computeMaxLostTime(stoppedAt time.Duration) (lostTime time.Duration) {
+	preceding := Interval{stoppedAt - h.getGrace(), stoppedAt}
+	for _, fault := range h.Faults {
+		if strings.HasPrefix(fault.Kind, "ledger ") && fault.overlaps(preceding) {
+			lostTime = max(lostTime, stoppedAt-max(preceding.Start, fault.Start-h.getPresenceInterval()))
+		}
+	}
+	return lostTime
 }

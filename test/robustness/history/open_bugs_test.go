@@ -42,6 +42,8 @@ func TestLostKeepalivesExplainOnlyUnpaidTimeBetweenALateRoundAndAStop(t *testing
 		"stop within an outage":              {newInterval(60, 79), newInterval(60, 79), 8, 1, 60_000, false},
 		"stop after an observed late round":  {newInterval(71, 76), newInterval(71, 76), 8, 2250, 71_000, true},
 		"paid part of that round":            {newInterval(71, 76), newInterval(71, 76), 8, 2251, 71_000, false},
+		"late round without a fault":         {Interval{}, newInterval(71, 76), 8, 1, 71_000, false},
+		"late round long before the stop":    {newInterval(67, 68), newInterval(67, 68), 8, 1, 67_000, false},
 		"long pause of one node":             {newInterval(16, 80), Interval{}, 8, 6000, 70_000, false},
 		"pause that ended before the stop":   {Interval{60 * time.Second, 71_100 * time.Millisecond}, Interval{}, 8, 6000, 70_000, false},
 		"epoch that ended before the stop":   {newInterval(60, 80), Interval{}, 7, 6000, 64_000, false},
