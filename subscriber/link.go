@@ -113,7 +113,7 @@ func (s *Subscription) handleLinkEvent(source *link, event subscribercore.LinkEv
 	event.Frame = bytes.Clone(event.Frame)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for s.queue.isPaused && event.Kind != subscribercore.LinkDequeued && s.links[source.relay] == source {
+	for s.queue.isPaused && event.Kind != subscribercore.LinkQueued && event.Kind != subscribercore.LinkDequeued && s.links[source.relay] == source {
 		s.queue.resumed.Wait()
 	}
 	if s.links[source.relay] != source {

@@ -82,12 +82,16 @@ func (s *Subscription) setRoute(route Route) {
 		s.order.latest.HasReplacedKey = true
 	}
 	var relays []*relayState
+	var closedFeeds []protocol.RelayID
 	for _, relay := range s.relays {
 		if relay.link != nil {
 			relay.link.config.Timing = route.Timing
 		}
 		switch {
 		case route.HasNewKeys:
+			if relay.link != nil && relay.link.isLive() {
+				closedFeeds = append(closedFeeds, relay.id)
+			}
 			s.closeLink(relay)
 		case slices.Contains(route.Relays, relay.id):
 			relays = append(relays, relay)
@@ -117,6 +121,12 @@ func (s *Subscription) setRoute(route Route) {
 	}
 	if s.loss.policy == nil || primaryID != s.loss.relay {
 		s.startLossRecord(primaryID)
+	}
+	// Nothing else dials during a pause, and a relay keeps the backlog of a closed feed only briefly.
+	for _, relay := range relays {
+		if s.isPaused && slices.Contains(closedFeeds, relay.id) {
+			s.ensureFeed(relay, search{})
+		}
 	}
 }
 

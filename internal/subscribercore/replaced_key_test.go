@@ -37,3 +37,22 @@ func TestReplacedKeyNeedsABackup(t *testing.T) {
 	require.False(t, m.relays[1].connection.isLive)
 	requireVector(t, "replaced_key_needs_a_backup", m)
 }
+
+func TestKeyChangeDuringAPauseReopensTheFeed(t *testing.T) {
+	m := newModel(t, 1, 4)
+	m.subscribe(Config{})
+	m.publishBatches(1, time.Second)
+	m.setPaused(true)
+	m.publishBatches(5, time.Second)
+	m.route.HasNewKeys = true
+	for range 2 {
+		m.sendRoute()
+		m.advance(time.Minute)
+		require.NotNil(t, m.relays[0].connection, "only a feed's cursor holds the backlog")
+	}
+	m.setPaused(false)
+	m.advance(time.Minute)
+	m.requireNoGap()
+	require.Empty(t, m.listActions(ActionFault))
+	requireVector(t, "key_change_during_a_pause", m)
+}

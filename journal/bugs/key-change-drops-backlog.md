@@ -1,6 +1,6 @@
 # A slow reader loses its backlog when a key is replaced
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients.
 
@@ -12,4 +12,9 @@ gets about 6,800 of 10,000 confirmed lines, and a gap. Without the replacement i
 **Cause.** `setRoute` (internal/subscribercore/relays.go) closes every link for new keys, and `Step` dials nothing while the queue is full. The
 relay keeps a closed feed's cursor only for the time of a reconnection, which ends before the reader has freed 64 KiB of its queue.
 
-**Test.** test/reproductions/clients/key-change-drops-backlog.sh.
+**Fix.** During a pause both subscribers reopen each closed feed at once, under the new keys, and read it when the pause ends.
+
+**Cost.** None. Until the pause ends the status says that no relay accepts the subscription, as before. A dial that fails is not repeated during the pause, and
+the feed of a relay that has left the route is not reopened.
+
+**Test.** `TestKeyChangeDuringAPauseReopensTheFeed` in internal/subscribercore, whose vector the browser subscriber replays.

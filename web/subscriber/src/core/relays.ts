@@ -4,6 +4,7 @@ import { distantPast, getBackoff, getHeartbeatInterval, millisecond, second, typ
 import { closeDepartedLinks, departRelay, takeRelay } from "./departure.js";
 import { RelayEnd, startDrain } from "./end.js";
 import { ActionKind, type RelayId, type Route } from "./event.js";
+import { ensureFeed } from "./feeds.js";
 import { defaultConnectTimeout, Link } from "./link.js";
 import type { Mode } from "./link_event.js";
 import { startLossRecord } from "./loss.js";
@@ -55,6 +56,7 @@ export type LinkedRelay = RelayState & { link: Link };
 export function setRoute(core: Core, route: Route): void {
   if (route.hasNewPublisherKey && core.order.latest.runId !== 0n) core.order.latest = { ...core.order.latest, hasReplacedKey: true };
   const relays: RelayState[] = [];
+  const closedFeeds = core.relays.filter(({ link }) => route.hasNewKeys && link?.isLive).map(({ id }) => id);
   for (const relay of core.relays) {
     if (relay.link) relay.link.timing = route.timing;
     if (route.hasNewKeys) closeLink(core, relay);
@@ -71,6 +73,10 @@ export function setRoute(core: Core, route: Route): void {
   core.route = route;
   if (route.isFinal) startDrain(core);
   if (core.loss.relay === 0 || primaryId !== core.loss.relay) startLossRecord(core, primaryId);
+  // Nothing else dials during a pause, and a relay keeps the backlog of a closed feed only briefly.
+  for (const relay of core.relays) {
+    if (core.isPaused && closedFeeds.includes(relay.id)) ensureFeed(core, relay);
+  }
 }
 
 /** Dials relay in mode unless it has a link. Returns false while the relay may not be dialed. */
