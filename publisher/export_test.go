@@ -54,3 +54,6 @@ func (p *Publisher) ListServingRelays(id StreamID) (relayIDs []uint32) {
 	}
 	return relayIDs
 }
+
+// MeasureRate acts as a report tick, and returns the rate that it would report.
+func (p *Publisher) MeasureRate(id StreamID) uint64 { return p.findPublishedStream(id).measureRate() }

@@ -13,48 +13,49 @@ import (
 	"github.com/streamjury/streamjury/internal/traffic"
 )
 
-// reportLastRates reports, at Close, the messages that no tick has measured.
+// reportLastRates corrects, at Close, each rate that the last tick has missed by a factor of 2: it was too low if messages have
+// followed, and too high if it was extrapolated.
 func (p *Publisher) reportLastRates(streams []*stream) {
-	estimates := map[StreamID]uint64{}
+	raised, lowered := map[StreamID]uint64{}, map[StreamID]uint64{}
 	for _, stream := range streams {
-		if estimate := stream.estimateUnmeasuredRate(); estimate > 0 {
-			estimates[stream.id] = estimate
+		stream.mutex.Lock()
+		switch estimate, window := uint64(stream.core.GetRate()), &stream.rate; {
+		case stream.core.IsSuperseded():
+		case window.current > 0 && estimate > 2*window.measured:
+			raised[stream.id] = estimate
+		case window.isExtrapolated && window.measured > 2*estimate:
+			lowered[stream.id] = estimate
 		}
+		stream.mutex.Unlock()
 	}
-	if len(estimates) == 0 || !p.view.IsConnected() {
+	if !p.view.IsConnected() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(p.lifetime, ledgerTimeout)
 	defer cancel()
-	if err := p.submitLastRates(ctx, estimates); err != nil {
+	rates, err := p.selectDueRates(ctx, raised)
+	if err == nil {
+		maps.Copy(rates, lowered)
+		err = p.submitRates(ctx, slices.Collect(slices.Chunk(slices.Sorted(maps.Keys(rates)), traffic.MaxReportSize)), rates, map[StreamID]uint64{})
+	}
+	if err != nil {
 		p.config.Logger.Debug("the last rate report failed; the next publisher repeats it", "error", err)
 	}
 }
 
-// estimateUnmeasuredRate returns 0 unless the messages since the last tick make the stream's rate over twice the measured one.
-func (s *stream) estimateUnmeasuredRate() uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	own, inherited := s.core.GetRates()
-	if estimate := uint64(own + inherited); s.rate.current > 0 && estimate > 2*s.rate.measured {
-		return estimate
-	}
-	return 0
-}
-
-func (p *Publisher) submitLastRates(ctx context.Context, estimates map[StreamID]uint64) error {
-	records, err := p.queryStreams(ctx, slices.Collect(maps.Keys(estimates)))
-	if err != nil {
-		return err
-	}
+func (p *Publisher) selectDueRates(ctx context.Context, estimates map[StreamID]uint64) (map[StreamID]uint64, error) {
 	rates := map[StreamID]uint64{}
+	if len(estimates) == 0 {
+		return rates, nil
+	}
+	records, err := p.queryStreams(ctx, slices.Collect(maps.Keys(estimates)))
 	for _, record := range records {
 		id := StreamID(record.GetId())
 		if rate, isDue := selectLastRate(record, estimates[id], p.getNetworkTime(), p.epochLength); isDue && estimates[id] > 0 {
 			rates[id] = rate
 		}
 	}
-	return p.submitRates(ctx, slices.Collect(slices.Chunk(slices.Sorted(maps.Keys(rates)), traffic.MaxReportSize)), rates, map[StreamID]uint64{})
+	return rates, err
 }
 
 // queryStreams returns the records of ids, and possibly those of the key's other streams.

@@ -15,29 +15,39 @@ type rateWindow struct {
 	tickCount int
 	current   uint64
 	// measured is the rate at the last tick.
-	measured uint64
+	measured       uint64
+	isExtrapolated bool
 }
 
 func (w *rateWindow) recordMessage() { w.current++ }
 
-// closeBucket returns the messages per epoch length, extrapolated while the window is not yet full.
-func (w *rateWindow) closeBucket() uint64 {
+// closeBucket returns the number of messages in the window.
+func (w *rateWindow) closeBucket() (total uint64) {
 	w.buckets[w.tickCount%len(w.buckets)], w.current = w.current, 0
 	w.tickCount++
-	var total uint64
 	for _, count := range w.buckets {
 		total += count
 	}
-	return total * traffic.TicksPerEpoch / uint64(min(w.tickCount, len(w.buckets)))
+	return total
 }
 
-// measureRate returns at least the rate of the earlier publishers, until the window is full.
+func (w *rateWindow) isFull() bool { return w.tickCount >= len(w.buckets) }
+
+// measureRate returns the messages per epoch length. Until the window is full it adds those of the earlier publishers, or
+// extrapolates if they are unknown.
 func (s *stream) measureRate() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.rate.measured = s.rate.closeBucket(); s.rate.tickCount < traffic.TicksPerEpoch {
-		_, inherited := s.core.GetRates()
-		s.rate.measured = max(s.rate.measured, uint64(inherited))
+	count := s.rate.closeBucket()
+	inheritedCount, isKnown := s.core.GetInheritedCount()
+	s.rate.isExtrapolated = !s.rate.isFull() && !isKnown
+	switch {
+	case s.rate.isFull():
+		s.rate.measured = count
+	case isKnown:
+		s.rate.measured = max(count, inheritedCount, uint64(s.core.GetRate()))
+	default:
+		s.rate.measured = count * traffic.TicksPerEpoch / uint64(s.rate.tickCount)
 	}
 	return s.rate.measured
 }

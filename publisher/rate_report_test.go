@@ -2,6 +2,7 @@ package publisher_test
 
 import (
 	"bytes"
+	"strconv"
 	"testing"
 	"time"
 
@@ -79,4 +80,32 @@ func TestPublisherReplacesTheRateOfARestoredBackup(t *testing.T) {
 	require.NoError(t, err)
 	n.ledger.StartNode(1)
 	n.ledger.WaitUntil("the rate is 0 after the restore", isIdle)
+}
+
+func TestOnlyTheFirstPublisherExtrapolatesItsRate(t *testing.T) {
+	n := startNetworkWithEpochLength(t, 24*time.Hour)
+	for _, run := range []struct{ messageCount, expectedRate int }{{100, 2000}, {0, 200}, {100, 400}} {
+		opened := n.openPublisher()
+		require.NoError(t, n.publishConfirmed(opened, make([]string, 1+run.messageCount)...))
+		require.InEpsilon(t, run.expectedRate, opened.MeasureRate(n.stream), 0.05)
+		require.NoError(t, opened.Close())
+	}
+}
+
+func TestCloseCorrectsAnExtrapolatedRate(t *testing.T) {
+	n := startNetworkWithEpochLength(t, 24*time.Hour)
+	// A report may time out, so each attempt has a new stream.
+	for attempt := 0; n.queryStream(n.stream).MessagesPerEpoch == 0; attempt++ {
+		require.Less(t, attempt, 10)
+		n.config.StreamNames = []string{strconv.Itoa(attempt)}
+		n.stream = n.ledger.AddStream(n.sponsor, &apiv1.StreamSettings{
+			Name: n.config.StreamNames[0], PublisherKey: n.config.Key.Public().Bytes(), RelayCount: 1, PayPerEpoch: 1, DeadlineMs: 2000,
+		})
+		n.distributeRoute()
+		opened := n.openPublisher()
+		require.NoError(t, n.publishConfirmed(opened, make([]string, 100)...))
+		opened.MeasureRate(n.stream)
+		require.NoError(t, opened.Close())
+	}
+	require.InEpsilon(t, 200, n.queryStream(n.stream).MessagesPerEpoch, 0.05)
 }

@@ -2,6 +2,7 @@ package publishercore
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"time"
 
@@ -145,6 +146,9 @@ func (s *Stream) stopAsSuperseded(reason string) {
 	s.Stop(fmt.Errorf("%w: %s", ErrSuperseded, reason))
 	s.addWarning("%w", s.stopCause)
 }
+
+// IsSuperseded reports whether another publisher has taken over the stream.
+func (s *Stream) IsSuperseded() bool { return errors.Is(s.stopCause, ErrSuperseded) }
 
 // outranksRun orders the runs of one generation, so that of two publishers only one stops. A minority run ranks lowest.
 func outranksRun(id, other wire.RunID) bool {

@@ -32,8 +32,17 @@ func (s *Stream) inheritRate() {
 	}
 }
 
-// GetRates returns the two terms of the stream's Rate: that of this publisher's batches, and that of its predecessors'.
-func (s *Stream) GetRates() (own, inherited float64) {
+// GetRate returns the moving average of the messages of this publisher and its predecessors.
+func (s *Stream) GetRate() float64 {
 	now := s.config.GetNetworkTime()
-	return s.ownRate.GetValue(now, s.config.EpochLength), s.inheritedRate.GetValue(now, s.config.EpochLength)
+	return s.ownRate.GetValue(now, s.config.EpochLength) + s.inheritedRate.GetValue(now, s.config.EpochLength)
+}
+
+// GetInheritedCount returns the fewest messages that explain the predecessor's rate, until its end is one epoch old.
+// isKnown is false if no predecessor has stated a rate.
+func (s *Stream) GetInheritedCount() (count uint64, isKnown bool) {
+	if s.config.GetNetworkTime().Sub(s.inheritedRate.UpdatedAt) < s.config.EpochLength {
+		count = uint64(s.inheritedRate.MessagesPerEpoch / decayPerEpoch)
+	}
+	return count, s.inheritedRate.MessagesPerEpoch > 0
 }

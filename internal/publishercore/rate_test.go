@@ -18,10 +18,23 @@ func TestRateIncludesTheMessagesOfEarlierPublishers(t *testing.T) {
 		w.now = nextStart
 	}
 	last := w.startPublisher()
-	own, inherited := last.GetRates()
-	require.Zero(t, own)
-	require.InEpsilon(t, 2*runsPerEpoch, inherited, 0.05)
+	require.InEpsilon(t, 2*runsPerEpoch, last.GetRate(), 0.05)
 	w.now = w.now.Add(time.Hour)
-	_, inherited = last.GetRates()
-	require.Less(t, inherited, 1.0)
+	require.Less(t, last.GetRate(), 1.0)
+}
+
+func TestBurstOfThePredecessorCountsForOneEpoch(t *testing.T) {
+	w := newWorld(t)
+	first := w.startPublisher()
+	first.publishConfirmed(make([]string, 1000)...)
+	first.closeCleanly()
+	_, isKnown := first.GetInheritedCount()
+	require.False(t, isKnown)
+	second := w.startPublisher()
+	for _, expected := range []int{1000, 0} {
+		w.now = w.now.Add(epochLength - time.Minute)
+		count, isKnown := second.GetInheritedCount()
+		require.InDelta(t, expected, count, 1)
+		require.True(t, isKnown)
+	}
 }

@@ -304,8 +304,7 @@ func (s *Stream) End(now time.Time, cause error) {
 		}
 		s.SealBatch(now)
 		s.phase, s.stopCause = phaseEnding, cause
-		own, inherited := s.GetRates()
-		s.broadcastStatement(now, s.signer.SignRunEndWithRate(s.config.GetNetworkTime(), own+inherited))
+		s.broadcastStatement(now, s.signer.SignRunEndWithRate(s.config.GetNetworkTime(), s.GetRate()))
 		s.actions.HasProgress = true
 	}
 }

@@ -1,6 +1,6 @@
 # A periodic `publish` command overstates its rate, and a dropper keeps all of its pay
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the core's promises.
 
@@ -13,4 +13,9 @@ lines through one command they burned 45% of its pay in the third epoch, but onl
 **Cause.** `closeBucket` (publisher/rate_report.go) extrapolates the first tick to a whole epoch, and `Close` does not correct that. `CloseEpochs`
 (internal/withholding/receipt.go) divides the lost messages by that rate, so a loss of 10% appears as 0.6%.
 
-**Test.** test/reproductions/core/extrapolated-rate-shields-dropper.sh.
+**Fix.** A publisher that has [inherited a rate](short-publish-runs-report-no-rate.md) continues that average, and does not extrapolate. One that has
+extrapolated replaces the figure with the average at `Close`, if it is over twice as high. In the same case receipts now burn 42% to 46% in each epoch.
+
+**Cost.** An isolated burst still counts twice. After a clean restart at a higher rate, the figure rises over an epoch, as it does without a restart.
+
+**Test.** `TestOnlyTheFirstPublisherExtrapolatesItsRate` and `TestCloseCorrectsAnExtrapolatedRate` in publisher.

@@ -1,6 +1,6 @@
 # A publisher's restart soon after a burst makes a relay pay for loss within its 1%
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the core's promises.
 
@@ -12,4 +12,9 @@ burst, reported it, and restarted. Receipts burned 12% to 15% of the relay's pay
 **Cause.** An issuer reads the rates only every `0.3 T` (`readTraffic` in internal/issuer/audience_report.go), and the restarted publisher overwrites the
 rate with 0 after `T/20`. The fix for [publisher-restart-burns-allowed-loss](publisher-restart-burns-allowed-loss.md) keeps only a rate that the issuer has read.
 
-**Test.** test/reproductions/core/restart-after-burst-burns-allowed-loss.sh.
+**Fix.** The restarted publisher [inherits the rate](short-publish-runs-report-no-rate.md), and reports at least the burst's messages until its predecessor's
+end is one epoch old.
+
+**Cost.** None. A publisher that crashes, or is of the second release, passes on no rate, so the fault remains after its restart.
+
+**Test.** `TestBurstOfThePredecessorCountsForOneEpoch` in internal/publishercore, and `TestOnlyTheFirstPublisherExtrapolatesItsRate` in publisher.
