@@ -131,6 +131,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
+- [A relay that returns as the ledger loses its majority can be unpaid for that round](bugs/return-before-late-round-is-unpaid.md)
 - [A relay that returns during a late round is paid from that round's start](bugs/return-in-late-round-is-backdated.md)
 - [Seventeen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [A second optional column hides a number that an unquoted comma splits](bugs/second-optional-column-hides-split-number.md)

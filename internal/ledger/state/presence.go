@@ -82,7 +82,9 @@ func (s *State) stopTrackingPresence(r *relay) {
 
 // markPresent ends the unpaid time at the earliest time at which the keepalive can have arrived.
 func (s *State) markPresent(r *relay, date contactDate) {
-	s.mutateRelayAt(s.scheduleReturn(r, date), r, func() { r.Record.Absent, r.NeverSeen = false, false })
+	returnedAtMs := s.scheduleReturn(r, date)
+	s.decideAbsentTime(r, returnedAtMs)
+	s.mutateRelayAt(returnedAtMs, r, func() { r.Record.Absent, r.NeverSeen = false, false })
 	if r.SuspendedWhilePresent && r.Record.OpenCaseId != 0 {
 		s.extendSuspension(r)
 	} else {

@@ -78,3 +78,34 @@ func (s *State) advanceReturningClocks() {
 		}
 	}
 }
+
+// deferAbsentTime runs at an epoch's end, in the round from roundStartMs to roundEndMs. If that round is late, the report of
+// a return in it may follow its seal, so the absent relays' time stays undecided until their return or the next epoch's end.
+func (s *State) deferAbsentTime(roundStartMs, roundEndMs int64) {
+	if !s.rules.datesPresenceReports || s.header.Epoch == 0 {
+		return
+	}
+	isLate := roundEndMs-roundStartMs > 2*s.parameters.RoundMs
+	for _, r := range s.relays {
+		if !r.Record.Absent {
+			continue
+		}
+		s.decideAbsentTime(r, s.header.TimeMs)
+		if isLate && r.isServing() && r.ClockAtMs < s.header.TimeMs {
+			r.advanceClock(roundStartMs - s.getPresenceIntervalMs())
+			s.addUndecidedTime(r, s.header.TimeMs)
+		}
+	}
+}
+
+// decideAbsentTime pays an absent relay's undecided time from returnedAtMs on. The rest is its unpaid time.
+func (s *State) decideAbsentTime(r *relay, returnedAtMs int64) {
+	for _, undecided := range r.Undecided {
+		period := undecided.Period
+		if paidMs := period.EndMs - max(returnedAtMs, period.StartMs); paidMs > 0 {
+			s.creditUndecidedTime(r, undecided, paidMs)
+			period.EndMs -= paidMs
+		}
+	}
+	s.decideUndecidedTime(r, 0, s.header.TimeMs)
+}

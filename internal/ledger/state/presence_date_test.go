@@ -118,3 +118,47 @@ func TestRelayThatStopsJustAfterALedgerOutageIsPaidUntilItsStop(t *testing.T) {
 	}
 	expectedfailure.Require(t, "lost-keepalives-lengthen-unpaid-time", violation)
 }
+
+func TestReturnJustBeforeALateRoundIsPaidFromItsReport(t *testing.T) {
+	for _, start := range []time.Duration{time.Minute, epochLength - 88*time.Second} {
+		network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+		network.AdvanceTime(start)
+		runOutage(network, time.Minute, 1)
+		date := getReportDate(network, 0)
+		network.SealAndReveal(network.GetTime().Add(30 * time.Second))
+		network.State = forkNetwork(t, network).State
+		network.RecordDatedPresence([]protocol.RelayID{1}, date)
+		network.AdvanceEpochs(3 - int(network.GetEpoch()))
+		require.EqualValues(t, 60_000-12_000-10_000, sumUnpaidMs(network, 1), "start %v", start)
+		require.EqualValues(t, 2*600-38, network.GetRelay(1).TotalPaid, "start %v", start)
+		require.NoError(t, network.CheckInvariants())
+	}
+}
+
+func TestLateRoundAcrossAnEpochEndPaysNoAbsentRelay(t *testing.T) {
+	for _, leaves := range []bool{false, true} {
+		network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+		network.AdvanceTime(epochLength - 88*time.Second)
+		runOutage(network, time.Minute, 1)
+		network.SealAndReveal(network.GetTime().Add(30 * time.Second))
+		if leaves {
+			network.MustSubmit(owner, &apiv1.LeaveRelay{RelayId: 1})
+		}
+		runOutage(network, 2*epochLength, 1)
+		require.EqualValues(t, 600-88+12, network.GetRelay(1).TotalPaid)
+		require.NoError(t, network.CheckInvariants())
+	}
+}
+
+func TestReturnJustBeforeALateRoundIsPaidIfItsReportIsLost(t *testing.T) {
+	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	runOutage(network, time.Minute, 1)
+	network.SealAndReveal(network.GetTime().Add(30 * time.Second))
+	network.AdvanceEpochs(1)
+	var violation error
+	// The first 12 s of the outage are paid.
+	if unpaidMs := sumUnpaidMs(network, 1); unpaidMs > 60_000-12_000 {
+		violation = fmt.Errorf("the unpaid time ends %d ms after the return", unpaidMs-48_000)
+	}
+	expectedfailure.Require(t, "return-before-late-round-is-unpaid", violation)
+}

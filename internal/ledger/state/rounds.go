@@ -47,6 +47,7 @@ func (s *State) SealRound(now protocol.Timestamp) Outcome {
 		}
 		s.recordOverload(int64(epochEnd))
 		s.advanceTime(int64(epochEnd))
+		s.deferAbsentTime(previousTimeMs, int64(now))
 		s.endEpoch(now)
 	}
 	s.header.PendingReturns = nil

@@ -23,6 +23,11 @@ func (s *State) deferUnconfirmedTime(r *relay, timeMs int64) {
 	if !r.isServing() || timeMs == r.ClockAtMs {
 		return
 	}
+	s.addUndecidedTime(r, timeMs)
+}
+
+// addUndecidedTime advances the relay's clock to timeMs without deciding that time.
+func (s *State) addUndecidedTime(r *relay, timeMs int64) {
 	undecided := &statepb.UndecidedTime{Period: &apiv1.Period{StartMs: r.ClockAtMs, EndMs: timeMs}, Epoch: s.header.Epoch}
 	for _, assigned := range r.assignments {
 		undecided.Streams = append(undecided.Streams,
@@ -77,7 +82,7 @@ func (s *State) forfeitSilence(r *relay, absenceEndMs int64) {
 func (s *State) decideTimeAfterStatusChange(r *relay) {
 	switch status, nowMs := r.Record.Status, s.header.TimeMs; {
 	case len(r.Undecided) == 0:
-	case status == statusSuspended, status == statusEjected:
+	case status == statusSuspended, status == statusEjected, r.Record.Absent && !r.isTracked():
 		s.decideUndecidedTime(r, 0, nowMs)
 	case !r.isTracked():
 		s.decideSilence(r, s.getCurrentDate())

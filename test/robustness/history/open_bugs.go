@@ -16,6 +16,7 @@ var openBugs = []struct {
 }{
 	{"return-in-late-round-is-backdated", []string{"served_time", "stopped_time"}, (*History).backdateReturn},
 	{"lost-keepalives-lengthen-unpaid-time", []string{"unpaid_time", "epoch_unpaid_time"}, (*History).backdateStop},
+	{"return-before-late-round-is-unpaid", []string{"unpaid_time", "epoch_unpaid_time"}, (*History).postponeReturn},
 }
 
 // FindOpenBug returns the name in journal/bugs of the open bug that explains every violation of check, or "".
@@ -108,4 +109,28 @@ func (h *History) computeMaxLostTime(stoppedAt time.Duration) (lostTime time.Dur
 		}
 	}
 	return lostTime
+}
+
+// postponeReturn excuses the time from a return to the end of a late round that began within an interval of it, unless the
+// relay was reported in between.
+func (h *History) postponeReturn(outage *RelayOutage) {
+	var previousMs int64
+	for _, record := range h.Export {
+		start, end := h.convertLedgerTime(previousMs), h.convertLedgerTime(record.SealTimeMs)
+		isReported := start+h.getRoundLength() >= outage.StoppedUntil && containsRelay(record.Presence, outage.RelayID)
+		if outage.IsRunning || isReported || start > outage.End+h.getPresenceInterval() {
+			return
+		}
+		if previousMs > 0 && end > outage.End && end-start > 2*h.getRoundLength() {
+			for _, later := range h.Export { // A report may also follow the seal.
+				reportedAt := h.convertLedgerTime(later.Presence.GetDate().GetMaxTimeMs())
+				if containsRelay(later.Presence, outage.RelayID) && reportedAt >= outage.StoppedUntil {
+					end = min(end, max(reportedAt, outage.End))
+				}
+			}
+			outage.excusedUnpaidTime = min(end-outage.End, h.getGrace()+h.getPresenceInterval())
+			return
+		}
+		previousMs = max(previousMs, record.SealTimeMs)
+	}
 }

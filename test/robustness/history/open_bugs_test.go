@@ -72,3 +72,15 @@ func TestLostKeepalivesExplainOnlyUnpaidTimeBetweenALateRoundAndAStop(t *testing
 		require.Equal(t, planted.isExplained, h.FindOpenBug("epoch_unpaid_time") == "lost-keepalives-lengthen-unpaid-time", name)
 	}
 }
+
+func TestLateRoundExplainsOnlyTheUnpaidTimeOfAnUnreportedReturn(t *testing.T) {
+	h := newValidHistory()
+	h.RelayOutages[0].StoppedUntil = 5 * time.Second
+	h.Export = append([]Record{{SealTimeMs: 5000}, {}, {SealTimeMs: 7000}}, h.Export...)
+	h.ListSettlements()[0].Payments[0].UnpaidMs += 2001
+	require.Empty(t, h.FindOpenBug("unpaid_time"))
+	h.ListSettlements()[0].Payments[0].UnpaidMs--
+	require.Equal(t, "return-before-late-round-is-unpaid", h.FindOpenBug("unpaid_time"))
+	h.Export[1].Presence = newPresence(5100)
+	require.Empty(t, h.FindOpenBug("unpaid_time"))
+}
