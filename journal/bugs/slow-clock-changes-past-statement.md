@@ -1,6 +1,6 @@
 # A node with a slow clock gives a statement of a past period that later changes
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the ledger and presence.
 
@@ -12,4 +12,8 @@ With a correct clock none changed. The second release has the fault with any clo
 **Cause.** `waitForPassedEnd` (internal/ledger/node/closed_period.go), the fix of [past-statement-changes](past-statement-changes.md), asks only the node's own wall clock
 whether the period has ended. `getLatestClock` and `estimateSealTime` use the other members' clocks too.
 
-**Test.** test/reproductions/core/slow-clock-changes-past-statement.sh
+**Fix.** A period has also ended once the clocks that date a seal have passed its end.
+
+**Cost.** None. The node knows those clocks only to within the delay of a member's report.
+
+**Test.** `TestPeriodHasEndedByTheOtherClocksIfTheOwnOneIsSlow` in internal/ledger/node.

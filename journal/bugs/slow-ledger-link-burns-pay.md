@@ -1,6 +1,6 @@
 # A relay whose link to the ledger becomes slow loses all pay
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the ledger and presence.
 
@@ -14,4 +14,10 @@ data path was untouched. It was unpaid for 39 s. Without the delay it was paid i
 response arrives, so every keepalive is stale for as long as the delay lasts. Only a node that has never answered the relay still counts them. With the default epoch the
 delay would have to exceed 10 s, and the round trip 15 s (read).
 
-**Test.** test/reproductions/core/slow-ledger-link-burns-pay.sh
+**Fix.** A node ignores a relay's old keepalives only for half an interval after the first. A socket's backlog arrives at once, whereas a slow path keeps delivering.
+
+**Rejected option.** Letting a call outlive its attempt would correct the date only after a round trip, in which the grace can end.
+
+**Cost.** A stopped relay's backlog that arrives in parts counts as a keepalive, as it did in the second release.
+
+**Test.** `TestKeepaliveThatWaitedInASocketIsIgnored` and `TestDelayedKeepalivesCountOnlyIfTheyKeepArriving` in internal/ledger/node.

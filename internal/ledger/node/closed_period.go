@@ -30,9 +30,14 @@ func (s *service) waitForLedgerTime(ctx context.Context, timeMs int64) error {
 	return nil
 }
 
-// waitForPassedEnd is waitForLedgerTime if this node's clock has passed endMs, and otherwise returns at once.
+// hasTimePassed reports whether this node's clock, or the clocks that date a seal, have reached timeMs.
+func (s *service) hasTimePassed(timeMs int64) bool {
+	return timeMs <= max(s.config.Now().UnixMilli(), s.estimateSealTime().UnixMilli())
+}
+
+// waitForPassedEnd is waitForLedgerTime if endMs has passed, and otherwise returns at once.
 func (s *service) waitForPassedEnd(ctx context.Context, endMs int64) error {
-	if endMs == 0 || endMs > s.config.Now().UnixMilli() {
+	if endMs == 0 || !s.hasTimePassed(endMs) {
 		return nil
 	}
 	if err := s.requireQuorum(); err != nil {

@@ -61,8 +61,9 @@ func TestKeepaliveThatWaitedInASocketIsIgnored(t *testing.T) {
 	response, isAbsent := sendKeepAlive(1)
 	require.True(t, response.IsStale)
 	require.True(t, isAbsent)
-	cluster.WaitUntil("a current keepalive makes the relay present", func() bool {
-		response, isAbsent = sendKeepAlive(response.UptimeMs)
+	// A slow path keeps delivering old keepalives, and its relay may never get a response to correct their dates.
+	cluster.WaitUntil("further old keepalives make the relay present", func() bool {
+		_, isAbsent = sendKeepAlive(1)
 		return !isAbsent
 	})
 }

@@ -39,13 +39,31 @@ var errStaleKeepalive = errors.New("the keepalive is too old to be reported")
 
 // presenceCollector turns keepalives into reports.
 type presenceCollector struct {
-	mutex  sync.Mutex
-	next   *presenceReport
-	urgent chan struct{}
+	mutex   sync.Mutex
+	next    *presenceReport
+	urgent  chan struct{}
+	delayed map[protocol.RelayID]delayedSeries
 }
 
+// delayedSeries holds the arrival times of a relay's delayed keepalives, which are at most a grace apart.
+type delayedSeries struct{ firstAt, lastAt time.Time }
+
 func newPresenceCollector() *presenceCollector {
-	return &presenceCollector{next: newPresenceReport(), urgent: make(chan struct{}, 1)}
+	return &presenceCollector{next: newPresenceReport(), urgent: make(chan struct{}, 1), delayed: map[protocol.RelayID]delayedSeries{}}
+}
+
+// acceptDelayed reports whether a keepalive that is over an interval old counts. A socket's backlog arrives at once, and may have
+// outlived its relay. A slow path keeps delivering them.
+func (p *presenceCollector) acceptDelayed(id protocol.RelayID, interval, grace time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	series, now := p.delayed[id], time.Now()
+	if now.Sub(series.lastAt) > grace {
+		series.firstAt = now
+	}
+	series.lastAt = now
+	p.delayed[id] = series
+	return now.Sub(series.firstAt) >= interval/2
 }
 
 // record notes a keepalive, which a restart or an election can still lose. An overdue relay cannot afford that, so it

@@ -42,3 +42,19 @@ func TestContactIsContinuousOnlyWithoutAGapBetweenProbes(t *testing.T) {
 		require.True(t, monitor.hasContinuousContact(time.Now()))
 	})
 }
+
+func TestDelayedKeepalivesCountOnlyIfTheyKeepArriving(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval, grace = time.Second, 6 * time.Second
+		collector := newPresenceCollector()
+		for range 2 {
+			require.False(t, collector.acceptDelayed(1, interval, grace))
+			require.False(t, collector.acceptDelayed(1, interval, grace))
+			for range 20 {
+				time.Sleep(interval)
+				require.True(t, collector.acceptDelayed(1, interval, grace))
+			}
+			time.Sleep(2 * grace)
+		}
+	})
+}

@@ -23,12 +23,7 @@ func (s *service) KeepAlive(ctx context.Context, request *apiv1.KeepAliveRequest
 	if err := s.requireQuorum(); err != nil {
 		return nil, err
 	}
-	// A request can wait in a socket through a partition or a pause of this node, and outlive its relay.
 	response := &apiv1.KeepAliveResponse{UptimeMs: time.Since(s.rounds.startTime).Milliseconds()}
-	oldestMs := response.UptimeMs - genesis.GetPresenceInterval(s.config.Genesis.Parameters).Milliseconds()
-	if response.IsStale = request.SentAtUptimeMs != 0 && request.SentAtUptimeMs < oldestMs; response.IsStale {
-		return response, nil
-	}
 	var relay *apiv1.Relay
 	var isOverdue bool
 	s.ledger.read(func(ledger *state.State) {
@@ -40,6 +35,13 @@ func (s *service) KeepAlive(ctx context.Context, request *apiv1.KeepAliveRequest
 		if relay, err = s.GetRelay(ctx, request); err != nil {
 			return nil, err
 		}
+	}
+	// A request can wait in a socket through a partition or a pause of this node, and outlive its relay.
+	interval := genesis.GetPresenceInterval(s.config.Genesis.Parameters)
+	isDelayed := request.SentAtUptimeMs != 0 && request.SentAtUptimeMs < response.UptimeMs-interval.Milliseconds()
+	if isDelayed && !s.presence.acceptDelayed(protocol.RelayID(relay.Id), interval, genesis.GetPresenceGrace(s.config.Genesis.Parameters)) {
+		response.IsStale = true
+		return response, nil
 	}
 	if err := s.presence.record(ctx, protocol.RelayID(relay.Id), isOverdue || relay.Absent); err != nil {
 		return nil, newError(connect.CodeUnavailable, "node %d could not report relay %d: %w", s.id, relay.Id, err)
