@@ -99,6 +99,8 @@ type layout struct {
 	separator rune
 	columns   []*column
 	warnings  []string
+	// cellCount includes the header's empty titles.
+	cellCount int
 }
 
 var titlePunctuation = strings.NewReplacer(" ", "", "\u00a0", "", "_", "", "-", "", "(", "", ")", "")
@@ -123,7 +125,7 @@ func findHeader(content []byte) (*layout, []byte, error) {
 		text, content, _ = bytes.Cut(content, []byte("\n"))
 		for _, separator := range ",;\t|" {
 			titles, _ := newRowReader(text, separator).Read() // A malformed line is a title, not a header.
-			found, knownCount := &layout{line: line, separator: separator}, 0
+			found, knownCount := &layout{line: line, separator: separator, cellCount: len(titles)}, 0
 			for _, title := range titles {
 				found.columns = append(found.columns, findColumn(title))
 				if found.columns[len(found.columns)-1] != nil {

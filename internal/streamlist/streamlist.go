@@ -126,16 +126,17 @@ func (l *layout) checkSplitNumbers(cells []string) error {
 	if l.separator != ',' {
 		return nil
 	}
-	lastIndex := len(l.columns) - 1
-	isLastOptional := l.columns[lastIndex] == nil || !l.columns[lastIndex].isRequired
-	hasSurplusCell := len(cells) > len(l.columns) && isLastOptional && wholeNumberPattern.MatchString(strings.TrimSpace(cells[lastIndex]))
-	for index := min(len(cells)-1, lastIndex) - 1; index >= 0; index-- {
-		current, next := l.columns[index], l.columns[index+1]
-		joined := cells[index] + "," + strings.TrimSpace(cells[index+1])
+	// Both describe the columns after index. A join moves each of their cells one column to the left.
+	hasNumericNote, canShift := false, true
+	for index := min(len(cells), len(l.columns)) - 2; index >= 0; index-- {
+		current, next, nextText := l.columns[index], l.columns[index+1], strings.TrimSpace(cells[index+1])
+		hasNumericNote = hasNumericNote || next == nil && wholeNumberPattern.MatchString(nextText)
+		canShift = canShift && (next == nil || !next.isRequired || index+2 < len(cells) && strings.TrimSpace(cells[index+2]) != "")
+		joined := cells[index] + "," + nextText
 		if !slices.Contains(knownColumns, current) || current.name == "name" || !digitGroupsPattern.MatchString(joined) {
 			continue
 		}
-		if hasSurplusCell || next == nil || cells[index+1][0] == '0' && slices.Contains(knownColumns, next) {
+		if nextText[0] == '0' || canShift && (hasNumericNote || len(cells) > l.cellCount) {
 			return fmt.Errorf("%s: %.40q may be one number or two cells; write digits only, or separate the columns with semicolons", current.name, joined)
 		}
 	}

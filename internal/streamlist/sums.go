@@ -48,6 +48,9 @@ type amountRow struct {
 func checkSumRows(rows []amountRow) error {
 	found := findGroupSums(rows)
 	if len(found) == 0 {
+		found = findConfirmedRunSums(rows)
+	}
+	if len(found) == 0 {
 		found = findSectionSums(rows)
 	}
 	if len(found) == 0 {
@@ -107,6 +110,43 @@ func findSubtotals(rows []amountRow) (found []SumRow) {
 		found = append(found, rows[end-1].SumRow)
 	}
 	return found
+}
+
+// findConfirmedRunSums returns subtotals among streams that belong to no group. Price tiers look the same, so a grand total
+// or the word "total" in a name must confirm them.
+func findConfirmedRunSums(rows []amountRow) []SumRow {
+	lastIndex := len(rows) - 1
+	for _, split := range []struct{ grouped, grandTotals []amountRow }{{rows[:lastIndex], rows[lastIndex:]}, {rows[1:], rows[:1]}, {rows, nil}} {
+		for _, ordered := range [][]amountRow{split.grouped, reverseRows(split.grouped)} {
+			found, streamSum := findRunSums(ordered)
+			if len(split.grandTotals) == 0 {
+				found = slices.DeleteFunc(found, func(row SumRow) bool { return !strings.Contains(strings.ToLower(row.Name), "total") })
+			} else if len(found) > 0 && split.grandTotals[0].amounts == streamSum {
+				found = append(found, split.grandTotals[0].SumRow)
+			} else {
+				continue
+			}
+			if len(found) > 0 {
+				slices.SortFunc(found, func(left, right SumRow) int { return left.Line - right.Line })
+				return found
+			}
+		}
+	}
+	return nil
+}
+
+// findRunSums returns the rows that equal the sum of two or more streams directly before them, and the sum of all other rows.
+func findRunSums(rows []amountRow) (found []SumRow, streamSum amounts) {
+	startsBySum := map[amounts]int{}
+	for index, row := range rows {
+		if start, exists := startsBySum[amounts{streamSum.pay - row.pay, streamSum.funding - row.funding}]; exists && index-start >= 2 {
+			found, startsBySum = append(found, row.SumRow), map[amounts]int{}
+			continue
+		}
+		startsBySum[streamSum] = index
+		streamSum = streamSum.add(row.amounts)
+	}
+	return found, streamSum
 }
 
 // findSectionSums returns the rows that equal the sum of the section before them.

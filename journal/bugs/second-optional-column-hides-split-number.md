@@ -1,6 +1,6 @@
 # A second optional column hides a number that an unquoted comma splits
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the ledger and the commands.
 
@@ -20,4 +20,9 @@ Without the last column it is refused. The second release has the fault too. A d
 **Cause.** `checkSplitNumbers` (internal/streamlist/streamlist.go), the fix of [notes-column-absorbs-digit-group](notes-column-absorbs-digit-group.md), counts a surplus cell as evidence only if
 the last column holds a number. With two optional columns it holds the shifted text, or nothing. A group of digits under an unknown title is no evidence either, not even `000`.
 
-**Test.** test/reproductions/tools/second-optional-column-hides-split-number.sh
+**Fix.** Two cells that could be one number are refused if the second starts with 0. They are also refused if joining them leaves every required column filled, and the row has more cells than the
+header or a number in a later note. A header that a spreadsheet padded with empty titles no longer makes its rows look too long.
+
+**Cost.** More valid rows need another separator, such as `a,300,900,2026` under a column of notes.
+
+**Test.** `TestErrorNamesLineAndCause` and `TestVariantsGiveTheSameOrders` in internal/streamlist.

@@ -1,6 +1,6 @@
 # A stream outside any group hides every subtotal and the grand total
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the ledger and the commands.
 
@@ -12,4 +12,8 @@ streams, and took 23,000 in place of 8,000. Without the first stream it refused 
 **Cause.** `findGroupSums` (internal/streamlist/sums.go), the fix of [one-row-section-hides-sums](one-row-section-hides-sums.md), needs every stream to be in a group with a subtotal.
 `findSectionSums` adds the first stream to the first group, and so matches no later row.
 
-**Test.** test/reproductions/tools/ungrouped-stream-hides-sums.sh
+**Fix.** A row that equals the sum of any run of streams directly above or below it is refused if a grand total confirms that reading, or its name contains `total`.
+
+**Cost.** A valid list of that form needs `--allow-sum-rows`. Without either sign such a row still looks like a price tier, and passes.
+
+**Test.** `TestSumRowsAreNamedWhateverTheirLabel` in internal/streamlist.
