@@ -121,6 +121,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
+- [A late round lets a stop of up to two graces be paid](bugs/late-round-lengthens-paid-stop.md)
 - [A relay that stops just after a ledger fault is unpaid from before its stop](bugs/lost-keepalives-lengthen-unpaid-time.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
 - [A relay that starts from an old disk image vouches for an earlier end](bugs/old-disk-image-hides-run.md)
@@ -134,15 +135,11 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that returns as the ledger loses its majority can be unpaid for that round](bugs/return-before-late-round-is-unpaid.md)
 - [A relay that returns during a late round is paid from that round's start](bugs/return-in-late-round-is-backdated.md)
 - [Seventeen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
-- [A second optional column hides a number that an unquoted comma splits](bugs/second-optional-column-hides-split-number.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
-- [A node with a slow clock gives a statement of a past period that later changes](bugs/slow-clock-changes-past-statement.md)
-- [A relay whose link to the ledger becomes slow loses all pay](bugs/slow-ledger-link-burns-pay.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
-- [A stream outside any group hides every subtotal and the grand total](bugs/ungrouped-stream-hides-sums.md)
 - [Without a sentinel, a relay whose name nobody resolves is paid in full](bugs/unresolvable-relay-without-sentinel-is-paid.md)
 - [In a small network an unroutable relay's first suspension lapses, and it is paid until the second](bugs/unroutable-relay-regains-streams.md)
 
@@ -372,6 +369,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A scrub stops at a record that no peer holds, and repairs nothing after it](bugs/scrub-stops-at-shared-damage.md)
 - [A subscriber never tries the second address of the issuers' host name](bugs/second-address-never-tried.md)
 - [A second issuer halves the audience that a stream admits](bugs/second-issuer-halves-audience.md)
+- [A second optional column hides a number that an unquoted comma splits](bugs/second-optional-column-hides-split-number.md)
 - [A dropper that starts during a sentinel's restart goes unaudited](bugs/sentinel-restart-loses-dropper.md)
 - [A sentinel whose resolver is down burns all pay of a relay that has a host name](bugs/sentinel-without-dns-burns-pay.md)
 - [A service key that follows a closure withholds the stream's last keys](bugs/service-key-after-closure-loses-messages.md)
@@ -389,7 +387,9 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [After an outage of the relays, the earlier publisher can stop its standby](bugs/simultaneous-claims-ignore-start-order.md)
 - [Two publishers that start together both stop as superseded](bugs/simultaneous-publishers-both-stop.md)
 - [While a slow clock stops the ledger's time, transactions are dated at the stop](bugs/slow-clock-backdates-closure.md)
+- [A node with a slow clock gives a statement of a past period that later changes](bugs/slow-clock-changes-past-statement.md)
 - [On a slow path, a page aborts its own handshakes with relays behind one proxy](bugs/slow-handshakes-abort-each-other.md)
+- [A relay whose link to the ledger becomes slow loses all pay](bugs/slow-ledger-link-burns-pay.md)
 - [A subscriber on a slow link abandons its own backlog](bugs/slow-link-loses-backlog.md)
 - [A publisher's slow uplink gets honest relays ejected](bugs/slow-publisher-ejects-relays.md)
 - [A slow reader discards its own backlog when its stream moves](bugs/slow-reader-loses-backlog.md)
@@ -429,6 +429,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [The removal of a new member brings back a destroyed one](bugs/undo-brings-back-destroyed-member.md)
 - [The documented undo of a replacement removes the healthy old member](bugs/undo-replace-drops-member.md)
 - [A list by runway can omit or repeat a stream that crosses a page boundary](bugs/unequal-runways-cross-pages.md)
+- [A stream outside any group hides every subtotal and the grand total](bugs/ungrouped-stream-hides-sums.md)
 - [`case list --relay` and `stream list --relay` succeed for an unknown relay](bugs/unknown-relay-filter-succeeds.md)
 - [After a ledger outage, a running relay lost pay if an epoch ended before its first keepalive](bugs/unpaid-after-ledger-outage.md)
 - [`unpaid_ms` omits time that is lost just before a ledger outage](bugs/unpaid-time-omits-silence-before-outage.md)

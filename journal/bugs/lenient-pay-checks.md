@@ -109,3 +109,8 @@ the time that a late round carries, and still requires equality. Only a charge w
 The excuse now also has its former limit (`computeMaxLostTime`), so those two fail again, and `TestLostKeepalivesExplainOnlyUnpaidTimeBetweenALateRoundAndAStop` has both kinds.
 Two limits remain, and neither is new. After a late round with a ledger fault, a grace of lost keepalives is excused, although the open bug normally explains one interval.
 `backdateReturn` trusts the report's date, so it excuses a node that dates too early. Both concern only the short run.
+
+Four networks with 30 faults each then showed [return-before-late-round-is-unpaid](return-before-late-round-is-unpaid.md), [late-round-lengthens-paid-stop](late-round-lengthens-paid-stop.md), and two violations that nothing excuses:
+
+- A relay returned with an old disk while the three founders were wiped and cut off, and was unpaid for 5.3 s more than its downtime, until they were back. It probably knew no other member.
+- Receipts claimed an outage of 513 ms in an epoch with 257 ms of paid downtime, and cost 21 units too many. This was not traced.

@@ -162,3 +162,15 @@ func TestReturnJustBeforeALateRoundIsPaidIfItsReportIsLost(t *testing.T) {
 	}
 	expectedfailure.Require(t, "return-before-late-round-is-unpaid", violation)
 }
+
+func TestStopBeyondTheGraceIsUnpaidDespiteALateRound(t *testing.T) {
+	network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+	network.SealAndReveal(network.GetTime().Add(30 * time.Second))
+	runOutage(network, 28*time.Second, 1)
+	network.AdvanceEpochs(1)
+	var violation error
+	if paid := network.GetRelay(1).TotalPaid; paid == 600 {
+		violation = fmt.Errorf("a relay that was stopped for 58 s earned the full %d", paid)
+	}
+	expectedfailure.Require(t, "late-round-lengthens-paid-stop", violation)
+}

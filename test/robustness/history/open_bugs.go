@@ -17,6 +17,7 @@ var openBugs = []struct {
 	{"return-in-late-round-is-backdated", []string{"served_time", "stopped_time"}, (*History).backdateReturn},
 	{"lost-keepalives-lengthen-unpaid-time", []string{"unpaid_time", "epoch_unpaid_time"}, (*History).backdateStop},
 	{"return-before-late-round-is-unpaid", []string{"unpaid_time", "epoch_unpaid_time"}, (*History).postponeReturn},
+	{"late-round-lengthens-paid-stop", []string{"stopped_time"}, (*History).removeInterruptedStop},
 }
 
 // FindOpenBug returns the name in journal/bugs of the open bug that explains every violation of check, or "".
@@ -132,5 +133,22 @@ func (h *History) postponeReturn(outage *RelayOutage) {
 			return
 		}
 		previousMs = max(previousMs, record.SealTimeMs)
+	}
+}
+
+// removeInterruptedStop removes a stop that stopped_time judges only because of the delay of late rounds in it.
+func (h *History) removeInterruptedStop(outage *RelayOutage) {
+	stopped := Interval{outage.Start, outage.StoppedUntil}
+	var previousMs int64
+	var delay time.Duration
+	for _, record := range h.Export {
+		overdue := Interval{h.convertLedgerTime(previousMs) + h.getRoundLength(), h.convertLedgerTime(record.SealTimeMs)}
+		if previousMs > 0 && overdue.End-overdue.Start > h.getRoundLength() {
+			delay += stopped.getOverlap(overdue)
+		}
+		previousMs = max(previousMs, record.SealTimeMs)
+	}
+	if delay > 0 && stopped.End-stopped.Start-delay <= h.getGrace()+2*h.getPresenceInterval() {
+		outage.StoppedUntil = outage.Start
 	}
 }
