@@ -140,6 +140,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
+- [Two service keys that are registered in one round share a serial](bugs/two-service-keys-share-serial.md)
 - [Without a sentinel, a relay whose name nobody resolves is paid in full](bugs/unresolvable-relay-without-sentinel-is-paid.md)
 - [In a small network an unroutable relay's first suspension lapses, and it is paid until the second](bugs/unroutable-relay-regains-streams.md)
 
