@@ -204,6 +204,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [`subscribe` renews with no token while its token file is rewritten](bugs/emptied-token-file-replaces-token.md)
 - [An issuer without `token_audience` admits a token for another audience](bugs/empty-audience-accepted.md)
 - [An empty path setting means the working directory](bugs/empty-path-selects-working-directory.md)
+- [An epoch's end makes the rest of a late round unobserved](bugs/epoch-end-makes-late-round-unobserved.md)
 - [Two publishers in a partition use the same sequence numbers, and a subscriber misses confirmed messages with no gap for them](bugs/equal-generations-hide-confirmed-run.md)
 - [`WatchEvents` never learns a change of members, and then hangs silently](bugs/event-watch-misses-members.md)
 - [A periodic `publish` command overstates its rate, and a dropper keeps all of its pay](bugs/extrapolated-rate-shields-dropper.md)

@@ -32,9 +32,12 @@ func (s *State) SealRound(now protocol.Timestamp) Outcome {
 	}
 	s.limitPendingReturns(int64(now))
 	previousTimeMs := s.header.TimeMs
+	isGapJudged := false
 	for endedCount := 0; ; endedCount++ {
-		if s.rules.excludesUnobservedTime {
+		// Rules 2 judge the rest of the gap again at each epoch's end, when every keepalive may look overdue.
+		if s.rules.excludesUnobservedTime && (!isGapJudged || !s.rules.decidesSilenceOnContact) {
 			s.recordUnobservedTime(int64(now))
+			isGapJudged = true
 		}
 		epochEnd := s.GetNextEpochEnd()
 		if epochEnd == 0 || now < epochEnd {

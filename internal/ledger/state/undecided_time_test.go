@@ -92,3 +92,13 @@ func TestReportsOfAnOutageArePaidInAnyOrder(t *testing.T) {
 	network.AdvanceEpochs(1)
 	require.EqualValues(t, 600, network.GetRelay(1).TotalPaid)
 }
+
+func TestEpochEndMakesNoLateRoundUnobserved(t *testing.T) {
+	for _, start := range []time.Duration{time.Minute, epochLength - 14*time.Second} {
+		network := launchMeteredStream(statetest.NewNetwork(t, epochLength), 5)
+		network.AdvanceTime(start)
+		network.SealAndReveal(network.GetTime().Add(30 * time.Second))
+		network.AdvanceEpochs(3 - int(network.GetEpoch()))
+		require.EqualValues(t, 2*600, network.GetRelay(1).TotalPaid, "start %v", start)
+	}
+}
