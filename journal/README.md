@@ -121,6 +121,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
+- [Without a running sentinel, a small network cannot eject a dropper of a fast or bursty stream](bugs/jury-cannot-afford-fast-stream.md)
 - [A late round lets a stop of up to two graces be paid](bugs/late-round-lengthens-paid-stop.md)
 - [A relay that stops just after a ledger fault is unpaid from before its stop](bugs/lost-keepalives-lengthen-unpaid-time.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
@@ -250,6 +251,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [One sponsor's legal issuer list cuts its relays off from every ledger update](bugs/issuer-list-blinds-relays.md)
 - [A repeated `relay join` bonded a second stake to a replaced key](bugs/join-repeat-bonds-twice.md)
 - [Jurors vote on a sponsor's record without sampling the accused](bugs/juror-votes-without-sample.md)
+- [Jurors abstain with a part of their budget unspent, and a dropper outlasts three epochs](bugs/jurors-abstain-with-unspent-budget.md)
 - [A hanging login provider blocks the sponsor daemon's start for 60 s](bugs/jwks-blocks-start.md)
 - [An issuer that starts before the login provider refuses valid tokens for 5 minutes](bugs/jwks-late-start.md)
 - [One token with an unknown `kid` locks out the login provider's next key](bugs/jwks-lockout.md)

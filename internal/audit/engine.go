@@ -225,6 +225,7 @@ func (e *engine) openSample(now time.Time, due *sampler, planned plannedSample, 
 func (e *engine) applySample(now time.Time, sample *Sample) {
 	audited := sample.sampler.suspect
 	audited.budget.spendShare(now, audited.budget.getShare(sample.cost)-sample.reservation)
+	audited.recordSampleCost(sample)
 	if audited.runningCount--; !e.isAudited(audited) {
 		return
 	}

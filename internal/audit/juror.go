@@ -164,6 +164,9 @@ func (j *Juror) resumeSeat(now time.Time, held *seat) {
 	if !held.voteAt.IsZero() {
 		held.voteAt = held.voteAt.Add(now.Sub(held.stalledAt))
 	}
+	if held.pacing != nil {
+		held.pacing.endsAt = held.voteAt
+	}
 	held.stalledAt, held.lastVoteAt, held.suspectedAt = time.Time{}, time.Time{}, now
 	if j.scheduleSuspect(now, held.suspect); len(held.unverified) > 0 {
 		j.refreshTarget(now, held.suspect, now)
@@ -203,6 +206,8 @@ func (j *Juror) addSeat(now time.Time, update CaseUpdated, panelIndex int) *seat
 		added.paceSamples(now, true, j.config.EpochLength)
 	} else if added.isScreening() && panelIndex == 0 && court.HasSilenceBacking(record) {
 		added.samplers[freshSampler].setHint(court.NewSilenceHint(), j.config.EpochLength) // Brief samples confirm a silence sooner.
+	} else if parameters == &jurorPolicy {
+		added.pacing = &seatPacing{duration: duration, endsAt: added.voteAt}
 	}
 	j.seats = append(j.seats, added)
 	return added

@@ -33,7 +33,7 @@ func (s *suspect) getRate(now time.Time, index int, epochLength time.Duration) (
 	case s.policy.baseRate == 0:
 		rate = s.getScoreRate(now, index, epochLength)
 	case index == freshSampler:
-		rate = s.policy.baseRate * math.Sqrt(s.budget.refill(now))
+		rate = max(s.policy.baseRate*math.Sqrt(s.budget.refill(now)), s.getPacedRate(now, epochLength))
 	}
 	if now.Before(s.provedUntil) {
 		rate *= provedRateFactor

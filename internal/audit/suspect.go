@@ -31,6 +31,8 @@ type suspect struct {
 	samplers [len(windowClasses)]sampler
 	// rateScale multiplies the policy's rates.
 	rateScale float64
+	// pacing is set only for a seat on a jury that samples.
+	pacing *seatPacing
 
 	// suspicion and population are set only for a sentinel.
 	suspicion

@@ -7,6 +7,15 @@ import (
 	"github.com/streamjury/streamjury/internal/rules"
 )
 
+// batchesPerChargedBatch makes a ticket's price the least that its holder's own budget reserves for the sample: it orders
+// twice the batches that it expects, a ticket covers half of its limit, and the limits are a factor of 4 apart.
+const batchesPerChargedBatch = 16
+
+// GetTicketPrice returns the audit messages that an issuer charges for a ticket with batchLimit, of a stream with messagesPerS.
+func GetTicketPrice(messagesPerS float64, batchLimit uint32) float64 {
+	return max(1, messagesPerS/maxBatchesPerS) * float64(batchLimit) / batchesPerChargedBatch
+}
+
 // GetBatchCount returns the batches that the sample's tickets must cover: twice as many as it expects.
 func (o TicketOrder) GetBatchCount() uint32 {
 	return uint32(min(2*o.window.estimateCost().frames, math.MaxUint32))

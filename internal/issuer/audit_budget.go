@@ -3,21 +3,12 @@ package issuer
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/streamjury/streamjury/internal/audit"
 	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/traffic"
-)
-
-const (
-	// batchesPerChargedBatch makes a ticket's price the least that its holder's own budget charges for the sample: it orders
-	// twice the batches that it expects, a ticket covers half of its limit, and the limits are a factor of 4 apart.
-	batchesPerChargedBatch = 16
-	// minBatchInterval is about the least time between a publisher's batches.
-	minBatchInterval = time.Millisecond
 )
 
 // budgetID names a relay's budget as a stream peer or, with a case, that of its seats on one panel.
@@ -68,8 +59,7 @@ func (t *budgetTable) chargeTicket(budget auditBudget, price float64, now protoc
 
 // getTicketPrice returns the audit messages that a ticket of stream with batchLimit is charged.
 func (i *Issuer) getTicketPrice(stream protocol.StreamID, batchLimit uint32) float64 {
-	messagesPerBatch := max(1, float64(i.audiences.getMessagesPerEpoch(stream))*minBatchInterval.Seconds()/i.epochLength.Seconds())
-	return messagesPerBatch * float64(batchLimit) / batchesPerChargedBatch
+	return audit.GetTicketPrice(float64(i.audiences.getMessagesPerEpoch(stream))/i.epochLength.Seconds(), batchLimit)
 }
 
 // getPeerBudget returns what the sponsor's deliveries at relay let it spend as a stream peer. A sentinel that

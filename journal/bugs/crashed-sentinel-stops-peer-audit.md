@@ -16,5 +16,8 @@ The issuer, which holds peers to their budgets, tries a handshake with its senti
 **Cost.** The ledger does not know of the crash. Panels keep half of their share and screen a flag twice, and `status` still
 states the minimum traffic for a sentinel. The reproduction's dropper is ejected after 17 s all the same (`T` = 20 s).
 
+**Later.** The reproduction failed once more, after the flag. See [jurors' unspent budgets](jurors-abstain-with-unspent-budget.md), and the open
+[limit of a jury's budget](jury-cannot-afford-fast-stream.md).
+
 **Tests.** `TestPeerChecksAReportThatNoSentinelTakes` in internal/audit, `TestReportWaitsForARestartedSentinelWhileThePeerChecks`
 in internal/auditnode, and `TestSentinelCountsOnlyWhileItListens` in internal/issuer.

@@ -16,5 +16,8 @@ most of a sample's cost. Auditors order fewer tickets at once there, since the i
 **Cost.** A case on a fast stream takes more of the bucket. At 1,000 messages/s a jury asks for seven times as many messages,
 so a network near the stated minimum of deliveries can prove a high loss, but not always a tenth.
 
+**Later.** The reproduction failed once more, after the flag. See [jurors' unspent budgets](jurors-abstain-with-unspent-budget.md), and the open
+[limit of a jury's budget](jury-cannot-afford-fast-stream.md).
+
 **Tests.** `TestPeerFlagsADropperOfAFastStream` in internal/audit, and `TestSeatsCanAffordSamplesOfTheAccused` in
 internal/ledger/court.

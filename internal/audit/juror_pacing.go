@@ -1,0 +1,42 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/streamjury/streamjury/internal/ticket"
+)
+
+// seatPacing makes a jury seat that has seen a relay fault spend its whole budget before it votes. The policy's rate
+// does that only if every opening takes place and costs its estimate. The next jury starts without this one's evidence,
+// so an unspent remainder proves nothing.
+type seatPacing struct {
+	// The seat samples for duration, until endsAt.
+	duration time.Duration
+	endsAt   time.Time
+	// reservedShare and chargedShare are the estimated and the actual cost of the ended samples, as parts of the budget.
+	reservedShare, chargedShare float64
+}
+
+// recordSampleCost counts at least the price of the sample's ticket, because the issuer enforces the budget in those prices.
+func (s *suspect) recordSampleCost(sample *Sample) {
+	if s.pacing == nil {
+		return
+	}
+	batchLimits, _ := ticket.ListBatchLimits(TicketOrder{window: sample.window}.GetBatchCount())
+	ticketPrice := GetTicketPrice(sample.window.countMessages(time.Second), slices.Max(batchLimits))
+	s.pacing.reservedShare += sample.reservation
+	s.pacing.chargedShare += max(s.budget.getShare(sample.cost), s.budget.getShare(newCost(ticketPrice)))
+}
+
+// getPacedRate returns the rate, in budgets per duration at the estimated cost, that spends the rest of the budget by
+// endsAt. It depends only on earlier samples, so the evidence stays valid.
+func (s *suspect) getPacedRate(now time.Time, epochLength time.Duration) float64 {
+	pacing := s.pacing
+	if pacing == nil || pacing.chargedShare == 0 || s.failedCounts[classRelay] == 0 {
+		return 0
+	}
+	remainingShare := min(s.budget.refill(now), 1-pacing.chargedShare)
+	remainingTime := max(pacing.endsAt.Sub(now), 2*getRefreshInterval(epochLength)) // scheduleSuspect keeps a rate for that long.
+	return remainingShare * pacing.reservedShare / pacing.chargedShare * pacing.duration.Seconds() / remainingTime.Seconds()
+}

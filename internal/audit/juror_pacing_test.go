@@ -1,0 +1,33 @@
+package audit
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+)
+
+// measureSpentShare returns the mean part of their budget that seats with expectedFinding spent on fastStream. Its
+// samples cost under their estimate, because modelRoundTrip is shorter than typicalRoundTrip.
+func measureSpentShare(t *testing.T, relay modelRelay, expectedFinding apiv1.Finding) float64 {
+	const seatMessages, seedCount = 4000, 40
+	var spentMessages, ballotCount float64
+	for seed := range seedCount {
+		ballot, _ := newAuditModel([]modelPosition{{stream: fastStream, relay: relay, subscriberCount: 40}}, seed).runSeat(newJuryCase(nil, seatMessages))
+		require.LessOrEqual(t, ballot.GetSamples().GetMessageCount(), uint32(seatMessages), "seed %d", seed)
+		if ballot.GetFinding() == expectedFinding {
+			spentMessages, ballotCount = spentMessages+float64(ballot.GetSamples().GetMessageCount()), ballotCount+1
+		}
+	}
+	require.Greater(t, ballotCount, seedCount/2.0)
+	return spentMessages / ballotCount / seatMessages
+}
+
+func TestSeatThatSawLossSpendsItsBudgetBeforeItAbstains(t *testing.T) {
+	require.Greater(t, measureSpentShare(t, modelRelay{skipRate: 0.02}, apiv1.Finding_FINDING_ABSTAIN), 0.9)
+}
+
+func TestSeatThatSawNoLossKeepsThePolicyRate(t *testing.T) {
+	require.Less(t, measureSpentShare(t, modelRelay{}, apiv1.Finding_FINDING_INNOCENT), 0.9)
+}
