@@ -141,7 +141,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)
 - [Tickets outlive a replaced token secret](bugs/tickets-outlive-token-secret.md)
 - [The warning of too little traffic is wrong for some networks](bugs/traffic-warning-is-inexact.md)
-- [Two service keys that are registered in one round share a serial](bugs/two-service-keys-share-serial.md)
 - [Without a sentinel, a relay whose name nobody resolves is paid in full](bugs/unresolvable-relay-without-sentinel-is-paid.md)
 - [In a small network an unroutable relay's first suspension lapses, and it is paid until the second](bugs/unroutable-relay-regains-streams.md)
 
@@ -429,6 +428,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A token that expires after a closure truncates the stream without a gap](bugs/token-expiry-truncates-closed-stream.md)
 - [A retried top-up is rejected after its stream's name was reused](bugs/top-up-retry-misses-reused-name.md)
 - [A relay answers on two connections of one ticket](bugs/two-connections-of-one-ticket.md)
+- [Two service keys that are registered in one round share a serial](bugs/two-service-keys-share-serial.md)
 - [A grant that never arrived makes a maintenance count as an outage](bugs/undelivered-grant-burns-pay.md)
 - [The removal of a new member brings back a destroyed one](bugs/undo-brings-back-destroyed-member.md)
 - [The documented undo of a replacement removes the healthy old member](bugs/undo-replace-drops-member.md)

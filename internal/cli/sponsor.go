@@ -88,7 +88,11 @@ func (c *sponsorRegisterCommand) describeServices(ledger *client.Client, ctx con
 	}
 	services.Endorsement = registered.GetServices().GetEndorsement()
 	if _, err := ticket.VerifyEndorsement(services.Endorsement, sponsorKey.Public(), c.Service); err != nil {
-		services.Endorsement = ticket.EndorseServiceKey(sponsorKey, ledger.NetworkID(), c.Service, uint64(network.GetStatus().GetTimeMs()))
+		// The ledger's time advances only with a seal. A missing key or endorsement has the serial 0.
+		previousKey, _ := identity.NewPublicKey(registered.GetServices().GetServiceKey())
+		previousSerial, _ := ticket.VerifyEndorsement(services.Endorsement, sponsorKey.Public(), previousKey)
+		serial := max(uint64(network.GetStatus().GetTimeMs()), previousSerial+1)
+		services.Endorsement = ticket.EndorseServiceKey(sponsorKey, ledger.NetworkID(), c.Service, serial)
 	}
 	return services, nil
 }

@@ -1,6 +1,6 @@
 # Two service keys that are registered in one round share a serial
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of the ledger and the commands.
 
@@ -11,4 +11,8 @@ Status: open
 
 **Cause.** `describeServices` (internal/cli/sponsor.go) uses the ledger's time, which advances only with a seal. It does not compare it with the serial of the registered key.
 
-**Test.** test/reproductions/tools/two-service-keys-share-serial.sh
+**Fix.** The new serial is at least one above the registered key's.
+
+**Cost.** None.
+
+**Test.** `TestNewServiceKeyExceedsASerialThatTheLedgerTimeHasNotPassed` in internal/cli.
