@@ -118,6 +118,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A primary that conceals a stream from its first batch stalls the subscriber until a heartbeat is due](bugs/concealed-first-batch-stalls.md)
 - [A relay that drops in rare periods, or only for some subscriptions, can stay](bugs/confined-loss-escapes-samples.md)
 - [A relay that serves every auditor is paid for deliveries that it drops](bugs/confined-loss-stays-paid.md)
+- [A refusing relay is neither ejected nor suspended if a few lookups of its name fail](bugs/failed-lookups-shield-dropper.md)
 - [A host that is short of CPU delivers less as its load rises](bugs/goodput-falls-under-overload.md)
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
@@ -131,11 +132,13 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A majority that has not learned of a move lets two runs be confirmed](bugs/outdated-route-confirms-second-run.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
+- [A burst on a publisher's slow uplink burns the pay of a relay that carries two of its streams](bugs/publisher-burst-convicts-shared-relay.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [A relay that returns as the ledger loses its majority can be unpaid for that round](bugs/return-before-late-round-is-unpaid.md)
 - [A relay that returns during a late round is paid from that round's start](bugs/return-in-late-round-is-backdated.md)
 - [Seventeen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
+- [A relay that a periodic `publish` command cannot reach loses over half of its pay](bugs/short-runs-convict-following-relay.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)

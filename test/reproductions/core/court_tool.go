@@ -46,6 +46,9 @@ var (
 	sendsReports      = flag.Bool("reports", false, "send loss reports also without a withholding limit")
 	usesWebSocket     = flag.Bool("websocket", false, "subscribe over WebSocket")
 	messagesPerS      = flag.Int("rate", 10, "messages a second on each stream")
+	payloadSize       = flag.Int("size", 1000, "bytes of each steady message")
+	burstStream       = flag.String("burst-stream", "", "further stream of the publisher, which gets 480 kB at once")
+	burstInterval     = flag.Duration("burst-interval", 10*time.Second, "time between the bursts of -burst-stream")
 	keyPath           = flag.String("key", "", "file of a node key, a publisher key, or the service key for a record")
 	listenAddress     = flag.String("address", "", "listen address")
 	dropPercent       = flag.Float64("percent", 50, "percentage of batches to omit")
@@ -91,10 +94,22 @@ func runSubscriptions(ctx context.Context) {
 
 func runPublisher(ctx context.Context) {
 	ledger := requireValue(client.New(client.Config{Genesis: requireValue(client.LoadGenesis("genesis.json"))}))
-	opened := requireValue(publisher.Open(ctx, publisher.Config{Ledger: ledger, Key: requireValue(client.LoadKey(*keyPath)), StreamNames: flag.Args()}))
+	names := append(strings.Fields(*burstStream), flag.Args()...)
+	opened := requireValue(publisher.Open(ctx, publisher.Config{Ledger: ledger, Key: requireValue(client.LoadKey(*keyPath)), StreamNames: names}))
+	if *burstStream != "" {
+		go publishBursts(ctx, opened)
+	}
 	for range time.Tick(time.Second / time.Duration(*messagesPerS)) {
 		for _, name := range flag.Args() {
-			requireValue(opened.Publish(ctx, requireValue(opened.FindStream(name)), make([]byte, 1000)))
+			requireValue(opened.Publish(ctx, requireValue(opened.FindStream(name)), make([]byte, *payloadSize)))
+		}
+	}
+}
+
+func publishBursts(ctx context.Context, opened *publisher.Publisher) {
+	for range time.Tick(*burstInterval) {
+		for range 30 {
+			requireValue(opened.Publish(ctx, requireValue(opened.FindStream(*burstStream)), make([]byte, 16000)))
 		}
 	}
 }

@@ -1,0 +1,17 @@
+# A refusing relay is neither ejected nor suspended if a few lookups of its name fail
+
+Status: open
+
+**Found by.** An independent test of audits and verdicts.
+
+**Promise.** A relay that loses at least 10%, by any cause, is ejected. One whose name does not resolve is suspended instead.
+
+**Symptom.** A relay refused every WebSocket subscriber, half of its audience. Its name server answered 20%, or 10%, of the lookups with NXDOMAIN.
+For six epochs the relay stayed active, every verdict was `unpaid`, and the sentinel withheld nothing. It had kept 72% and 79% of five epochs' pay, with one case
+still open. When every lookup succeeded it was ejected, and kept nothing.
+
+**Cause.** One failed lookup sets `lacksRoute` for the whole seat (internal/audit/engine.go), so the ballot states a shared outage, although the refused
+connections alone prove the fault. One also voids the sentinel's claims for the epoch (`recordSample` in internal/audit/sentinel.go). The suspension of
+[unresolvable-websocket-url-stays-paid](unresolvable-websocket-url-stays-paid.md) needs the last handshake of most seats to fail, and most lookups succeed.
+
+**Test.** test/reproductions/core/failed-lookups-shield-dropper.sh.
