@@ -1,0 +1,15 @@
+# A key change closes the feed of a relay that has left, and loses its backlog
+
+Status: open
+
+**Found by** an independent test of the clients.
+
+**Promise.** The relay keeps a slow reader's backlog, and a subscription continues when a key is replaced (docs/subscriber.md, What to expect).
+
+**Symptom.** A subscriber reads a burst of 60 MB slowly. Its primary starts maintenance and keeps running, and then the publisher key is replaced. It gets
+about 3,200 of 6,000 confirmed lines, and a gap. Without the replacement it gets all.
+
+**Cause.** `setRoute` (internal/subscribercore/relays.go) closes the departed links for new keys. The fix for
+[key-change-drops-backlog](key-change-drops-backlog.md) names this as a remaining case.
+
+**Test.** test/reproductions/clients/key-change-drops-departed-feed.sh.
