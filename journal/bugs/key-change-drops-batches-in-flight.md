@@ -7,7 +7,7 @@ Status: open
 **Promise.** The relay keeps a slow reader's backlog, and a subscription continues when a key is replaced (docs/subscriber.md, What to expect).
 
 **Symptom.** Relays have a `history_mib` of 24, a subscriber is 11 MB behind, and the publisher key is replaced. The subscriber loses confirmed lines, with a
-gap. No process or link fails. Without the replacement it gets all. A relay with the default size has as little free history when it carries many busy streams.
+gap. No process or link fails. Without the replacement it gets all. The second release loses lines too. A relay with the default size has as little free history when it carries many busy streams.
 
 **Cause.** `setRoute` (internal/subscribercore/relays.go) closes every link for new keys, and so discards the megabytes in both socket buffers. The relay's cursor has
 passed those batches. Below it the relay keeps only the size for repairs, at most an eighth of the free history (`getHistoryLimits` in internal/relay/retention.go), so

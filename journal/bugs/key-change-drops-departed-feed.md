@@ -7,7 +7,7 @@ Status: open
 **Promise.** The relay keeps a slow reader's backlog, and a subscription continues when a key is replaced (docs/subscriber.md, What to expect).
 
 **Symptom.** A subscriber reads a burst of 60 MB slowly. Its primary starts maintenance and keeps running, and then the publisher key is replaced. It gets
-about 3,200 of 6,000 confirmed lines, and a gap. Without the replacement it gets all.
+about 3,200 of 6,000 confirmed lines, and a gap. Without the replacement it gets all. The second release loses lines too.
 
 **Cause.** `setRoute` (internal/subscribercore/relays.go) closes the departed links for new keys. The fix for
 [key-change-drops-backlog](key-change-drops-backlog.md) names this as a remaining case.
