@@ -116,11 +116,13 @@ Four networks with 30 faults each then showed [return-before-late-round-is-unpai
 - Receipts claimed an outage of 513 ms in an epoch with 257 ms of paid downtime, and cost 21 units too many. This was not traced.
 
 **Fifth independent check**, of the excuses for those two bugs. `Check` reports all 11 planted violations, so `make robustness` is as strict as before. The short run is weaker:
-it logs five of them, on which it used to fail. The checker was not changed.
+it logs five of them, on which it used to fail.
 
 | excuse | still fails | now only logged |
 |---|---|---|
 | `postponeReturn` | 1 ms beyond the late round; 1 ms without one, with one that begins 1.25 s after the return, or after the relay's report | 2 s in a round of 2 s; 7 s in a round of 13 s, although that round should be unobserved |
 | `removeInterruptedStop` | A paid stop of 9 s without a late round, or of 10.001 s with a delay of 2 s | One of 10 s with that delay; one of 14 s with a delay of 6 s, even if the late round begins 7.75 s into the stop, when the relay should already be absent |
 
-Neither excuse needs a ledger fault.
+Neither excuse needs a ledger fault. `postponeReturn` now excuses no time in a round that is late by over a grace (`TestUnobservedRoundExplainsNoUnpaidTimeOfAReturn`).
+
+In one run each, `TestStateAgainstModel` of commit 8298fdf failed with doubled pay for undecided time, and passed with halved pay. It bounds that pay from below only in histories without absences.

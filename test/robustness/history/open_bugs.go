@@ -123,6 +123,9 @@ func (h *History) postponeReturn(outage *RelayOutage) {
 			return
 		}
 		if previousMs > 0 && end > outage.End && end-start > 2*h.getRoundLength() {
+			if end-start-h.getRoundLength() > h.getGrace() { // That round is unobserved, and so nobody's unpaid time.
+				end = max(start, outage.End)
+			}
 			for _, later := range h.Export { // A report may also follow the seal.
 				reportedAt := h.convertLedgerTime(later.Presence.GetDate().GetMaxTimeMs())
 				if containsRelay(later.Presence, outage.RelayID) && reportedAt >= outage.StoppedUntil {

@@ -93,3 +93,13 @@ func TestLateRoundExplainsAPaidStopOnlyByItsDelay(t *testing.T) {
 	h.Export[1].SealTimeMs++
 	require.Equal(t, "late-round-lengthens-paid-stop", h.FindOpenBug("stopped_time"))
 }
+
+func TestUnobservedRoundExplainsNoUnpaidTimeOfAReturn(t *testing.T) {
+	h := newValidHistory()
+	h.RelayOutages[0].StoppedUntil = 5 * time.Second
+	h.Export = append([]Record{{SealTimeMs: 5000}, {SealTimeMs: 11_250}}, h.Export...)
+	h.ListSettlements()[0].Payments[0].UnpaidMs += 2000
+	require.Equal(t, "return-before-late-round-is-unpaid", h.FindOpenBug("unpaid_time"))
+	h.Export[1].SealTimeMs++
+	require.Empty(t, h.FindOpenBug("unpaid_time"))
+}
