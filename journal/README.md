@@ -136,6 +136,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A majority that has not learned of a move lets two runs be confirmed](bugs/outdated-route-confirms-second-run.md)
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
+- [Peers with an audit proxy never flag an unreachable relay that has a host name](bugs/proxied-peers-ignore-unreachable-relay.md)
 - [A burst on a publisher's slow uplink burns the pay of a relay that carries two of its streams](bugs/publisher-burst-convicts-shared-relay.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [One TCP reset costs a slow reader its backlog](bugs/reset-drops-backlog.md)
@@ -144,6 +145,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that returns during a late round is paid from that round's start](bugs/return-in-late-round-is-backdated.md)
 - [Seventeen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
 - [A relay that a periodic `publish` command cannot reach loses over half of its pay](bugs/short-runs-convict-following-relay.md)
+- [With short epochs and no sentinel, a relay that answers no connection is paid in full](bugs/short-screening-misses-dial-timeouts.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
 - [Several sponsors together exceed a relay's capacity](bugs/sponsors-exceed-capacity.md)

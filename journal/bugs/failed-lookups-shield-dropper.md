@@ -8,7 +8,7 @@ Status: open
 
 **Symptom.** A relay refused every WebSocket subscriber, half of its audience. Its name server answered 20%, or 10%, of the lookups with NXDOMAIN.
 For six epochs the relay stayed active, every verdict was `unpaid`, and the sentinel withheld nothing. It had kept 72% and 79% of five epochs' pay, with one case
-still open. When every lookup succeeded it was ejected, and kept nothing.
+still open. When every lookup succeeded it was ejected, and kept nothing, as it was with failed lookups in the second release.
 
 **Cause.** One failed lookup sets `lacksRoute` for the whole seat (internal/audit/engine.go), so the ballot states a shared outage, although the refused
 connections alone prove the fault. One also voids the sentinel's claims for the epoch (`recordSample` in internal/audit/sentinel.go). The suspension of
