@@ -58,6 +58,17 @@ func TestBacklogScenarios(t *testing.T) {
 			require.Nil(t, m.relays[0].connection)
 			require.Zero(t, m.getLostCount())
 		},
+		"former_primary_outlasts_a_failed_fill": func(t *testing.T, m *model) {
+			m.startBacklog()
+			m.advance(time.Second)
+			m.relays[0].retainedAfter, m.relays[2].awaitsFill = m.getHead(), true
+			m.route.Relays = []protocol.RelayID{3, 4, 1, 2}
+			m.sendRoute()
+			m.advance(2 * time.Minute)
+			m.requireNoGap()
+			require.Nil(t, m.relays[0].connection)
+			require.Zero(t, m.getLostCount())
+		},
 		"frozen_departed_primary_is_a_gap": func(t *testing.T, m *model) {
 			m.subscribe(Config{})
 			m.relays[0].setBehavior(behavior{isFrozen: true})

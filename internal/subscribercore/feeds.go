@@ -84,7 +84,7 @@ func (s *Subscription) maintainFeeds() {
 			} else {
 				s.loss.currentAt = time.Time{}
 			}
-		} else if s.holdsBacklog(relay) || !s.relays[0].hasFeed() && s.isAdvancingHead(relay) {
+		} else if s.holdsBacklog(relay) || !s.relays[0].hasProvenFeed() && s.isAdvancingHead(relay) {
 			relay.neededAt = s.now
 		} else if relay.link != nil && relay.link.isLive() {
 			s.stopFeed(relay)

@@ -43,6 +43,9 @@ func (r *relayState) isOpen() bool { return r.link != nil && r.link.IsOpen() }
 
 func (r *relayState) hasFeed() bool { return r.link != nil && r.link.hasFeed() }
 
+// hasProvenFeed is Link.isDelivering, except that the feed may have a fault.
+func (r *relayState) hasProvenFeed() bool { return r.hasFeed() && r.link.latest.RunID != 0 }
+
 func findRelay(relays []*relayState, id protocol.RelayID) *relayState {
 	for _, relay := range relays {
 		if relay.id == id {

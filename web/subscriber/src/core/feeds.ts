@@ -73,7 +73,7 @@ export function maintainFeeds(core: Core): void {
     } else if (needsBackup && isSearching && pass.needsRelay) {
       if (ensureFeed(core, relay, pass)) pass.pendingCount++;
       else core.loss.currentAt = undefined;
-    } else if (holdsBacklog(core, relay) || (!core.primary.link?.hasFeed && isAdvancingHead(core, relay))) {
+    } else if (holdsBacklog(core, relay) || (!core.primary.link?.hasProvenFeed && isAdvancingHead(core, relay))) {
       relay.neededAt = core.now;
     } else if (relay.hasLink() && relay.link.isLive) {
       stopFeed(core, relay);

@@ -100,6 +100,11 @@ export class Link {
     return this.hasFeed && this.fault === Fault.None && this.latest.runId !== 0n;
   }
 
+  /** As isDelivering, except that the feed may have a fault. */
+  get hasProvenFeed(): boolean {
+    return this.hasFeed && this.latest.runId !== 0n;
+  }
+
   get isAwaitingResponse(): boolean {
     return this.pendingAckCount > 0 || this.isAwaitingPong;
   }
