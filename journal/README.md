@@ -108,7 +108,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 
 ### Open
 
-- [A slow reader loses its backlog when an added relay becomes its primary](bugs/added-relay-drops-backlog.md)
 - [Ledger nodes that all start with clocks ahead settle future epochs](bugs/all-clocks-start-ahead.md)
 - [A relay within its allowed 1% of loss loses pay where few accounts are billed](bugs/allowed-loss-costs-pay.md)
 - [Audit messages exceed 1% of deliveries after a fall in load, or among billed liars](bugs/audit-traffic-exceeds-limit.md)
@@ -124,8 +123,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
 - [Without a running sentinel, a small network cannot eject a dropper of a fast or bursty stream](bugs/jury-cannot-afford-fast-stream.md)
-- [A key change loses the batches in a slow reader's socket buffers](bugs/key-change-drops-batches-in-flight.md)
-- [A key change closes the feed of a relay that has left, and loses its backlog](bugs/key-change-drops-departed-feed.md)
 - [A subscriber on a slow link discards its backlog while its primary is unreachable](bugs/late-backup-drops-backlog.md)
 - [A late round lets a stop of up to two graces be paid](bugs/late-round-lengthens-paid-stop.md)
 - [A relay that stops just after a ledger fault is unpaid from before its stop](bugs/lost-keepalives-lengthen-unpaid-time.md)
@@ -168,6 +165,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Statements silently left out a settlement that was too large to list](bugs/abridged-settlement-incomplete-statement.md)
 - [One account can hold any number of subscriptions](bugs/account-subscriptions-unbounded.md)
 - [An accused honest relay whose streams closed got no others, and its case and held pay stayed](bugs/accused-relay-never-gets-streams.md)
+- [A slow reader loses its backlog when an added relay becomes its primary](bugs/added-relay-drops-backlog.md)
 - [Idle anonymous connections exclude funded callers from every node](bugs/anonymous-connections-exclude-admin.md)
 - [A running relay loses pay if its positions change just after a ledger outage](bugs/assignment-after-ledger-outage-is-unpaid.md)
 - [An auditor that is short of CPU blames the relay for lateness](bugs/auditor-short-of-cpu.md)
@@ -272,6 +270,8 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A new key is not learned from a login provider that takes over 5 s](bugs/jwks-slow-provider.md)
 - [A JWKS response has no size limit](bugs/jwks-unbounded-response.md)
 - [A slow reader loses its backlog when a key is replaced](bugs/key-change-drops-backlog.md)
+- [A key change loses the batches in a slow reader's socket buffers](bugs/key-change-drops-batches-in-flight.md)
+- [A key change closes the feed of a relay that has left, and loses its backlog](bugs/key-change-drops-departed-feed.md)
 - [A late report of service was paid beyond the reach of receipts](bugs/late-report-escapes-receipts.md)
 - [A short ledger pause lets a dead relay be paid for most of two graces](bugs/late-round-pays-dead-relay.md)
 - [A publisher above its declared rate gets a relay ejected for lateness](bugs/lateness-above-declared-rate-ejects.md)

@@ -165,6 +165,9 @@ func (s *Subscription) replaceGrantLocked(next *grant, closure error) {
 	route := next.newCoreRoute(previous, s.request)
 	if route.IsFinal = closure != nil && !next.GetStale(); route.HasNewPublisherKey {
 		s.highestRun = provenRun{}
+		for _, link := range s.links {
+			link.hasReplacedKey = true
+		}
 	}
 	if s.stats.PrimaryRelay = 0; len(route.Relays) > 0 {
 		s.stats.PrimaryRelay = route.Relays[0]

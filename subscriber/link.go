@@ -23,6 +23,8 @@ type link struct {
 	dialedAt time.Time
 	// err explains the link's next fault, unless that is a timeout.
 	err error
+	// hasReplacedKey means that the link verifies frames with a publisher key that has since been replaced.
+	hasReplacedKey bool
 }
 
 // provenRun is shown to each relay. One that has restarted would otherwise confirm a superseded publisher's messages,
@@ -125,11 +127,11 @@ func (s *Subscription) handleLinkEvent(source *link, event subscribercore.LinkEv
 	case event.Kind == subscribercore.LinkInvalid:
 		s.stats.InvalidFrames++
 	}
-	if generation := event.Header.GetRun().Generation; event.Kind == subscribercore.LinkFrame && !event.Header.HasReplacedKey && generation > s.highestRun.generation {
+	if generation := event.Header.GetRun().Generation; event.Kind == subscribercore.LinkFrame && !event.Header.HasReplacedKey && !source.hasReplacedKey && generation > s.highestRun.generation {
 		s.highestRun = provenRun{generation, wire.NewHeadProof(event.Frame)}
 	}
 	source.err = event.Err
-	if !event.Header.HasReplacedKey {
+	if !event.Header.HasReplacedKey && !source.hasReplacedKey {
 		s.advanceTicketLocked(event.Header)
 	}
 	s.stepLocked(subscribercore.Event{Kind: subscribercore.EventLink, Relay: source.relay, Link: event})

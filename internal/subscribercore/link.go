@@ -50,6 +50,7 @@ type LinkConfig struct {
 
 // Link classifies the events of one connection to a relay.
 type Link struct {
+	outdated                                      outdatedFeed
 	config                                        LinkConfig
 	isQueued, isOpen, isClosed, isUnauthenticated bool
 	// pendingAckCount is the number of modes that the relay has not acknowledged.

@@ -84,6 +84,11 @@ func (s *Subscription) setRoute(route Route) {
 	if route.HasNewPublisherKey && s.order.latest.RunID != 0 {
 		s.order.latest.HasReplacedKey = true
 	}
+	for _, relay := range slices.Clone(s.departed) {
+		if route.HasNewKeys && !s.keepOutdatedFeed(relay, route) {
+			s.closeDepartedLink(relay)
+		}
+	}
 	var relays []*relayState
 	var closedFeeds []protocol.RelayID
 	for _, relay := range s.relays {
@@ -91,7 +96,7 @@ func (s *Subscription) setRoute(route Route) {
 			relay.link.config.Timing = route.Timing
 		}
 		switch {
-		case route.HasNewKeys:
+		case route.HasNewKeys && !s.keepOutdatedFeed(relay, route):
 			if relay.link != nil && relay.link.isLive() {
 				closedFeeds = append(closedFeeds, relay.id)
 			}
@@ -101,9 +106,6 @@ func (s *Subscription) setRoute(route Route) {
 		default:
 			s.departRelay(relay)
 		}
-	}
-	if route.HasNewKeys {
-		s.closeDepartedLinks()
 	}
 	for _, id := range route.Relays {
 		if findRelay(relays, id) == nil {

@@ -56,3 +56,52 @@ func TestKeyChangeDuringAPauseReopensTheFeed(t *testing.T) {
 	require.Empty(t, m.listActions(ActionFault))
 	requireVector(t, "key_change_during_a_pause", m)
 }
+
+func (m *model) replacePublisherKey() {
+	m.route.HasNewKeys, m.route.HasNewPublisherKey = true, true
+	m.sendRoute()
+}
+
+// keepOutdatedFeed replaces the publisher key during a pause. Only the primary's open feed holds the backlog.
+func (m *model) keepOutdatedFeed() {
+	m.subscribe(Config{})
+	m.setPaused(true)
+	m.publishBatches(3, time.Second)
+	m.discardHistory()
+	m.latest.HasReplacedKey = true
+	m.replacePublisherKey()
+	m.setPaused(false)
+	m.requireNoGap()
+}
+
+func TestOutdatedFeedScenarios(t *testing.T) {
+	runScenarios(t, map[string]func(*testing.T, *model){
+		"key_change_keeps_a_departed_feed": func(_ *testing.T, m *model) {
+			m.startBacklog()
+			m.advance(time.Second)
+			m.route.Relays = m.route.Relays[1:]
+			m.sendRoute()
+			m.replacePublisherKey()
+			m.advance(time.Minute)
+			m.requireNoGap()
+		},
+		"outdated_feed_ends_without_a_fault": func(t *testing.T, m *model) {
+			m.keepOutdatedFeed()
+			require.True(t, m.core.order.latest.HasReplacedKey)
+			outdated := m.relays[0].connection
+			m.step(Event{Kind: EventLink, Relay: 1, Link: LinkEvent{Kind: LinkInvalid}})
+			m.advance(time.Second)
+			require.NotSame(t, outdated, m.relays[0].connection)
+			require.True(t, m.relays[0].connection.isLive)
+			for _, fault := range m.listActions(ActionFault) { // The backup lacks the backlog.
+				require.NotEqualValues(t, 1, fault.Relay)
+			}
+		},
+		"outdated_feed_supplies_no_later_run": func(t *testing.T, m *model) {
+			m.keepOutdatedFeed()
+			forged := startRun(1000, m.latest.GetHead(), false).newHeader(m.now, wire.TypeBatch, 1)
+			m.step(Event{Kind: EventLink, Relay: 1, Link: LinkEvent{Kind: LinkFrame, Header: forged, Frame: m.frame}})
+			require.Len(t, m.listActions(ActionDeliver), 3)
+		},
+	})
+}

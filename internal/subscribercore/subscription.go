@@ -1,6 +1,7 @@
 package subscribercore
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -73,11 +74,15 @@ func (s *Subscription) Step(now time.Time, event Event) []Action {
 	case EventRoute:
 		s.setRoute(*event.Route)
 	case EventLink:
-		if relay := findRelay(s.relays, event.Relay); event.Link.Header.Revokes(s.order.latest) {
+		relay, departed := findRelay(s.relays, event.Relay), findRelay(s.departed, event.Relay)
+		if !s.admitLinkEvent(cmp.Or(relay, departed), &event.Link) {
+			break
+		}
+		if event.Link.Header.Revokes(s.order.latest) {
 			s.rewindToRun(event.Link.Header.GetRun())
 		} else if relay != nil && relay.link != nil {
 			s.handleLinkEvent(relay, event.Link)
-		} else if departed := findRelay(s.departed, event.Relay); departed != nil {
+		} else if departed != nil {
 			s.handleDepartedEvent(departed, event.Link)
 		}
 	case EventPause:

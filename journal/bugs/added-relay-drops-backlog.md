@@ -1,6 +1,6 @@
 # A slow reader loses its backlog when an added relay becomes its primary
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients.
 
@@ -13,4 +13,11 @@ from the former one, which the subscriber still reaches. It gets 3,355 to 4,207 
 new one `hasFeed` (`maintainFeeds` in internal/subscribercore/feeds.go). An added relay acknowledges a start before its history while it asks its peers, and declares
 the gap later. `maintainDeparted` waits for `isDelivering` for that reason. The repair that follows has no cursor, so the former primary evicts the backlog.
 
-**Test.** test/reproductions/clients/added-relay-drops-backlog.sh.
+**Fix.** The former primary's feed stays until the new one has sent a signed frame or proof at its position, in both subscribers.
+
+**Failed attempt.** Also requiring that the new primary has no fault kept a second feed beside every late one. `TestBacklogDrainsThroughBottleneck` then took
+133 s, with a limit of 71 s.
+
+**Cost.** None.
+
+**Test.** The scenario `former_primary_outlasts_a_failed_fill` of both subscribers.

@@ -15,6 +15,6 @@ relay keeps a closed feed's cursor only for the time of a reconnection, which en
 **Fix.** During a pause both subscribers reopen each closed feed at once, under the new keys, and read it when the pause ends.
 
 **Cost.** None. Until the pause ends the status says that no relay accepts the subscription, as before. A dial that fails is not repeated during the pause, and
-the feed of a relay that has left the route is not reopened.
+the feed of a relay that has left the route is not reopened. [A later fix](key-change-drops-batches-in-flight.md) keeps the feeds open at the first change.
 
 **Test.** `TestKeyChangeDuringAPauseReopensTheFeed` in internal/subscribercore, whose vector the browser subscriber replays.

@@ -1,6 +1,6 @@
 # A key change loses the batches in a slow reader's socket buffers
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients.
 
@@ -13,4 +13,9 @@ gap. No process or link fails. Without the replacement it gets all. The second r
 passed those batches. Below it the relay keeps only the size for repairs, at most an eighth of the free history (`getHistoryLimits` in internal/relay/retention.go), so
 the feed that [key-change-drops-backlog](key-change-drops-backlog.md) reopens starts too late.
 
-**Test.** test/reproductions/clients/key-change-drops-batches-in-flight.sh.
+**Fix.** A paused subscription's feeds, and those of departed relays, outlast one change of keys, in both subscribers. Such a feed still verifies with the
+earlier keys, so it supplies no run above the latest at the change, and its frames count as a replaced key's. Any other frame closes it without a fault.
+
+**Cost.** The batches in flight are still dropped at a second change, at the first frame of a later run, or if the subscription is not paused, as on a slow link.
+
+**Test.** `TestOutdatedFeedScenarios` in internal/subscribercore, whose vectors the browser subscriber replays.

@@ -1,6 +1,6 @@
 # A key change closes the feed of a relay that has left, and loses its backlog
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients.
 
@@ -12,4 +12,6 @@ about 3,200 of 6,000 confirmed lines, and a gap. Without the replacement it gets
 **Cause.** `setRoute` (internal/subscribercore/relays.go) closes the departed links for new keys. The fix for
 [key-change-drops-backlog](key-change-drops-backlog.md) names this as a remaining case.
 
-**Test.** test/reproductions/clients/key-change-drops-departed-feed.sh.
+**Fix and test.** Those of [key-change-drops-batches-in-flight](key-change-drops-batches-in-flight.md).
+
+**Cost.** A relay that has left does not learn of a new service key, so it still closes the feed at that key's first ticket.

@@ -5,6 +5,7 @@ import { classifyHeader, emptyHeader, getHead, getNextSequence, type Header, isA
 import { createPosition, getHigher, getLower, type Sequence } from "../wire/sequence.js";
 import { Fault, isDeclaredFault, isRelayFault } from "./fault.js";
 import { type AckEvent, type LinkEvent, LinkEventKind, type Mode } from "./link_event.js";
+import type { OutdatedFeed } from "./outdated_feed.js";
 
 /** Covers a handshake between continents with two lost packets. */
 export const defaultConnectTimeout = 5 * second;
@@ -40,6 +41,7 @@ export interface Observation {
 
 /** Classifies the events of one connection to a relay. */
 export class Link {
+  outdated: OutdatedFeed | undefined;
   /** The relay has accepted the subscription. */
   isOpen = false;
   /** Lasts until the live feed is current again. */

@@ -1,13 +1,14 @@
 import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { windowEpochs } from "../rules.js";
 import { distantPast, getBackoff, getHeartbeatInterval, millisecond, second, type Time } from "../time.js";
-import { closeDepartedLinks, departRelay, takeRelay } from "./departure.js";
+import { closeDepartedLink, departRelay, takeRelay } from "./departure.js";
 import { RelayEnd, startDrain } from "./end.js";
 import { ActionKind, type RelayId, type Route } from "./event.js";
 import { ensureFeed } from "./feeds.js";
 import { defaultConnectTimeout, Link } from "./link.js";
 import type { Mode } from "./link_event.js";
 import { startLossRecord } from "./loss.js";
+import { keepOutdatedFeed } from "./outdated_feed.js";
 import { forgetRepairFailures, recordRepairFailure, RepairState } from "./repair.js";
 import { mayExceedLinkLimit, Search } from "./search.js";
 import type { Core } from "./state.js";
@@ -55,15 +56,19 @@ export type LinkedRelay = RelayState & { link: Link };
 /** Keeps the links and the order of the relays that remain. */
 export function setRoute(core: Core, route: Route): void {
   if (route.hasNewPublisherKey && core.order.latest.runId !== 0n) core.order.latest = { ...core.order.latest, hasReplacedKey: true };
+  for (const relay of core.departed.values()) {
+    if (route.hasNewKeys && !keepOutdatedFeed(core, relay, route)) closeDepartedLink(core, relay);
+  }
   const relays: RelayState[] = [];
-  const closedFeeds = core.relays.filter(({ link }) => route.hasNewKeys && link?.isLive).map(({ id }) => id);
+  const closedFeeds: RelayId[] = [];
   for (const relay of core.relays) {
     if (relay.link) relay.link.timing = route.timing;
-    if (route.hasNewKeys) closeLink(core, relay);
-    else if (route.relays.includes(relay.id)) relays.push(relay);
+    if (route.hasNewKeys && !keepOutdatedFeed(core, relay, route)) {
+      if (relay.link?.isLive) closedFeeds.push(relay.id);
+      closeLink(core, relay);
+    } else if (route.relays.includes(relay.id)) relays.push(relay);
     else departRelay(core, relay);
   }
-  if (route.hasNewKeys) closeDepartedLinks(core);
   for (const id of route.relays) {
     if (!relays.some((relay) => relay.id === id)) relays.push(takeRelay(core, id));
   }

@@ -11,6 +11,7 @@ import { maintainFeeds, updatePrimaryHealth } from "./feeds.js";
 import { isFromRelay, type LinkEvent, LinkEventKind } from "./link_event.js";
 import { emitClaim, recordPrimaryFault, settleLoss } from "./loss.js";
 import { acceptEvent } from "./order.js";
+import { admitLinkEvent } from "./outdated_feed.js";
 import { closeIdleBackups, closeLink, failLink, type RelayState, setRoute } from "./relays.js";
 import { expireRepairs, maintainRepairs, recordRepairProgress } from "./repair.js";
 import { closeExcessBackups } from "./search.js";
@@ -34,10 +35,12 @@ function handleEvent(core: Core, event: Event): void {
     case EventKind.Route:
       return setRoute(core, event.route);
     case EventKind.Link: {
-      if ("header" in event.link && isRevokedBy(core.order.latest, event.link.header)) return rewindToRun(core, event.link.header);
       const departed = core.departed.get(event.relay);
-      if (departed) return handleDepartedEvent(core, departed, event.link);
-      return handleLinkEvent(core, core.relays.find(({ id }) => id === event.relay), event.link);
+      const relay = core.relays.find(({ id }) => id === event.relay);
+      const admitted = admitLinkEvent(core, departed ?? relay, event.link);
+      if (!admitted) return;
+      if ("header" in admitted && isRevokedBy(core.order.latest, admitted.header)) return rewindToRun(core, admitted.header);
+      return departed ? handleDepartedEvent(core, departed, admitted) : handleLinkEvent(core, relay, admitted);
     }
     case EventKind.Pause:
       core.isPaused = true;

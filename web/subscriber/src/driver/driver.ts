@@ -32,6 +32,7 @@ export class Driver {
   private readonly receipts: Receipts;
   private readonly queue: DeliveryQueue;
   private readonly watcher: StatusWatcher;
+  private readonly linksWithReplacedKey = new WeakSet<RelayLink>();
   private readonly links = new Map<RelayId, RelayLink>();
   private highestRun: { generation: bigint; frame: Frame } | undefined;
   private readonly timer = new Timer(() => this.handleEvent({ kind: EventKind.Tick }));
@@ -147,7 +148,10 @@ export class Driver {
     this.counters.grantCount++;
     this.refusal = closure;
     const route = { ...grant.createCoreRoute(this.settings.disableReceipts ?? false), isFinal: closure !== undefined && !grant.message.stale };
-    if (route.hasNewPublisherKey) this.highestRun = undefined;
+    if (route.hasNewPublisherKey) {
+      this.highestRun = undefined;
+      for (const link of this.links.values()) this.linksWithReplacedKey.add(link);
+    }
     if (route.relays.length === 0) {
       this.linkError = new Error("no relay is assigned to the stream");
       this.keeper.refreshGrant("urgent");
@@ -225,11 +229,12 @@ export class Driver {
 
   /** Waits while the queue is full, which passes the backpressure on to the socket. */
   private async handleLinkEvent(relay: RelayId, source: RelayLink, event: LinkEvent): Promise<void> {
-    if (event.kind === LinkEventKind.Frame && !event.header.hasReplacedKey) {
+    const hasCurrentKey = !this.linksWithReplacedKey.has(source);
+    if (event.kind === LinkEventKind.Frame && hasCurrentKey && !event.header.hasReplacedKey) {
       const generation = getGeneration(event.header.firstSequence);
       if (generation > (this.highestRun?.generation ?? 0n)) this.highestRun = { generation, frame: event.frame.slice() };
     }
-    if ("header" in event && !event.header.hasReplacedKey) this.keeper.advanceTicket(event.header);
+    if ("header" in event && hasCurrentKey && !event.header.hasReplacedKey) this.keeper.advanceTicket(event.header);
     while (this.core.isPaused && this.links.get(relay) === source) await this.changed.wait();
     if (this.links.get(relay) === source) this.handleEvent({ kind: EventKind.Link, relay, link: event });
   }
