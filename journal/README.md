@@ -123,7 +123,6 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [Idle tickets get an honest relay ejected whose allowed loss is on small streams](bugs/idle-tickets-eject-honest-relay.md)
 - [Jurors earn nothing until somebody has forfeited money](bugs/jurors-unpaid-with-empty-treasury.md)
 - [Without a running sentinel, a small network cannot eject a dropper of a fast or bursty stream](bugs/jury-cannot-afford-fast-stream.md)
-- [A subscriber on a slow link discards its backlog while its primary is unreachable](bugs/late-backup-drops-backlog.md)
 - [A late round lets a stop of up to two graces be paid](bugs/late-round-lengthens-paid-stop.md)
 - [A relay that stops just after a ledger fault is unpaid from before its stop](bugs/lost-keepalives-lengthen-unpaid-time.md)
 - [A ledger leader that lies can choose among several values of a beacon round](bugs/lying-leader-biases-a-round.md)
@@ -272,6 +271,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A slow reader loses its backlog when a key is replaced](bugs/key-change-drops-backlog.md)
 - [A key change loses the batches in a slow reader's socket buffers](bugs/key-change-drops-batches-in-flight.md)
 - [A key change closes the feed of a relay that has left, and loses its backlog](bugs/key-change-drops-departed-feed.md)
+- [A subscriber on a slow link discards its backlog while its primary is unreachable](bugs/late-backup-drops-backlog.md)
 - [A late report of service was paid beyond the reach of receipts](bugs/late-report-escapes-receipts.md)
 - [A short ledger pause lets a dead relay be paid for most of two graces](bugs/late-round-pays-dead-relay.md)
 - [A publisher above its declared rate gets a relay ejected for lateness](bugs/lateness-above-declared-rate-ejects.md)

@@ -2,6 +2,7 @@ package subscribercore
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/streamjury/streamjury/internal/protocol"
@@ -27,6 +28,8 @@ type feedState struct {
 	liveUntil time.Time
 	// backupFailingSince is zero unless the live backup has a fault.
 	backupFailingSince time.Time
+	// needsSuccessor is true while the live backup is due for replacement, but has the only feed of a backlog.
+	needsSuccessor bool
 	// rotationCount counts consecutive live backups that did not help.
 	rotationCount int
 	// failedBackupCount counts those of them that had a fault.
@@ -84,7 +87,7 @@ func (s *Subscription) maintainFeeds() {
 			} else {
 				s.loss.currentAt = time.Time{}
 			}
-		} else if s.holdsBacklog(relay) || !s.relays[0].hasProvenFeed() && s.isAdvancingHead(relay) {
+		} else if s.holdsBacklog(relay) || s.isOnlyBacklogFeed(relay) || !s.relays[0].hasProvenFeed() && s.isAdvancingHead(relay) {
 			relay.neededAt = s.now
 		} else if relay.link != nil && relay.link.isLive() {
 			s.stopFeed(relay)
@@ -101,6 +104,16 @@ func (s *Subscription) isAdvancingHead(relay *relayState) bool {
 // them only for that feed.
 func (s *Subscription) holdsBacklog(relay *relayState) bool {
 	return s.order.hasMissing() && s.isAdvancingHead(relay)
+}
+
+// isOnlyBacklogFeed reports whether the relay's feed is supplying a backlog that no other feed has shown to retain, with a
+// signed frame or proof.
+func (s *Subscription) isOnlyBacklogFeed(relay *relayState) bool {
+	retainsBacklog := func(other *relayState) bool {
+		link := other.link
+		return other != relay && other.hasFeed() && link.head.Sequence <= s.GetHead() && (link.isDelivering() || link.fault == FaultLate)
+	}
+	return relay.hasFeed() && relay.link.hasBacklog && !slices.ContainsFunc(s.relays, retainsBacklog) && s.isAdvancingHead(relay)
 }
 
 func (s *Subscription) needsLiveBackup(isPrimaryResponsive bool) bool {
@@ -194,9 +207,11 @@ func (s *Subscription) setMode(relay *relayState, mode Mode) {
 
 // rotateFailingBackup replaces a live backup that fails too. Once all have, the likely cause is the publisher or the
 // subscriber's own path, so the delay grows; it stays short enough to try every relay within their retention time.
+// The only feed of a backlog stays open until a second backup, its successor, delivers that backlog too.
 func (s *Subscription) rotateFailingBackup() {
 	feeds, backup := &s.feeds, s.findLiveBackup()
 	if backup == nil || !backup.link.isFailing() || s.holdsBacklog(backup) {
+		s.cancelSuccessor()
 		if feeds.backupFailingSince = (time.Time{}); backup != nil && backup.link.IsCurrent() {
 			feeds.rotationCount, feeds.failedBackupCount = 0, 0
 		}
@@ -211,11 +226,27 @@ func (s *Subscription) rotateFailingBackup() {
 	}
 	// A second late feed only adds load to a path that may be congested.
 	isRedundant := backup.link.fault == FaultLate && feeds.primaryFault == FaultLate && !s.config.HasLiveBackup
-	if isRedundant || len(s.relays) > 2 && s.pollDeadline(feeds.backupFailingSince.Add(delay)) {
-		feeds.backupFailingSince = time.Time{}
+	isRotationDue := len(s.relays) > 2 && (feeds.needsSuccessor || s.pollDeadline(feeds.backupFailingSince.Add(delay)))
+	if s.isOnlyBacklogFeed(backup) {
+		if feeds.needsSuccessor = isRotationDue; isRotationDue {
+			s.relays = slices.Insert(removeRelay(s.relays, backup), 1, backup) // findLiveBackup must not return the successor.
+		}
+	} else if isRedundant || isRotationDue {
+		feeds.backupFailingSince, feeds.needsSuccessor = time.Time{}, false
 		feeds.failedBackupCount++
 		s.relays = append(removeRelay(s.relays, backup), backup)
 		s.retireBackup(backup)
+	}
+}
+
+// cancelSuccessor puts a successor that has not taken over behind the other backups, so that the next attempt tries another.
+func (s *Subscription) cancelSuccessor() {
+	if !s.feeds.needsSuccessor {
+		return
+	}
+	s.feeds.needsSuccessor = false
+	if successor := s.findSecondBackup(); successor != nil {
+		s.relays = append(removeRelay(s.relays, successor), successor)
 	}
 }
 

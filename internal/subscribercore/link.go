@@ -61,6 +61,8 @@ type Link struct {
 	// fault lasts until the live feed is current again.
 	fault     Fault
 	isCurrent bool
+	// hasBacklog means that the feed's last frame was older than the deadline, even if the declared rate explains that.
+	hasBacklog bool
 
 	// head is the position of the live feed, and declaredUntil the end of the gaps that the relay declared above it.
 	head          wire.Position
@@ -224,7 +226,7 @@ func (l *Link) startFeed(now time.Time, ack LinkEvent) Observation {
 		l.head.Sequence = max(l.head.Sequence, mode.After)
 	}
 	l.latest, l.declaredUntil, l.burstLength, l.backlogUntil = wire.Header{}, 0, 0, proven.Sequence
-	l.sampledAt, l.isCatchingUp = time.Time{}, false
+	l.sampledAt, l.isCatchingUp, l.hasBacklog = time.Time{}, false, false
 	l.mayPing = ack.Header.MessageCount > 0 || l.head.Sequence < proven.Sequence
 	if l.head.Sequence == proven.Sequence {
 		l.head, l.latest = proven, ack.Header
@@ -270,7 +272,7 @@ func (l *Link) getDelay(now time.Time, header wire.Header) time.Duration {
 }
 
 func (l *Link) recordDelay(now time.Time, delay time.Duration) {
-	l.isCurrent = delay <= l.config.Deadline
+	l.isCurrent, l.hasBacklog = delay <= l.config.Deadline, delay+l.queueDelay > l.config.Deadline
 	if l.sampledAt.IsZero() {
 		l.sampledAt, l.sampledDelay = now, delay
 	} else if elapsed := now.Sub(l.sampledAt); elapsed >= catchUpInterval {

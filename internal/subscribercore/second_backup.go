@@ -5,7 +5,8 @@ import (
 	"time"
 )
 
-// secondBackupState keeps two live feeds for Config.HasLiveBackup while the primary supplies none.
+// secondBackupState keeps two live feeds for Config.HasLiveBackup while the primary supplies none, and for
+// feedState.needsSuccessor.
 type secondBackupState struct {
 	// neededSince is zero unless needsSecondBackup holds, and failingSince unless the second backup has a fault.
 	neededSince, failingSince time.Time
@@ -17,11 +18,11 @@ type secondBackupState struct {
 // minLiveTime, so a fault that reaches every link in turn costs no dial, and one that alternates exceeds no frame limit.
 func (s *Subscription) maintainSecondBackup(isPrimaryResponsive bool) (backup *relayState, isNeeded bool) {
 	state := &s.feeds.secondBackup
-	if !s.needsSecondBackup(isPrimaryResponsive) {
+	if !s.feeds.needsSuccessor && !s.needsSecondBackup(isPrimaryResponsive) {
 		*state = secondBackupState{}
 		return nil, false
 	}
-	if state.neededSince = GetEarliest(state.neededSince, s.now); !s.pollDeadline(state.neededSince.Add(minLiveTime)) {
+	if state.neededSince = GetEarliest(state.neededSince, s.now); !s.feeds.needsSuccessor && !s.pollDeadline(state.neededSince.Add(minLiveTime)) {
 		return nil, false
 	}
 	s.rotateSecondBackup()
@@ -42,7 +43,7 @@ func (s *Subscription) needsSecondBackup(isPrimaryResponsive bool) bool {
 // rotateSecondBackup has its own backoff, which must not delay the replacement of the first backup.
 func (s *Subscription) rotateSecondBackup() {
 	state, backup := &s.feeds.secondBackup, s.findSecondBackup()
-	if backup == nil || !backup.link.isFailing() || s.holdsBacklog(backup) {
+	if backup == nil || !backup.link.isFailing() || s.holdsBacklog(backup) || s.isOnlyBacklogFeed(backup) {
 		if state.failingSince = (time.Time{}); backup != nil && backup.link.IsCurrent() {
 			state.rotationCount = 0
 		}

@@ -27,6 +27,8 @@ export class FeedState {
   /** Keeps the backup live after the primary has recovered. */
   liveUntil = distantPast;
   backupFailingSince: Time | undefined;
+  /** The live backup is due for replacement, but has the only feed of a backlog. */
+  needsSuccessor = false;
   /** Counts consecutive live backups that did not help. */
   rotationCount = 0;
   /** Counts those of them that had a fault. */
@@ -73,7 +75,7 @@ export function maintainFeeds(core: Core): void {
     } else if (needsBackup && isSearching && pass.needsRelay) {
       if (ensureFeed(core, relay, pass)) pass.pendingCount++;
       else core.loss.currentAt = undefined;
-    } else if (holdsBacklog(core, relay) || (!core.primary.link?.hasProvenFeed && isAdvancingHead(core, relay))) {
+    } else if (holdsBacklog(core, relay) || isOnlyBacklogFeed(core, relay) || (!core.primary.link?.hasProvenFeed && isAdvancingHead(core, relay))) {
       relay.neededAt = core.now;
     } else if (relay.hasLink() && relay.link.isLive) {
       stopFeed(core, relay);
@@ -89,6 +91,13 @@ function isAdvancingHead(core: Core, { link, repair }: RelayState): boolean {
 /** Reports whether the relay's feed is supplying messages that another feed has passed. The relay may retain them only for that feed. */
 export function holdsBacklog(core: Core, relay: RelayState): boolean {
   return core.order.hasMissing && isAdvancingHead(core, relay);
+}
+
+/** Reports whether the relay's feed is supplying a backlog that no other feed has shown to retain, with a signed frame or proof. */
+export function isOnlyBacklogFeed(core: Core, relay: RelayState): boolean {
+  const retainsBacklog = ({ link }: RelayState) =>
+    link !== relay.link && link?.hasFeed && link.head.sequence <= core.head && (link.isDelivering || link.fault === Fault.Late);
+  return relay.hasLink() && relay.link.hasBacklog && !core.relays.some(retainsBacklog) && isAdvancingHead(core, relay);
 }
 
 function needsLiveBackup(core: Core, isPrimaryResponsive: boolean): boolean {
@@ -158,11 +167,15 @@ function setMode(core: Core, relay: LinkedRelay, mode: Mode): void {
   core.emitAction({ kind: ActionKind.SetMode, relay: relay.id, mode });
 }
 
-/** Replaces a live backup that fails too. Once all have, the delay grows, but stays short enough to try every relay within the retention time. */
+/**
+ * Replaces a live backup that fails too. Once all have, the delay grows, but stays short enough to try every relay within the
+ * retention time. The only feed of a backlog stays open until a second backup, its successor, delivers that backlog too.
+ */
 function rotateFailingBackup(core: Core): void {
   const { feeds, relays } = core;
   const backup = findLiveBackup(core);
   if (!backup?.link.isFailing || holdsBacklog(core, backup)) {
+    cancelSuccessor(core);
     feeds.backupFailingSince = undefined;
     if (backup?.link.isCurrent) feeds.rotationCount = feeds.failedBackupCount = 0;
     return;
@@ -173,12 +186,26 @@ function rotateFailingBackup(core: Core): void {
   const delay = isLate ? getLateDelay(core) : rotationDelay;
   // A second late feed only adds load to a path that may be congested.
   const isRedundant = isLate && feeds.primaryFault === Fault.Late && !core.config.hasLiveBackup;
-  if (isRedundant || (relays.length > 2 && core.pollDeadline(feeds.backupFailingSince + delay))) {
+  const isRotationDue = relays.length > 2 && (feeds.needsSuccessor || core.pollDeadline(feeds.backupFailingSince + delay));
+  if (isOnlyBacklogFeed(core, backup)) {
+    feeds.needsSuccessor = isRotationDue;
+    // findLiveBackup must not return the successor.
+    if (isRotationDue) core.relays = [core.primary, backup, ...core.backups.filter((relay) => relay !== backup)];
+  } else if (isRedundant || isRotationDue) {
+    feeds.needsSuccessor = false;
     feeds.backupFailingSince = undefined;
     feeds.failedBackupCount++;
     demoteBackup(core, backup);
     retireBackup(core, backup);
   }
+}
+
+/** Puts a successor that has not taken over behind the other backups, so that the next attempt tries another. */
+function cancelSuccessor(core: Core): void {
+  if (!core.feeds.needsSuccessor) return;
+  core.feeds.needsSuccessor = false;
+  const successor = findSecondBackup(core);
+  if (successor) demoteBackup(core, successor);
 }
 
 export function getRotationDelay({ timing, relays }: Core, rotationCount: number): Duration {

@@ -48,6 +48,8 @@ export class Link {
   fault = Fault.None;
   /** The last signed frame arrived within the deadline. */
   isOnTime = false;
+  /** The feed's last frame was older than the deadline, even if the declared rate explains that. */
+  hasBacklog = false;
   responseTimeout = minResponseTimeout;
   /** The relay's head when the feed started. */
   backlogUntil: Sequence = 0n;
@@ -221,7 +223,7 @@ export class Link {
     this.burstLength = 0;
     this.backlogUntil = proven.sequence;
     this.sampledAt = undefined;
-    this.isCatchingUp = false;
+    this.isCatchingUp = this.hasBacklog = false;
     this.mayPing = ack.header.messageCount > 0 || start < proven.sequence;
     if (ack.header.runId === 0n || (ack.isStalled && ack.header.type !== FrameType.RunEnd)) return this.raiseFault(Fault.Stall);
     return this.mode.start === Start.AFTER && start > this.mode.after ? Fault.DeclaredGap : Fault.None;
@@ -243,6 +245,7 @@ export class Link {
 
   private recordDelay(now: Time, delay: Duration): void {
     this.isOnTime = delay <= this.timing.deadline;
+    this.hasBacklog = delay + this.queueDelay > this.timing.deadline;
     if (this.sampledAt !== undefined) {
       const elapsed = now - this.sampledAt;
       if (elapsed < catchUpInterval) return;

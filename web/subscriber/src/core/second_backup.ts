@@ -1,11 +1,11 @@
 import type { Time } from "../time.js";
 import { Fault } from "./fault.js";
-import { getRotationDelay, holdsBacklog, minLiveTime, retireBackup } from "./feeds.js";
+import { getRotationDelay, holdsBacklog, isOnlyBacklogFeed, minLiveTime, retireBackup } from "./feeds.js";
 import { demoteBackup, type LinkedRelay } from "./relays.js";
 import { hasFailedRepair } from "./search.js";
 import type { Core } from "./state.js";
 
-/** Keeps two live feeds for `hasLiveBackup` while the primary supplies none. */
+/** Keeps two live feeds for `hasLiveBackup` while the primary supplies none, and for `needsSuccessor`. */
 export interface SecondBackupState {
   readonly neededSince: Time;
   failingSince: Time | undefined;
@@ -18,12 +18,12 @@ export interface SecondBackupState {
  * dial, and one that alternates exceeds no frame limit.
  */
 export function maintainSecondBackup(core: Core, isPrimaryResponsive: boolean): boolean {
-  if (!needsSecondBackup(core, isPrimaryResponsive)) {
+  if (!core.feeds.needsSuccessor && !needsSecondBackup(core, isPrimaryResponsive)) {
     core.feeds.secondBackup = undefined;
     return false;
   }
   const state = (core.feeds.secondBackup ??= { neededSince: core.now, failingSince: undefined, rotationCount: 0 });
-  if (!core.pollDeadline(state.neededSince + minLiveTime)) return false;
+  if (!core.feeds.needsSuccessor && !core.pollDeadline(state.neededSince + minLiveTime)) return false;
   rotateSecondBackup(core, state);
   return true;
 }
@@ -42,7 +42,7 @@ function needsSecondBackup(core: Core, isPrimaryResponsive: boolean): boolean {
 /** Has its own backoff, which must not delay the replacement of the first backup. */
 function rotateSecondBackup(core: Core, state: SecondBackupState): void {
   const backup = findSecondBackup(core);
-  if (!backup?.link.isFailing || holdsBacklog(core, backup)) {
+  if (!backup?.link.isFailing || holdsBacklog(core, backup) || isOnlyBacklogFeed(core, backup)) {
     state.failingSince = undefined;
     if (backup?.link.isCurrent) state.rotationCount = 0;
     return;
