@@ -170,6 +170,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [An auditor that is short of CPU blames the relay for lateness](bugs/auditor-short-of-cpu.md)
 - [A subscriber that is stopped until its ticket expires loses its backlog](bugs/backlog-lost-with-connection.md)
 - [A backup cannot be written to a USB disk](bugs/backup-needs-hard-links.md)
+- [One reset of a backup's connection loses the backlog while the primary is unreachable](bugs/backup-reset-drops-backlog.md)
 - [Confirmed messages are unreadable when both keys are replaced while the issuer is down](bugs/both-keys-replaced-loses-messages.md)
 - [A slow page slows the publisher](bugs/busy-page-slows-publisher.md)
 - [A publisher that corrects a cached stream name stops its standby](bugs/cached-name-supersedes-standby.md)

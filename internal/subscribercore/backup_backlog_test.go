@@ -54,6 +54,28 @@ func TestBackupBacklogScenarios(t *testing.T) {
 			m.advance(time.Minute)
 			m.requireNoGap()
 		},
+		"disconnected_backup_resumes_its_backlog": func(_ *testing.T, m *model) {
+			m.startBackupBacklog(Config{})
+			m.advance(2 * deadline)
+			m.discardHistory()
+			backup := m.relays[1]
+			backup.retainedAfter = 0
+			m.step(Event{Kind: EventLink, Relay: backup.id, Link: LinkEvent{Kind: LinkClosed}})
+			m.advance(deadline)
+			m.discardHistory() // The closed feed's cursor expires.
+			m.advance(2 * time.Minute)
+			m.requireNoGap()
+		},
+		"backlog_of_a_dead_backup_is_a_gap": func(t *testing.T, m *model) {
+			m.startBackupBacklog(Config{})
+			m.advance(2 * deadline)
+			m.discardHistory()
+			m.frameTime = time.Millisecond
+			m.relays[1].setBehavior(behavior{isFrozen: true})
+			m.step(Event{Kind: EventLink, Relay: m.relays[1].id, Link: LinkEvent{Kind: LinkClosed}})
+			m.publishBatches(40, time.Second)
+			require.Positive(t, m.requireDelivery())
+		},
 		"late_backup_is_replaced_after_a_failed_successor": func(t *testing.T, m *model) {
 			m.relays[0].setBehavior(behavior{isFrozen: true})
 			m.subscribe(Config{})

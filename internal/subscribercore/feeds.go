@@ -87,6 +87,8 @@ func (s *Subscription) maintainFeeds() {
 			} else {
 				s.loss.currentAt = time.Time{}
 			}
+		} else if s.hasDetachedBacklog(relay) {
+			s.ensureFeed(relay, pass)
 		} else if s.holdsBacklog(relay) || s.isOnlyBacklogFeed(relay) || !s.relays[0].hasProvenFeed() && s.isAdvancingHead(relay) {
 			relay.neededAt = s.now
 		} else if relay.link != nil && relay.link.isLive() {
@@ -190,6 +192,8 @@ func (s *Subscription) ensureFeed(relay *relayState, pass search) bool {
 // resumes in time costs it nothing.
 func (s *Subscription) getResumePosition(relay *relayState) protocol.Sequence {
 	switch {
+	case s.hasDetachedBacklog(relay):
+		return s.GetHead()
 	case relay != s.relays[0]:
 		return s.order.knownHead
 	case len(s.loss.pending) > 0:

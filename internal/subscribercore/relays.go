@@ -34,6 +34,8 @@ type relayState struct {
 	repair         repairState
 	end            relayEnd
 	isDeparted     bool
+	// detachedHead is 0, or the position at which the backup's link failed in a backlog.
+	detachedHead protocol.Sequence
 	// hasNoProof means that the relay has acknowledged the subscription with no head proof or a restored one, before its
 	// start, and hasProof that it has done so with another.
 	hasProof, hasNoProof bool
@@ -199,6 +201,7 @@ func (s *Subscription) closeLink(relay *relayState) {
 
 // failLink closes the relay's link, delays its next dial, and puts a backup behind the others.
 func (s *Subscription) failLink(relay *relayState) {
+	s.recordDetachedBacklog(relay)
 	limit := min(s.route.EpochLength/20, maxRedialDelay)
 	if relay.link.isOpen && s.now.Sub(relay.dialedAt) > maxRedialDelay {
 		relay.failureCount = 0

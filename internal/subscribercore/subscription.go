@@ -166,6 +166,7 @@ func (s *Subscription) handleLinkEvent(relay *relayState, event LinkEvent) {
 	}
 	isFirstCopy := s.acceptEvent(relay, event)
 	s.recordRepairProgress(relay, event, isFirstCopy)
+	s.promoteResumedBackup(relay)
 	if isPrimary {
 		s.updatePrimaryHealth(relay.link, isFirstCopy && event.Kind == LinkFrame)
 	}

@@ -1,6 +1,7 @@
 import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { distantPast, type Duration, getBackoff, getRetentionTime, second, type Time } from "../time.js";
 import { getLower, type Sequence } from "../wire/sequence.js";
+import { hasDetachedBacklog } from "./detached_backlog.js";
 import { ActionKind } from "./event.js";
 import { Fault } from "./fault.js";
 import { type Link, minResponseTimeout } from "./link.js";
@@ -75,6 +76,8 @@ export function maintainFeeds(core: Core): void {
     } else if (needsBackup && isSearching && pass.needsRelay) {
       if (ensureFeed(core, relay, pass)) pass.pendingCount++;
       else core.loss.currentAt = undefined;
+    } else if (hasDetachedBacklog(core, relay)) {
+      ensureFeed(core, relay, pass);
     } else if (holdsBacklog(core, relay) || isOnlyBacklogFeed(core, relay) || (!core.primary.link?.hasProvenFeed && isAdvancingHead(core, relay))) {
       relay.neededAt = core.now;
     } else if (relay.hasLink() && relay.link.isLive) {
@@ -158,6 +161,7 @@ export function ensureFeed(core: Core, relay: RelayState, pass = new Search()): 
 
 /** Asks the primary for every batch that could count as its loss, so that a close from which it resumes in time costs it nothing. */
 function getResumePosition(core: Core, relay: RelayState): Sequence {
+  if (hasDetachedBacklog(core, relay)) return core.head;
   return relay === core.primary ? getLower(core.loss.pending[0]?.header.previous.sequence ?? core.head, core.head) : core.order.knownHead;
 }
 

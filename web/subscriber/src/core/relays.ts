@@ -1,7 +1,9 @@
 import { Start } from "../generated/streamjury/v1/stream_pb.js";
 import { windowEpochs } from "../rules.js";
 import { distantPast, getBackoff, getHeartbeatInterval, millisecond, second, type Time } from "../time.js";
+import type { Sequence } from "../wire/sequence.js";
 import { closeDepartedLink, departRelay, takeRelay } from "./departure.js";
+import { recordDetachedBacklog } from "./detached_backlog.js";
 import { RelayEnd, startDrain } from "./end.js";
 import { ActionKind, type RelayId, type Route } from "./event.js";
 import { ensureFeed } from "./feeds.js";
@@ -35,6 +37,8 @@ export class RelayState {
   idleCloseCount = 0;
   readonly repair = new RepairState();
   end = new RelayEnd();
+  /** The position at which the backup's link failed in a backlog. */
+  detachedHead: Sequence | undefined;
   /** The relay has acknowledged the subscription with no head proof or a restored one, before its start. */
   hasNoProof = false;
   /** It has done so with another proof. */
@@ -133,6 +137,7 @@ export function demoteBackup(core: Core, backup: RelayState): void {
 
 /** Closes the relay's link, delays its next dial, and puts a backup behind the others. */
 export function failLink(core: Core, relay: LinkedRelay): void {
+  recordDetachedBacklog(core, relay);
   const wasOpen = relay.isOpen;
   let limit = Math.min(core.timing.epochLength / 20, maxRedialDelay);
   if (wasOpen && core.now - relay.dialedAt > maxRedialDelay) relay.failureCount = 0;

@@ -4,6 +4,7 @@
 import { distantFuture, type Time } from "../time.js";
 import { isRevokedBy } from "../wire/header.js";
 import { closeDepartedLinks, handleDepartedEvent, maintainDeparted } from "./departure.js";
+import { promoteResumedBackup } from "./detached_backlog.js";
 import { maintainDrain, recordEnd, requestEnds, startDrain } from "./end.js";
 import { type Action, ActionKind, type Event, EventKind } from "./event.js";
 import { Fault } from "./fault.js";
@@ -92,6 +93,7 @@ function handleLinkEvent(core: Core, relay: RelayState | undefined, event: LinkE
   else if (fault !== Fault.None) core.loss.currentAt = undefined;
   const isFirstCopy = acceptEvent(core, relay, event);
   recordRepairProgress(core, relay, event, isFirstCopy);
+  promoteResumedBackup(core, relay);
   if (isPrimary) updatePrimaryHealth(core, relay.link, isFirstCopy && event.kind === LinkEventKind.Frame);
   if (fault !== Fault.Disconnected) return;
   if (recordEnd(core, relay, event)) closeLink(core, relay);
