@@ -13,4 +13,8 @@ confirmed lines, and a gap. Without the reset it gets all. The second release lo
 already arrived. The relay keeps the cursor only for `getReconnectTime` (internal/relay/retention.go), which assumes a subscriber that reads its socket.
 The fix for [backlog-lost-with-connection](backlog-lost-with-connection.md) therefore misses this reader.
 
+**Possible fixes** (read, neither tried). The relay could keep the cursor for the retention time. But a subscriber that leaves with unread data also resets its
+connection, and `TestBacklogOfADepartedReaderIsEvicted` requires that this frees the history, so it would have to announce its departure. Or a paused Go
+subscriber could poll its socket's state and reopen the feed at once. It must still deliver the batches that the old socket has received.
+
 **Test.** test/reproductions/clients/reset-drops-backlog.sh.
