@@ -146,3 +146,14 @@ func TestEndScenarios(t *testing.T) {
 		},
 	})
 }
+
+func TestUnknownEndBeginsAtTheHeadAfterAResumedStart(t *testing.T) {
+	m := newModel(t, 1, 4)
+	m.publishBatches(1, time.Second)
+	m.subscribe(Config{Mode: Mode{Start: StartAfter, After: m.getHead()}})
+	m.publishBatches(2, time.Second)
+	m.step(Event{Kind: EventStreamClosed})
+	m.advance(2 * drainTimeout)
+	require.Equal(t, []Action{{Kind: ActionGap, After: m.getHead(), Until: math.MaxInt64, IsUncertain: true}, {Kind: ActionEnd}}, m.listActions(ActionGap, ActionEnd))
+	requireVector(t, "unknown_end_begins_at_the_head_after_a_resumed_start", m)
+}
