@@ -24,3 +24,7 @@ that resumes after a sequence number reports nothing below that number, so a pro
 **Test.** The three scenarios `*_earlier_runs` of both subscribers. `TestEveryConfirmedMessageIsDeliveredOrInAGapAfterAMoveDuringAPartition` in
 test/datapath has no exemption. Its checker and that of test/robustness accept no gap for a message that was skipped before, so the wider range hides no
 other loss from them.
+
+**Independent check of the changed tests.** `requireUnknownEnd` and `crash_is_one_possible_gap` still compare the exact list of gaps. They fail if the gap
+begins at the head, the first also without a gap, and the second also with a repeated one. One case was lost: with every unknown end beginning at 0, the whole
+package passed. `TestUnknownEndBeginsAtTheHeadAfterAResumedStart` restores it. For a crash, the scenarios `gap_begins_at_the_head_*` cover that case.

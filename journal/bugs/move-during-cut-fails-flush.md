@@ -26,3 +26,6 @@ release the flush still fails. So it does after a real standby, and then every l
 
 **Test.** `TestMoveDuringAPartitionFailsAFlushOnlyAfterATakeover` in internal/publishercore, internal/relay/streamlog/fork_test.go, and
 `TestAckStatesTheEndOfAFork` in internal/relay. The three tests `TestRelayThatLearnsOf*FromAPeer*` now copy real frames, with and without the field.
+
+**Independent check of the changed tests.** The three keep every assertion and are as strict as before. All fail without `recordFork`, and without the rule
+for relays of the second release. Removing any of the three calls of `markTakeover`, or either comparison that detects a fork, fails at least one.

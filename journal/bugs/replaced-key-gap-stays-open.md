@@ -16,3 +16,7 @@ and the relay then discards its log, as before.
 another relay themselves.
 
 **Test.** `TestRelayFillsAGapWithTheReplacedKeyOnlyUpToTheRunThatItFollowed` in internal/relay.
+
+**Independent check of the changed test.** Its last subscription is now repeated while the relay acknowledges a start below the gap. That is looser in one
+respect: such a start is accepted until the test's timeout. The expected frames are unchanged, and it still fails without `MayFillWithReplacedKey`, without the
+filler's update of `keyStart`, and without the eviction at the second replacement.

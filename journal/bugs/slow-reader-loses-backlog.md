@@ -21,3 +21,6 @@ acknowledgement. The primary must now show a signed frame or proof at that posit
 **Cost:** A departed relay that is frozen delays a gap by up to 5 s.
 
 **Tests:** `departed_primary_completes_its_backlog` and `departed_primary_outlasts_a_failed_fill` of `TestBacklogScenarios` in internal/subscribercore.
+
+**Independent check of the changed vector:** `replaced_primary` is as strict as before. One close moves from the acknowledgement to the next frame, at the same
+time, and the scenario's assertions are unchanged. It fails if the link closes at the acknowledgement, or only at the timeout.
