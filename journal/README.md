@@ -133,14 +133,12 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A relay that is late, silent or refuses for a tenth of its traffic is often not ejected](bugs/path-fault-droppers-stay.md)
 - [Relays that fail only their peers' samples cost honest flaggers their deposits](bugs/provoked-flags-cost-deposits.md)
 - [Peers with an audit proxy never flag an unreachable relay that has a host name](bugs/proxied-peers-ignore-unreachable-relay.md)
-- [A burst on a publisher's slow uplink burns the pay of a relay that carries two of its streams](bugs/publisher-burst-convicts-shared-relay.md)
 - [The replacement of a crashed majority reports a gap](bugs/replaced-majority-gives-gap.md)
 - [One TCP reset costs a slow reader its backlog](bugs/reset-drops-backlog.md)
 - [With one of five hosts dead, a restart of two nodes blocks the ledger](bugs/restart-with-dead-host-blocks.md)
 - [A relay that returns as the ledger loses its majority can be unpaid for that round](bugs/return-before-late-round-is-unpaid.md)
 - [A relay that returns during a late round is paid from that round's start](bugs/return-in-late-round-is-backdated.md)
 - [Seventeen shipped scenarios miss some of their droppers](bugs/scenarios-miss-droppers.md)
-- [A relay that a periodic `publish` command cannot reach loses over half of its pay](bugs/short-runs-convict-following-relay.md)
 - [With short epochs and no sentinel, a relay that answers no connection is paid in full](bugs/short-screening-misses-dial-timeouts.md)
 - [A short silence that is followed by maintenance is paid](bugs/silence-then-maintenance-is-paid.md)
 - [One slow reader can hold a stream to its floor rate](bugs/slow-reader-holds-stream-to-floor.md)
@@ -332,6 +330,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [A statement prints another period than it covers](bugs/printed-period-counts-twice.md)
 - [One proxy's 403 page stops a browser's failover, and is reported as a refused token](bugs/proxy-403-stops-failover.md)
 - [A failure of the auditor's proxy counts against a relay](bugs/proxy-without-dns-burns-pay.md)
+- [A burst on a publisher's slow uplink burns the pay of a relay that carries two of its streams](bugs/publisher-burst-convicts-shared-relay.md)
 - [A publisher's restart makes a relay pay for loss within its 1%](bugs/publisher-restart-burns-allowed-loss.md)
 - [`relay quality --all` lists epoch 1 for a period before the launch](bugs/quality-lists-epoch-outside-period.md)
 - [A hanging relay's loss is not claimed beyond 16 subscriptions of one client](bugs/queued-dials-hide-hanging-relay.md)
@@ -395,6 +394,7 @@ One file for each bug: who found it, how it showed, its cause, the attempts, the
 - [With epochs of 5 s, juries acquitted a dead relay](bugs/short-epoch-acquits-dead-relay.md)
 - [Short `publish` commands get a relay ejected that loses under 1%](bugs/short-publish-runs-convict-honest-relay.md)
 - [A stream that short `publish` commands feed is never audited](bugs/short-publish-runs-report-no-rate.md)
+- [A relay that a periodic `publish` command cannot reach loses over half of its pay](bugs/short-runs-convict-following-relay.md)
 - [An epoch's `total_shortfall` wraps around](bugs/shortfall-total-wraps.md)
 - [Without a sentinel, a relay that forwards nothing outlasts three epochs in a small network](bugs/silence-without-sentinel-stays.md)
 - [Three silent nodes of seven cost running relays their pay](bugs/silent-minority-costs-relay-pay.md)

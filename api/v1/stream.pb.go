@@ -1182,8 +1182,11 @@ type Fetch struct {
 	AfterSequence uint64                 `protobuf:"varint,2,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
 	// When not 0, there is no live feed: the peer answers as to a Repair of the range, and sends Close(COMPLETE).
 	UntilSequence uint64 `protobuf:"varint,3,opt,name=until_sequence,json=untilSequence,proto3" json:"until_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Keeps the live feed open while the peer hears no publisher. A Status then declares each change, and is stalled unless
+	// the peer hears the publisher itself. A relay of the second release ignores it.
+	AwaitsPublisher bool `protobuf:"varint,4,opt,name=awaits_publisher,json=awaitsPublisher,proto3" json:"awaits_publisher,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Fetch) Reset() {
@@ -1235,6 +1238,13 @@ func (x *Fetch) GetUntilSequence() uint64 {
 		return x.UntilSequence
 	}
 	return 0
+}
+
+func (x *Fetch) GetAwaitsPublisher() bool {
+	if x != nil {
+		return x.AwaitsPublisher
+	}
+	return false
 }
 
 // Probe asks for a receipt. A stream peer sends it to a relay, which forwards it on the live feed whose ticket's slot
@@ -1377,11 +1387,12 @@ const file_streamjury_v1_stream_proto_rawDesc = "" +
 	"\trelay_ids\x18\n" +
 	" \x03(\rR\brelayIds\x12\x1e\n" +
 	"\bfork_end\x18\v \x01(\x04H\x00R\aforkEnd\x88\x01\x01B\v\n" +
-	"\t_fork_end\"r\n" +
+	"\t_fork_end\"\x9d\x01\n" +
 	"\x05Fetch\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12%\n" +
-	"\x0euntil_sequence\x18\x03 \x01(\x04R\runtilSequence\"N\n" +
+	"\x0euntil_sequence\x18\x03 \x01(\x04R\runtilSequence\x12)\n" +
+	"\x10awaits_publisher\x18\x04 \x01(\bR\x0fawaitsPublisher\"N\n" +
 	"\x05Probe\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\rR\bstreamId\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x06R\x04slot\x12\x14\n" +

@@ -379,6 +379,7 @@ func (m *Fetch) CloneVT() *Fetch {
 	r.StreamId = m.StreamId
 	r.AfterSequence = m.AfterSequence
 	r.UntilSequence = m.UntilSequence
+	r.AwaitsPublisher = m.AwaitsPublisher
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -846,6 +847,9 @@ func (this *Fetch) EqualVT(that *Fetch) bool {
 		return false
 	}
 	if this.UntilSequence != that.UntilSequence {
+		return false
+	}
+	if this.AwaitsPublisher != that.AwaitsPublisher {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1781,6 +1785,16 @@ func (m *Fetch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsPublisher {
+		i--
+		if m.AwaitsPublisher {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.UntilSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilSequence))
 		i--
@@ -2185,6 +2199,9 @@ func (m *Fetch) SizeVT() (n int) {
 	}
 	if m.UntilSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilSequence))
+	}
+	if m.AwaitsPublisher {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4308,6 +4325,26 @@ func (m *Fetch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsPublisher", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsPublisher = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,6 +36,8 @@ type feed struct {
 	// isStalled is the status that the client was last told.
 	isStalled bool
 	isPeer    bool
+	// awaitsPublisher is Fetch.awaits_publisher.
+	awaitsPublisher bool
 	// isPage exempts a browser's feed from backpressure.
 	isPage bool
 	// isWaitingForReplay is true while the feed is in its shard's replayQueue.
@@ -160,8 +162,8 @@ func (f *feed) sendNext() (cost int, hasMore bool) {
 			"reader is at sequence %d, and the relay retains only messages above %d", f.cursor, view.floor))
 	case f.socket.IsBlocked():
 		return 0, false
-	case f.isLive && f.isStalled != view.isStalled && !view.isClosed && !f.isPeer && f.shard.server.ctx.Err() == nil:
-		f.isStalled = view.isStalled
+	case f.isLive && f.isStalled != f.isStalledIn(&view) && !view.isClosed && f.shard.server.ctx.Err() == nil:
+		f.isStalled = !f.isStalled
 		f.queueFrame(view.head, wire.TypeStatus, &apiv1.Status{Stalled: f.isStalled})
 	case f.isPaused() && f.cursor < view.head && (len(f.queue) == 0 || f.cursor < f.queue[0].head):
 		return 0, false
@@ -176,7 +178,7 @@ func (f *feed) sendNext() (cost int, hasMore bool) {
 		f.frameCount, f.minPublishTime = view.frameCount, 0
 		f.shard.counters.HeartbeatCount++
 		f.sendFrames(view.emptyFrame)
-	case f.isPeer && f.isLive && !view.hasPublisher:
+	case f.isPeer && f.isLive && !view.hasPublisher && (!f.isStalled || view.isClosed):
 		f.closeWithReason(errNoPublisher)
 	case len(f.queue) > 0:
 		f.sendFrames(f.queue[0].frame)
@@ -193,6 +195,15 @@ func (f *feed) sendNext() (cost int, hasMore bool) {
 		return 0, false
 	}
 	return writeCost, true
+}
+
+// isStalledIn returns the status that the client is due. For a peer only the relay's own publisher link counts, so that no
+// cycle of followers claims to be current. A peer without awaitsPublisher gets errNoPublisher instead of a Status.
+func (f *feed) isStalledIn(view *streamView) bool {
+	if f.isPeer {
+		return f.awaitsPublisher && !view.hasPublisher
+	}
+	return view.isStalled
 }
 
 // sendLiveChunk reports false for a backlog that must wait for its turn in the replayQueue, and for a gap that peers may fill.

@@ -68,7 +68,8 @@ func (f *fetch) start() error {
 		return f.queueRepair(&apiv1.Repair{AfterSequence: f.request.GetAfterSequence(), UntilSequence: f.request.GetUntilSequence()})
 	}
 	_, err := f.setMode(&apiv1.SetMode{Start: apiv1.Start_START_AFTER, AfterSequence: f.request.GetAfterSequence()})
-	f.frameCount = 0 // No SubscribeAck shows the latest Heartbeat or RunEnd.
+	f.frameCount, f.isStalled = 0, false // No SubscribeAck shows the latest Heartbeat or RunEnd, or the status.
+	f.awaitsPublisher = f.request.GetAwaitsPublisher()
 	return err
 }
 

@@ -34,7 +34,9 @@ type followerState struct {
 	peerIndex int
 	// cancelByPeer has each peer that is dialed or followed.
 	cancelByPeer map[uint32]context.CancelFunc
-	// currentCount counts the followed peers whose backlog has arrived.
+	// stalledPeers are the followed peers that hear no publisher, in the order in which they said so.
+	stalledPeers []uint32
+	// currentCount counts the followed peers that hear the publisher, and whose backlog has arrived.
 	currentCount int
 	// dialCount and attempts are zero while the publisher link works.
 	dialCount int
@@ -57,10 +59,15 @@ func (f *followerState) cancelAll() {
 	}
 }
 
+func (f *followerState) removeStalledPeer(relayID uint32) {
+	f.stalledPeers = slices.DeleteFunc(f.stalledPeers, func(id uint32) bool { return id == relayID })
+}
+
 // isCutOffLocked reports whether the stream is stalled although its publisher may be running.
 func (st *stream) isCutOffLocked() bool {
 	attempts := &st.follower.attempts
-	return st.isStalled && !st.log.HasRunEnded() && !attempts.isPublisherAbsent && (st.publisher != nil || attempts.hasFailed)
+	isPublisherAbsent := attempts.isPublisherAbsent || len(st.follower.stalledPeers) > 0
+	return st.isStalled && !st.log.HasRunEnded() && !isPublisherAbsent && (st.publisher != nil || attempts.hasFailed)
 }
 
 func (st *stream) listPeers() []*apiv1.RelayEndpoint {
@@ -81,7 +88,7 @@ func (st *stream) checkFollowerLocked(now time.Time) {
 	case st.hasPublisher || st.isClosed:
 		f.cancelAll()
 		f.dialCount, *attempts = 0, followAttempts{}
-	case !f.isNeeded || len(f.cancelByPeer) >= followedPeerCount:
+	case !f.isNeeded || len(f.cancelByPeer)-len(f.stalledPeers) >= followedPeerCount:
 	case attempts.nextAt.IsZero() && !isUrgent:
 		attempts.delay = min(max(2*attempts.delay, minFollowDelay), st.server.config.getSilenceTimeout())
 		attempts.nextAt = now.Add(attempts.delay + rand.N(attempts.delay/2+1))
@@ -92,14 +99,24 @@ func (st *stream) checkFollowerLocked(now time.Time) {
 	}
 }
 
+// followNextPeerLocked replaces a stalled peer at followedPeerCount, because that peer may be cut off from the publisher too.
 func (st *stream) followNextPeerLocked() {
 	f, peers := &st.follower, st.listPeers()
 	for range peers {
 		if f.peerIndex = (f.peerIndex + 1) % len(peers); f.cancelByPeer[peers[f.peerIndex].GetRelayId()] == nil {
+			if len(f.cancelByPeer) >= followedPeerCount && len(f.stalledPeers) > 0 {
+				f.cancelByPeer[f.stalledPeers[0]]()
+			}
 			st.startFollowingLocked(peers[f.peerIndex])
 			return
 		}
 	}
+}
+
+// dependsOnPeersLocked reports whether the last frame came from a peer, and no publisher link has replaced that source. The
+// next run may then reach only the peers too, so their feeds must stay open between runs. Other idle streams hold no connection.
+func (st *stream) dependsOnPeersLocked() bool {
+	return !st.hasPublisher && st.unassignedAt.IsZero() && st.lateLink.fastestPeer != 0
 }
 
 func (st *stream) startFollowingLocked(peer *apiv1.RelayEndpoint) {
@@ -108,10 +125,10 @@ func (st *stream) startFollowingLocked(peer *apiv1.RelayEndpoint) {
 		st.follower.cancelByPeer = make(map[uint32]context.CancelFunc)
 	}
 	st.follower.cancelByPeer[peer.GetRelayId()] = cancel
-	followed := &followedPeer{stream: st, route: st.route.Load(), peer: peer}
+	followed := &followedPeer{stream: st, route: st.route.Load(), peer: peer, awaitsPublisher: st.dependsOnPeersLocked()}
 	// The Pong is queued behind the peer's backlog, so it marks the moment from which the relay is current.
 	request := slices.Concat(
-		wire.EncodeControl(wire.TypeFetch, &apiv1.Fetch{StreamId: uint32(st.id), AfterSequence: uint64(st.log.GetHead())}),
+		wire.EncodeControl(wire.TypeFetch, &apiv1.Fetch{StreamId: uint32(st.id), AfterSequence: uint64(st.log.GetHead()), AwaitsPublisher: followed.awaitsPublisher}),
 		wire.EncodeControl(wire.TypePing, &apiv1.Ping{}))
 	st.server.workers.Go(func() {
 		defer cancel()
@@ -126,10 +143,46 @@ type followedPeer struct {
 	stream *stream
 	route  *route
 	peer   *apiv1.RelayEndpoint
-	// latest is the peer's last signed frame. Only a later one resets silenceTimer.
+	// latest is the peer's last signed frame. Only a later one resets silenceTimer, which is stopped while isStalled.
 	latest       wire.Header
 	silenceTimer *time.Timer
-	isCurrent    bool
+	// awaitsPublisher is Fetch.awaits_publisher, and isStalled is the peer's last Status.
+	awaitsPublisher, isStalled bool
+	// hasResumedWithoutFrame is true from the end of a stall until the next signed frame.
+	hasResumedWithoutFrame    bool
+	hasSentBacklog, isCurrent bool
+}
+
+// handleStatus allows one resumption for each signed frame, so that a peer cannot evade silenceTimer by changing its status.
+func (p *followedPeer) handleStatus(status *apiv1.Status) error {
+	if !p.awaitsPublisher || status.GetStalled() == p.isStalled || p.isStalled && p.hasResumedWithoutFrame {
+		return fmt.Errorf("peer sent an unexpected Status with stalled = %t", status.GetStalled())
+	}
+	st, f := p.stream, &p.stream.follower
+	st.mutex.Lock()
+	defer st.mutex.Unlock()
+	if p.isStalled = status.GetStalled(); p.isStalled {
+		p.silenceTimer.Stop()
+		f.stalledPeers, f.attempts.isPublisherAbsent = append(f.stalledPeers, p.peer.GetRelayId()), true
+	} else {
+		p.hasResumedWithoutFrame = true
+		p.silenceTimer.Reset(st.server.config.getSilenceTimeout())
+		f.removeStalledPeer(p.peer.GetRelayId())
+	}
+	p.setCurrentLocked(p.hasSentBacklog && !p.isStalled)
+	return nil
+}
+
+func (p *followedPeer) setCurrentLocked(isCurrent bool) {
+	st := p.stream
+	if isCurrent && !p.isCurrent {
+		st.follower.currentCount++
+		st.follower.attempts = followAttempts{}
+	} else if !isCurrent && p.isCurrent {
+		st.follower.currentCount--
+	}
+	p.isCurrent = isCurrent
+	st.updateStatusLocked(st.server.config.Now())
 }
 
 func (p *followedPeer) handleFrame(frame wire.Frame) error {
@@ -137,13 +190,13 @@ func (p *followedPeer) handleFrame(frame wire.Frame) error {
 	switch {
 	case frame.Type() == wire.TypeGap:
 		return nil // The next signed frame proves it.
-	case frame.Type() == wire.TypePong && !p.isCurrent:
+	case frame.Type() == wire.TypeStatus:
+		return decodeAndHandle(frame, p.handleStatus)
+	case frame.Type() == wire.TypePong && !p.hasSentBacklog:
 		st.mutex.Lock()
 		defer st.mutex.Unlock()
-		p.isCurrent = true
-		st.follower.currentCount++
-		st.follower.attempts = followAttempts{}
-		st.updateStatusLocked(st.server.config.Now())
+		p.hasSentBacklog = true
+		p.setCurrentLocked(!p.isStalled)
 		return nil
 	}
 	header, err := p.route.backlogVerifier.VerifyFrame(frame)
@@ -156,7 +209,9 @@ func (p *followedPeer) handleFrame(frame wire.Frame) error {
 	if p.latest = header; header.HasReplacedKey {
 		return nil // An honest peer may retain it.
 	}
-	p.silenceTimer.Reset(st.server.config.getSilenceTimeout())
+	if p.hasResumedWithoutFrame = false; !p.isStalled {
+		p.silenceTimer.Reset(st.server.config.getSilenceTimeout())
+	}
 	return p.appendFrame(header, frame)
 }
 
@@ -194,13 +249,14 @@ func (p *followedPeer) recordEnd(cause error) {
 	st.mutex.Lock()
 	defer st.mutex.Unlock()
 	delete(st.follower.cancelByPeer, p.peer.GetRelayId())
+	st.follower.removeStalledPeer(p.peer.GetRelayId())
 	if closed, isClosed := errors.AsType[*relayclient.CloseError](cause); isClosed && closed.Code == errNoPublisher.code {
 		st.follower.attempts.isPublisherAbsent = true
+		if !p.awaitsPublisher && st.dependsOnPeersLocked() && !errors.Is(cause, context.Canceled) {
+			st.startFollowingLocked(p.peer)
+		}
 	} else {
 		st.follower.attempts.hasFailed = true
 	}
-	if p.isCurrent {
-		st.follower.currentCount--
-	}
-	st.updateStatusLocked(st.server.config.Now())
+	p.setCurrentLocked(false)
 }

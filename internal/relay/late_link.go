@@ -18,7 +18,10 @@ type lateLinkState struct {
 	// isLogLate describes the last accepted frame, and fastestPeer is the relay ID of its source, or 0 for the publisher.
 	isLogLate   bool
 	fastestPeer uint32
-	// declaredRateDueAt is when a link that works at the declared rate would have delivered that frame.
+	// isTrialDue is set by a late frame that no peer had sooner, until the next trial starts. A link that was blocked by a burst
+	// catches up between two checks, which thus never see isLogLate.
+	isTrialDue bool
+	// declaredRateDueAt is when a link that works at the declared rate would have delivered the last accepted frame.
 	declaredRateDueAt time.Time
 	// The first frame after trialEndAt decides the trial of the peer that was dialed last.
 	trialEndAt, nextTrialAt time.Time
@@ -53,11 +56,27 @@ func (s *lateLinkState) recordFrame(assigned *route, header wire.Header, outcome
 		}
 		s.isLogLate = now.Sub(s.declaredRateDueAt) > assigned.getDeadline()/4
 	}
+	s.isTrialDue = peer == 0 && (s.isTrialDue || s.isLogLate)
 }
 
-// isPublisherLateLocked stays true for at least one heartbeat interval after a late frame.
+// isPublisherLateLocked stays true for an epoch after a late frame, and for at least one heartbeat interval. A blocked link shows
+// its delay only afterwards, so the timely peer must be in place before the next burst.
 func (st *stream) isPublisherLateLocked(now time.Time) bool {
-	return now.Sub(st.lateLink.lateReceivedAt) <= st.server.config.getSilenceTimeout()
+	return now.Sub(st.lateLink.lateReceivedAt) <= max(st.server.config.EpochLength, st.server.config.getSilenceTimeout()) ||
+		now.Sub(st.getLinkLateTimeLocked()) <= st.server.config.getSilenceTimeout()
+}
+
+// getLinkLateTimeLocked returns when the publisher link last made any of its streams late.
+func (st *stream) getLinkLateTimeLocked() time.Time {
+	if st.publisher == nil {
+		return time.Time{}
+	}
+	return time.Unix(0, st.publisher.lateReceivedAtNs.Load())
+}
+
+// mayBeBlockedLocked reports whether the stream's only source has delivered another stream's late frame since its own last one.
+func (st *stream) mayBeBlockedLocked() bool {
+	return len(st.follower.cancelByPeer) == 0 && st.getLinkLateTimeLocked().After(st.publisherSeenAt)
 }
 
 // checkPeerTrialLocked ends or starts the trial of a peer, while the publisher link is late.
@@ -66,17 +85,18 @@ func (st *stream) checkPeerTrialLocked(now time.Time) {
 	if now.Before(s.trialEndAt) || len(st.follower.cancelByPeer) > 0 && st.acceptedAt.Before(s.trialEndAt) {
 		return
 	}
+	isLate := s.isLogLate || s.isTrialDue || st.mayBeBlockedLocked()
 	for peer, cancel := range st.follower.cancelByPeer {
 		// A link that was late a moment ago may be so again, and one timely frame of it dismisses no peer.
-		if peer != s.fastestPeer && (s.isLogLate || s.fastestPeer != 0) {
+		if peer != s.fastestPeer && (isLate || s.fastestPeer != 0) {
 			cancel()
 		}
 	}
-	if !s.isLogLate || !st.follower.isNeeded || now.Before(s.nextTrialAt) || !st.server.followLimiter.Allow() {
+	if !isLate || !st.follower.isNeeded || now.Before(s.nextTrialAt) || !st.server.followLimiter.Allow() {
 		return
 	}
 	st.followNextPeerLocked()
-	s.trialEndAt = now.Add(pongTimeout)
+	s.trialEndAt, s.isTrialDue = now.Add(pongTimeout), false
 	if s.trialCount++; s.trialCount >= len(st.listPeers()) {
 		s.trialCount, s.nextTrialAt = 0, s.trialEndAt.Add(st.server.config.getSilenceTimeout())
 	}

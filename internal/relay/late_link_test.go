@@ -7,16 +7,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/relay"
 	"github.com/streamjury/streamjury/internal/wire"
 )
 
 const (
-	lateLinkDeadline = 5 * time.Second
-	lateLinkInterval = 500 * time.Millisecond
+	lateLinkEpochLength = 10 * time.Minute
+	lateLinkDeadline    = 5 * time.Second
+	lateLinkInterval    = 500 * time.Millisecond
 	// lateLinkBatchCount batches are in transit on a late link, which is thus two deadlines behind.
 	lateLinkBatchCount = int(2 * lateLinkDeadline / lateLinkInterval)
 )
+
+func setLateLinkEpochLength(config *fixtureConfig) { config.EpochLength = lateLinkEpochLength }
 
 // unevenPublisher has a late link to relay 0, and timely links to the fixture's other relays.
 type unevenPublisher struct {
@@ -64,7 +68,7 @@ func TestRelayTakesFramesFromTheOneTimelyPeerWhileItsPublisherLinkIsLate(t *test
 	for name, declaredRate := range map[string]uint32{"no declared rate": 0, "below the declared rate": 10} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := newFixture(t, 2)
+			f := newFixture(t, 2, setLateLinkEpochLength)
 			for range 3 {
 				f.addScriptedPeer(wire.EncodeControl(wire.TypePong, &apiv1.Pong{}))
 			}
@@ -75,7 +79,7 @@ func TestRelayTakesFramesFromTheOneTimelyPeerWhileItsPublisherLinkIsLate(t *test
 			})
 			subscriber.expectFrames(publisher.batches...)
 
-			// The relay leaves its peers once the link is timely again.
+			// The relay leaves its peers once the link has been timely for an epoch.
 			f.waitUntil(1, func(s relay.Statistics) bool {
 				f.advanceClock(lateLinkInterval)
 				heartbeat := publisher.links[0].run.SignHeartbeat(f.getTime())
@@ -86,4 +90,52 @@ func TestRelayTakesFramesFromTheOneTimelyPeerWhileItsPublisherLinkIsLate(t *test
 			})
 		})
 	}
+}
+
+// Another stream's burst blocks the link, which then delivers its late frames and a timely one in a single read.
+func TestRelayKeepsAPeerBetweenBurstsThatBlockItsPublisherLink(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2, setLateLinkEpochLength)
+	links := newUnevenPublisher(f, 0).links
+	blocked, timely, run := links[0], links[1], links[0].run
+	subscriber := f.subscribeAt(0, nil)
+	batches := []wire.Frame{run.SignPayloads(f.getTime(), "late")}
+	for range lateLinkBatchCount {
+		f.advanceClock(lateLinkInterval)
+		blocked.requestAck()
+		timely.requestAck()
+	}
+	batches = append(batches, run.SignPayloads(f.getTime(), "timely"))
+	timely.publishFrames(batches...)
+	blocked.publishFrames(batches...)
+	subscriber.expectFrames(batches...)
+	f.waitUntil(1, func(s relay.Statistics) bool { return s.ConnectionCount == 2 })
+
+	for range lateLinkEpochLength / 2 / lateLinkInterval {
+		f.advanceClock(lateLinkInterval)
+		heartbeat := run.SignHeartbeat(f.getTime())
+		blocked.publishFrames(heartbeat)
+		timely.publishFrames(heartbeat)
+		time.Sleep(time.Millisecond) // The relay checks its timeouts in real time.
+	}
+	timely.publishFrames(run.SignPayloads(f.getTime(), "behind the next burst"))
+	f.waitUntil(0, func(s relay.Statistics) bool { return s.ReceivedCount == 3 })
+}
+
+func TestLateFrameOfOneStreamMakesAnotherStreamOfTheLinkFollowAPeer(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2)
+	links := newUnevenPublisher(f, 0).links
+	burstRoute := f.route.CloneVT()
+	burstRoute.StreamId, burstRoute.Name = testStream+1, "snapshots"
+	f.servers[0].SetRoutes([]*apiv1.StreamRoute{f.route, burstRoute})
+	burstStream := f.getStream()
+	burstStream.ID, burstStream.Scope = testStream+1, protocol.GetStreamScope(testNetwork, burstRoute)
+	subscriber := f.subscribeAt(0, nil)
+
+	f.advanceClock(lateLinkInterval)
+	links[0].publishFrames(burstStream.StartFirstRun().SignPayloads(f.getTime().Add(-lateLinkDeadline), "late"))
+	batch := links[1].run.SignPayloads(f.getTime(), "behind the burst")
+	links[1].publishFrames(batch)
+	subscriber.expectFrames(batch)
 }

@@ -48,6 +48,8 @@ type publisherLink struct {
 	pingedAt time.Time
 	// isSuspect is read on any goroutine.
 	isSuspect atomic.Bool
+	// lateReceivedAtNs is when the link last delivered a late frame to a late log, as Unix time. It is read on any goroutine.
+	lateReceivedAtNs atomic.Int64
 }
 
 // receivedFrame is a signed frame that waits for the check of its signature.
@@ -228,6 +230,9 @@ func (l *publisherLink) appendFrame(verified receivedFrame) ackDetail {
 	previousRun, previousPublisher := st.log.GetRun(), st.publisher
 	outcome := st.appendFrameLocked(verified.header, verified.frame, l, l.receivedAt)
 	st.lateLink.recordPublisherFrame(st.route.Load(), verified.header, outcome, l.receivedAt)
+	if st.lateLink.isLogLate && st.lateLink.lateReceivedAt.Equal(l.receivedAt) {
+		l.lateReceivedAtNs.Store(l.receivedAt.UnixNano())
+	}
 	if verified.header.GetRun() != previousRun || previousPublisher != l || verified.header.Type == wire.TypeRunEnd {
 		return ackWithProof
 	}
