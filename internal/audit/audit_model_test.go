@@ -36,6 +36,9 @@ type auditModel struct {
 	lacksTickets    bool
 	// lacksRoute makes the auditor's own host the cause of each failed dial.
 	lacksRoute bool
+	// failedLookupRate is the share of samples and handshakes without a route. The relay refuses every dial of
+	// refusedSampleRate of the other samples.
+	failedLookupRate, refusedSampleRate float64
 	// isTLSReachable confines the outages to the WebSocket URL, which every sample uses.
 	isTLSReachable bool
 	// observeStep, when set, is called after each step.
@@ -79,6 +82,8 @@ func (m *auditModel) sendEventAt(at time.Duration, event Event) {
 	m.scheduleAt(at, func() { m.stepCore(event) })
 }
 
+func (m *auditModel) drawFailure(rate float64) bool { return rate > 0 && m.random.Float64() < rate }
+
 func (m *auditModel) stepCore(event Event) {
 	for _, action := range m.core.Step(m.getTime(), event) {
 		answeredAt := m.now + modelRoundTrip
@@ -99,12 +104,19 @@ func (m *auditModel) stepCore(event Event) {
 			position := m.positions[action.Sample.Stream.GetStreamId()-1]
 			run := sampleModel{stream: position.stream, target: position.relay, random: m.random}
 			run.now, run.handleProgress = m.now, func(at time.Duration, progress SampleProgressed) { m.sendEventAt(at, progress) }
-			run.runSample(action.Sample).LacksRoute = m.lacksRoute
+			hasFailedLookup := m.drawFailure(m.failedLookupRate)
+			if hasFailedLookup || m.drawFailure(m.refusedSampleRate) {
+				run.target.outages = []timeRange{{0, never}}
+			}
+			run.runSample(action.Sample).LacksRoute = m.lacksRoute || hasFailedLookup
 			m.sendEventAt(run.now, SampleEnded(action))
 		case AttemptHandshake:
 			_, isDown := findRange(m.positions[0].relay.outages, m.now)
-			isDown = isDown && (!m.isTLSReachable || action.NeedsWebSocketRoute)
-			m.sendEventAt(answeredAt, HandshakeEnded{Relay: action.Relay, IsReachable: !isDown, IsControlReachable: isDown && len(action.Controls) > 0, LacksRoute: m.lacksRoute})
+			hasFailedLookup := m.drawFailure(m.failedLookupRate)
+			isDown = hasFailedLookup || isDown && (!m.isTLSReachable || action.NeedsWebSocketRoute)
+			m.sendEventAt(answeredAt, HandshakeEnded{
+				Relay: action.Relay, IsReachable: !isDown, IsControlReachable: isDown && len(action.Controls) > 0, LacksRoute: m.lacksRoute || hasFailedLookup,
+			})
 		case SurveyRelays:
 			m.sendEventAt(answeredAt, SurveyEnded{Accused: action.Accused, AttemptCount: action.Count})
 		case Submit:

@@ -25,6 +25,9 @@ type availability struct {
 	lostShare float64
 	// isRefusal marks a failure that would have shown on a silent stream too.
 	isRefusal bool
+	// lacksRoute marks a failure with a missing route. unknownAt is the time of such a failure that followed, and was removed.
+	lacksRoute bool
+	unknownAt  time.Time
 	// deliveredAt is when the relay was serving a sample that got a batch in time, or zero.
 	deliveredAt time.Time
 	// failure is nil for a sample without downtime.
@@ -57,7 +60,7 @@ func (h *availabilityHistory) addSample(sample *Sample, epochLength time.Duratio
 	observed := availability{at: sample.servedAt}
 	if lostCount := sample.getDowntimeLoss(); lostCount > 0 {
 		observed = availability{at: sample.getFailureTime(), class: classDeclared, lostShare: lostCount / (lostCount + sample.delivered.messages)}
-		observed.failure = &failure{sample.openedAt, sample.exposure, sample.loss}
+		observed.failure, observed.lacksRoute = &failure{sample.openedAt, sample.exposure, sample.loss}, sample.LacksRoute
 		if sample.getLoss(classPath) > 0 {
 			observed.class = classPath
 		}
@@ -98,7 +101,8 @@ func (h availabilityHistory) estimateDowntime(maxClass faultClass, start, end ti
 		estimate.failedCount, lastIndex = estimate.failedCount+1, index
 		// An outage is known only to have lasted until its last failure.
 		if index+1 < len(h) && (run == 0 || observed.lostShare < 1 || h[index+1].isFailure(maxClass)) {
-			duration := scaleDuration(min(maxGap, subscribercore.GetEarliest(h[index+1].at, end).Sub(observed.at)), observed.lostShare)
+			nextAt := subscribercore.GetEarliest(h[index+1].at, observed.unknownAt)
+			duration := scaleDuration(min(maxGap, subscribercore.GetEarliest(nextAt, end).Sub(observed.at)), observed.lostShare)
 			estimate.total, run = estimate.total+duration, run+duration
 		}
 	}

@@ -179,11 +179,10 @@ func TestSentinelClaimsNoDowntimeThatIncludesAMissingRoute(t *testing.T) {
 			model.lacksRoute = lacksRoute
 			model.runUntil(time.Duration(index+1)*testEpochLength/3, func(*apiv1.TransactionBody) bool { return false })
 		}
-		epochs := model.core.(*Sentinel).epochs
-		require.NotEmpty(t, epochs)
-		for _, epoch := range epochs {
-			require.Empty(t, epoch.unclaimed, "lacksRouteFirst %t", lacksRouteFirst)
-		}
+		model.lacksRoute = true
+		claim := model.runUntilClaim()
+		require.NotNil(t, claim, "lacksRouteFirst %t", lacksRouteFirst)
+		require.LessOrEqual(t, claim.GetOutageMs()+claim.GetLossMs(), uint64((testEpochLength / 3).Milliseconds()), "lacksRouteFirst %t", lacksRouteFirst)
 	}
 }
 

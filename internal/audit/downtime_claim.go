@@ -17,7 +17,7 @@ func (s *suspect) prepareClaim(end time.Time, epochLength time.Duration) *apiv1.
 	var worst downtime
 	for index := range s.samplers {
 		// A claim withholds only what was measured, so a juror's certainty is enough.
-		current := &s.samplers[index]
+		current := s.samplers[index].getRoutedView()
 		estimate := current.history.estimateDowntime(classPath, start, end, epochLength)
 		if estimate.failedCount > worst.failedCount && current.replayEvidence(classPath, time.Time{}, 0) >= jurorPolicy.logThreshold {
 			worst = estimate

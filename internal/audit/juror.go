@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -41,6 +40,11 @@ type seat struct {
 	watch        downtimeWatch
 	reachability reachability
 	check        recordCheck
+	// routedReachability leaves out the handshakes without a route. missingRouteCount is the number of those since any other result.
+	routedReachability reachability
+	missingRouteCount  int
+	// isRoutedView marks the copy that selectBallotEvidence returns.
+	isRoutedView bool
 	// silence, when set, replaces the seat's samples.
 	silence *silenceAudit
 	// hasReachedAccused ends a panel whose task is to connect.
@@ -221,10 +225,9 @@ func (j *Juror) recordSample(now time.Time, audited *suspect, sample *Sample) {
 	}
 	watch := &held.watch
 	if watch.addSample(sample); hasFailed && held.panel.GetTask() == apiv1.PanelTask_PANEL_TASK_SAMPLE {
+		held.separateMissingRoutes(now, sample, epochLength)
 		if found, isProved := held.findProof(now, classPath, held.logThreshold, epochLength); isProved && watch.provingSampler == nil {
-			watch.provingSampler, watch.logValue = found.sampler, found.logValue
-			held.focus.sampler = found.sampler
-			found.sampler.setHint(cmp.Or(found.sampler.hint, found.sampler.describeFailures(found.downtime)), epochLength)
+			held.followProof(found, epochLength)
 		}
 		watch.testIntermittence(held.logThreshold, epochLength)
 		if sample.outage.fault == subscribercore.FaultDisconnected && !held.isScreening() {
@@ -254,10 +257,11 @@ func (j *Juror) decideVote(now time.Time, held *seat) {
 		j.submitBallot(held, apiv1.Finding_FINDING_GUILTY, held.summarizeSamples(now, found))
 		return
 	}
-	switch summary := held.summarizeDowntime(now, epochLength); {
+	selected := held.selectBallotEvidence(now, epochLength)
+	switch summary := selected.summarizeDowntime(now, epochLength); {
 	case summary != nil && !held.reachability.needsSurvey:
-		isDecided := held.isScreening() || held.hasLongOutage(summary, epochLength) ||
-			court.ExceedsExcuse(held.record, held.record.GetPriorDowntime(), summary, epochLength)
+		isDecided := held.isScreening() || !selected.awaitsRoutedProof() &&
+			(selected.hasLongOutage(summary, epochLength) || court.ExceedsExcuse(held.record, held.record.GetPriorDowntime(), summary, epochLength))
 		if now.Sub(time.UnixMilli(summary.GetDowntime().GetEndedAtMs())) >= rules.GetDowntimeWatch(epochLength) {
 			summary.Hint = nil
 		}
@@ -265,7 +269,8 @@ func (j *Juror) decideVote(now time.Time, held *seat) {
 			summary.Hint = court.NewSilenceHint() // A screening votes on fewer samples than describeFailures needs.
 		}
 		if isLastChance || isDecided && !held.awaitsHandshakes() {
-			j.submitBallot(held, apiv1.Finding_FINDING_UNAVAILABLE, summary)
+			j.submitBallot(selected, apiv1.Finding_FINDING_UNAVAILABLE, summary)
+			held.hasVoted = true
 		}
 	case isLastChance:
 		// Evidence that would pass a screening is no ground for an acquittal, which costs the flaggers their deposits.
@@ -290,7 +295,9 @@ func (j *Juror) submitBallot(held *seat, finding apiv1.Finding, summary *apiv1.S
 	if r := held.reachability; finding == apiv1.Finding_FINDING_UNAVAILABLE {
 		ballot.IsUnreachable = r.outage.failedCount > 0
 		ballot.ControlCount, ballot.UnreachableControlCount = uint32(r.worstSurvey.AttemptCount), uint32(r.worstSurvey.FailedCount)
-		if held.lacksRoute { // Every relay of that network is out of this host's reach. A shared outage suspends, and never ejects.
+		// Every relay of that network is out of this host's reach. A shared outage suspends, and never ejects.
+		// A vote on a sentinel's record uses none of the seat's failed dials.
+		if held.lacksRoute && !held.isRoutedView && held.policy != &confirmationPolicy {
 			court.MarkMissingRoute(ballot)
 		}
 	}

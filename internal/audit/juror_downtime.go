@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -21,6 +22,8 @@ type downtimeWatch struct {
 	partitionEndsAt time.Time
 	// isIntermittent is true once no outage, partition or restart explains the evidence.
 	isIntermittent bool
+	// includesMissingRoutes is true from a failure without a route until the other failures alone prove downtime.
+	includesMissingRoutes bool
 	// Of the sampleCount samples, failedCount had downtime, and servedCount others got a batch.
 	sampleCount, failedCount, servedCount float64
 }
@@ -70,6 +73,12 @@ func (s *seat) followHint(hint *apiv1.SamplingHint, epochLength time.Duration) {
 		weights = [measureCount]float64{measureOpening: 1}
 	}
 	s.focus.sampler.evidence = &evidence{weights: weights, isBrief: true}
+}
+
+// followProof confines the seat's further samples to the sampler that has proved downtime.
+func (s *seat) followProof(found proof, epochLength time.Duration) {
+	s.watch.provingSampler, s.watch.logValue, s.focus.sampler = found.sampler, found.logValue, found.sampler
+	found.sampler.setHint(cmp.Or(found.sampler.hint, found.sampler.describeFailures(found.downtime)), epochLength)
 }
 
 // summarizeDowntime returns the summary of a ballot of downtime, or nil if neither samples nor handshakes prove any.

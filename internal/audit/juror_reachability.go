@@ -119,11 +119,20 @@ func (r *reachability) observeAttempt(now time.Time, result HandshakeEnded, epoc
 	}
 }
 
+func (r *reachability) extendOutage(now time.Time) {
+	r.outage.firstAt, r.outage.lastAt = subscribercore.GetEarliest(r.outage.firstAt, now), now
+	r.outage.total, r.outage.failedCount = r.observedTime, r.outage.failedCount+1
+	if r.outage.failedCount >= minConclusiveCount && r.outage.total > r.longestOutage.total {
+		r.longestOutage = r.outage
+	}
+}
+
 func (j *Juror) applyHandshake(now time.Time, held *seat, result HandshakeEnded) {
 	r := &held.reachability
 	held.lacksRoute = held.lacksRoute || result.LacksRoute
 	j.scheduleHandshake(now, held)
 	r.observeAttempt(now, result, j.config.EpochLength)
+	held.applyRoutedHandshake(now, result, j.config.EpochLength)
 	if result.IsReachable {
 		if r.outage = (downtime{}); held.panel.GetTask() == apiv1.PanelTask_PANEL_TASK_CONNECT {
 			held.sampleCount, held.voteAt, held.hasReachedAccused = held.sampleCount+1, now, true
@@ -133,12 +142,8 @@ func (j *Juror) applyHandshake(now time.Time, held *seat, result HandshakeEnded)
 	if held.budget.spendMessages(now, exchangeMessages); !result.IsControlReachable {
 		return
 	}
-	r.outage.firstAt, r.outage.lastAt = subscribercore.GetEarliest(r.outage.firstAt, now), now
-	r.outage.total, r.outage.failedCount = r.observedTime, r.outage.failedCount+1
+	r.extendOutage(now)
 	held.sampleCount, held.failedCounts[classPath] = held.sampleCount+1, held.failedCounts[classPath]+1
-	if r.outage.failedCount >= minConclusiveCount && r.outage.total > r.longestOutage.total {
-		r.longestOutage = r.outage
-	}
 	// A short outage can end before its survey does, so the first few get one each.
 	r.needsSurvey = r.needsSurvey || r.outage.failedCount == 1 && r.surveyCount < minConclusiveCount && !held.isScreening()
 	if r.needsSurvey && !held.defersSurvey(now, j.config.EpochLength) {

@@ -26,9 +26,6 @@ type epochRecord struct {
 	quality map[protocol.RelayID]*apiv1.DeliveryQuality
 	// unclaimed holds each relay with a path fault, until its claim is submitted.
 	unclaimed map[protocol.RelayID]struct{}
-	// unroutable holds each relay with a path fault for lack of a route. Its other faults give no claim either,
-	// because the estimate of its downtime includes that one.
-	unroutable map[protocol.RelayID]bool
 }
 
 // complaintMessages is about what one complaint about an honest relay costs.
@@ -70,7 +67,7 @@ func (s *Sentinel) ensureEpochRecord(at time.Time) *epochRecord {
 	}
 	if s.epochs[epoch] == nil {
 		s.epochs[epoch] = &epochRecord{
-			quality: map[protocol.RelayID]*apiv1.DeliveryQuality{}, unclaimed: map[protocol.RelayID]struct{}{}, unroutable: map[protocol.RelayID]bool{},
+			quality: map[protocol.RelayID]*apiv1.DeliveryQuality{}, unclaimed: map[protocol.RelayID]struct{}{},
 		}
 	}
 	return s.epochs[epoch]
@@ -94,16 +91,11 @@ func (s *Sentinel) recordSample(now time.Time, audited *suspect, sample *Sample)
 	if !sample.hasLoss() {
 		return
 	}
-	if sample.getLoss(classPath) > 0 {
+	if sample.getLoss(classPath) > 0 && !sample.LacksRoute { // Only jurors can tell whether the relay or this host lacks the route.
 		if failedAt := sample.getFailureTime(); now.Sub(failedAt) < scaleDuration(s.config.EpochLength, accusationEpochs) {
 			record = s.ensureEpochRecord(failedAt) // Its claims are not yet due.
 		}
-		if sample.LacksRoute { // Only jurors can tell whether the relay or this host is at fault.
-			record.unroutable[audited.relay] = true
-			delete(record.unclaimed, audited.relay)
-		} else if !record.unroutable[audited.relay] {
-			record.unclaimed[audited.relay] = struct{}{}
-		}
+		record.unclaimed[audited.relay] = struct{}{}
 	}
 	audited.adaptSamplers(s.config.EpochLength)
 	isRepeat := !audited.accusedAt[classPath].IsZero()

@@ -1,6 +1,6 @@
 # A refusing relay is neither ejected nor suspended if a few lookups of its name fail
 
-Status: open
+Status: fixed
 
 **Found by.** An independent test of audits and verdicts.
 
@@ -14,4 +14,15 @@ still open. When every lookup succeeded it was ejected, and kept nothing, as it 
 connections alone prove the fault. One also voids the sentinel's claims for the epoch (`recordSample` in internal/audit/sentinel.go). The suspension of
 [unresolvable-websocket-url-stays-paid](unresolvable-websocket-url-stays-paid.md) needs the last handshake of most seats to fail, and most lookups succeed.
 
-**Test.** test/reproductions/core/failed-lookups-shield-dropper.sh.
+**Fix.** Claims and votes to eject use the history without the failures that lacked a route (internal/audit/missing_route.go). A juror marks its ballot only
+if the other samples and handshakes prove no downtime, or if its last three handshakes lacked a route and the others do not eject. While other samples
+fail too, it waits for their proof.
+
+Counting such a sample as served was rejected by argument: it splits an honest relay's one outage into many, which a claim multiplies.
+
+**The same mistake elsewhere.** One failed lookup also marked a vote that confirms a sentinel's record. It no longer does.
+
+**Cost.** The time without a route stays paid when the other samples decide. A seat that sees both kinds of failure may vote as late as its deadline.
+
+**Test.** internal/audit/missing_route_test.go. `TestSentinelClaimsNoDowntimeThatIncludesAMissingRoute` required the void epoch. It now requires a claim
+that is no longer than the time with a route.

@@ -14,7 +14,7 @@ epochs, in two of two runs. With a working resolver it withheld nothing.
 sample is a path fault. An acquittal does not stop the withholding. A missing route is as ambiguous, and only accuses.
 
 **Fix.** A lookup that fails, or is unanswered when the sample gives up, counts as a [missing route](unroutable-relay-is-paid.md): a sentinel
-only accuses, a peer does not flag, and a juror's vote never ejects. A sentinel claims no path faults for an epoch in which one was a missing route,
+only accuses, a peer does not flag, and a juror's vote never ejects. A sentinel claims nothing for such samples (at first for their whole epoch; see [failed-lookups-shield-dropper](failed-lookups-shield-dropper.md)),
 and leaves such samples out of the delivery quality.
 
 **Cost.** A relay whose name nobody can resolve is suspended instead of ejected, and keeps pay until a jury votes. Without a sentinel it stays.

@@ -1,0 +1,77 @@
+package audit
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/ledger/court"
+	"github.com/streamjury/streamjury/internal/rules"
+)
+
+func TestFailedLookupsShieldNoRefusingRelay(t *testing.T) {
+	for seed := range 20 {
+		model := newAuditModel(newPositions(1, modelRelay{}), seed)
+		model.failedLookupRate, model.refusedSampleRate = 0.2, 0.5
+		ballot, isEjecting := model.runSeat(newJuryCase(&apiv1.SamplingHint{IsTotal: true}, rules.DowntimeSeatMessages))
+		require.False(t, court.HasMissingRouteMark(ballot), "seed %d", seed)
+		require.True(t, isEjecting, "seed %d", seed)
+	}
+}
+
+func TestFailedLookupsVoidNoFailedHandshakes(t *testing.T) {
+	for seed := range 5 {
+		model, record := newAuditModel(newPositions(1, modelRelay{outages: []timeRange{{0, never}}}), seed), newJuryCase(nil, rules.JurySeatMessages)
+		model.failedLookupRate, record.Panels[0].Task = 0.1, apiv1.PanelTask_PANEL_TASK_CONNECT
+		ballot, _ := model.runSeat(record)
+		require.True(t, ballot.GetIsUnreachable(), "seed %d", seed)
+		require.False(t, court.HasMissingRouteMark(ballot), "seed %d", seed)
+	}
+}
+
+func TestFailedLookupsAddNothingToAnExcusedOutage(t *testing.T) {
+	outage := timeRange{0, testEpochLength / 4}
+	for seed := range 60 {
+		model := newAuditModel(newPositions(1, modelRelay{outages: []timeRange{outage}}), seed)
+		model.failedLookupRate = []float64{0.1, 0.5, 0.9}[seed%3]
+		ballot, isEjecting := model.runSeat(newJuryCase(&apiv1.SamplingHint{IsTotal: true}, rules.DowntimeSeatMessages))
+		if !court.HasMissingRouteMark(ballot) {
+			require.False(t, isEjecting || ballot.GetIsUnreachable(), "seed %d", seed)
+			require.LessOrEqual(t, ballot.GetSamples().GetDowntime().GetDownMs(), outage.end.Milliseconds(), "seed %d", seed)
+		}
+	}
+}
+
+func TestSentinelClaimsOnlyTheDowntimeOfSamplesWithARoute(t *testing.T) {
+	outage := timeRange{0, testEpochLength / 2}
+	for seed := range 10 {
+		model := newAuditModel(newPositions(1, modelRelay{outages: []timeRange{outage}}), seed)
+		model.failedLookupRate = 0.2
+		network := NetworkUpdated{WatchedDeliveries: 1_000_000, Status: &apiv1.NetworkStatus{LaunchTimeMs: scriptStart.UnixMilli()}}
+		model.startWatcher(NewSentinel(model.newConfig(), 1), network, listTimes(0, testEpochLength, time.Second))
+		claim := model.runUntilClaim()
+		require.Positive(t, claim.GetOutageMs(), "seed %d", seed)
+		require.LessOrEqual(t, claim.GetOutageMs(), uint64(outage.end.Milliseconds()), "seed %d", seed)
+		require.Zero(t, claim.GetLossMs(), "seed %d: failed lookups must not split the outage", seed)
+	}
+}
+
+// runUntilClaim settles epoch 1 at its end, and returns the sentinel's claim for it, or nil.
+func (m *auditModel) runUntilClaim() *apiv1.WithholdingClaim {
+	m.sendEventAt(testEpochLength, NetworkUpdated{WatchedDeliveries: 1_000_000, Status: &apiv1.NetworkStatus{SettledEpoch: 1}})
+	if body := m.runUntil(2*testEpochLength, func(body *apiv1.TransactionBody) bool { return body.GetWithholdPay() != nil }); body != nil {
+		return body.GetWithholdPay().GetClaims()[0]
+	}
+	return nil
+}
+
+func TestFailedLookupVoidsNoSentinelRecord(t *testing.T) {
+	model, record := newAuditModel(newPositions(1, modelRelay{}), 1), newJuryCase(nil, rules.JurySeatMessages)
+	model.failedLookupRate, record.Panels[0].Task = 1, apiv1.PanelTask_PANEL_TASK_CONFIRM_RECORD
+	record.Panels[0].Record = &apiv1.SentinelEvidence{Record: &apiv1.SentinelRecord{Charge: apiv1.Charge_CHARGE_UNAVAILABLE}}
+	ballot, _ := model.runSeat(record)
+	require.Equal(t, apiv1.Finding_FINDING_UNAVAILABLE, ballot.GetFinding())
+	require.False(t, court.HasMissingRouteMark(ballot))
+}
