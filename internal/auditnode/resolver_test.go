@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -65,4 +66,21 @@ func TestHandshakeNeedsOnlyARouteToTheWebSocketURL(t *testing.T) {
 			time.Sleep(time.Second) // The monitor's goroutine must end.
 		})
 	}
+}
+
+func TestSampleRepeatsADialWithoutARoute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Second) // The monitor's goroutine must end.
+		var dialCount atomic.Int32
+		tested, sample := newTestAuditor(func(context.Context, string, string) (net.Conn, error) {
+			if dialCount.Add(1) == 1 {
+				return nil, &net.OpError{Op: "dial", Err: &net.DNSError{}}
+			}
+			return nil, newDialError(syscall.ECONNREFUSED)
+		}), newPeerSample()
+		addLedger(t, tested)
+		tested.runSample(t.Context(), time.Now(), sample, nil)
+		require.Positive(t, dialCount.Load())
+		require.False(t, sample.LacksRoute)
+	})
 }
