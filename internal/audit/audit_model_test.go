@@ -117,6 +117,9 @@ func (m *auditModel) stepCore(event Event) {
 			m.sendEventAt(answeredAt, HandshakeEnded{
 				Relay: action.Relay, IsReachable: !isDown, IsControlReachable: isDown && len(action.Controls) > 0, LacksRoute: m.lacksRoute || hasFailedLookup,
 			})
+		case SendProbe:
+			_, isDown := findRange(m.positions[0].relay.outages, m.now)
+			m.sendEventAt(answeredAt, ProbeEnded{Relay: action.Relay, IsUnreachable: isDown && !m.lacksRoute})
 		case SurveyRelays:
 			m.sendEventAt(answeredAt, SurveyEnded{Accused: action.Accused, AttemptCount: action.Count})
 		case Submit:

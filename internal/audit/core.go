@@ -118,6 +118,8 @@ type ProbeEnded struct {
 	Relay protocol.RelayID
 	// Receipt is verified, or nil when the relay returned no valid one.
 	Receipt *apiv1.Receipt
+	// IsUnreachable is true when the auditor's host resolved Relay's address and has a route to it, but could not connect.
+	IsUnreachable bool
 }
 
 // HandshakeEnded answers AttemptHandshake.

@@ -70,8 +70,21 @@ func (m *auditModel) runUntilClaim() *apiv1.WithholdingClaim {
 func TestFailedLookupVoidsNoSentinelRecord(t *testing.T) {
 	model, record := newAuditModel(newPositions(1, modelRelay{}), 1), newJuryCase(nil, rules.JurySeatMessages)
 	model.failedLookupRate, record.Panels[0].Task = 1, apiv1.PanelTask_PANEL_TASK_CONFIRM_RECORD
-	record.Panels[0].Record = &apiv1.SentinelEvidence{Record: &apiv1.SentinelRecord{Charge: apiv1.Charge_CHARGE_UNAVAILABLE}}
+	summary := &apiv1.SampleSummary{Downtime: downtime{firstAt: scriptStart, lastAt: scriptStart}.encodePeriod()}
+	record.Panels[0].Record = &apiv1.SentinelEvidence{Record: &apiv1.SentinelRecord{Charge: apiv1.Charge_CHARGE_UNAVAILABLE, Samples: summary}}
 	ballot, _ := model.runSeat(record)
 	require.Equal(t, apiv1.Finding_FINDING_UNAVAILABLE, ballot.GetFinding())
 	require.False(t, court.HasMissingRouteMark(ballot))
+}
+
+func TestPeerCountsAMissingRouteOnlyIfItsProbeCannotConnect(t *testing.T) {
+	for _, isDown := range []bool{false, true} {
+		model := newAuditModel(newPositions(1, modelRelay{}), 1)
+		if model.failedLookupRate = 1; isDown {
+			model.positions[0].relay.outages = []timeRange{{0, never}}
+		}
+		model.startWatcher(NewPeer(model.newConfig()), NetworkUpdated{UnwatchedDeliveries: 1_000_000}, listTimes(0, testEpochLength, time.Second))
+		body := model.runUntil(testEpochLength, func(*apiv1.TransactionBody) bool { return true })
+		require.Equal(t, isDown, body.GetFlagRelay() != nil)
+	}
 }

@@ -25,18 +25,25 @@ type Peer struct {
 	watcher
 	// forwarding bounds the reports that go to a sentinel, which pays for them. No check can starve it.
 	forwarding budget
+	// unroutedSamples holds each relay's failed samples without a route, until a probe of it ends.
+	unroutedSamples map[protocol.RelayID][]*Sample
 }
 
 // NewPeer returns the Core of relay config.Self. It has no budget until the first NetworkUpdated.
 func NewPeer(config Config) *Peer {
-	peer := &Peer{watcher: newWatcher(config, &peerPolicy, probeMessages)}
+	peer := &Peer{watcher: newWatcher(config, &peerPolicy, probeMessages), unroutedSamples: map[protocol.RelayID][]*Sample{}}
 	peer.judgeSample, peer.fitBudget = peer.continueCheck, peer.scaleCheck
 	return peer
 }
 
 // Step implements Core.
 func (p *Peer) Step(now time.Time, event Event) []Action {
-	p.applyEvent(now, event)
+	if ended, isEnded := event.(SampleEnded); isEnded && ended.Sample.LacksRoute && ended.Sample.getDowntimeLoss() > 0 {
+		p.applyEvent(now, Tick{})
+		p.probeMissingRoute(now, ended.Sample)
+	} else {
+		p.applyEvent(now, event)
+	}
 	if position, isDue := p.drawBackground(now); isDue {
 		p.budget.spendMessages(now, probeMessages)
 		p.actions = append(p.actions, SendProbe{position})
@@ -50,12 +57,28 @@ func (p *Peer) Step(now time.Time, event Event) []Action {
 	case LossReported:
 		p.applyLossReport(now, event)
 	case ProbeEnded:
+		for _, sample := range p.unroutedSamples[event.Relay] {
+			sample.LacksRoute = !event.IsUnreachable
+			p.applySample(now, sample)
+		}
+		delete(p.unroutedSamples, event.Relay)
 		// A missing receipt shows nothing, because many subscribers never sign and many positions have none.
 		if float64(event.Receipt.GetMissedCount()) > rules.AllowedLoss*float64(event.Receipt.GetReceivedCount()) {
 			p.startCheck(now, event.Relay)
 		}
 	}
 	return p.actions
+}
+
+// probeMissingRoute defers sample until a probe ends. A proxy reports a failed lookup and a host that is down alike,
+// and a probe uses no proxy.
+func (p *Peer) probeMissingRoute(now time.Time, sample *Sample) {
+	audited := sample.sampler.suspect
+	if len(p.unroutedSamples[audited.relay]) == 0 {
+		audited.budget.spendMessages(now, probeMessages)
+		p.actions = append(p.actions, SendProbe{Position{Stream: protocol.StreamID(sample.Stream.GetStreamId()), Relay: audited.relay}})
+	}
+	p.unroutedSamples[audited.relay] = append(p.unroutedSamples[audited.relay], sample)
 }
 
 // getForwardingDeliveries counts at least half of the mean relay's deliveries. A peer's own would not pay for one report

@@ -30,6 +30,12 @@ func isLocalDialError(err error) bool {
 	return isAnyErrno(err, syscall.EAFNOSUPPORT, syscall.EADDRNOTAVAIL, syscall.EADDRINUSE) || lacksResources(err) || isMissingRoute(err)
 }
 
+// isRemoteDialError reports whether a dial failed for a cause outside this host.
+func isRemoteDialError(err error) bool {
+	failure, isOpError := errors.AsType[*net.OpError](err)
+	return isOpError && failure.Op == "dial" && !isLocalDialError(err)
+}
+
 func lacksResources(err error) bool {
 	return isAnyErrno(err, syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS, syscall.ENOMEM)
 }

@@ -13,6 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/streamjury/streamjury/api/v1"
+	"github.com/streamjury/streamjury/internal/audit"
+	"github.com/streamjury/streamjury/internal/protocol"
 	"github.com/streamjury/streamjury/internal/transport"
 )
 
@@ -68,5 +71,21 @@ func TestFailureOfTheAuditorsProxyDoesNotCount(t *testing.T) {
 				require.Equal(t, test.isUnreachable, errors.Is(err, errUnreachable), err)
 			})
 		})
+	}
+}
+
+func TestProbeIsUnreachableOnlyAfterADialWithARoute(t *testing.T) {
+	for probeErr, expected := range map[error]bool{
+		newDialError(syscall.ECONNREFUSED):                      true,
+		&net.OpError{Op: "dial", Err: context.DeadlineExceeded}: true,
+		&net.OpError{Op: "dial", Err: &net.DNSError{}}:          false,
+		newDialError(syscall.EMFILE):                            false,
+		io.EOF:                                                  false,
+	} {
+		tested := newTestAuditor(nil)
+		tested.sendProbe = func(context.Context, protocol.StreamID, protocol.RelayID, protocol.Slot) (*apiv1.Receipt, error) {
+			return nil, probeErr
+		}
+		require.Equal(t, expected, tested.probePeer(t.Context(), audit.Position{}).IsUnreachable, probeErr)
 	}
 }

@@ -165,7 +165,7 @@ func (a *auditor) probePeer(ctx context.Context, position audit.Position) audit.
 	a.meter.addMessages(kindProbe, probeMessageCount)
 	a.meter.addBytes(kindProbe, 2*receipt.SizeVT())
 	if err != nil {
-		return audit.ProbeEnded{Relay: position.Relay}
+		return audit.ProbeEnded{Relay: position.Relay, IsUnreachable: isRemoteDialError(err)}
 	}
 	return audit.ProbeEnded{Relay: position.Relay, Receipt: receipt}
 }
